@@ -1,0 +1,219 @@
+# The state of each reproduced bug
+
+Independent testers (models) reproduced these on real processes. `known-issues/` has the scripts of the open ones, except followup-1 and followup-2.
+The README also lists the bugs that were only found by reading.
+
+| Id | Class | Reproduction | State |
+|---|---|---|---|
+| backup-1 | loss | `unmounted_archive_gets_only_copy` | [Fixed](bugs/backup-1-unmounted-archive.md) |
+| backup-2 | loss | `repair_skips_damaged_log_piece` | [Fixed](bugs/backup-2-repair-skips-log.md) |
+| backup-3 | wrong | `forced_cluster_reuses_acknowledged_ops` | [Fixed](bugs/backup-3-position-gets-other-record.md) |
+| backup-4 | loss | `backup_trusts_deposed_primary` | [Fixed](bugs/backup-4-deposed-primary.md) |
+| backup-5 | hang | `forced_cluster_fails_after_trim_with_archive` | [Fixed](bugs/backup-5-outdated-checkpoint-selected.md) |
+| backup-6 | hang | `added_archive_leaves_full_ledger_stopped` | Open, not attempted |
+| backup-7 | wrong | `archive_moved_to_other_endpoint_is_not_verified` | [Fixed](bugs/backup-7-archive-endpoint.md) |
+| backup-8 | loss | `delayed_catalog_write_undoes_backup` | [Fixed](bugs/backup-8-late-catalog-write.md) |
+| backup-9 | wrong | `lost_segment_report_outlives_archive_move` | [Fixed](bugs/backup-9-stale-loss-report.md) |
+| backup-10 | other | `killed_upload_keeps_deleted_history` | [Fixed](bugs/backup-10-staged-files.md) |
+| backup-11 | hang | `unreadable_backup_file_is_not_repaired` | [Fixed](bugs/backup-11-unreadable-file.md) |
+| backup-12 | wrong | `verify_misses_damaged_backup_configuration` | [Fixed](bugs/backup-12-unchecked-metadata.md) |
+| backup-13 | wrong | `forced_cluster_beside_serving_cluster` | [Fixed](bugs/backup-13-failed-handshake-taken-as-stopped.md) |
+| backup-14 | loss | `member_remove_drops_unarchived_history` | [Fixed](bugs/backup-14-unarchived-history-is-not-copied.md) |
+| backup-15 | loss | `intact_checkpoint_is_not_restorable` | [Fixed](bugs/backup-15-spanning-piece.md) |
+| backup-16 | wrong | `restore_invalidates_request_positions` | [Fixed](bugs/backup-16-subscriber-positions-trimmed.md) |
+| backup-17 | other | `pruned_backup_keeps_trimmed_records` | [Fixed](bugs/backup-17-trimmed-records-kept.md) |
+| backup-18 | wrong | `deletion_at_restore_point_removes_balance` | [Fixed](bugs/backup-18-deletion-at-restore-point.md) |
+| clients-1 | loss | `moved_field_is_silently_reset` | [Fixed](bugs/clients-1-moved-field-is-reset.md) |
+| clients-2 | loss | `retyped_field_is_silently_converted` | [Fixed](bugs/clients-2-retyped-field-is-converted.md) |
+| clients-3 | loss | `checkpoint_restores_another_order` | [Fixed](bugs/clients-3-checkpoint-restores-another-order.md) |
+| clients-4 | wrong | `append_stores_truncated_record_after_ctrl_c` | [Fixed](bugs/clients-4-partial-record.md) |
+| clients-5 | wrong | `operator_command_executes_after_no_effect_error` | [Fixed](bugs/clients-5-command-executes-after-no-effect.md) |
+| clients-6 | hang | `slow_stale_read_never_completes` | Open, not attempted |
+| clients-6b | hang | `subscription_stalls_on_slow_link` | Open, not attempted |
+| clients-7 | hang | `added_field_causes_lasting_divergence` | [Fixed](bugs/clients-7-added-field-causes-divergence.md) |
+| clients-8 | wrong | `python_subscription_fails_after_cancellation` | [Fixed](bugs/clients-8-cancelled-subscription.md) |
+| clients-9 | wrong | `python_subscription_skips_record_after_ctrl_c` | [Fixed](bugs/clients-9-interrupted-subscription.md) |
+| clients-10 | loss | `python_trim_executes_after_later_append` | [Fixed](bugs/clients-10-trim-order.md) |
+| clients-11 | hang | `pipelined_large_replies_are_lost` | Open, not attempted |
+| clients-12 | other | `coalesced_call_times_out_early` | Open, not attempted |
+| clients-13 | other | `ledger_backlog_ignores_timeout_and_capacity` | Open, not attempted |
+| clients-14 | loss | `reordered_fields_swap_values_after_upgrade` | [Fixed](bugs/clients-14-reordered-fields-swap-values.md) |
+| clients-15 | loss | `untagged_request_executes_as_another_variant` | [Fixed](bugs/clients-15-put-executes-as-delete.md) |
+| clients-16 | hang | `tagged_struct_stops_replicas` | [Fixed](bugs/clients-16-tagged-struct-stops-replicas.md) |
+| clients-17 | security | `malformed_typed_call_aborts_replicas` | [Fixed](bugs/clients-17-query-overflows-stack.md) |
+| clients-18 | security | `typed_query_expands_in_memory` | [Fixed](bugs/clients-18-query-expands-in-memory.md) |
+| clients-20 | hang | `large_typed_request_causes_view_changes` | [Fixed](bugs/clients-20-large-requests-cause-view-changes.md) |
+| clients-21 | loss | `python_append_stores_object_addresses` | [Fixed](bugs/clients-21-object-arrays.md) |
+| clients-22 | other | `python_child_cannot_connect_on_inherited_loop` | [Fixed](bugs/clients-22-inherited-event-loop.md) |
+| clients-23 | other | `idle_client_fails_after_lower_session_timeout` | Open, not attempted |
+| datapath-1 | hang | `subscription_collapses_on_narrow_link` | Open, not attempted |
+| datapath-2 | hang | `large_replies_hang_client` | Open, not attempted |
+| datapath-3 | hang | `burst_of_large_requests_stops_cluster` | Open, not attempted |
+| datapath-4 | hang | `clients_of_one_connector_stay_on_unreachable_replicas` | Open, not attempted |
+| datapath-5 | hang | `vanished_client_machines_stall_other_clients` | Open, not attempted |
+| datapath-7 | other | `killed_clients_block_large_requests` | Open, not attempted |
+| ledger-1 | loss | `deleted_id_executes_twice_after_reset` | [Fixed](bugs/ledger-1-deleted-transfer-executes-twice.md) |
+| ledger-2 | wrong | `deletion_under_wrong_clocks_refuses_all_ids` | [Fixed](bugs/ledger-2-deletion-refuses-current-ids.md) |
+| ledger-3 | loss | `deletion_by_time_removes_newer_transfers` | [Fixed](bugs/ledger-3-deletion-by-time-removes-later-transfers.md) |
+| ledger-4 | loss | `deletion_trusts_operator_clock` | [Fixed](bugs/ledger-4-deletion-trusts-operator-clock.md) |
+| ledger-5 | hang | `full_disk_stays_full_after_reset` | Open, not attempted |
+| ledger-6 | wrong | `export_by_time_fails_for_kept_transfers` | [Fixed](bugs/ledger-6-search-by-time-fails-for-kept-transfers.md) |
+| ledger-7 | wrong | `deleted_future_id_is_reported_as_new` | [Fixed](bugs/ledger-7-deleted-future-id-reported-as-new.md) |
+| ledger-8 | hang | `old_id_retry_times_out_with_archive_latency` | Open, not attempted |
+| ledger-9 | wrong | `interrupted_transfer_prints_no_id` | [Fixed](bugs/ledger-9-interrupted-transfer.md) |
+| ledger-10 | other | `shortened_window_frees_nothing` | Open, not attempted |
+| ledger-11 | hang | `lost_history_block_stops_commits` | Open, not attempted |
+| limits-1 | loss | `read_errors_at_boot_truncate_log` | [Fixed](bugs/limits-1-read-errors-truncate-log.md) |
+| limits-2 | loss | `read_errors_at_boot_erase_directory` | [Fixed](bugs/limits-2-read-errors-erase-directory.md) |
+| limits-3 | security | `slow_subscribers_exhaust_replica_memory` | [Fixed](bugs/limits-3-subscriber-memory.md) |
+| limits-4 | loss | `initial_directory_is_started_again` | [Fixed](bugs/limits-4-directory-from-before-growth.md) |
+| limits-5 | loss | `damaged_last_write_loses_commit` | [Fixed](bugs/limits-5-damaged-last-write.md) |
+| limits-6 | loss | `replaced_process_still_commits` | [Fixed](bugs/limits-6-replaced-process-commits.md) |
+| limits-7 | loss | `damaged_chunk_is_not_rewritten_from_memory` | [Fixed](bugs/limits-7-chunk-damaged-everywhere.md) |
+| limits-7b | hang | `chunk_damage_during_transfer_blocks_replica` | [Fixed](bugs/limits-7-chunk-damaged-everywhere.md) |
+| limits-8 | hang | `misread_entry_is_not_read_again` | [Fixed](bugs/limits-8-misread-entry.md) |
+| operator-1 | loss | `short_pause_removes_last_history_copies` | [Fixed](bugs/operator-1-pause-removes-last-history-copies.md) |
+| operator-2 | loss | `import_log_skips_unfinished_checkpoint` | [Fixed](bugs/operator-2-import-skips-unfinished-checkpoint.md) |
+| operator-3 | hang | `voter_that_missed_replacement_stops_cluster` | Open, not attempted |
+| operator-4 | wrong | `lookup_misses_imported_transfers` | [Fixed](bugs/operator-4-lookup-misses-imports.md) |
+| operator-5 | hang | `concurrent_replace_drops_config_entry` | [Fixed](bugs/operator-5-overlapping-member-commands.md) |
+| operator-6 | wrong | `status_reports_outage_of_serving_cluster` | [Fixed](bugs/operator-6-status-reports-outage.md) |
+| operator-7 | wrong | `deletion_in_old_ops_breaks_search_by_time` | [Fixed](bugs/operator-7-deletion-in-old-ops-breaks-search.md) |
+| operator-8 | hang | `migration_fills_disk_and_trim_does_not_help` | [Fixed](bugs/operator-8-migration-fills-disk.md) |
+| operator-9 | hang | `old_backup_with_removed_key_is_not_restored` | [Fixed](bugs/operator-9-removed-key.md) |
+| operator-10 | other | `replace_with_address_of_voter_shrinks_cluster` | [Fixed](bugs/operator-10-voter-replaces-voter.md) |
+| operator-11 | loss | `import_log_trims_its_own_source` | [Fixed](bugs/operator-11-import-trims-its-source.md) |
+| operator-13 | wrong | `stoppable_voter_has_only_copy_of_ids` | [Fixed](bugs/operator-13-stoppable-voter-has-only-copy.md) |
+| operator-14 | loss | `import_log_exceeds_request_limit` | [Fixed](bugs/operator-14-import-exceeds-request-limit.md) |
+| operator-15 | hang | `zone_demoted_by_old_release_has_no_vote` | [Fixed](bugs/operator-15-old-demotion-has-no-joint-vote.md) |
+| operator-16 | wrong | `status_watch_loses_replaced_cluster` | [Fixed](bugs/operator-16-watch-loses-cluster.md) |
+| record-1 | hang | `primary_with_bad_disk_and_cut_link_stays` | Open, not attempted |
+| record-2 | hang | `full_disk_and_cut_link_stop_commits` | Open, not attempted |
+| record-4 | hang | `subscription_on_slow_link_never_returns` | Open, not attempted |
+| record-5 | wrong | `rolling_restarts_move_log_time_back` | [Fixed](bugs/record-5-restarts-move-log-time.md) |
+| record-6 | other | `large_request_delays_leaving_entry_point` | Open, not attempted |
+| record-7 | hang | `primary_with_degraded_links_stays` | Open, not attempted |
+| recovery-1 | loss | `upgrade_on_small_disk_trims_old_log` | [Fixed](bugs/recovery-1-small-disk-trims-old-log.md) |
+| recovery-2 | loss | `restarted_member_loses_last_history_copies` | [Fixed](bugs/recovery-2-restarted-member-holds-nothing.md) |
+| recovery-3 | loss | `prune_deletes_last_restorable_backup` | [Fixed](bugs/recovery-3-prune-deletes-restorable.md) |
+| recovery-4 | loss | `missing_catalog_reply_discards_backups` | [Fixed](bugs/recovery-4-missing-catalog.md) |
+| recovery-5 | loss | `automatic_import_runs_only_once` | [Fixed](bugs/recovery-5-automatic-import-ends-early.md) |
+| recovery-6 | wrong | `deposed_primary_confirms_member_removal` | [Fixed](bugs/recovery-6-voter-reported-as-removed.md) |
+| recovery-7 | hang | `automatic_promotion_creates_zone_majority` | [Fixed](bugs/recovery-7-promotion-gives-zone-majority.md) |
+| recovery-8 | hang | `restore_makes_standbys_voters` | [Fixed](bugs/recovery-8-standbys-become-voters.md) |
+| recovery-9 | hang | `version_activates_during_pause_of_standby` | [Fixed](bugs/recovery-9-version-activates-during-pause.md) |
+| recovery-10 | loss | `damaged_catalog_loses_all_backups` | [Fixed](bugs/recovery-10-damaged-catalog.md) |
+| recovery-11 | other | `deletion_times_out_while_archive_is_down` | [Fixed](bugs/recovery-11-deletion-needs-archive.md) |
+| recovery-12 | other | `archive_object_with_extra_bytes_stops_backups` | [Fixed](bugs/recovery-12-object-with-further-bytes.md) |
+| recovery-13 | other | `hung_archive_blocks_exit` | Open, not attempted |
+| recovery-14 | loss | `paused_writer_overwrites_later_backup` | [Fixed](bugs/recovery-14-paused-writer.md) |
+| recovery-15 | wrong | `forced_cluster_ignores_added_members` | [Fixed](bugs/recovery-15-added-members-not-asked.md) |
+| reports-1 | hang | `stale_nat_entry_stops_cluster` | Open, not attempted |
+| reports-2 | hang | `one_untrusted_replica_ends_subscription` | Open, not attempted |
+| reports-3 | hang | `slow_archive_starves_subscriptions` | Open, not attempted |
+| reports-4 | hang | `connector_forgets_new_members` | Open, not attempted |
+| reports-5 | hang | `python_aborts_at_exit_with_daemon_subscriber` | [Fixed](bugs/reports-5-abort-at-exit.md) |
+| reports-6 | other | `retention_by_age_keeps_small_log` | Open, not attempted |
+| reports-7 | hang | `bad_name_of_one_replica_blocks_starts` | Open, not attempted |
+| reports-8 | wrong | `tail_fails_for_retained_records` | [Fixed](bugs/reports-8-tail-trimmed.md) |
+| reports-9 | other | `suspended_client_gets_session_error` | Open, not attempted |
+| storage-1 | hang | `xfs_chunk_file_cannot_grow` | Open, not attempted |
+| storage-2 | loss | `lagging_replica_counts_as_history_copy` | [Fixed](bugs/storage-2-lagging-replica-counts-as-copy.md) |
+| storage-3 | hang | `full_ledger_replica_ignores_deletion` | Partly fixed, without a deterministic test |
+| storage-4 | hang | `pipeline_spends_reserve_of_full_disks` | Open, not attempted |
+| storage-5 | hang | `transient_read_errors_fill_disk` | [Fixed](bugs/storage-5-repairs-fill-disk.md) |
+| storage-6 | other | `history_scrubber_never_ends_pass` | [Fixed](bugs/storage-6-history-scrubber-never-ends-pass.md) |
+| storage-7 | hang | `delete_history_keeps_last_checkpoint_interval` | Open, not attempted |
+| storage-8 | hang | `sparse_copy_leaves_no_reserve` | Open, not attempted |
+| storage-9 | other | `view_change_drops_checkpoint_of_trim` | Open, not attempted |
+| storage-10 | hang | `full_backups_stop_working_primary` | Open, not attempted |
+| storage-11 | wrong | `deleted_history_files_go_unnoticed` | [Fixed](bugs/storage-11-deleted-history-files.md) |
+| admin-1 | loss | `late_delete_of_prune_destroys_later_backup` | [Fixed](bugs/admin-1-late-deletion.md) |
+| admin-2 | loss | `forced_cluster_discards_unimported_transfers` | [Fixed](bugs/admin-2-unimported-transfers-dropped.md) |
+| admin-3 | loss | `import_skips_log_of_stopped_replica` | [Fixed](bugs/admin-3-import-skips-stopped-replica.md) |
+| admin-4 | loss | `forced_cluster_drops_intact_entries` | [Fixed](bugs/admin-4-survivors-judged-alone.md) |
+| admin-5 | wrong | `partial_archive_outage_is_reported_as_loss` | [Fixed](bugs/admin-5-partial-archive-outage.md) |
+| admin-6 | hang | `added_zone_makes_every_voter_necessary` | [Fixed](bugs/admin-6-every-voter-is-necessary.md) |
+| admin-7 | hang | `forced_cluster_needs_old_host_names` | [Fixed](bugs/admin-7-old-host-names-needed.md) |
+| admin-8 | hang | `damaged_retained_entry_blocks_backups` | [Fixed](bugs/admin-8-damaged-entry-blocks-backups.md) |
+| admin-9 | loss | `upload_recreates_missing_archive_root` | [Fixed](bugs/admin-9-recreated-archive-root.md) |
+| admin-10 | hang | `import_waits_for_damaged_entry` | Open, not attempted |
+| admin-11 | wrong | `removal_with_old_file_reports_failure` | [Fixed](bugs/admin-11-removal-with-outdated-file.md) |
+| admin-4b | loss | `forced_cluster_ignores_intact_chunks` | [Fixed](bugs/admin-4-survivors-judged-alone.md) |
+| admin-12 | loss | `demotion_leaves_voters_without_history` | [Fixed](bugs/admin-12-voters-without-history.md) |
+| admin-13 | loss | `concurrent_retention_commands_lose_a_limit` | [Fixed](bugs/admin-13-concurrent-retention.md) |
+| admin-14 | loss | `backup_succeeds_across_unmount` | [Fixed](bugs/admin-14-unmounted-backup.md) |
+| admin-15 | wrong | `verify_reports_pruned_files_as_damaged` | [Fixed](bugs/admin-15-verify-during-prune.md) |
+| boots-1 | loss | `restarts_forget_replaced_process` | Open, not attempted |
+| boots-2 | loss | `replaced_resumed_process_votes` | Open, not attempted |
+| boots-3 | hang | `replacement_of_only_voter_does_not_restart` | Open, not attempted |
+| boots-4 | hang | `simultaneous_restarts_are_not_resumed` | Open, not attempted |
+| callers-1 | wrong | `past_balance_reports_account_as_missing` | [Fixed](bugs/callers-1-past-balance-denies-account.md) |
+| callers-2 | wrong | `export_from_future_time_prints_earlier_transfers` | [Fixed](bugs/callers-2-export-from-future-time.md) |
+| callers-3 | wrong | `deletion_of_no_transfer_removes_later_balances` | [Fixed](bugs/callers-3-deletion-by-time-removes-later-ops.md) |
+| callers-4 | hang | `python_polling_subscription_stays_on_isolated_replica` | [Fixed](bugs/callers-4-polled-subscription.md) |
+| callers-5 | hang | `trimmed_error_names_removed_op` | Open, not attempted |
+| callers-6 | other | `export_asks_isolated_replicas_for_every_page` | Open, not attempted |
+| callers-7 | other | `reads_stay_on_two_isolated_replicas` | Open, not attempted |
+| callers-8 | other | `paused_client_gets_session_expired` | Open, not attempted |
+| callers-9 | other | `python_subscription_blocks_event_loop` | [Fixed](bugs/callers-9-blocked-event-loop.md) |
+| callers-10 | wrong | `small_appends_fail_after_lower_request_limit` | [Fixed](bugs/callers-10-lowered-request-limit.md) |
+| callers-11 | other | `failed_output_hides_executed_write` | [Fixed](bugs/callers-11-failed-output.md) |
+| callers-12 | hang | `nested_state_overflows_stack` | [Fixed](bugs/callers-12-nested-state-overflows-stack.md) |
+| callers-13 | wrong | `export_prints_deleted_transfers` | [Fixed](bugs/callers-13-export-prints-deleted-transfers.md) |
+| callers-14 | hang | `tail_of_isolated_replica_ignores_timeout` | Open, not attempted |
+| callers-15 | wrong | `python_append_stores_utf32_and_pointers` | [Fixed](bugs/callers-15-text-buffers.md) |
+| callers-16 | other | `ledger_reads_exceed_request_limit` | [Fixed](bugs/callers-16-queries-exceed-request-limit.md) |
+| callers-17 | wrong | `python_past_balance_has_current_timestamp` | Open after an attempt: the timestamp is not stored |
+| callers-18 | other | `window_is_not_shortened_after_reset` | Open, not attempted |
+| callers-19 | wrong | `python_read_is_not_retried_until_awaited` | [Fixed](bugs/callers-19-unpolled-read.md) |
+| core-1 | wrong | `resumed_primary_uses_time_of_its_pause` | [Fixed](bugs/core-1-time-of-a-pause.md) |
+| core-2 | hang | `view_changes_prevent_recovery_of_empty_replica` | Open, not attempted |
+| core-3 | hang | `change_without_linked_quorum_stops_cluster` | [Fixed](bugs/core-3-change-without-linked-quorum.md) |
+| core-4 | hang | `slow_disks_never_finish_view_change` | Open, not attempted |
+| core-5 | other | `membership_change_on_slow_disks_starts_view` | Open, not attempted |
+| disks-1 | hang | `full_disks_block_replacement` | [Fixed](bugs/disks-1-full-disks-block-replacement.md) |
+| disks-2 | loss | `pause_hides_missing_archive_object` | [Fixed](bugs/disks-2-pause-hides-missing-object.md) |
+| disks-3 | loss | `offline_backup_stops_at_damaged_header` | [Fixed](bugs/live-scan-ends-at-damaged-header.md) |
+| disks-4 | loss | `replacement_discards_unimported_transfers` | [Fixed](bugs/disks-4-replacement-discards-unimported-log.md) |
+| disks-5 | loss | `read_errors_allow_removal_of_last_copy` | [Fixed](bugs/disks-5-read-errors-remove-last-copy.md) |
+| disks-6 | loss | `misread_chunk_index_is_overwritten` | [Fixed](bugs/disks-6-misread-metadata.md) |
+| final-1 | loss | `backup_of_short_log_omits_transfers` | Open, not attempted |
+| followup-1 | hang | `fixed_hasher_state_stops_replicas` | Open for maps written as pairs, after an attempt |
+| followup-2 | loss | `old_log_is_converted_silently` | Open: the stored entries cannot show the change |
+| followup-3 | other | `set_tag_diverges_after_upgrade` | [Fixed](bugs/followup-3-set-tag-diverges-after-upgrade.md) |
+| followup-4 | hang | `alias_of_skipped_field_stops_replica` | [Fixed](bugs/followup-4-alias-of-skipped-field.md) |
+| followup-5 | loss | `flattened_hash_map_hides_sorted_list` | Open, not attempted |
+| followup-6 | wrong | `flattened_reply_is_silently_sorted` | Open, not attempted |
+| history-1 | loss | `backup_ends_silently_at_damage_across_checkpoint` | [Fixed](bugs/history-1-backup-ends-at-damage.md) |
+| history-2 | other | `prune_breaks_restore_of_kept_backup` | [Fixed](bugs/history-2-prune-fails-restore.md) |
+| history-3 | wrong | `failed_deletion_claims_no_effect` | [Fixed](bugs/history-3-failed-deletion-claims-no-effect.md) |
+| history-4 | wrong | `overlapping_deletions_swap_results` | [Fixed](bugs/history-4-overlapping-deletions.md) |
+| history-5 | other | `prune_keeps_trimmed_records_after_new_catalog` | [Fixed](bugs/history-5-new-catalog-restarts-generations.md) |
+| history-6 | loss | `slow_backup_ends_silently_at_checkpoint` | [Fixed](bugs/history-6-slow-backup-ends-early.md) |
+| history-7 | loss | `interrupted_conversion_hides_later_backups` | [Fixed](bugs/history-7-interrupted-conversion.md) |
+| history-8 | other | `deletion_imports_deleted_transfers` | [Fixed](bugs/history-8-deletion-imports-deleted-transfers.md) |
+| upgrades-1 | loss | `restore_trims_unimported_log` | [Fixed](bugs/upgrades-1-restore-trims-required-log.md) |
+| upgrades-2 | loss | `backup_omits_unimported_transfers` | [Fixed](bugs/upgrades-2-backup-omits-required-log.md) |
+| upgrades-3 | loss | `transfer_discards_unimported_log` | Open, not attempted |
+| upgrades-4 | wrong | `forced_cluster_replays_restored_log_from_op_zero` | [Fixed](bugs/upgrades-4-restored-log-attached-to-op-zero.md) |
+| upgrades-5 | other | `restore_fails_for_optional_log` | [Fixed](bugs/upgrades-5-restore-fails-for-optional-log.md) |
+| upgrades-6 | hang | `full_disk_blocks_deletion_before_import` | Open, not attempted |
+| upgrades-7 | hang | `full_disk_blocks_export_before_import` | Open, not attempted |
+| values-1 | loss | `replay_skips_acknowledged_request` | [Fixed](bugs/values-1-replay-skips-request.md) |
+| values-2 | loss | `hashed_pairs_decode_at_random` | [Fixed](bugs/values-2-request-decodes-at-random.md) |
+| values-3 | loss | `marker_is_not_written_at_start` | [Fixed](bugs/values-3-late-archive-marker.md) |
+| values-4 | loss | `list_of_variants_is_silently_sorted` | [Fixed](bugs/values-4-variants-are-sorted.md) |
+| values-5 | hang | `reordered_fields_in_set_stop_replicas` | [Fixed](bugs/values-5-reordered-fields-in-set.md) |
+| values-6 | other | `borrowed_cow_is_refused` | [Fixed](bugs/values-6-borrowed-cow-is-refused.md) |
+| values-7 | other | `fixed_hasher_is_refused` | [Fixed](bugs/values-7-fixed-hasher-is-refused.md) |
+
+## The cost of the fixes
+
+`fernhollow bench scenarios/mission.toml --max-duration-s 30` ran alternately on an idle 32-core virtual machine. Every answer was verified.
+The median rose by about 0.5 ms. The likely cause is the sync marker of limits-5, a second synchronous write; it was not measured alone.
+
+| Commit | p50 (ms) | p99 (ms) |
+|---|---|---|
+| `a31b98e` | 7.7, 7.7, 7.3 | 13.4, 11.4, 10.7 |
+| `e64171d` | 8.1, 7.9, 8.2 | 11.7, 11.8, 12.2 |
