@@ -397,11 +397,12 @@ impl TypedStateMachine for RouteService {
     fn answer_query(&self, (): ()) {}
 }
 
+fn encode_old_input(value: impl Value) -> Vec<u8> {
+    [&encode_value(&value, Vec::new()).unwrap()[..], b"\xffvsr2\xc0\x9e\xfe"].concat()
+}
+
 #[test]
 fn converted_request_of_the_second_format_replays_with_its_old_reply() {
-    fn encode_old_input(value: impl Value) -> Vec<u8> {
-        [&encode_value(&value, Vec::new()).unwrap()[..], b"\xffvsr2\xc0\x9e\xfe"].concat()
-    }
     let routes = vec![Route::Wire, Route::Card, Route::Wire];
     let validate_replay = RouteService.get_replay_validator().unwrap();
     assert!(validate_replay(&encode_input(&routes).unwrap(), 1).is_err());
@@ -455,22 +456,9 @@ fn flattened_map_in_a_state_may_be_rehashed_but_not_sorted() {
         #[serde(flatten)]
         entries: T,
     }
-    #[derive(Deserialize)]
-    #[serde(from = "BTreeMap<String, u64>")]
-    struct Queue(Vec<(String, u64)>);
-    impl From<BTreeMap<String, u64>> for Queue {
-        fn from(entries: BTreeMap<String, u64>) -> Self {
-            Self(entries.into_iter().collect())
-        }
-    }
-    impl Serialize for Queue {
-        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-            serializer.collect_map(self.0.iter().cloned())
-        }
-    }
     let mut entries = Balances::with_capacity_and_hasher(1000, Default::default());
     entries.extend((0..20).map(|index| (format!("account-{index}"), index)));
-    let queue = Flattened { total: 0, entries: Queue(entries.clone().into_iter().collect()) };
+    let queue = Flattened { total: 0, entries: SortedQueue(entries.clone().into_iter().collect()) };
     assert!(write_checkpoint(&queue, CURRENT_FORMAT).is_err());
     let state = Flattened { total: 0, entries };
     assert_eq!(write_checkpoint(&state, CURRENT_FORMAT).unwrap().read_value(), Ok(state));
@@ -488,24 +476,126 @@ fn set_is_checkpointed_in_the_format_of_the_log() {
     }
 }
 
+/// A map that is written as pairs, which hides its type.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
+struct Pairs<M: Clone + FromIterator<(u64, u64)> + IntoIterator<Item = (u64, u64)>>(M);
+
+impl<M: Clone + FromIterator<(u64, u64)> + IntoIterator<Item = (u64, u64)>> From<Vec<(u64, u64)>>
+    for Pairs<M>
+{
+    fn from(pairs: Vec<(u64, u64)>) -> Self {
+        Self(pairs.into_iter().collect())
+    }
+}
+
+impl<M: Clone + FromIterator<(u64, u64)> + IntoIterator<Item = (u64, u64)>> From<Pairs<M>>
+    for Vec<(u64, u64)>
+{
+    fn from(pairs: Pairs<M>) -> Self {
+        pairs.0.into_iter().collect()
+    }
+}
+
+/// Returns a map whose order changes in a decoding, because its capacity does.
+fn create_fixed_hasher_pairs() -> Pairs<HashMap<u64, u64, BuildHasherDefault<DefaultHasher>>> {
+    let mut map = HashMap::with_capacity_and_hasher(1000, Default::default());
+    map.extend((0..20).map(|key| (key, key)));
+    Pairs(map)
+}
+
 /// An open bug: these pairs cannot be told from a `Vec` that its `Deserialize` reorders.
 #[test]
 #[should_panic(expected = "the order of stored elements")]
 fn pairs_of_a_hash_map_with_a_fixed_hasher_are_checkpointed() {
-    #[derive(Clone, Serialize, Deserialize)]
-    #[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
-    struct Balances(HashMap<u64, u64, BuildHasherDefault<DefaultHasher>>);
-    impl From<Vec<(u64, u64)>> for Balances {
-        fn from(pairs: Vec<(u64, u64)>) -> Self {
-            Self(pairs.into_iter().collect())
+    write_checkpoint(&create_fixed_hasher_pairs(), CURRENT_FORMAT).unwrap();
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Order<H, L> {
+    hops: H,
+    #[serde(flatten)]
+    labels: L,
+}
+
+/// A list that is written as a map, and sorted by its `Deserialize`.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(from = "BTreeMap<String, u64>")]
+struct SortedQueue(Vec<(String, u64)>);
+
+impl From<BTreeMap<String, u64>> for SortedQueue {
+    fn from(entries: BTreeMap<String, u64>) -> Self {
+        Self(entries.into_iter().collect())
+    }
+}
+
+impl Serialize for SortedQueue {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.0.iter().cloned())
+    }
+}
+
+fn create_entries<T: FromIterator<(String, u64)>>(keys: &str) -> T {
+    keys.chars().map(|key| (key.to_string(), 0)).collect()
+}
+
+#[test]
+fn hidden_hash_map_does_not_exempt_a_stored_list_from_the_order_check() {
+    type Labels = HashMap<String, u64>;
+    type Hashed = Pairs<HashMap<u64, u64>>;
+    type Sorted = Pairs<BTreeMap<u64, u64>>;
+    let labels: Labels = create_entries("abcdefgh");
+    let hashed: Hashed = Pairs((0..20).map(|key| (key, key)).collect());
+    let list = vec![(3, 0), (1, 0), (2, 0)];
+
+    let stored = Order { hops: list.clone(), labels };
+    assert_refused::<Order<BTreeSet<(u64, u64)>, Labels>>(stored.clone(), "order");
+    assert_refused::<Order<Sorted, Labels>>(stored, "order");
+    assert_refused::<(Hashed, Sorted)>((hashed.clone(), list.clone()), "order");
+    assert_eq!(convert_value((hashed.clone(), list.clone())), Ok((hashed, list)));
+}
+
+#[test]
+fn hidden_hash_map_does_not_exempt_a_sent_list_from_the_order_check() {
+    for label_keys in ["ab", "abc", "abcd", "abcdefgh"].repeat(50) {
+        for (hop_keys, is_valid) in [("cab", false), ("abc", true)] {
+            let labels: HashMap<_, _> = create_entries(label_keys);
+            let order = Order { hops: SortedQueue(create_entries(hop_keys)), labels };
+            assert_eq!(encode_input(&order).is_ok(), is_valid, "{order:?}");
+            assert_eq!(write_checkpoint(&order, CURRENT_FORMAT).is_ok(), is_valid, "{order:?}");
         }
     }
-    impl From<Balances> for Vec<(u64, u64)> {
-        fn from(balances: Balances) -> Self {
-            balances.0.into_iter().collect()
-        }
+}
+
+#[test]
+fn flattened_list_that_is_decoded_in_sorted_order_is_not_encoded() {
+    for (keys, is_valid) in [("ba", false), ("cab", false), ("abc", true)] {
+        let labels = SortedQueue(create_entries(keys));
+        assert_eq!(encode_input(&Tagged::Account(labels.clone())).is_ok(), is_valid, "{keys}");
+        assert_eq!(encode_input(&Order { hops: (), labels }).is_ok(), is_valid, "{keys}");
     }
-    let mut balances = Balances((0..20).map(|key| (key, key)).collect());
-    balances.0.reserve(1000);
-    write_checkpoint(&balances, CURRENT_FORMAT).unwrap();
+}
+
+#[test]
+fn reordered_reply_of_the_second_format_replays_without_an_error() {
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
+    struct QueueService;
+    impl TypedStateMachine for QueueService {
+        const NAME: &'static str = "test";
+
+        type Request = ();
+        type Reply = SortedQueue;
+        type Query = ();
+        type Answer = ();
+
+        fn apply_request(&mut self, _: &ApplyContext, (): ()) -> SortedQueue {
+            SortedQueue(create_entries("ba"))
+        }
+
+        fn answer_query(&self, (): ()) {}
+    }
+    let context = ApplyContext::new(Default::default(), Default::default());
+    let expected = encode_value(&SortedQueue(create_entries("ba")), vec![3]).unwrap();
+    assert_eq!(QueueService.apply(&context, &encode_old_input(())), expected);
+    assert_ne!(QueueService.apply(&context, &encode_input(&()).unwrap()), expected);
 }

@@ -13,9 +13,11 @@ use super::manifest::{Section, read_pinned_bytes, store_pinned_bytes};
 use super::reader::Checkpoint;
 use super::store::{CheckpointError, MAX_CHUNK_SIZE};
 use super::writer::CheckpointWriter;
+use crate::executor::read_checkpoint_format;
 use crate::format::{FIRST_FORMAT, SECOND_FORMAT};
 use crate::value::{
-    SetEncoding, decode_postcard, decode_state, encode_value, encode_with_sets, verify_state,
+    SetEncoding, decode_postcard, decode_second_format_state, decode_state, encode_value,
+    encode_with_sets, verify_state,
 };
 
 const FIRST_KEY: u128 = 1 << 32;
@@ -76,6 +78,12 @@ impl Checkpoint {
         self.iter_section(section, FIRST_KEY..=u128::MAX).next().is_none()
     }
 
+    /// A checkpoint that a test has written without an executor names no format.
+    fn has_earlier_format(&self) -> Result<bool, CheckpointError> {
+        let has_executor = self.iter_section(Section::Executor, 0..=u128::MAX).next().is_some();
+        Ok(has_executor && read_checkpoint_format(self)? <= SECOND_FORMAT)
+    }
+
     pub(crate) fn read_section<T: Serialize + DeserializeOwned>(
         &self,
         section: Section,
@@ -84,8 +92,17 @@ impl Checkpoint {
         for (_, id) in self.iter_section(section, 0..=u128::MAX) {
             bytes.extend_from_slice(&read_pinned_bytes(&*self.store, id)?);
         }
-        let decode = if self.has_first_format(section) { decode_postcard } else { decode_state };
-        decode(&bytes).map_err(|cause| {
+        let result = if self.has_first_format(section) {
+            decode_postcard(&bytes)
+        } else {
+            match decode_state(&bytes) {
+                Err(_) if section == Section::Value && self.has_earlier_format()? => {
+                    decode_second_format_state(&bytes)
+                }
+                result => result,
+            }
+        };
+        result.map_err(|cause| {
             let type_name = type_name::<T>();
             CheckpointError::Fatal(format!("the checkpoint's value is not a {type_name}: {cause}"))
         })
@@ -94,18 +111,46 @@ impl Checkpoint {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::{BTreeMap, BTreeSet, HashSet};
+    use std::hash::{BuildHasherDefault, DefaultHasher};
     use std::sync::Arc;
 
     use serde::Deserialize;
 
     use super::*;
     use crate::checkpoint::{ChunkId, MemoryChunkStore};
+    use crate::format::CURRENT_FORMAT;
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     struct Limit {
         #[serde(skip_serializing_if = "Option::is_none")]
         maximum: Option<u8>,
         count: u8,
+    }
+
+    #[test]
+    fn second_format_is_restored_in_the_order_of_its_type() {
+        type Set = HashSet<u64, BuildHasherDefault<DefaultHasher>>;
+        #[derive(Debug, PartialEq, Deserialize)]
+        struct Accounts(Set);
+        impl Serialize for Accounts {
+            fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                Vec::from_iter(&self.0).serialize(serializer)
+            }
+        }
+        let initial = Checkpoint::new(Arc::new(MemoryChunkStore::default()));
+        for format in [SECOND_FORMAT, CURRENT_FORMAT] {
+            let mut writer = CheckpointWriter::new(&initial);
+            writer.set_format(format);
+            writer.write_value(&Vec::from_iter((0..20_u64).rev())).unwrap();
+            let executor_state = BTreeMap::from([("format".to_owned(), format)]);
+            writer.write_section(Section::Executor, &executor_state).unwrap();
+            let (checkpoint, _) = writer.finish_checkpoint().unwrap();
+
+            let expected = (format == SECOND_FORMAT).then(|| Accounts((0..20).collect()));
+            assert_eq!(checkpoint.read_value().ok(), expected);
+            assert!(checkpoint.read_value::<BTreeSet<u64>>().is_err());
+        }
     }
 
     #[test]

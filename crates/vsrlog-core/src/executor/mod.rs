@@ -23,6 +23,7 @@ use self::preparation::{PREPARATION_GROUP_SIZE, PreparedRequests};
 pub use self::reads::DeferredRead;
 use self::reads::PendingJobs;
 use self::state::ExecutorState;
+pub(crate) use self::state::read_checkpoint_format;
 use crate::age::TimeSteps;
 use crate::checkpoint::{
     Checkpoint, CheckpointDescriptor, CheckpointError, CheckpointJob, CheckpointWriter,

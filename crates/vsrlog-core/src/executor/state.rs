@@ -105,3 +105,8 @@ impl ExecutorState {
         })
     }
 }
+
+/// Returns the format that the log had selected at the op of `checkpoint`.
+pub(crate) fn read_checkpoint_format(checkpoint: &Checkpoint) -> Result<u32, CheckpointError> {
+    ExecutorState::read_from(checkpoint).map(|state| state.format)
+}

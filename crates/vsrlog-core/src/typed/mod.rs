@@ -16,7 +16,8 @@ use crate::checkpoint::{Checkpoint, CheckpointError, Snapshot, capture_value};
 use crate::client::Execution;
 use crate::state_machine::{ApplyContext, RequestValidator, StateMachine};
 use crate::value::{
-    SetEncoding, decode_second_format, decode_untrusted, decode_value, encode_message,
+    decode_second_format, decode_untrusted, decode_value, encode_message,
+    encode_second_format_reply,
 };
 
 /// Tells an input from one of release 0.1.0, which ends with a checksum.
@@ -93,11 +94,10 @@ impl Outcome<()> {
 
 /// Encodes a request or a query. Fails if a replica would decode another value than `value`.
 pub fn encode_input<T: Serialize + DeserializeOwned>(value: &T) -> Result<Vec<u8>, EncodingError> {
-    let mut bytes =
-        encode_message(value, Vec::new(), SetEncoding::Tagged).map_err(|error| EncodingError {
-            message: format!("the client cannot encode a {}: {error}", type_name::<T>()),
-            execution: Execution::NotExecuted,
-        })?;
+    let mut bytes = encode_message(value, Vec::new()).map_err(|error| EncodingError {
+        message: format!("the client cannot encode a {}: {error}", type_name::<T>()),
+        execution: Execution::NotExecuted,
+    })?;
     bytes.extend_from_slice(INPUT_SUFFIX);
     Ok(bytes)
 }
@@ -173,14 +173,14 @@ fn process_input<I, O: Serialize + DeserializeOwned>(
         return Outcome::InvalidInput(message.to_owned()).encode();
     };
     let output = process(input);
-    let set_encoding = if bytes.ends_with(INPUT_SUFFIX) {
-        SetEncoding::Tagged
+    let encode_output = if bytes.ends_with(INPUT_SUFFIX) {
+        encode_message
     } else if bytes.ends_with(SECOND_FORMAT_SUFFIX) {
-        SetEncoding::Sequence
+        encode_second_format_reply
     } else {
         return first_format::encode_output(output);
     };
-    encode_message(&output, Outcome::Encoded.encode(), set_encoding).unwrap_or_else(|_| {
+    encode_output(&output, Outcome::Encoded.encode()).unwrap_or_else(|_| {
         Outcome::InvalidOutput(
             "the replica cannot encode its Reply or Answer so that it decodes to the same value"
                 .to_owned(),

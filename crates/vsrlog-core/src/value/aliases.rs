@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::mem::discriminant;
 
-use super::encoder::EncodingTrace;
+use super::trace::EncodingTrace;
 
 type Name = &'static str;
 

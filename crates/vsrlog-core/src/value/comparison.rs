@@ -9,11 +9,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::ValueError;
 use super::decoder::DecodingTrace;
 use super::document::{Document, Node, Position};
-use super::encoder::EncodingTrace;
 use super::fingerprint::{hash_bytes, mix_hashes};
-use super::order::OrderCheck;
+use super::trace::{CollectionKind, EncodingTrace};
 
 type Result<T = ()> = std::result::Result<T, ValueError>;
+
+/// The collections that may have another order although their type does not show it. So may all that
+/// they contain, because elements are matched by a hash without order. A `BTreeSet` is never exempt.
+#[derive(Clone, Copy)]
+pub(super) enum OrderExemption<'a> {
+    Paths(&'a BTreeSet<u64>),
+    All,
+}
 
 /// The bytes that were decoded, and the encoding of the result.
 pub(super) struct Comparison<'a> {
@@ -21,7 +28,7 @@ pub(super) struct Comparison<'a> {
     decoding: &'a DecodingTrace,
     restored: Document<'a>,
     encoding: &'a EncodingTrace,
-    order_check: OrderCheck,
+    exemption: OrderExemption<'a>,
     /// The fields, string keys and variants that lead to the current value.
     path: Vec<&'a str>,
 }
@@ -31,9 +38,9 @@ impl<'a> Comparison<'a> {
     pub(super) fn check_encodings(
         (stored, decoding): (Document<'a>, &'a DecodingTrace),
         (restored, encoding): (Document<'a>, &'a EncodingTrace),
-        order_check: OrderCheck,
+        exemption: OrderExemption<'a>,
     ) -> Result {
-        let mut this = Self { stored, decoding, restored, encoding, order_check, path: Vec::new() };
+        let mut this = Self { stored, decoding, restored, encoding, exemption, path: Vec::new() };
         match this.check_value(Position::Offset(0), Position::Offset(0)) {
             Err(error) if !this.path.is_empty() => {
                 Err(ValueError::new(format_args!("{error}, in `{}`", this.path.join("."))))
@@ -43,6 +50,21 @@ impl<'a> Comparison<'a> {
     }
 
     fn check_value(&mut self, stored: Position<'a>, restored: Position<'a>) -> Result {
+        let outer_exemption = self.exemption;
+        if let OrderExemption::Paths(paths) = outer_exemption
+            && !paths.is_empty()
+            && let Some(collection) = self.encoding.find_collection(restored)
+            && collection.kind == CollectionKind::Other
+            && paths.contains(&collection.path)
+        {
+            self.exemption = OrderExemption::All;
+        }
+        let result = self.check_nodes(stored, restored);
+        self.exemption = outer_exemption;
+        result
+    }
+
+    fn check_nodes(&mut self, stored: Position<'a>, restored: Position<'a>) -> Result {
         let nodes = (self.stored.read_node(stored)?, self.restored.read_node(restored)?);
         if matches!(nodes.0, Node::Scalar(..) | Node::String(_) | Node::Bytes(_))
             && nodes.0 == nodes.1
@@ -129,9 +151,16 @@ impl<'a> Comparison<'a> {
         restored_keys: &[Position<'a>],
         (stored, restored): (Position<'a>, Position<'a>),
     ) -> Result<Vec<Option<usize>>> {
-        let is_unordered = self.order_check == OrderCheck::Disabled
-            || self.encoding.is_unordered(restored)
-            || self.stored.is_set(stored) && self.restored.is_set(restored);
+        let is_unordered = match self.encoding.find_collection(restored).map(|it| it.kind) {
+            Some(CollectionKind::BTreeSet) => {
+                self.stored.is_set(stored) && self.restored.is_set(restored)
+            }
+            Some(CollectionKind::Other | CollectionKind::Tuple) | None => {
+                matches!(self.exemption, OrderExemption::All)
+            }
+            // A `BTreeMap` must be able to replace a `HashMap`, which makes a state nondeterministic.
+            Some(_) => true,
+        };
         if !is_unordered {
             return Ok((0..keys.len())
                 .map(|it| (it < restored_keys.len()).then_some(it))

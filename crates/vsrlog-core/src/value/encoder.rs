@@ -1,40 +1,17 @@
 //! Writes a value. Equal values yield equal bytes, on any machine.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::any::type_name;
+use std::collections::BTreeMap;
 
 use serde::ser::{self, Serialize};
 
-use super::document::Position;
-use super::order::{get_base_name, is_hashed};
+use super::fingerprint::{hash_bytes, mix_hashes};
+use super::order::get_base_name;
+use super::trace::{Collection, CollectionKind, EncodingTrace};
 use super::{MAX_ENCODED_DEPTH, NEW_NAME, SetEncoding, ValueError, tag};
 
 type Name = &'static str;
 type Result<T = ()> = std::result::Result<T, ValueError>;
-
-/// What a type has revealed beyond its bytes.
-#[derive(Default)]
-pub(super) struct EncodingTrace {
-    /// In ascending order.
-    unordered_offsets: Vec<usize>,
-    /// The offset of a struct, and a field that `skip_serializing_if` has omitted from it.
-    skipped_fields: BTreeSet<(usize, Name)>,
-    skipped_names: BTreeSet<Name>,
-}
-
-impl EncodingTrace {
-    /// Returns whether the parts of the value at `position` are identified by key, and not by index.
-    pub(super) fn is_unordered(&self, position: Position<'_>) -> bool {
-        position.is_among(&self.unordered_offsets)
-    }
-
-    pub(super) fn is_skipped_anywhere(&self, name: &str) -> bool {
-        self.skipped_names.contains(name)
-    }
-
-    pub(super) fn has_skipped_field(&self, position: Position<'_>, name: &str) -> bool {
-        matches!(position, Position::Offset(offset) if self.skipped_fields.contains(&(offset, name)))
-    }
-}
 
 pub(super) struct Encoder {
     bytes: Vec<u8>,
@@ -45,11 +22,21 @@ pub(super) struct Encoder {
     set_encoding: SetEncoding,
     depth: usize,
     trace: Option<EncodingTrace>,
+    /// The [path](Collection::path) of the next value, if there is a `trace`.
+    path: u64,
 }
 
 impl Encoder {
     pub(super) fn new(bytes: Vec<u8>, set_encoding: SetEncoding) -> Self {
-        Self { bytes, names: BTreeMap::new(), name_count: 0, set_encoding, depth: 0, trace: None }
+        Self {
+            bytes,
+            names: BTreeMap::new(),
+            name_count: 0,
+            set_encoding,
+            depth: 0,
+            trace: None,
+            path: 0,
+        }
     }
 
     pub(super) fn encode_with_trace(value: &impl Serialize) -> Result<(Vec<u8>, EncodingTrace)> {
@@ -121,28 +108,30 @@ impl Encoder {
     fn begin_variant(&mut self, tag: u8, variant: Name) -> Result<&mut Self> {
         self.bytes.push(tag);
         self.write_name(variant)?;
+        self.set_path(self.path, || hash_bytes(variant));
         Ok(self)
     }
 
     #[inline]
-    fn begin_compound(&mut self, tag: u8) -> Result<CompoundEncoder<'_>> {
-        // A struct with a flattened field is written as a map.
-        self.begin_collection(tag, || tag != tag::SEQUENCE)
+    fn set_path(&mut self, parent_path: u64, hash_component: impl FnOnce() -> u64) {
+        if self.trace.is_some() {
+            self.path = mix_hashes(parent_path, hash_component());
+        }
     }
 
     #[inline]
     fn begin_collection(
         &mut self,
         tag: u8,
-        is_unordered: impl FnOnce() -> bool,
+        get_kind: impl FnOnce() -> CollectionKind,
     ) -> Result<CompoundEncoder<'_>> {
         self.increase_depth()?;
-        let start = self.bytes.len();
-        if let Some(trace) = self.trace.as_mut().filter(|_| is_unordered()) {
-            trace.unordered_offsets.push(start);
+        let (start, path) = (self.bytes.len(), self.path);
+        if let Some(trace) = &mut self.trace {
+            trace.collections.push(Collection { offset: start, path, kind: get_kind() });
         }
         self.bytes.push(tag);
-        Ok(CompoundEncoder { encoder: self, start })
+        Ok(CompoundEncoder { encoder: self, start, path, path_component: 0 })
     }
 }
 
@@ -256,15 +245,15 @@ impl<'a> ser::Serializer for &'a mut Encoder {
     }
 
     fn serialize_seq(self, _: Option<usize>) -> Result<CompoundEncoder<'a>> {
-        self.begin_compound(tag::SEQUENCE)
+        self.begin_collection(tag::SEQUENCE, || CollectionKind::Other)
     }
 
     fn serialize_tuple(self, _: usize) -> Result<CompoundEncoder<'a>> {
-        self.begin_compound(tag::SEQUENCE)
+        self.begin_collection(tag::SEQUENCE, || CollectionKind::Tuple)
     }
 
     fn serialize_tuple_struct(self, _: Name, _: usize) -> Result<CompoundEncoder<'a>> {
-        self.begin_compound(tag::SEQUENCE)
+        self.begin_collection(tag::SEQUENCE, || CollectionKind::Tuple)
     }
 
     fn serialize_tuple_variant(
@@ -274,17 +263,21 @@ impl<'a> ser::Serializer for &'a mut Encoder {
         variant: Name,
         _: usize,
     ) -> Result<CompoundEncoder<'a>> {
-        self.begin_variant(tag::VARIANT, variant)?.begin_compound(tag::SEQUENCE)
+        self.begin_variant(tag::VARIANT, variant)?
+            .begin_collection(tag::SEQUENCE, || CollectionKind::Tuple)
     }
 
-    fn serialize_map(self, _: Option<usize>) -> Result<CompoundEncoder<'a>> {
-        self.begin_compound(tag::MAP)
+    fn serialize_map(self, length: Option<usize>) -> Result<CompoundEncoder<'a>> {
+        // A struct with a flattened field has no `length`.
+        let get_kind = || length.map_or(CollectionKind::MergedMap, |_| CollectionKind::Entries);
+        self.begin_collection(tag::MAP, get_kind)
     }
 
     fn collect_seq<I: IntoIterator<Item: Serialize>>(self, elements: I) -> Result {
-        let compound = self.begin_collection(tag::SEQUENCE, is_hashed::<I>)?;
+        let mut compound =
+            self.begin_collection(tag::SEQUENCE, CollectionKind::classify_type::<I>)?;
         let name_count = compound.encoder.name_count;
-        elements.into_iter().try_for_each(|element| element.serialize(&mut *compound.encoder))?;
+        elements.into_iter().try_for_each(|element| compound.encode_part(|| 0, &element))?;
         if compound.encoder.name_count > name_count
             && compound.encoder.set_encoding == SetEncoding::Tagged
             && matches!(get_base_name::<I>(), "BTreeSet" | "HashSet")
@@ -298,9 +291,7 @@ impl<'a> ser::Serializer for &'a mut Encoder {
         self,
         entries: I,
     ) -> Result {
-        // A `BTreeMap` must be able to replace a `HashMap`, which makes a state nondeterministic.
-        let is_unordered = || is_hashed::<I>() || get_base_name::<I>() == "BTreeMap";
-        let mut compound = self.begin_collection(tag::MAP, is_unordered)?;
+        let mut compound = self.begin_collection(tag::MAP, CollectionKind::classify_type::<I>)?;
         for (key, value) in entries {
             ser::SerializeMap::serialize_entry(&mut compound, &key, &value)?;
         }
@@ -308,7 +299,7 @@ impl<'a> ser::Serializer for &'a mut Encoder {
     }
 
     fn serialize_struct(self, _: Name, _: usize) -> Result<CompoundEncoder<'a>> {
-        self.begin_compound(tag::STRUCT)
+        self.begin_collection(tag::STRUCT, || CollectionKind::Struct)
     }
 
     fn serialize_struct_variant(
@@ -318,7 +309,8 @@ impl<'a> ser::Serializer for &'a mut Encoder {
         variant: Name,
         _: usize,
     ) -> Result<CompoundEncoder<'a>> {
-        self.begin_variant(tag::VARIANT, variant)?.begin_compound(tag::STRUCT)
+        self.begin_variant(tag::VARIANT, variant)?
+            .begin_collection(tag::STRUCT, || CollectionKind::Struct)
     }
 
     /// `serde` buffers the content of flattened structs and tagged enums, and then always decodes it as
@@ -332,12 +324,25 @@ impl<'a> ser::Serializer for &'a mut Encoder {
 pub(super) struct CompoundEncoder<'a> {
     encoder: &'a mut Encoder,
     start: usize,
+    path: u64,
+    /// The number of a tuple's fields so far, or the hash of a map's last key if that is the name of a field.
+    path_component: u64,
 }
 
 impl CompoundEncoder<'_> {
+    #[inline]
+    fn encode_part<T: Serialize + ?Sized>(
+        &mut self,
+        hash_component: impl FnOnce() -> u64,
+        value: &T,
+    ) -> Result {
+        self.encoder.set_path(self.path, hash_component);
+        value.serialize(&mut *self.encoder)
+    }
+
     /// A sequence of bytes, such as a `Vec<u8>`, loses the tags of its elements.
     fn finish_compound(self) -> Result {
-        let Self { encoder, start } = self;
+        let Self { encoder, start, .. } = self;
         encoder.depth -= 1;
         let (elements, remainder) = encoder.bytes[start + 1..].as_chunks::<2>();
         if encoder.bytes[start] == tag::SEQUENCE
@@ -352,25 +357,18 @@ impl CompoundEncoder<'_> {
     }
 }
 
-macro_rules! implement_compounds {
-    ($($trait:ident { $($method:ident($($field:ident)?)),* })*) => {
+macro_rules! implement_sequences {
+    ($($trait:ident::$method:ident => $index_step:literal,)*) => {
         $(impl ser::$trait for CompoundEncoder<'_> {
             type Ok = ();
             type Error = ValueError;
 
-            $(#[inline]
-            fn $method<T: Serialize + ?Sized>(&mut self, $($field: Name,)? value: &T) -> Result {
-                $(self.encoder.write_name($field)?;)?
-                value.serialize(&mut *self.encoder)
+            #[inline]
+            fn $method<T: Serialize + ?Sized>(&mut self, value: &T) -> Result {
+                let index = self.path_component;
+                self.path_component += $index_step;
+                self.encode_part(|| index, value)
             }
-
-            $(fn skip_field(&mut self, $field: Name) -> Result {
-                if let Some(trace) = &mut self.encoder.trace {
-                    trace.skipped_fields.insert((self.start, $field));
-                    trace.skipped_names.insert($field);
-                }
-                Ok(())
-            })?)*
 
             fn end(self) -> Result {
                 self.finish_compound()
@@ -379,12 +377,67 @@ macro_rules! implement_compounds {
     };
 }
 
-implement_compounds! {
-    SerializeSeq { serialize_element() }
-    SerializeTuple { serialize_element() }
-    SerializeTupleStruct { serialize_field() }
-    SerializeTupleVariant { serialize_field() }
-    SerializeMap { serialize_key(), serialize_value() }
-    SerializeStruct { serialize_field(field) }
-    SerializeStructVariant { serialize_field(field) }
+implement_sequences! {
+    SerializeSeq::serialize_element => 0,
+    SerializeTuple::serialize_element => 1,
+    SerializeTupleStruct::serialize_field => 1,
+    SerializeTupleVariant::serialize_field => 1,
+}
+
+macro_rules! implement_structs {
+    ($($trait:ident),*) => {
+        $(impl ser::$trait for CompoundEncoder<'_> {
+            type Ok = ();
+            type Error = ValueError;
+
+            #[inline]
+            fn serialize_field<T: Serialize + ?Sized>(&mut self, field: Name, value: &T) -> Result {
+                self.encoder.write_name(field)?;
+                self.encode_part(|| hash_bytes(field), value)
+            }
+
+            fn skip_field(&mut self, field: Name) -> Result {
+                if let Some(trace) = &mut self.encoder.trace {
+                    trace.record_skipped_field(self.start, field);
+                }
+                Ok(())
+            }
+
+            fn end(self) -> Result {
+                self.finish_compound()
+            }
+        })*
+    };
+}
+
+implement_structs!(SerializeStruct, SerializeStructVariant);
+
+impl ser::SerializeMap for CompoundEncoder<'_> {
+    type Ok = ();
+    type Error = ValueError;
+
+    #[inline]
+    fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result {
+        let offset = self.encoder.bytes.len();
+        self.encode_part(|| 1, key)?;
+        self.path_component = 0;
+        // The key of a field or an internal tag is a `str`, and that of a collection is a reference.
+        if let Some(trace) = &mut self.encoder.trace
+            && type_name::<T>() == type_name::<str>()
+        {
+            trace.record_field_name(self.start, offset);
+            self.path_component = hash_bytes(&self.encoder.bytes[offset..]);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result {
+        let path_component = self.path_component;
+        self.encode_part(|| path_component, value)
+    }
+
+    fn end(self) -> Result {
+        self.finish_compound()
+    }
 }

@@ -9,7 +9,7 @@ use std::any::type_name;
 use serde::ser::{self, Serialize};
 
 use super::ValueError;
-use super::order::{KeyOrder, OrderCheck, is_hashed};
+use super::order::{OrderCheck, is_hashed};
 use crate::types::Checksum;
 
 type Name = &'static str;
@@ -77,9 +77,7 @@ impl Fingerprinter {
 #[inline]
 fn append_hash(hash: u64, part: u64, order_check: OrderCheck) -> u64 {
     match order_check {
-        OrderCheck::Strict
-        | OrderCheck::ExceptMergedMaps
-        | OrderCheck::ExceptUnsortedMergedMaps => mix_hashes(hash, part),
+        OrderCheck::Strict => mix_hashes(hash, part),
         OrderCheck::Disabled => hash.wrapping_add(part),
     }
 }
@@ -99,7 +97,7 @@ impl ser::Serializer for Fingerprinter {
     type SerializeTuple = Compound;
     type SerializeTupleStruct = Compound;
     type SerializeTupleVariant = Compound;
-    type SerializeMap = MapCompound;
+    type SerializeMap = Compound;
     type SerializeStruct = Compound;
     type SerializeStructVariant = Compound;
 
@@ -196,11 +194,8 @@ impl ser::Serializer for Fingerprinter {
         Ok(Compound::new(self, hash_variant(name, variant)))
     }
 
-    fn serialize_map(self, length: Option<usize>) -> Result<MapCompound> {
-        // A struct with a flattened field has no `length`.
-        let compound =
-            Compound { is_merged_map: length.is_none(), ..Compound::new(self, Method::Map as u64) };
-        Ok(MapCompound { unordered_hash: compound.hash, compound, key_order: KeyOrder::default() })
+    fn serialize_map(self, _: Option<usize>) -> Result<Compound> {
+        Ok(Compound::new(self, Method::Map as u64))
     }
 
     fn serialize_struct(self, name: Name, _: usize) -> Result<Compound> {
@@ -242,25 +237,19 @@ struct Compound {
     hash: u64,
     /// What identifies the next part: its index in a tuple, or the hash of its name or key.
     key: u64,
-    is_merged_map: bool,
     order_check: OrderCheck,
 }
 
 impl Compound {
     fn new(Fingerprinter(order_check): Fingerprinter, hash: u64) -> Self {
-        Self { hash, key: 0, is_merged_map: false, order_check }
+        Self { hash, key: 0, order_check }
     }
 
-    /// Returns the hash of the part.
-    fn add_part<T: Serialize + ?Sized>(&mut self, key: u64, value: &T) -> Result {
+    fn add_part<T: Serialize + ?Sized>(&mut self, key: u64, value: &T) -> Result<()> {
         let part = mix_hashes(key, compute_fingerprint(value, self.order_check)?);
-        let order_check = match self.order_check {
-            OrderCheck::ExceptMergedMaps if self.is_merged_map => OrderCheck::Disabled,
-            order_check => order_check,
-        };
-        self.hash = append_hash(self.hash, part, order_check);
+        self.hash = append_hash(self.hash, part, self.order_check);
         self.key = key;
-        Ok(part)
+        Ok(())
     }
 }
 
@@ -272,11 +261,11 @@ macro_rules! implement_compounds {
 
             fn $method<T: Serialize + ?Sized>(&mut self, $($field: Name,)? value: &T) -> Result<()> {
                 let $compound = self;
-                $compound.add_part($key, value).map(drop)
+                $compound.add_part($key, value)
             }
 
             $(fn skip_field(&mut self, $field: Name) -> Result<()> {
-                self.add_part(hash_bytes($field), &()).map(drop)
+                self.add_part(hash_bytes($field), &())
             })?
 
             fn end(self) -> Result {
@@ -295,38 +284,20 @@ implement_compounds! {
     SerializeStructVariant::serialize_field(compound, field) => hash_bytes(field),
 }
 
-struct MapCompound {
-    compound: Compound,
-    unordered_hash: u64,
-    /// That of the entries of a merged map, under [`OrderCheck::ExceptUnsortedMergedMaps`].
-    key_order: KeyOrder,
-}
-
-impl ser::SerializeMap for MapCompound {
+impl ser::SerializeMap for Compound {
     type Ok = u64;
     type Error = ValueError;
 
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<()> {
-        let compound = &mut self.compound;
-        // The key of a field or an internal tag is a `str`, and that of a collection is a reference.
-        if type_name::<T>() == type_name::<str>() {
-            compound.is_merged_map = true;
-        } else if compound.is_merged_map
-            && compound.order_check == OrderCheck::ExceptUnsortedMergedMaps
-        {
-            self.key_order.add_key(key)?;
-        }
-        compound.key = compute_fingerprint(key, compound.order_check)?;
+        self.key = compute_fingerprint(key, self.order_check)?;
         Ok(())
     }
 
     fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<()> {
-        let part = self.compound.add_part(self.compound.key, value)?;
-        self.unordered_hash = append_hash(self.unordered_hash, part, OrderCheck::Disabled);
-        Ok(())
+        self.add_part(self.key, value)
     }
 
     fn end(self) -> Result {
-        Ok(if self.key_order.is_unsorted() { self.unordered_hash } else { self.compound.hash })
+        Ok(self.hash)
     }
 }

@@ -15,22 +15,26 @@ mod order;
 mod second_format;
 #[cfg(test)]
 mod tests;
+mod trace;
 mod tuple;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::mem::discriminant;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use self::comparison::Comparison;
+use self::comparison::{Comparison, OrderExemption};
 use self::decoder::{Decoder, DecodingTrace};
 use self::document::Document;
-use self::encoder::{Encoder, EncodingTrace};
+use self::encoder::Encoder;
 use self::fingerprint::compute_fingerprint;
-use self::order::{OrderCheck, compare_in_order, get_base_name};
-pub(crate) use self::second_format::decode_second_format;
+use self::order::{OrderCheck, check_reordering, check_with_varying_paths, get_base_name};
+pub(crate) use self::second_format::{
+    decode_second_format, decode_second_format_state, encode_second_format_reply,
+};
+use self::trace::EncodingTrace;
 
 /// The nesting of a value from another process. The decoder recurses once per level.
 const MAX_INPUT_DEPTH: usize = 128;
@@ -157,21 +161,12 @@ pub(crate) fn encode_with_sets<T: Serialize + ?Sized>(
 pub(crate) fn encode_message<T: Serialize + DeserializeOwned>(
     value: &T,
     prefix: Vec<u8>,
-    set_encoding: SetEncoding,
 ) -> Result<Vec<u8>, ValueError> {
     let start = prefix.len();
-    let bytes = encode_with_sets(value, prefix, set_encoding)?;
-    let create_decoder = || Decoder::with_limits(&bytes[start..], Limits::MESSAGE);
-    let mut decoder = create_decoder();
+    let bytes = encode_value(value, prefix)?;
+    let mut decoder = Decoder::with_limits(&bytes[start..], Limits::MESSAGE);
     if let Ok(decoded) = decoder.decode_exactly() {
-        let trace = &decoder.trace;
-        // Unlike a state, a message may have a `HashMap`. Repeated decoding does not reveal one with a fixed hasher.
-        if !trace.is_buffered
-            || check_equivalence(value, &decoded, trace, OrderCheck::ExceptMergedMaps).is_err()
-        {
-            let compare = |order_check| check_equivalence(value, &decoded, trace, order_check);
-            compare_in_order(&decoded, || create_decoder().decode_exactly(), compare)?;
-        }
+        check_round_trip(value, &bytes[start..], &decoded, &decoder.trace)?;
     }
     Ok(bytes)
 }
@@ -182,32 +177,43 @@ pub(crate) fn verify_state<T: Serialize + DeserializeOwned>(
     bytes: &[u8],
 ) -> Result<(), ValueError> {
     let (decoded, trace) = decode_losslessly(bytes, Limits::NONE)?;
-    let compare = |order_check| check_equivalence(state, &decoded, &trace, order_check);
-    // Repeated decoding does not reveal a flattened `HashMap` with a fixed hasher.
-    if trace.is_buffered && compare(OrderCheck::ExceptUnsortedMergedMaps).is_ok() {
-        return Ok(());
-    }
-    compare_in_order(&decoded, || Decoder::new(bytes).decode_exactly(), compare)
+    check_round_trip(state, bytes, &decoded, &trace)
 }
 
-/// Fails if `decoded` is another `untagged` variant than `original`, or if a `Serializer` can tell them apart.
-fn check_equivalence<T: Serialize>(
+/// Fails if `decoded`, the value of `bytes`, is another `untagged` variant than `original`, or if a
+/// `Serializer` can tell them apart by more than the order of hashed collections.
+fn check_round_trip<T: Serialize + DeserializeOwned>(
     original: &T,
+    bytes: &[u8],
     decoded: &T,
     trace: &DecodingTrace,
-    order_check: OrderCheck,
 ) -> Result<(), ValueError> {
     // Other enums that write no variant, such as `Cow`, have several representations of one value.
     let may_be_untagged = trace.is_buffered && get_base_name::<T>() != "Cow";
-    if (!may_be_untagged || discriminant(original) == discriminant(decoded))
-        && compute_fingerprint(original, order_check)? == compute_fingerprint(decoded, order_check)?
-    {
-        return Ok(());
+    if may_be_untagged && discriminant(original) != discriminant(decoded) {
+        return Err(create_mismatch_error());
     }
-    Err(ValueError::new(
+    compare_fingerprints(original, decoded, OrderCheck::Strict).or_else(|_| {
+        compare_fingerprints(original, decoded, OrderCheck::Disabled)?;
+        check_reordering(original, decoded, || Decoder::new(bytes).decode_exactly())
+    })
+}
+
+fn compare_fingerprints<T: Serialize>(
+    original: &T,
+    decoded: &T,
+    order_check: OrderCheck,
+) -> Result<(), ValueError> {
+    let is_equal =
+        compute_fingerprint(original, order_check)? == compute_fingerprint(decoded, order_check)?;
+    if is_equal { Ok(()) } else { Err(create_mismatch_error()) }
+}
+
+fn create_mismatch_error() -> ValueError {
+    ValueError::new(
         "the value is decoded as another value, for example as an earlier variant of an `untagged` \
          enum, in another order, or with the default in an omitted field",
-    ))
+    )
 }
 
 /// Decodes all of `bytes`, which a replica has sent or admitted to the log.
@@ -231,16 +237,31 @@ fn decode_losslessly<T: Serialize + DeserializeOwned>(
     bytes: &[u8],
     limits: Limits,
 ) -> Result<(T, DecodingTrace), ValueError> {
+    decode_and_compare(bytes, limits, OrderCheck::Strict)
+}
+
+fn decode_and_compare<T: Serialize + DeserializeOwned>(
+    bytes: &[u8],
+    limits: Limits,
+    order_check: OrderCheck,
+) -> Result<(T, DecodingTrace), ValueError> {
     let mut decoder = Decoder::with_limits(bytes, limits);
     let value: T = decoder.decode_exactly()?;
     if encode_value(&value, Vec::with_capacity(bytes.len()))? != bytes {
         let (restored, trace) = Encoder::encode_with_trace(&value)?;
         let decode_again = || Decoder::with_limits(bytes, limits).decode_exactly();
         let compare = |resolved_names: &BTreeMap<_, _>| {
-            compare_in_order(&value, decode_again, |order_check| {
+            let check_encodings = |exemption: OrderExemption<'_>| {
                 let stored = (Document::with_resolved_names(bytes, resolved_names), &decoder.trace);
-                Comparison::check_encodings(stored, (Document::new(&restored), &trace), order_check)
-            })
+                Comparison::check_encodings(stored, (Document::new(&restored), &trace), exemption)
+            };
+            let check_paths = |paths: &BTreeSet<u64>| check_encodings(OrderExemption::Paths(paths));
+            let Err(error) = check_paths(&BTreeSet::new()) else { return Ok(()) };
+            check_encodings(OrderExemption::All).map_err(|_| error)?;
+            match order_check {
+                OrderCheck::Strict => check_with_varying_paths(&value, decode_again, check_paths),
+                OrderCheck::Disabled => Ok(()),
+            }
         };
         compare(&BTreeMap::new()).or_else(|error| {
             resolve_aliases::<T>(bytes, &restored, &trace)

@@ -1,4 +1,4 @@
-//! The rules by which requests of the second format were admitted to a log.
+//! The rules by which the requests, replies and checkpoints of the second format were accepted.
 //!
 //! They allowed a type to convert, reorder and deduplicate values, so a replay must do the same.
 
@@ -9,7 +9,11 @@ use serde::de::DeserializeOwned;
 
 use super::decoder::Decoder;
 use super::document::{Document, Node, Position};
-use super::{Limits, ValueError, decode_value, encode_value};
+use super::order::OrderCheck;
+use super::{
+    Limits, SetEncoding, ValueError, compare_fingerprints, decode_and_compare, decode_value,
+    encode_value, encode_with_sets,
+};
 
 /// Decodes all of `bytes`, which are a committed request of the second format.
 pub(crate) fn decode_second_format<T: Serialize + DeserializeOwned>(
@@ -23,6 +27,26 @@ pub(crate) fn decode_second_format<T: Serialize + DeserializeOwned>(
         return decode_value(bytes);
     }
     Ok(value)
+}
+
+/// Decodes all of `bytes`, which are a state of the second format. Its own type may restore it in another order.
+pub(crate) fn decode_second_format_state<T: Serialize + DeserializeOwned>(
+    bytes: &[u8],
+) -> Result<T, ValueError> {
+    decode_and_compare(bytes, Limits::NONE, OrderCheck::Disabled).map(|(value, _)| value)
+}
+
+/// Appends the reply to a request of the second format to `prefix`. Fails if it did at the commit.
+pub(crate) fn encode_second_format_reply<T: Serialize + DeserializeOwned>(
+    reply: &T,
+    prefix: Vec<u8>,
+) -> Result<Vec<u8>, ValueError> {
+    let start = prefix.len();
+    let bytes = encode_with_sets(reply, prefix, SetEncoding::Sequence)?;
+    if let Ok(decoded) = Decoder::with_limits(&bytes[start..], Limits::MESSAGE).decode_exactly() {
+        compare_fingerprints(reply, &decoded, OrderCheck::Disabled)?;
+    }
+    Ok(bytes)
 }
 
 /// Returns whether a field name or a string key is more frequent in `stored` than in `restored`.

@@ -14,7 +14,7 @@ fn encode(value: &impl Serialize) -> Vec<u8> {
 
 #[track_caller]
 fn assert_round_trip<T: Serialize + DeserializeOwned + PartialEq + Debug>(value: T) {
-    let bytes = encode_message(&value, Vec::new(), SetEncoding::Tagged).unwrap();
+    let bytes = encode_message(&value, Vec::new()).unwrap();
     assert_eq!(decode_value::<T>(&bytes).as_ref(), Ok(&value));
     for size in 0..bytes.len() {
         assert!(decode_value::<T>(&bytes[..size]).is_err(), "{size} bytes of {value:?}");
@@ -118,8 +118,7 @@ fn value_that_decodes_as_an_earlier_variant_is_an_error() {
         value: B,
     ) {
         let nested = BTreeMap::from([(1, vec![Some(Either::<A, B>::Second(value))])]);
-        let message =
-            encode_message(&nested, Vec::new(), SetEncoding::Tagged).unwrap_err().to_string();
+        let message = encode_message(&nested, Vec::new()).unwrap_err().to_string();
         assert!(message.contains("`untagged`"), "{message}");
     }
     #[derive(Serialize, Deserialize)]
@@ -144,14 +143,7 @@ fn value_that_decodes_as_an_earlier_variant_is_an_error() {
     assert_ambiguous::<Vec<u64>, Vec<String>>(Vec::new());
     assert_ambiguous::<Vec<u64>, BTreeSet<u64>>([1].into());
     assert_ambiguous::<String, Tree>(Tree::Leaf);
-    assert!(
-        encode_message(
-            &Internal::Amount { amount: Either::Second(1) },
-            Vec::new(),
-            SetEncoding::Tagged
-        )
-        .is_err()
-    );
+    assert!(encode_message(&Internal::Amount { amount: Either::Second(1) }, Vec::new(),).is_err());
     assert_round_trip([Either::First(1_u32), Either::Second(u64::MAX)]);
 }
 
@@ -159,8 +151,7 @@ fn value_that_decodes_as_an_earlier_variant_is_an_error() {
 fn value_that_changes_without_buffering_is_an_error() {
     #[track_caller]
     fn assert_changed<T: Serialize + DeserializeOwned>(value: T) {
-        let message =
-            encode_message(&value, Vec::new(), SetEncoding::Tagged).unwrap_err().to_string();
+        let message = encode_message(&value, Vec::new()).unwrap_err().to_string();
         assert!(message.contains("decoded as another value"), "{message}");
     }
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -203,9 +194,7 @@ fn value_that_changes_without_buffering_is_an_error() {
 #[test]
 #[should_panic(expected = "is_err")]
 fn nested_untagged_variants_of_one_type_are_an_error() {
-    assert!(
-        encode_message(&[Either::<u64, u64>::Second(1)], Vec::new(), SetEncoding::Tagged).is_err()
-    );
+    assert!(encode_message(&[Either::<u64, u64>::Second(1)], Vec::new()).is_err());
 }
 
 #[test]

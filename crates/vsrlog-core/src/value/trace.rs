@@ -1,0 +1,90 @@
+//! What a type reveals to the encoder beyond its bytes.
+
+use std::collections::BTreeSet;
+
+use super::document::Position;
+use super::order::{get_base_name, is_hashed};
+
+type Name = &'static str;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum CollectionKind {
+    Struct,
+    Tuple,
+    /// A `HashMap` or a `HashSet`.
+    Hashed,
+    BTreeMap,
+    BTreeSet,
+    /// The fields and entries that `flatten` or `tag` has merged.
+    MergedMap,
+    /// Another map that is written entry by entry.
+    Entries,
+    /// Any other sequence or map.
+    Other,
+}
+
+impl CollectionKind {
+    /// Returns the kind of a collection that is written from an `I`.
+    pub(super) fn classify_type<I>() -> Self {
+        match get_base_name::<I>() {
+            "BTreeMap" => Self::BTreeMap,
+            "BTreeSet" => Self::BTreeSet,
+            _ if is_hashed::<I>() => Self::Hashed,
+            _ => Self::Other,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Collection {
+    pub(super) offset: usize,
+    /// A hash of the fields, variants and tuple indexes that lead to it. All elements of a sequence have one path.
+    pub(super) path: u64,
+    pub(super) kind: CollectionKind,
+}
+
+/// Offsets are in ascending order.
+#[derive(Default)]
+pub(super) struct EncodingTrace {
+    pub(super) collections: Vec<Collection>,
+    /// The keys of merged maps that are names of fields.
+    field_name_offsets: Vec<usize>,
+    /// The offset of a struct, and a field that `skip_serializing_if` has omitted from it.
+    skipped_fields: BTreeSet<(usize, Name)>,
+    skipped_names: BTreeSet<Name>,
+}
+
+impl EncodingTrace {
+    pub(super) fn record_skipped_field(&mut self, struct_offset: usize, name: Name) {
+        self.skipped_fields.insert((struct_offset, name));
+        self.skipped_names.insert(name);
+    }
+
+    pub(super) fn record_field_name(&mut self, map_offset: usize, key_offset: usize) {
+        self.field_name_offsets.push(key_offset);
+        if let Some(index) = self.find_index(map_offset) {
+            self.collections[index].kind = CollectionKind::MergedMap;
+        }
+    }
+
+    fn find_index(&self, offset: usize) -> Option<usize> {
+        self.collections.binary_search_by_key(&offset, |it| it.offset).ok()
+    }
+
+    pub(super) fn find_collection(&self, position: Position<'_>) -> Option<Collection> {
+        let Position::Offset(offset) = position else { return None };
+        Some(self.collections[self.find_index(offset)?])
+    }
+
+    pub(super) fn is_field_name(&self, position: Position<'_>) -> bool {
+        position.is_among(&self.field_name_offsets)
+    }
+
+    pub(super) fn is_skipped_anywhere(&self, name: &str) -> bool {
+        self.skipped_names.contains(name)
+    }
+
+    pub(super) fn has_skipped_field(&self, position: Position<'_>, name: &str) -> bool {
+        matches!(position, Position::Offset(offset) if self.skipped_fields.contains(&(offset, name)))
+    }
+}
