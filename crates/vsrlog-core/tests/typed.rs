@@ -13,7 +13,7 @@ use vsrlog_core::format::{CURRENT_FORMAT, FIRST_FORMAT, ViewParameters};
 use vsrlog_core::state_machine::{ApplyContext, StateMachine};
 use vsrlog_core::typed::{TypedStateMachine, decode_input, decode_output, encode_input};
 use vsrlog_core::types::{ReplicaId, View};
-use vsrlog_core::value::encode_value;
+use vsrlog_core::value::{STATE_STACK_BYTES, encode_value};
 use vsrlog_core::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
 
 trait Value: Serialize + DeserializeOwned {}
@@ -598,4 +598,26 @@ fn reordered_reply_of_the_second_format_replays_without_an_error() {
     let expected = encode_value(&SortedQueue(create_entries("ba")), vec![3]).unwrap();
     assert_eq!(QueueService.apply(&context, &encode_old_input(())), expected);
     assert_ne!(QueueService.apply(&context, &encode_input(&()).unwrap()), expected);
+}
+
+/// An open bug: the entry is the same if its replica already had a `BTreeSet`, and must then replay.
+#[test]
+#[should_panic(expected = "is_err")]
+fn request_of_the_second_format_is_not_converted_after_a_change_of_its_type() {
+    assert!(decode_input::<BTreeSet<u64>>(&encode_old_input(vec![2_u64, 1, 2])).is_err());
+}
+
+#[test]
+fn deep_state_with_a_hidden_hash_map_is_compared_without_a_stack_overflow() {
+    #[derive(PartialEq, Serialize, Deserialize)]
+    struct Revision {
+        parent: Option<Box<Self>>,
+    }
+    let thread = std::thread::Builder::new().stack_size(STATE_STACK_BYTES).spawn(|| {
+        let add_revision = |parent, _| Revision { parent: Some(Box::new(parent)) };
+        let hops = (0..120_000).fold(Revision { parent: None }, add_revision);
+        let state = Order { hops, labels: create_entries::<HashMap<_, _>>("abcdefgh") };
+        write_checkpoint(&state, CURRENT_FORMAT).unwrap();
+    });
+    thread.unwrap().join().unwrap();
 }
