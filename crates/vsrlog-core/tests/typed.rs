@@ -621,3 +621,27 @@ fn deep_state_with_a_hidden_hash_map_is_compared_without_a_stack_overflow() {
     });
     thread.unwrap().join().unwrap();
 }
+
+/// An open bug: no `Serializer` observes a skipped field.
+#[test]
+#[should_panic(expected = "is_err")]
+fn value_of_a_skipped_field_is_not_dropped() {
+    #[derive(Serialize, Deserialize)]
+    struct Account {
+        #[serde(skip)]
+        _balance: u64,
+    }
+    assert!(encode_input(&Account { _balance: 1 }).is_err());
+}
+
+/// An open bug: these two entries make the calls of a flattened list that is sorted or reversed.
+#[test]
+#[should_panic(expected = "in another order")]
+fn flattened_map_of_two_entries_with_a_fixed_hasher_is_encoded() {
+    for key in 'b'..='z' {
+        let hasher = BuildHasherDefault::<DefaultHasher>::new();
+        let mut labels = HashMap::with_capacity_and_hasher(1000, hasher);
+        labels.extend(create_entries::<Vec<_>>(&format!("a{key}")));
+        encode_input(&Order { hops: (), labels }).unwrap();
+    }
+}
