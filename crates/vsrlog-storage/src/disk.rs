@@ -63,9 +63,16 @@ pub trait Disk: Send + Sync {
     /// Returns the number of whole blocks in the file `name`.
     fn get_block_count(&self, name: &str) -> io::Result<u64>;
 
-    /// Creates the file `name` if it is missing, and reserves space for at least `block_count`
-    /// blocks. Existing blocks are kept, and new ones read as zeros. The size is durable on return;
-    /// a new name is durable only after [`Disk::sync_directory`].
+    /// Returns the number of those blocks that occupy space. A sparse copy of a file has fewer.
+    fn count_allocated_blocks(&self, name: &str) -> io::Result<u64> {
+        self.get_block_count(name)
+    }
+
+    /// Creates the file `name` if it is missing, and extends it to at least `block_count` blocks.
+    /// Existing blocks are kept, and new ones read as zeros. The size is durable on return; a new
+    /// name is durable only after [`Disk::sync_directory`].
+    ///
+    /// It reserves space for the new blocks or, if there are none, for the holes of the file.
     fn allocate_file(&self, name: &str, block_count: u64) -> io::Result<()>;
 
     /// Fills all of `blocks` from the file `name`, starting at block `first_block`.
@@ -126,6 +133,19 @@ pub(crate) fn create_file(
 ) -> Result<(), StorageError> {
     disk.allocate_file(name, block_count).map_err(StorageError::from_io("allocate", name))?;
     sync_directory(disk)
+}
+
+/// Reserves space for the holes of the existing file `name`, which a sparse copy leaves.
+pub(crate) fn allocate_holes(disk: &dyn Disk, name: &str) -> Result<(), StorageError> {
+    let block_count = count_blocks(disk, name)?;
+    if block_count > 0 && count_allocated_blocks(disk, name)? < block_count {
+        disk.allocate_file(name, block_count).map_err(StorageError::from_io("allocate", name))?;
+    }
+    Ok(())
+}
+
+pub(crate) fn count_allocated_blocks(disk: &dyn Disk, name: &str) -> Result<u64, StorageError> {
+    disk.count_allocated_blocks(name).map_err(StorageError::from_io("open", name))
 }
 
 /// Durably deletes the file `name`, if it exists.

@@ -116,3 +116,8 @@ impl StorageError {
 pub(crate) fn is_disk_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
+
+/// Discards the error of a full disk, for work that is optional or is repeated later.
+pub(crate) fn ignore_full_disk(result: Result<(), StorageError>) -> Result<(), StorageError> {
+    result.or_else(|error| if error.is_retryable() { Ok(()) } else { Err(error) })
+}

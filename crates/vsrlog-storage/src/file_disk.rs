@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::ops::{Bound, Deref};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -197,6 +197,11 @@ fn to_byte_count(block_count: u64) -> u64 {
     block_count * BLOCK_SIZE as u64
 }
 
+/// Returns the part of a file's size that occupies space. `st_blocks` counts units of 512 bytes.
+fn get_allocated_size(metadata: &fs::Metadata) -> u64 {
+    metadata.len().min(metadata.blocks() * 512)
+}
+
 impl Disk for FileDisk {
     fn list_files(&self) -> io::Result<Vec<String>> {
         fs::read_dir(&self.path)?
@@ -208,6 +213,11 @@ impl Disk for FileDisk {
         Ok(self.open_file(name, OFlags::empty())?.metadata()?.len() / BLOCK_SIZE as u64)
     }
 
+    fn count_allocated_blocks(&self, name: &str) -> io::Result<u64> {
+        let metadata = self.open_file(name, OFlags::empty())?.metadata()?;
+        Ok(get_allocated_size(&metadata) / BLOCK_SIZE as u64)
+    }
+
     fn allocate_file(&self, name: &str, block_count: u64) -> io::Result<()> {
         for parent in iter_parents(name) {
             match rustix::fs::mkdirat(&self.directory, parent, Mode::RWXU) {
@@ -216,13 +226,17 @@ impl Disk for FileDisk {
             }
         }
         let file = self.open_file(name, OFlags::CREATE)?;
-        let size = to_byte_count(block_count);
-        match rustix::io::retry_on_intr(|| {
-            rustix::fs::fallocate(&file.file, FallocateFlags::empty(), 0, size)
-        }) {
-            // Without a reservation, a full disk is reported by a later write.
-            Err(Errno::OPNOTSUPP) => file.set_len(size.max(file.metadata()?.len()))?,
-            result => result?,
+        let (size, metadata) = (to_byte_count(block_count), file.metadata()?);
+        // XFS requires free space for the whole range, including its allocated part.
+        let offset = if metadata.len() < size { metadata.len() } else { 0 };
+        if get_allocated_size(&metadata) < size {
+            match rustix::io::retry_on_intr(|| {
+                rustix::fs::fallocate(&file.file, FallocateFlags::empty(), offset, size - offset)
+            }) {
+                // Without a reservation, a full disk is reported by a later write.
+                Err(Errno::OPNOTSUPP) => file.set_len(size.max(file.metadata()?.len()))?,
+                result => result?,
+            }
         }
         file.sync_all().map_err(convert_sync_error)?;
         iter_parents(name).try_for_each(|parent| self.sync_subdirectory(parent))

@@ -16,8 +16,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use vsrlog_core::DiskStatus;
 use vsrlog_core::storage::DiskState;
 
-use crate::disk::{BLOCK_SIZE, Disk, count_blocks, create_file, delete_if_present, sync_directory};
-use crate::error::StorageError;
+use crate::disk::{
+    BLOCK_SIZE, Disk, allocate_holes, count_blocks, create_file, delete_if_present, sync_directory,
+};
+use crate::error::{StorageError, ignore_full_disk};
 use crate::options::StorageOptions;
 use crate::segment::{ZERO_WRITE_BLOCK_COUNT, format_segment_name, write_zeros};
 use crate::space::SpaceBudget;
@@ -65,6 +67,9 @@ impl SegmentPool {
         for segment in segments {
             pool.record_resize(0, count_blocks(&*pool.disk, &format_segment_name(segment))?);
         }
+        // Otherwise its writes would take from the reserve without notice.
+        let current_name = format_segment_name(current_segment);
+        ignore_full_disk(allocate_holes(&**space.get_plain_disk(), &current_name))?;
         Ok(pool)
     }
 
@@ -114,10 +119,14 @@ impl SegmentPool {
         self.unused_segments.lock().expect(POISON_MESSAGE)
     }
 
+    fn select_disk(&self, may_use_reserve: bool) -> &dyn Disk {
+        if may_use_reserve { &*self.disk } else { &**self.space.get_plain_disk() }
+    }
+
     /// Only a spare that the writer `is_waiting` for may take from the reserve.
     fn add_spare(&self, spares: &mut Spares, is_waiting: bool) -> Result<(), StorageError> {
         let segment = spares.next_segment + spares.unwritten_blocks.len() as u32;
-        let unwritten_blocks = match self.recycle_segment(segment)? {
+        let unwritten_blocks = match self.recycle_segment(segment, is_waiting)? {
             Some(block_count) => block_count..block_count,
             None => 0..self.create_segment(segment, is_waiting)?,
         };
@@ -132,8 +141,7 @@ impl SegmentPool {
         if !may_use_reserve {
             self.space.require_available(&name, block_count.into())?;
         }
-        let disk = if may_use_reserve { &self.disk } else { self.space.get_plain_disk() };
-        let result = create_file(&**disk, &name, block_count.into());
+        let result = create_file(self.select_disk(may_use_reserve), &name, block_count.into());
         if result.as_ref().is_err_and(StorageError::is_retryable) {
             // A failed allocation may keep a part of the space.
             delete_if_present(&*self.disk, &name)
@@ -158,7 +166,11 @@ impl SegmentPool {
 
     /// Turns an unused file, if there is one, into `segment`, and returns its number of blocks. May
     /// be repeated after an error.
-    fn recycle_segment(&self, segment: u32) -> Result<Option<u32>, StorageError> {
+    fn recycle_segment(
+        &self,
+        segment: u32,
+        may_use_reserve: bool,
+    ) -> Result<Option<u32>, StorageError> {
         loop {
             let unused = self.lock_unused_segments();
             let Some(&source) = unused.get(&segment).or(unused.first()) else { return Ok(None) };
@@ -169,6 +181,7 @@ impl SegmentPool {
                 self.lock_unused_segments().remove(&source);
                 continue;
             }
+            allocate_holes(self.select_disk(may_use_reserve), &name)?;
             write_zeros(&*self.disk, source, 0..1)?;
             if source != segment {
                 (self.disk)

@@ -9,7 +9,9 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use crate::disk::{BLOCK_SIZE, Block, Disk, DiskSpace, count_blocks, delete_if_present};
+use crate::disk::{
+    BLOCK_SIZE, Block, Disk, DiskSpace, count_allocated_blocks, count_blocks, delete_if_present,
+};
 use crate::error::{StorageError, is_disk_full};
 
 /// The subdirectory of the files.
@@ -17,7 +19,7 @@ pub const RESERVE_DIRECTORY_NAME: &str = "reserve";
 
 pub(crate) struct Reserve {
     disk: Arc<dyn Disk>,
-    /// The size of each file in bytes. It stays locked from a deletion until the write that needs the space.
+    /// The allocated bytes of each file. It stays locked from a deletion until the write that needs the space.
     file_sizes: Mutex<Vec<u64>>,
     /// Their sum, for threads that must not wait.
     size: AtomicU64,
@@ -31,8 +33,10 @@ impl Reserve {
     /// Finds the files of an earlier boot.
     pub(crate) fn open(disk: Arc<dyn Disk>) -> Result<Self, StorageError> {
         let mut file_sizes = Vec::new();
-        while let block_count @ 1.. = count_blocks(&*disk, &format_file_name(file_sizes.len()))? {
-            file_sizes.push(block_count * BLOCK_SIZE as u64);
+        while let name = format_file_name(file_sizes.len())
+            && count_blocks(&*disk, &name)? > 0
+        {
+            file_sizes.push(count_allocated_blocks(&*disk, &name)? * BLOCK_SIZE as u64);
         }
         let size = AtomicU64::new(file_sizes.iter().sum());
         Ok(Self { disk, file_sizes: Mutex::new(file_sizes), size })
@@ -45,6 +49,10 @@ impl Reserve {
     /// Adds a file of `block_count` blocks.
     pub(crate) fn add_file(&self, block_count: u64) -> Result<(), StorageError> {
         let mut file_sizes = self.lock_file_sizes();
+        while file_sizes.last() == Some(&0) {
+            self.delete_last_file(&mut file_sizes)
+                .map_err(StorageError::from_io("delete a file of", RESERVE_DIRECTORY_NAME))?;
+        }
         let name = format_file_name(file_sizes.len());
         if let Err(error) = self.disk.allocate_file(&name, block_count) {
             // A failed allocation may keep a part of the space.
@@ -112,6 +120,10 @@ impl Disk for Reserve {
 
     fn get_block_count(&self, name: &str) -> io::Result<u64> {
         self.disk.get_block_count(name)
+    }
+
+    fn count_allocated_blocks(&self, name: &str) -> io::Result<u64> {
+        self.disk.count_allocated_blocks(name)
     }
 
     fn read_blocks(&self, name: &str, first_block: u64, blocks: &mut [Block]) -> io::Result<()> {

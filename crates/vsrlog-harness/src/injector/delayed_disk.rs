@@ -71,6 +71,10 @@ impl<D: Disk> Disk for DelayedDisk<D> {
         self.inner.get_block_count(name)
     }
 
+    fn count_allocated_blocks(&self, name: &str) -> io::Result<u64> {
+        self.inner.count_allocated_blocks(name)
+    }
+
     fn allocate_file(&self, name: &str, block_count: u64) -> io::Result<()> {
         self.delay.wait_for_duration();
         self.inner.allocate_file(name, block_count)

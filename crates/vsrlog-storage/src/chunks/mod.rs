@@ -27,7 +27,7 @@ use self::table::{ChunkTable, Reservation};
 use crate::disk::{
     BLOCK_SIZE, Block, Disk, count_blocks, create_file, read_surviving_blocks, reserve_blocks,
 };
-use crate::error::StorageError;
+use crate::error::{StorageError, ignore_full_disk};
 use crate::options::StorageOptions;
 use crate::space::SpaceBudget;
 
@@ -359,9 +359,4 @@ pub(crate) fn list_stored_chunks(
     let table = ChunkTable::from_slots(slots, &sequences, count_blocks(disk, CHUNK_FILE_NAME)?);
     let ids = table.iter_chunks(ChunkId::default());
     Ok(ids.filter_map(|id| Some((id, table.find_chunk(id)?.1))).collect())
-}
-
-/// What could not be saved stays pending, and the next sync repeats it.
-fn ignore_full_disk(result: Result<(), StorageError>) -> Result<(), StorageError> {
-    result.or_else(|error| if error.is_retryable() { Ok(()) } else { Err(error) })
 }

@@ -10,6 +10,7 @@ use vsrlog_core::checkpoint::{ChunkId, ChunkStore};
 use vsrlog_core::entry::{EntryRange, LogHead};
 use vsrlog_core::storage::{DurableState, WriteOperation};
 use vsrlog_core::types::OpNumber;
+use vsrlog_storage::{BLOCK_SIZE, StorageOptions};
 use vsrlog_storage::{Block, Disk, FileDisk, LogIterator, Storage, StorageError, format_directory};
 
 use crate::fixture::*;
@@ -175,4 +176,57 @@ fn chunks_that_shrink_return_their_space_and_those_that_are_replaced_do_not() {
     drop(store);
     let store = open_storage(directory.path()).chunks;
     assert_eq!(crate::chunks::list_unavailable(&store, &ids), []);
+}
+
+/// XFS refuses a range that exceeds the free space, even if most of it is allocated. A hole shows the
+/// range on any file system.
+#[test]
+fn extension_of_a_file_requests_space_only_for_its_new_blocks() {
+    let directory = create_directory();
+    let disk = FileDisk::open(directory.path()).unwrap();
+    disk.allocate_file("file", 1_000).unwrap();
+    disk.discard_blocks("file", 0..900).unwrap();
+
+    disk.allocate_file("file", 1_100).unwrap();
+
+    let metadata = fs::metadata(directory.path().join("file")).unwrap();
+    assert_eq!(metadata.len(), 1_100 * BLOCK_SIZE as u64);
+    assert!((200..1_000).contains(&(metadata.blocks() * 512 / BLOCK_SIZE as u64)), "{metadata:?}");
+}
+
+#[test]
+fn sparse_copy_of_a_directory_gets_the_space_of_its_reserve_and_segments() {
+    let directory = create_directory();
+    let options =
+        StorageOptions { segment_size: 1 << 20, reserve_margin: 1 << 20, ..create_options() };
+    let open_and_prepare = || {
+        let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
+        let mut storage = Storage::open(disk, &create_identity(), &options).unwrap();
+        while storage.preparer.run_step().unwrap().is_some() {}
+        storage
+    };
+    let list_large_files = || -> Vec<_> {
+        let entries = ["", "reserve"].map(|name| directory.path().join(name).read_dir().unwrap());
+        let paths = entries.into_iter().flatten().map(|entry| entry.unwrap().path());
+        paths.filter(|path| path.metadata().unwrap().len() >= 1 << 18).collect()
+    };
+    let entries = create_entries(LogHead::default(), 1, &[30_000]);
+    let operation = WriteOperation::Append { entries, commit: OpNumber(0) };
+    write_operation(&mut open_and_prepare().writer, operation).unwrap();
+    for path in list_large_files() {
+        let content = fs::read(&path).unwrap();
+        let data_size = content.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1);
+        let file = fs::File::create(&path).unwrap();
+        file.write_all_at(&content[..data_size], 0).unwrap();
+        file.set_len(content.len() as u64).unwrap();
+    }
+
+    let storage = open_and_prepare();
+
+    assert_eq!(storage.stored_state.head.op, OpNumber(1));
+    assert!(storage.preparer.get_disk_status().reserve_bytes >= options.reserve_margin);
+    for path in list_large_files() {
+        let metadata = path.metadata().unwrap();
+        assert!(metadata.blocks() * 512 >= metadata.len(), "{path:?} is sparse");
+    }
 }
