@@ -220,7 +220,8 @@ pub trait StateMachine {
     }
 
     /// Returns whether `request` can free disk space, such as a deletion of history. While disks are full,
-    /// the primary admits only such requests, and only from an operator.
+    /// the primary admits only such requests, and only from an operator. A new primary takes a checkpoint if one
+    /// of them follows the last checkpoint and the state has a history.
     ///
     /// They spend the disks' reserve, so a state machine whose operators also add data should return false for
     /// that. The function runs in the protocol step, and gets whatever a client sent.
@@ -344,4 +345,14 @@ pub fn describe_panic(panic: &(dyn Any + Send)) -> String {
     let text = panic.downcast_ref::<&str>().copied();
     let text = text.or_else(|| panic.downcast_ref::<String>().map(String::as_str));
     text.unwrap_or("the panic payload is not a string").to_owned()
+}
+
+/// Returns whether `caller` is an operator and `request` satisfies [`StateMachine::frees_space`].
+pub(crate) fn is_deletion(
+    frees_space: fn(&[u8]) -> bool,
+    caller: ClientIdentity,
+    request: &[u8],
+) -> bool {
+    caller.get_role() == ClientRole::Operator
+        && catch_unwind(|| frees_space(request)).unwrap_or(false)
 }

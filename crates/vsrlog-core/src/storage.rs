@@ -76,6 +76,8 @@ pub struct LogSpace {
     pub disk: DiskState,
     /// The size of the entries between two checkpoints that the disk has room for; at least 1.
     pub max_checkpoint_interval_bytes: u64,
+    /// The size of the entries that the reserve can still log and checkpoint if the disk fills now; at least 1.
+    pub max_in_flight_bytes: u64,
 }
 
 impl Default for LogSpace {
@@ -84,6 +86,7 @@ impl Default for LogSpace {
             is_log_full: false,
             disk: DiskState::Available,
             max_checkpoint_interval_bytes: u64::MAX,
+            max_in_flight_bytes: u64::MAX,
         }
     }
 }

@@ -113,6 +113,7 @@ fn create_samples() -> Vec<Message> {
         is_backlogged: true,
         history: Default::default(),
         max_checkpoint_interval_bytes: 1 << 20,
+        max_in_flight_bytes: 1 << 19,
         lacks_history: true,
     };
     let vote = DoViewChange {

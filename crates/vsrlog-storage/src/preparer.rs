@@ -101,7 +101,7 @@ impl SegmentPool {
         }
         let (segment, mut block_count) = (spares.next_segment, spares.unwritten_blocks[0].end);
         if block_count < min_block_count {
-            let new_block_count = self.space.get_segment_block_count().max(min_block_count);
+            let new_block_count = self.space.measure_required_segment()?.max(min_block_count);
             create_file(&*self.disk, &format_segment_name(segment), new_block_count.into())?;
             self.record_resize(block_count.into(), new_block_count.into());
             block_count = new_block_count;
@@ -136,11 +136,14 @@ impl SegmentPool {
 
     /// Returns the number of blocks of the new file.
     fn create_segment(&self, segment: u32, may_use_reserve: bool) -> Result<u32, StorageError> {
-        let (name, block_count) =
-            (format_segment_name(segment), self.space.get_segment_block_count());
-        if !may_use_reserve {
+        let name = format_segment_name(segment);
+        let block_count = if may_use_reserve {
+            self.space.measure_required_segment()?
+        } else {
+            let block_count = self.space.get_segment_block_count();
             self.space.require_available(&name, block_count.into())?;
-        }
+            block_count
+        };
         let result = create_file(self.select_disk(may_use_reserve), &name, block_count.into());
         if result.as_ref().is_err_and(StorageError::is_retryable) {
             // A failed allocation may keep a part of the space.

@@ -109,6 +109,23 @@ impl SpaceBudget {
         self.options.reserve_margin.min(share.max(MIN_MARGIN_SIZE))
     }
 
+    /// Returns the size of the entries that may be in flight. They take a quarter of the margin in the log, and one
+    /// in the checkpoint. The reserve can be late by the third quarter, and the last one is for the deletion.
+    pub(crate) fn get_max_in_flight_size(&self) -> u64 {
+        match self.get_margin_size() / 4 {
+            size @ 1.. if self.total_size.load(Relaxed) < u64::MAX => size,
+            _ => u64::MAX,
+        }
+    }
+
+    /// Returns the number of blocks for a segment that the writer waits for. One from the reserve is small, so
+    /// that the checkpoint still fits.
+    pub(crate) fn measure_required_segment(&self) -> Result<u32, StorageError> {
+        self.measure_space()?;
+        let max_size = self.available_size.load(Relaxed).max(self.get_max_in_flight_size() / 2);
+        Ok((max_size / BLOCK_SIZE as u64).clamp(1, self.get_segment_block_count().into()) as u32)
+    }
+
     fn get_replaced_size(&self) -> u64 {
         let limit = MAX_REPLACED_SIZE.min(self.total_size.load(Relaxed) / 4);
         self.state_size.load(Relaxed).min(limit)
@@ -137,9 +154,9 @@ impl SpaceBudget {
         self.reserve.add_file(block_count).map(|()| true)
     }
 
-    /// Returns whether the log has outgrown half of the margin since the reserve last grew.
+    /// Returns whether the log has outgrown a quarter of the margin since the reserve last grew.
     pub(crate) fn is_reserve_behind(&self) -> bool {
-        let min_size = self.get_required_reserve_size().saturating_sub(self.get_margin_size() / 2);
+        let min_size = self.get_required_reserve_size().saturating_sub(self.get_margin_size() / 4);
         self.reserve.get_size() < min_size && !self.is_reserve_short.load(Relaxed)
     }
 

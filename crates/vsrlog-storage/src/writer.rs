@@ -165,6 +165,7 @@ impl LogWriter {
             is_log_full: log_size >= self.max_log_size,
             disk: if self.is_disk_full { DiskState::Exhausted } else { self.pool.get_disk_state() },
             max_checkpoint_interval_bytes: self.pool.space.get_max_checkpoint_interval(self.tail),
+            max_in_flight_bytes: self.pool.space.get_max_in_flight_size(),
         }
     }
 

@@ -72,6 +72,8 @@ pub enum ExecutorEvent {
     Validated { version: u32, results: BTreeMap<Checksum, bool> },
     /// Precedes `SessionsLoaded` if a restart would read data without field names, which a checkpoint replaces.
     FirstFormatFound,
+    /// The sessions are loaded after a request that frees space, and no capture has followed that request.
+    UncapturedDeletionFound,
     /// [`StateMachine::get_last_required_op`](crate::state_machine::StateMachine::get_last_required_op) has
     /// a new value. Before the first such event, it counts as 0.
     LastRequiredOpChanged(OpNumber),

@@ -34,7 +34,9 @@ use crate::format::FIRST_FORMAT;
 use crate::message::RejectionReason;
 use crate::op_gaps::{NO_GAPS, OpGaps};
 use crate::quorum::{INITIAL_VERSION, Membership};
-use crate::state_machine::{ApplyContext, StateMachine, UnsupportedVersion, apply_request};
+use crate::state_machine::{
+    ApplyContext, StateMachine, UnsupportedVersion, apply_request, is_deletion,
+};
 use crate::types::{Checksum, ClientAddress, OpNumber, ReplicaId, SessionId};
 
 /// A periodic mark is taken at the first entry of each interval of log time.
@@ -74,6 +76,8 @@ pub struct Executor<S> {
     checkpoint: Checkpoint,
     /// Whether the last captured or restored state, or an entry after it, has the first format.
     has_first_format_data: bool,
+    /// Whether an operator's request since the last capture or restore [frees space](StateMachine::frees_space).
+    has_uncaptured_deletion: bool,
     /// The last value of [`StateMachine::get_last_required_op`], once a command has read it.
     last_required_op: Option<OpNumber>,
     /// What remains of the last [`ExecutorCommand::RouteReplies`].
@@ -94,6 +98,7 @@ impl<S: StateMachine> Executor<S> {
             context_op_gaps: &NO_GAPS,
             checkpoint: Checkpoint::new(store),
             has_first_format_data: false,
+            has_uncaptured_deletion: false,
             last_required_op: None,
             routes: VecDeque::new(),
             prepared: PreparedRequests::default(),
@@ -194,6 +199,9 @@ impl<S: StateMachine> Executor<S> {
                 if self.has_first_format_data && !S::supports_first_format() {
                     emit(ExecutorOutput::Event(ExecutorEvent::FirstFormatFound));
                 }
+                if self.has_uncaptured_deletion {
+                    emit(ExecutorOutput::Event(ExecutorEvent::UncapturedDeletionFound));
+                }
                 let sessions = self.state.sessions.summarize_sessions();
                 let version = self.state.version.max(INITIAL_VERSION);
                 let event = ExecutorEvent::SessionsLoaded { view, version, sessions };
@@ -214,6 +222,7 @@ impl<S: StateMachine> Executor<S> {
                 self.answer_read(self.route_read(connection, read_id, query), query, emit)?;
             }
             ExecutorCommand::Capture { job_id } => {
+                self.has_uncaptured_deletion = false;
                 emit(ExecutorOutput::WriteCheckpoint(self.capture_state(job_id)))
             }
             ExecutorCommand::FinishCheckpoint(ref manifest) => {
@@ -370,6 +379,8 @@ impl<S: StateMachine> Executor<S> {
             self.send_first_reply(client.connection, header, request_checksum, reply, emit);
         }
         self.state_machine.finish_request();
+        self.has_uncaptured_deletion =
+            self.has_uncaptured_deletion || is_deletion(S::frees_space, context.caller, request);
         let stored_checksum = (self.state.format != FIRST_FORMAT).then_some(request_checksum);
         self.state.sessions.record_reply(header, stored_checksum, reply);
         if let Some(client) = client.filter(|_| is_too_large) {
@@ -420,6 +431,7 @@ impl<S: StateMachine> Executor<S> {
         descriptor: &CheckpointDescriptor,
         emit: &mut impl FnMut(ExecutorOutput),
     ) -> Result<(), Failure> {
+        self.has_uncaptured_deletion = false;
         self.prepared = PreparedRequests::default();
         self.checkpoint.manifest =
             Arc::new(Manifest::load_from(&*self.checkpoint.store, descriptor.manifest)?);

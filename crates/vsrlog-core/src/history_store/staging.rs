@@ -31,7 +31,11 @@ impl SegmentWriters {
 
 impl TieredStore {
     /// Chooses and creates the file into which a transfer fetches segment `id`, and returns the missing pieces.
-    pub(super) fn prepare_transfer(&self, id: SegmentId) -> Result<Vec<ChunkId>, CheckpointError> {
+    pub(super) fn prepare_transfer(
+        &self,
+        id: SegmentId,
+        may_use_reserve: bool,
+    ) -> Result<Vec<ChunkId>, CheckpointError> {
         let (mut missing, mut has_valid_block, mut has_content) = (Vec::new(), false, false);
         for part in Piece::cover_segment(id).iter_parts() {
             let mut bytes = self.files.read_blocks(id.number, part.blocks.clone())?;
@@ -52,9 +56,9 @@ impl TieredStore {
             file_number
         };
         // Eviction verifies the object only of a segment whose own file exists.
-        self.allocate_file(id, id.number, false)?;
+        self.allocate_file(id, id.number, may_use_reserve)?;
         if file_number != id.number {
-            self.allocate_file(id, file_number, false)?;
+            self.allocate_file(id, file_number, may_use_reserve)?;
         }
         Ok(missing)
     }

@@ -254,11 +254,20 @@ impl TieredStore {
         file_number: u64,
         may_use_reserve: bool,
     ) -> Result<(), CheckpointError> {
-        {
+        let record_file = || {
             let holdings = &mut self.lock_state().holdings;
             holdings.unlinked_end = holdings.unlinked_end.min(id.number);
+        };
+        record_file();
+        // No later boot deletes a file below the saved bound.
+        if lock(&self.saved_holdings).1.unlinked_end > id.number {
+            self.save_holdings()?;
         }
-        self.files.allocate_segment(file_number, id.get_object_size(), may_use_reserve)
+        let result =
+            self.files.allocate_segment(file_number, id.get_object_size(), may_use_reserve);
+        // The local lane may have passed the number before the file existed.
+        record_file();
+        result
     }
 
     /// Reads the file of segment `id`, and returns the pieces that it lacks.
@@ -473,6 +482,7 @@ impl ChunkStore for TieredStore {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::checkpoint::MemoryChunkStore;
 
     #[test]
     fn read_of_another_object_does_not_settle_a_failed_one() {
@@ -483,5 +493,53 @@ mod tests {
         assert!(state.may_be_archived(1) && !state.may_be_archived(2));
         state.record_archive_read(first, false);
         assert!(!state.may_be_archived(1));
+    }
+
+    /// Stores only the file of the holdings.
+    struct HoldingsFile(Mutex<Vec<u8>>);
+
+    impl SegmentFiles for HoldingsFile {
+        fn allocate_segment(&self, _: u64, _: u64, _: bool) -> Result<(), CheckpointError> {
+            Ok(())
+        }
+
+        fn read_blocks(&self, _: u64, _: Range<usize>) -> Result<Vec<u8>, CheckpointError> {
+            Ok(lock(&self.0).clone())
+        }
+
+        fn write_blocks(
+            &self,
+            number: u64,
+            first_block: usize,
+            bytes: &[u8],
+        ) -> Result<(), CheckpointError> {
+            if number == HOLDINGS_FILE_NUMBER {
+                lock(&self.0)[first_block * BLOCK_SIZE..][..bytes.len()].copy_from_slice(bytes);
+            }
+            Ok(())
+        }
+
+        fn get_size(&self, _: u64) -> Result<u64, CheckpointError> {
+            Ok(0)
+        }
+
+        fn delete_segment(&self, _: u64) -> Result<(), CheckpointError> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn file_below_the_deleted_segments_is_recorded_before_it_is_created() {
+        let files = Arc::new(HoldingsFile(vec![0; 2 * BLOCK_SIZE].into()));
+        let open_store = || {
+            TieredStore::open(Arc::new(MemoryChunkStore::default()), files.clone(), None).unwrap()
+        };
+        let store = open_store();
+        store.lock_state().holdings.unlinked_end = 5;
+        store.save_holdings().unwrap();
+
+        store.write_segment(SegmentId::compute(None, b"content"), b"content", &mut drop).unwrap();
+
+        assert_eq!(open_store().lock_state().holdings.unlinked_end, 0);
     }
 }

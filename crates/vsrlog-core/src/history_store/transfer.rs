@@ -31,6 +31,8 @@ pub struct SegmentSources {
     pub(crate) summaries: Vec<(ReplicaId, HistorySummary)>,
     /// The segment of which the previous attempt has found a piece lost.
     pub(crate) lost_number: Option<u64>,
+    /// Whether the segments may take the space of the reserve.
+    pub(crate) may_use_reserve: bool,
 }
 
 pub(crate) struct SegmentTransfer {
@@ -82,7 +84,7 @@ impl SegmentTransfer {
                 self.complete.end = id.number + 1;
                 continue;
             }
-            let missing = self.store.prepare_transfer(id)?;
+            let missing = self.store.prepare_transfer(id, sources.may_use_reserve)?;
             if !missing.is_empty() {
                 let entry = self.history.find_segment(id.number)?;
                 self.later_bytes = entry.map_or(0, |it| root.end_offset - it.range.end.offset);

@@ -216,6 +216,8 @@ define_wire_struct! {
         /// The size of the entries between two checkpoints that the sender's disk has room for, or zero if it
         /// is full.
         max_checkpoint_interval_bytes: u64,
+        /// The sender's [`LogSpace::max_in_flight_bytes`](crate::storage::LogSpace::max_in_flight_bytes).
+        max_in_flight_bytes: u64,
         /// The sender's latest mark, and its latest periodic one.
         reply_marks: [ReplyMark; 2],
         /// The sender's state counts as independent only for ops after this one. Up to it, all members

@@ -13,7 +13,6 @@
 //! only here, because the version of any other replica, or of this one earlier, may be stale.
 
 use std::collections::VecDeque;
-use std::panic::catch_unwind;
 use std::time::Duration;
 
 use zerocopy::IntoBytes;
@@ -34,6 +33,7 @@ use crate::message::{
 };
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::session::{Registration, SessionSummary};
+use crate::state_machine::is_deletion;
 use crate::types::{
     ClientIdentity, ClientRole, OpNumber, ReplicaId, ReplicaSet, SessionId, Timestamp, View,
 };
@@ -286,11 +286,15 @@ impl Replica {
             self.record_time_step(batch.head.op);
         }
         let last_allowed_op = self.get_processed_op() + self.config.max_pipeline_ops as u64;
+        let stored_op = self.log.get_commit().min(self.log.get_synced_op());
+        let max_pipeline_bytes = (pipeline.count_bytes_through(stored_op))
+            .saturating_add(self.get_max_in_flight_bytes())
+            .min(self.config.max_pipeline_bytes);
         validation.begin_step();
         while !*is_reconfiguring
             && batch.head.op < last_allowed_op
             && answers.len() < self.config.max_pipeline_ops
-            && pipeline.get_bytes() + batch.bytes < self.config.max_pipeline_bytes
+            && pipeline.get_bytes() + batch.bytes < max_pipeline_bytes
             && batch.bytes < self.get_send_room_bytes()
             && self.can_admit_entry(checkpoint_schedule)
         {
@@ -482,11 +486,9 @@ impl Replica {
         {
             return Err(RejectionReason::LimitExceeded);
         }
-        let (frees_space, request_bytes): (_, &[u8]) = (self.frees_space, body.get_bytes());
         self.require_space(
             self.disk_space.is_any_full()
-                && identity.get_role() == ClientRole::Operator
-                && catch_unwind(|| frees_space(request_bytes)).unwrap_or(false),
+                && is_deletion(self.frees_space, identity, body.get_bytes()),
         )?;
         (session.last_request, session.last_op) = (number, op);
         Ok(Some(EntryContent {

@@ -72,9 +72,10 @@ impl Replica {
                     primary.admission.validation.record_results(version, results);
                 }
             }
-            // If this replica is no longer the primary, its successor gets the same report.
             ExecutorEvent::LastRequiredOpChanged(op) => self.disk_space.last_required_op = op,
+            // If this replica is no longer the primary, its successor gets the same reports.
             ExecutorEvent::FirstFormatFound => drop(self.request_checkpoint()),
+            ExecutorEvent::UncapturedDeletionFound => self.record_inherited_deletion(),
             ExecutorEvent::RepliesRepeated { retry_count, answered } => {
                 self.handle_replies_repeated(retry_count, &answered)
             }

@@ -29,6 +29,8 @@ pub(super) struct CheckpointSchedule {
     overdue_since: Option<Instant>,
     /// Whether an operator has asked for the entry.
     is_requested: bool,
+    /// Whether a deletion of an earlier view awaits the entry. The operator's request ended with that view.
+    has_inherited_deletion: bool,
 }
 
 impl CheckpointSchedule {
@@ -77,6 +79,12 @@ impl Replica {
         Ok(OperatorReply::TakeCheckpoint)
     }
 
+    pub(super) fn record_inherited_deletion(&mut self) {
+        if let Phase::Primary(primary) = &mut self.phase {
+            primary.admission.checkpoint_schedule.has_inherited_deletion = true;
+        }
+    }
+
     /// Returns whether the primary appends a `Checkpoint` entry now. A full log or disk needs one early.
     pub(super) fn poll_checkpoint_due(&mut self, schedule: &mut CheckpointSchedule) -> bool {
         let is_previous_captured = self.apply_feed.get_sent_op() >= schedule.last_checkpoint_op;
@@ -86,7 +94,9 @@ impl Replica {
                 schedule.uncaptured_bytes.max(self.apply_feed.get_bytes_since_checkpoint());
         }
         let (interval_bytes, max_overrun_bytes) = self.get_checkpoint_limits();
-        let is_urgent = schedule.is_requested || self.find_space_refusal().is_some();
+        let is_urgent = schedule.is_requested
+            || schedule.has_inherited_deletion && self.history.has_segments()
+            || self.find_space_refusal().is_some();
         let due_bytes = if is_urgent { 1 } else { interval_bytes };
         if schedule.uncaptured_bytes >= due_bytes && is_previous_captured && self.can_capture() {
             return true;

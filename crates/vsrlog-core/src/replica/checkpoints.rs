@@ -78,6 +78,10 @@ impl Checkpoints {
         matches!(self.stage, Stage::Writing { blocker: Some(_) })
     }
 
+    pub(super) fn is_job_out_of_space(&self) -> bool {
+        matches!(self.stage, Stage::Writing { blocker: Some(Blocker::Space { .. }) })
+    }
+
     pub(super) fn is_installing(&self) -> bool {
         matches!(self.stage, Stage::Installing)
     }

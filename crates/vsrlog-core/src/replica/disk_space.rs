@@ -4,8 +4,9 @@
 //! a checkpoint, a view change or a membership change.
 //!
 //! - A full backup takes no entries while the primary serves without it.
-//! - The primary refuses ordinary requests if its own disk is full, or if the voters with space could not change
-//!   the view or the membership by themselves. Full backups then follow its log again.
+//! - The primary refuses ordinary requests if its own disk is full, if it cannot commit without a full backup, or if
+//!   more voters are full than may be down. Full backups then follow its log again.
+//! - The primary keeps no more entries in flight than the reserve of each voter can log and checkpoint.
 //! - Checkpoints come as often as the smallest disk needs them.
 
 use std::time::Duration;
@@ -16,7 +17,7 @@ use super::{Phase, Replica};
 use crate::history_store::HistorySummary;
 use crate::message::{Heartbeat, RejectionReason};
 use crate::storage::{DiskState, LogSpace};
-use crate::types::{Instant, OpNumber};
+use crate::types::{Instant, OpNumber, ReplicaSet};
 
 /// A backup that no quorum needs shortens the checkpoint interval of the others by at most this factor.
 const MAX_INTERVAL_DIVISOR: u64 = 16;
@@ -47,6 +48,8 @@ pub(super) struct DiskSpace {
     is_quorum_full: bool,
     /// The checkpoint interval that the disks have room for.
     max_interval_bytes: Option<u64>,
+    /// The lowest [`LogSpace::max_in_flight_bytes`] of the linked voters.
+    max_peer_in_flight_bytes: Option<u64>,
     /// [`StateMachine::get_last_required_op`](crate::state_machine::StateMachine::get_last_required_op).
     pub(super) last_required_op: OpNumber,
 }
@@ -66,6 +69,10 @@ impl DiskSpace {
 
     pub(super) fn is_log_full(&self) -> bool {
         self.own.is_log_full
+    }
+
+    pub(super) fn get_own_in_flight_bytes(&self) -> u64 {
+        self.own.max_in_flight_bytes
     }
 
     /// Returns the value for [`Heartbeat::max_checkpoint_interval_bytes`].
@@ -107,9 +114,14 @@ impl Replica {
         let iter_available = || iter_intervals().filter(|&(_, bytes)| bytes > 0);
         let membership = &self.membership;
         let weight = membership.compute_weight(iter_available().map(|(id, _)| id));
-        let is_quorum_full = weight < membership.compute_weight(iter_intervals().map(|(id, _)| id))
-            && weight
-                < membership.get_replication_quorum().max(membership.get_view_change_quorum());
+        let needs_full_replica = weight < membership.get_replication_quorum()
+            && weight < membership.compute_weight(iter_intervals().map(|(id, _)| id));
+        // With so many voters behind, no membership change could replace their disks.
+        let full: ReplicaSet =
+            iter_intervals().filter(|&(_, bytes)| bytes == 0).map(|(id, _)| id).collect();
+        let others = membership.iter_replicas().filter(|&id| !full.contains(id));
+        let is_quorum_full = needs_full_replica
+            || membership.compute_weight(others) < membership.get_view_change_quorum();
 
         let floor = self.config.checkpoint_interval_bytes as u64 / MAX_INTERVAL_DIVISOR;
         let smallest = iter_available().map(|(_, bytes)| bytes.max(floor)).min();
@@ -117,9 +129,13 @@ impl Replica {
             Some(membership.find_replicated_value(iter_intervals())).filter(|&it| it > 0);
         let own_bytes = Some(self.disk_space.own.max_checkpoint_interval_bytes);
         self.disk_space = DiskSpace {
-            is_any_full: iter_intervals().any(|(_, bytes)| bytes == 0),
+            is_any_full: full.count_replicas() > 0,
             is_quorum_full,
             max_interval_bytes: [smallest, replicated, own_bytes].into_iter().flatten().min(),
+            max_peer_in_flight_bytes: (self.peers.iter_linked())
+                .filter(|&(id, _)| membership.is_voter(id))
+                .map(|(_, it)| it.max_in_flight_bytes)
+                .min(),
             ..self.disk_space
         };
     }
@@ -142,17 +158,34 @@ impl Replica {
     /// Returns whether the disk of this backup allows more entries. With an exhausted reserve it takes only those
     /// that cannot commit without it: an append that finds no space blocks all later writes, votes included.
     pub(super) fn has_disk_room(&self) -> bool {
-        let is_needed = || !self.find_primary_heartbeat().is_some_and(|it| it.is_serving);
         match self.disk_space.own.disk {
             DiskState::Available => true,
-            DiskState::Full => is_needed(),
-            DiskState::Exhausted => is_needed() && self.get_matched_op() >= self.known_commit,
+            DiskState::Full => self.may_use_reserve(),
+            DiskState::Exhausted => {
+                self.may_use_reserve() && self.get_matched_op() >= self.known_commit
+            }
+        }
+    }
+
+    /// Returns whether this backup may spend its reserve to catch up, because no primary serves without it.
+    pub(super) fn may_use_reserve(&self) -> bool {
+        !self.find_primary_heartbeat().is_some_and(|it| it.is_serving)
+    }
+
+    /// Returns the size of the entries that the primary may have appended, and not both synced and committed.
+    /// A refusal for lack of space, and a request that frees it, never wait.
+    pub(super) fn get_max_in_flight_bytes(&self) -> usize {
+        let DiskSpace { own, max_peer_in_flight_bytes, .. } = self.disk_space;
+        match self.find_space_refusal() {
+            Some(RejectionReason::DiskFull) => usize::MAX,
+            _ => own.max_in_flight_bytes.min(max_peer_in_flight_bytes.unwrap_or(u64::MAX)) as usize,
         }
     }
 
     /// Returns the size of the entries that a backup may have appended and not synced.
     pub(super) fn get_max_unsynced_bytes(&self) -> usize {
-        let room_bytes = self.disk_space.own.max_checkpoint_interval_bytes;
+        let own = self.disk_space.own;
+        let room_bytes = own.max_checkpoint_interval_bytes.min(own.max_in_flight_bytes);
         let max_bytes = room_bytes.min(self.config.max_pipeline_bytes as u64) as usize;
         if self.can_extend_log() { max_bytes } else { 0 }
     }
@@ -167,12 +200,19 @@ impl Replica {
             _ => Duration::from_millis(self.config.checkpoint_lease_ms),
         };
         let head_op = self.log.get_head().op;
-        (self.disk_space.full_since.is_some_and(|time| self.get_now() - time >= delay)
-            && matches!(self.phase, Phase::Backup(_))
-            && (head_op > self.log.get_checkpoint().head.op || self.has_missed_deletion())
-            && !self.has_disk_room()
-            && !self.may_have_only_required_log())
-        .then_some(head_op + 1)
+        if self.disk_space.full_since.is_none_or(|time| self.get_now() - time < delay)
+            || !matches!(self.phase, Phase::Backup(_))
+            || self.may_have_only_required_log()
+        {
+            return None;
+        }
+        // The executor waits behind a checkpoint that does not fit. A transfer can leave segments to the peers.
+        if self.checkpoints.is_job_out_of_space() && self.apply_feed.is_waiting_for_checkpoint() {
+            return Some(self.apply_feed.get_sent_op() + 1);
+        }
+        let can_free_space =
+            head_op > self.log.get_checkpoint().head.op || self.has_missed_deletion();
+        (can_free_space && !self.has_disk_room()).then_some(head_op + 1)
     }
 
     /// Returns whether the primary has deleted segments that this replica has not.

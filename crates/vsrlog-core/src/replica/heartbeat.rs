@@ -76,6 +76,7 @@ impl Replica {
             can_lead: self.can_lead(),
             has_space: self.has_space,
             max_checkpoint_interval_bytes: self.disk_space.get_reported_interval_bytes(),
+            max_in_flight_bytes: self.disk_space.get_own_in_flight_bytes(),
             is_lagging: self.is_lagging(),
             load: self.get_load(),
             is_unstable: self.is_unstable(),

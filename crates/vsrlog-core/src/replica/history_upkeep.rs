@@ -254,6 +254,7 @@ impl Replica {
             membership: self.membership.clone(),
             summaries: summaries.collect(),
             lost_number: self.state_transfer.lost_number,
+            may_use_reserve: self.may_use_reserve(),
         }
     }
 

@@ -29,6 +29,12 @@ impl<T: Copy> ByteWindow<T> {
         self.total_bytes
     }
 
+    /// Returns the size of the ranges that end at or before `op`. It visits only the later ones.
+    pub(super) fn count_bytes_through(&self, op: OpNumber) -> usize {
+        let later_ranges = self.ranges.iter().rev().take_while(|(last_op, ..)| *last_op > op);
+        self.total_bytes - later_ranges.map(|(_, bytes, _)| bytes).sum::<usize>()
+    }
+
     pub(super) fn push_tagged_range(&mut self, last_op: OpNumber, bytes: usize, tag: T) {
         self.ranges.push_back((last_op, bytes, tag));
         self.total_bytes += bytes;

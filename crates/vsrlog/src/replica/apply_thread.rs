@@ -59,6 +59,10 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
         S::supports_first_format()
     }
 
+    fn frees_space(request: &[u8]) -> bool {
+        S::frees_space(request)
+    }
+
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         let call = || self.inner.apply(context, request);
         self.tracker.track_call("StateMachine::apply", Some(context.op), call)

@@ -1,0 +1,221 @@
+//! Disks that another program fills, and deletions that must free space.
+
+use std::time::Duration;
+
+use vsrlog_core::WaitReason;
+use vsrlog_core::history_store::HistoryLimits;
+use vsrlog_core::operator::OperatorCommand;
+use vsrlog_core::types::ReplicaId;
+use vsrlog_sim::{A, B, C, CallOptions, ClientId, ClientLocation, Cluster, ClusterOptions, D, E};
+use vsrlog_sim::{HistoryOptions, Stage};
+
+use crate::history::get_history;
+use crate::script::*;
+
+const CAPACITY_BYTES: u64 = 64 << 20;
+/// A record of the history is smaller on average.
+const REQUEST_SIZE: usize = 1 << 10;
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Starts a cluster whose history has one checkpoint. Automatic demotion would hide a stall.
+fn start_with_zones(zones: &[u8]) -> (Cluster, ClientId) {
+    let limits =
+        HistoryLimits { segment_bytes: 16 << 10, node_item_count: 16, root_item_count: 32 };
+    let history = Some(HistoryOptions { limits, resident_count: 0, ..Default::default() });
+    let mut options = ClusterOptions { zones: zones.to_vec(), history, ..Default::default() };
+    options.protocol.demotion_timeout_ms = 0;
+    (options.storage.segment_size, options.storage.log_retention) = (64 << 10, 0);
+    let (mut cluster, _) = start_with_options(options);
+    let client = cluster.add_client();
+    (0..1_000).for_each(|_| assert!(try_request(&mut cluster, client)));
+    request_checkpoint(&mut cluster);
+    // The replicas delete their unused segments and the surplus of their reserves.
+    for _ in 0..200 {
+        cluster.iter_replicas().for_each(|replica| take_free_space(&cluster, replica));
+        cluster.run_for(cluster.get_options().delays.idle);
+    }
+    for replica in cluster.iter_replicas() {
+        cluster.get_disk(replica).get_memory().set_capacity(CAPACITY_BYTES);
+    }
+    cluster.run_for_timeouts(16);
+    (cluster, client)
+}
+
+/// Returns whether a request commits within a second.
+fn try_request(cluster: &mut Cluster, client: ClientId) -> bool {
+    let timeout = Duration::from_secs(1);
+    let options = CallOptions { request_size: REQUEST_SIZE, timeout, ..Default::default() };
+    let call = cluster.submit_request_with(client, options);
+    cluster.wait_for_result(call).is_ok()
+}
+
+fn get_operator(cluster: &Cluster) -> ClientId {
+    cluster.iter_clients().next().unwrap()
+}
+
+fn request_checkpoint(cluster: &mut Cluster) {
+    let (operator, primary) = (get_operator(cluster), cluster.find_primary().unwrap());
+    cluster.send_operator_command(operator, primary, &OperatorCommand::TakeCheckpoint);
+    cluster.run_for_timeouts(16);
+}
+
+fn delete_history(cluster: &mut Cluster) {
+    let operator = get_operator(cluster);
+    let options =
+        CallOptions { deletes_history: true, timeout: RECOVERY_TIMEOUT, ..Default::default() };
+    let call = cluster.submit_request_with(operator, options);
+    assert!(cluster.wait_for_result(call).is_ok(), "the deletion fails\n{cluster}");
+    request_checkpoint(cluster);
+}
+
+fn take_free_space(cluster: &Cluster, replica: ReplicaId) {
+    let memory = cluster.get_disk(replica).get_memory();
+    memory.set_capacity(memory.count_used_bytes());
+}
+
+/// Commits requests until `backup` is full and far behind, and returns their longest latency.
+fn fill_backup(cluster: &mut Cluster, client: ClientId, backup: ReplicaId) -> Duration {
+    let mut max_latency = Duration::ZERO;
+    let deadline = cluster.get_time() + RECOVERY_TIMEOUT;
+    while cluster.get_commit() < cluster.get_status(backup).head.op + 500 {
+        assert!(cluster.get_time() < deadline, "the disk does not fill\n{cluster}");
+        take_free_space(cluster, backup);
+        let start_time = cluster.get_time();
+        assert!(try_request(cluster, client), "{cluster}");
+        max_latency = max_latency.max(cluster.get_time() - start_time);
+    }
+    assert_eq!(cluster.get_status(backup).wait_reason, Some(WaitReason::DiskFull));
+    max_latency
+}
+
+#[track_caller]
+fn assert_requests_resume(cluster: &mut Cluster) {
+    let (client, deadline) = (cluster.add_client(), cluster.get_time() + RECOVERY_TIMEOUT);
+    while !try_request(cluster, client) {
+        assert!(cluster.get_time() < deadline, "requests are still refused\n{cluster}");
+    }
+}
+
+#[test]
+fn primary_commits_with_two_backups_while_two_are_full_and_one_is_down() {
+    let (mut cluster, client) = start_with_zones(&[0, 0, 1, 1, 2, 2]);
+    fill_backup(&mut cluster, client, B);
+    cluster.crash_replica(E);
+    fill_backup(&mut cluster, client, C);
+}
+
+#[test]
+fn primary_commits_with_two_backups_while_one_is_full_and_a_zone_is_cut_off() {
+    let (mut cluster, client) = start_with_zones(&[0, 0, 1, 1, 2, 2]);
+    fill_backup(&mut cluster, client, B);
+    cluster.cut_links(&[A], &[C, D]);
+    cluster.cut_links(&[C, D], &[A]);
+    cluster.run_for_timeouts(16);
+    (0..100).for_each(|_| assert!(try_request(&mut cluster, client), "{cluster}"));
+}
+
+#[test]
+fn deletion_frees_slow_disks_that_fill_during_a_burst() {
+    for (zones, slow_replicas) in
+        [(&[0][..], &[A][..]), (&[0, 1, 2], &[A, B, C]), (&[0, 1, 2], &[B, C]), (&[0, 1, 2], &[A])]
+    {
+        let (mut cluster, _) = start_with_zones(zones);
+        let clients = Vec::from_iter((0..10).map(|_| cluster.add_client()));
+        clients.iter().for_each(|&client| _ = cluster.commit_request(client));
+        slow_replicas.iter().for_each(|&replica| cluster.stall_stage(replica, Stage::Write));
+        let timeout = Duration::from_secs(1);
+        let options = CallOptions { request_size: REQUEST_SIZE, timeout, ..Default::default() };
+        for &client in clients.iter().cycle().take(1_500) {
+            cluster.submit_request_with(client, options);
+        }
+        cluster.run_for(Duration::from_millis(30));
+        for replica in cluster.iter_replicas() {
+            take_free_space(&cluster, replica);
+            cluster.resume_stage(replica, Stage::Write);
+        }
+        cluster.run_for(2 * timeout);
+        // A session resends its requests after their timeouts.
+        clients.iter().for_each(|&client| cluster.restart_client(client));
+        cluster.run_for(timeout);
+
+        delete_history(&mut cluster);
+
+        assert_requests_resume(&mut cluster);
+        let is_ready = |it: &Cluster| it.iter_replicas().all(|id| it.get_status(id).is_ready());
+        assert!(cluster.run_until(RECOVERY_TIMEOUT, is_ready), "{cluster}");
+    }
+}
+
+#[test]
+fn deletion_during_a_checkpoint_frees_its_space_after_a_restart_of_the_primary() {
+    for zones in [&[0][..], &[0, 1, 2]] {
+        let (mut cluster, client) = start_with_zones(zones);
+        let initial_bytes = get_history(&cluster, A).total_bytes;
+        cluster.commit_request(client);
+        cluster.stall_stage(A, Stage::Checkpoint);
+        request_checkpoint(&mut cluster);
+        delete_history(&mut cluster);
+        assert_eq!(get_history(&cluster, A).total_bytes, initial_bytes);
+
+        cluster.restart_replica(A);
+        cluster.resume_stage(A, Stage::Checkpoint);
+
+        cluster.run_for(RECOVERY_TIMEOUT);
+        for replica in cluster.iter_replicas() {
+            assert!(get_history(&cluster, replica).total_bytes < initial_bytes / 4, "{cluster}");
+        }
+    }
+}
+
+#[test]
+fn transfer_that_the_quorum_needs_uses_the_reserve_of_a_full_disk() {
+    let (mut cluster, client) = start_with_zones(&[0, 1, 2]);
+    cluster.isolate_replicas(&[C]);
+    (0..100).for_each(|_| assert!(try_request(&mut cluster, client)));
+    request_checkpoint(&mut cluster);
+    take_free_space(&cluster, C);
+    cluster.crash_replica(B);
+    cluster.heal_links();
+
+    delete_history(&mut cluster);
+
+    assert!(cluster.get_status(C).transfer_count > 0);
+    assert_requests_resume(&mut cluster);
+}
+
+#[test]
+fn backup_whose_checkpoint_does_not_fit_answers_reads_from_a_transferred_one() {
+    let (mut cluster, client) = start_with_zones(&[0, 1, 2]);
+    // Earlier checkpoints leave free blocks in the chunk file.
+    for _ in 0..5 {
+        cluster.commit_request(client);
+        request_checkpoint(&mut cluster);
+    }
+    // The records of these small requests exceed the reserve.
+    cluster.commit_requests(client, 800);
+    cluster.stall_stage(C, Stage::Checkpoint);
+    request_checkpoint(&mut cluster);
+    cluster.commit_request(client);
+    request_checkpoint(&mut cluster);
+    assert_eq!(cluster.get_status(C).head, cluster.get_status(A).checkpoint.head);
+
+    take_free_space(&cluster, C);
+    cluster.resume_stage(C, Stage::Checkpoint);
+
+    cluster.run_for(RECOVERY_TIMEOUT);
+    let read = cluster.start_read(client, C);
+    cluster.run_for_timeouts(4);
+    assert!(matches!(cluster.get_result(read), Some(Ok(_))), "{cluster}");
+}
+
+#[test]
+fn client_leaves_an_entry_point_whose_disk_fills() {
+    let (mut cluster, _) = start_with_zones(&[0, 0, 1, 1, 2, 2]);
+    let client = cluster.add_client_at(ClientLocation::At(C));
+    run_load(&mut cluster, client, Duration::from_secs(1));
+    assert_eq!(cluster.get_client(client).get_entry_point(), C);
+
+    let max_latency = fill_backup(&mut cluster, client, C);
+
+    assert!(max_latency < Duration::from_millis(80), "{max_latency:?}");
+}
