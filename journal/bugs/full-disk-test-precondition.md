@@ -5,5 +5,5 @@
 - **Cause:** the test took the first refusal for full disks, although it can be transient. It also filled the disk of a
   replica in a state transfer, which then stayed unverified, and paused one of the other two. The third
   symptom was [a bug of the replica](blocked-checkpoint-before-a-trim.md).
-- **Fix:** the test appends until every replica has a large history and no transfer is active.
+- **Fix:** the test appends until the history is large. A transfer [may use the reserve](full-disk-blocks-transfer.md).
 - **Cost:** none.

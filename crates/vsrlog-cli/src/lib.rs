@@ -63,8 +63,8 @@ use vsrlog::StateMachine;
 pub use self::arguments::{ClientArguments, ConfigArguments};
 pub use self::output::{format_table, format_timestamp};
 pub use self::process::{
-    Interrupted, exit_when_output_closes, install_logger, report_error, report_outage,
-    watch_stop_signals,
+    Interrupted, convert_later_error, exit_when_output_closes, install_logger, report_error,
+    report_outage, watch_stop_signals,
 };
 pub use self::start::run_replica;
 

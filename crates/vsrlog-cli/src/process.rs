@@ -46,6 +46,12 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     if error.is::<Interrupted>() { ExitCode::from(130) } else { ExitCode::FAILURE }
 }
 
+/// Converts the `error` of a call that follows the effect of its command, which `message` describes. The result
+/// does not say that the call had no effect.
+pub fn convert_later_error(error: vsrlog::ClientError, message: &'static str) -> anyhow::Error {
+    anyhow::Error::new(error.into_unknown_outcome()).context(message)
+}
+
 /// Ends the process as soon as standard output is a pipe without a reader. A command that follows an
 /// idle log would otherwise notice that only at its next record.
 pub fn exit_when_output_closes() {
@@ -141,4 +147,19 @@ pub fn watch_stop_signals() -> anyhow::Result<impl Future<Output = ()>> {
             _ = interrupt.recv() => {}
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use vsrlog::{CallError, Execution};
+
+    #[test]
+    fn error_after_an_effect_does_not_deny_it() {
+        let error = CallError::Timeout { execution: Execution::NotExecuted, last_rejection: None };
+        let message = format!("{:#}", super::convert_later_error(error.into(), "it is trimmed"));
+        assert!(
+            message.starts_with("it is trimmed: ") && !message.contains("no effect"),
+            "{message}"
+        );
+    }
 }

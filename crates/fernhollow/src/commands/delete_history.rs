@@ -5,7 +5,7 @@ use std::io::Write;
 use anyhow::{Context, ensure};
 use fernhollow::{DeletionBound, LedgerClient};
 use vsrlog::OpNumber;
-use vsrlog_cli::ClientArguments;
+use vsrlog_cli::{ClientArguments, convert_later_error};
 
 use super::parse_time;
 
@@ -49,7 +49,7 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
         let message =
             "the transfers are deleted, but only a later checkpoint will free their space";
-        client.request_checkpoint().await.context(message)?;
+        client.request_checkpoint().await.map_err(|it| convert_later_error(it, message))?;
         Ok(outcome)
     })?;
     let first_op = outcome.first_retained_op;

@@ -1,11 +1,11 @@
 //! The ledger with the default configuration on disks that its history fills.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fernhollow::{Transfer, generate_transfer_id};
 
 use crate::disk_fixture::DISK_FULL_ERROR;
-use crate::fixture::{TestCluster, wait_until};
+use crate::fixture::{TIMEOUT, TestCluster, wait_until};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn deletion_of_the_history_frees_full_disks() {
@@ -13,8 +13,10 @@ async fn deletion_of_the_history_frees_full_disks() {
     let processes = cluster.start_replicas();
     cluster.create_initial_balance();
     let ledger = cluster.connect_ledger().await.with_timeout(Duration::from_secs(3));
-    let mut transfer_count = 0;
+    let (mut transfer_count, mut reply_time) = (0, Instant::now());
     loop {
+        assert!(reply_time.elapsed() < TIMEOUT, "nothing commits, and no replica is full");
+        assert!(transfer_count < 96 << 20, "the disks hold more than one transfer per byte");
         let transfer = Transfer {
             debit_account_id: 1,
             credit_account_id: 2,
@@ -25,7 +27,7 @@ async fn deletion_of_the_history_frees_full_disks() {
         let transfers: Vec<_> =
             (0..8_000).map(|_| Transfer { id: generate_transfer_id(), ..transfer }).collect();
         match ledger.create_transfers(&transfers).await {
-            Ok(_) => transfer_count += 8_000,
+            Ok(_) => (transfer_count, reply_time) = (transfer_count + 8_000, Instant::now()),
             Err(error) if error.to_string().contains(DISK_FULL_ERROR) => {
                 disks.iter().for_each(|disk| disk.fill().unwrap());
                 // A refusal is transient if a running checkpoint frees enough of the log.

@@ -45,15 +45,11 @@ fn retention_below_the_disk_size_accepts_many_times_that_size() {
 fn full_cluster_restarts_changes_its_view_and_is_freed_by_a_trim() {
     let (cluster, disks) = TestCluster::create_on_small_disks(&[DISK_SIZE_MIB; 3]);
     let processes = cluster.start_replicas();
-    // A late checkpoint also causes a refusal, and the filler would deny a state transfer its space.
-    wait_until("the history fills the disks, and no state transfer is active", || {
+    // A late checkpoint also causes a refusal.
+    wait_until("the history fills the disks", || {
         cluster.append_until_refused();
-        let status = cluster.get_status();
-        let is_filled = status["replicas"].as_array()?.iter().map(|it| &it["status"]).all(|it| {
-            it["history"]["total_bytes"].as_u64() > Some((DISK_SIZE_MIB << 20) / 2)
-                && it["transfer"].is_null()
-        });
-        is_filled.then_some(())
+        let history = &cluster.get_status()["replicas"][0]["status"]["history"];
+        (history["total_bytes"].as_u64()? > (DISK_SIZE_MIB << 20) / 2).then_some(())
     });
     disks.iter().for_each(|disk| disk.fill().unwrap());
 

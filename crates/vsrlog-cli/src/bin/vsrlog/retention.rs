@@ -3,9 +3,9 @@
 use std::io::Write;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use vsrlog::{LogBounds, LogClient, OpNumber, Retention};
-use vsrlog_cli::ClientArguments;
+use vsrlog_cli::{ClientArguments, convert_later_error};
 
 const NOT_FREED: &str = "the change has taken effect, but only a later checkpoint will free space";
 const BOUNDS_UNAVAILABLE: &str =
@@ -45,8 +45,8 @@ pub(crate) fn run_trim(arguments: TrimArguments) -> anyhow::Result<()> {
             "--before-op {first_op} is after the log, expected at most {end_op}"
         );
         log.trim(first_op).await?;
-        client.request_checkpoint().await.context(NOT_FREED)?;
-        log.get_bounds().await.context(BOUNDS_UNAVAILABLE)
+        client.request_checkpoint().await.map_err(|it| convert_later_error(it, NOT_FREED))?;
+        log.get_bounds().await.map_err(|it| convert_later_error(it, BOUNDS_UNAVAILABLE))
     })?)
 }
 
@@ -64,9 +64,9 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         } else {
             let max_bytes = max_mib.map(|mib| mib << 20);
             log.update_retention(Retention { max_bytes, max_age }).await?;
-            client.request_checkpoint().await.context(NOT_FREED)?;
+            client.request_checkpoint().await.map_err(|it| convert_later_error(it, NOT_FREED))?;
         }
-        log.get_bounds().await.context(BOUNDS_UNAVAILABLE)
+        log.get_bounds().await.map_err(|it| convert_later_error(it, BOUNDS_UNAVAILABLE))
     })?)
 }
 
