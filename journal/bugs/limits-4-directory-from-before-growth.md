@@ -13,4 +13,5 @@ That includes standbys, which may have been promoted since the copy.
 
 **Cost.** An only voter that restarts while a configured replica is down waits for it, for its `is_removed`, or for `--trust-disk`.
 
-**Not fixed.** If the configuration file is as old as the directory, the replica has no evidence of any peer, and starts alone.
+**Not fixed.** If the configuration file is as old as the directory, the replica has no evidence of any peer, and starts alone. No fix exists while its peers are unreachable:
+it has the same files and receives the same messages as at the cluster's first start, when it had to serve. `directory_and_configuration_from_before_the_cluster_grew_start_no_view` is expected to fail.

@@ -18,4 +18,4 @@ A list of replaced boots in each peer was rejected, because a restarted peer has
 **Moved schedules.** In `c01`, a backup repeated the reply before the new primary could, so the script now drops every reply but the new primary's.
 In `placement_replaces_a_slow_primary`, 250 separate `RepeatReplies` commands queued at the new primary, which then yielded. An entry point now issues one at a time.
 
-**Remaining cases, from reading.** Records are not stored. A replaced process that is still resumed or trusted, and not verified, keeps its full vote.
+**Later cases.** [boots-1](boots-1-restarts-forget-replacement.md) and [boots-2](boots-2-replaced-resumed-process-votes.md).

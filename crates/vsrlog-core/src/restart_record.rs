@@ -11,6 +11,9 @@ use crate::quorum::MAX_REPLICA_COUNT;
 use crate::storage::StoredState;
 use crate::types::{BootId, Epoch, OpNumber, View};
 
+/// The admission of an older boot than these is taken for a replacement, which costs the resumption.
+const RECENT_BOOT_COUNT: usize = 8;
+
 /// One token for each replica, or zero for none.
 #[derive(Clone, Copy, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(transparent)]
@@ -43,6 +46,8 @@ pub struct RestartRecord {
     pub(crate) issued_tokens: Tokens,
     /// What each peer had issued to this replica when it was last verified or resumed.
     pub(crate) held_tokens: Tokens,
+    /// The last boots that ran on this disk, the latest first. One may have ended before it synced its admission.
+    pub(crate) recent_boot_ids: [BootId; RECENT_BOOT_COUNT],
 }
 
 impl RestartRecord {

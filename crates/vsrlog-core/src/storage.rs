@@ -8,8 +8,9 @@ use std::ops::RangeInclusive;
 use crate::checkpoint::CheckpointDescriptor;
 use crate::entry::{EntryRange, LogHead};
 use crate::history::ViewHistory;
-use crate::quorum::Membership;
-use crate::types::{BootId, OpNumber, View};
+use crate::message::BootRecord;
+use crate::quorum::{MAX_REPLICA_COUNT, Membership};
+use crate::types::{BootId, OpNumber, ReplicaSet, View};
 
 /// The protocol state that is stored outside the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -22,6 +23,10 @@ pub struct DurableState {
     pub shared_op: OpNumber,
     /// The only [`RestartRecord`](crate::RestartRecord) that may match this disk, or zero.
     pub record_id: BootId,
+    /// The latest known admission of each replica.
+    pub boot_records: [BootRecord; MAX_REPLICA_COUNT],
+    /// The replicas of earlier memberships on this disk that the stored one lacks.
+    pub removed_replicas: ReplicaSet,
 }
 
 /// What storage found on disk. Everything described here is synced.

@@ -57,6 +57,8 @@ fn create_samples() -> Vec<Message> {
     let (standing, id) = (Standing::Unverified, ChunkId::compute(b"body"));
     let heartbeat = Heartbeat {
         token: 77,
+        witness_round: 5,
+        echo_witness_round: 6,
         boots: [record; 15],
         boot_id,
         sent_at: Instant(1),

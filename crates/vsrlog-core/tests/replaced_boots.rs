@@ -1,11 +1,11 @@
-//! Two processes run as one replica, which the simulator cannot represent. The disks here sync at once, and
-//! nothing is executed.
+//! Two processes run as one replica, which the simulator cannot represent. The disks here sync at once unless
+//! they are stalled, and nothing is executed.
 
 use std::collections::VecDeque;
 
 use vsrlog_core::message::{CLIENT, Commit, Message, Payload, Register, Role, Standing};
 use vsrlog_core::quorum::{INITIAL_VERSION, Membership};
-use vsrlog_core::storage::StoredState;
+use vsrlog_core::storage::{StoredState, WriteOperation};
 use vsrlog_core::types::{
     BootId, ClientAddress, ConnectionId, Epoch, Instant, ReplicaId, Timestamp,
 };
@@ -21,11 +21,24 @@ struct Process {
     id: ReplicaId,
     replica: Replica,
     has_stopped: bool,
+    stored: StoredState,
+    is_disk_stalled: bool,
+}
+
+/// Why the vote of a restarted process counts in full.
+#[derive(Clone, Copy, PartialEq)]
+enum DiskProof {
+    None,
+    RestartRecord,
+    TrustDisk,
 }
 
 #[derive(Default)]
 struct Cluster {
     processes: Vec<Process>,
+    /// The number of replicas beyond three.
+    extra_replica_count: u8,
+    boot_count: u64,
     time_ns: u64,
     is_dropped: Option<fn(&Message) -> bool>,
 }
@@ -51,23 +64,42 @@ impl Cluster {
     }
 
     fn start_process(&mut self, id: ReplicaId, is_empty: bool) {
+        let mut stored = StoredState::default();
+        stored.durable_state.is_empty = is_empty;
+        let replica = Replica::new(self.create_options(id), stored.clone(), self.get_now());
+        let (has_stopped, is_disk_stalled) = (false, false);
+        self.processes.push(Process { id, replica, has_stopped, stored, is_disk_stalled });
+    }
+
+    fn restart_process(&mut self, index: usize, proof: DiskProof) {
+        let options = self.create_options(self.processes[index].id);
+        let Process { replica, stored, .. } = &self.processes[index];
         let options = ReplicaOptions {
+            trust_disk: proof == DiskProof::TrustDisk,
+            restart_record: (proof == DiskProof::RestartRecord)
+                .then(|| *replica.get_restart_record()),
+            ..options
+        };
+        self.processes[index].replica = Replica::new(options, stored.clone(), self.get_now());
+        self.processes[index].is_disk_stalled = false;
+    }
+
+    fn create_options(&mut self, id: ReplicaId) -> ReplicaOptions {
+        self.boot_count += 1;
+        let zones = (0..3 + self.extra_replica_count).map(|it| it % 3).collect();
+        ReplicaOptions {
             id,
-            membership: Membership::new(Epoch(0), vec![0, 1, 2]).unwrap(),
+            membership: Membership::new(Epoch(0), zones).unwrap(),
             address: None,
             configured_replicas: Default::default(),
             state_machine_version: INITIAL_VERSION,
             request_validator: None,
             frees_space: |_| true,
             config: Default::default(),
-            boot_id: BootId(self.processes.len() as u64 + 1),
+            boot_id: BootId(self.boot_count),
             trust_disk: false,
             restart_record: None,
-        };
-        let mut stored = StoredState::default();
-        stored.durable_state.is_empty = is_empty;
-        let replica = Replica::new(options, stored, self.get_now());
-        self.processes.push(Process { id, replica, has_stopped: false });
+        }
     }
 
     /// Runs and connects the processes of `group`. The others are paused.
@@ -90,12 +122,32 @@ impl Cluster {
         }
     }
 
+    fn run_until(&mut self, group: &[usize], index: usize, standing: Standing) {
+        let is_reached = (0..5000).any(|_| {
+            self.run_group(group, 1);
+            self.get_status(index).standing == standing
+        });
+        assert!(is_reached, "process {index} is not {standing:?}");
+    }
+
     fn drain_actions(&mut self, index: usize, packets: &mut VecDeque<(ReplicaId, Message)>) {
-        let Process { replica, has_stopped, .. } = &mut self.processes[index];
+        let Process { replica, has_stopped, stored, is_disk_stalled, .. } =
+            &mut self.processes[index];
         while !*has_stopped && let Some(action) = replica.poll_action() {
             match action {
                 Action::SendToReplica(id, message) => packets.push_back((id, message)),
-                Action::Write(command) => replica.handle_write_completed(command.id),
+                Action::Write(command) if !*is_disk_stalled => {
+                    match command.operation {
+                        WriteOperation::SaveState(state)
+                        | WriteOperation::SaveMembership(_, state) => stored.durable_state = state,
+                        WriteOperation::Append { entries, commit } => {
+                            stored.history.record_append(&entries);
+                            (stored.head, stored.commit) = (entries.get_head(), commit);
+                        }
+                        operation => panic!("unexpected write {operation:?}"),
+                    }
+                    replica.handle_write_completed(command.id);
+                }
                 Action::Stop(_) => *has_stopped = true,
                 _ => {}
             }
@@ -116,6 +168,13 @@ impl Cluster {
         self.run_group(group, 300);
         assert!(self.get_status(PRIMARY).head.op > head.op);
         group.iter().any(|&index| self.get_status(index).commit > head.op)
+    }
+}
+
+fn is_from_started_view(message: &Message) -> bool {
+    match &message.payload {
+        Payload::Heartbeat(heartbeat) => matches!(heartbeat.role, Role::Primary | Role::Backup),
+        payload => matches!(payload, Payload::StartView(..)),
     }
 }
 
@@ -180,15 +239,135 @@ fn boot_that_a_view_change_replaced_starts_no_view() {
         Message { epoch: Epoch(0), view: view + 3, sender: ReplicaId(1), receiver, payload };
     cluster.processes[PRIMARY].replica.handle_replica_message(message);
     cluster.run_group(&[PRIMARY, BACKUP, NEW], 50);
-    cluster.is_dropped = Some(|message| match &message.payload {
-        _ if message.receiver != ReplicaId(1) => false,
-        Payload::Heartbeat(heartbeat) => matches!(heartbeat.role, Role::Primary | Role::Backup),
-        payload => matches!(payload, Payload::StartView(..)),
-    });
+    cluster.is_dropped = Some(|it| it.receiver == ReplicaId(1) && is_from_started_view(it));
     cluster.run_group(&[PRIMARY, BACKUP, NEW], 30);
     cluster.try_commit(&[PRIMARY, NEW]);
 
     cluster.is_dropped = None;
     cluster.run_group(&[BACKUP, OLD], 1000);
     assert_eq!([BACKUP, OLD].map(|index| cluster.get_status(index).head), [head; 2]);
+}
+
+#[test]
+fn replaced_boot_stops_after_all_peers_have_restarted() {
+    for proof in [DiskProof::None, DiskProof::RestartRecord] {
+        let mut cluster = Cluster::start_with_replacement();
+        assert!(cluster.try_commit(&[PRIMARY, NEW]));
+        let head = cluster.get_status(BACKUP).head;
+        cluster.restart_process(BACKUP, proof);
+        cluster.run_group(&[BACKUP, OLD], 500);
+        assert_eq!(cluster.get_status(BACKUP).head, head);
+        assert!(cluster.processes[OLD].has_stopped);
+    }
+}
+
+#[test]
+fn replaced_boot_stops_in_a_view_that_restarted_peers_started_without_its_replacement() {
+    let mut cluster = Cluster { extra_replica_count: 3, ..Cluster::default() };
+    let (peers, old, new) = ([0, 1, 2, 3, 4], 5, 6);
+    let create_group = |index| [&peers[..], &[index]].concat();
+    (0..6).for_each(|id| cluster.start_process(ReplicaId(id), false));
+    cluster.run_group(&create_group(old), 500);
+    cluster.start_process(ReplicaId(5), true);
+    cluster.run_group(&create_group(new), 200);
+    let ReplicaStatus { standing, commit, .. } = cluster.get_status(new);
+    assert_eq!(standing, Standing::Verified);
+
+    peers.into_iter().for_each(|index| cluster.restart_process(index, DiskProof::None));
+    cluster.run_group(&peers, 1000);
+    assert!(cluster.get_status(0).commit > commit);
+    cluster.run_group(&create_group(old), 500);
+    assert!(cluster.processes[old].has_stopped);
+}
+
+#[test]
+fn replacement_is_not_verified_before_its_admission_is_synced() {
+    for stalled in [PRIMARY, BACKUP] {
+        let mut cluster = Cluster::default();
+        (0..3).for_each(|id| cluster.start_process(ReplicaId(id), false));
+        cluster.run_group(&[PRIMARY, BACKUP, OLD], 500);
+        cluster.processes[stalled].is_disk_stalled = true;
+        cluster.start_process(ReplicaId(2), true);
+        cluster.run_group(&[PRIMARY, BACKUP, NEW], 200);
+        assert_eq!(cluster.get_status(NEW).standing, Standing::Empty);
+    }
+}
+
+/// Restarts `OLD`, which reaches `standing` in `uptime_ms`, and replaces it before it is verified.
+fn assert_replaced_boot_loses_full_vote(proof: DiskProof, uptime_ms: u64, standing: Standing) {
+    let mut cluster = Cluster::default();
+    (0..3).for_each(|id| cluster.start_process(ReplicaId(id), false));
+    cluster.run_group(&[PRIMARY, BACKUP, OLD], 500);
+    cluster.restart_process(OLD, proof);
+    cluster.is_dropped = Some(|message| matches!(message.payload, Payload::Recovery(_)));
+    cluster.run_group(&[PRIMARY, BACKUP, OLD], uptime_ms);
+    assert_eq!(cluster.get_status(OLD).standing, standing);
+    cluster.is_dropped = None;
+    cluster.start_process(ReplicaId(2), true);
+    cluster.run_group(&[PRIMARY, BACKUP, NEW], 200);
+    assert!(cluster.try_commit(&[PRIMARY, NEW]));
+
+    let head = cluster.get_status(BACKUP).head;
+    // A further restart must not regain the vote.
+    for _ in 0..2 {
+        cluster.run_group(&[BACKUP, OLD], 1000);
+        assert_eq!([BACKUP, OLD].map(|index| cluster.get_status(index).head), [head; 2]);
+        assert_eq!(cluster.get_status(OLD).standing, Standing::Unverified);
+        cluster.restart_process(OLD, DiskProof::RestartRecord);
+    }
+}
+
+#[test]
+fn replaced_resumed_boot_loses_its_full_vote() {
+    assert_replaced_boot_loses_full_vote(DiskProof::RestartRecord, 100, Standing::Resumed);
+    assert_replaced_boot_loses_full_vote(DiskProof::RestartRecord, 0, Standing::Unverified);
+}
+
+#[test]
+fn replaced_trusted_boot_loses_its_full_vote() {
+    for uptime_ms in [100, 0] {
+        assert_replaced_boot_loses_full_vote(DiskProof::TrustDisk, uptime_ms, Standing::Trusted);
+    }
+}
+
+#[test]
+fn unsynced_admission_of_a_predecessor_prevents_no_resumption() {
+    let mut cluster = Cluster::default();
+    (0..3).for_each(|id| cluster.start_process(ReplicaId(id), false));
+    cluster.run_group(&[PRIMARY, BACKUP, OLD], 500);
+    cluster.restart_process(OLD, DiskProof::RestartRecord);
+    cluster.processes[OLD].is_disk_stalled = true;
+    cluster.run_group(&[PRIMARY, BACKUP, OLD], 100);
+    (0..3).for_each(|_| cluster.restart_process(OLD, DiskProof::RestartRecord));
+    cluster.run_group(&[PRIMARY, OLD], 1000);
+    assert_eq!(cluster.get_status(OLD).standing, Standing::Verified);
+}
+
+/// Only `old` learns that the first view has started, and only three replicas that the view of `new` has.
+#[test]
+fn replaced_boot_whose_admission_no_peer_knew_starts_no_view() {
+    let mut cluster = Cluster { extra_replica_count: 3, ..Cluster::default() };
+    let (old, new) = (0, 6);
+    (0..6).for_each(|id| cluster.start_process(ReplicaId(id), false));
+    cluster.is_dropped = Some(is_from_started_view);
+    cluster.run_until(&[old, 1, 2, 3, 4, 5], old, Standing::Verified);
+    cluster.is_dropped = None;
+    cluster.run_group(&[1, 2, 3, 4, 5], 2000);
+
+    cluster.start_process(ReplicaId(0), false);
+    let ReplicaStatus { id: receiver, view, head, role, .. } = cluster.get_status(1);
+    assert_eq!(role, Role::Primary);
+    let payload = Payload::Commit(Commit { op: head.op });
+    let message =
+        Message { epoch: Epoch(0), view: view + 6, sender: ReplicaId(2), receiver, payload };
+    cluster.processes[1].replica.handle_replica_message(message);
+    cluster.is_dropped = Some(|it| it.receiver >= ReplicaId(3) && is_from_started_view(it));
+    // The quorum includes `new` only if it votes before replica 4.
+    cluster.run_group(&[new, 1, 2, 3], 10);
+    cluster.run_group(&[new, 1, 2, 3, 4], 50);
+    assert!(cluster.get_status(1).commit > head.op);
+
+    cluster.is_dropped = None;
+    cluster.run_group(&[old, 3, 4, 5], 2000);
+    assert_eq!(cluster.get_status(3).head, head);
 }

@@ -7,14 +7,18 @@
 
 use vsrlog_core::entry::LogHead;
 use vsrlog_core::history::{ViewHistory, ViewRun};
-use vsrlog_core::quorum::Membership;
+use vsrlog_core::message::BootRecord;
+use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Membership};
 use vsrlog_core::storage::DurableState;
 use vsrlog_core::types::{
-    BootId, Checksum, ClusterId, OpNumber, ReplicaId, StateMachineName, View,
+    BootId, Checksum, ClusterId, OpNumber, ReplicaId, ReplicaSet, StateMachineName, View,
 };
-use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
-use crate::disk::{BLOCK_SIZE, Block, Disk, count_blocks, create_file, read_surviving_blocks};
+use crate::disk::{
+    BLOCK_SIZE, Block, Disk, count_blocks, create_file, delete_if_present, read_surviving_blocks,
+    sync_directory,
+};
 use crate::error::StorageError;
 use crate::options::ReplicaIdentity;
 use crate::record::MAX_COUNTER;
@@ -29,13 +33,16 @@ const FIRST_VERSION_WITH_SYNC_MARKERS: u32 = 3;
 /// The files that hold the superblock's copies.
 pub const SUPERBLOCK_FILE_NAMES: [&str; 2] = ["superblock-a", "superblock-b"];
 
+/// The name of a directory's first superblock file until it is completely written.
+const STAGED_FILE_NAME: &str = "superblock.staged";
+
 const MAGIC: [u8; 8] = *b"vsrlogSB";
 const COPIES_PER_FILE: usize = 2;
 const MAX_COPY_SIZE: usize = 1 << 20;
 const HEADER_SIZE: usize = 512;
 const _: () = assert!(size_of::<Header>() == HEADER_SIZE);
 
-/// The start of a copy. The view history and the encoded membership follow.
+/// The start of a copy. The view history, the encoded membership and the boot records follow.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
 struct Header {
@@ -65,8 +72,10 @@ struct Header {
     state_machine: StateMachineName,
     shared_op: OpNumber,
     record_id: BootId,
+    boot_record_count: u32,
+    removed_replicas: ReplicaSet,
     /// Like `reserved` it is zero, and a binary that gives it no meaning refuses other values.
-    unassigned: [u8; 168],
+    unassigned: [u8; 160],
 }
 
 /// A synced state of the log.
@@ -118,11 +127,14 @@ impl Superblock {
         let Self { identity, state_machine, state, salt, anchor } = self;
         let run_count = anchor.history.get_runs().len();
         let membership = identity.membership.encode();
-        let max_run_count = (MAX_COPY_SIZE - HEADER_SIZE - membership.len()) / size_of::<ViewRun>();
+        let last_record = state.boot_records.iter().rposition(|it| *it != BootRecord::default());
+        let boot_records = &state.boot_records[..last_record.map_or(0, |index| index + 1)];
+        let trailer = [&membership, boot_records.as_bytes()].concat();
+        let max_run_count = (MAX_COPY_SIZE - HEADER_SIZE - trailer.len()) / size_of::<ViewRun>();
         if run_count > max_run_count {
             return Err(StorageError::HistoryTooLong { run_count, max_run_count });
         }
-        let size = HEADER_SIZE + anchor.history.as_bytes().len() + membership.len();
+        let size = HEADER_SIZE + anchor.history.as_bytes().len() + trailer.len();
         let header = Header {
             magic: MAGIC,
             format_version: FORMAT_VERSION,
@@ -143,14 +155,15 @@ impl Superblock {
             start: anchor.start,
             shared_op: state.shared_op,
             record_id: state.record_id,
+            boot_record_count: boot_records.len() as u32,
+            removed_replicas: state.removed_replicas,
             state_machine: *state_machine,
             ..Header::new_zeroed()
         };
 
         let mut blocks = Block::allocate_zeroed(size.div_ceil(BLOCK_SIZE));
         let bytes = &mut blocks.as_mut_bytes()[..size];
-        bytes
-            .copy_from_slice(&[header.as_bytes(), anchor.history.as_bytes(), &membership].concat());
+        bytes.copy_from_slice(&[header.as_bytes(), anchor.history.as_bytes(), &trailer].concat());
         let (checksum, content) = bytes.split_at_mut(size_of::<Checksum>());
         checksum.copy_from_slice(Checksum::compute(content).as_bytes());
         Ok(blocks)
@@ -173,11 +186,21 @@ impl Superblock {
             return Err(StorageError::UnsupportedFeature("reserved field"));
         }
         let history_size = header.history_run_count as usize * size_of::<ViewRun>();
-        let (history, membership) = (bytes.get(HEADER_SIZE..header.size as usize))
-            .filter(|rest| rest.len() == history_size + header.membership_size as usize)
+        let membership_size = header.membership_size as usize;
+        let records_size = header.boot_record_count as usize * size_of::<BootRecord>();
+        let (history, trailer) = (bytes.get(HEADER_SIZE..header.size as usize))
+            .filter(|rest| rest.len() == history_size + membership_size + records_size)
+            .filter(|_| header.boot_record_count as usize <= MAX_REPLICA_COUNT)
             .map(|rest| rest.split_at(history_size))
-            .and_then(|(runs, membership)| Some((ViewHistory::decode(runs).ok()?, membership)))
+            .and_then(|(runs, trailer)| Some((ViewHistory::decode(runs).ok()?, trailer)))
             .ok_or(StorageError::UnsupportedFeature("variable-length section"))?;
+        let (membership, record_bytes) = trailer.split_at(membership_size);
+        let mut boot_records = [BootRecord::default(); MAX_REPLICA_COUNT];
+        for (record, bytes) in
+            boot_records.iter_mut().zip(record_bytes.chunks(size_of::<BootRecord>()))
+        {
+            *record = BootRecord::try_read_from_bytes(bytes).expect("its fields are integers");
+        }
         let membership =
             Membership::decode(membership).ok_or(StorageError::UnsupportedFeature("membership"))?;
         let Header { cluster, replica, view, salt, generation, head, commit, .. } = *header;
@@ -190,6 +213,8 @@ impl Superblock {
                 is_empty: header.is_empty != 0,
                 shared_op: header.shared_op,
                 record_id: header.record_id,
+                boot_records,
+                removed_replicas: header.removed_replicas,
             },
             salt,
             anchor: Anchor {
@@ -256,9 +281,9 @@ impl SuperblockFiles {
 
     /// Fails if a superblock was written completely and no copy is valid, because the reads may be wrong.
     ///
-    /// A crash cannot cause that: the second file is created only after the first holds a valid copy.
+    /// A crash cannot cause that: the first file gets its name only when it holds a valid copy.
     pub(crate) fn check_valid_or_absent(&self) -> Result<(), StorageError> {
-        if self.current_copy_counts == [0; 2] && self.block_counts[1] > 0 {
+        if self.current_copy_counts == [0; 2] && self.block_counts != [0; 2] {
             self.check_readable()?;
             return Err(StorageError::InvalidSuperblock);
         }
@@ -295,12 +320,24 @@ impl SuperblockFiles {
             self.current_copy_counts[file_index] = 0;
             // The whole file is written, so that no copy of a larger, older superblock remains.
             let block_count = self.block_counts[file_index].max(COPIES_PER_FILE * copy.len());
+            let is_staged = self.block_counts == [0; 2];
+            let written_name = if is_staged { STAGED_FILE_NAME } else { name };
+            if is_staged {
+                delete_if_present(disk, written_name)
+                    .map_err(StorageError::from_io("delete", written_name))?;
+            }
             if self.block_counts[file_index] < block_count {
-                create_file(disk, name, block_count as u64)?;
-                self.block_counts[file_index] = block_count;
+                create_file(disk, written_name, block_count as u64)?;
             }
             blocks.resize(block_count, Block::new_zeroed());
-            disk.write_blocks(name, 0, &blocks).map_err(StorageError::from_io("write", name))?;
+            disk.write_blocks(written_name, 0, &blocks)
+                .map_err(StorageError::from_io("write", written_name))?;
+            if is_staged {
+                disk.rename_file(written_name, name)
+                    .map_err(StorageError::from_io("rename", written_name))?;
+                sync_directory(disk)?;
+            }
+            self.block_counts[file_index] = block_count;
             self.current_copy_counts[file_index] = COPIES_PER_FILE;
         }
         Ok(())

@@ -180,6 +180,10 @@ define_wire_struct! {
         echo_boot_id: BootId,
         /// Changes before the sender helps to verify a boot of the receiver that is not resumed.
         token: u64,
+        /// Increases when the sender needs its unverified witnesses to repeat their tokens.
+        witness_round: u32,
+        /// The `witness_round` of the heartbeat that `echo` refers to.
+        echo_witness_round: u32,
         /// The latest admission of each replica that the sender knows.
         boots: [BootRecord; MAX_REPLICA_COUNT],
         /// The sender's wall clock.

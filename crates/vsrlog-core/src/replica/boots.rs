@@ -4,24 +4,57 @@
 //! answer to its probe. The [`BootRecord`] of the latest admission replaces all earlier ones. Heartbeats spread the
 //! records. Every other message that counts in a quorum has their checksum, and is ignored unless that equals
 //! the receiver's. A replaced boot stops instead of adopting its successor's record, so it and a replica that has
-//! that record ignore each other. The primary and a recovery quorum have it before the successor is verified.
+//! that record ignore each other. The primary and a recovery quorum have synced it before the successor is verified.
+//! A replaced boot that is not yet verified adopts the record, and its vote then counts as an unverified one.
+
+use std::collections::BTreeMap;
 
 use zerocopy::IntoBytes;
 
 use super::Replica;
 use super::action::{Action, FatalError};
-use crate::message::{BootRecord, Heartbeat, Standing, StartView};
+use crate::message::{BootRecord, Heartbeat, Message, Payload, Standing, StartView};
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::types::{BootId, Checksum, ReplicaId, View};
 
-/// The latest known admission of each replica. It is not stored: a restarted replica learns it from its peers.
+/// The latest known admission of each replica.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Boots {
     records: [BootRecord; MAX_REPLICA_COUNT],
     checksum: u64,
+    /// Whether `records` has an admission that no issued write contains.
+    is_save_due: bool,
+    /// The id of the last write with a new admission, until it completes.
+    pending_write_id: Option<u64>,
+    /// The last message of each peer whose answer waits until the admissions are synced.
+    deferred_messages: BTreeMap<ReplicaId, Message>,
 }
 
 impl Boots {
+    pub(super) fn new(records: [BootRecord; MAX_REPLICA_COUNT]) -> Self {
+        let mut boots = Self { records, ..Self::default() };
+        boots.update_checksum();
+        boots
+    }
+
+    fn update_checksum(&mut self) {
+        if self.records != [BootRecord::default(); MAX_REPLICA_COUNT] {
+            self.checksum = Checksum::compute(self.records.as_bytes()).to_u64();
+        }
+    }
+
+    /// Records that the write with `write_id` contains the records.
+    pub(super) fn record_write(&mut self, write_id: u64) {
+        if std::mem::take(&mut self.is_save_due) {
+            self.pending_write_id = Some(write_id);
+        }
+    }
+
+    /// Returns whether a restart would forget no admission.
+    pub(super) fn is_synced(&self) -> bool {
+        !self.is_save_due && self.pending_write_id.is_none()
+    }
+
     pub(super) fn get_records(&self) -> [BootRecord; MAX_REPLICA_COUNT] {
         self.records
     }
@@ -54,6 +87,9 @@ impl Replica {
                 self.actions.push_back(Action::Stop(FatalError::Replaced));
                 return false;
             }
+            if ![self.boot_id, previous.boot_id].contains(&record.boot_id) {
+                self.handle_other_boot(record.boot_id);
+            }
             self.recovery = Default::default();
         } else if record.boot_id != previous.boot_id && self.get_primary() != self.id {
             // The new boot syncs what the primary had assigned at the admission, and this may be later.
@@ -61,11 +97,35 @@ impl Replica {
             *op = self.known_commit.min(*op);
         }
         self.boots.records[replica.to_index()] = record;
-        self.boots.checksum = Checksum::compute(self.boots.records.as_bytes()).to_u64();
+        self.boots.update_checksum();
+        // A voter that was the latest boot already replaces none, so an ordinary view change needs no write.
+        self.boots.is_save_due |= record.number > 0 || record.boot_id != previous.boot_id;
         self.discard_vote_confirmations();
         // `StartView` spreads the records of voters. Others must spread at once, because commits wait for it.
-        self.is_heartbeat_due |= record.number > 0 && previous.boot_id != BootId(0);
+        self.is_heartbeat_due |= record.number > 0;
         true
+    }
+
+    pub(super) fn save_boot_records(&mut self) {
+        if self.boots.is_save_due {
+            self.save_state();
+        }
+    }
+
+    /// Handles `payload`, which `sender` sent in `view`, again when the admissions are synced.
+    pub(super) fn defer_message(&mut self, sender: ReplicaId, view: View, payload: Payload) {
+        let message = Message { sender, view, ..self.create_message(self.id, payload) };
+        self.boots.deferred_messages.insert(sender, message);
+    }
+
+    /// Records that every write up to `last_id` is synced.
+    pub(super) fn complete_boot_record_writes(&mut self, last_id: u64) {
+        if self.boots.pending_write_id.take_if(|id| *id <= last_id).is_some() {
+            self.record_view_change_progress();
+            for message in std::mem::take(&mut self.boots.deferred_messages).into_values() {
+                self.handle_replica_message(message);
+            }
+        }
     }
 
     /// Adopts the records of `heartbeat`. Returns false if the boot of `sender`, or this one, is replaced.
@@ -88,10 +148,11 @@ impl Replica {
         })
     }
 
-    /// At a candidate, admits the confirmed `boot_id` if it replaces another boot of `replica`, and returns whether it does.
+    /// At a candidate, admits the confirmed `boot_id` if it may replace another boot of `replica`, and returns whether it may.
     pub(super) fn admit_replacing_boot(&mut self, replica: ReplicaId, boot_id: BootId) -> bool {
         let latest = self.boots.get_record(replica);
-        let is_replacing = ![BootId(0), boot_id].contains(&latest.boot_id);
+        // Without any record the voters are unverified, and those that miss `StartView` stay so.
+        let is_replacing = latest.boot_id != boot_id && self.boots.checksum != 0;
         if is_replacing {
             self.admit_boot(replica, boot_id, latest);
         }

@@ -184,6 +184,9 @@ impl Replica {
     }
 
     fn confirm_votes(&mut self, candidate: &mut Candidate) {
+        if !self.boots.is_synced() {
+            return;
+        }
         let (now, interval) = (self.get_now(), self.peers.get_resend_interval());
         let Stage::Confirming { votes, confirmed, resend_timer } = &mut candidate.stage else {
             return;

@@ -39,6 +39,8 @@ impl Replica {
             echo: Instant(0),
             echo_boot_id: BootId(0),
             token: 0,
+            witness_round: self.resumption.get_witness_round(),
+            echo_witness_round: 0,
             boots: self.boots.get_records(),
             wall_time: Timestamp(0),
             start_time: Timestamp(0),
@@ -144,6 +146,8 @@ impl Replica {
                     sent_at,
                     echo,
                     echo_boot_id,
+                    echo_witness_round: (self.peers.find_heartbeat(replica))
+                        .map_or(0, |it| it.witness_round),
                     token: self.resumption.issue_token(replica, self.boot_id),
                     wall_time,
                     start_time: self.clock.get_start_time(),

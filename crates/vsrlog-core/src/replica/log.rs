@@ -239,7 +239,8 @@ impl Log {
         self.history.trim_committed(self.commit, self.max_history_views);
     }
 
-    pub(super) fn save_state(&mut self, state: DurableState, actions: &mut Actions) {
+    /// Returns the id of the write.
+    pub(super) fn save_state(&mut self, state: DurableState, actions: &mut Actions) -> u64 {
         let epoch = self.unsaved_membership.as_ref().map(Membership::get_epoch);
         let pending = PendingWrite::State { view: state.view, epoch };
         let operation = match self.unsaved_membership.take() {
@@ -247,6 +248,7 @@ impl Log {
             None => WriteOperation::SaveState(state),
         };
         self.issue_write(operation, pending, actions);
+        self.write_count
     }
 
     /// Returns whether every [`Log::save_state`] so far is synced.

@@ -16,7 +16,7 @@
 //! | `placement`, `handover` | The choice of the next primary, and planned changes of it |
 //! | `view_change`, `candidate` | `DoViewChange`, confirmation, log selection and `StartView` |
 //! | `reconfiguration`, `epoch`, `continuation` | Proposing a membership, and entering its epoch with or without a view change |
-//! | `recovery`, `resumption` | How a restarted replica becomes verified, and how its vote counts in full before that |
+//! | `recovery`, `resumption`, `witnesses` | How a restarted replica becomes verified, and how its vote counts in full before that |
 //! | `boots`, `sole_voter` | Excluding a replaced process, and a directory from before the cluster grew |
 //! | `repair`, `range_fetcher`, `range_server`, `scrubber` | Fetching, serving and checking ranges of entries |
 //! | `salvage` | Last resorts for damage that no peer repairs |
@@ -87,6 +87,7 @@ mod validation;
 mod view_change;
 mod view_reason;
 mod window;
+mod witnesses;
 
 use std::time::Duration;
 
@@ -158,7 +159,8 @@ pub struct ReplicaOptions {
     pub membership: Membership,
     /// The replica's configured address. A member with its id and another address is not this one.
     pub address: Option<String>,
-    /// The replicas in the configuration file. An only voter hears all of them before it starts a view.
+    /// The replicas in the configuration file, except those known to be removed. An only voter hears all of them
+    /// before it starts a view.
     pub configured_replicas: ReplicaSet,
     /// The result of [`StateMachine::get_version`](crate::state_machine::StateMachine::get_version).
     pub state_machine_version: u32,
@@ -171,7 +173,7 @@ pub struct ReplicaOptions {
     /// A nonzero random number, drawn anew for this boot.
     pub boot_id: BootId,
     /// Whether an operator vouches that the disk is not an old copy. The replica's vote then counts
-    /// like a verified one. It has no effect on an empty replica.
+    /// like a verified one, until it learns of a later boot on another disk. It has no effect on an empty replica.
     pub trust_disk: bool,
     /// The last record that was saved on this machine for this replica, if one is left.
     pub restart_record: Option<RestartRecord>,
@@ -264,6 +266,7 @@ impl Replica {
         let determinism = Determinism::new(&stored);
         let epoch = membership.get_epoch();
         let resumption = Resumption::new(options.restart_record, &stored, epoch, boot_id);
+        let boots = Boots::new(stored.durable_state.boot_records);
         let is_restart = stored.durable_state != DurableState::default();
         let mut replica = Self {
             id,
@@ -294,7 +297,7 @@ impl Replica {
             handover: Handover::default(),
             recovery: RecoveryProgress::default(),
             resumption,
-            boots: Boots::default(),
+            boots,
             sole_voter_check,
             repair: Repair::new(boot_id),
             salvage: Salvage::default(),
@@ -495,6 +498,7 @@ impl Replica {
     pub fn handle_write_completed(&mut self, id: u64) {
         self.has_new_events = true;
         self.log.complete_writes(id);
+        self.complete_boot_record_writes(id);
     }
 
     /// Handles the result of a read.
@@ -541,6 +545,7 @@ impl Replica {
             self.advance_body_receipts();
             self.advance_log();
             self.advance_view_change();
+            self.save_boot_records();
             self.advance_recovery();
             self.advance_normal_operation();
             self.advance_apply_feed();
@@ -614,8 +619,16 @@ impl Replica {
         let (is_empty, shared_op) =
             (self.standing == Standing::Empty, self.determinism.saved_shared_op);
         let record_id = self.resumption.save_record_id();
-        let state = DurableState { view: self.view, is_empty, shared_op, record_id };
-        self.log.save_state(state, &mut self.actions);
+        let state = DurableState {
+            view: self.view,
+            is_empty,
+            shared_op,
+            record_id,
+            boot_records: self.boots.get_records(),
+            removed_replicas: self.epochs.removed_replicas,
+        };
+        let write_id = self.log.save_state(state, &mut self.actions);
+        self.boots.record_write(write_id);
     }
 
     fn trace_event(&mut self, event: TraceEvent) {

@@ -45,6 +45,9 @@ impl Replica {
             if view == self.view && matches!(self.phase, Phase::Primary(_)) {
                 self.admit_boot(sender, recovery.boot_id, recovery.record);
             }
+            if !self.boots.is_synced() {
+                return self.defer_message(sender, view, Payload::Recovery(recovery));
+            }
             let (record, boots_checksum) =
                 (self.boots.get_record(sender), self.get_boots_checksum());
             if !recovery.standing.is_proven() && record.admits_boot(recovery.boot_id, self.view) {

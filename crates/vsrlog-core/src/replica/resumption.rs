@@ -9,10 +9,12 @@
 //!   it helps to verify a boot that is not resumed. Those helpers intersect every view-change quorum, so
 //!   no such boot was verified if a quorum still issues the tokens in the record.
 //!
-//! A resumed replica is otherwise unverified: it catches up before it acknowledges or answers.
+//! A resumed replica is otherwise unverified: it catches up before it acknowledges or answers. The proof ends
+//! if a boot on another disk is admitted meanwhile.
 
-use super::Replica;
 use super::action::{Action, TraceEvent};
+use super::witnesses::Witnesses;
+use super::{Phase, Replica};
 use crate::message::{Heartbeat, Recovery, Standing};
 use crate::quorum::{MAX_REPLICA_COUNT, VoteSummary};
 use crate::restart_record::{RestartRecord, Tokens};
@@ -28,7 +30,7 @@ const PROOF_TIMEOUTS: u32 = 2;
 struct Claim {
     /// The epoch of the log's head at the boot.
     head_epoch: Epoch,
-    witnesses: ReplicaSet,
+    witnesses: Witnesses,
     probe_deadline: Option<Instant>,
 }
 
@@ -57,9 +59,13 @@ impl Resumption {
         let (witnesses, probe_deadline) = Default::default();
         let head_epoch = stored.head.epoch;
         let claim = Claim { head_epoch, witnesses, probe_deadline };
-        let new_record = RestartRecord { id: boot_id, ..RestartRecord::default() };
+        let mut new_record = RestartRecord { id: boot_id, ..RestartRecord::default() };
+        new_record.recent_boot_ids[0] = stored.durable_state.record_id;
+        let mut own_record = record.unwrap_or(new_record);
+        own_record.recent_boot_ids.rotate_right(1);
+        own_record.recent_boot_ids[0] = boot_id;
         Self {
-            record: record.unwrap_or(new_record),
+            record: own_record,
             is_record_changed: true,
             is_id_saved: record.is_some(),
             claim: record.map(|_| claim),
@@ -79,6 +85,10 @@ impl Resumption {
     /// revoke a token that is in its record.
     pub(super) fn is_probe_outdated(&self, peer: ReplicaId, probe: &Recovery) -> bool {
         !probe.standing.is_proven() && self.proven_boot_ids[peer.to_index()] == probe.boot_id
+    }
+
+    pub(super) fn get_witness_round(&self) -> u32 {
+        self.claim.as_ref().map_or(0, |claim| claim.witnesses.get_round())
     }
 
     /// Returns whether `peer` has no token, so that a heartbeat is due.
@@ -131,6 +141,23 @@ impl Replica {
         }
     }
 
+    /// Handles a new admission of `boot_id` as this replica, which is not verified. Unless that boot preceded
+    /// this one on its disk, it may make promises that the disk lacks.
+    pub(super) fn handle_other_boot(&mut self, boot_id: BootId) {
+        let Resumption { record, is_record_changed, claim, .. } = &mut self.resumption;
+        if record.recent_boot_ids.contains(&boot_id) {
+            return;
+        }
+        (record.held_tokens, *is_record_changed, *claim) = (Tokens::default(), true, None);
+        if matches!(self.standing, Standing::Resumed | Standing::Trusted) {
+            (self.standing, self.is_heartbeat_due) = (Standing::Unverified, true);
+            // It must not confirm a vote that it sent with the previous standing.
+            if matches!(self.phase, Phase::Voter(_)) {
+                self.phase = Phase::Observer;
+            }
+        }
+    }
+
     /// Returns whether probes wait for the proof, because their answers would revoke its tokens.
     pub(super) fn is_proof_pending(&mut self) -> bool {
         let (now, timeout) = (self.get_now(), self.peers.get_timeout() * PROOF_TIMEOUTS);
@@ -142,10 +169,7 @@ impl Replica {
         if heartbeat.standing.is_proven() {
             self.resumption.proven_boot_ids[sender.to_index()] = heartbeat.boot_id;
         }
-        // This replica's own disk is one rollback. If more are tolerated, an unverified peer may have an old
-        // record too. No larger quorum covers that, because any number of peers can be rolled back in turn.
-        let can_witness =
-            heartbeat.standing != Standing::Unverified || self.get_rollback_tolerance() <= 1;
+        let rollback_count = self.get_peer_rollback_count();
         let Resumption { record, claim, received_tokens, .. } = &mut self.resumption;
         // An older heartbeat may precede a revocation.
         if heartbeat.echo_boot_id != self.boot_id || heartbeat.token == 0 {
@@ -154,10 +178,14 @@ impl Replica {
         received_tokens.0[sender.to_index()] = heartbeat.token;
         if let Some(claim) = claim
             && record.held_tokens.0[sender.to_index()] == heartbeat.token
-            && can_witness
         {
-            claim.witnesses.insert(sender);
+            claim.witnesses.add_witness(sender, heartbeat, rollback_count);
         }
+    }
+
+    /// Returns how many peers may be rolled back while this replica's own disk is.
+    fn get_peer_rollback_count(&self) -> usize {
+        self.get_rollback_tolerance().saturating_sub(1)
     }
 
     /// Call it before the step's votes and heartbeats are created.
@@ -179,10 +207,12 @@ impl Replica {
             standing: Standing::Verified,
             head_epoch: claim.head_epoch,
         };
-        let votes = claim.witnesses.iter().chain([self.id]).map(summarize_vote);
-        let (weight, quorum) = self.membership.count_votes(votes, 0);
-        weight >= quorum
-            && claim.witnesses.count_replicas() > 0
+        let is_quorum = |witnesses: ReplicaSet| {
+            let votes = witnesses.iter().chain([self.id]).map(summarize_vote);
+            let (weight, quorum) = self.membership.count_votes(votes, 0);
+            weight >= quorum && witnesses.count_replicas() > 0
+        };
+        claim.witnesses.has_quorum(self.get_peer_rollback_count(), is_quorum)
             && self.membership.get_epoch().0.saturating_sub(claim.head_epoch.0) <= 1
     }
 

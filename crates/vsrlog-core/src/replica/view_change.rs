@@ -113,6 +113,9 @@ impl Replica {
         sender: ReplicaId,
         confirmation: VoteConfirmation,
     ) {
+        if !self.boots.is_synced() {
+            return self.defer_message(sender, self.view, Payload::ConfirmVote(confirmation));
+        }
         let is_own_vote =
             self.find_own_vote().is_some_and(|vote| vote.boot_id == confirmation.voter_boot_id);
         if is_own_vote

@@ -192,6 +192,41 @@ fn misread_superblock_fails_open_and_is_not_overwritten() {
 }
 
 #[test]
+fn misread_superblock_file_without_the_other_file_fails_open_and_is_not_overwritten() {
+    for index in 0..2 {
+        let (name, other_name) = (SUPERBLOCK_FILE_NAMES[index], SUPERBLOCK_FILE_NAMES[1 - index]);
+        let mut fixture = create_directory();
+        fixture.disk.delete_file(other_name).unwrap();
+        let intact_copy = MemoryDisk::clone(&fixture.disk);
+        (0..2).for_each(|block| fixture.disk.corrupt_block(name, block));
+        let write_count = fixture.disk.get_write_count();
+        let message = open_storage(&fixture).err().expect("open fails").to_string();
+        assert!(message.contains("no copy of the superblock"), "{message}");
+        assert_eq!(fixture.disk.get_write_count(), write_count);
+
+        fixture.disk.restore_file(name, &intact_copy);
+        assert!(!fixture.restart_and_compare().durable_state.is_empty);
+    }
+}
+
+#[test]
+fn repeatedly_torn_replacement_of_a_deleted_superblock_does_not_fail_open() {
+    run_seeds(|seed| {
+        let mut fixture = create_directory();
+        SUPERBLOCK_FILE_NAMES.iter().for_each(|name| fixture.disk.delete_file(name).unwrap());
+        fixture.disk.set_seed(seed);
+        let mut rng = fastrand::Rng::with_seed(seed);
+        for _ in 0..4 {
+            fixture.disk.schedule_power_loss(rng.u64(..24));
+            drop(open_storage(&fixture));
+            fixture.disk.cut_power();
+            fixture.disk.restore_power();
+        }
+        assert!(fixture.restart_storage().durable_state.is_empty);
+    });
+}
+
+#[test]
 fn repeatedly_torn_first_superblock_does_not_fail_open() {
     run_seeds(|seed| {
         let mut fixture = Fixture::new(create_options());

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Member, Membership};
-use vsrlog_core::types::ReplicaId;
+use vsrlog_core::types::{Epoch, ReplicaId, ReplicaSet};
 use vsrlog_transport::{CertificateAuthority, Identity};
 
 use super::{Config, ConfigError, ReplicaConfig};
@@ -38,6 +38,9 @@ impl Config {
             })?;
         if is_free(&index) {
             let replica = config.get_or_insert_entry(index);
+            if index < self.replicas.len() {
+                replica.added_after_epoch = Some(membership.get_epoch().0);
+            }
             (replica.address, replica.zone, replica.listen_address) =
                 (address, zone, listen_address);
         } else {
@@ -66,13 +69,34 @@ impl Config {
             for (other_id, other) in (0..).map(ReplicaId).zip(&mut self.replicas) {
                 other.is_removed |= other.address == *address && !membership.contains(other_id);
             }
+            let is_id_reused = (self.replicas.get(id.to_index())).is_some_and(|it| {
+                !it.address.is_empty() && (it.is_removed || it.address != *address)
+            });
             let replica = self.get_or_insert_entry(id.to_index());
+            if is_id_reused {
+                replica.added_after_epoch = membership.get_epoch().0.checked_sub(1);
+            }
             if replica.address != *address {
                 replica.listen_address = None;
             }
             (replica.address, replica.zone) = (address.clone(), *zone);
         }
         self.complete_paths(&std::path::absolute(directory).unwrap_or(directory.to_owned()));
+    }
+
+    /// Returns the configured replicas that may be members in `epoch` or later, given that `removed_replicas` had
+    /// been removed by then.
+    pub(crate) fn select_possible_members(
+        &self,
+        epoch: Epoch,
+        removed_replicas: ReplicaSet,
+    ) -> ReplicaSet {
+        (self.iter_replicas())
+            .filter(|(id, it)| {
+                !removed_replicas.contains(*id) || it.added_after_epoch >= Some(epoch.0)
+            })
+            .map(|(id, _)| id)
+            .collect()
     }
 
     fn get_or_insert_entry(&mut self, index: usize) -> &mut ReplicaConfig {

@@ -362,6 +362,65 @@ async fn only_voter_restarts_beside_a_configured_replica_that_is_no_member() {
     commit_requests(&client, 2, 1).await;
 }
 
+/// The configuration never gets `is_removed`, like a file that was copied before the removal.
+#[tokio::test(flavor = "multi_thread")]
+async fn only_voter_waits_for_a_removed_replica_only_if_it_was_added_again() {
+    let mut cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let operator = cluster.connect_operator().await.unwrap();
+    let other = cluster.add_standby(1).await.unwrap();
+    operator.wait_until_caught_up(other, |_| {}).await.unwrap();
+    let membership = operator.remove_standby(other).await.unwrap();
+    cluster.stop_replica(FIRST).unwrap();
+    // It may have stopped with the error `Removed`.
+    let _ = cluster.stop_replica(other);
+    cluster.start_replica(FIRST).unwrap();
+    commit_requests(&cluster.connect_client().await.unwrap(), 0, 1).await;
+
+    // The directory is now like a copy from before a second `member add`.
+    cluster.stop_replica(FIRST).unwrap();
+    let location = ReplicaLocation::new(&cluster.get_config().replicas[1].address, 1);
+    let directory = cluster.get_directory().to_owned();
+    let id = cluster.get_config_mut().add_replica(location, &membership, &directory).unwrap();
+    assert_eq!(id, other);
+    cluster.start_replica(FIRST).unwrap();
+    wait_until("the replica waits for replica 1", || {
+        let status = cluster.get_replica(FIRST).get_status();
+        assert!(!status.is_serving, "the old directory serves");
+        status.wait_reason.is_some_and(|it| it.to_string().contains("reconnect replica 1"))
+    })
+    .await;
+}
+
+/// Known bug: nothing tells this start from the first start of a cluster of one replica.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the old directory serves")]
+async fn directory_and_configuration_from_before_the_cluster_grew_start_no_view() {
+    let mut cluster = TestCluster::create(1, RequestCounter::default).unwrap();
+    let (directory, copies) = (cluster.get_data_directory(FIRST).to_owned(), create_directory());
+    copy_directory(&directory, &copies.path().join("initial"));
+    let initial_config = cluster.get_config().clone();
+    cluster.start_replica(FIRST).unwrap();
+    let (operator, mut added) = (cluster.connect_operator().await.unwrap(), Vec::new());
+    for zone in [1, 2] {
+        let id = cluster.add_standby(zone).await.unwrap();
+        operator.wait_until_caught_up(id, |_| {}).await.unwrap();
+        added.push(id);
+    }
+    operator.change_voters(&added, &[], false).await.unwrap();
+
+    cluster.stop_all_replicas().unwrap();
+    fs::remove_dir_all(&directory).unwrap();
+    copy_directory(&copies.path().join("initial"), &directory);
+    *cluster.get_config_mut() = initial_config;
+    cluster.start_replica(FIRST).unwrap();
+    wait_until("the replica waits for a peer", || {
+        let status = cluster.get_replica(FIRST).get_status();
+        assert!(!status.is_serving, "the old directory serves");
+        status.wait_reason.is_some_and(|it| it.to_string().contains("reconnect replica"))
+    })
+    .await;
+}
+
 /// Known bug: the restart record is off by default, so the restarted replica needs a third vote.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the request got no reply")]
