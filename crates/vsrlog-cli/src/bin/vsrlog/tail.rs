@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io::{self, BufWriter, Write};
 
+use anyhow::Context;
 use vsrlog::{CallError, Client, ClientError};
 use vsrlog::{LogBounds, LogClient, OpNumber, Position, Record, ReplicaId, Subscription};
 use vsrlog_cli::{ClientArguments, exit_when_output_closes, report_outage};
@@ -51,7 +52,7 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 async fn print_records(
     client: &Client,
     arguments: &Arguments,
-    mut bounds: LogBounds,
+    bounds: LogBounds,
     mut output: impl Write,
 ) -> anyhow::Result<()> {
     let log = LogClient::new(client.clone());
@@ -60,21 +61,17 @@ async fn print_records(
         None => log.subscribe(op),
     };
     let start = match (arguments.last, arguments.from) {
-        (Some(count), _) => loop {
-            match find_last_records(client, subscribe, bounds, count).await {
-                Err(ClientError::Call(CallError::Trimmed { first_op })) => {
-                    bounds.first_op = first_op
-                }
-                result => break result?,
-            }
-        },
+        (Some(count), _) => find_last_records(client, subscribe, bounds, count)
+            .await
+            .with_context(|| format!("cannot read the last {count} records"))?,
         (None, Some(position)) => client.resolve_position(position).await?,
         (None, None) => bounds.first_op.into(),
     };
-    let end_op = if arguments.follow { OpNumber(u64::MAX) } else { bounds.last_op };
+    let mut end_op = if arguments.follow { OpNumber(u64::MAX) } else { bounds.last_op };
     // From the start of the op, because the wait for a record after its last would never end.
     let mut reader = RangeReader::new(subscribe(start.op), end_op);
-    let (mut may_advance_start, mut has_warned) = (arguments.from.is_none(), false);
+    let mut may_advance_start = arguments.from.is_none() && arguments.last.is_none();
+    let mut has_warned = false;
     loop {
         let records = match reader.read_batch().await {
             Ok(Some(records)) => records,
@@ -83,6 +80,10 @@ async fn print_records(
             Err(ClientError::Call(CallError::Trimmed { first_op }))
                 if may_advance_start && (!arguments.follow || first_op <= bounds.last_op + 1) =>
             {
+                // With the old end, the output would be a range that the log never consisted of.
+                if !arguments.follow {
+                    end_op = log.get_bounds().await?.last_op;
+                }
                 reader = RangeReader::new(subscribe(first_op), end_op);
                 continue;
             }
@@ -118,14 +119,34 @@ impl RangeReader {
     }
 }
 
-/// Returns the position of the first of the last `count` records. The log is read only forward, so
-/// this reads suffixes of doubling length.
+/// Returns the position of the first of the last `count` records within `bounds`. Fails with
+/// [`CallError::Trimmed`] if one of them may have been removed since `bounds` were read.
 async fn find_last_records(
+    client: &Client,
+    subscribe: impl Fn(OpNumber) -> Subscription,
+    mut bounds: LogBounds,
+    count: usize,
+) -> Result<Position, ClientError> {
+    let initial_first_op = bounds.first_op;
+    loop {
+        match list_last_positions(client, &subscribe, bounds, count).await {
+            Err(ClientError::Call(CallError::Trimmed { first_op })) => bounds.first_op = first_op,
+            Ok(positions) if positions.len() < count && bounds.first_op > initial_first_op => {
+                return Err(CallError::Trimmed { first_op: bounds.first_op }.into());
+            }
+            result => return Ok(result?.pop_front().unwrap_or((bounds.last_op + 1).into())),
+        }
+    }
+}
+
+/// Returns the positions of the last `count` records. The log is read only forward, so this reads
+/// suffixes of doubling length.
+async fn list_last_positions(
     client: &Client,
     subscribe: impl Fn(OpNumber) -> Subscription,
     bounds: LogBounds,
     count: usize,
-) -> Result<Position, ClientError> {
+) -> Result<VecDeque<Position>, ClientError> {
     let (mut op_count, mut end_op) = (1u64, bounds.last_op + 1);
     loop {
         let first_op = (end_op - op_count).max(bounds.first_op);
@@ -144,7 +165,7 @@ async fn find_last_records(
             positions.drain(..positions.len().saturating_sub(count));
         }
         if positions.len() == count || first_op == bounds.first_op {
-            return Ok(positions.pop_front().unwrap_or((bounds.last_op + 1).into()));
+            return Ok(positions);
         }
         op_count = op_count.saturating_mul(2);
     }
@@ -192,7 +213,7 @@ mod tests {
     use super::*;
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-    async fn trim_after_the_bounds_were_read_fails_only_an_explicit_start() {
+    async fn trim_after_the_bounds_were_read_fails_only_if_a_requested_record_is_removed() {
         let cluster = TestCluster::start(1, PlainLog::default).unwrap();
         let client = cluster.connect_operator().await.unwrap();
         let log = LogClient::new(client.clone());
@@ -200,11 +221,15 @@ mod tests {
         log.append("b").await.unwrap();
         log.append("c").await.unwrap();
         let bounds = log.get_bounds().await.unwrap();
+        log.append("d").await.unwrap();
         log.trim(first.op + 1).await.unwrap();
 
-        for (line, expected) in
-            [("tail", Some("b\nc\n")), ("tail -n 3", Some("b\nc\n")), ("tail --from 1", None)]
-        {
+        for (line, expected) in [
+            ("tail -n 2", Some("b\nc\n")),
+            ("tail -n 3", None),
+            ("tail --from 1", None),
+            ("tail", Some("b\nc\nd\n")),
+        ] {
             let command = Arguments::augment_args(Command::new("tail"));
             let matches = command.get_matches_from(line.split(' ').chain(["--config", "unused"]));
             let (arguments, mut output) =
