@@ -9,4 +9,4 @@
 **Fix.** Both continue at the first op that the error names, unless a record has been printed or `--from` names the
 start.
 
-**Test.** `trim_after_the_bounds_were_read_fails_only_an_explicit_start`.
+**Test.** `trim_after_the_bounds_were_read_fails_only_if_a_requested_record_is_removed`.

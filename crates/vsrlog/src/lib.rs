@@ -65,7 +65,7 @@ pub use vsrlog_transport::{
 
 pub use crate::client::{
     Call, Client, ClientError, ClientOptions, CoalescedCall, CoalescedReply, Coalescer, Connector,
-    Position, Record, RequestEncoder, Subscription, TypedClient, TypedReply, Wait,
+    LongPoll, Position, Record, RequestEncoder, Subscription, TypedClient, TypedReply, Wait,
 };
 pub use vsrlog_transport::ThreadClass;
 

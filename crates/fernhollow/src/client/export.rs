@@ -6,10 +6,10 @@
 use std::collections::VecDeque;
 use std::fmt;
 
-use vsrlog::{CallError, ClientError, OpNumber, Position};
+use vsrlog::{CallError, ClientError, LongPoll, OpNumber, Position};
 
 use super::history::check_progress;
-use super::{LedgerClient, LedgerError, ReadCall};
+use super::{LedgerClient, LedgerError};
 use crate::decisions::ExportedTransfer;
 use crate::wire::history::{ExportPage, ExportRange};
 use crate::wire::{Operation, encode_request};
@@ -19,11 +19,7 @@ const MAX_PENDING_PAGE_COUNT: usize = 4;
 
 struct PendingPage {
     ops: ExportRange,
-    /// The op that the answering replica must have applied.
-    min_op: OpNumber,
-    /// Whether it was requested before the consumer needed it, and may have timed out unobserved.
-    is_prefetched: bool,
-    call: ReadCall,
+    poll: LongPoll,
 }
 
 /// The decided transfers from a position on, in log order, across failovers. Each id appears once, with
@@ -87,10 +83,10 @@ impl TransferExport {
         self.transfers.first().map_or(self.fetch_op, |transfer| transfer.op)
     }
 
-    fn request_page(&mut self, ops: ExportRange, min_op: OpNumber, is_prefetched: bool) {
+    fn request_page(&mut self, ops: ExportRange, min_op: OpNumber) {
         let query = encode_request(Operation::ExportTransfers, &[ops]);
-        let call = self.client.start_read(query, Some(min_op));
-        self.pending_pages.push_back(PendingPage { ops, min_op, is_prefetched, call });
+        let poll = self.client.client.start_long_poll(self.client.read_replica, min_op, query);
+        self.pending_pages.push_back(PendingPage { ops, poll });
     }
 
     /// Requests the pages that end with the ops of `hints`, as far as they are not pending.
@@ -99,7 +95,7 @@ impl TransferExport {
             let last_page = self.pending_pages.back();
             let first_op = last_page.map_or(self.fetch_op.0, |page| page.ops.last_op + 1);
             if last_op >= first_op && self.pending_pages.len() < MAX_PENDING_PAGE_COUNT {
-                self.request_page(ExportRange { first_op, last_op }, OpNumber(last_op), true);
+                self.request_page(ExportRange { first_op, last_op }, OpNumber(last_op));
             }
         }
     }
@@ -109,20 +105,16 @@ impl TransferExport {
         if self.pending_pages.is_empty() {
             // After a restore, an op between the two may not exist.
             let ops = ExportRange { first_op: self.fetch_op.0, last_op: u64::MAX };
-            self.request_page(ops, self.fetch_op.max(self.applied_op), false);
+            self.request_page(ops, self.fetch_op.max(self.applied_op));
         }
-        let result = (&mut self.pending_pages[0].call).await;
+        let result = self.pending_pages[0].poll.receive_reply().await;
+        if let Err(error @ ClientError::Call(CallError::Timeout { .. })) = result {
+            return Err(error.into());
+        }
         // The later pages stay pending only if this one is whole.
         let mut later_pages = std::mem::take(&mut self.pending_pages);
-        let PendingPage { ops, min_op, is_prefetched, .. } =
-            later_pages.pop_front().expect("a page was pending");
-        let reply = match result {
-            Err(ClientError::Call(CallError::Timeout { .. })) if is_prefetched => return Ok(()),
-            Err(error @ ClientError::Call(CallError::Timeout { .. })) => {
-                return if self.was_log_idle(min_op).await { Ok(()) } else { Err(error.into()) };
-            }
-            result => result?,
-        };
+        let ops = later_pages.pop_front().expect("a page was pending").ops;
+        let reply = result?;
         let ExportPage { progress, hints, mut transfers } = ExportPage::decode(&reply.body)?;
         if ops.first_op < progress.first_imported_op && !self.has_tried_import {
             self.client.try_import_log().await?;
@@ -143,18 +135,6 @@ impl TransferExport {
         transfers.drain(..transfers.partition_point(|transfer| transfer.get_position() < start));
         self.transfers = transfers;
         Ok(())
-    }
-
-    /// Returns whether a read timed out because the log had not reached `op`, and not because it is down.
-    async fn was_log_idle(&mut self, op: OpNumber) -> bool {
-        let query = encode_request::<u8>(Operation::GetSummary, &[]);
-        let Ok(reply) = self.client.start_read(query, Some(OpNumber(0))).await else {
-            return false;
-        };
-        // The log may have reached `op` just after the timeout.
-        let was_idle = reply.op.min(self.applied_op) < op;
-        self.applied_op = self.applied_op.max(reply.op);
-        was_idle
     }
 }
 

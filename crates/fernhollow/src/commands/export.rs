@@ -95,6 +95,7 @@ fn fetch_transfers(
             let mut transfers = match export.next_batch_until(last_op).await {
                 Ok(Some(transfers)) => transfers,
                 Ok(None) => return Ok(()),
+                Err(LedgerError::Client(error)) if error.is_answer_in_transit() => continue,
                 Err(LedgerError::Client(error)) if follow && report_outage(&error) => continue,
                 Err(error @ LedgerError::IncompleteHistory { .. }) => {
                     return Err(anyhow!(

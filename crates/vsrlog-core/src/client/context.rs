@@ -7,7 +7,7 @@ use super::router::Router;
 use super::{CallError, CallId, ClientAction, ClientConfig, RandomSource, Reply, Topology};
 use crate::entry::Body;
 use crate::message::{CLIENT, HEADER_SIZE, Message, Payload, Probe};
-use crate::quorum::Membership;
+use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::types::{Instant, RegistrationNonce, ReplicaId};
 
 /// An accepted call. It counts against `max_pending_bytes` until it is released.
@@ -32,6 +32,8 @@ pub(super) struct Context {
     pub(super) router: Router,
     pub(super) actions: VecDeque<ClientAction>,
     pub(super) pending_count: usize,
+    /// By replica: when its last `AnswerInTransit` expires.
+    pub(super) transit_expiry_times: [Instant; MAX_REPLICA_COUNT],
     pending_bytes: usize,
     random: RandomSource,
 }
@@ -51,6 +53,7 @@ impl Context {
             rng,
             actions: VecDeque::new(),
             pending_count: 0,
+            transit_expiry_times: [Instant(0); MAX_REPLICA_COUNT],
             pending_bytes: 0,
             random,
         }

@@ -139,6 +139,8 @@ fn describe_rejection(reason: &Option<RejectionReason>) -> &'static str {
         }
         Some(RejectionReason::ReadUnavailable) => " (the replica cannot serve reads now)",
         Some(RejectionReason::OpNotReached) => " (the replica has not reached the requested op)",
+        Some(RejectionReason::ReadRunning) => " (the replica is still computing the answer)",
+        Some(RejectionReason::AnswerInTransit) => " (answers are still arriving over a slow link)",
         _ => "",
     }
 }

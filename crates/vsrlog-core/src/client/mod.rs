@@ -27,7 +27,7 @@ use bytes::Bytes;
 
 use self::context::{Call, Context};
 pub use self::error::{CallError, Execution};
-use self::queries::{QueryKind, QueryQueue};
+use self::queries::{PROGRESS_TIMEOUT, QueryKind, QueryQueue};
 pub use self::random::RandomSource;
 use self::requests::RequestPipeline;
 pub use self::topology::Topology;
@@ -172,7 +172,8 @@ impl Client {
     }
 
     /// Starts a read of the state of `replica`, which need not be current but includes `min_op`. If
-    /// the replica does not reach that op soon, the call times out early, with `OpNotReached`.
+    /// the replica does not reach that op soon, the call times out early, with `OpNotReached`, and if it
+    /// cannot answer now, with `ReadUnavailable`.
     pub fn read_stale(
         &mut self,
         now: Instant,
@@ -295,6 +296,17 @@ impl Client {
         self.entry_point
     }
 
+    /// Returns the members that the primary recommends as entry points, or all if it recommends none.
+    pub fn get_recommended_replicas(&self) -> ReplicaSet {
+        self.context.router.get_recommended_replicas()
+    }
+
+    /// Returns `ReadRunning` or `AnswerInTransit` if a replica reports that for the read `id` at `now`.
+    pub fn find_read_progress(&mut self, now: Instant, id: CallId) -> Option<RejectionReason> {
+        self.context.now = now;
+        self.queries.iter().find_map(|queue| queue.find_progress(&self.context, id))
+    }
+
     /// Returns the replicas to which the driver keeps connections, or `None` for all whose addresses it
     /// has. It closes the others, and reports that with [`Self::handle_released`].
     pub fn find_required_replicas(&self) -> Option<ReplicaSet> {
@@ -380,17 +392,17 @@ impl Client {
                 RejectionReason::DataDamaged => {
                     self.complete_query(rejection.id, Err(CallError::DataDamaged));
                 }
-                RejectionReason::OpNotReached
-                    if !self.queries.iter().any(|it| it.is_linearizable_read(rejection.id)) =>
-                {
-                    let (execution, last_rejection) =
-                        (Execution::NotExecuted, Some(rejection.reason));
-                    let error = CallError::Timeout { execution, last_rejection };
-                    self.complete_query(rejection.id, Err(error));
-                }
-                RejectionReason::ReadUnavailable | RejectionReason::OpNotReached => {
+                RejectionReason::ReadUnavailable
+                | RejectionReason::OpNotReached
+                | RejectionReason::ReadRunning => {
                     for queue in &mut self.queries {
-                        queue.handle_unavailable(context, rejection.id, message.sender);
+                        queue.handle_rejection(context, &rejection, message.sender);
+                    }
+                }
+                RejectionReason::AnswerInTransit => {
+                    let index = message.sender.to_index();
+                    if let Some(expiry_time) = context.transit_expiry_times.get_mut(index) {
+                        *expiry_time = now + PROGRESS_TIMEOUT;
                     }
                 }
                 RejectionReason::NotPermitted => self.requests.refuse_waiting_calls(context),
@@ -510,7 +522,7 @@ impl Client {
         if previous != entry_point {
             self.requests.resend_all(&mut self.context);
             let queue = self.queries.last_mut().expect("`ReadTarget::Any` has a queue");
-            queue.resend_queries(&mut self.context, previous);
+            queue.follow_entry_point(&mut self.context, previous);
         }
     }
 

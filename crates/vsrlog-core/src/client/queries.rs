@@ -3,6 +3,9 @@
 //! A query changes nothing, so it may be repeated at any replica and forgotten at any time. Every
 //! attempt is sent after the call began, so the answer to any attempt is linearizable.
 //!
+//! A read is not repeated while a replica reports progress, because a second answer would take bandwidth from
+//! the first, and a second job would take a thread.
+//!
 //! An operator's command has an effect, so it is sent once. A refusal then proves that it did not execute,
 //! and without an answer its outcome is unknown.
 //!
@@ -10,16 +13,24 @@
 //! memory image runs a second time would reuse ids, and take the late answers of its first run.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use super::context::{Call, Context};
 use super::{CallError, CallId, Execution, ReadTarget, Reply};
 use crate::message::{
-    CheckOp, Payload, Read, RejectionReason, RequestEntries, StaleRead, StatusQuery,
+    CheckOp, Payload, Read, Rejection, RejectionReason, RequestEntries, StaleRead, StatusQuery,
 };
-use crate::types::{Instant, OpNumber, ReplicaId};
+use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
-/// After this many attempts, the entry point and the spare have each failed twice.
-const SURVEY_RETRY_COUNT: u32 = 4;
+/// After this many attempts, the entry point and the spare have each failed.
+const SURVEY_RETRY_COUNT: u32 = 2;
+/// A report of progress is valid for this long. A replica repeats it every 100 ms.
+pub(super) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
+/// Reports are ignored for an older read, whose answer may have been lost among those of others. It is the
+/// time that 1 MiB takes at the lowest rate that the transport accepts.
+const MAX_PROGRESS_DURATION: Duration = Duration::from_secs(320);
+/// Added to the retry timeout of a poll, whose caller asks another replica much earlier.
+const POLL_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum QueryKind {
@@ -31,6 +42,18 @@ pub(super) enum QueryKind {
     Operator,
 }
 
+impl QueryKind {
+    /// Returns whether a rejection ends the call, so that its caller can select another replica.
+    fn is_poll(self) -> bool {
+        matches!(self, Self::StaleRead { .. } | Self::Entries { .. } | Self::CheckOp { .. })
+    }
+}
+
+fn has_answers_in_transit(context: &Context, replica: ReplicaId) -> bool {
+    context.router.is_connected(replica)
+        && context.now < context.transit_expiry_times[replica.to_index()]
+}
+
 #[derive(Clone, Debug)]
 struct Query {
     /// The `read_id` or `query_id` of every attempt.
@@ -39,10 +62,14 @@ struct Query {
     call: Call,
     /// The receiver of the last attempt, or `None` if no suitable replica was connected.
     receiver: Option<ReplicaId>,
+    /// The replicas that have an attempt and have not rejected it.
+    pending_receivers: ReplicaSet,
+    /// The sender of the last `ReadRunning`, and when that expires.
+    running_job: Option<(ReplicaId, Instant)>,
+    /// The time of the first attempt, or of the first one after a connection has changed.
+    start_time: Instant,
     retry_time: Instant,
     retry_count: u32,
-    /// Whether the last attempt was rejected.
-    is_rejected: bool,
     /// Whether it is an operator's command that has been sent.
     may_have_executed: bool,
 }
@@ -68,6 +95,9 @@ impl Query {
             context.router.begin_survey(context.now, true);
         }
         self.retry_time = context.draw_retry_time(self.retry_count, self.call.get_message_size());
+        if self.kind.is_poll() {
+            self.retry_time = self.retry_time + POLL_RETRY_DELAY;
+        }
         let id = self.id;
         let payload = match self.kind {
             QueryKind::Read => Payload::Read(Read { read_id: id }, self.call.body.clone()),
@@ -86,7 +116,41 @@ impl Query {
         if let Some(receiver) = self.receiver.filter(|_| !self.may_have_executed) {
             self.may_have_executed =
                 matches!(self.kind, QueryKind::Operator) && context.router.is_connected(receiver);
+            self.pending_receivers.insert(receiver);
             context.send(receiver, payload);
+        }
+    }
+
+    /// Returns a replica that reports progress, and its report.
+    fn find_progress(&self, context: &Context) -> Option<(ReplicaId, RejectionReason)> {
+        if matches!(self.kind, QueryKind::Status | QueryKind::Operator)
+            || context.now - self.start_time >= MAX_PROGRESS_DURATION
+        {
+            return None;
+        }
+        match self.running_job {
+            Some((replica, expiry_time))
+                if context.now < expiry_time && self.pending_receivers.contains(replica) =>
+            {
+                Some((replica, RejectionReason::ReadRunning))
+            }
+            _ => (self.pending_receivers.iter())
+                .find(|&replica| has_answers_in_transit(context, replica))
+                .map(|replica| (replica, RejectionReason::AnswerInTransit)),
+        }
+    }
+
+    fn handle_retry_timeout(&mut self, context: &mut Context, target: ReadTarget) {
+        // A job may hang, so the second half of the call's time is for the other replicas.
+        let is_job_overdue = context.now - self.start_time >= self.call.deadline - context.now;
+        if let Some((replica, reason)) = self.find_progress(context)
+            && !(reason == RejectionReason::ReadRunning && is_job_overdue)
+        {
+            context.router.record_query_target(replica);
+            self.retry_time = context.draw_retry_time(0, 0);
+        } else {
+            self.retry_count = self.retry_count.saturating_add(1);
+            self.send_attempt(context, target);
         }
     }
 
@@ -138,9 +202,14 @@ impl QueryQueue {
         self.call_ids.get(&query_id).copied()
     }
 
-    pub(super) fn is_linearizable_read(&self, query_id: u64) -> bool {
-        let query = self.find_call(query_id).and_then(|id| self.in_flight.get(&id));
-        query.is_some_and(|query| matches!(query.kind, QueryKind::Read))
+    pub(super) fn find_progress(&self, context: &Context, id: CallId) -> Option<RejectionReason> {
+        let is_waiting = self.waiting.binary_search_by_key(&id, |(_, call)| call.id).is_ok();
+        // A call that waits for the window advances with those in flight.
+        let query = match is_waiting {
+            true => self.in_flight.values().next(),
+            false => self.in_flight.get(&id),
+        };
+        query?.find_progress(context).map(|(_, reason)| reason)
     }
 
     pub(super) fn push_call(&mut self, context: &mut Context, kind: QueryKind, call: Call) {
@@ -204,24 +273,33 @@ impl QueryQueue {
             return;
         }
         for query in self.in_flight.values_mut().filter(|query| query.retry_time <= now) {
-            query.retry_count = query.retry_count.saturating_add(1);
-            query.is_rejected = false;
-            query.send_attempt(context, self.target);
+            query.handle_retry_timeout(context, self.target);
         }
         self.earliest_retry_time = self.in_flight.values().map(|query| query.retry_time).min();
     }
 
-    pub(super) fn handle_unavailable(
+    /// Handles `ReadUnavailable`, `OpNotReached` and `ReadRunning`.
+    pub(super) fn handle_rejection(
         &mut self,
         context: &mut Context,
-        query_id: u64,
+        rejection: &Rejection,
         sender: ReplicaId,
     ) {
-        if let Some(query) = self.find_call(query_id).and_then(|id| self.in_flight.get_mut(&id))
-            && query.receiver == Some(sender)
-            && !query.is_rejected
-        {
-            query.is_rejected = true;
+        let Some(id) = self.find_call(rejection.id) else { return };
+        let query = self.in_flight.get_mut(&id).expect("`call_ids` has only calls in flight");
+        if !query.pending_receivers.iter().any(|replica| replica == sender) {
+            return;
+        }
+        if rejection.reason == RejectionReason::ReadRunning {
+            query.running_job = Some((sender, context.now + PROGRESS_TIMEOUT));
+            return;
+        }
+        query.pending_receivers.remove(sender);
+        query.running_job.take_if(|(replica, _)| *replica == sender);
+        if query.kind.is_poll() {
+            let (execution, last_rejection) = (Execution::NotExecuted, Some(rejection.reason));
+            self.complete_call(context, id, Err(CallError::Timeout { execution, last_rejection }));
+        } else if query.receiver == Some(sender) {
             query.retry_time = context.draw_resume_time(query.retry_count);
             self.earliest_retry_time = self.earliest_retry_time.min(Some(query.retry_time));
             self.last_rejection = Some(RejectionReason::ReadUnavailable);
@@ -230,9 +308,29 @@ impl QueryQueue {
 
     /// Resends the queries whose last attempt went to `receiver` or nowhere.
     pub(super) fn resend_queries(&mut self, context: &mut Context, receiver: ReplicaId) {
+        self.in_flight.values_mut().for_each(|query| query.pending_receivers.remove(receiver));
+        self.restart_queries(context, |query, _| query.receiver.is_none_or(|it| it == receiver));
+    }
+
+    /// Handles a change of the entry point from `previous`. Every read without progress moves to the new one,
+    /// because the replica of its last retry may have failed too.
+    pub(super) fn follow_entry_point(&mut self, context: &mut Context, previous: ReplicaId) {
+        self.restart_queries(context, |query, context| {
+            let is_stalled_read = matches!(query.kind, QueryKind::Read)
+                && !query.pending_receivers.contains(context.router.get_entry_point())
+                && query.find_progress(context).is_none();
+            is_stalled_read || query.receiver.is_none_or(|it| it == previous)
+        });
+    }
+
+    fn restart_queries(
+        &mut self,
+        context: &mut Context,
+        is_selected: impl Fn(&Query, &Context) -> bool,
+    ) {
         for query in self.in_flight.values_mut() {
-            if query.receiver.is_none_or(|it| it == receiver) {
-                (query.retry_count, query.is_rejected) = (0, false);
+            if is_selected(query, context) {
+                (query.retry_count, query.start_time) = (0, context.now);
                 query.send_attempt(context, self.target);
             }
         }
@@ -269,9 +367,11 @@ impl QueryQueue {
                 kind,
                 call,
                 receiver: None,
+                pending_receivers: ReplicaSet::default(),
+                running_job: None,
+                start_time: context.now,
                 retry_time,
                 retry_count: 0,
-                is_rejected: false,
                 may_have_executed: false,
             };
             query.send_attempt(context, self.target);

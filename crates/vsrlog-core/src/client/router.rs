@@ -116,6 +116,10 @@ impl Router {
         self.entry_point
     }
 
+    pub(super) fn get_recommended_replicas(&self) -> ReplicaSet {
+        self.topology.get_entry_points(&self.membership)
+    }
+
     pub(super) fn is_connected(&self, replica: ReplicaId) -> bool {
         self.connected.contains(replica) && self.membership.contains(replica)
     }

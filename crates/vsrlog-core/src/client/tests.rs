@@ -554,6 +554,55 @@ fn linearizable_read_that_expired_in_a_queue_is_repeated() {
 }
 
 #[test]
+fn read_is_not_repeated_while_its_replica_reports_progress() {
+    let cases = [
+        (RejectionReason::AnswerInTransit, CALL_TIMEOUT * 3 / 4),
+        (RejectionReason::ReadRunning, CALL_TIMEOUT / 2),
+    ];
+    for (reason, expected_delay) in cases {
+        let mut fixture = Fixture::new(ClientConfig::default(), 1);
+        fixture.start_read(ReadTarget::Any);
+        let Some((_, Payload::Read(message::Read { read_id }, _))) = fixture.sent.pop() else {
+            panic!("no Read")
+        };
+        while fixture.sent.is_empty() {
+            if fixture.now - Instant(0) < CALL_TIMEOUT * 3 / 4 {
+                fixture.deliver_rejection(1, reason, read_id);
+            }
+            fixture.advance_to_deadline();
+        }
+        let delay = fixture.now - Instant(0);
+        let expected_delays = expected_delay..expected_delay + 2 * PROGRESS_TIMEOUT;
+        assert!(expected_delays.contains(&delay), "{reason:?}: repeated after {delay:?}");
+    }
+}
+
+#[test]
+fn reader_dials_all_replicas_after_two_have_not_answered() {
+    let mut fixture = Fixture::new(ClientConfig::default(), 1);
+    // The initial survey ends, and the next is not due.
+    for _ in 0..5 {
+        fixture.now = fixture.now + Duration::from_secs(2);
+        fixture.client.handle_time(fixture.now);
+    }
+    fixture.start_read(ReadTarget::Any);
+    while fixture.sent.len() < 3 {
+        assert!(fixture.client.find_required_replicas().is_some());
+        fixture.advance_to_deadline();
+    }
+    assert_eq!(fixture.client.find_required_replicas(), None);
+}
+
+#[test]
+fn repeated_read_follows_a_new_entry_point_at_once() {
+    let mut fixture = Fixture::new(ClientConfig::default(), 1);
+    fixture.start_read(ReadTarget::Any);
+    fixture.advance_to_deadline();
+    fixture.deliver_notice(2, 3, 0b100);
+    assert_eq!(fixture.take_receivers(), [0, 1, 2]);
+}
+
+#[test]
 fn read_window_is_per_target() {
     let mut fixture =
         Fixture::new(ClientConfig { max_reads_in_flight: 1, ..Default::default() }, 1);

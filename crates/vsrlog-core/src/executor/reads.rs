@@ -111,6 +111,11 @@ impl DeferredRead {
         self.route.connection
     }
 
+    /// Returns the id that the client has given the read.
+    pub fn get_read_id(&self) -> u64 {
+        self.route.read_id
+    }
+
     /// Returns the last op of the state that answers.
     pub fn get_op(&self) -> OpNumber {
         self.route.op
@@ -133,7 +138,7 @@ impl DeferredRead {
     /// Tells the client that the read has waited for too long, instead of running the job.
     pub fn expire_job(self, emit: &mut impl FnMut(ExecutorOutput)) {
         lock_jobs(&self.pending_jobs).remove_read(&self.route);
-        self.route.send_result(Err(RejectionReason::OpNotReached), emit);
+        self.route.send_result(Err(RejectionReason::ReadUnavailable), emit);
     }
 }
 
@@ -154,7 +159,7 @@ impl<S: StateMachine> Executor<S> {
         emit: &mut impl FnMut(ExecutorOutput),
     ) {
         let route = self.route_read(connection, read_id, query);
-        route.send_result(Err(RejectionReason::OpNotReached), emit);
+        route.send_result(Err(RejectionReason::ReadUnavailable), emit);
     }
 
     pub(super) fn route_read(

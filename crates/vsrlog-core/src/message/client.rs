@@ -183,12 +183,12 @@ pub enum RejectionReason {
     LogFull = 4,
     /// [`Request`]: it exceeds a limit in [`Registered`]. An earlier attempt may have executed.
     LimitExceeded = 5,
-    /// [`Read`]: this replica cannot answer now. Retry, here or at another replica.
+    /// Any read: this replica cannot answer now, or the read has waited too long for its turn. Retry, here
+    /// or at another replica.
     ReadUnavailable = 7,
     /// [`Read`]: the query or its result is too large.
     ReadTooLarge = 8,
-    /// [`StaleRead`] or [`RequestEntries`]: the replica has waited for the op and cannot serve it yet.
-    /// These and [`Read`] also get it after a long wait for their turn.
+    /// [`StaleRead`] or [`RequestEntries`]: the replica has waited for the op, and has not seen it commit.
     OpNotReached = 9,
     /// [`Register`] or [`Request`]: the connection has a reader's certificate.
     NotPermitted = 10,
@@ -198,6 +198,11 @@ pub enum RejectionReason {
     Lost = 12,
     /// [`Register`] or [`Request`]: the disk of the primary or of too many voters is full. Retry after a delay.
     DiskFull = 13,
+    /// [`Read`] or [`StaleRead`]: its job has not finished. This refuses nothing: wait for the answer.
+    ReadRunning = 14,
+    /// Any read: the client has not yet received an answer that was sent, behind which the connection's other
+    /// answers are queued. This refuses nothing: wait for them.
+    AnswerInTransit = 15,
 }
 
 define_wire_struct! {

@@ -158,8 +158,12 @@ impl Replica {
         None
     }
 
+    fn can_answer_polls(&self) -> bool {
+        self.standing == Standing::Verified && self.log.is_complete()
+    }
+
     pub(super) fn advance_local_reads(&mut self) {
-        if self.standing == Standing::Verified && self.log.is_complete() {
+        if self.can_answer_polls() {
             self.execute_stale_reads();
             self.send_cached_entries();
             self.start_subscriber_read();
@@ -281,7 +285,11 @@ impl Replica {
 
     fn reject_poll(&mut self, poll: &Poll) {
         self.read_budget.release_read(Some(poll.connection), poll.query.len());
-        let reason = RejectionReason::OpNotReached;
+        // A subscriber takes `OpNotReached` for an idle log, and then waits without a limit.
+        let is_idle =
+            self.can_answer_polls() && poll.op > self.log.get_commit() && poll.op != UNREACHABLE_OP;
+        let reason =
+            if is_idle { RejectionReason::OpNotReached } else { RejectionReason::ReadUnavailable };
         self.send_rejection(poll.connection, reason, SessionId(0), poll.read_id);
     }
 }

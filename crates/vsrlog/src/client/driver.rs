@@ -16,11 +16,12 @@ use vsrlog_core::client::{
     Reply,
 };
 use vsrlog_core::entry::Body;
-use vsrlog_core::message::{CLIENT, Message, Payload, StatusQuery};
+use vsrlog_core::message::{CLIENT, Message, Payload, RejectionReason, StatusQuery};
 use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Membership};
 use vsrlog_core::types::{Instant, OpNumber, ReplicaId, ReplicaSet, StateMachineName};
 use vsrlog_transport::{ClientEvent, ClientTransport, ConnectionError};
 
+use super::poll_router::{ClusterState, PollRouter};
 use super::process::OwnerProcess;
 use super::runtime::ClientRuntime;
 use super::{ClientError, Connector};
@@ -80,6 +81,8 @@ struct State {
     required_names: BTreeMap<CallId, StateMachineName>,
     /// Whether a request has been answered, which shows that the client has found the live cluster.
     has_reply: bool,
+    /// The highest op of a reply to any call.
+    committed_op: OpNumber,
     /// The link to a replica in this process, and the state of the network link that it hides.
     local: Option<(LocalLink, Link)>,
     /// When the timer task wakes by itself.
@@ -93,6 +96,7 @@ pub(super) struct Driver {
     state: Mutex<State>,
     pub(super) process: OwnerProcess,
     pub(super) runtime: ClientRuntime,
+    pub(super) poll_router: PollRouter,
     clock: Clock,
     retry_timeout: Duration,
     timer_signal: Notify,
@@ -129,6 +133,7 @@ impl Driver {
                 state_machine: None,
                 required_names: BTreeMap::new(),
                 has_reply: false,
+                committed_op: OpNumber(0),
                 local: None,
                 timer_time: None,
                 has_call_since_timer: false,
@@ -137,6 +142,7 @@ impl Driver {
             }),
             process: connector.process.clone(),
             runtime: runtime.clone(),
+            poll_router: PollRouter::default(),
             clock,
             retry_timeout: options.limits.retry_timeout,
             timer_signal: Notify::new(),
@@ -232,20 +238,29 @@ impl Driver {
         self.lock_state().core.get_membership().clone()
     }
 
-    pub(super) fn get_primary(&self) -> ReplicaId {
-        self.lock_state().core.get_primary()
-    }
-
-    pub(super) fn get_entry_point(&self) -> ReplicaId {
-        self.lock_state().core.get_entry_point()
-    }
-
-    /// Returns each member, and whether it is connected or has not been tried.
-    pub(super) fn list_links(&self) -> Vec<(ReplicaId, bool)> {
+    pub(super) fn get_cluster_state(&self) -> ClusterState {
         let state = self.lock_state();
+        let members: ReplicaSet = state.core.get_membership().iter_replicas().collect();
         let is_reachable =
-            |id: ReplicaId| matches!(state.links[id.to_index()], Link::Up | Link::Untried);
-        state.core.get_membership().iter_replicas().map(|id| (id, is_reachable(id))).collect()
+            |id: &ReplicaId| matches!(state.links[id.to_index()], Link::Up | Link::Untried);
+        ClusterState {
+            members,
+            reachable: members.iter().filter(is_reachable).collect(),
+            recommended: state.core.get_recommended_replicas(),
+            primary: state.core.get_primary(),
+            entry_point: state.core.get_entry_point(),
+            local_replica: state.local.as_ref().map(|(link, _)| link.replica),
+            committed_op: state.committed_op,
+        }
+    }
+
+    pub(super) fn find_read_progress(&self, id: CallId) -> Option<RejectionReason> {
+        self.lock_state().core.find_read_progress(self.clock.read_monotonic(), id)
+    }
+
+    /// Returns an error if every replica that could answer a call of this kind is incompatible.
+    pub(super) fn find_incompatibility(&self, kind: CallKind) -> Option<ClientError> {
+        self.lock_state().find_incompatibility(kind)
     }
 
     /// Replaces a timeout or a cancellation by its cause, if that is known.
@@ -273,7 +288,7 @@ impl Driver {
     pub(super) async fn wait_for_incompatibility(&self, kind: CallKind) -> ClientError {
         loop {
             let link_change = self.link_signal.notified();
-            if let Some(error) = self.lock_state().find_incompatibility(kind) {
+            if let Some(error) = self.find_incompatibility(kind) {
                 return error;
             }
             link_change.await;
@@ -341,6 +356,9 @@ impl Driver {
             match action {
                 ClientAction::Send(replica, message) => state.send_message(replica, message),
                 ClientAction::Complete(id, result) => {
+                    if let Ok(reply) = &result {
+                        state.committed_op = state.committed_op.max(reply.op);
+                    }
                     completions.extend(state.result_senders.remove(&id).zip(Some(result)));
                 }
             }
@@ -431,10 +449,6 @@ impl Driver {
                 state.core.set_nearest_replica(now, None);
             });
         });
-    }
-
-    pub(super) fn find_local_replica(&self) -> Option<ReplicaId> {
-        self.lock_state().local.as_ref().map(|(link, _)| link.replica)
     }
 }
 

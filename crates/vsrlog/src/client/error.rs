@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use vsrlog_core::WaitReason;
 use vsrlog_core::client::{CallError, Execution};
+use vsrlog_core::message::RejectionReason;
 use vsrlog_core::operator::OperatorError;
 use vsrlog_core::typed::EncodingError;
 use vsrlog_core::types::{Epoch, ReplicaId, StateMachineName, View};
@@ -96,6 +97,18 @@ impl ClientError {
             | Self::OtherPrimary { .. } => Execution::Unknown,
             _ => Execution::NotExecuted,
         }
+    }
+
+    /// Returns whether this is a timeout during which answers were still arriving. The next call of a
+    /// subscription or an export continues to receive them.
+    pub fn is_answer_in_transit(&self) -> bool {
+        matches!(
+            self,
+            Self::Call(CallError::Timeout {
+                last_rejection: Some(RejectionReason::AnswerInTransit),
+                ..
+            })
+        )
     }
 
     /// Converts the error of one step into that of a call in which an earlier step may have executed.

@@ -4,8 +4,10 @@ mod coalescer;
 mod connector;
 mod driver;
 mod error;
+mod long_poll;
 mod membership;
 mod operator;
+mod poll_router;
 mod poller;
 mod process;
 mod runtime;
@@ -24,13 +26,14 @@ use tokio::sync::oneshot;
 use vsrlog_core::ReplicaStatus;
 use vsrlog_core::client::{CallError, CallId, Execution, ReadTarget, Reply};
 use vsrlog_core::entry::Body;
-use vsrlog_core::message::{HEADER_SIZE, Message};
+use vsrlog_core::message::{HEADER_SIZE, Message, RejectionReason};
 use vsrlog_core::types::{OpNumber, ReplicaId, StateMachineName};
 
 pub use self::coalescer::{CoalescedCall, CoalescedReply, Coalescer, RequestEncoder};
 pub use self::connector::{ClientOptions, Connector};
 use self::driver::{CallKind, Driver};
 pub use self::error::ClientError;
+pub use self::long_poll::LongPoll;
 pub(crate) use self::poller::Question;
 use self::poller::{Poller, TimeLimit};
 use self::runtime::ClientRuntime;
@@ -278,6 +281,14 @@ enum CallState {
     },
     Refused(ClientError),
     Complete,
+}
+
+impl Call {
+    /// Returns the progress that a replica reports for this read.
+    fn find_progress(&self) -> Option<RejectionReason> {
+        let CallState::Pending { owner, id, .. } = &self.state else { return None };
+        owner.driver.find_read_progress(*id)
+    }
 }
 
 impl Future for Call {

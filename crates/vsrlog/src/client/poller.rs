@@ -1,25 +1,32 @@
 //! Repeats a long poll until a replica answers it.
 //!
-//! A replica holds a poll for a short time, and rejects it if it has not reached the poll's op. The
-//! poller then asks the next replica, so one that is isolated or dead costs one attempt. It stays
-//! with a backup or a local replica that answers, which keeps this load off the primary.
+//! A replica holds a poll for a short time, and rejects it if it has not reached the poll's op or cannot
+//! answer. The poller then asks the next replica. It also does so if a replica is silent, but it abandons no
+//! attempt, so a late answer counts. While a replica reports progress, no other is asked.
 
+use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use vsrlog_core::client::{CallError, Reply};
+use tokio::task::JoinHandle;
+use vsrlog_core::client::{CallError, Execution, ReadTarget, Reply};
 use vsrlog_core::message::RejectionReason;
-use vsrlog_core::types::{OpNumber, ReplicaId, ReplicaSet};
+use vsrlog_core::types::{OpNumber, ReplicaId};
 
-use super::driver::CallKind;
+use super::driver::{CallKind, Driver};
+use super::poll_router::{ClusterState, MIN_ATTEMPT_TIMEOUT};
 use super::{Call, Client, ClientError};
 
-/// Above the time for which a replica holds a poll. It doubles while attempts get no answer.
-const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(400);
-/// How long a replica that did not answer is asked only if no other is available.
-const SUSPICION_DURATION: Duration = Duration::from_secs(5);
+/// The time for which a replica holds a poll before it reports an idle log.
+const POLL_DURATION: Duration = Duration::from_millis(200);
+/// The longest time between two checks of the attempts' progress.
+const CHECK_INTERVAL: Duration = MIN_ATTEMPT_TIMEOUT;
+/// A caller that is later than this after a timer has not been waiting for it.
+const MAX_WAKE_DELAY: Duration = Duration::from_millis(100);
+/// The delay after a refusal. It doubles with each one, up to [`MIN_ATTEMPT_TIMEOUT`].
+const MIN_BACKOFF: Duration = Duration::from_millis(5);
 
 /// What a poll asks for.
 #[derive(Clone, Debug)]
@@ -29,30 +36,72 @@ pub(crate) enum Question {
     CheckOp { op: OpNumber },
 }
 
+impl Question {
+    fn get_op(&self) -> OpNumber {
+        let (Self::StaleRead { min_op: op, .. }
+        | Self::Entries { first_op: op }
+        | Self::CheckOp { op }) = self;
+        *op
+    }
+
+    fn start_call(&self, client: &Client, replica: ReplicaId) -> Call {
+        let (kind, bytes) = match self.clone() {
+            Self::StaleRead { min_op, query } => (CallKind::StaleRead(replica, min_op), query),
+            Self::CheckOp { op } => (CallKind::CheckOp(replica, op), Bytes::new()),
+            Self::Entries { first_op } => (CallKind::Entries(replica, first_op), Bytes::new()),
+        };
+        // The poller enforces the timeout, which an attempt may outlive.
+        client.with_timeout(Duration::MAX).start_call(kind, bytes)
+    }
+}
+
 /// What the client's timeout limits.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum TimeLimit {
     /// The wait for the reply.
     Reply,
-    /// The time for which no replica responds at all.
+    /// The same, but it restarts whenever a replica reports an idle log.
     Silence,
+}
+
+struct Attempt {
+    call: Call,
+    start_time: Instant,
+    /// A job may hang, so after this long another replica is asked too.
+    job_timeout: Duration,
+}
+
+/// The state of one question.
+#[derive(Default)]
+struct Exchange {
+    attempts: BTreeMap<ReplicaId, Attempt>,
+    /// `None` before the first attempt.
+    next_attempt_time: Option<Instant>,
+    backoff: Duration,
+    wait: WaitState,
+}
+
+/// The state of one wait for the reply to a question.
+#[derive(Default)]
+struct WaitState {
+    start_time: Option<Instant>,
+    last_rejection: Option<RejectionReason>,
+    /// Replicas trim separately. These have trimmed the op, and had this first op at this time. The others may
+    /// still have it, also one that could not read it in time, so they are asked until the timeout.
+    trimmed: BTreeMap<ReplicaId, (OpNumber, Instant)>,
+    /// When the replicas in `trimmed` were asked again, because they may have trimmed more during the wait.
+    refresh_time: Option<Instant>,
 }
 
 pub(super) struct Poller {
     client: Client,
     pinned_replica: Option<ReplicaId>,
     time_limit: TimeLimit,
-    /// The receiver of the current or next attempt.
-    replica: ReplicaId,
-    call: Option<Call>,
-    attempt_timeout: Duration,
-    /// The start of the current attempt, and its timeout.
-    attempt_period: (Instant, Duration),
-    wait_start: Option<Instant>,
-    suspicions: Vec<(ReplicaId, Instant)>,
-    /// Replicas trim separately. These have trimmed the op, and have this lowest op. The others may still
-    /// have it, also one that could not read it in time, so they are asked until the timeout.
-    trimmed: Option<(ReplicaSet, OpNumber)>,
+    /// The receiver of the last attempt, or the sender of the last reply.
+    last_replica: Option<ReplicaId>,
+    exchange: Exchange,
+    /// A task that ends at this time. Unlike a `Sleep`, it may be polled after its runtime has shut down.
+    timer: Option<(Instant, JoinHandle<()>)>,
 }
 
 impl Poller {
@@ -61,168 +110,277 @@ impl Poller {
         pinned_replica: Option<ReplicaId>,
         time_limit: TimeLimit,
     ) -> Self {
-        let mut poller = Self {
-            client,
-            pinned_replica,
-            time_limit,
-            replica: ReplicaId(0),
-            call: None,
-            attempt_timeout: MIN_ATTEMPT_TIMEOUT,
-            attempt_period: (Instant::now(), Duration::ZERO),
-            wait_start: (time_limit == TimeLimit::Reply).then(Instant::now),
-            suspicions: Vec::new(),
-            trimmed: None,
-        };
-        if poller.client.owner.driver.process.is_inherited() {
-            // Its first attempt fails.
-            return poller;
-        }
-        // It is near, connected, and differs among clients.
-        poller.replica = poller.client.owner.driver.get_entry_point();
-        poller.leave_primary();
-        let local_replica = poller.client.owner.driver.find_local_replica();
-        poller.replica = pinned_replica.or(local_replica).unwrap_or(poller.replica);
-        poller
+        let (last_replica, exchange, timer) = Default::default();
+        Self { client, pinned_replica, time_limit, last_replica, exchange, timer }
     }
 
     pub(super) fn get_client(&self) -> &Client {
         &self.client
     }
 
-    /// Sends `question`, unless an attempt is in flight.
+    fn get_driver(&self) -> &Driver {
+        &self.client.owner.driver
+    }
+
+    /// Sends `question`, unless it has been sent.
     pub(super) fn start_attempt(&mut self, question: &Question) {
-        self.get_or_start_call(question);
+        let driver = self.get_driver();
+        if self.exchange.next_attempt_time.is_some() || driver.process.is_inherited() {
+            return;
+        }
+        let cluster = driver.get_cluster_state();
+        // The entry point is near, connected, and differs among clients.
+        let preferred = self.last_replica.or(cluster.local_replica).unwrap_or(cluster.entry_point);
+        let replica = (self.pinned_replica)
+            .or_else(|| driver.poll_router.select_first_replica(&cluster, preferred));
+        self.ask_replica(replica.unwrap_or(preferred), question);
     }
 
-    fn get_or_start_call(&mut self, question: &Question) -> &mut Call {
-        let (replica, timeout) =
-            (self.replica, self.attempt_timeout.min(self.get_remaining_time()));
-        self.call.get_or_insert_with(|| {
-            let (kind, bytes) = match question.clone() {
-                Question::StaleRead { min_op, query } => {
-                    (CallKind::StaleRead(replica, min_op), query)
-                }
-                Question::CheckOp { op } => (CallKind::CheckOp(replica, op), Bytes::new()),
-                Question::Entries { first_op } => {
-                    (CallKind::Entries(replica, first_op), Bytes::new())
-                }
-            };
-            self.attempt_period = (Instant::now(), timeout);
-            self.client.with_timeout(timeout).start_call(kind, bytes)
-        })
-    }
-
-    /// Polls for the reply to `question`, which must stay the same until this is ready.
+    /// Polls for the reply to `question`, which must stay the same until the result is other than a timeout.
+    /// After a timeout, the next call continues the attempts.
     pub(super) fn poll_reply(
         &mut self,
         context: &mut Context<'_>,
         question: &Question,
     ) -> Poll<Result<Reply, ClientError>> {
-        loop {
-            self.wait_start.get_or_insert_with(Instant::now);
-            let result = ready!(Pin::new(self.get_or_start_call(question)).poll(context));
-            self.call = None;
-            self.exclude_unpolled_time();
-            if let Some(result) = self.handle_result(result) {
-                (self.wait_start, self.trimmed) = (None, None);
-                return Poll::Ready(result);
+        self.get_driver().process.check_process(Execution::NotExecuted)?;
+        self.resume_wait();
+        self.start_attempt(question);
+        let result = loop {
+            if let Some((replica, result)) = self.poll_attempts(context) {
+                match self.handle_result(replica, result, question) {
+                    Some(result) => break result,
+                    None => continue,
+                }
             }
+            match self.advance_attempts(question) {
+                Ok(Some(wake_time)) => ready!(self.poll_timer(context, wake_time))?,
+                Ok(None) => {}
+                Err(error) => break Err(error),
+            }
+        };
+        match result {
+            Err(ClientError::Call(CallError::Timeout { .. })) => {
+                self.exchange.wait = WaitState::default()
+            }
+            _ => self.exchange = Exchange::default(),
         }
+        Poll::Ready(result)
     }
 
     /// No attempt starts while the caller does not poll, so that time does not count toward its timeout.
-    fn exclude_unpolled_time(&mut self) {
-        let (start, timeout) = self.attempt_period;
-        let unpolled_time = start.elapsed().saturating_sub(timeout);
-        self.wait_start = self.wait_start.map(|it| (it + unpolled_time).min(Instant::now()));
+    fn resume_wait(&mut self) {
+        let now = Instant::now();
+        let unpolled_time =
+            self.timer.as_ref().map_or(Duration::ZERO, |(time, _)| now - (*time + MAX_WAKE_DELAY));
+        let start_time = self.exchange.wait.start_time.get_or_insert(now);
+        *start_time = now.min(*start_time + unpolled_time);
     }
 
-    /// Returns the final result, or prepares the next attempt.
+    fn poll_attempts(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Option<(ReplicaId, Result<Reply, ClientError>)> {
+        self.exchange.attempts.iter_mut().find_map(|(&replica, attempt)| {
+            let Poll::Ready(result) = Pin::new(&mut attempt.call).poll(context) else {
+                return None;
+            };
+            Some((replica, result))
+        })
+    }
+
+    /// Is ready at `wake_time` or earlier.
+    fn poll_timer(
+        &mut self,
+        context: &mut Context<'_>,
+        wake_time: Instant,
+    ) -> Poll<Result<(), CallError>> {
+        self.timer.take_if(|(time, _)| *time > wake_time);
+        let runtime = &self.client.owner.driver.runtime.handle;
+        let (_, task) = self.timer.get_or_insert_with(|| {
+            let sleep = async move { tokio::time::sleep_until(wake_time.into()).await };
+            (wake_time, runtime.spawn(sleep))
+        });
+        let result = ready!(Pin::new(task).poll(context));
+        self.timer = None;
+        Poll::Ready(result.map_err(|_| CallError::Closed { execution: Execution::NotExecuted }))
+    }
+
+    fn ask_replica(&mut self, replica: ReplicaId, question: &Question) {
+        let (start_time, timeout) = (Instant::now(), self.client.timeout);
+        // Silence of several replicas suggests a slow link. The limit leaves time for the other replicas.
+        let attempt_timeout = (self.get_driver().poll_router.get_attempt_timeout())
+            .saturating_mul(1 + self.exchange.attempts.len() as u32)
+            .min(MIN_ATTEMPT_TIMEOUT.max(timeout / 4));
+        let job_timeout = timeout.saturating_sub(self.get_wait_duration()) / 2;
+        let call = question.start_call(&self.client, replica);
+        self.exchange.attempts.insert(replica, Attempt { call, start_time, job_timeout });
+        self.exchange.next_attempt_time = Some(start_time + attempt_timeout);
+        self.last_replica = Some(replica);
+    }
+
+    /// Ends the attempt at `replica`, and returns `result` if it is final.
     fn handle_result(
         &mut self,
+        replica: ReplicaId,
         result: Result<Reply, ClientError>,
+        question: &Question,
     ) -> Option<Result<Reply, ClientError>> {
-        match result {
+        let (driver, now) = (&self.client.owner.driver, Instant::now());
+        let Exchange { attempts, next_attempt_time, backoff, wait } = &mut self.exchange;
+        let is_last_attempt = self.last_replica == Some(replica);
+        attempts.remove(&replica);
+        if let Err(ClientError::Call(CallError::Timeout { last_rejection, .. })) = result {
+            wait.last_rejection = last_rejection;
+        }
+        let delay = match result {
             Ok(_) => {
-                self.shorten_attempt_timeout();
-                self.leave_primary();
+                driver.poll_router.record_reply(!is_last_attempt);
+                self.last_replica = Some(replica);
                 return Some(result);
             }
-            Err(ClientError::Call(CallError::Trimmed { first_op })) => {
-                let (replicas, lowest_op) =
-                    self.trimmed.get_or_insert((ReplicaSet::default(), first_op));
-                replicas.insert(self.replica);
-                *lowest_op = first_op.min(*lowest_op);
-                self.wait_start.take_if(|_| self.time_limit == TimeLimit::Silence);
-            }
-            Err(ClientError::Call(CallError::Timeout { last_rejection, .. })) => {
-                if last_rejection == Some(RejectionReason::OpNotReached) {
-                    self.shorten_attempt_timeout();
-                    let is_idle = self.time_limit == TimeLimit::Silence && self.trimmed.is_none();
-                    self.wait_start.take_if(|_| is_idle);
-                } else {
-                    self.suspect_replica();
+            Err(ClientError::Call(CallError::Timeout {
+                last_rejection: Some(RejectionReason::OpNotReached),
+                ..
+            })) => {
+                if question.get_op() <= driver.get_cluster_state().committed_op {
+                    driver.poll_router.record_failure(replica, POLL_DURATION);
+                } else if self.time_limit == TimeLimit::Silence && wait.trimmed.is_empty() {
+                    *wait = WaitState { start_time: Some(now), ..WaitState::default() };
                 }
+                Duration::ZERO
             }
-            Err(ClientError::Call(CallError::UnknownReplica { .. }))
-                if self.pinned_replica.is_none() => {}
-            Err(_) => return Some(result),
-        }
-        let is_timed_out = self.get_remaining_time().is_zero();
-        if let Some((replicas, first_op)) = self.trimmed {
-            let mut members = self.client.owner.driver.get_membership().iter_replicas();
-            if is_timed_out
-                || self.pinned_replica.is_some()
-                || members.all(|replica| replicas.contains(replica))
+            Err(ClientError::Call(CallError::Trimmed { first_op }))
+                if self.pinned_replica.is_none() =>
             {
-                return Some(Err(CallError::Trimmed { first_op }.into()));
+                wait.trimmed.insert(replica, (first_op, now));
+                Duration::ZERO
             }
+            Err(ref error) if can_repeat_after(error, self.pinned_replica.is_some()) => {
+                driver.poll_router.record_failure(replica, Duration::ZERO);
+                *backoff = (*backoff * 2).clamp(MIN_BACKOFF, MIN_ATTEMPT_TIMEOUT);
+                *backoff
+            }
+            Err(_) => return Some(result),
+        };
+        if is_last_attempt {
+            *next_attempt_time = Some(now + delay);
         }
-        self.select_next_replica();
-        is_timed_out.then_some(result)
+        None
     }
 
-    fn get_remaining_time(&self) -> Duration {
-        let elapsed = self.wait_start.map_or(Duration::ZERO, |start| start.elapsed());
-        self.client.timeout.saturating_sub(elapsed)
-    }
-
-    /// On a live connection the reply may only have been slow, so the next attempt gets longer. The
-    /// limit leaves time for other replicas.
-    fn suspect_replica(&mut self) {
-        self.suspicions.push((self.replica, Instant::now()));
-        if self.client.owner.driver.list_links().contains(&(self.replica, true)) {
-            let max_timeout = MIN_ATTEMPT_TIMEOUT.max(self.client.timeout / 4);
-            self.attempt_timeout = max_timeout.min(self.attempt_timeout * 2);
+    /// Starts the attempts that are due. If there are none, it returns when to check again.
+    fn advance_attempts(&mut self, question: &Question) -> Result<Option<Instant>, ClientError> {
+        let target = self.pinned_replica.map_or(ReadTarget::Any, ReadTarget::Replica);
+        if let Some(error) = self.get_driver().find_incompatibility(CallKind::Read(target)) {
+            return Err(error);
         }
-    }
+        let (cluster, now) = (self.get_driver().get_cluster_state(), Instant::now());
+        let remaining_time = self.get_remaining_time(&cluster, question);
+        let (progress, is_reply_expected) = self.check_progress();
+        let mut wake_time = now + remaining_time.min(CHECK_INTERVAL);
 
-    fn shorten_attempt_timeout(&mut self) {
-        self.attempt_timeout = MIN_ATTEMPT_TIMEOUT.max(self.attempt_timeout / 2);
-    }
-
-    fn leave_primary(&mut self) {
-        let driver = &self.client.owner.driver;
-        if self.replica == driver.get_primary() && Some(self.replica) != driver.find_local_replica()
-        {
-            self.select_next_replica();
+        let trimmed = &self.exchange.wait.trimmed;
+        if !trimmed.is_empty() && progress.is_none() {
+            let refresh_timeout = MIN_ATTEMPT_TIMEOUT.min(self.client.timeout / 4);
+            if remaining_time <= refresh_timeout
+                || cluster.members.iter().all(|replica| trimmed.contains_key(&replica))
+            {
+                return self.refresh_trimmed_ops(question, wake_time, remaining_time.is_zero());
+            }
+            wake_time = now + (remaining_time - refresh_timeout).min(CHECK_INTERVAL);
         }
+        if remaining_time.is_zero() {
+            let last_rejection = progress.or(self.exchange.wait.last_rejection);
+            let execution = Execution::NotExecuted;
+            return Err(CallError::Timeout { execution, last_rejection }.into());
+        }
+        if let Some(time) = self.exchange.next_attempt_time.filter(|&time| time > now) {
+            return Ok(Some(wake_time.min(time)));
+        }
+        match self.select_next_replica(&cluster).filter(|_| !is_reply_expected) {
+            Some(replica) => self.ask_replica(replica, question),
+            None => return Ok(Some(wake_time)),
+        }
+        Ok(None)
     }
 
-    /// Selects the next replica in turn among the most promising ones.
-    fn select_next_replica(&mut self) {
-        self.suspicions.retain(|(_, time)| time.elapsed() < SUSPICION_DURATION);
-        let links = self.client.owner.driver.list_links();
-        let (trimmed_replicas, _) = self.trimmed.unwrap_or_default();
-        let best = links.into_iter().min_by_key(|&(replica, is_reachable)| {
-            let is_suspected = self.suspicions.iter().any(|&(other, _)| other == replica);
-            (
-                trimmed_replicas.contains(replica),
-                !is_reachable,
-                is_suspected,
-                replica <= self.replica,
-            )
-        });
-        self.replica = self.pinned_replica.or(best.map(|it| it.0)).unwrap_or(self.replica);
+    /// Tells the router of overdue attempts. Returns the progress that a replica reports, and whether its reply
+    /// is to be awaited without a further attempt.
+    fn check_progress(&self) -> (Option<RejectionReason>, bool) {
+        let Exchange { attempts, wait, .. } = &self.exchange;
+        let (mut progress, mut is_reply_expected) = (None, false);
+        for (&replica, attempt) in attempts.iter().filter(|it| !wait.trimmed.contains_key(it.0)) {
+            let (duration, report) = (attempt.start_time.elapsed(), attempt.call.find_progress());
+            if duration >= MIN_ATTEMPT_TIMEOUT {
+                self.get_driver().poll_router.record_failure(replica, duration);
+            }
+            progress = progress.or(report);
+            is_reply_expected |= match report {
+                Some(RejectionReason::ReadRunning) => duration < attempt.job_timeout,
+                _ => report.is_some(),
+            };
+        }
+        (progress, is_reply_expected)
+    }
+
+    /// Asks the replicas that have trimmed the op once more, and fails with their lowest current first op.
+    /// Until then, it returns what [`Self::advance_attempts`] does.
+    fn refresh_trimmed_ops(
+        &mut self,
+        question: &Question,
+        wake_time: Instant,
+        is_timed_out: bool,
+    ) -> Result<Option<Instant>, ClientError> {
+        let Exchange { attempts, wait, .. } = &mut self.exchange;
+        let Some(refresh_time) = wait.refresh_time else {
+            wait.refresh_time = Some(Instant::now());
+            let replicas: Vec<_> = wait.trimmed.keys().copied().collect();
+            replicas.into_iter().for_each(|replica| self.ask_replica(replica, question));
+            return Ok(None);
+        };
+        let deadline = refresh_time + MIN_ATTEMPT_TIMEOUT;
+        let is_pending = wait.trimmed.keys().any(|replica| attempts.contains_key(replica));
+        if is_pending && !is_timed_out && Instant::now() < deadline {
+            return Ok(Some(wake_time.min(deadline)));
+        }
+        let answers = wait.trimmed.values().map(|&(op, time)| (time < refresh_time, op));
+        let (_, first_op) = answers.min().expect("a replica has trimmed the op");
+        Err(CallError::Trimmed { first_op }.into())
+    }
+
+    fn select_next_replica(&self, cluster: &ClusterState) -> Option<ReplicaId> {
+        let Exchange { attempts, wait, .. } = &self.exchange;
+        let is_candidate =
+            |id: &ReplicaId| !attempts.contains_key(id) && !wait.trimmed.contains_key(id);
+        if self.pinned_replica.is_some() {
+            return self.pinned_replica.filter(is_candidate);
+        }
+        let candidates = cluster.members.iter().filter(is_candidate);
+        self.get_driver().poll_router.select_next_replica(cluster, candidates, self.last_replica?)
+    }
+
+    fn get_wait_duration(&self) -> Duration {
+        self.exchange.wait.start_time.map_or(Duration::ZERO, |time| time.elapsed())
+    }
+
+    fn get_remaining_time(&self, cluster: &ClusterState, question: &Question) -> Duration {
+        // However short the timeout is, a replica must have the time to report an idle log.
+        let may_be_idle = self.time_limit == TimeLimit::Silence
+            && question.get_op() > cluster.committed_op
+            && self.exchange.wait.trimmed.is_empty();
+        let extension = if may_be_idle { POLL_DURATION } else { Duration::ZERO };
+        self.client.timeout.saturating_add(extension).saturating_sub(self.get_wait_duration())
+    }
+}
+
+/// Returns whether a later attempt may succeed, which is at the same replica if the poll `is_pinned`.
+fn can_repeat_after(error: &ClientError, is_pinned: bool) -> bool {
+    match error {
+        ClientError::Call(CallError::Timeout { .. }) => true,
+        ClientError::Call(CallError::UnknownReplica { .. }) | ClientError::Incompatible { .. } => {
+            !is_pinned
+        }
+        _ => false,
     }
 }

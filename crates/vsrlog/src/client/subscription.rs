@@ -110,8 +110,9 @@ fn decode_requests(reply: Reply, records: &mut Vec<Record>) -> Result<OpNumber, 
 /// It waits without a limit while the log is idle. It fails with
 /// [`CallError::Trimmed`] if no replica that answers within the client's timeout retains its position,
 /// with [`CallError::LostHistory`] if a restore has discarded records before its position, and with a
-/// timeout if no replica responds for the client's timeout. An error or a cancelled call loses
-/// nothing: the next call continues at the same position.
+/// timeout if it gets neither records nor the report of an idle log within the client's timeout. An error
+/// or a cancelled call loses nothing: the next call continues at the same position, and with the same
+/// batch if that is still arriving.
 ///
 /// It is also a [`Stream`](futures_core::Stream) of records that never ends.
 #[must_use = "a subscription fetches records only when it is asked for them"]

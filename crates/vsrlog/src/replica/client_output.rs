@@ -8,6 +8,7 @@ use vsrlog_transport::{PendingSends, ReplicaTransport};
 
 use super::answer_budget::AnswerBudget;
 use super::local_clients::LocalClients;
+use super::read_progress::{ReadProgress, ReadStage};
 
 /// Smaller answers are not counted. All that a client can have in flight are below the limit.
 const MIN_COUNTED_BYTES: usize = 1 << 10;
@@ -16,13 +17,19 @@ const MIN_COUNTED_BYTES: usize = 1 << 10;
 #[derive(Clone)]
 pub(super) struct ClientOutput {
     pub(super) local_clients: Arc<LocalClients>,
+    pub(super) read_progress: Arc<ReadProgress>,
     transport: Arc<ReplicaTransport>,
     answer_budget: Arc<AnswerBudget>,
 }
 
 impl ClientOutput {
     pub(super) fn new(local_clients: Arc<LocalClients>, transport: Arc<ReplicaTransport>) -> Self {
-        Self { local_clients, transport, answer_budget: Arc::default() }
+        Self {
+            local_clients,
+            read_progress: Arc::default(),
+            transport,
+            answer_budget: Arc::default(),
+        }
     }
 
     /// Returns whether a read of `connection` may start.
@@ -48,8 +55,12 @@ impl ClientOutput {
         if let Payload::ReadReply(reply, _) | Payload::Entries(reply, _) = &message.payload
             && let size @ MIN_COUNTED_BYTES.. = message.estimate_size()
         {
+            let stage =
+                self.read_progress.begin_stage(connection, reply.read_id, ReadStage::Transfer);
+            // The answer to an earlier attempt is in transit.
+            let Some(stage) = stage else { return };
             if let Some(charge) = self.answer_budget.try_charge(connection, size) {
-                return self.transport.queue_answer(connection, message, charge, pending);
+                return self.transport.queue_answer(connection, message, (charge, stage), pending);
             }
             let (reason, id) = (RejectionReason::ReadUnavailable, reply.read_id);
             let payload = Payload::Rejection(Rejection { reason, session: SessionId(0), id });

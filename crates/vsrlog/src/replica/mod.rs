@@ -32,6 +32,7 @@ mod protocol_host;
 mod protocol_queries;
 mod protocol_runner;
 mod query_threads;
+mod read_progress;
 mod read_queue;
 mod read_retry;
 mod record_file;
@@ -268,6 +269,7 @@ impl Replica {
             view_changes,
             status: Arc::clone(&status),
             next_status_time: Default::default(),
+            next_report_time: Default::default(),
         };
         let runner = Arc::clone(&protocol);
         workers.spawn_thread("protocol", ThreadClass::Interactive, move |lifecycle| {

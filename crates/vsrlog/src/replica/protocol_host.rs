@@ -22,6 +22,7 @@ use super::checkpoint_threads::CheckpointerCommand;
 use super::chunks::DiskLoad;
 use super::client_output::ClientOutput;
 use super::protocol_queries::QueryQueues;
+use super::read_progress::REPORT_INTERVAL;
 use super::record_file::RecordFile;
 use super::role_watcher::RolePublisher;
 use super::shared_status::SharedStatus;
@@ -82,6 +83,7 @@ pub(super) struct ProtocolHost {
     pub(super) view_changes: crossbeam_channel::Sender<ViewChangeReport>,
     pub(super) status: Arc<SharedStatus>,
     pub(super) next_status_time: Instant,
+    pub(super) next_report_time: Instant,
 }
 
 impl ProtocolHost {
@@ -111,6 +113,10 @@ impl ProtocolHost {
         }
         self.perform_actions(pending)?;
         self.handle_queries(pending)?;
+        if now.monotonic >= self.next_report_time {
+            self.next_report_time = now.monotonic + REPORT_INTERVAL;
+            self.report_read_progress(pending);
+        }
         if now.monotonic >= self.next_status_time {
             self.next_status_time = now.monotonic + STATUS_INTERVAL;
             self.publish_status();

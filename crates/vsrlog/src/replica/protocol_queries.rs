@@ -6,10 +6,10 @@
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
-use vsrlog_core::FatalError;
 use vsrlog_core::entry::Body;
 use vsrlog_core::message::{CLIENT, Message, Payload, Rejection, RejectionReason};
 use vsrlog_core::types::{ClientAddress, ConnectionId, SessionId};
+use vsrlog_core::{FatalError, ReplicaStatus};
 use vsrlog_transport::{MessageBatch, PendingSends};
 
 use super::protocol_host::ProtocolHost;
@@ -79,7 +79,8 @@ fn create_expiry_notice(message: &Message) -> Message {
         Payload::Entries(reply, _) => (message.sender, reply.read_id),
         _ => unreachable!("the queue of entries holds {message:?}"),
     };
-    let rejection = Rejection { reason: RejectionReason::OpNotReached, session: SessionId(0), id };
+    let rejection =
+        Rejection { reason: RejectionReason::ReadUnavailable, session: SessionId(0), id };
     Message { sender, receiver: CLIENT, payload: Payload::Rejection(rejection), ..*message }
 }
 
@@ -105,6 +106,33 @@ impl ProtocolHost {
         if let Some(query) = last_query {
             self.query_queues.push_query(client, query, Some(batch));
         }
+    }
+
+    /// Tells clients which of their slow reads are in progress.
+    pub(super) fn report_read_progress(&self, pending: &mut PendingSends) {
+        let reports = self.clients.read_progress.list_reports();
+        if reports.is_empty() {
+            return;
+        }
+        let ReplicaStatus { membership, view, id: sender, .. } = self.replica.get_status();
+        let epoch = membership.get_epoch();
+        for (connection, report) in reports {
+            let payload = Payload::Rejection(report);
+            let message = Message { epoch, view, sender, receiver: CLIENT, payload };
+            self.clients.add_message(connection, message, pending);
+        }
+    }
+
+    /// Returns whether `work` repeats a read that is in progress.
+    fn is_repetition(&self, work: &Work) -> bool {
+        let Work::Query(client, query, _) = work else { return false };
+        let read_id = match &query.payload {
+            Payload::Read(read, _) => read.read_id,
+            Payload::StaleRead(read, _) => read.read_id,
+            Payload::RequestEntries(request) => request.read_id,
+            _ => return false,
+        };
+        self.clients.read_progress.contains_read(client.connection, read_id)
     }
 
     /// Handles waiting queries for a short time. Each of the two queues gets at least one turn.
@@ -148,6 +176,7 @@ impl ProtocolHost {
 
     fn perform_work(&mut self, connection: ConnectionId, work: Work, pending: &mut PendingSends) {
         let answer = match work {
+            _ if self.is_repetition(&work) => return,
             Work::Query(_, Message { epoch, payload: Payload::RequestStatus(query), .. }, _) => {
                 let mut status = self.get_status();
                 status.processor_time = clock_gettime(ClockId::ProcessCPUTime).try_into().ok();

@@ -18,6 +18,7 @@ use super::client_output::ClientOutput;
 use super::lifecycle::{Lifecycle, ThreadGroup, describe_panic};
 use super::protocol_host::Event;
 use super::protocol_runner::ProtocolRunner;
+use super::read_progress::{ReadStage, StageGuard};
 use super::read_queue::{ReadQueue, Turn};
 
 /// They mostly wait for I/O, so their number does not follow the processors.
@@ -27,9 +28,11 @@ const THREAD_COUNT: usize = 12;
 pub(super) const MAX_REMOTE_THREAD_COUNT: usize = THREAD_COUNT - 4;
 const MAX_CONNECTION_THREAD_COUNT: usize = MAX_REMOTE_THREAD_COUNT / 2;
 
+type QueuedRead = (DeferredRead, Option<StageGuard>);
+
 #[derive(Default)]
 struct State {
-    reads: ReadQueue<DeferredRead>,
+    reads: ReadQueue<QueuedRead>,
     idle_threads: BTreeSet<usize>,
 }
 
@@ -60,8 +63,10 @@ impl QueryPool {
     }
 
     pub(super) fn queue_read(&self, read: DeferredRead) {
+        let (connection, read_id) = (read.get_connection(), read.get_read_id());
+        let stage = self.clients.read_progress.begin_stage(connection, read_id, ReadStage::Job);
         let mut state = self.lock_state();
-        state.reads.push_read(Instant::now(), read.get_connection(), read);
+        state.reads.push_read(Instant::now(), connection, (read, stage));
         self.wake_thread(state);
     }
 
@@ -75,7 +80,7 @@ impl QueryPool {
     }
 
     /// Returns `None` when the replica stops.
-    fn wait_for_turn(&self, lifecycle: &Lifecycle, index: usize) -> Option<Turn<DeferredRead>> {
+    fn wait_for_turn(&self, lifecycle: &Lifecycle, index: usize) -> Option<Turn<QueuedRead>> {
         let can_start = |connection, running_count| {
             running_count < MAX_CONNECTION_THREAD_COUNT && self.clients.can_answer(connection)
         };
@@ -117,7 +122,8 @@ impl QueryPool {
             ExecutorOutput::Event(event) => protocol.send_event(Event::Executor(event)),
             _ => unreachable!("a deferred read yields {output:?}"),
         };
-        while let Some(Turn { connection, read, is_expired }) = self.wait_for_turn(lifecycle, index)
+        while let Some(Turn { connection, read: (read, _stage), is_expired }) =
+            self.wait_for_turn(lifecycle, index)
         {
             let (start_time, op) = (Instant::now(), read.get_op());
             let run_job = || {

@@ -4,15 +4,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use vsrlog::testing::TestCluster;
+use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
 use vsrlog::{ApplyContext, Checkpoint, CheckpointError, ChunkId, ReadJob, Snapshot, StateMachine};
-use vsrlog::{ReplicaError, ReplicaId};
+use vsrlog::{CallError, ClientError, RejectionReason, ReplicaError, ReplicaId};
 
-use crate::fixture::{wait_for_error, wait_until};
+use crate::fixture::{create_client_options, wait_for_error, wait_until};
 
 #[derive(Default)]
 struct JobControl {
     is_released: AtomicBool,
+    is_failing: AtomicBool,
     started_count: AtomicUsize,
 }
 
@@ -57,7 +58,9 @@ impl StateMachine for Counter {
                 std::thread::sleep(Duration::from_millis(1));
             }
             assert_ne!(query, b"panic");
-            if query == b"fail once" && earlier_count == 0 {
+            if query == b"fail once" && earlier_count == 0
+                || control.is_failing.load(Ordering::Relaxed)
+            {
                 return Err(CheckpointError::Unavailable(ChunkId::default()));
             }
             Ok(vec![count])
@@ -107,4 +110,62 @@ async fn panic_in_a_job_stops_the_replica() {
     let error = wait_for_error(&mut cluster, ReplicaId(0)).await;
     assert!(matches!(error, ReplicaError::StateMachinePanic { .. }), "{error}");
     assert!(error.to_string().contains("defer_read"), "{error}");
+}
+
+#[tokio::test]
+async fn stale_read_waits_for_its_running_job() {
+    let (cluster, control) = start_cluster();
+    let read = tokio::spawn(cluster.connect_client().await.unwrap().read_stale("block"));
+    wait_until("the job runs", || control.started_count.load(Ordering::Relaxed) > 0).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let started_count = control.started_count.load(Ordering::Relaxed);
+    control.is_released.store(true, Ordering::Relaxed);
+
+    assert_eq!(read.await.unwrap().unwrap().body, [0][..]);
+    assert_eq!(started_count, 1);
+}
+
+#[tokio::test]
+async fn expired_read_is_not_reported_as_an_idle_log() {
+    let (cluster, control) = start_cluster();
+    let client = cluster.connect_client().await.unwrap();
+    let _reads = [(); 4].map(|()| client.read("block"));
+    wait_until("4 jobs run", || control.started_count.load(Ordering::Relaxed) >= 4).await;
+
+    let short_client = client.with_timeout(Duration::from_secs(1));
+    let receive_rejection = async {
+        loop {
+            if let Err(ClientError::Call(CallError::Timeout { last_rejection, .. })) =
+                short_client.read_stale("").await
+                && let Some(reason) =
+                    last_rejection.filter(|&it| it != RejectionReason::ReadRunning)
+            {
+                return reason;
+            }
+        }
+    };
+    let reason = tokio::time::timeout(TEST_TIMEOUT, receive_rejection).await;
+    control.is_released.store(true, Ordering::Relaxed);
+    assert_eq!(reason, Ok(RejectionReason::ReadUnavailable));
+}
+
+#[tokio::test]
+async fn later_stale_reads_avoid_a_replica_that_has_refused_one() {
+    const READ_COUNT: usize = 30;
+    let mut cluster = TestCluster::create(3, Counter::default).unwrap();
+    let counter = Counter::default();
+    let control = Arc::clone(&counter.control);
+    control.is_failing.store(true, Ordering::Relaxed);
+    cluster.start_replica_with(ReplicaId(2), Default::default(), counter).unwrap();
+    cluster.start_stopped_replicas().unwrap();
+    cluster.wait_until_ready().unwrap();
+    // This client asks replica 2 first.
+    let client = cluster.get_replica(ReplicaId(2)).connect_client(create_client_options()).unwrap();
+
+    for _ in 0..READ_COUNT {
+        client.read_stale("").await.unwrap();
+    }
+
+    let failure_count = control.started_count.load(Ordering::Relaxed);
+    assert!(failure_count < READ_COUNT, "replica 2 was asked {failure_count} times");
 }

@@ -195,3 +195,31 @@ async fn read_is_repeated_after_it_was_not_polled_for_its_whole_timeout() {
     client.submit("").await.unwrap();
     assert!(read.await.unwrap().op > op);
 }
+
+#[tokio::test]
+async fn trimmed_error_names_the_first_op_at_the_end_of_the_wait() {
+    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    cluster.get_config_mut().protocol.checkpoint_interval_bytes = 4096;
+    cluster.get_config_mut().storage.log_retention_mib = 0;
+    cluster.start_stopped_replicas().unwrap();
+    cluster.wait_until_ready().unwrap();
+    cluster.stop_replica(ReplicaId(2)).unwrap();
+    let client = cluster.connect_client().await.unwrap();
+    let trim_all_ops = async || {
+        let op = client.submit("").await.unwrap().op;
+        while cluster.iter_replicas().any(|(_, replica)| replica.get_status().trimmed_op <= op) {
+            client.submit(vec![0; 1024]).await.unwrap();
+        }
+        op
+    };
+    trim_all_ops().await;
+
+    // The subscription waits for replica 2, and its timeout is suspended while it is not polled.
+    let mut subscription = client.with_timeout(10 * SHORT_TIMEOUT).subscribe(OpNumber(1));
+    let _ = tokio::time::timeout(3 * SHORT_TIMEOUT, subscription.next_record()).await;
+    let trimmed_op = trim_all_ops().await;
+
+    let error = subscription.next_record().await.unwrap_err();
+    let ClientError::Call(CallError::Trimmed { first_op }) = error else { panic!("{error}") };
+    assert!(first_op > trimmed_op, "first_op is {first_op}, and op {trimmed_op} is trimmed");
+}

@@ -19,6 +19,7 @@ mod local_reads;
 mod membership;
 mod plain_log;
 mod positions;
+mod read_network;
 mod read_priority;
 mod readiness;
 mod replication;

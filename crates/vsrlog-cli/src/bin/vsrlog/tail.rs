@@ -113,7 +113,12 @@ impl RangeReader {
         if self.subscription.get_position().op > self.end_op {
             return Ok(None);
         }
-        let mut records = self.subscription.next_batch().await?;
+        let mut records = loop {
+            match self.subscription.next_batch().await {
+                Err(error) if error.is_answer_in_transit() => {}
+                result => break result?,
+            }
+        };
         records.retain(|record| record.position.op <= self.end_op);
         Ok(Some(records))
     }

@@ -1,0 +1,47 @@
+//! A read that waits for an op as a subscription does.
+
+use std::fmt;
+use std::future::poll_fn;
+
+use bytes::Bytes;
+use vsrlog_core::client::Reply;
+use vsrlog_core::types::{OpNumber, ReplicaId};
+
+use super::poller::{Poller, Question, TimeLimit};
+use super::{Client, ClientError};
+
+/// A read that [`Client::start_long_poll`] has started.
+#[must_use = "dropping a long poll cancels it"]
+pub struct LongPoll {
+    poller: Poller,
+    question: Question,
+}
+
+impl LongPoll {
+    /// Waits for the reply, without a limit while the log is idle. After a timeout or a cancellation, the
+    /// next call continues the same read.
+    pub async fn receive_reply(&mut self) -> Result<Reply, ClientError> {
+        poll_fn(|context| self.poller.poll_reply(context, &self.question)).await
+    }
+}
+
+impl Client {
+    /// Like [`Client::read_at`], with the timeout of a [`Subscription`](super::Subscription).
+    pub fn start_long_poll(
+        &self,
+        replica: Option<ReplicaId>,
+        min_op: OpNumber,
+        query: impl Into<Bytes>,
+    ) -> LongPoll {
+        let question = Question::StaleRead { min_op, query: query.into() };
+        let mut poller = Poller::new(self.clone(), replica, TimeLimit::Silence);
+        poller.start_attempt(&question);
+        LongPoll { poller, question }
+    }
+}
+
+impl fmt::Debug for LongPoll {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("LongPoll").finish_non_exhaustive()
+    }
+}

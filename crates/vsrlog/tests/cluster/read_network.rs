@@ -1,0 +1,100 @@
+//! Reads and subscriptions over slow links, and from replicas that are isolated or untrusted.
+
+use std::time::Duration;
+
+use tokio::time::timeout;
+use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
+use vsrlog::{
+    CallError, Client, ClientError, Config, Connector, OpNumber, RejectionReason, ReplicaId,
+};
+use vsrlog_harness::emulator::{BandwidthLimit, Emulator, EmulatorConfig, Node, Rules};
+
+use crate::fixture::{RequestCounter, create_client_options};
+
+const CLIENT_NODE: Node = Node::Clients(0);
+
+/// Starts three replicas and a client that reach each other through an emulator.
+async fn start_cluster() -> (TestCluster<RequestCounter>, Emulator, Client) {
+    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    let replicas = &mut cluster.get_config_mut().replicas;
+    replicas.iter_mut().for_each(|it| it.listen_address = Some(it.address.clone()));
+    let addresses = replicas.iter().map(|it| it.address.parse().unwrap()).collect();
+    let config = EmulatorConfig { thread_count: 1, ..EmulatorConfig::new(addresses, 1, 1) };
+    let emulator = Emulator::start_threads(config, &Rules::default()).unwrap();
+    let set_addresses = |config: &mut Config, node| {
+        for (replica, address) in config.replicas.iter_mut().zip(emulator.get_addresses(node)) {
+            replica.address = address.to_string();
+        }
+    };
+    for id in 0..3 {
+        set_addresses(cluster.get_config_mut(), Node::Replica(id));
+        cluster.start_replica(ReplicaId(id as u8)).unwrap();
+    }
+    set_addresses(cluster.get_config_mut(), CLIENT_NODE);
+    let client = cluster.connect_client().await.unwrap();
+    (cluster, emulator, client)
+}
+
+#[tokio::test]
+async fn subscription_receives_a_batch_that_takes_longer_than_its_timeout() {
+    const ANSWER_BYTES: usize = 500_000;
+    let (_cluster, mut emulator, client) = start_cluster().await;
+    let (replica, body) = (ReplicaId(1), vec![7; ANSWER_BYTES]);
+    let op = client.submit(body.clone()).await.unwrap().op;
+    let mut rules = Rules::default();
+    let limit = BandwidthLimit { bytes_per_second: 200_000, queue_bytes: 1 << 20 };
+    rules.set_ingress_limit(CLIENT_NODE, Some(limit));
+    emulator.set_rules(&rules).unwrap();
+
+    let short_client = client.with_timeout(Duration::from_secs(1));
+    let mut subscription = short_client.subscribe(op).with_replica(replica);
+    let receive_record = async { while subscription.next_record().await.is_err() {} };
+    timeout(TEST_TIMEOUT, receive_record).await.expect("the record arrives");
+}
+
+#[tokio::test]
+async fn subscription_times_out_at_a_replica_that_lacks_a_committed_op() {
+    let (cluster, mut emulator, client) = start_cluster().await;
+    let backup = ReplicaId((cluster.wait_until_ready().unwrap().0 + 1) % 3);
+    client.read_from(backup, "").await.unwrap();
+    let mut rules = Rules::default();
+    for other in (0..3).filter(|&id| id != backup.to_index()).map(Node::Replica) {
+        rules.get_link_mut(other, Node::Replica(backup.to_index())).is_cut = true;
+        rules.get_link_mut(Node::Replica(backup.to_index()), other).is_cut = true;
+    }
+    emulator.set_rules(&rules).unwrap();
+    let op = client.submit("").await.unwrap().op;
+
+    let short_client = client.with_timeout(Duration::from_secs(1));
+    let mut subscription = short_client.subscribe(op).with_replica(backup);
+    let receive_rejection = async {
+        while !matches!(
+            subscription.next_record().await.unwrap_err(),
+            ClientError::Call(CallError::Timeout {
+                last_rejection: Some(RejectionReason::OpNotReached),
+                ..
+            })
+        ) {}
+    };
+    timeout(TEST_TIMEOUT, receive_rejection).await.expect("the subscription fails");
+}
+
+#[tokio::test]
+async fn idle_subscription_skips_a_replica_of_another_cluster() {
+    let mut cluster = TestCluster::start(3, RequestCounter::default).unwrap();
+    cluster.wait_until_ready().unwrap();
+    cluster.stop_replica(ReplicaId(2)).unwrap();
+    let other_cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let mut config = cluster.get_config().clone();
+    config.replicas[2].address = other_cluster.get_config().replicas[0].address.clone();
+    // The first client measures all replicas. The second dials only those that it needs.
+    let connector = Connector::new(&config, create_client_options()).unwrap();
+    let writer = connector.connect().await.unwrap();
+    writer.read("").await.unwrap();
+    let mut subscription = connector.connect().await.unwrap().subscribe(OpNumber(1));
+
+    let result = timeout(Duration::from_secs(6), subscription.next_record()).await;
+    assert!(result.is_err(), "{result:?}");
+    writer.submit("1").await.unwrap();
+    assert_eq!(subscription.next_record().await.unwrap().body, "1");
+}
