@@ -166,6 +166,23 @@ fn outermost_variant_with_the_content_of_an_earlier_one_is_not_encoded() {
 }
 
 #[test]
+fn field_that_is_only_serialized_is_accepted_with_its_default() {
+    #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+    struct Profile {
+        #[serde(skip_deserializing)]
+        is_online: bool,
+        #[serde(skip_deserializing, skip_serializing_if = "String::is_empty")]
+        limit: String,
+    }
+    let checkpoint = write_checkpoint(&Profile::default(), CURRENT_FORMAT).unwrap();
+    assert_eq!(checkpoint.read_value(), Ok(Profile::default()));
+    let profile = Profile { is_online: true, ..Profile::default() };
+    assert!(write_checkpoint(&profile, CURRENT_FORMAT).is_err());
+    assert_refused::<Profile>(Terms { limit: "none".to_owned() }, "no field `limit`");
+    assert_refused::<Profile>(Terms { limit: [5] }, "no field `limit`");
+}
+
+#[test]
 fn struct_with_a_tag_round_trips() {
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     #[serde(tag = "type")]

@@ -102,10 +102,10 @@ impl<'a> Comparison<'a> {
                         continue;
                     }
                     let name = name.ok_or_else(create_error)?;
-                    let is_kept = self.encoding.has_skipped_field(restored, name)
-                        || self.decoding.has_matched_names(stored)
-                            && !self.decoding.is_ignored(value)
-                            && self.take_aliased_field(value, &mut added_values);
+                    let is_kept = !self.decoding.is_ignored(value)
+                        && (self.encoding.has_skipped_field(restored, name)
+                            || self.decoding.has_matched_names(stored)
+                                && self.take_aliased_field(value, &mut added_values));
                     if !is_kept {
                         return Err(ValueError::new(format_args!(
                             "the type has no field `{name}`"

@@ -352,12 +352,9 @@ impl<'de> de::Deserializer<'de> for &mut Decoder<'de> {
         self.decode_strictly(&[tag::F32, tag::F64], visitor)
     }
 
-    /// A struct with `#[serde(tag)]` ignores that string, and writes it again. The comparison with the
-    /// new encoding refuses any other.
+    /// A struct ignores its `tag` and each field with `skip_deserializing`, and writes them again. The
+    /// comparison with the new encoding refuses any other ignored value.
     fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
-        if self.peek_tag()? != tag::STRING {
-            return Err(ValueError::new("the type has no field for a stored value"));
-        }
         self.trace.ignored_offsets.push(self.get_offset());
         self.decode_any(visitor)
     }

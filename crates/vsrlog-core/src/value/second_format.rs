@@ -43,7 +43,11 @@ pub(crate) fn encode_second_format_reply<T: Serialize + DeserializeOwned>(
 ) -> Result<Vec<u8>, ValueError> {
     let start = prefix.len();
     let bytes = encode_with_sets(reply, prefix, SetEncoding::Sequence)?;
-    if let Ok(decoded) = Decoder::with_limits(&bytes[start..], Limits::MESSAGE).decode_exactly() {
+    let mut decoder = Decoder::with_limits(&bytes[start..], Limits::MESSAGE);
+    // An ignored value was a decoding error, which only the receiver reported.
+    if let Ok(decoded) = decoder.decode_exactly()
+        && !decoder.trace.has_ignored_values()
+    {
         compare_fingerprints(reply, &decoded, OrderCheck::Disabled)?;
     }
     Ok(bytes)

@@ -236,7 +236,7 @@ fn incompatible_type_is_an_error() {
         balance: u64,
     }
     let renamed = Renamed { address: Some("a@b".into()), balance: 1 };
-    assert_refused::<User>(renamed, "no field for a stored value, at or after `address`");
+    assert_refused::<User>(renamed, "the type has no field `address`");
     assert_refused::<User>(BTreeMap::<String, u8>::new(), "missing field `balance`");
     assert_refused::<User>((None::<String>, [0_u8; 0], 1), "expected struct User");
     assert_refused::<Tree>(Ok::<u8, u8>(1), "unknown variant `Ok`");
