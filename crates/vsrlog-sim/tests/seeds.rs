@@ -15,7 +15,9 @@ fn fixed_seeds_pass_and_reach_every_rare_branch() {
     }
     let is_unreached = |&&event: &&TraceEvent| summary.coverage.count_event(event) == 0;
     let unreached_events: Vec<_> = TraceEvent::ALL.iter().filter(is_unreached).collect();
-    assert!(unreached_events.is_empty(), "no seed reached {unreached_events:?}");
+    // The simulator creates no membership of release 0.1.0. The cluster test
+    // `zone_that_was_demoted_without_a_joint_vote_gets_one` covers that event.
+    assert_eq!(unreached_events, [&TraceEvent::AddedTieBreakers], "no seed reached these events");
     for mark in [
         "liveness: RanUnderLoss",
         "liveness: ImpairedIdleReplica",

@@ -165,6 +165,8 @@ define_trace_events! {
     ActivatedVersion,
     /// The primary proposed to store a configured `rollback_tolerance` in the membership.
     StoredRollbackTolerance,
+    /// The primary proposed a joint vote for voters that release 0.1.0 had demoted.
+    AddedTieBreakers,
     /// A divergent suffix of the log was replaced.
     TruncatedLog,
     /// Entries older than the view history were accepted because they are committed.

@@ -187,7 +187,7 @@ impl Replica {
         }
         let proposal = (self.propose_promotion().map(|it| (it, TraceEvent::PromotedVoter)))
             .or_else(|| self.propose_demotion().map(|it| (it, TraceEvent::DemotedVoter)))
-            .or_else(|| self.propose_tie_breakers().map(|it| (it, TraceEvent::DemotedVoter)))
+            .or_else(|| self.propose_tie_breakers().map(|it| (it, TraceEvent::AddedTieBreakers)))
             .or_else(|| self.propose_version().map(|it| (it, TraceEvent::ActivatedVersion)))
             .or_else(|| {
                 self.propose_rollback_tolerance()
