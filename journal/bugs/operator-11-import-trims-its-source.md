@@ -8,4 +8,4 @@
   entries after the checkpoint, and a full backup does not replace by a state transfer a log that reaches further back than the primary's.
 - **Test:** `disk_format::log_of_format_1_is_trimmed_only_after_its_import` and `trimming::required_ops_are_not_trimmed_and_do_not_fill_the_log`.
 - **Cost:** Without an import, the log grows until the disk is full. An import of timestamps is still admitted then. One of whole batches is not,
-  because it could spend the reserve that a deletion needs. A replica that is behind the start of every peer's log still discards its own in a state transfer.
+  because it could spend the reserve that a deletion needs.

@@ -11,7 +11,7 @@ use vsrlog::backup::{
     BackupOptions, BackupVerification, Repository, create_backup, prune_backups_for,
     restore_backup_with_archive,
 };
-use vsrlog::{Client, Config, OpNumber, Role, StateMachine, View};
+use vsrlog::{Client, Config, OpNumber, ReplicaId, Role, StateMachine, View};
 
 use crate::arguments::{CLIENT_LOG_FILTER, TIMEOUT_VARIABLE, create_connector};
 use crate::init::{ArchiveArguments, LayoutArguments, print_new_cluster};
@@ -88,6 +88,9 @@ pub struct RestoreArguments {
     /// Put the whole history in the data directories, although the old cluster had an archive.
     #[arg(long, conflicts_with = "archive")]
     no_archive: bool,
+    /// Restore although a log that awaits an import is damaged. What only that log has is lost.
+    #[arg(long)]
+    allow_history_loss: bool,
 }
 
 pub(crate) fn run_command<S: StateMachine>(command: Command) -> anyhow::Result<()> {
@@ -104,8 +107,12 @@ pub(crate) fn run_command<S: StateMachine>(command: Command) -> anyhow::Result<(
 
 pub(crate) fn run_restore<S: StateMachine>(arguments: &RestoreArguments) -> anyhow::Result<()> {
     install_progress_logger();
-    let RestoreArguments { repository, directory, to_op, layout, archive, no_archive } = arguments;
-    let repository = Repository::open(&repository.location)?.with_state_machine::<S>();
+    let RestoreArguments { repository, directory, to_op, layout, archive, no_archive, .. } =
+        arguments;
+    let mut repository = Repository::open(&repository.location)?.with_state_machine::<S>();
+    if arguments.allow_history_loss {
+        repository = repository.with_history_loss_allowed();
+    }
     let previous = repository.load_config()?;
     let (locations, last_op) =
         (layout.to_locations(Some(repository.list_locations()?))?, to_op.map(OpNumber));
@@ -133,9 +140,10 @@ fn run_create<S: StateMachine>(arguments: &CreateArguments) -> anyhow::Result<St
     if !arguments.offline {
         let connector = create_connector(&config, STATUS_TIMEOUT)?;
         let timeout = Duration::from_millis(arguments.timeout_ms.into());
-        options.commit = Some(run_async(async {
+        let (commit, status) = run_async(async {
             fetch_commit(&connector.connect_in_background()?, &config, timeout).await
-        })?);
+        })?;
+        (options.commit, options.trimmed_ops) = (Some(commit), list_trimmed_ops(&status));
     }
     let summary = create_backup(&config, data_directory, &arguments.repository.location, &options)?;
     Ok(format!(
@@ -147,14 +155,21 @@ fn run_create<S: StateMachine>(arguments: &CreateArguments) -> anyhow::Result<St
     ))
 }
 
+/// Returns the value for [`BackupOptions::trimmed_ops`].
+fn list_trimmed_ops(status: &ClusterStatus) -> Vec<(ReplicaId, Option<OpNumber>)> {
+    let latest = status.iter_statuses().map(|it| &it.membership).max_by_key(|it| it.get_epoch());
+    let find_op = |id| status.iter_statuses().find(|it| it.id == id).map(|it| it.trimmed_op);
+    latest.iter().flat_map(|it| it.iter_replicas()).map(|id| (id, find_op(id))).collect()
+}
+
 /// Returns a committed op that is at least every op that was acknowledged before this call, and its
 /// view. A primary's own commit number can be behind the replies of backups or of its predecessor, but
-/// its log has all of those ops.
+/// its log has all of those ops. Also returns the statuses that show it.
 async fn fetch_commit(
     client: &Client,
     config: &Config,
     timeout: Duration,
-) -> anyhow::Result<(View, OpNumber)> {
+) -> anyhow::Result<((View, OpNumber), ClusterStatus)> {
     let (start_time, mut target) = (Instant::now(), None);
     loop {
         let status = ClusterStatus::fetch_statuses(client, config).await;
@@ -165,7 +180,7 @@ async fn fetch_commit(
             target.take_if(|(view, _)| *view != primary.view);
             let (view, op) = *target.get_or_insert((primary.view, primary.head.op));
             if primary.commit >= op && primary.is_confirmed_primary(status.iter_statuses()) {
-                return Ok((view, op));
+                return Ok(((view, op), status));
             }
         }
         if start_time.elapsed() >= timeout {

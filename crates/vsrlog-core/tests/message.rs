@@ -75,6 +75,7 @@ fn create_samples() -> Vec<Message> {
         streamed_op: OpNumber(10),
         processed_op: OpNumber(7),
         trimmed_op: OpNumber(1),
+        last_required_op: OpNumber(2),
         checkpoint: CheckpointDescriptor {
             head: entries.get_head(),
             view_start_op: op,

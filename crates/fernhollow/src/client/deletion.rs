@@ -6,6 +6,7 @@
 use vsrlog::{CallError, ClientError, OpNumber};
 
 use super::history::{check_past_time, read_local_time_ns};
+use super::import::is_import_blocked;
 use super::{LedgerClient, LedgerError, SummaryReply};
 use crate::results::Refusal;
 use crate::wire::history::{
@@ -90,7 +91,7 @@ impl LedgerClient {
     async fn finish_deletion(&self, ops: DeletedRange) -> Result<bool, LedgerError> {
         let read_records = async {
             // A plan covers at least the ops that are already deleted.
-            let plan = self.plan_deletion(DeletionBound::Op(OpNumber(0))).await?;
+            let (plan, _) = self.plan_deletion(DeletionBound::Op(OpNumber(0))).await?;
             let query = encode_request(Operation::FindDeletedTransfer, &[ops]);
             let reply = self.start_read(query, None).await?;
             let (_, flags) = decode_reply(&reply.body, 1, |flag: u8| Some(flag != 0))?;
@@ -122,21 +123,38 @@ impl LedgerClient {
         let future_time = LedgerError::FutureTime { timestamp_ns, max_timestamp_ns };
         // The ledger compares the time with log time, which can itself be ahead.
         check_past_time(timestamp_ns, &time, read_local_time_ns())?;
-        let plan = self.plan_deletion(DeletionBound::Time { timestamp_ns }).await?;
-        match self.submit_deletion(plan, timestamp_ns).await {
+        let (plan, lacks_import) = self.plan_deletion(DeletionBound::Time { timestamp_ns }).await?;
+        let logged_op = match lacks_import {
+            true => self.find_logged_op_at_time(timestamp_ns).await?,
+            false => None,
+        };
+        let outcome = match self.submit_deletion(plan, timestamp_ns).await {
             Err(LedgerError::Reply(ReplyError::Refused(Refusal::FutureTime))) => Err(future_time),
             result => result,
-        }
+        }?;
+        let Some(op) = logged_op.filter(|&op| op > outcome.first_retained_op) else {
+            return Ok(outcome);
+        };
+        let mut rest = self.delete_before_op(op).await?;
+        rest.has_deleted_transfers |= outcome.has_deleted_transfers;
+        Ok(DeletionOutcome { earlier_op: outcome.earlier_op, ..rest })
     }
 
-    /// Reads the plan, after an import if it keeps ops whose timestamps only the log has.
-    async fn plan_deletion(&self, bound: DeletionBound) -> Result<DeletionPlan, LedgerError> {
+    /// Reads the plan, after an import if it keeps ops whose timestamps only the log has. Also returns whether that
+    /// import was blocked.
+    async fn plan_deletion(
+        &self,
+        bound: DeletionBound,
+    ) -> Result<(DeletionPlan, bool), LedgerError> {
         let (progress, plan) = self.read_deletion_plan(bound).await?;
-        if plan.op < progress.first_imported_op {
-            self.try_import_log().await?;
-            return Ok(self.read_deletion_plan(bound).await?.1);
+        if plan.op >= progress.first_imported_op {
+            return Ok((plan, false));
         }
-        Ok(plan)
+        let is_blocked = match self.import_log_with_bounded_memory().await {
+            Err(error) if is_import_blocked(&error) => true,
+            result => result.map(|_| false)?,
+        };
+        Ok((self.read_deletion_plan(bound).await?.1, is_blocked))
     }
 
     async fn read_deletion_plan(

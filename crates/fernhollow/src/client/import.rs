@@ -4,14 +4,19 @@
 //! reads it and submits it. An import has the first transfer of each op, which gives the op's timestamp,
 //! and each transfer of which the checkpoint lacks more. Of a deleted op, it has only the timestamp.
 
+use std::future::poll_fn;
 use std::io;
+use std::ops::RangeInclusive;
+use std::task::Poll;
 use std::time::Duration;
 
 use foldhash::HashSet;
 use vsrlog::{
-    ApplyContext, CallError, Client, ClientError, OpNumber, Record, StateMachine, Subscription,
+    ApplyContext, CallError, ClientError, OpNumber, Record, RejectionReason, Role, StateMachine,
+    WaitReason,
 };
 
+use super::old_log::{LogBatch, OldLogReader, sleep_for};
 use super::{LedgerClient, LedgerError};
 use crate::decisions::{ExportedTransfer, TransferState};
 use crate::ledger::{FIRST_FORMAT, Ledger, LedgerLimits, MAX_LEAD_MS, WINDOW_MS};
@@ -28,58 +33,6 @@ const MAX_HEADER_SIZE: usize = 512;
 const MAX_AUTOMATIC_REPLAY_COUNT: u64 = 32_000_000;
 const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-enum LogBatch {
-    Requests(Vec<Record>),
-    /// No member retains the ops from the position of the subscription until this one.
-    TrimmedBefore(OpNumber),
-}
-
-/// Reads the next requests. A subscription reports a trim once the replicas that answer have trimmed, so each member
-/// must confirm it.
-async fn read_batch(
-    client: &Client,
-    subscription: &mut Subscription,
-) -> Result<LogBatch, LedgerError> {
-    let mut lowest_op = match subscription.next_batch().await {
-        Err(ClientError::Call(CallError::Trimmed { first_op })) => first_op,
-        requests => return Ok(LogBatch::Requests(requests?)),
-    };
-    let op = subscription.get_position().op;
-    for replica in client.get_membership().await?.iter_replicas() {
-        let mut pinned = client.subscribe(op).with_replica(replica);
-        // A subscription waits without a limit for a replica that answers but has not reached `op`.
-        let result = match client.read_at(Some(replica), op, encode_status_query()).await {
-            Ok(_) | Err(ClientError::Call(CallError::LostHistory { .. })) => {
-                pinned.next_batch().await
-            }
-            Err(error) => Err(error),
-        };
-        match result {
-            Ok(requests) => {
-                *subscription = client.subscribe(pinned.get_position());
-                return Ok(LogBatch::Requests(requests));
-            }
-            Err(ClientError::Call(CallError::Trimmed { first_op })) => {
-                lowest_op = lowest_op.min(first_op)
-            }
-            Err(error) => {
-                return Err(LedgerError::LogUnavailable { replica, op, cause: error.into() });
-            }
-        }
-    }
-    Ok(LogBatch::TrimmedBefore(lowest_op))
-}
-
-/// Needs no timer of a runtime, because any executor may poll a client's futures.
-async fn sleep_for(duration: Duration) {
-    let (sender, receiver) = tokio::sync::oneshot::channel::<()>();
-    std::thread::spawn(move || {
-        std::thread::sleep(duration);
-        drop(sender);
-    });
-    let _ = receiver.await;
-}
-
 fn encode_status_query() -> Vec<u8> {
     encode_request::<u8>(Operation::GetImportStatus, &[])
 }
@@ -95,8 +48,8 @@ fn check_replay_count(transfer_count: u64, max_count: u64) -> Result<(), LedgerE
 }
 
 /// Recomputes the results that release 0.1.0 has discarded, from a log that is retained from its start.
-struct Replay {
-    subscription: Subscription,
+struct Replay<'a> {
+    reader: OldLogReader<'a>,
     requests: std::vec::IntoIter<Record>,
     max_transfer_count: u64,
     ledger: Ledger,
@@ -104,20 +57,19 @@ struct Replay {
     latest: (OpNumber, Vec<u8>),
 }
 
-impl Replay {
+impl Replay<'_> {
     /// Returns the results of the `transfer_count` transfers of `op`, unless the log does not allow that.
     async fn compute_results(
         &mut self,
-        client: &Client,
         op: OpNumber,
         transfer_count: usize,
     ) -> Result<Option<Vec<TransferResult>>, LedgerError> {
         while self.latest.0 < op {
             check_replay_count(self.ledger.get_summary().transfer_count, self.max_transfer_count)?;
             let Some(Record { position, timestamp, body, .. }) = self.requests.next() else {
-                match read_batch(client, &mut self.subscription).await? {
+                match self.reader.read_batch().await? {
                     LogBatch::Requests(requests) => self.requests = requests.into_iter(),
-                    LogBatch::TrimmedBefore(_) => return Ok(None),
+                    LogBatch::MissingBefore(_) => return Ok(None),
                 }
                 continue;
             };
@@ -136,11 +88,12 @@ struct Importer<'a> {
     /// A replica that has applied this op has finished the last checkpoint of the first format.
     min_lookup_op: OpNumber,
     max_replay_count: u64,
+    skipped_ops: &'a [RangeInclusive<OpNumber>],
     /// The first op of the next request, and its transfers so far.
     first_op: u64,
     transfers: Vec<ExportedTransfer>,
     /// It is created for the first discarded id.
-    replay: Option<Replay>,
+    replay: Option<Replay<'a>>,
     can_replay: bool,
     /// The ids that have been imported without a result, or are deleted.
     discarded_ids: HashSet<u128>,
@@ -150,25 +103,31 @@ impl Importer<'_> {
     async fn submit_transfers(&mut self, last_op: u64) -> Result<(), LedgerError> {
         let ops = ExportRange { first_op: self.first_op, last_op };
         let transfers = std::mem::take(&mut self.transfers);
-        self.client.submit_edit(Import { ops, transfers }.encode()).await?;
+        let request = Import { ops, transfers }.encode();
+        // A refused request would delay the later ones of its session, including a deletion.
+        if !Ledger::frees_space(&request) && self.client.are_disks_full().await {
+            return Err(LedgerError::NoImportSpace { op: OpNumber(self.first_op) });
+        }
+        self.client.submit_edit(request).await?;
         self.first_op = last_op + 1;
         Ok(())
     }
 
     async fn import_log(&mut self) -> Result<(), LedgerError> {
         let (client, last_op) = (&self.client.client, self.status.last_op);
-        let mut subscription = client.subscribe(OpNumber(self.first_op));
+        let mut reader = OldLogReader::new(client, OpNumber(self.first_op), self.skipped_ops);
         loop {
-            let next_op = subscription.get_position().op.0;
+            let next_op = reader.get_next_op().0;
             if next_op > last_op {
                 return self.submit_transfers(last_op).await;
             }
-            match read_batch(client, &mut subscription).await? {
+            match reader.read_batch().await? {
                 LogBatch::Requests(requests) => self.import_requests(&requests).await?,
-                LogBatch::TrimmedBefore(first_op) => {
+                LogBatch::MissingBefore(first_op) => {
                     self.submit_transfers(next_op - 1).await?;
                     self.first_op = first_op.0.min(last_op + 1);
-                    subscription = client.subscribe(first_op);
+                    let ops = ExportRange { first_op: self.first_op, last_op: 0 };
+                    self.client.submit_edit(Import { ops, transfers: Vec::new() }.encode()).await?;
                 }
             }
         }
@@ -282,9 +241,8 @@ impl Importer<'_> {
             let limits = LedgerLimits { max_account_count: max_account_count as u32, id_budget };
             let ledger =
                 Ledger::with_limits(limits).map_err(|error| LedgerError::Replay(error.into()))?;
-            let subscription = self.client.client.subscribe(OpNumber(1));
             self.replay = Some(Replay {
-                subscription,
+                reader: OldLogReader::new(&self.client.client, OpNumber(1), self.skipped_ops),
                 requests: Default::default(),
                 max_transfer_count: self.max_replay_count,
                 ledger,
@@ -292,7 +250,7 @@ impl Importer<'_> {
             });
         }
         let replay = self.replay.as_mut().expect("it was created");
-        let results = replay.compute_results(&self.client.client, op, transfer_count).await?;
+        let results = replay.compute_results(op, transfer_count).await?;
         self.can_replay = results.is_some();
         Ok(results)
     }
@@ -304,6 +262,23 @@ fn was_in_window(item: &ExportedTransfer) -> bool {
         .contains(&get_id_time_ms(item.transfer.id))
 }
 
+fn is_pending(status: &ImportStatus) -> bool {
+    status.last_required_op != 0 && (status.last_op != 0 || status.is_writing_checkpoint != 0)
+}
+
+/// Returns whether `error` ended an import in a cluster that can still read and delete.
+pub(super) fn is_import_blocked(error: &LedgerError) -> bool {
+    matches!(
+        error,
+        LedgerError::Client(ClientError::Call(
+            CallError::NotPermitted { .. }
+                | CallError::Timeout { last_rejection: Some(RejectionReason::DiskFull), .. }
+        )) | LedgerError::LogUnavailable { .. }
+            | LedgerError::NoImportSpace { .. }
+            | LedgerError::Replay(_)
+    )
+}
+
 impl LedgerClient {
     /// After an upgrade from release 0.1.0, adds to the history what only the write-ahead log still holds:
     /// timestamps, the fields of invalid transfers, and transfers that had left the id window.
@@ -312,32 +287,82 @@ impl LedgerClient {
     /// continues an earlier attempt, and several clients may run it at once. It ends with a checkpoint, before which
     /// no replica trims its log. To recompute discarded results, it needs about 60 bytes of memory per transfer.
     pub async fn import_log(&self) -> Result<bool, LedgerError> {
-        self.run_import(u64::MAX).await
+        self.run_import(u64::MAX, &[]).await
+    }
+
+    /// Like [`LedgerClient::import_log`], but if no member returns an op of `skipped_ops`, it omits the rest of that
+    /// range for ever. Use it for entries that have no intact copy.
+    pub async fn import_log_skipping(
+        &self,
+        skipped_ops: &[RangeInclusive<OpNumber>],
+    ) -> Result<bool, LedgerError> {
+        self.run_import(u64::MAX, skipped_ops).await
     }
 
     /// Like [`LedgerClient::import_log`], but fails with [`LedgerError::Replay`] before it needs more than about
     /// 2 GB of memory. Use it in the process of a replica.
     pub async fn import_log_with_bounded_memory(&self) -> Result<bool, LedgerError> {
-        self.run_import(MAX_AUTOMATIC_REPLAY_COUNT).await
+        self.run_import(MAX_AUTOMATIC_REPLAY_COUNT, &[]).await
     }
 
     /// Imports for a read, which also works without that. Returns whether it has completed an import.
     pub(super) async fn try_import_log(&self) -> Result<bool, LedgerError> {
+        // Full disks would not even answer that this client is no operator.
+        if !is_pending(&self.read_import_status().await?.1) || self.are_disks_full().await {
+            return Ok(false);
+        }
         match self.import_log_with_bounded_memory().await {
-            Err(
-                LedgerError::Client(ClientError::Call(CallError::NotPermitted { .. }))
-                | LedgerError::LogUnavailable { .. }
-                | LedgerError::Replay(_),
-            ) => Ok(false),
+            Err(error) if is_import_blocked(&error) => Ok(false),
             result => result,
         }
     }
 
-    async fn run_import(&self, max_replay_count: u64) -> Result<bool, LedgerError> {
-        let (_, status) = self.read_import_status().await?;
-        if status.last_required_op == 0
-            || (status.last_op == 0 && status.is_writing_checkpoint == 0)
-        {
+    /// Returns whether the primary reports that it admits only requests that free space.
+    async fn are_disks_full(&self) -> bool {
+        let membership = self.client.get_known_membership();
+        let mut calls: Vec<_> =
+            membership.iter_replicas().map(|id| Box::pin(self.client.get_status(id))).collect();
+        let wait_reason = poll_fn(|context| {
+            for index in (0..calls.len()).rev() {
+                match calls[index].as_mut().poll(context) {
+                    Poll::Ready(Ok(it)) if it.role == Role::Primary => {
+                        return Poll::Ready(it.wait_reason);
+                    }
+                    Poll::Ready(_) => drop(calls.remove(index)),
+                    Poll::Pending => {}
+                }
+            }
+            if calls.is_empty() { Poll::Ready(None) } else { Poll::Pending }
+        });
+        matches!(wait_reason.await, Some(WaitReason::DiskFull | WaitReason::QuorumDisksFull))
+    }
+
+    /// Returns the op after the last unimported request of release 0.1.0 that is earlier than `timestamp_ns`.
+    /// That release never reset log time.
+    pub(super) async fn find_logged_op_at_time(
+        &self,
+        timestamp_ns: u64,
+    ) -> Result<Option<OpNumber>, LedgerError> {
+        let (_, ImportStatus { next_op, last_op, .. }) = self.read_import_status().await?;
+        let (mut reader, mut op) = (OldLogReader::new(&self.client, OpNumber(next_op), &[]), None);
+        while reader.get_next_op().0 <= last_op {
+            let LogBatch::Requests(requests) = reader.read_batch().await? else { continue };
+            for request in requests {
+                if request.position.op.0 > last_op || request.timestamp.0 >= timestamp_ns {
+                    return Ok(op);
+                }
+                op = Some(request.position.op + 1);
+            }
+        }
+        Ok(op)
+    }
+
+    async fn run_import(
+        &self,
+        max_replay_count: u64,
+        skipped_ops: &[RangeInclusive<OpNumber>],
+    ) -> Result<bool, LedgerError> {
+        if !is_pending(&self.read_import_status().await?.1) {
             return Ok(false);
         }
         let empty_import =
@@ -354,6 +379,7 @@ impl LedgerClient {
                 status,
                 min_lookup_op,
                 max_replay_count,
+                skipped_ops,
                 first_op: status.next_op,
                 transfers: Vec::new(),
                 replay: None,

@@ -8,6 +8,7 @@ mod export;
 mod history;
 mod import;
 mod old_ids;
+mod old_log;
 mod writer;
 
 use std::io;
@@ -87,9 +88,9 @@ pub enum LedgerError {
     /// [`LedgerClient::import_log`] has no memory for the ledger on which it replays the log.
     #[error("cannot replay the log: {0}")]
     Replay(Arc<io::Error>),
-    /// [`LedgerClient::import_log`] stopped before an op that only a member which does not answer may retain.
+    /// [`LedgerClient::import_log`] stopped before an op that a member may retain, but does not return.
     #[error(
-        "replica {replica} may retain op {op} of the log of release 0.1.0, and does not return it; start that replica or remove it with --allow-history-loss, and repeat the import: {cause}"
+        "replica {replica} may retain op {op} of the log of release 0.1.0, and does not return it; start that replica or remove it with --allow-history-loss, and repeat the import, or run `import-log --skip-ops` if that entry is damaged: {cause}"
     )]
     LogUnavailable {
         /// The member.
@@ -98,6 +99,14 @@ pub enum LedgerError {
         op: OpNumber,
         /// The error of the read.
         cause: Box<ClientError>,
+    },
+    /// [`LedgerClient::import_log`] stopped before transfers that full disks do not admit.
+    #[error(
+        "the disks are too full to import the transfers of release 0.1.0 from op {op} on; add space or delete that history, and repeat the import"
+    )]
+    NoImportSpace {
+        /// The first op that is not imported.
+        op: OpNumber,
     },
 }
 
@@ -111,6 +120,7 @@ impl LedgerError {
             | Self::FutureTime { .. }
             | Self::Replay(_)
             | Self::LogUnavailable { .. }
+            | Self::NoImportSpace { .. }
             | Self::Reply(ReplyError::Refused(_)) => Execution::NotExecuted,
             Self::OldIdLookup { .. } | Self::UnfinishedDeletion { .. } => Execution::Executed,
             Self::Client(error) => error.get_execution(),

@@ -1,27 +1,40 @@
 //! `fernhollow import-log`, and the same import in the background of a replica that finds one pending.
 
 use std::io::Write;
+use std::ops::RangeInclusive;
 use std::sync::Once;
 use std::thread;
 use std::time::Duration;
 
 use fernhollow::{Ledger, LedgerClient, LedgerError};
-use vsrlog::{CallError, ClientError, Config, ReplicaId};
+use vsrlog::{CallError, ClientError, Config, OpNumber, ReplicaId};
 use vsrlog_cli::ClientArguments;
 
 /// Each replica waits this much longer than the one before, so that normally only one does the work.
 const REPLICA_DELAY: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Each attempt replays the log up to the transfers that do not fit.
+const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     #[command(flatten)]
     client: ClientArguments,
+    /// Omit these ops for ever if no member returns them. `verify` lists a replica's damaged ops.
+    #[arg(long, value_name = "OP|FIRST-LAST", value_delimiter = ',', value_parser = parse_op_range)]
+    skip_ops: Vec<RangeInclusive<OpNumber>>,
+}
+
+fn parse_op_range(text: &str) -> anyhow::Result<RangeInclusive<OpNumber>> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    let ops = OpNumber(first.parse()?)..=OpNumber(last.parse()?);
+    anyhow::ensure!(!ops.is_empty(), "the first op {first} is above the last op {last}");
+    Ok(ops)
 }
 
 pub(crate) fn run_command(arguments: &Arguments) -> anyhow::Result<()> {
     (arguments.client).run_with_operator(async |client| {
-        Ok(LedgerClient::new(client.clone()).import_log().await?)
+        Ok(LedgerClient::new(client.clone()).import_log_skipping(&arguments.skip_ops).await?)
     })?;
     Ok(writeln!(std::io::stdout(), "The log of release 0.1.0 is imported")?)
 }
@@ -58,16 +71,44 @@ fn repeat_import(config: &Config) -> anyhow::Result<()> {
             result
         });
         match result {
-            Err(LedgerError::Client(
-                ClientError::Unreachable { .. }
-                | ClientError::NoPrimary { .. }
-                | ClientError::Call(CallError::Timeout { .. } | CallError::SessionExpired),
-            )) => thread::sleep(RETRY_DELAY),
+            Err(LedgerError::Client(error)) if is_transient(&error) => thread::sleep(RETRY_DELAY),
+            Err(error @ LedgerError::NoImportSpace { .. }) => {
+                tracing::warn!("{error}");
+                thread::sleep(FULL_DISK_RETRY_DELAY);
+            }
             Err(error @ LedgerError::LogUnavailable { .. }) => {
                 tracing::warn!("{error}");
                 thread::sleep(RETRY_DELAY);
             }
             result => return Ok(result.map(drop)?),
         }
+    }
+}
+
+/// Returns whether `error` can end without a change of this machine's files.
+fn is_transient(error: &ClientError) -> bool {
+    match error {
+        ClientError::UnknownOutcome { cause } => is_transient(cause),
+        ClientError::Unreachable { .. }
+        | ClientError::NoPrimary { .. }
+        | ClientError::NoQuorum { .. }
+        | ClientError::Incompatible { .. }
+        | ClientError::Call(CallError::Timeout { .. } | CallError::SessionExpired) => true,
+        _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn automatic_import_is_repeated_after_a_lost_quorum() {
+        let (primary, view, timeout) = Default::default();
+        let error = ClientError::NoQuorum { primary, view, timeout };
+        assert!(is_transient(&error));
+        assert!(is_transient(&ClientError::UnknownOutcome { cause: error.into() }));
+        let required = vsrlog::ClientRole::Operator;
+        assert!(!is_transient(&CallError::NotPermitted { required }.into()));
     }
 }

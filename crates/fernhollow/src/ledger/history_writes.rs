@@ -27,7 +27,9 @@ impl Ledger {
             HistoryWrite::Import(Import { ops, .. }) => {
                 let switch_op =
                     self.edits.format_switch.map_or(self.counters.write_op, |it| it.write_op);
-                ops.last_op <= switch_op && ops.first_op <= ops.last_op + 1
+                // A `last_op` of 0 declares a gap before `first_op`.
+                let max_op = if ops.last_op == 0 { switch_op } else { ops.last_op };
+                ops.last_op <= switch_op && ops.first_op <= max_op + 1
             }
         };
         if !context.has_operator_permission() {

@@ -21,7 +21,7 @@ const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/binary/fo
 /// repeated and four were declined, and `expected.jsonl`, which that release exported right after each round.
 const HISTORY_FIXTURE_PATH: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/binary/format-1-history.tar.gz");
-const ROUND_SIZE: usize = 7;
+pub(crate) const ROUND_SIZE: usize = 7;
 /// Each has its own session, so together they fill more than one checkpoint interval.
 const AMOUNTS: std::ops::RangeInclusive<u64> = 1..=10;
 
@@ -98,7 +98,7 @@ fn plain_log_refuses_a_ledger_of_either_format_and_changes_nothing() {
 }
 
 /// Returns a stopped cluster with the fixture's directory `name`, and what was exported from it.
-fn open_history_fixture(name: &str) -> (TestCluster, Vec<Value>) {
+pub(crate) fn open_history_fixture(name: &str) -> (TestCluster, Vec<Value>) {
     let mut cluster = TestCluster::create(1);
     std::fs::remove_dir_all(&cluster.config.replicas[0].data_directory).unwrap();
     let mut command = Command::new("tar");
@@ -115,7 +115,7 @@ fn open_history_fixture(name: &str) -> (TestCluster, Vec<Value>) {
     (cluster, parse_lines(&expected))
 }
 
-fn parse_lines(text: &str) -> Vec<Value> {
+pub(crate) fn parse_lines(text: &str) -> Vec<Value> {
     text.lines().map(|line| line.parse().unwrap()).collect()
 }
 
@@ -187,7 +187,7 @@ fn replica_imports_the_log_of_format_1_without_a_command() {
 }
 
 /// Returns the previous configuration.
-fn remove_operator_key(cluster: &mut TestCluster) -> vsrlog::Config {
+pub(crate) fn remove_operator_key(cluster: &mut TestCluster) -> vsrlog::Config {
     let operator_config = cluster.config.clone();
     cluster.edit_config(|config| {
         config.operator_certificate = config.client_certificate.clone();

@@ -17,6 +17,7 @@ mod fixture;
 mod full_disk;
 mod history;
 mod ledger_fixture;
+mod pending_import;
 mod positions;
 mod restarts;
 

@@ -5,7 +5,9 @@ use std::fs;
 use rustix::process::Signal;
 
 use crate::disk_fixture::DISK_FULL_ERROR;
-use crate::fixture::{TestCluster, expect_error, send_signal, wait_until};
+use crate::fixture::{
+    TestCluster, create_command, expect_error, expect_success, send_signal, wait_until,
+};
 use crate::member::add_replica;
 
 const DISK_SIZE_MIB: u64 = 96;
@@ -168,4 +170,23 @@ fn member_with_a_full_disk_is_replaced() {
     let _replacement = add_replica(&mut cluster, "member replace 0", 1);
 
     cluster.append_lines("b", 10);
+}
+
+#[test]
+fn restore_omits_an_optional_log_that_does_not_fit() {
+    let mut cluster = TestCluster::create(1);
+    cluster.edit_config(|config| config.storage.checkpoint_interval_mib = Some(1));
+    let _processes = cluster.start_replicas();
+    let [backup, path] = ["backup", "lines"].map(|name| cluster.get_directory().join(name));
+    expect_success(&mut cluster.build_backup_command(0, &backup));
+    // The history fits, but not together with the log.
+    fs::write(&path, format!("{:1023}\n", "").repeat(52 << 10)).unwrap();
+    expect_success(cluster.build_client_command("append").stdin(fs::File::open(path).unwrap()));
+    expect_success(&mut cluster.build_backup_command(0, &backup));
+
+    let disk = vsrlog_harness::SmallFileSystem::mount(DISK_SIZE_MIB).unwrap();
+    let directory = disk.get_path().join("restored");
+    expect_success(create_command().arg("restore").arg(&backup).arg(&directory));
+    let mut log = vsrlog::read_log(directory.join("replica-0")).unwrap();
+    assert!(log.next().is_none_or(|entry| entry.unwrap().get_header().op.0 > 1));
 }

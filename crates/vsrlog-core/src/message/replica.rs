@@ -209,6 +209,8 @@ define_wire_struct! {
         processed_op: OpNumber,
         /// The sender's log holds the ops after this one.
         trimmed_op: OpNumber,
+        /// The last op that the sender's state machine requires from the log, or 0.
+        last_required_op: OpNumber,
         /// The sender's latest checkpoint.
         checkpoint: CheckpointDescriptor,
         /// The manifest of the checkpoint that the sender is fetching, or zero.

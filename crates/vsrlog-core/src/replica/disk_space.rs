@@ -202,7 +202,6 @@ impl Replica {
         let head_op = self.log.get_head().op;
         if self.disk_space.full_since.is_none_or(|time| self.get_now() - time < delay)
             || !matches!(self.phase, Phase::Backup(_))
-            || self.may_have_only_required_log()
         {
             return None;
         }
@@ -239,14 +238,5 @@ impl Replica {
             .filter(|(_, it)| unsaved_ops.contains(&it.checkpoint.head.op))
             .map(|(_, it)| HistorySummary::from(it.history).deleted_end)
             .fold(0, u64::max)
-    }
-
-    /// Returns whether the state machine requires ops of this log that the primary may lack. A primary that has
-    /// trimmed beyond them has a checkpoint that no longer requires them.
-    fn may_have_only_required_log(&self) -> bool {
-        let last_op = self.disk_space.last_required_op.min(self.log.get_head().op);
-        let required_ops = self.describe_self().trimmed_op + 1..=last_op;
-        !required_ops.is_empty()
-            && self.find_primary_heartbeat().is_none_or(|it| required_ops.contains(&it.trimmed_op))
     }
 }

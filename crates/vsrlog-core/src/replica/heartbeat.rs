@@ -53,6 +53,7 @@ impl Replica {
             streamed_op: self.get_streamed_op(),
             processed_op: self.get_processed_op(),
             trimmed_op: self.log.get_trimmed_op(),
+            last_required_op: self.disk_space.last_required_op,
             checkpoint: *self.log.get_checkpoint(),
             pinned_manifest: pinned.manifest,
             pinned_head: pinned.head,

@@ -1,6 +1,7 @@
 //! Reads that a replica answers without its peers: stale reads, and entries for subscribers.
 //!
-//! Only a verified replica answers, and only from ops that it knows to be committed, so an answer
+//! Only a verified replica answers, or one whose entries an import needs (see `required_log`), and
+//! only from ops that it knows to be committed, so an answer
 //! may be old but is never revoked. Each read is a long poll: it waits a short time for its op and
 //! is then rejected, so that the client can try another replica. No state outlives a poll, which is
 //! why a slow subscriber costs a replica nothing.
@@ -168,6 +169,11 @@ impl Replica {
             self.send_cached_entries();
             self.start_subscriber_read();
         }
+        if self.disk_space.last_required_op != OpNumber(0) && self.is_awaiting_import() {
+            self.send_cached_entries();
+            self.start_subscriber_read();
+            self.report_missed_ops();
+        }
         let now = self.get_now();
         while let Some(poll) = (self.local_reads.stale_reads.pop_expired(now))
             .or_else(|| self.local_reads.entry_requests.pop_expired(now))
@@ -271,8 +277,19 @@ impl Replica {
         self.send_to_client(poll.connection, Payload::Entries(reply, entries));
     }
 
+    /// Answers the requests for ops after the commit number that the peers have trimmed, which this log never gets.
+    fn report_missed_ops(&mut self) {
+        let Some(trimmed_op) = self.find_trimmed_op_of_sources() else { return };
+        for poll in self.local_reads.entry_requests.take_ready(trimmed_op) {
+            self.report_first_op(&poll, trimmed_op + 1);
+        }
+    }
+
     fn report_trimmed(&mut self, poll: &Poll) {
-        let stored_op = self.log.get_trimmed_op() + 1;
+        self.report_first_op(poll, self.log.get_trimmed_op() + 1);
+    }
+
+    fn report_first_op(&mut self, poll: &Poll, stored_op: OpNumber) {
         let first_op = self
             .local_reads
             .op_gaps

@@ -72,6 +72,7 @@ mod recommendation;
 mod reconfiguration;
 mod recovery;
 mod repair;
+mod required_log;
 mod resumption;
 mod rollback_tolerance;
 mod round_trips;

@@ -149,6 +149,10 @@ pub enum WaitReason {
     DamagedChunk,
     #[error("the replica needs a checkpoint from its peers, because their logs start too late")]
     StateTransfer,
+    #[error(
+        "the replica needs a checkpoint from its peers, but only its log has ops {first_op} to {last_op}, which await an import; run `import-log`"
+    )]
+    LogImport { first_op: OpNumber, last_op: OpNumber },
     #[error("view {view} is being started by replica {primary}")]
     ViewChange { view: View, primary: ReplicaId },
     #[error(
@@ -254,6 +258,10 @@ impl Replica {
         }
         if let Some(replica) = self.iter_unchecked_replicas().next() {
             return Some(WaitReason::MembershipCheck { replica });
+        }
+        if self.is_awaiting_import() {
+            let (first_op, last_op) = (self.log.get_trimmed_op() + 1, self.log.get_commit());
+            return Some(WaitReason::LogImport { first_op, last_op });
         }
         if self.disk_space.is_full() {
             return Some(self.find_quorum_wait().unwrap_or(WaitReason::DiskFull));

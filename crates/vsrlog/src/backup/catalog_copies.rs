@@ -55,7 +55,18 @@ pub(super) struct CatalogCopies([CatalogCopy; 2]);
 impl CatalogCopies {
     pub(super) fn read_from(storage: &ObjectStorage) -> Result<Self, BackupError> {
         let read_copy = |index: usize| CatalogCopy::read_from(storage, CATALOG_NAMES[index]);
-        Ok(Self([read_copy(0)?, read_copy(1)?]))
+        let first = read_copy(0)?;
+        let second = match read_copy(1) {
+            // A catalog of an old format is replaced before the second copy is created. S3 answers 403 for a
+            // missing object if the reader may not list the bucket.
+            Err(BackupError::Object(_))
+                if first.find_catalog().is_some_and(|it| it.sequence_number == 0) =>
+            {
+                CatalogCopy { name: CATALOG_NAMES[1], version: None, state: CopyState::Missing }
+            }
+            result => result?,
+        };
+        Ok(Self([first, second]))
     }
 
     /// Returns the latest intact catalog, or `None` if both copies are missing.
@@ -136,6 +147,8 @@ fn create_error(storage: &ObjectStorage, name: &str, error: DecodeError) -> Back
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::objects::Location;
+    use vsrlog_core::types::Checksum;
 
     /// Returns what a writer holds that is about to add `checkpoint_count` checkpoints.
     fn prepare_save(storage: &ObjectStorage, checkpoint_count: usize) -> (CatalogCopies, Catalog) {
@@ -173,5 +186,23 @@ mod tests {
         storage.write_object(CATALOG_NAMES[1], Bytes::new()).unwrap();
         copies.save_catalog(&storage, &mut catalog).unwrap_err();
         assert_eq!(storage.read_object(CATALOG_NAMES[0]).unwrap().unwrap(), catalog.encode());
+    }
+
+    #[test]
+    fn only_an_old_catalog_opens_although_the_read_of_its_copy_fails() {
+        let directory = tempfile::tempdir().unwrap();
+        let storage = ObjectStorage::open(&Location::Directory(directory.path().into())).unwrap();
+        let [path, copy_path] = CATALOG_NAMES.map(|name| directory.path().join(name));
+        std::os::unix::fs::symlink(&copy_path, &copy_path).unwrap();
+        let catalog = Catalog { sequence_number: 1, ..Catalog::default() };
+        std::fs::write(&path, catalog.encode()).unwrap();
+        assert!(CatalogCopies::read_from(&storage).is_err());
+
+        let content =
+            postcard::to_stdvec(&(catalog.cluster_id, catalog.checkpoints, catalog.log_pieces))
+                .unwrap();
+        let checksum = Checksum::compute(&content);
+        std::fs::write(&path, [&b"vsrlog backup 2\n"[..], &checksum.0, &content].concat()).unwrap();
+        assert!(CatalogCopies::read_from(&storage).is_ok());
     }
 }

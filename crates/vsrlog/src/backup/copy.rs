@@ -16,7 +16,7 @@ use bytes::Bytes;
 use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointError, ChunkId, ChunkStore};
 use vsrlog_core::entry::{Entry, LogHead};
 use vsrlog_core::history_store::SegmentId;
-use vsrlog_core::types::{OpNumber, View};
+use vsrlog_core::types::{OpNumber, ReplicaId, View};
 use vsrlog_storage::{DirectoryMetadata, Disk, FileDisk, LogIterator, StorageError};
 use zerocopy::IntoBytes;
 
@@ -46,6 +46,9 @@ pub struct BackupOptions {
     /// Whether to also read the whole repository, and to replace what is missing or damaged. The call
     /// then fails if any damage remains. Otherwise the cost follows only what is new.
     pub repairs: bool,
+    /// The `trimmed_op` of each member's status, or `None` if it did not answer. The call fails with
+    /// [`BackupError::RequiredLogMissing`] if a member may have required ops that the backup lacks.
+    pub trimmed_ops: Vec<(ReplicaId, Option<OpNumber>)>,
     pub(super) required_op_reader: Option<RequiredOpReader>,
 }
 
@@ -55,6 +58,7 @@ impl Default for BackupOptions {
             rate_mib_s: NonZeroU32::new(128).expect("it is not zero"),
             commit: None,
             repairs: false,
+            trimmed_ops: Vec::new(),
             required_op_reader: None,
         }
     }
@@ -229,6 +233,7 @@ impl Backup<'_> {
         if self.source.options.repairs {
             self.repair_contents()?;
         }
+        self.repository.check_member_logs(&self.source.options.trimmed_ops)?;
         self.summary.head = self.repository.catalog.find_head().unwrap_or_default();
         self.summary.copied_bytes = self.progress.get_copied_bytes();
         self.summary.gaps = self.repository.list_gaps();

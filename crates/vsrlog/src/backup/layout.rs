@@ -88,7 +88,8 @@ impl Repository {
 
 /// Returns the location of `member`, unless neither it nor `config` has its address.
 pub(super) fn find_location(config: &Config, member: &Member) -> Option<ReplicaLocation> {
-    let entry = config.replicas.get(member.id.to_index());
+    // The placeholder for an id that the file lacks has an empty address.
+    let entry = config.replicas.get(member.id.to_index()).filter(|it| !it.address.is_empty());
     let address = member.address.as_ref().or(entry.map(|entry| &entry.address))?;
     Some(match entry.filter(|entry| entry.address == *address) {
         Some(entry) => to_location(entry),
@@ -100,5 +101,21 @@ fn to_location(replica: &ReplicaConfig) -> ReplicaLocation {
     ReplicaLocation {
         listen_address: replica.listen_address.clone(),
         ..ReplicaLocation::new(&replica.address, replica.zone)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn placeholder_entry_is_no_location() {
+        let directory = tempfile::tempdir().unwrap();
+        let locations =
+            [0, 1].map(|zone| ReplicaLocation::new(format!("127.0.0.1:700{zone}"), zone));
+        let mut config = crate::create_cluster(directory.path(), &locations).unwrap();
+        let membership = Membership::new(Default::default(), vec![0, 1]).unwrap();
+        config.replicas[0].address.clear();
+        assert_eq!(Layout::new(&config, Some(&membership)).locations, locations[1..]);
     }
 }

@@ -30,7 +30,7 @@ use std::time::{Duration, Instant};
 
 use vsrlog_core::checkpoint::CheckpointError;
 use vsrlog_core::history_store::SegmentId;
-use vsrlog_core::types::{ClusterId, OpNumber};
+use vsrlog_core::types::{ClusterId, OpNumber, ReplicaId};
 use vsrlog_storage::StorageError;
 
 pub use self::catalog::RestoreRange;
@@ -89,6 +89,16 @@ pub enum BackupError {
     WrongCluster { path: PathBuf, stored: ClusterId, expected: ClusterId },
     #[error("cannot back up {}: {reason}; try again, or use another replica", data_directory.display())]
     SourceUnavailable { data_directory: PathBuf, reason: String },
+    #[error(
+        "the backup is stored, but lacks the log up to op {last_op}, which awaits an import and which replica \
+         {replica} may have; run `import-log` and repeat the backup, or add a backup of that replica"
+    )]
+    RequiredLogMissing { replica: ReplicaId, last_op: OpNumber },
+    #[error(
+        "the log in the backup awaits an import, and is damaged at or before op {last_op}; run `backup create \
+         --repair`, or pass --allow-history-loss to restore without the log up to that op"
+    )]
+    RequiredLogDamaged { last_op: OpNumber },
     #[error("op {0} does not continue the log before it")]
     BrokenChain(OpNumber),
     #[error(

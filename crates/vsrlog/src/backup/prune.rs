@@ -19,6 +19,9 @@ use super::{BackupError, Repository};
 ///
 /// It first reads all that it keeps. If any of that is damaged, it fails and deletes nothing, because the
 /// older backups may be the only usable ones.
+///
+/// It keeps the earlier log of a state machine that writes its own chunks, because that may require it. Use
+/// [`prune_backups_for`] for those.
 pub fn prune_backups(
     location: impl AsRef<Path>,
     checkpoint_count: NonZeroUsize,
@@ -26,7 +29,7 @@ pub fn prune_backups(
     prune_repository(Repository::open_locked(location.as_ref())?, checkpoint_count)
 }
 
-/// Like [`prune_backups`], but also keeps the log that `S` [requires](StateMachine::read_last_required_op).
+/// Like [`prune_backups`], but keeps the earlier log only while `S` [requires](StateMachine::read_last_required_op) it.
 pub fn prune_backups_for<S: StateMachine>(
     location: impl AsRef<Path>,
     checkpoint_count: NonZeroUsize,

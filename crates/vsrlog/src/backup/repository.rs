@@ -36,6 +36,7 @@ pub struct Repository {
     /// Held by a writer. A reader needs none, so that it works without the right to write.
     pub(super) lock: Option<WriterLock>,
     pub(super) required_op_reader: Option<RequiredOpReader>,
+    pub(super) allows_history_loss: bool,
 }
 
 impl Repository {
@@ -264,7 +265,15 @@ impl Repository {
         lock: Option<WriterLock>,
     ) -> Self {
         let contents = Contents::new(&storage, catalog.chunk_generations.clone());
-        Self { storage, catalog, catalog_copies, contents, lock, required_op_reader: None }
+        Self {
+            storage,
+            catalog,
+            catalog_copies,
+            contents,
+            lock,
+            required_op_reader: None,
+            allows_history_loss: false,
+        }
     }
 }
 

@@ -4,14 +4,27 @@ use std::sync::Arc;
 
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointDescriptor, CheckpointError, ChunkStore};
 use vsrlog_core::op_gaps::OpGaps;
-use vsrlog_core::state_machine::StateMachine;
-use vsrlog_core::types::OpNumber;
+use vsrlog_core::state_machine::{StateMachine, StoredData};
+use vsrlog_core::types::{OpNumber, ReplicaId};
 
 use super::sources::open_checkpoint;
 use super::{BackupError, BackupOptions, Repository};
+use crate::PlainLog;
 
 /// [`StateMachine::read_last_required_op`].
 pub(super) type RequiredOpReader = fn(&Checkpoint) -> Result<OpNumber, CheckpointError>;
+
+/// The [`RequiredOpReader`] of a caller that names no state machine. A single value and a plain log hold their whole
+/// state. Any other checkpoint may be that of a ledger before its import.
+fn assume_required_op(checkpoint: &Checkpoint) -> Result<OpNumber, CheckpointError> {
+    if checkpoint.iter_chunks(0..=u128::MAX).next().is_none() {
+        return Ok(OpNumber(0));
+    }
+    match PlainLog::default().check_data(StoredData::Checkpoint(checkpoint)) {
+        Err(CheckpointError::Fatal(_)) => Ok(OpNumber(u64::MAX)),
+        result => result.map(|()| OpNumber(0)),
+    }
+}
 
 impl BackupOptions {
     /// Makes the backup include the log that `S` [requires](StateMachine::read_last_required_op).
@@ -26,13 +39,43 @@ impl Repository {
         Self { required_op_reader: Some(S::read_last_required_op), ..self }
     }
 
+    /// Lets a restore omit a required log up to its last damaged piece. Whatever only those ops have is lost.
+    pub fn with_history_loss_allowed(self) -> Self {
+        Self { allows_history_loss: true, ..self }
+    }
+
+    /// Returns the last stored op that `checkpoint` requires from the log before it, or 0.
+    pub(super) fn read_required_op(
+        &self,
+        checkpoint: &CheckpointDescriptor,
+    ) -> Result<OpNumber, CheckpointError> {
+        let reader = self.required_op_reader.unwrap_or(assume_required_op);
+        read_stored_required_op(reader, self.contents.to_reader(), checkpoint)
+    }
+
+    /// Fails if a member may have required ops that the last backup lacks.
+    pub(super) fn check_member_logs(
+        &self,
+        trimmed_ops: &[(ReplicaId, Option<OpNumber>)],
+    ) -> Result<(), BackupError> {
+        let checkpoint = self.catalog.checkpoints.last().copied().unwrap_or_default();
+        let start_op = self.catalog.find_log_start(checkpoint.head.op);
+        let logs = trimmed_ops.iter().map(|&(replica, op)| (op.unwrap_or_default(), replica));
+        match logs.min() {
+            Some((op, replica)) if op < start_op && op < self.read_required_op(&checkpoint)? => {
+                Err(BackupError::RequiredLogMissing { replica, last_op: start_op })
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns whether `checkpoint` requires a log that starts after `trimmed_op`. A damaged one may.
     pub(super) fn requires_log(
         &self,
         checkpoint: &CheckpointDescriptor,
         trimmed_op: OpNumber,
     ) -> Result<bool, BackupError> {
-        let Some(read_required_op) = self.required_op_reader else { return Ok(false) };
+        let read_required_op = self.required_op_reader.unwrap_or(assume_required_op);
         is_log_required(read_required_op, self.contents.to_reader(), checkpoint, trimmed_op)
     }
 
@@ -62,13 +105,19 @@ pub(super) fn is_log_required(
     if trimmed_op >= checkpoint.head.op {
         return Ok(false);
     }
-    let result = open_checkpoint(Arc::clone(&chunks), checkpoint).and_then(|opened| {
-        let gaps = OpGaps::load_from(chunks, checkpoint)?;
-        let op = read_required_op(&opened)?;
-        Ok(op != OpNumber(0) && trimmed_op < gaps.to_stored_op(op))
-    });
-    match result {
+    match read_stored_required_op(read_required_op, chunks, checkpoint) {
         Err(CheckpointError::Unavailable(_)) => Ok(true),
-        result => Ok(result?),
+        op => Ok(trimmed_op < op?),
+    }
+}
+
+fn read_stored_required_op(
+    read_required_op: RequiredOpReader,
+    chunks: Arc<dyn ChunkStore>,
+    checkpoint: &CheckpointDescriptor,
+) -> Result<OpNumber, CheckpointError> {
+    match read_required_op(&open_checkpoint(Arc::clone(&chunks), checkpoint)?)? {
+        OpNumber(0) => Ok(OpNumber(0)),
+        op => Ok(OpGaps::load_from(chunks, checkpoint)?.to_stored_op(op)),
     }
 }

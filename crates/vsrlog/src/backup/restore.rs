@@ -73,7 +73,16 @@ pub fn restore_backup_with_archive(
         let select_log = |size| find_trimmed_op(repository, checkpoint.head, size);
         let start_op = repository.catalog.find_log_start(checkpoint.head.op);
         if repository.requires_log(&checkpoint, start_op)? {
-            return create_cluster(checkpoint, select_log(u64::MAX)?);
+            let trimmed_op = select_log(u64::MAX)?;
+            if trimmed_op > start_op
+                && !repository.allows_history_loss
+                && start_op < repository.read_required_op(&checkpoint)?
+            {
+                return Err(BackupError::RequiredLogDamaged {
+                    last_op: gaps.to_original_op(trimmed_op),
+                });
+            }
+            return create_cluster(checkpoint, trimmed_op);
         }
         let mut trimmed_op = select_log(retained_bytes)?;
         let mut result = create_cluster(checkpoint, trimmed_op);

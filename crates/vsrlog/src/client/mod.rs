@@ -87,6 +87,11 @@ impl Client {
         }
     }
 
+    /// Returns the time after which a call fails.
+    pub fn get_timeout(&self) -> Duration {
+        self.timeout
+    }
+
     /// Returns a clone whose calls fail after `timeout`.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }

@@ -232,7 +232,11 @@ impl Replica {
         let replayed_ops = stored_state.checkpoint.head.op + 1..=stored_state.head.op;
         let stored_commit = stored_state.commit;
         let mut clock = Clock::new();
-        let core = vsrlog_core::Replica::new(core_options, stored_state, clock.read_both());
+        let mut core = vsrlog_core::Replica::new(core_options, stored_state, clock.read_both());
+        // A heartbeat or a state transfer can precede the executor's first report.
+        core.handle_executor_event(vsrlog_core::executor::ExecutorEvent::LastRequiredOpChanged(
+            state_machine.get_last_required_op(),
+        ));
         let (role_publisher, role_watcher) = RolePublisher::new(&core.get_status());
         let status =
             Arc::new(SharedStatus::new(core.get_status(), protocol_config.get_health_timeout()));

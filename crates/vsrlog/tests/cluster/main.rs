@@ -23,6 +23,7 @@ mod read_network;
 mod read_priority;
 mod readiness;
 mod replication;
+mod required_log;
 mod retained_log;
 mod roles;
 mod snapshot_failures;

@@ -45,7 +45,7 @@ fn read_survivors(cluster: &Cluster, ids: [u8; 2]) -> Survivors {
 }
 
 /// Commits three requests, and waits until every running replica has synced them.
-async fn submit_requests(cluster: &Cluster, client: &Client) -> Vec<(OpNumber, String)> {
+pub(crate) async fn submit_requests(cluster: &Cluster, client: &Client) -> Vec<(OpNumber, String)> {
     let mut requests = Vec::new();
     for request in ["a", "b", "c"] {
         requests.push((client.submit(request).await.unwrap().op, request.to_owned()));
@@ -55,7 +55,7 @@ async fn submit_requests(cluster: &Cluster, client: &Client) -> Vec<(OpNumber, S
     requests
 }
 
-async fn take_checkpoint(cluster: &Cluster, op: OpNumber) {
+pub(crate) async fn take_checkpoint(cluster: &Cluster, op: OpNumber) {
     cluster.connect_operator().await.unwrap().request_checkpoint().await.unwrap();
     let is_saved = |(_, it): (_, &Replica)| it.get_status().checkpoint.head.op >= op;
     wait_until("the checkpoint is saved", || cluster.iter_replicas().all(is_saved)).await;

@@ -170,6 +170,9 @@ impl JournalView {
         let import_key = self.iter_import_keys(ops.first_op).next();
         let last_imported_op = import_key.map_or(u64::MAX, |key| split_op_key(key).0);
         ops.last_op = ops.last_op.min(ids.last_op).min(last_imported_op);
+        let earlier_ops =
+            self.edits.earlier_imported_ops.iter().find(|it| it.contains(&ops.first_op));
+        ops.last_op = ops.last_op.min(earlier_ops.map_or(u64::MAX, |it| it.end - 1));
         let records = self.read_records(&catalog, &mut ops)?;
         let mut transfers = resolve_records(&records, &self.fields, &self.journal);
         if let Some(key) = import_key {
@@ -183,6 +186,7 @@ impl JournalView {
         let imported_ops = &self.edits.imported_ops;
         let first_complete_op = match catalog.is_complete {
             true => 1,
+            false if let Some(earlier_ops) = earlier_ops => earlier_ops.start.max(1),
             false if imported_ops.end > ids.last_op => imported_ops.start.clamp(1, ids.last_op + 1),
             false => ids.last_op + 1,
         };

@@ -77,6 +77,9 @@ pub(in crate::ledger) struct HistoryEdits {
     deleted_times: Option<DeletedTimes>,
     /// The ops that the latest imports cover without a gap.
     pub(in crate::ledger) imported_ops: Range<u64>,
+    /// The earlier values of `imported_ops` that a declared gap has ended, in ascending order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(in crate::ledger) earlier_imported_ops: Vec<Range<u64>>,
     /// An encoded [`Import`] with the first transfers of the op after `imported_ops`, or nothing.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     partial_import: Vec<u8>,
@@ -195,6 +198,10 @@ impl HistoryEdits {
     pub(in crate::ledger) fn import_transfers(&mut self, write_op: u64, import: Import) {
         let Import { mut ops, mut transfers } = import;
         if ops.first_op > self.imported_ops.end {
+            // Commit `a31b98e` declared no gap, so the checkpoints of its entries keep their bytes.
+            if ops.last_op == 0 && !self.imported_ops.is_empty() {
+                self.earlier_imported_ops.push(self.imported_ops.clone());
+            }
             self.imported_ops = ops.first_op..ops.first_op;
         }
         ops.first_op = self.imported_ops.end;

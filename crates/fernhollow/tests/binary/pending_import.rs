@@ -1,0 +1,140 @@
+//! Backups, damage and full disks while the log of release 0.1.0 awaits its import.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fernhollow::{LedgerClient, Transfer, generate_transfer_id};
+use serde_json::Value;
+use vsrlog::backup::{BackupOptions, create_backup, prune_backups, restore_backup};
+use vsrlog::{OpNumber, ReplicaId, ReplicaLocation, Wait, read_log};
+use vsrlog_harness::SmallFileSystem;
+use vsrlog_storage::{FileDisk, LogIterator};
+
+use crate::disk_format::{ROUND_SIZE, open_history_fixture, parse_lines, remove_operator_key};
+use crate::fixture::{TestCluster, create_command, expect_error, expect_success, wait_until};
+
+fn get_op(transfer: &Value) -> u64 {
+    transfer["op"].as_u64().unwrap()
+}
+
+fn flip_bit(path: &Path, offset: usize) {
+    let mut bytes = std::fs::read(path).unwrap();
+    bytes[offset] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+}
+
+fn damage_entry(cluster: &TestCluster, op: u64) {
+    let directory = &cluster.config.replicas[0].data_directory;
+    let log = LogIterator::open(Arc::new(FileDisk::open_read_only(directory).unwrap())).unwrap();
+    let location = log.create_reader().locate_entry(OpNumber(op)).unwrap().unwrap();
+    flip_bit(&directory.join(location.file_name), location.byte_range.end - 1);
+}
+
+#[test]
+fn import_stops_at_a_damaged_entry_until_it_is_skipped() {
+    let (mut cluster, expected) = open_history_fixture("whole");
+    let op = get_op(&expected[ROUND_SIZE]);
+    damage_entry(&cluster, op);
+    let operator_config = remove_operator_key(&mut cluster);
+    let _processes = cluster.start_replicas();
+    cluster.edit_config(|config| *config = operator_config);
+    let import = "import-log --timeout-ms 4000";
+    expect_error(&mut cluster.build_command(import), &format!("may retain op {op} "));
+
+    expect_success(&mut cluster.build_command(&format!("{import} --skip-ops {op}")));
+    let run_export = |range: String| parse_lines(&cluster.run_client(&format!("export {range}")));
+    assert_eq!(run_export(format!("--to-op {}", op - 1)), expected[..ROUND_SIZE]);
+    assert_eq!(run_export(format!("--from-op {}", op + 1)), expected[ROUND_SIZE + 1..]);
+    let export = format!("export --from-op {op}");
+    expect_error(&mut cluster.build_client_command(&export), "complete from op");
+    assert!(!cluster.build_client_command("export").output().unwrap().status.success());
+}
+
+#[test]
+fn deletion_by_time_uses_the_timestamps_of_the_log_if_the_import_is_blocked() {
+    let (mut cluster, expected) = open_history_fixture("whole");
+    damage_entry(&cluster, get_op(&expected[ROUND_SIZE]));
+    let operator_config = remove_operator_key(&mut cluster);
+    let _processes = cluster.start_replicas();
+    cluster.edit_config(|config| *config = operator_config);
+    let deletion =
+        format!("delete-history --timeout-ms 4000 --before-time {}", expected[1]["timestamp_ns"]);
+    expect_success(&mut cluster.build_command(&deletion));
+
+    remove_operator_key(&mut cluster);
+    let export_from =
+        |index| format!("export --allow-incomplete --from-op {}", get_op(&expected[index]));
+    expect_error(&mut cluster.build_client_command(&export_from(0)), "is trimmed");
+    cluster.run_client(&export_from(1));
+}
+
+#[test]
+fn export_works_on_a_full_disk_before_the_import() {
+    let (mut cluster, expected) = open_history_fixture("whole");
+    remove_operator_key(&mut cluster);
+    let disk = SmallFileSystem::mount(64).unwrap();
+    let directory = disk.get_path().join("data");
+    std::fs::create_dir(&directory).unwrap();
+    for entry in cluster.config.replicas[0].data_directory.read_dir().unwrap().map(Result::unwrap) {
+        std::fs::copy(entry.path(), directory.join(entry.file_name())).unwrap();
+    }
+    cluster.edit_config(|config| config.replicas[0].data_directory = directory);
+    let _processes = cluster.start_replicas();
+    let ledger =
+        LedgerClient::connect(&cluster.config).wait().unwrap().with_timeout(Duration::from_secs(3));
+    wait_until("the disk is full", || {
+        disk.fill().unwrap();
+        let create_transfer = |_| Transfer { id: generate_transfer_id(), ..Default::default() };
+        let transfers: Vec<_> = (0..8_000).map(create_transfer).collect();
+        ledger.create_transfers(&transfers).wait().err().and(cluster.find_full_replica())
+    });
+    let export = format!("export --allow-incomplete --to-op {}", get_op(expected.last().unwrap()));
+    let transfers = parse_lines(&cluster.run_client(&export));
+    assert_eq!(transfers.len(), expected.len() - ROUND_SIZE);
+}
+
+#[test]
+fn backup_fails_while_another_member_may_have_unimported_ops() {
+    let (mut cluster, _) = open_history_fixture("recent");
+    let operator_config = remove_operator_key(&mut cluster).to_operator_config();
+    let _processes = cluster.start_replicas();
+    let backup = cluster.get_directory().join("backup");
+    expect_success(&mut cluster.build_backup_command(0, &backup));
+
+    let stopped = TestCluster::create(1);
+    let operator = vsrlog::Client::connect(&operator_config).wait().unwrap();
+    operator
+        .add_standby(ReplicaId(1), Some(&stopped.config.replicas[0].address), 0)
+        .wait()
+        .unwrap();
+    expect_error(&mut cluster.build_backup_command(0, &backup), "which replica 1 may have");
+}
+
+#[test]
+fn backup_functions_keep_the_log_without_a_state_machine_and_restore_refuses_its_damage() {
+    let (mut cluster, expected) = open_history_fixture("whole");
+    cluster.edit_config(|config| config.storage.log_retention_mib = 0);
+    let (config, join_path) = (&cluster.config, |name| cluster.get_directory().join(name));
+    let (source, backup) = (&config.replicas[0].data_directory, join_path("backup"));
+    create_backup(config, source, &backup, &BackupOptions::default()).unwrap();
+    let repository = prune_backups(&backup, 1.try_into().unwrap()).unwrap();
+    let locations = [ReplicaLocation::new(&config.replicas[0].address, 0)];
+    let (restored, _) = restore_backup(&repository, None, join_path("intact"), &locations).unwrap();
+    let mut log = read_log(&restored.replicas[0].data_directory).unwrap().map(Result::unwrap);
+    let entry =
+        log.find(|it| it.get_header().op.0 == get_op(&expected[0])).expect("the op is restored");
+
+    let body: &[u8] = entry.get_body();
+    for path in crate::fixture::compute_checksums(&backup).keys() {
+        if let Some(offset) =
+            std::fs::read(path).unwrap().windows(body.len()).position(|it| it == body)
+        {
+            flip_bit(path, offset);
+        }
+    }
+    let mut restore = create_command();
+    restore.arg("restore").arg(&backup).arg(join_path("damaged"));
+    expect_error(&mut restore, "awaits an import, and is damaged");
+    expect_success(restore.arg("--allow-history-loss"));
+}
