@@ -5,8 +5,9 @@
 - **Cause:** a full replica unlinks only released segments, and the ledger releases none within the id window. The other way
   out, a state transfer, began only if the log had entries after the checkpoint.
 - **Fix:** the transfer also begins if the primary has deleted segments that the backup has not.
-- **Test:** that test, in the runs that reach the state. A dedicated test failed without the fix, but was dropped because its
-  setup sometimes did not reach the state.
+  That is as safe as any transfer: the backup unlinks nothing until it has saved the committed checkpoint with the deletion.
+  The reproduction also needed the fixes of storage-7 and ledger-10, without which the peers freed nothing.
+- **Test:** `deletion_frees_the_resident_history_of_a_full_backup_whose_log_ends_at_its_checkpoint`.
 - **Cost:** a state transfer, which begins when the disk has been full for `checkpoint_lease_ms`. A backup that stays full
   can repeat it after each further deletion.
 - **Still open:** a replica stays full if the deletion frees less than its reserve lacks, although its log files are mostly empty.

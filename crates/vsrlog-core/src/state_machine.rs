@@ -27,7 +27,7 @@ pub struct ApplyContext {
     pub timestamp: Timestamp,
     /// The active version of the state machine (see [`StateMachine::get_version`]).
     pub version: u32,
-    /// The format of the library's replicated state: 1 for an entry that release 0.1.0 wrote, and else 2 or 3.
+    /// The format of the library's replicated state: 1 for an entry that release 0.1.0 wrote, and else 2 to 4.
     pub format: u32,
     /// The primary's limit on the history that a replica keeps on its own disk, if it has one. A state
     /// machine should [release](crate::checkpoint::CheckpointWriter::release_history_before) what exceeds it.
@@ -217,6 +217,15 @@ pub trait StateMachine {
     /// release admitted, and [`StateMachine::get_request_validator`] now refuses from clients.
     fn get_replay_validator(&self) -> Option<RequestValidator> {
         self.get_request_validator()
+    }
+
+    /// Is called before each [`capture`](Self::capture), with the context of the checkpoint's entry, which has no
+    /// caller. It may change the state as `apply` does.
+    ///
+    /// Full disks admit no ordinary request, so a state machine that follows
+    /// [`ApplyContext::history_budget_bytes`] should do so here too.
+    fn prepare_capture(&mut self, context: &ApplyContext) {
+        let _ = context;
     }
 
     /// Returns whether `request` can free disk space, such as a deletion of history. While disks are full,

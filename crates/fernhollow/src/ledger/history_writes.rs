@@ -7,7 +7,7 @@ use zerocopy::IntoBytes;
 
 use super::history::WindowMove;
 use super::journal::{FormatSwitch, TimeReset};
-use super::{FIRST_FORMAT, Ledger};
+use super::{FIRST_FORMAT, FOURTH_FORMAT, Ledger};
 use crate::results::Refusal;
 use crate::wire::begin_reply;
 use crate::wire::history::{DeletedRange, DeletionRequest, HistoryWrite, Import};
@@ -114,7 +114,11 @@ impl Ledger {
         // Deleted records stay while their ids are in the window, and on a full disk no transfer moves it.
         if shortens_window {
             let window_move = self.plan_window_move(context, 0);
-            self.history.move_window(&WindowMove { max_resident_count: 0, ..window_move });
+            if context.format >= FOURTH_FORMAT {
+                self.history.shorten_window(&window_move);
+            } else {
+                self.history.move_window(&WindowMove { max_resident_count: 0, ..window_move });
+            }
         }
         if let HistoryWrite::Delete(_) = write {
             let ops = DeletedRange { first_op, end_op: self.edits.first_retained_op.max(1) };

@@ -47,6 +47,8 @@ use crate::wire::{LedgerTime, Query, Write, begin_reply, encode_refusal};
 
 /// The [format](ApplyContext::format) of the entries and checkpoints of release 0.1.0.
 pub(crate) const FIRST_FORMAT: u32 = 1;
+/// From this format on, a checkpoint frees what has just left the id window.
+const FOURTH_FORMAT: u32 = 4;
 /// What one id of the window counts against the local disk budget. It typically takes 25 bytes, and
 /// the rest is for the ops that are released next.
 const RESIDENT_BYTES_PER_ID: u64 = 40;
@@ -287,6 +289,17 @@ impl StateMachine for Ledger {
             Ok(Query::GetSummary) => self.encode_summary(),
             Ok(Query::History(_)) => unreachable!("defer_read must precede read"),
             Err(refusal) => encode_refusal(self.get_time(), refusal),
+        }
+    }
+
+    /// Full disks admit no batch, so only this applies the budget of a new archive to them.
+    fn prepare_capture(&mut self, context: &ApplyContext) {
+        let window_move = self.plan_window_move(context, 0);
+        if context.format >= FOURTH_FORMAT
+            && self.edits.format_switch.is_some()
+            && self.history.get_window().record_count > window_move.max_resident_count
+        {
+            self.history.move_window(&window_move);
         }
     }
 

@@ -3,14 +3,14 @@
 use std::time::{Duration, Instant};
 
 use fernhollow::{Transfer, generate_transfer_id};
+use vsrlog::ArchiveConfig;
+use vsrlog_harness::SmallFileSystem;
 
 use crate::disk_fixture::DISK_FULL_ERROR;
 use crate::fixture::{TIMEOUT, TestCluster, wait_until};
 
-#[tokio::test(flavor = "multi_thread")]
-async fn deletion_of_the_history_frees_full_disks() {
-    let (cluster, disks) = TestCluster::create_on_small_disks(&[48; 3]);
-    let processes = cluster.start_replicas();
+/// Submits transfers until the disks are full, and returns the number of those that were confirmed.
+async fn fill_disks(cluster: &TestCluster, disks: &[SmallFileSystem]) -> i128 {
     cluster.create_initial_balance();
     let ledger = cluster.connect_ledger().await.with_timeout(Duration::from_secs(3));
     let (mut transfer_count, mut reply_time) = (0, Instant::now());
@@ -32,14 +32,21 @@ async fn deletion_of_the_history_frees_full_disks() {
                 disks.iter().for_each(|disk| disk.fill().unwrap());
                 // A refusal is transient if a running checkpoint frees enough of the log.
                 if cluster.find_full_replica().is_some() {
-                    break;
+                    return transfer_count;
                 }
             }
             Err(_) => {}
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deletion_of_the_history_frees_full_disks() {
+    let (cluster, disks) = TestCluster::create_on_small_disks(&[48; 3]);
+    let processes = cluster.start_replicas();
+    let transfer_count = fill_disks(&cluster, &disks).await;
     assert!(transfer_count > 500_000, "the disks are full after {transfer_count} transfers");
-    drop((ledger, processes));
+    drop(processes);
     let processes = cluster.launch_replicas();
     let balance = cluster.get_balance("2");
     assert!(balance >= 100 + transfer_count);
@@ -57,4 +64,29 @@ async fn deletion_of_the_history_frees_full_disks() {
     cluster.run_client("transfer --from 1 --to 2 --amount 5");
     assert_eq!(cluster.get_balance("2"), balance + 5);
     cluster.wait_until_ready(&processes, 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn added_archive_frees_full_disks() {
+    let (mut cluster, disks) = TestCluster::create_on_small_disks(&[48]);
+    let processes = cluster.start_replicas();
+    fill_disks(&cluster, &disks).await;
+    drop(processes);
+    // A budget keeps the ids of the last 10 s, and of the period of 4 s before them.
+    tokio::time::sleep(Duration::from_secs(15)).await;
+
+    let archive_directory = cluster.get_directory().join("archive");
+    std::fs::create_dir(&archive_directory).unwrap();
+    let archive = ArchiveConfig::new(archive_directory.to_str().unwrap(), 8);
+    cluster.edit_config(|config| config.archive = Some(archive));
+    let processes = cluster.launch_replicas();
+
+    wait_until("the archived history is freed", || {
+        let history = &cluster.get_status()["replicas"][0]["status"]["history"];
+        (history["archived_bytes"].as_u64()? > 16 << 20
+            && history["local_bytes"].as_u64()? < 12 << 20)
+            .then_some(())
+    });
+    cluster.run_client("transfer --from 1 --to 2 --amount 5");
+    cluster.wait_until_ready(&processes, 1);
 }

@@ -177,6 +177,7 @@ fn deletion_without_a_plan_reads_no_archive_and_keeps_later_times_searchable() {
 #[test]
 fn legacy_cut_replays_with_its_results_until_the_next_deletion_lowers_its_bound() {
     let mut ledger = create_ledger_in_the_future();
+    ledger.format = 2;
     ledger.delete_history(3, START_MS + YEAR_MS).unwrap();
     let current = build_transfer(START_MS + HOUR_MS, 0);
     assert_eq!(ledger.submit_at(START_MS + HOUR_MS, current), IdOutOfWindow);

@@ -17,6 +17,7 @@ use vsrlog::{
 
 use crate::store::TestStore;
 
+pub(crate) const CURRENT_FORMAT: u32 = 4;
 pub(crate) const PERIOD_MS: u64 = 4_096;
 pub(crate) const DAY_MS: u64 = 86_400_000;
 /// The start of a period in 2027.
@@ -50,7 +51,7 @@ impl TestLedger {
             now_ms: START_MS,
             op: OpNumber(0),
             time,
-            format: 2,
+            format: CURRENT_FORMAT,
             history_budget_bytes: None,
             store,
             checkpoint,

@@ -90,7 +90,7 @@ impl TestLedger {
         decode_reply::<u8, u8>(&self.apply_request(request), 0, Some).map(drop)
     }
 
-    fn apply_deletion(&mut self, request: DeletionRequest) -> Result<(), ReplyError> {
+    pub(crate) fn apply_deletion(&mut self, request: DeletionRequest) -> Result<(), ReplyError> {
         let reply = self.apply_request(&encode_request(Operation::DeleteHistory, &[request]));
         decode_reply::<[u64; 2], _>(&reply, 1, Some).map(drop)
     }

@@ -15,6 +15,7 @@ mod linked;
 mod reference;
 mod rules;
 mod simulation;
+mod space;
 mod steps;
 mod store;
 mod window;

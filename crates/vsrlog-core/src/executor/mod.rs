@@ -37,7 +37,7 @@ use crate::quorum::{INITIAL_VERSION, Membership};
 use crate::state_machine::{
     ApplyContext, StateMachine, UnsupportedVersion, apply_request, is_deletion,
 };
-use crate::types::{Checksum, ClientAddress, OpNumber, ReplicaId, SessionId};
+use crate::types::{Checksum, ClientAddress, ClientIdentity, OpNumber, ReplicaId, SessionId};
 
 /// A periodic mark is taken at the first entry of each interval of log time.
 const MARK_INTERVAL_NS: u64 = 100_000_000;
@@ -222,6 +222,7 @@ impl<S: StateMachine> Executor<S> {
                 self.answer_read(self.route_read(connection, read_id, query), query, emit)?;
             }
             ExecutorCommand::Capture { job_id } => {
+                self.state_machine.prepare_capture(&self.get_applied_context());
                 self.has_uncaptured_deletion = false;
                 emit(ExecutorOutput::WriteCheckpoint(self.capture_state(job_id)))
             }
@@ -347,13 +348,25 @@ impl<S: StateMachine> Executor<S> {
             caller: caller.map_err(|error| refuse_entry(header, &error))?,
             op: original_op,
             timestamp: header.timestamp,
+            time_steps,
+            validator_address: self.state_machine.get_replay_validator().map(|it| it as usize),
+            ..self.get_applied_context()
+        })
+    }
+
+    /// Returns the context of the last applied entry, without a caller.
+    fn get_applied_context(&self) -> ApplyContext {
+        ApplyContext {
+            caller: ClientIdentity::default(),
+            op: self.state.op_gaps.to_original_op(self.state.applied.op),
+            timestamp: self.state.applied.timestamp,
             version: self.state.version.max(INITIAL_VERSION),
             format: self.state.format,
             history_budget_bytes: self.state.history_budget_bytes,
-            time_steps,
+            time_steps: self.state.time_steps,
             op_gaps: self.context_op_gaps,
-            validator_address: self.state_machine.get_replay_validator().map(|it| it as usize),
-        })
+            validator_address: None,
+        }
     }
 
     /// Applies `request`. `request_checksum` is that of the request as its client sent it.

@@ -17,11 +17,15 @@ const CAPACITY_BYTES: u64 = 64 << 20;
 const REQUEST_SIZE: usize = 1 << 10;
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Starts a cluster whose history has one checkpoint. Automatic demotion would hide a stall.
 fn start_with_zones(zones: &[u8]) -> (Cluster, ClientId) {
+    start_with_resident_records(zones, 0)
+}
+
+/// Starts a cluster whose history has one checkpoint. Automatic demotion would hide a stall.
+fn start_with_resident_records(zones: &[u8], resident_count: u64) -> (Cluster, ClientId) {
     let limits =
         HistoryLimits { segment_bytes: 16 << 10, node_item_count: 16, root_item_count: 32 };
-    let history = Some(HistoryOptions { limits, resident_count: 0, ..Default::default() });
+    let history = Some(HistoryOptions { limits, resident_count, ..Default::default() });
     let mut options = ClusterOptions { zones: zones.to_vec(), history, ..Default::default() };
     options.protocol.demotion_timeout_ms = 0;
     (options.storage.segment_size, options.storage.log_retention) = (64 << 10, 0);
@@ -218,4 +222,28 @@ fn client_leaves_an_entry_point_whose_disk_fills() {
     let max_latency = fill_backup(&mut cluster, client, C);
 
     assert!(max_latency < Duration::from_millis(80), "{max_latency:?}");
+}
+
+#[test]
+fn deletion_frees_the_resident_history_of_a_full_backup_whose_log_ends_at_its_checkpoint() {
+    let (mut cluster, client) = start_with_resident_records(&[0, 1, 2], u64::MAX);
+    while try_request(&mut cluster, client) {
+        [B, C].into_iter().for_each(|replica| take_free_space(&cluster, replica));
+    }
+    cluster.restart_client(client);
+    cluster.get_disk(B).get_memory().set_capacity(CAPACITY_BYTES);
+    cluster.run_for_timeouts(16);
+    let status = cluster.get_status(C);
+    assert_eq!(
+        (status.head, &status.wait_reason),
+        (status.checkpoint.head, &Some(WaitReason::DiskFull))
+    );
+
+    delete_history(&mut cluster);
+
+    let lease = Duration::from_millis(cluster.get_options().protocol.checkpoint_lease_ms);
+    assert!(
+        cluster.run_until(lease + RECOVERY_TIMEOUT, |it| it.get_status(C).is_ready()),
+        "{cluster}"
+    );
 }

@@ -27,8 +27,8 @@ const NAME: &str = "vsrlog";
 
 /// When a [`PlainLog`] removes old records by itself. The default keeps all of them.
 ///
-/// A record goes once either limit allows it. Records go in steps of about 512 KiB or 2% of the
-/// limit, and only when a request is applied, so the log holds somewhat more than the limits.
+/// A record goes once either limit allows it. Records go in steps of 2% of the limit, or of 512 KiB under
+/// a small `max_bytes`, and only when a request is applied, so the log holds somewhat more than the limits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {
     /// Removes a record once the newer ones have this size, including their framing.

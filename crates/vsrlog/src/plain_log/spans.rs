@@ -1,7 +1,7 @@
 //! The points at which a retention can cut the log.
 //!
-//! `apply` decides what a retention removes, and may not read stored blocks for that. So the state lists the
-//! sealed blocks, and merges older ones into ever larger spans. The number of spans grows with the logarithm
+//! `apply` decides what a retention removes, and may not read stored blocks for that. So the state lists short
+//! spans of frames, and merges older ones into ever larger spans. The number of spans grows with the logarithm
 //! of the log's size and age: a few thousand for a petabyte.
 
 use std::collections::VecDeque;
@@ -9,15 +9,15 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use vsrlog_core::types::OpNumber;
 
-/// A span has at most this fraction of the size of the newer blocks, and of its own age, or is one block.
-const PRECISION_DIVISOR: u64 = 50;
+/// A span has at most this fraction of the size of the newer frames, and of its own age, or was never merged.
+pub(super) const PRECISION_DIVISOR: u64 = 50;
 
-/// Consecutive blocks.
+/// Consecutive frames.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Span {
     pub(super) last_op: OpNumber,
     pub(super) last_timestamp_ms: u64,
-    /// The time from the end of the first block to the end of the last one.
+    /// The time from the first frame to the last one. Before the fourth format, it begins at the end of the first block.
     pub(super) duration_ms: u64,
     pub(super) size_bytes: u64,
 }

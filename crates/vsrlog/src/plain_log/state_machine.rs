@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
-use vsrlog_core::format::FIRST_FORMAT;
+use vsrlog_core::format::{FIRST_FORMAT, FOURTH_FORMAT};
 use vsrlog_core::state_machine::{ApplyContext, ReadJob, StateMachine, StoredData};
 use vsrlog_core::types::{OpNumber, Timestamp};
 
@@ -20,11 +20,13 @@ use super::format::{
     FRAME_HEADER_SIZE, Frame, MAX_APPEND_BYTES, Query, Request, Response, decode_message,
     encode_message, take_record,
 };
-use super::spans::{Span, Spans};
+use super::spans::{PRECISION_DIVISOR, Span, Spans};
 use super::{LogBounds, Retention};
 
 /// The size of a block, unless it is a single frame. A fetch returns at most one block.
 const BLOCK_BYTES: usize = 512 << 10;
+/// The longest duration of a new span. It bounds the error of a retention by age that is set later.
+const MAX_OPEN_SPAN_MS: u64 = 1_000;
 const NANOSECONDS_PER_MS: u64 = 1_000_000;
 
 /// The state machine of a plain log. Use it with a [`LogClient`](super::LogClient).
@@ -34,8 +36,10 @@ const NANOSECONDS_PER_MS: u64 = 1_000_000;
 #[derive(Default)]
 pub struct PlainLog {
     summary: Summary,
-    /// Covers the sealed blocks that hold an op after `summary.trimmed_op`.
+    /// Covers the frames before `open_span`, from the span with the op after `summary.trimmed_op` on.
     spans: Spans,
+    /// The last of `open_frames`. Before the fourth format, it has all of them.
+    open_span: Option<Span>,
     /// Those of the blocks that no finished checkpoint holds.
     blocks: VecDeque<Block>,
     open_frames: Vec<u8>,
@@ -74,6 +78,7 @@ impl PlainLog {
         } else if records.is_empty() {
             return Response::Done;
         }
+        self.end_old_span(context);
         let size = FRAME_HEADER_SIZE + records.len();
         if self.open_frames.len() + size > BLOCK_BYTES {
             self.seal_block();
@@ -85,7 +90,35 @@ impl PlainLog {
             .append_to(&mut self.open_frames);
         self.summary.last_op = context.op;
         self.last_timestamp_ms = context.timestamp.0 / NANOSECONDS_PER_MS;
+        let (last_op, last_timestamp_ms) = (context.op, self.last_timestamp_ms);
+        let mut span = Span { last_op, last_timestamp_ms, duration_ms: 0, size_bytes: size as u64 };
+        if let Some(previous) = self.open_span {
+            span.size_bytes += previous.size_bytes;
+            if context.format >= FOURTH_FORMAT {
+                span.duration_ms =
+                    previous.duration_ms + last_timestamp_ms - previous.last_timestamp_ms;
+            }
+        }
+        self.open_span = Some(span);
         Response::Done
+    }
+
+    /// Ends the open span if a retention by age must be able to cut the log before the entry of `context`.
+    fn end_old_span(&mut self, context: &ApplyContext) {
+        let max_age_ms = self.summary.retention.max_age.map_or(u128::MAX, |age| age.as_millis());
+        let max_duration_ms =
+            (max_age_ms / u128::from(PRECISION_DIVISOR)).min(MAX_OPEN_SPAN_MS.into());
+        let is_old = |span: &mut Span| {
+            // Log time goes back where an operator has reset it.
+            let step_ms =
+                (context.timestamp.0 / NANOSECONDS_PER_MS).checked_sub(span.last_timestamp_ms);
+            step_ms.is_none_or(|step_ms| u128::from(span.duration_ms + step_ms) > max_duration_ms)
+        };
+        if context.format >= FOURTH_FORMAT
+            && let Some(span) = self.open_span.take_if(is_old)
+        {
+            self.spans.push_span(span);
+        }
     }
 
     fn seal_block(&mut self) {
@@ -95,21 +128,18 @@ impl PlainLog {
         let frames = self.spare_buffers.pop().unwrap_or_default();
         let frames = std::mem::replace(&mut self.open_frames, frames);
         let (last_op, last_timestamp_ms) = (self.summary.last_op, self.last_timestamp_ms);
-        let size_bytes = frames.len() as u64;
-        self.spans.push_span(Span { last_op, last_timestamp_ms, duration_ms: 0, size_bytes });
+        self.open_span.take().into_iter().for_each(|span| self.spans.push_span(span));
         self.blocks.push_back(Block { last_op, last_timestamp_ms, frames: Arc::new(frames) });
     }
 
     fn get_size_bytes(&self) -> u64 {
-        self.spans.get_size_bytes() + self.open_frames.len() as u64
+        self.spans.get_size_bytes() + self.open_span.map_or(0, |span| span.size_bytes)
     }
 
     /// Drops the blocks that are trimmed, or that the retention no longer covers.
     fn remove_old_blocks(&mut self, context: &ApplyContext) {
         let Summary { trimmed_op, last_op, retention } = self.summary;
-        if trimmed_op >= last_op {
-            self.open_frames.clear();
-        }
+        self.end_old_span(context);
         while let Some(span) = self.spans.get_first() {
             let newer_bytes = self.get_size_bytes() - span.size_bytes;
             // Timestamps are rounded down, so only a higher age is certain to have been reached.
@@ -123,6 +153,10 @@ impl PlainLog {
             }
             self.summary.trimmed_op = trimmed_op.max(span.last_op);
             self.spans.remove_first();
+        }
+        if self.summary.trimmed_op >= last_op {
+            self.open_frames.clear();
+            self.open_span = None;
         }
         self.blocks.drain(..self.count_blocks_through(self.summary.trimmed_op));
         if context.format != FIRST_FORMAT {

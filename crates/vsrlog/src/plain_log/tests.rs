@@ -126,3 +126,34 @@ fn removal_by_a_client_is_refused_unless_the_first_release_logged_it() {
         }
     }
 }
+
+/// Appends one small record per second, sets a limit of 1,000 s at `retention_op`, and returns the kept ops.
+fn count_kept_ops(format: u32, retention_op: u64) -> u64 {
+    let (mut log, last_op) = (PlainLog::default(), 5_000);
+    let retention = Retention { max_bytes: None, max_age: Some(Duration::from_secs(1_000)) };
+    for op in 1..=last_op {
+        let mut context = ApplyContext::new(OpNumber(op), Timestamp(op * 1_000_000_000));
+        context.format = format;
+        match op == retention_op {
+            true => log.apply(&context, &encode_message(&Request::SetRetention(retention), &[])),
+            false => log.apply(&context, &encode_append(b"record")),
+        };
+    }
+    match decode_message(&log.read(&encode_message(&Query::GetBounds, &[]))) {
+        Some((Response::Bounds(bounds), _)) => last_op + 1 - bounds.first_op.0,
+        _ => panic!("expected the bounds"),
+    }
+}
+
+#[test]
+fn retention_by_age_is_precise_at_a_low_rate() {
+    for retention_op in [1, 5_000] {
+        let count = count_kept_ops(CURRENT_FORMAT, retention_op);
+        assert!((1_001..=1_021).contains(&count), "{count} ops are kept");
+    }
+}
+
+#[test]
+fn retention_by_age_of_an_earlier_format_replays_in_whole_blocks() {
+    assert_eq!(count_kept_ops(3, 1), 5_000);
+}

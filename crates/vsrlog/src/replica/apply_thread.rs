@@ -72,6 +72,11 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
         self.tracker.track_call("StateMachine::read", None, || self.inner.read(query))
     }
 
+    fn prepare_capture(&mut self, context: &ApplyContext) {
+        let call = || self.inner.prepare_capture(context);
+        self.tracker.track_call("StateMachine::prepare_capture", Some(context.op), call);
+    }
+
     fn capture(&mut self) -> Box<dyn Snapshot> {
         self.tracker.track_call("StateMachine::capture", None, || self.inner.capture())
     }

@@ -78,6 +78,10 @@ impl StateMachine for NextVersion {
         self.0.read(query)
     }
 
+    fn prepare_capture(&mut self, context: &ApplyContext) {
+        self.0.prepare_capture(context);
+    }
+
     fn capture(&mut self) -> Box<dyn Snapshot> {
         self.0.capture()
     }

@@ -28,7 +28,7 @@ use super::first_format::{self, FirstFormatIds};
 use super::history::{ClosedIds, IdWindow, RecordRange, Span, list_period_spans};
 use super::id_filter::{FilterBuilder, IdFilter, find_late_start_ms};
 use super::journal::{HistoryEdits, JournalChanges, JournalState, write_copy};
-use super::{Counters, FIRST_FORMAT, Ledger, LedgerLimits};
+use super::{Counters, FIRST_FORMAT, FOURTH_FORMAT, Ledger, LedgerLimits};
 
 const FORMAT_VERSION: u32 = 2;
 /// The version of a value with `deleted_ids`. An older binary would ignore them, and must refuse it.
@@ -117,15 +117,16 @@ impl LedgerSnapshot {
         &self,
         writer: &mut CheckpointWriter<'_>,
         copied_groups: &[usize],
+        copy_op: u64,
     ) -> Result<(), CheckpointError> {
-        let Header { mark, counters, .. } = self.header;
+        let mark = self.header.mark;
         self.total_writer.lock().map_err(CheckpointError::from_cause)?.write_totals(
             writer,
             &self.records,
             mark.account_count,
             mark.checkpoint_count,
             copied_groups,
-            |writer, group, run| write_copy(writer, counters.write_op, group, run),
+            |writer, group, run| write_copy(writer, copy_op, group, run),
         )
     }
 
@@ -138,7 +139,6 @@ impl LedgerSnapshot {
     ) -> Result<JournalState, CheckpointError> {
         let (header, mut journal) = (self.header, JournalState::clone(&self.previous_journal));
         let copied_groups = journal.take_copied_groups(&self.records, header.mark.account_count);
-        self.write_totals(writer, &copied_groups)?;
         let changes = JournalChanges {
             records: &self.records,
             spans,
@@ -147,7 +147,20 @@ impl LedgerSnapshot {
             write_op: header.counters.write_op,
             checkpoint_count: header.mark.checkpoint_count,
         };
-        journal.write_changes(writer, &changes, filter)?;
+        if writer.get_format() >= FOURTH_FORMAT {
+            // A segment has the highest stamp so far, so the stamps ascend, and end at the last transfer.
+            journal.write_changes(writer, &changes, filter)?;
+            let last_range = self.records.iter().rfind(|range| !range.indexes.is_empty());
+            let last_record = last_range.map(|range| range.page.get_record(range.indexes.end - 1));
+            self.write_totals(
+                writer,
+                &copied_groups,
+                last_record.map_or(changes.write_op, |it| it.op),
+            )?;
+        } else {
+            self.write_totals(writer, &copied_groups, changes.write_op)?;
+            journal.write_changes(writer, &changes, filter)?;
+        }
         let (closed_ids, deleted_ids) = (window.closed_ids.clone(), window.deleted_ids.clone());
         let edits = HistoryEdits::clone(&self.edits);
         let header = Header { format_version: select_format_version(&edits), ..header };
@@ -161,7 +174,7 @@ impl LedgerSnapshot {
         writer: &mut CheckpointWriter<'_>,
         window: IdWindow,
     ) -> Result<JournalState, CheckpointError> {
-        self.write_totals(writer, &[])?;
+        self.write_totals(writer, &[], 0)?;
         let expired_ms = self.previous.window_start_ms..window.start_ms;
         first_format::write_records(writer, &self.records, expired_ms)?;
         let ids = FirstFormatIds::new(&self.header.counters, &window);

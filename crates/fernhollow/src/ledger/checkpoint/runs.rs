@@ -19,7 +19,7 @@ const RUN_BITS: u32 = 17;
 const DEFAULT_SUFFIX_BITS: u32 = 92;
 
 /// The top bits of a key. No two kinds of ordinary chunks and of history chunks share a value.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(in crate::ledger) enum ChunkKind {
     Fields = 1,
     Totals = 2,

@@ -136,6 +136,10 @@ impl IdHistory {
         self.window.move_to(window_move);
     }
 
+    pub(super) fn shorten_window(&mut self, window_move: &WindowMove) {
+        self.window.shorten_to_minimum(window_move);
+    }
+
     pub(super) fn rewind_window(&mut self, window_move: &WindowMove) {
         self.window.rewind_to(window_move);
     }

@@ -173,6 +173,15 @@ impl IdWindow {
         self.move_to(window_move);
     }
 
+    /// Like [`IdWindow::move_to`], but raises the start as far as [`MIN_WINDOW_MS`] allows. The counts cannot
+    /// decide that, because they omit the ids that a reset of log time has returned to the window.
+    pub(super) fn shorten_to_minimum(&mut self, window_move: &WindowMove) {
+        self.move_to(window_move);
+        self.set_start(self.start_ms.max(window_move.now_ms.saturating_sub(MIN_WINDOW_MS)));
+        // This closes the times below the new start.
+        self.move_to(window_move);
+    }
+
     fn shorten_to_budgets(&mut self, window_move: &WindowMove) {
         let &WindowMove { now_ms, max_record_count, max_resident_count, .. } = window_move;
         loop {

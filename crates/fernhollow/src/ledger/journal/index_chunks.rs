@@ -49,7 +49,7 @@ fn compute_fingerprint(id: u128) -> u128 {
 }
 
 /// A division of id time into groups. An id is in one tier, and a lookup searches all.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) struct Tier {
     kind: ChunkKind,
     pub(super) group_ms: u64,

@@ -27,6 +27,13 @@ const MAX_MERGE_SIZE: usize = 16 << 20;
 /// A run with this many entries is not merged again.
 const SETTLED_ENTRY_COUNT: usize = 1 << 20;
 
+/// A history chunk has the last op of its entries as its stamp, or the value for its tier if that is higher.
+#[derive(Clone, Copy)]
+pub(super) struct MinStamps {
+    pub(super) dense: u64,
+    pub(super) sparse: u64,
+}
+
 pub(super) struct IndexWriter<'a> {
     /// For each new record, the index of its page in its chunk of the journal.
     page_indexes: &'a [u8],
@@ -34,8 +41,7 @@ pub(super) struct IndexWriter<'a> {
     filter: &'a mut FilterBuilder,
     /// The number of each run that this checkpoint writes.
     run: u64,
-    /// The stamp of each history chunk. No new record has a later op.
-    stamp: u64,
+    stamps: MinStamps,
     /// For each record of one millisecond: its hash, its op and its page.
     sort_keys: Vec<u128>,
     sorter: KeySorter,
@@ -57,10 +63,10 @@ impl<'a> IndexWriter<'a> {
         page_indexes: &'a [u8],
         filter: &'a mut FilterBuilder,
         run: u64,
-        stamp: u64,
+        stamps: MinStamps,
     ) -> Self {
         let (sort_keys, sorter, entries, bytes) = Default::default();
-        Self { page_indexes, filter, run, stamp, sort_keys, sorter, entries, bytes }
+        Self { page_indexes, filter, run, stamps, sort_keys, sorter, entries, bytes }
     }
 
     /// Indexes `spans`, which are ordered by period, and moves the open groups below `window_start_ms` to the history.
@@ -189,9 +195,13 @@ impl<'a> IndexWriter<'a> {
         {
             encode_chunk(entries, &mut self.bytes);
             let key = tier.compose_key(group, self.run, index, entries[entries.len() - 1][0]);
-            match tier.is_history {
-                true => writer.write_history_chunk(key, self.stamp, &self.bytes)?,
-                false => writer.write_chunk(key, &self.bytes)?,
+            if tier.is_history {
+                let min_stamp =
+                    if tier == Tier::DENSE { self.stamps.dense } else { self.stamps.sparse };
+                let stamp = entries.iter().map(|&[_, op, _]| op).fold(min_stamp, u64::max);
+                writer.write_history_chunk(key, stamp, &self.bytes)?;
+            } else {
+                writer.write_chunk(key, &self.bytes)?;
             }
         }
         self.entries.drain(..entry_count);

@@ -13,6 +13,7 @@ mod index_chunks;
 mod index_writer;
 mod lookup;
 mod past_totals;
+mod relocation;
 mod residency;
 mod source;
 mod time_search;
@@ -29,7 +30,7 @@ pub(super) use self::chunk_cache::ChunkCache;
 pub(super) use self::edits::{FormatSwitch, HistoryEdits, TimeReset, convert_to_id_end_ms};
 pub(super) use self::id_chunks::{Fingerprint, IdChunk, LISTED_GROUP_MS};
 pub(super) use self::index_chunks::compute_hash;
-use self::index_writer::IndexWriter;
+use self::index_writer::{IndexWriter, MinStamps};
 pub(super) use self::lookup::find_records;
 use self::past_totals::CopySchedule;
 pub(super) use self::past_totals::write_copy;
@@ -37,6 +38,7 @@ use self::residency::Residency;
 pub(super) use self::source::{ChunkSource, StoredChunk};
 pub(super) use self::time_search::TimeSearch;
 pub(super) use self::view::{JournalView, resolve_records};
+use super::FOURTH_FORMAT;
 use super::first_format::FirstFormatIds;
 use super::history::{IdWindow, RecordRange, Span};
 use super::id_filter::{FilterBuilder, find_late_start_ms};
@@ -138,15 +140,24 @@ impl JournalState {
     ) -> Result<(), CheckpointError> {
         let &JournalChanges { records, spans, window, edits, write_op, checkpoint_count } = changes;
         let written = transfer_chunks::write_records(writer, records)?;
-        IndexWriter::new(&written.page_indexes, filter, checkpoint_count, write_op).write_index(
+        let (residency, next_op) = (&mut self.residency, write_op + 1);
+        let stamps = if writer.get_format() >= FOURTH_FORMAT {
+            residency.update_intervals(written.summaries, window, write_op);
+            // A merged run can have entries of pinned ops, and must then stay as long as their copies.
+            MinStamps { dense: 0, sparse: if residency.has_pinned_ops() { next_op } else { 0 } }
+        } else {
+            residency.update_legacy_intervals(written.summaries, window);
+            MinStamps { dense: write_op, sparse: write_op }
+        };
+        IndexWriter::new(&written.page_indexes, filter, checkpoint_count, stamps).write_index(
             writer,
             spans,
             window.start_ms,
         )?;
+        residency.relocate_pinned_ops(writer, window, self.last_op, next_op)?;
         self.last_op = write_op;
         self.late_start_ms = find_late_start_ms(spans).or(self.late_start_ms);
-        self.residency.update_intervals(written.summaries, window);
-        writer.release_history_before(self.residency.get_first_resident_op());
+        writer.release_history_before(self.residency.get_resident_stamp());
         let deletable_op_end = self.residency.get_deletable_op_end(window);
         writer.delete_history_before(edits.get_first_stored_op().min(deletable_op_end));
 

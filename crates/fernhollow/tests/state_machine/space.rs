@@ -1,0 +1,200 @@
+//! The space that a deletion, a shorter id window and an archive free.
+
+use fernhollow::TransferResult::{Exists, IdOutOfWindow, Ok};
+use fernhollow::wire::history::DeletionRequest;
+use fernhollow::{Transfer, TransferResult};
+use vsrlog::{ApplyContext, StateMachine, Timestamp};
+
+use crate::fixture::{DAY_MS, START_MS, TestLedger, build_account, build_transfer};
+
+const HOUR_MS: u64 = DAY_MS / 24;
+/// The size of a checkpoint without transfers, and of a few batches.
+const SMALL_SIZE: usize = 400_000;
+
+impl TestLedger {
+    /// Commits `count` transfers with current ids and incompressible fields, 10 ms after the last write.
+    fn commit_batch(&mut self, count: usize) -> Vec<Transfer> {
+        self.now_ms += 10;
+        let mut rng = vsrlog::testing::Rng::with_seed(self.op.0);
+        let create_transfer = |_| Transfer {
+            amount: rng.u64(1..),
+            ..build_transfer(self.now_ms, rng.u64(..).into())
+        };
+        let transfers = Vec::from_iter((0..count).map(create_transfer));
+        self.assert_results(&transfers, Ok);
+        transfers
+    }
+
+    fn commit_batches(&mut self, batch_count: usize) {
+        (0..batch_count).for_each(|_| _ = self.commit_batch(5_000));
+    }
+
+    #[track_caller]
+    fn assert_results(&mut self, transfers: &[Transfer], expected: TransferResult) {
+        let unexpected = self.create_transfers(transfers).into_iter().find(|&it| it != expected);
+        assert_eq!(unexpected, None);
+    }
+
+    /// Does what `delete-history --shorten-id-window` does.
+    fn free_before_op(&mut self, op: u64) {
+        self.delete_before_op(op);
+        self.apply_deletion(DeletionRequest { shortens_window: 1, ..Default::default() }).unwrap();
+        self.take_checkpoint();
+    }
+
+    #[track_caller]
+    fn assert_stored_size_below(&self, limit: usize) {
+        let size = self.store.count_stored_bytes();
+        assert!(size < limit, "the deletion has not freed {size} bytes");
+    }
+}
+
+#[test]
+fn deletion_frees_the_transfers_of_the_last_checkpoint() {
+    for has_checkpoint in [false, true] {
+        let mut ledger = TestLedger::new();
+        ledger.commit_batches(20);
+        let (last_op, totals) = (ledger.op.0, ledger.get_totals(1));
+        ledger.create_accounts(&[build_account(3)]);
+        has_checkpoint.then(|| ledger.take_checkpoint());
+        ledger.now_ms += 10_001;
+
+        ledger.free_before_op(last_op + 1);
+
+        ledger.assert_stored_size_below(SMALL_SIZE);
+        assert_eq!(ledger.read_past_totals(last_op, &[1]).unwrap(), [[totals.0, totals.1]]);
+    }
+}
+
+#[test]
+fn recent_transfer_does_not_keep_those_before_the_shortened_window() {
+    let mut ledger = TestLedger::new();
+    ledger.commit_batches(20);
+    ledger.take_checkpoint();
+    ledger.now_ms += 30_000;
+    let recent = ledger.commit_batch(1);
+    ledger.take_checkpoint();
+
+    ledger.free_before_op(ledger.op.0 + 1);
+
+    ledger.assert_stored_size_below(SMALL_SIZE);
+    ledger.restore_checkpoint();
+    ledger.assert_results(&recent, Exists);
+}
+
+#[test]
+fn window_is_shortened_past_ids_that_a_reset_has_returned_to_it() {
+    let mut ledger = TestLedger::new();
+    ledger.commit_batches(20);
+    let transfers = ledger.commit_batch(1);
+    ledger.now_ms += 2 * DAY_MS;
+    ledger.assert_results(&transfers, IdOutOfWindow);
+    ledger.take_checkpoint();
+    ledger.now_ms = START_MS + HOUR_MS;
+    ledger.assert_results(&transfers, Exists);
+
+    ledger.free_before_op(ledger.op.0 + 1);
+
+    ledger.assert_results(&transfers, IdOutOfWindow);
+    ledger.assert_stored_size_below(SMALL_SIZE);
+}
+
+/// Returns a ledger whose clocks were `lead_ms` ahead for the returned `count` transfers.
+fn create_ledger_with_future_ids(lead_ms: u64, count: usize) -> (TestLedger, Vec<Transfer>) {
+    let mut ledger = TestLedger::new();
+    ledger.now_ms += lead_ms;
+    let transfers = ledger.commit_batch(count);
+    ledger.now_ms = START_MS;
+    (ledger, transfers)
+}
+
+fn fill_and_delete_history(ledger: &mut TestLedger) {
+    ledger.commit_batches(20);
+    ledger.take_checkpoint();
+    ledger.now_ms += 20_000;
+    ledger.free_before_op(ledger.op.0 + 1);
+    ledger.assert_stored_size_below(2 * SMALL_SIZE);
+}
+
+#[test]
+fn deletion_frees_the_ops_after_future_ids_and_keeps_their_answers() {
+    // The index has the first in its open tier, and the others in its dense one.
+    for (count, budget_bytes) in [(1, None), (5_000, None), (5_000, Some(1 << 30))] {
+        let (mut ledger, future) = create_ledger_with_future_ids(8 * HOUR_MS, count);
+        ledger.history_budget_bytes = budget_bytes;
+        (0..3).for_each(|_| fill_and_delete_history(&mut ledger));
+
+        ledger.restore_checkpoint();
+        ledger.now_ms = START_MS + 8 * HOUR_MS;
+        ledger.commit_batch(1);
+        ledger.assert_results(&future, Exists);
+        assert_eq!(ledger.store.take_counters().released_read_count, 0);
+
+        fill_and_delete_history(&mut ledger);
+        ledger.restore_checkpoint();
+        ledger.now_ms = START_MS + 8 * HOUR_MS;
+        ledger.assert_results(&future, IdOutOfWindow);
+    }
+}
+
+#[test]
+fn copied_future_ids_are_exported_once_and_answer_retries_after_further_resets() {
+    let (mut ledger, future) = create_ledger_with_future_ids(40 * HOUR_MS, 5_000);
+    let current = ledger.commit_batch(5_000);
+    ledger.commit_batches(10);
+    for hour_count in [0, 30, 41, 50] {
+        ledger.now_ms = START_MS + hour_count * HOUR_MS + 1_000;
+        ledger.commit_batch(1);
+        ledger.take_checkpoint();
+    }
+    assert!(ledger.store.count_resident_bytes() < 2 * SMALL_SIZE);
+    assert_eq!(ledger.export_transfers(1).unwrap().len(), 12 * 5_000 + 4);
+
+    ledger.restore_checkpoint();
+    ledger.assert_results(&future, Exists);
+    ledger.now_ms = START_MS + HOUR_MS;
+    ledger.assert_results(&current, Exists);
+}
+
+/// Known issue: these ids are released, so a checkpoint cannot copy them without the archive.
+#[test]
+#[should_panic(expected = "the deletion has not freed")]
+fn deletion_frees_the_ops_after_ids_that_are_more_than_two_days_ahead() {
+    fill_and_delete_history(&mut create_ledger_with_future_ids(3 * DAY_MS, 1).0);
+}
+
+#[test]
+fn checkpoint_applies_a_new_budget_without_a_batch() {
+    let mut ledger = TestLedger::new();
+    for _ in 0..20 {
+        ledger.commit_batches(1);
+        ledger.take_checkpoint();
+        ledger.now_ms += 5_000;
+    }
+    let mut context = ApplyContext::new(ledger.op, Timestamp(ledger.now_ms * 1_000_000));
+    (context.format, context.history_budget_bytes) = (ledger.format, Some(SMALL_SIZE as u64));
+
+    ledger.ledger.prepare_capture(&context);
+    ledger.take_checkpoint();
+
+    assert!(ledger.store.count_resident_bytes() < 2 * SMALL_SIZE);
+}
+
+/// Known issue: the reserve of a full disk assumes this.
+#[test]
+#[should_panic(expected = "the checkpoint exceeds its requests")]
+fn checkpoint_of_invalid_transfers_is_no_larger_than_their_requests() {
+    let (mut ledger, mut request_size) = (TestLedger::new(), 0);
+    for batch_index in 0..20_u128 {
+        let create_transfer = |index: u128| Transfer {
+            credit_account_id: 3,
+            ..build_transfer(START_MS, batch_index << 16 | index)
+        };
+        let transfers = Vec::from_iter((0..5_000).map(create_transfer));
+        request_size += fernhollow::wire::encode_transfers(&transfers).len();
+        ledger.create_transfers(&transfers);
+    }
+    ledger.take_checkpoint();
+    let size = ledger.store.count_stored_bytes();
+    assert!(size < request_size + SMALL_SIZE, "the checkpoint exceeds its requests: {size} bytes");
+}
