@@ -511,6 +511,26 @@ fn overload_pauses_and_shrinks_the_window() {
     assert_eq!(fixture.take_requests(), [(0, 2), (0, 3)]);
 }
 
+/// Known bug: equal requests of two runs of a memory image are equal messages, so only one executes.
+#[test]
+#[should_panic(expected = "both calls succeed with one execution")]
+fn clone_takes_no_reply_to_an_equal_request_of_the_original() {
+    let (mut fixture, _) = Fixture::with_requests(1, 8);
+    fixture.deliver_reply(1, 1);
+    let image = fixture.client.clone();
+    let call = fixture.submit_request(8);
+    let reply = fixture.create_reply(2);
+    fixture.deliver_from_entry_point(1, reply.clone());
+    let first_result = fixture.results.remove(&call).unwrap();
+    assert!(first_result.is_ok());
+
+    fixture.client = image;
+    let call = fixture.submit_request(8);
+    fixture.deliver_from_entry_point(1, reply);
+    let result = fixture.results.get(&call);
+    assert_ne!(result, Some(&first_result), "both calls succeed with one execution");
+}
+
 #[test]
 fn read_moves_between_replicas_unless_one_is_chosen() {
     let mut fixture = Fixture::new(ClientConfig::default(), 1);
