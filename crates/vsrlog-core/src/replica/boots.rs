@@ -71,6 +71,11 @@ impl BootRecord {
 }
 
 impl Replica {
+    /// Returns the latest admission of each replica that this one knows.
+    pub fn get_boot_records(&self) -> [BootRecord; MAX_REPLICA_COUNT] {
+        self.boots.get_records()
+    }
+
     /// Returns the checksum of this replica's [`BootRecord`]s, or zero if it has none.
     pub fn get_boots_checksum(&self) -> u64 {
         self.boots.checksum

@@ -17,26 +17,24 @@ use vsrlog_core::quorum::Membership;
 use vsrlog_core::types::{Checksum, OpNumber, ReplicaId, View};
 use vsrlog_core::{ProtocolConfig, ReplicaStatus};
 
-use self::node::{Input, Node, create_message};
+use self::node::{Input, Node, Packet, create_message};
 use super::options::{InvalidModelOptions, ModelOptions};
 use super::properties::{COMMITS_SURVIVE, ONE_ORDER, VIEW_STARTS_ONCE};
 use super::search::DescribeStep;
 
 /// Fields of a replica that count events and decide nothing here. `random` advances with every
 /// duplicate of a message, which would make the state space infinite.
-const IGNORED_FIELDS: [&str; 7] = [
+const IGNORED_FIELDS: [&str; 6] = [
     "random: ",
-    "heartbeats: HeartbeatSchedule { last_sent_at: ",
     "write_count: ",
     "attempt_count: ",
     "issued_tokens: ",
     "token_count: ",
     "is_record_changed: ",
 ];
-/// These decide only timing, repair transfers, the routes of large bodies and which of two concurrent boots counts,
-/// none of which the model has.
+/// These decide only timing, repair transfers and the routes of large bodies, none of which the model has.
 const IGNORED_STRUCTS: [&str; 7] = [
-    " boots: Boots {",
+    " heartbeats: HeartbeatSchedule {",
     " bodies: Bodies {",
     " body_receipts: BodyReceipts {",
     " flow_control: FlowControl {",
@@ -124,7 +122,7 @@ pub(super) struct RealModel {
     options: ModelOptions,
     membership: Membership,
     nodes: RwLock<Interner<InternedNode>>,
-    messages: RwLock<Interner<Message>>,
+    messages: RwLock<Interner<Packet>>,
     transitions: RwLock<HashMap<(u32, Input), Arc<Transition>>>,
 }
 
@@ -142,12 +140,13 @@ impl RealModel {
         Interner::intern_value(&self.nodes, InternedNode { node, status, checksums }, None)
     }
 
-    fn intern_message(&self, message: Message) -> (ReplicaId, u32) {
-        let log_head = match &message.payload {
+    fn intern_message(&self, message: impl Into<Packet>) -> (ReplicaId, u32) {
+        let packet: Packet = message.into();
+        let log_head = match &packet.message.payload {
             Payload::Prepare(_, entries) => Some(entries.get_head()),
             _ => None,
         };
-        (message.receiver, Interner::intern_value(&self.messages, message, log_head))
+        (packet.message.receiver, Interner::intern_value(&self.messages, packet, log_head))
     }
 
     fn get_transition(&self, node_index: u32, input: Input) -> Arc<Transition> {
@@ -164,7 +163,7 @@ impl RealModel {
         let transition = Arc::new(Transition {
             node,
             messages: output
-                .messages
+                .packets
                 .into_iter()
                 .map(|message| self.intern_message(message))
                 .collect(),
@@ -177,6 +176,18 @@ impl RealModel {
             .expect("no thread has panicked")
             .insert(key, Arc::clone(&transition));
         transition
+    }
+
+    fn remove_obsolete_packets(&self, cluster: &mut Cluster) {
+        let receivers: Vec<_> = (cluster.nodes.iter())
+            .map(|&index| Interner::get_value(&self.nodes, index))
+            .map(|it| (it.status.view, it.node.replica.get_boot_records()))
+            .collect();
+        let packets = self.messages.read().expect("no thread has panicked");
+        cluster.network.retain(|&(id, index)| {
+            let (view, records) = &receivers[id.to_index()];
+            !packets.values[index as usize].is_obsolete(*view, records)
+        });
     }
 
     /// Returns whether every log that a next view could select holds all committed entries.
@@ -250,6 +261,10 @@ impl Model for RealModel {
         next.network.dedup();
         next.request_count += u8::from(input == Input::Submit);
         next.fault_count += u8::from(!matches!(input, Input::Deliver(_) | Input::Submit));
+        // Only a fault lowers a view or a boot record.
+        if Some(next.fault_count) == self.options.max_fault_count {
+            self.remove_obsolete_packets(&mut next);
+        }
         if input == Input::RollBack {
             next.rolled_back = Some(id);
         } else if transition.is_verified || input == Input::Erase {
@@ -282,7 +297,8 @@ impl Model for RealModel {
 impl DescribeStep for RealModel {
     fn describe_step(&self, _: &Cluster, (id, input): Self::Action, _: &Cluster) -> String {
         let Input::Deliver(index) = input else { return format!("{id:?}: {input:?}") };
-        let Message { view, sender, payload, .. } = &*Interner::get_value(&self.messages, index);
+        let Message { view, sender, payload, .. } =
+            &Interner::get_value(&self.messages, index).message;
         format!("{id:?}: receives from {sender:?} in {view:?}: {payload:?}")
     }
 }

@@ -2,11 +2,13 @@
 //!
 //! Without time there are no complaints, retransmissions or repair transfers. The network replaces
 //! them: it never consumes a message, offers evidence of every view, and offers every synced log to
-//! every replica as a `Prepare`.
+//! every replica as a `Prepare`. A message for a quorum arrives right after its sender's boot records.
 
 use vsrlog_core::entry::{Body, Entry, EntryRange};
-use vsrlog_core::message::{BootRecord, CLIENT, Message, NoFields, Payload, Prepare, Register};
-use vsrlog_core::quorum::{INITIAL_VERSION, Membership};
+use vsrlog_core::message::{
+    BootRecord, CLIENT, Message, NoFields, Payload, Prepare, PrepareOk, Register, Standing,
+};
+use vsrlog_core::quorum::{INITIAL_VERSION, MAX_REPLICA_COUNT, Membership};
 use vsrlog_core::storage::{StoredState, WriteOperation};
 use vsrlog_core::types::{
     BootId, ClientAddress, ConnectionId, Instant, OpNumber, ReplicaId, Timestamp, View,
@@ -30,10 +32,38 @@ pub(in crate::model) enum Input {
     RollBack,
 }
 
+#[derive(Clone, Debug)]
+pub(super) struct Packet {
+    pub(super) message: Message,
+    /// The records of the sender, if `message` counts in a quorum.
+    boot_records: Option<[BootRecord; MAX_REPLICA_COUNT]>,
+}
+
+impl Packet {
+    /// Returns whether a boot that has reached `view` and `records` ignores the packet from now on.
+    pub(super) fn is_obsolete(
+        &self,
+        view: View,
+        records: &[BootRecord; MAX_REPLICA_COUNT],
+    ) -> bool {
+        let Some(own_records) = &self.boot_records else { return false };
+        let has_other_checksum =
+            own_records != records && !matches!(self.message.payload, Payload::DoViewChange(..));
+        own_records.iter().zip(records).all(|(own, other)| own <= other)
+            && (self.message.view < view || self.message.view == view && has_other_checksum)
+    }
+}
+
+impl From<Message> for Packet {
+    fn from(message: Message) -> Self {
+        Self { message, boot_records: None }
+    }
+}
+
 /// What a node does that others can observe.
 #[derive(Debug, Default)]
 pub(super) struct Output {
-    pub(super) messages: Vec<Message>,
+    pub(super) packets: Vec<Packet>,
     pub(super) started_view: Option<View>,
 }
 
@@ -56,21 +86,22 @@ pub(super) fn create_message(
     Message { epoch: membership.get_epoch(), view, sender, receiver, payload }
 }
 
-/// The model has no heartbeats to make the boot records equal, so it lets every message count at the receiver
-/// with `boot_id` and `checksum`.
-fn set_boot_fields(mut message: Message, boot_id: BootId, checksum: u64) -> Message {
-    match &mut message.payload {
-        Payload::RecoveryResponse(it) if it.boot_id == boot_id => {
-            it.record = BootRecord { view: message.view, number: u32::MAX, boot_id };
-        }
-        Payload::RecoveryResponse(it) => it.record = BootRecord::default(),
-        Payload::Recovery(it) => it.record = BootRecord::default(),
-        _ => {}
-    }
-    if let Some(field) = message.payload.find_boots_checksum_mut() {
-        *field = checksum;
-    }
-    message
+/// Returns a heartbeat that only spreads `boots`. The receiver of `message` adopts them, and then ignores it as
+/// the heartbeat of a replaced boot.
+fn create_boots_heartbeat(
+    membership: &Membership,
+    message: &Message,
+    boots: [BootRecord; MAX_REPLICA_COUNT],
+) -> Message {
+    let Payload::Heartbeat(mut heartbeat) =
+        create_heartbeat(membership, ReplicaId(0), ReplicaId(1)).payload
+    else {
+        unreachable!("the first message of a replica is a heartbeat")
+    };
+    (heartbeat.boots, heartbeat.boot_id) = (boots, BootId(u64::MAX));
+    heartbeat.standing = Standing::Verified;
+    let view = boots.iter().map(|record| record.view).max().unwrap_or_default();
+    create_message(membership, message.receiver, view, Payload::Heartbeat(heartbeat))
 }
 
 fn create_options(membership: &Membership, id: ReplicaId) -> ReplicaOptions {
@@ -120,19 +151,20 @@ impl Node {
         node
     }
 
-    /// Applies `input`. `get_message` resolves the index of a delivered message.
+    /// Applies `input`. `get_packet` resolves the index of a delivered message.
     pub(super) fn apply_input(
         &mut self,
         input: Input,
-        get_message: impl FnOnce(u32) -> Message,
+        get_packet: impl FnOnce(u32) -> Packet,
     ) -> Output {
         match input {
             Input::Deliver(index) => {
-                let message = set_boot_fields(
-                    get_message(index),
-                    self.options.boot_id,
-                    self.replica.get_boots_checksum(),
-                );
+                let Packet { message, boot_records } = get_packet(index);
+                if let Some(records) = boot_records {
+                    let heartbeat =
+                        create_boots_heartbeat(&self.options.membership, &message, records);
+                    self.replica.handle_replica_message(heartbeat);
+                }
                 self.replica.handle_replica_message(message);
             }
             Input::Submit => self.submit_registration(),
@@ -166,17 +198,33 @@ impl Node {
         self.replica.handle_client_message(client, Message { sender: CLIENT, ..message });
     }
 
+    fn create_packet(&self, mut message: Message) -> Option<Packet> {
+        let is_for_primary = message.receiver == self.options.membership.get_primary(message.view);
+        match &message.payload {
+            // It repeats an acknowledgement, which an admission may have invalidated.
+            Payload::Heartbeat(it) if is_for_primary && it.acknowledged_op > OpNumber(0) => {
+                let (op, boots_checksum) = (it.acknowledged_op, self.replica.get_boots_checksum());
+                message.payload = Payload::PrepareOk(PrepareOk { op, boots_checksum });
+            }
+            Payload::Heartbeat(_) | Payload::Prepare(..) => return None,
+            // Requests enter only at a primary. Each delivery of this would queue another copy.
+            Payload::Submissions(..) => return None,
+            _ => {}
+        }
+        let counts_in_quorum = message.payload.find_boots_checksum_mut().is_some()
+            || matches!(message.payload, Payload::DoViewChange(..));
+        let boot_records = counts_in_quorum.then(|| self.replica.get_boot_records());
+        Some(Packet { message, boot_records })
+    }
+
     /// Performs the writes and collects the messages. Nothing is read, applied or replied.
     fn drain_actions(&mut self) -> Output {
         let mut output = Output::default();
         while let Some(action) = self.replica.poll_action() {
             match action {
-                Action::SendToReplica(_, message) => match message.payload {
-                    Payload::Heartbeat(_) | Payload::Prepare(..) => {}
-                    // Requests enter only at a primary. Each delivery of this would queue another copy.
-                    Payload::Submissions(..) => {}
-                    _ => output.messages.push(set_boot_fields(message, BootId(0), 0)),
-                },
+                Action::SendToReplica(_, message) => {
+                    output.packets.extend(self.create_packet(message))
+                }
                 Action::Write(command) => {
                     if let WriteOperation::SaveState(state)
                     | WriteOperation::SaveMembership(_, state) = command.operation
@@ -205,8 +253,13 @@ impl Node {
         let membership = &self.options.membership;
         let log = EntryRange::new(self.entries.clone()).expect("a log is a hash chain");
         let payload = Payload::Prepare(Prepare::new(OpNumber(0), 0), log);
-        output.messages.extend(membership.iter_replicas().map(|receiver| {
-            create_message(membership, receiver, self.stored.head.view, payload.clone())
+        output.packets.extend(membership.iter_replicas().map(|receiver| {
+            Packet::from(create_message(
+                membership,
+                receiver,
+                self.stored.head.view,
+                payload.clone(),
+            ))
         }));
     }
 }
