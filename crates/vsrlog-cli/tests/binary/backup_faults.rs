@@ -419,3 +419,25 @@ fn restore_continues_after_a_lost_segment() {
     let directory = tempfile::tempdir().unwrap();
     expect_success(fixture.build_command("restore").arg(directory.path().join("restored")));
 }
+
+#[test]
+fn interrupted_update_of_the_configuration_is_no_damage() {
+    let mut cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    let backup = cluster.get_directory().join("backup");
+    let path = backup.join("cluster.toml");
+    expect_success(&mut cluster.build_backup_command(0, &backup));
+    let old_text = fs::read(&path).unwrap();
+    cluster.trim_log_early();
+    fs::remove_file(&path).unwrap();
+    fs::create_dir_all(path.join("child")).unwrap();
+    expect_error(&mut cluster.build_backup_command(0, &backup), "cluster.toml");
+    fs::remove_dir_all(&path).unwrap();
+    fs::write(&path, &old_text).unwrap();
+    let mut verify = build_url_command("backup verify", backup.to_str().unwrap());
+    expect_success(&mut verify);
+
+    expect_success(&mut cluster.build_backup_command(0, &backup));
+    fs::write(&path, &old_text).unwrap();
+    expect_error(&mut verify, "missing or damaged");
+}

@@ -100,3 +100,16 @@ fn verify_finds_planted_damage_and_neither_command_writes() {
     expect_error(&mut build_verify(), "No such file");
     assert!(!directory.exists());
 }
+
+#[test]
+fn staged_segment_of_the_saved_checkpoint_is_no_damage() {
+    let mut cluster = TestCluster::create(1);
+    cluster.trim_log_early();
+    let processes = cluster.start_replicas();
+    cluster.append_history("a", 1);
+    terminate_replica(&processes, 0);
+    let path =
+        cluster.config.replicas[0].data_directory.join(vsrlog_storage::format_history_file_name(0));
+    fs::rename(&path, path.with_extension("staged")).unwrap();
+    expect_success(&mut cluster.build_command("verify --replica 0"));
+}

@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use super::piece::Piece;
 use super::reader::History;
 use super::store::TieredStore;
 use crate::checkpoint::CheckpointError;
@@ -45,7 +46,7 @@ impl TieredStore {
             }
             let is_intact = match history.find_segment(number) {
                 Ok(None) => continue,
-                Ok(Some(entry)) => self.list_missing_pieces(entry.id, &mut drop)?.is_empty(),
+                Ok(Some(entry)) => self.read_piece(&Piece::cover_segment(entry.id))?.1.is_empty(),
                 Err(CheckpointError::Unavailable(_)) => false,
                 Err(error) => return Err(error),
             };

@@ -24,6 +24,8 @@ use crate::objects::{Location, ObjectStorage, WriterLock};
 use crate::{CONFIG_FILE_NAME, Config, ConfigError, Membership, ReplicaLocation};
 
 pub(super) const STATE_MACHINE_OBJECT_NAME: &str = "state-machine";
+/// Exists while the two files of the metadata may be older than the catalog.
+pub(super) const UPDATE_MARKER_NAME: &str = "metadata-update";
 /// The keys of `[protocol]` that only release 0.1.0 had.
 const REMOVED_PROTOCOL_KEYS: [&str; 2] = ["relays_in_zones", "light_load_ops_per_s"];
 
@@ -175,11 +177,21 @@ impl Repository {
             config: config.encode_file(&get_config_directory(&storage))?,
             state_machine: state_machine.to_text(),
         };
-        repository.catalog.metadata = Some(metadata.clone());
+        let previous = repository.catalog.metadata.replace(metadata.clone());
+        let needs_marker = !repository.catalog.checkpoints.is_empty()
+            && previous.is_none_or(|it| {
+                it.config != metadata.config || it.state_machine != metadata.state_machine
+            });
+        if needs_marker {
+            storage.write_object(UPDATE_MARKER_NAME, Default::default())?;
+        }
         // This also fails the condition of each catalog write that an earlier writer has yet to make.
         repository.save_catalog()?;
         storage.write_object(CONFIG_FILE_NAME, metadata.config.into())?;
         storage.write_object(STATE_MACHINE_OBJECT_NAME, metadata.state_machine.into())?;
+        if needs_marker || has_name(UPDATE_MARKER_NAME) {
+            storage.delete_objects(&[UPDATE_MARKER_NAME.to_owned()])?;
+        }
         Ok(repository)
     }
 

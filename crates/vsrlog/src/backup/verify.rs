@@ -10,7 +10,7 @@ use vsrlog_core::history_store::SegmentId;
 use vsrlog_core::types::OpNumber;
 
 use super::parallel::run_in_parallel;
-use super::repository::STATE_MACHINE_OBJECT_NAME;
+use super::repository::{STATE_MACHINE_OBJECT_NAME, UPDATE_MARKER_NAME};
 use super::sources::{find_segment_numbers, iter_segments_after};
 use super::{BackupError, Repository};
 use crate::CONFIG_FILE_NAME;
@@ -72,6 +72,9 @@ impl Repository {
             match expected {
                 None => unchecked_paths.push(get_path(name)),
                 Some(text) if self.has_text(name, text)? => {}
+                Some(_) if self.storage.read_object(UPDATE_MARKER_NAME)?.is_some() => {
+                    unchecked_paths.push(get_path(name))
+                }
                 Some(_) => damaged_names.push(name),
             }
         }
