@@ -69,6 +69,43 @@ fn moved_field_is_refused() {
 }
 
 #[test]
+fn field_that_becomes_an_entry_of_a_flattened_map_is_refused() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Renamed {
+        #[serde(default)]
+        hop_count: u64,
+        #[serde(flatten)]
+        labels: BTreeMap<String, u64>,
+    }
+    let labels: BTreeMap<_, _> = create_entries("ab");
+    let order = Order { hops: 500_u64, labels: labels.clone() };
+    assert_refused::<Renamed>(order.clone(), "no field `hops`");
+
+    // Earlier releases stored the fields as entries.
+    let mut entries = labels;
+    entries.insert("hops".to_owned(), 500);
+    assert_eq!(convert_value(order.clone()), Ok(entries.clone()));
+    assert_eq!(convert_value(entries), Ok(order));
+}
+
+#[test]
+fn reply_may_contain_the_deepest_request() {
+    let negate_filter = |filter, _| Filter::Not(Box::new(filter));
+    let filter = (0..127).fold(Filter::OneOf(Vec::new()), negate_filter);
+    assert!(is_accepted(&encode_input(&filter).unwrap()));
+    decode_output::<Vec<Option<Filter>>>(&encode_value(&[Some(filter)], vec![3]).unwrap()).unwrap();
+}
+
+/// An open bug: an appended field cannot be told from an inserted one, which shifts the stored values.
+#[test]
+#[should_panic(expected = "a tuple of 3 fields has only 2")]
+fn appended_tuple_field_with_a_default_is_accepted() {
+    #[derive(PartialEq, Serialize, Deserialize)]
+    struct Extended(u32, u64, #[serde(default)] u64);
+    convert_value::<Extended>((1, 5)).unwrap();
+}
+
+#[test]
 fn converted_number_is_refused() {
     let stored = Tagged::Account(Terms { limit: 123_456_789 });
     assert_refused::<Tagged<Terms<f32>>>(stored, "in `limit`");

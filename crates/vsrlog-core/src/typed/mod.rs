@@ -16,7 +16,7 @@ use crate::checkpoint::{Checkpoint, CheckpointError, Snapshot, capture_value};
 use crate::client::Execution;
 use crate::state_machine::{ApplyContext, RequestValidator, StateMachine};
 use crate::value::{
-    decode_second_format, decode_untrusted, decode_value, encode_message,
+    decode_reply, decode_second_format, decode_untrusted, decode_value, encode_message,
     encode_second_format_reply,
 };
 
@@ -107,7 +107,7 @@ pub fn decode_output<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T,
     let describe_cause =
         |cause| format!("the client cannot decode a {}: {cause}", type_name::<T>());
     let (message, execution) = match postcard::take_from_bytes::<Outcome<()>>(bytes) {
-        Ok((Outcome::Encoded, bytes)) => match decode_value(bytes) {
+        Ok((Outcome::Encoded, bytes)) => match decode_reply(bytes) {
             Ok(value) => return Ok(value),
             Err(error) => (describe_cause(error.to_string()), Execution::Executed),
         },

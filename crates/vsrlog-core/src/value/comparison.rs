@@ -89,6 +89,10 @@ impl<'a> Comparison<'a> {
             }
             (Node::Map(keys, values), Node::Map(restored_keys, restored_values)) => {
                 let indexes = self.match_keys(&keys, &restored_keys, (stored, restored))?;
+                let is_merged = self
+                    .encoding
+                    .find_collection(restored)
+                    .is_some_and(|it| it.kind == CollectionKind::MergedMap);
                 let mut added_values: Vec<_> = restored_values.iter().copied().map(Some).collect();
                 indexes.iter().flatten().for_each(|&index| added_values[index] = None);
                 for ((key, value), index) in keys.into_iter().zip(values).zip(indexes) {
@@ -96,7 +100,12 @@ impl<'a> Comparison<'a> {
                         Node::String(name) => Some(name),
                         _ => None,
                     };
-                    if let Some(index) = index {
+                    // A flattened map takes every field that the struct lacks.
+                    if let Some(index) = index
+                        && (!is_merged
+                            || !self.stored.is_merged_field(key)
+                            || self.restored.is_merged_field(restored_keys[index]))
+                    {
                         self.check_value(key, restored_keys[index])?;
                         self.check_child(name, (value, restored_values[index]))?;
                         continue;

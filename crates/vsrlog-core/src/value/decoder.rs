@@ -243,7 +243,7 @@ impl<'de> Decoder<'de> {
             },
             tag::F32 => visitor.visit_f32(f32::from_le_bytes(self.take_array()?)),
             tag::F64 => visitor.visit_f64(f64::from_le_bytes(self.take_array()?)),
-            tag::STRING => visitor.visit_borrowed_str(self.take_string()?),
+            tag::STRING | tag::FIELD_NAME => visitor.visit_borrowed_str(self.take_string()?),
             tag::BYTE_STRING => visitor.visit_borrowed_bytes(self.take_sized()?),
             tag::NONE => visitor.visit_none(),
             tag::SOME => self.decode_nested(|decoder| visitor.visit_some(decoder)),

@@ -66,6 +66,10 @@ impl<'a> Document<'a> {
         matches!(position, Position::Offset(offset) if self.bytes[offset] == tag::SET)
     }
 
+    pub(super) fn is_merged_field(&self, position: Position<'_>) -> bool {
+        matches!(position, Position::Offset(offset) if self.bytes[offset] == tag::FIELD_NAME)
+    }
+
     /// `position` is offset 0, or comes from an earlier result.
     pub(super) fn read_node(&mut self, position: Position<'a>) -> Result<Node<'a>, ValueError> {
         match position {
@@ -84,7 +88,7 @@ impl<'a> Document<'a> {
             tag::UNSIGNED | tag::NEGATIVE => Node::Scalar(tag, decoder.take_varint()?),
             tag::F32 => create_float(f32::from_le_bytes(decoder.take_array()?).into()),
             tag::F64 => create_float(f64::from_le_bytes(decoder.take_array()?)),
-            tag::STRING => Node::String(decoder.take_string()?),
+            tag::STRING | tag::FIELD_NAME => Node::String(decoder.take_string()?),
             tag::BYTE_STRING | tag::BYTE_SEQUENCE => Node::Bytes(decoder.take_sized()?),
             tag::SOME => Node::Some(self.skip_value(decoder)?),
             tag::UNIT_VARIANT => Node::Variant(self.take_name(decoder)?, None),

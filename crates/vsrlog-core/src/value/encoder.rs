@@ -422,9 +422,13 @@ impl ser::SerializeMap for CompoundEncoder<'_> {
         self.encode_part(|| 1, key)?;
         self.path_component = 0;
         // The key of a field or an internal tag is a `str`, and that of a collection is a reference.
-        if let Some(trace) = &mut self.encoder.trace
-            && type_name::<T>() == type_name::<str>()
-        {
+        if type_name::<T>() != type_name::<str>() {
+            return Ok(());
+        }
+        if self.encoder.set_encoding == SetEncoding::Tagged {
+            self.encoder.bytes[offset] = tag::FIELD_NAME;
+        }
+        if let Some(trace) = &mut self.encoder.trace {
             trace.record_field_name(self.start, offset);
             self.path_component = hash_bytes(&self.encoder.bytes[offset..]);
         }

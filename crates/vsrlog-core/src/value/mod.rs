@@ -58,6 +58,8 @@ struct Limits {
 impl Limits {
     const NONE: Self = Self { max_depth: usize::MAX, max_decoded_bytes: usize::MAX };
     const MESSAGE: Self = Self { max_depth: MAX_INPUT_DEPTH, ..Self::NONE };
+    /// A reply may contain a request that has the maximum depth.
+    const REPLY: Self = Self { max_depth: 2 * MAX_INPUT_DEPTH, ..Self::NONE };
 
     fn compute_for_input(bytes: &[u8]) -> Self {
         let expanded_bytes = bytes.len().saturating_mul(MAX_EXPANSION_FACTOR);
@@ -92,13 +94,15 @@ mod tag {
     pub(super) const END: u8 = 18;
     /// A set whose elements have fields or variants. Their declaration order determines its order.
     pub(super) const SET: u8 = 19;
+    /// A string that is the name of a field among the keys of a map, as with `flatten`.
+    pub(super) const FIELD_NAME: u8 = 20;
 }
 
 /// How a set whose elements have fields or variants is written.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum SetEncoding {
     Tagged,
-    /// As in the second format.
+    /// As in the second format, which also lacks [`tag::FIELD_NAME`].
     Sequence,
 }
 
@@ -164,7 +168,7 @@ pub(crate) fn encode_message<T: Serialize + DeserializeOwned>(
 ) -> Result<Vec<u8>, ValueError> {
     let start = prefix.len();
     let bytes = encode_value(value, prefix)?;
-    let mut decoder = Decoder::with_limits(&bytes[start..], Limits::MESSAGE);
+    let mut decoder = Decoder::with_limits(&bytes[start..], Limits::REPLY);
     if let Ok(decoded) = decoder.decode_exactly() {
         check_round_trip(value, &bytes[start..], &decoded, &decoder.trace)?;
     }
@@ -216,9 +220,14 @@ fn create_mismatch_error() -> ValueError {
     )
 }
 
-/// Decodes all of `bytes`, which a replica has sent or admitted to the log.
+/// Decodes all of `bytes`, which a replica has admitted to the log.
 pub fn decode_value<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, ValueError> {
     decode_losslessly(bytes, Limits::MESSAGE).map(|(value, _)| value)
+}
+
+/// Decodes all of `bytes`, which a replica has sent.
+pub(crate) fn decode_reply<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, ValueError> {
+    decode_losslessly(bytes, Limits::REPLY).map(|(value, _)| value)
 }
 
 /// Decodes all of `bytes`, which come from a client, in bounded memory.
