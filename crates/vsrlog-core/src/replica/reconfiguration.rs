@@ -78,7 +78,7 @@ impl Replica {
     }
 
     /// Returns the verified linked replicas, this one included, that satisfy `predicate`.
-    fn select_verified(&self, predicate: impl Fn(&Heartbeat) -> bool) -> ReplicaSet {
+    pub(super) fn select_verified(&self, predicate: impl Fn(&Heartbeat) -> bool) -> ReplicaSet {
         let own_heartbeat = self.describe_self();
         (self.peers.iter_linked().chain([(self.id, &own_heartbeat)]))
             .filter(|(_, it)| it.standing == Standing::Verified && predicate(it))

@@ -25,6 +25,16 @@ impl Replica {
     ) -> OperatorResult {
         self.check_can_change(epoch)?;
         let next = self.create_membership_with_tolerance(tolerance)?;
+        let previous = self
+            .membership
+            .find_rollback_tolerance()
+            .map_or(DEFAULT_ROLLBACK_TOLERANCE, usize::from);
+        let required_count = next.get_tolerance_change_quorum(previous, tolerance.into());
+        let live_count = next.compute_weight(self.select_verified(|it| !it.is_disk_stalled).iter());
+        if live_count < required_count {
+            let voters = next.get_voters().iter().collect();
+            return Err(ChangeRefusal::NoLiveQuorum { voters, live_count, required_count }.into());
+        }
         self.queue_membership(next);
         Ok(OperatorReply::ChangeMembership)
     }

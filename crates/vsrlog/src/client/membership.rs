@@ -3,12 +3,13 @@
 //! Each states a goal, and proposes the next membership until a quorum confirms one that meets it.
 //! A call may therefore be repeated after any error, and concurrent ones do not undo each other.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use vsrlog_core::client::{CallError, Execution};
 use vsrlog_core::operator::{ChangeRefusal, MembershipChange, OperatorCommand, OperatorError};
 use vsrlog_core::quorum::{Member, MemberRole, Membership};
-use vsrlog_core::types::ReplicaId;
+use vsrlog_core::types::{ReplicaId, ReplicaSet};
 use vsrlog_core::{ReplicaStatus, WaitReason};
 
 use super::{Client, ClientError};
@@ -123,14 +124,58 @@ impl Client {
     }
 
     /// Stores the number of disks that may be silently rolled back at the same time, which replaces
-    /// [`ProtocolConfig::rollback_tolerance`](crate::ProtocolConfig) on every replica.
+    /// [`ProtocolConfig::rollback_tolerance`](crate::ProtocolConfig) on every replica. A higher value needs so many
+    /// voters that `tolerance` rollbacks cannot undo it.
     pub async fn set_rollback_tolerance(&self, tolerance: u8) -> Result<Membership, ClientError> {
-        self.repeat_command(|membership| {
-            let command =
-                OperatorCommand::SetRollbackTolerance { epoch: membership.get_epoch(), tolerance };
-            Ok((membership.find_rollback_tolerance() != Some(tolerance)).then_some(command))
-        })
-        .await
+        let deadline = Instant::now() + self.timeout;
+        // An equal value may be from a call that ended before enough voters had synced it.
+        let previous = (self.get_membership().await?.find_rollback_tolerance())
+            .filter(|&it| it != tolerance)
+            .map_or(crate::ProtocolConfig::default().rollback_tolerance, usize::from);
+        let membership = self
+            .repeat_command(|membership| {
+                let command = OperatorCommand::SetRollbackTolerance {
+                    epoch: membership.get_epoch(),
+                    tolerance,
+                };
+                Ok((membership.find_rollback_tolerance() != Some(tolerance)).then_some(command))
+            })
+            .await?;
+        let required_count = membership.get_tolerance_change_quorum(previous, tolerance.into());
+        self.wait_until_epoch_synced(&membership, required_count, deadline).await?;
+        Ok(membership)
+    }
+
+    /// Waits until voters with a weight of `required_count` have synced an entry of the epoch of `membership`.
+    async fn wait_until_epoch_synced(
+        &self,
+        membership: &Membership,
+        required_count: usize,
+        deadline: Instant,
+    ) -> Result<(), ClientError> {
+        let client = self.with_timeout(STATUS_TIMEOUT);
+        // The first head in that epoch that each voter has reported.
+        let (mut epoch_ops, mut synced) = (BTreeMap::new(), ReplicaSet::default());
+        loop {
+            for id in ReplicaSet(membership.get_electorate().0 & !synced.0).iter() {
+                if membership.compute_weight(synced.iter()) < required_count
+                    && let Ok(status) = client.get_status(id).await
+                    && status.head.epoch >= membership.get_epoch()
+                    && status.synced_op >= *epoch_ops.entry(id).or_insert(status.head.op)
+                {
+                    synced.insert(id);
+                }
+            }
+            let live_count = membership.compute_weight(synced.iter());
+            if live_count >= required_count {
+                return Ok(());
+            } else if Instant::now() >= deadline {
+                let voters = membership.get_voters().iter().collect();
+                let refusal = ChangeRefusal::NoLiveQuorum { voters, live_count, required_count };
+                return Err(ClientError::Operator(refusal.into()).into_unknown_outcome());
+            }
+            self.sleep_for(RETRY_INTERVAL).await;
+        }
     }
 
     /// Waits, without a time limit, until the member `id` is [ready](ReplicaStatus::is_ready), or has the
