@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use vsrlog::backup::{
-    BackupOptions, BackupVerification, Repository, create_backup, prune_backups_for,
+    BackupError, BackupOptions, BackupVerification, Repository, create_backup, prune_backups_for,
     restore_backup_with_archive,
 };
 use vsrlog::{Client, Config, OpNumber, ReplicaId, Role, StateMachine, View};
@@ -88,7 +88,7 @@ pub struct RestoreArguments {
     /// Put the whole history in the data directories, although the old cluster had an archive.
     #[arg(long, conflicts_with = "archive")]
     no_archive: bool,
-    /// Restore although a log that awaits an import is damaged. What only that log has is lost.
+    /// Omit the damaged segments of the history, and a damaged log that awaits an import.
     #[arg(long)]
     allow_history_loss: bool,
 }
@@ -118,16 +118,28 @@ pub(crate) fn run_restore<S: StateMachine>(arguments: &RestoreArguments) -> anyh
         (layout.to_locations(Some(repository.list_locations()?))?, to_op.map(OpNumber));
     let archive = archive.to_config()?.or(previous.archive).filter(|_| !no_archive);
     let (config, head) =
-        restore_backup_with_archive(&repository, last_op, directory, &locations, archive)?;
+        restore_backup_with_archive(&repository, last_op, directory, &locations, archive)
+            .map_err(explain_lost_segment)?;
     let cluster_id = repository.get_cluster_id();
     let (gaps, head) = (format_gaps(&repository.list_gaps()), format_head(&head));
     writeln!(std::io::stdout(), "{gaps}Restored cluster {cluster_id} up to {head}")?;
     print_new_cluster(directory, &config)
 }
 
-/// Progress is shown only on a terminal, so that a scheduled backup prints only its result.
-fn install_progress_logger() {
-    let level = if std::io::stderr().is_terminal() { "info" } else { "off" };
+pub(crate) fn explain_lost_segment(error: BackupError) -> anyhow::Error {
+    match error {
+        BackupError::DamagedSegment { .. } => {
+            anyhow::anyhow!(
+                "{error}; --allow-history-loss omits it, unless a replica needs it to start"
+            )
+        }
+        error => error.into(),
+    }
+}
+
+/// Progress is shown only on a terminal, so that a scheduled backup prints only its result and warnings.
+pub(crate) fn install_progress_logger() {
+    let level = if std::io::stderr().is_terminal() { "info" } else { "warn" };
     install_logger(&format!("{CLIENT_LOG_FILTER},vsrlog::backup={level}"));
 }
 

@@ -12,6 +12,7 @@ use vsrlog::{ReplicaId, StateMachine};
 
 use crate::address_probe::probe_address;
 use crate::arguments::ConfigArguments;
+use crate::backup::{explain_lost_segment, install_progress_logger};
 use crate::init::{LayoutArguments, print_new_cluster};
 use crate::output::{create_header, format_head, format_list, format_table};
 
@@ -31,6 +32,9 @@ pub struct Arguments {
     /// be lost.
     #[arg(long, value_name = "OP")]
     accept_loss_after_op: Option<u64>,
+    /// Omit the segments of the history that neither a directory nor the archive has intact.
+    #[arg(long)]
+    allow_history_loss: bool,
     /// How long to wait for answers from the old cluster.
     #[arg(long, value_name = "MS", default_value_t = 5_000, value_parser = clap::value_parser!(u32).range(1..))]
     timeout_ms: u32,
@@ -43,7 +47,7 @@ pub(crate) fn run_command<S: StateMachine>(arguments: &Arguments) -> anyhow::Res
     let timeout = Duration::from_millis(arguments.timeout_ms.into());
     let configured = config.iter_replicas().map(|(id, it)| (id, it.address.clone())).collect();
     check_replicas_are_stopped(&configured, timeout)?;
-    let survivors = Survivors::read_directories(&config, &arguments.data_directories)?
+    let mut survivors = Survivors::read_directories(&config, &arguments.data_directories)?
         .with_state_machine::<S>();
     check_replicas_are_stopped(&(&survivors.list_member_addresses() - &configured), timeout)?;
     let locations = arguments.layout.to_locations(Some(survivors.list_locations()))?;
@@ -53,7 +57,12 @@ pub(crate) fn run_command<S: StateMachine>(arguments: &Arguments) -> anyhow::Res
         !survivors.may_lose_requests() || arguments.accept_loss_after_op == Some(op.0),
         "nothing was created; add further data directories, or pass --accept-loss-after-op {op}"
     );
-    let new_config = survivors.create_cluster(&arguments.directory, &locations)?;
+    if arguments.allow_history_loss {
+        survivors = survivors.with_history_loss_allowed();
+    }
+    install_progress_logger();
+    let new_config =
+        survivors.create_cluster(&arguments.directory, &locations).map_err(explain_lost_segment)?;
     print_new_cluster(&arguments.directory, &new_config)
 }
 

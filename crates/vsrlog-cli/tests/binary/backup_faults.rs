@@ -406,9 +406,7 @@ fn backup_continues_after_a_lost_segment() {
     expect_success(fixture.build_create().arg("--offline"));
 }
 
-/// A known issue: the state, the log and the other segments are intact, and cannot be restored.
 #[test]
-#[should_panic(expected = "segment 000000000000 of the history is missing or damaged")]
 fn restore_continues_after_a_lost_segment() {
     let store = TestStore::create_in_directory();
     let fixture = BackupFixture::start_cluster(&store);
@@ -417,7 +415,39 @@ fn restore_continues_after_a_lost_segment() {
     fixture.back_up_record("last");
     store.delete_object(store.list_objects("history").first_key_value().unwrap().0);
     let directory = tempfile::tempdir().unwrap();
-    expect_success(fixture.build_command("restore").arg(directory.path().join("restored")));
+    let error = "segment 000000000000 of the history is missing or damaged";
+    expect_error(fixture.build_command("restore").arg(directory.path().join("restored")), error);
+
+    let restored =
+        TestCluster::create_with(1, fixture.build_command("restore").arg("--allow-history-loss"));
+    let _processes = restored.start_replicas();
+    let op = restored.append_record("new");
+    restored.run_client(&format!("trim --before-op {op}"));
+    assert_eq!(restored.run_client("tail"), "new\n");
+}
+
+#[test]
+fn archive_without_the_old_objects_does_not_get_the_only_copy_of_a_restored_history() {
+    let directory = tempfile::tempdir().unwrap();
+    let [archive, backup] = ["archive", "backup"].map(|name| directory.path().join(name));
+    let cluster = TestCluster::create_with_archive(1, archive.to_str().unwrap());
+    let processes = cluster.start_replicas();
+    let expected = cluster.append_history("a", 1);
+    expect_success(&mut cluster.build_backup_command(0, &backup));
+    drop(processes);
+
+    // An unmount, and then a mount, each hide what the directory had.
+    let clear_archive = || {
+        fs::remove_dir_all(&archive).unwrap();
+        fs::create_dir(&archive).unwrap();
+    };
+    clear_archive();
+    let restored =
+        TestCluster::create_with(1, &mut build_url_command("restore", backup.to_str().unwrap()));
+    clear_archive();
+    let _processes = restored.start_replicas();
+    restored.check_records(&expected);
+    restored.wait_until_archived();
 }
 
 #[test]

@@ -39,7 +39,7 @@ impl Repository {
         Self { required_op_reader: Some(S::read_last_required_op), ..self }
     }
 
-    /// Lets a restore omit a required log up to its last damaged piece. Whatever only those ops have is lost.
+    /// Lets a restore omit a required log up to its last damaged piece, and the segments without an intact copy.
     pub fn with_history_loss_allowed(self) -> Self {
         Self { allows_history_loss: true, ..self }
     }

@@ -21,7 +21,7 @@ use super::parallel::run_in_parallel;
 use super::sources::{find_segment_numbers, iter_segments_after, open_checkpoint};
 use super::{BackupError, Progress, Repository, RestoreRange, create_storage_error};
 use crate::create::create_cluster_with;
-use crate::objects::SegmentObjects;
+use crate::objects::{Location, SegmentObjects};
 use crate::{ArchiveConfig, Config, ReplicaLocation};
 
 /// Creates a cluster in `directory`, like [`create_cluster`](crate::create_cluster), with the state and the
@@ -48,7 +48,10 @@ pub fn restore_backup_with_archive(
     locations: &[ReplicaLocation],
     archive: Option<ArchiveConfig>,
 ) -> Result<(Config, LogHead), BackupError> {
-    let previous = Config { archive, ..repository.load_config()? };
+    let stored = repository.load_config()?;
+    let inherits_archive =
+        archive.as_ref().map(|it| &it.url) == stored.archive.as_ref().map(|it| &it.url);
+    let previous = Config { archive, ..stored };
     let (ranges, chunks) = (repository.list_ranges(), repository.contents.to_reader());
     let (gaps, state_machine) = (repository.load_op_gaps()?, repository.read_state_machine_name()?);
     let head_op = repository.catalog.find_head().unwrap_or_default().op;
@@ -66,7 +69,15 @@ pub fn restore_backup_with_archive(
         let pieces = repository.catalog.get_pieces_after(trimmed_op).iter();
         let ops = trimmed_op + 1..=op;
         let log = pieces.filter_map(|it| repository.read_entries(it, ops.clone()).transpose());
-        let state = State { state_machine, checkpoint, chunks: chunks.clone(), log, common_op };
+        let state = State {
+            state_machine,
+            checkpoint,
+            chunks: chunks.clone(),
+            log,
+            common_op,
+            inherits_archive,
+            allows_history_loss: repository.allows_history_loss,
+        };
         state.create_cluster(&previous, directory.as_ref(), locations, &roles)
     };
     let result = use_last_intact(repository, &usable, |&checkpoint| {
@@ -81,6 +92,9 @@ pub fn restore_backup_with_archive(
                 return Err(BackupError::RequiredLogDamaged {
                     last_op: gaps.to_original_op(trimmed_op),
                 });
+            }
+            if trimmed_op > start_op {
+                tracing::warn!("the new cluster lacks the required log up to op {trimmed_op}");
             }
             return create_cluster(checkpoint, trimmed_op);
         }
@@ -132,7 +146,7 @@ fn find_trimmed_op(
                 size += entries.compute_encoded_size() as u64;
             }
             Ok(_) | Err(BackupError::Checkpoint(CheckpointError::Unavailable(_))) => {
-                tracing::warn!("the log up to op {op} is damaged, so the new log starts after it");
+                tracing::info!("the log up to op {op} is damaged, so the new log starts after it");
                 break;
             }
             Err(error) => return Err(error),
@@ -178,6 +192,10 @@ pub(super) struct State<Log> {
     pub(super) log: Log,
     /// The last op that is certain to be in the previous cluster's history. Later entries get new ops.
     pub(super) common_op: OpNumber,
+    /// Whether the archive's URL is that of the previous cluster.
+    pub(super) inherits_archive: bool,
+    /// Whether to omit the segments without an intact copy, unless a replica needs them to start.
+    pub(super) allows_history_loss: bool,
 }
 
 impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<Log> {
@@ -195,7 +213,11 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<Log> {
             config.storage = previous.storage.clone();
             config.network = previous.network.clone();
             config.archive = previous.archive.clone();
-            let archive = SegmentObjects::open_archive(config)?;
+            let mut archive = SegmentObjects::open_archive(config)?;
+            archive.as_ref().map(|archive| archive.storage.create_directory()).transpose()?;
+            if self.inherits_archive && may_be_unmounted(previous)? {
+                archive = None;
+            }
             let result = self.write_directories(config, roles, archive.as_ref());
             if let (Err(_), Some(archive)) = (&result, archive) {
                 // The error that caused the removal is the one to report.
@@ -212,10 +234,11 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<Log> {
         roles: &[MemberRole],
         archive: Option<&Arc<SegmentObjects>>,
     ) -> Result<LogHead, BackupError> {
-        let Self { state_machine, checkpoint, chunks, log, common_op } = self;
+        let Self { state_machine, checkpoint, chunks, log, common_op, allows_history_loss, .. } =
+            self;
         let mut targets = Targets::open(config, state_machine)?;
         let progress = Progress::new();
-        targets.copy_checkpoint(&chunks, &checkpoint, archive, &progress)?;
+        targets.copy_checkpoint(&chunks, &checkpoint, archive, allows_history_loss, &progress)?;
         let mut rebase = Rebase::new(chunks, checkpoint, common_op, rand::random())?;
         let mut log = log.peekable();
         let first = log.peek().and_then(|entries| Some(*entries.as_ref().ok()?[0].get_header()));
@@ -259,6 +282,14 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<Log> {
     }
 }
 
+/// Returns whether the archive of `config` is a directory without any object of that cluster. It may be an empty
+/// mount point, so it must not get the only copy of a segment.
+fn may_be_unmounted(config: &Config) -> Result<bool, BackupError> {
+    let Some(archive) = SegmentObjects::open_archive(config)? else { return Ok(false) };
+    Ok(matches!(archive.storage.get_location(), Location::Directory(_))
+        && archive.storage.list_children(&config.cluster_id.to_string())?.is_empty())
+}
+
 /// The data directories of the new cluster.
 struct Targets<'a>(Vec<(Storage, &'a Path)>);
 
@@ -287,6 +318,7 @@ impl<'a> Targets<'a> {
         source: &Arc<dyn ChunkStore>,
         descriptor: &CheckpointDescriptor,
         archive: Option<&Arc<SegmentObjects>>,
+        allows_history_loss: bool,
         progress: &Progress,
     ) -> Result<(), BackupError> {
         let open_store = |(it, _): &(Storage, _)| {
@@ -297,17 +329,24 @@ impl<'a> Targets<'a> {
             )
         };
         let stores = self.0.iter().map(open_store).collect::<Result<Vec<_>, _>>()?;
-        archive.map(|archive| archive.storage.create_directory()).transpose()?;
         let checkpoint = open_checkpoint(Arc::clone(source), descriptor)?;
         let chunks: BTreeSet<_> = checkpoint.get_manifest().iter_chunks().collect();
         let history = checkpoint.get_history();
-        let first_local_number = match archive {
-            Some(_) => find_segment_numbers(&checkpoint.get_resident_history())?.start,
-            None => 0,
-        };
+        let first_resident_number = find_segment_numbers(&checkpoint.get_resident_history())?.start;
+        let first_local_number = archive.map_or(0, |_| first_resident_number);
         let ids = chunks.into_iter().map(Ok).chain(iter_segments_after(&history, None)?);
         run_in_parallel(ids, |id| {
-            let content = source.read_chunk(id)?;
+            let content = match source.read_chunk(id).map_err(BackupError::from) {
+                Err(BackupError::DamagedSegment { number })
+                    if allows_history_loss && number < first_resident_number =>
+                {
+                    tracing::warn!(
+                        "segment {number:012x} has no intact copy, so the new cluster lacks it"
+                    );
+                    return Ok(());
+                }
+                content => content?,
+            };
             progress.record_bytes(id.size);
             if let (Some(id), Some(archive)) = (SegmentId::from_chunk_id(id), archive) {
                 archive.write_verified(id, &content)?;

@@ -51,6 +51,7 @@ pub struct Survivors {
     /// Those of later epochs that the logs propose. They may have been committed.
     proposed_memberships: Vec<Membership>,
     required_op_reader: Option<RequiredOpReader>,
+    allows_history_loss: bool,
 }
 
 impl Survivors {
@@ -116,6 +117,7 @@ impl Survivors {
             membership,
             proposed_memberships,
             required_op_reader: None,
+            allows_history_loss: false,
         })
     }
 
@@ -123,6 +125,11 @@ impl Survivors {
     /// [requires](StateMachine::read_last_required_op) it.
     pub fn with_state_machine<S: StateMachine>(self) -> Self {
         Self { required_op_reader: Some(S::read_last_required_op), ..self }
+    }
+
+    /// Lets a new cluster omit the segments of the history that have no intact copy.
+    pub fn with_history_loss_allowed(self) -> Self {
+        Self { allows_history_loss: true, ..self }
     }
 
     /// Returns what each directory holds.
@@ -185,8 +192,15 @@ impl Survivors {
         for &checkpoint in self.log.checkpoints.iter().rev() {
             let mut create_cluster = |trimmed_op| {
                 let log = self.log.read_entries(&mut sources, trimmed_op);
-                let state =
-                    State { state_machine, checkpoint, chunks: chunks.clone(), log, common_op };
+                let state = State {
+                    state_machine,
+                    checkpoint,
+                    chunks: chunks.clone(),
+                    log,
+                    common_op,
+                    inherits_archive: true,
+                    allows_history_loss: self.allows_history_loss,
+                };
                 state.create_cluster(&self.config, directory.as_ref(), locations, &roles)
             };
             let trimmed_op = self.log.get_trimmed_op();
