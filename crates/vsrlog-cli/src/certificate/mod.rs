@@ -178,7 +178,8 @@ fn load_authority(config: &Config) -> anyhow::Result<CertificateAuthority> {
 }
 
 /// Returns each certificate on this machine and the path of its key: those of the configuration, and
-/// others from the same authorities in the authority's directory, where `issue` puts them.
+/// others from the same authorities in the authority's directory, where `issue` puts them. It omits
+/// those of removed replicas, which a rotation must not renew.
 fn find_certificate_files(config: &Config) -> anyhow::Result<Vec<(PathBuf, PathBuf)>> {
     let replicas = config.iter_replicas().map(|(_, replica)| (&replica.certificate, &replica.key));
     let others = [
@@ -189,8 +190,14 @@ fn find_certificate_files(config: &Config) -> anyhow::Result<Vec<(PathBuf, PathB
     let mut files: Vec<_> = configured.map(|(path, key)| (path.clone(), key.clone())).collect();
 
     let authorities = Certificate::load_all(&config.authority_certificate)?;
+    let is_removed = |identity: &Identity| {
+        let Identity::Replica(id) = identity else { return false };
+        // An entry without an address only fills a gap in the ids.
+        (config.replicas.get(id.to_index()))
+            .is_some_and(|it| it.is_removed && !it.address.is_empty())
+    };
     let is_issued_here = |certificate: &Certificate| {
-        certificate.identity.is_some()
+        certificate.identity.as_ref().is_some_and(|identity| !is_removed(identity))
             && authorities.iter().any(|authority| authority.subject == certificate.issuer)
     };
     let directory = config.authority_certificate.with_file_name("");

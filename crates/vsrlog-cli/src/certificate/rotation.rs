@@ -6,6 +6,7 @@
 //! first connect to each replica in a way that succeeds only if it has those files.
 
 use std::io::Write;
+use std::path::Path;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
@@ -31,8 +32,15 @@ pub struct ProbeArguments {
 pub(super) fn add_authority(config: &Config) -> anyhow::Result<()> {
     let (path, key_path) = (&config.authority_certificate, &config.authority_key);
     let authorities = Certificate::load_all(path)?;
+    // The new key is stored before its certificate, so that a repetition can finish the command.
+    let new_key_path = key_path.with_added_extension("new");
+    if let [old] = &authorities[..] {
+        let new = CertificateAuthority::generate()?.to_pem();
+        replace_file(&new_key_path, &new.private_key_pem, KEY_MODE)?;
+        replace_file(path, old.to_pem() + &new.certificate_pem, CERTIFICATE_MODE)?;
+    }
     ensure!(
-        authorities.len() == 1,
+        CertificateAuthority::load(path, &new_key_path).is_ok(),
         "{} has {} authorities; end the previous rotation with `certificate remove-old-authority`",
         path.display(),
         authorities.len()
@@ -40,19 +48,23 @@ pub(super) fn add_authority(config: &Config) -> anyhow::Result<()> {
     // A lost key is one reason for a rotation.
     if key_path.exists() {
         let suffix = format!("retired-{}", UNIX_EPOCH.elapsed().unwrap_or_default().as_millis());
-        let key = std::fs::read(key_path)
-            .with_context(|| format!("cannot read {}", key_path.display()))?;
-        replace_file(&key_path.with_added_extension(suffix), key, KEY_MODE)?;
+        copy_key(key_path, &key_path.with_added_extension(suffix))?;
     }
-    // After a crash between these writes, `remove-old-authority` removes the certificate without a key.
-    let new = CertificateAuthority::generate()?.to_pem();
-    replace_file(path, authorities[0].to_pem() + &new.certificate_pem, CERTIFICATE_MODE)?;
-    replace_file(key_path, &new.private_key_pem, KEY_MODE)?;
+    // Unlike a rename, this keeps the owner and the mode of `key_path`.
+    copy_key(&new_key_path, key_path)?;
+    std::fs::remove_file(&new_key_path)
+        .with_context(|| format!("cannot delete {}", new_key_path.display()))?;
     Ok(writeln!(
         std::io::stdout(),
         "Added an authority. Copy {} to every replica and client, then run `certificate renew`.",
         path.display()
     )?)
+}
+
+fn copy_key(source_path: &Path, target_path: &Path) -> anyhow::Result<()> {
+    let key = std::fs::read(source_path)
+        .with_context(|| format!("cannot read {}", source_path.display()))?;
+    replace_file(target_path, key, KEY_MODE)
 }
 
 /// During a rotation, fails unless every replica accepts a certificate from `authority`.
@@ -74,7 +86,17 @@ pub(super) fn check_authority_is_trusted(
 pub(super) fn remove_old_authority(arguments: &ProbeArguments) -> anyhow::Result<()> {
     let config = arguments.client.config.load_config()?;
     let (path, authority) = (&config.authority_certificate, load_authority(&config)?);
-    ensure!(Certificate::load_all(path)?.len() > 1, "{} has only one authority", path.display());
+    let [_, .., newest] = &Certificate::load_all(path)?[..] else {
+        bail!("{} has only one authority", path.display());
+    };
+    ensure!(
+        newest.to_pem() == authority.get_certificate_pem(),
+        "{} is the key of an old authority, not of the last one in {}; copy the new key here, \
+         repeat an interrupted `certificate add-authority`, or delete the last authority from the \
+         file and start the rotation again",
+        config.authority_key.display(),
+        path.display()
+    );
     for (certificate_path, _) in find_certificate_files(&config)? {
         ensure!(
             Certificate::load_all(&certificate_path)?[0].issuer

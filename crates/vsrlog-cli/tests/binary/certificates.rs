@@ -215,3 +215,47 @@ fn authority_rotates_without_a_restart_and_refuses_a_premature_step() {
     cluster.wait_until_ready(&processes, 3);
     assert_eq!(cluster.run_client("tail --replica 1"), "a\n");
 }
+
+#[test]
+fn add_authority_can_be_repeated_after_a_failed_write_of_the_key() {
+    let mut cluster = TestCluster::create(1);
+    let key_directory = cluster.get_directory().join("keys");
+    cluster.edit_config(|config| config.authority_key = key_directory.join("authority.key"));
+    expect_error(&mut cluster.build_command("certificate add-authority"), "cannot write");
+    fs::create_dir(key_directory).unwrap();
+    run_command(&cluster, "certificate add-authority");
+}
+
+#[test]
+fn interrupted_rotation_never_removes_the_new_authority() {
+    let cluster = TestCluster::create(1);
+    let (path, key_path) = (&cluster.config.authority_certificate, &cluster.config.authority_key);
+    let old_key = fs::read(key_path).unwrap();
+    run_command(&cluster, "certificate add-authority");
+    let new_pem = Certificate::load_all(path).unwrap()[1].to_pem();
+    // This is the state before the last step of the command.
+    fs::rename(key_path, key_path.with_added_extension("new")).unwrap();
+    fs::write(key_path, old_key).unwrap();
+
+    let mut removal = cluster.build_command("certificate remove-old-authority --force");
+    expect_error(&mut removal, "is the key of an old authority");
+    run_command(&cluster, "certificate add-authority");
+    run_command(&cluster, "certificate renew --force");
+    expect_success(&mut removal);
+    assert_eq!(fs::read_to_string(path).unwrap(), new_pem);
+}
+
+#[test]
+fn rotation_locks_out_a_removed_replica() {
+    let mut cluster = TestCluster::create(3);
+    cluster.edit_config(|config| config.replicas[2].is_removed = true);
+    for step in ["add-authority", "renew --force", "remove-old-authority --force"] {
+        run_command(&cluster, &format!("certificate {step}"));
+    }
+    let authority = Certificate::load_all(&cluster.config.authority_certificate).unwrap().remove(0);
+    let is_trusted = |index| {
+        let path = cluster.get_directory().join(format!("certificates/replica-{index}.pem"));
+        Certificate::load_all(path).unwrap()[0].issuer == authority.subject
+    };
+    assert_eq!([0, 1, 2].map(is_trusted), [true, true, false]);
+}

@@ -1,10 +1,12 @@
 //! Prepares the configuration and the certificate of a replica that is added to a running cluster.
 
 use std::path::Path;
+use std::time::UNIX_EPOCH;
+use std::{fs, io};
 
 use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Member, Membership};
 use vsrlog_core::types::{Epoch, ReplicaId, ReplicaSet};
-use vsrlog_transport::{CertificateAuthority, Identity};
+use vsrlog_transport::{CertificateAuthority, CertificateError, Identity};
 
 use super::{Config, ConfigError, ReplicaConfig};
 use crate::{CreateError, ReplicaLocation};
@@ -15,7 +17,8 @@ impl Config {
     /// [`Client::add_standby`](crate::Client::add_standby).
     ///
     /// An entry with that address is reused, so the call can be repeated. Otherwise the id is a new
-    /// one, or, after 15 replicas, the lowest one that `membership` has freed.
+    /// one, or, after 15 replicas, the lowest one that `membership` has freed. Such an id gets a new
+    /// key if the authority's key is on this machine.
     pub fn add_replica(
         &mut self,
         location: ReplicaLocation,
@@ -51,10 +54,21 @@ impl Config {
         config.validate()?;
         let (id, ReplicaConfig { certificate, key, .. }) =
             (ReplicaId(index as u8), &config.replicas[index]);
-        if !certificate.exists() {
-            CertificateAuthority::load(&config.authority_certificate, &config.authority_key)?
-                .issue_certificate(&Identity::Replica(id))?
-                .save(certificate, key)?;
+        let owns_key = is_free(&index)
+            && config.iter_replicas().all(|(other_id, other)| other_id == id || other.key != *key);
+        // An interrupted call leaves a key with a missing or empty certificate.
+        let is_issued = fs::metadata(certificate).is_ok_and(|metadata| metadata.len() > 0);
+        let is_id_reused = (self.replicas.get(index))
+            .is_some_and(|it| it.is_removed || it.address != config.replicas[index].address);
+        if !is_issued || (owns_key && is_id_reused && config.authority_key.exists()) {
+            let issued =
+                CertificateAuthority::load(&config.authority_certificate, &config.authority_key)?
+                    .issue_certificate(&Identity::Replica(id))?;
+            if owns_key {
+                retire_file(certificate)?;
+                retire_file(key)?;
+            }
+            issued.save(certificate, key)?;
         }
         *self = config;
         Ok(id)
@@ -104,5 +118,17 @@ impl Config {
         self.replicas.resize(self.replicas.len().max(index + 1), unused);
         self.replicas[index].is_removed = false;
         &mut self.replicas[index]
+    }
+}
+
+/// Renames the file at `path` to `PATH.retired-TIME`, if it exists.
+fn retire_file(path: &Path) -> Result<(), CertificateError> {
+    let suffix = format!("retired-{}", UNIX_EPOCH.elapsed().unwrap_or_default().as_millis());
+    let retired_path = path.with_added_extension(suffix);
+    match fs::rename(path, &retired_path) {
+        Err(source) if source.kind() != io::ErrorKind::NotFound => {
+            Err(CertificateError::Write { path: retired_path, source })
+        }
+        _ => Ok(()),
     }
 }

@@ -17,6 +17,7 @@ mod handover;
 mod history;
 mod local_reads;
 mod membership;
+mod new_replica_certificates;
 mod plain_log;
 mod positions;
 mod read_network;

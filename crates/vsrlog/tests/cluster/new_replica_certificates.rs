@@ -1,0 +1,49 @@
+//! The key and the certificate that `Config::add_replica` gives to a new replica.
+
+use std::fs;
+
+use vsrlog::certificates::Credentials;
+use vsrlog::testing::TestCluster;
+use vsrlog::{Config, ReplicaConfig, ReplicaLocation};
+
+use crate::fixture::RequestCounter;
+
+/// Adds a replica at `port` to `config`, checks its files, and returns its entry and its key.
+fn add_replica(
+    cluster: &TestCluster<RequestCounter>,
+    config: &mut Config,
+    port: u16,
+) -> (ReplicaConfig, Vec<u8>) {
+    let membership = cluster.get_replica(vsrlog::ReplicaId(0)).get_status().membership;
+    let location = ReplicaLocation::new(format!("127.0.0.1:{port}"), 0);
+    let id = config.add_replica(location, &membership, cluster.get_directory()).unwrap();
+    let replica = config.replicas[id.to_index()].clone();
+    Credentials::load(&config.authority_certificate, &replica.certificate, &replica.key).unwrap();
+    let key = fs::read(&replica.key).unwrap();
+    (replica, key)
+}
+
+#[test]
+fn interrupted_issue_of_a_certificate_is_repeated() {
+    let cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let add_to_copy = || add_replica(&cluster, &mut cluster.get_config().clone(), 1);
+    let (replica, key) = add_to_copy();
+    assert_eq!(add_to_copy().1, key, "complete files are kept");
+    fs::remove_file(&replica.certificate).unwrap();
+    add_to_copy();
+    fs::write(&replica.certificate, "").unwrap();
+    add_to_copy();
+}
+
+#[test]
+fn reused_id_gets_a_new_key_once() {
+    let cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let mut config = cluster.get_config().clone();
+    let removed: Vec<_> = (1..15).map(|port| add_replica(&cluster, &mut config, port)).collect();
+    config.replicas[1..].iter_mut().for_each(|replica| replica.is_removed = true);
+
+    let (replica, key) = add_replica(&cluster, &mut config, 15);
+    assert_eq!(replica.key, removed[0].0.key);
+    assert!(key != removed[0].1, "the new replica has the removed replica's key");
+    assert_eq!(add_replica(&cluster, &mut config, 15).1, key);
+}
