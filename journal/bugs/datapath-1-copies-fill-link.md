@@ -14,5 +14,10 @@ attempts across a timeout. `tail` and `export` continue after a timeout with ans
 **Test.** `subscription_receives_a_batch_that_takes_longer_than_its_timeout`,
 `read_is_not_repeated_while_its_replica_reports_progress`.
 
-**Cost.** Two rejection reasons on the wire, and a timer task for each stale read. A replica that fails during a slow answer
-is left after 2 s instead of 0.4 s. A replica whose own link is slow delays one answer in full, and is then avoided.
+**A failed attempt.** With only the periodic reports, and a change of the replica after each slow answer, one `tail` got 33% of
+2 Mbit/s. The first report waited in the link's queue behind the answer, and each new connection overflowed that queue. So a report
+also precedes each large answer, and a client changes its replica for slowness at most every 30 s.
+
+**Cost.** Two rejection reasons on the wire, 128 bytes for each large answer, and a timer task for each stale read. A poll leaves a
+replica that fails during its answer after up to 5 s instead of 0.4 s. A replica whose own link is slow delays at least one answer in
+full before it is avoided.

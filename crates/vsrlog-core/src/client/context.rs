@@ -32,8 +32,8 @@ pub(super) struct Context {
     pub(super) router: Router,
     pub(super) actions: VecDeque<ClientAction>,
     pub(super) pending_count: usize,
-    /// By replica: when its last `AnswerInTransit` expires.
-    pub(super) transit_expiry_times: [Instant; MAX_REPLICA_COUNT],
+    /// By replica: when it last reported unacknowledged answers.
+    pub(super) transit_report_times: [Option<Instant>; MAX_REPLICA_COUNT],
     pending_bytes: usize,
     random: RandomSource,
 }
@@ -53,7 +53,7 @@ impl Context {
             rng,
             actions: VecDeque::new(),
             pending_count: 0,
-            transit_expiry_times: [Instant(0); MAX_REPLICA_COUNT],
+            transit_report_times: [None; MAX_REPLICA_COUNT],
             pending_bytes: 0,
             random,
         }

@@ -27,7 +27,7 @@ use bytes::Bytes;
 
 use self::context::{Call, Context};
 pub use self::error::{CallError, Execution};
-use self::queries::{PROGRESS_TIMEOUT, QueryKind, QueryQueue};
+use self::queries::{QueryKind, QueryQueue};
 pub use self::random::RandomSource;
 use self::requests::RequestPipeline;
 pub use self::topology::Topology;
@@ -392,17 +392,18 @@ impl Client {
                 RejectionReason::DataDamaged => {
                     self.complete_query(rejection.id, Err(CallError::DataDamaged));
                 }
-                RejectionReason::ReadUnavailable
-                | RejectionReason::OpNotReached
-                | RejectionReason::ReadRunning => {
-                    for queue in &mut self.queries {
-                        queue.handle_rejection(context, &rejection, message.sender);
+                RejectionReason::AnswerInTransit if rejection.id == 0 => {
+                    let index = message.sender.to_index();
+                    if let Some(report_time) = context.transit_report_times.get_mut(index) {
+                        *report_time = Some(now);
                     }
                 }
-                RejectionReason::AnswerInTransit => {
-                    let index = message.sender.to_index();
-                    if let Some(expiry_time) = context.transit_expiry_times.get_mut(index) {
-                        *expiry_time = now + PROGRESS_TIMEOUT;
+                RejectionReason::ReadUnavailable
+                | RejectionReason::OpNotReached
+                | RejectionReason::ReadRunning
+                | RejectionReason::AnswerInTransit => {
+                    for queue in &mut self.queries {
+                        queue.handle_rejection(context, &rejection, message.sender);
                     }
                 }
                 RejectionReason::NotPermitted => self.requests.refuse_waiting_calls(context),

@@ -26,6 +26,9 @@ use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 const SURVEY_RETRY_COUNT: u32 = 2;
 /// A report of progress is valid for this long. A replica repeats it every 100 ms.
 pub(super) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same for an answer that has been announced. Its burst can overflow a queue, and the reports then wait
+/// for the retransmissions. The transport closes a dead connection earlier.
+pub(super) const ANNOUNCED_ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Reports are ignored for an older read, whose answer may have been lost among those of others. It is the
 /// time that 1 MiB takes at the lowest rate that the transport accepts.
 const MAX_PROGRESS_DURATION: Duration = Duration::from_secs(320);
@@ -49,11 +52,6 @@ impl QueryKind {
     }
 }
 
-fn has_answers_in_transit(context: &Context, replica: ReplicaId) -> bool {
-    context.router.is_connected(replica)
-        && context.now < context.transit_expiry_times[replica.to_index()]
-}
-
 #[derive(Clone, Debug)]
 struct Query {
     /// The `read_id` or `query_id` of every attempt.
@@ -64,8 +62,8 @@ struct Query {
     receiver: Option<ReplicaId>,
     /// The replicas that have an attempt and have not rejected it.
     pending_receivers: ReplicaSet,
-    /// The sender of the last `ReadRunning`, and when that expires.
-    running_job: Option<(ReplicaId, Instant)>,
+    /// The sender, the reason and the time of the last report that named this query.
+    last_report: Option<(ReplicaId, RejectionReason, Instant)>,
     /// The time of the first attempt, or of the first one after a connection has changed.
     start_time: Instant,
     retry_time: Instant,
@@ -128,16 +126,27 @@ impl Query {
         {
             return None;
         }
-        match self.running_job {
-            Some((replica, expiry_time))
-                if context.now < expiry_time && self.pending_receivers.contains(replica) =>
-            {
-                Some((replica, RejectionReason::ReadRunning))
-            }
-            _ => (self.pending_receivers.iter())
-                .find(|&replica| has_answers_in_transit(context, replica))
-                .map(|replica| (replica, RejectionReason::AnswerInTransit)),
-        }
+        let is_recent =
+            |time: Option<Instant>, timeout| time.is_some_and(|it| context.now - it < timeout);
+        let get_transit_time =
+            |replica: ReplicaId| context.transit_report_times[replica.to_index()];
+        let own_report = self.last_report.filter(|&(replica, reason, time)| match reason {
+            RejectionReason::ReadRunning => is_recent(Some(time), PROGRESS_TIMEOUT),
+            _ => is_recent(get_transit_time(replica).max(Some(time)), ANNOUNCED_ANSWER_TIMEOUT),
+        });
+        own_report.map(|(replica, reason, _)| (replica, reason)).or_else(|| {
+            let mut receivers =
+                self.pending_receivers.iter().filter(|&it| context.router.is_connected(it));
+            let replica =
+                receivers.find(|&it| is_recent(get_transit_time(it), PROGRESS_TIMEOUT))?;
+            Some((replica, RejectionReason::AnswerInTransit))
+        })
+    }
+
+    /// Records that `replica` will not answer the attempts that it has been sent.
+    fn remove_receiver(&mut self, replica: ReplicaId) {
+        self.pending_receivers.remove(replica);
+        self.last_report.take_if(|(sender, ..)| *sender == replica);
     }
 
     fn handle_retry_timeout(&mut self, context: &mut Context, target: ReadTarget) {
@@ -278,7 +287,7 @@ impl QueryQueue {
         self.earliest_retry_time = self.in_flight.values().map(|query| query.retry_time).min();
     }
 
-    /// Handles `ReadUnavailable`, `OpNotReached` and `ReadRunning`.
+    /// Handles `ReadUnavailable`, `OpNotReached` and the reports of progress.
     pub(super) fn handle_rejection(
         &mut self,
         context: &mut Context,
@@ -290,12 +299,11 @@ impl QueryQueue {
         if !query.pending_receivers.iter().any(|replica| replica == sender) {
             return;
         }
-        if rejection.reason == RejectionReason::ReadRunning {
-            query.running_job = Some((sender, context.now + PROGRESS_TIMEOUT));
+        if let RejectionReason::ReadRunning | RejectionReason::AnswerInTransit = rejection.reason {
+            query.last_report = Some((sender, rejection.reason, context.now));
             return;
         }
-        query.pending_receivers.remove(sender);
-        query.running_job.take_if(|(replica, _)| *replica == sender);
+        query.remove_receiver(sender);
         if query.kind.is_poll() {
             let (execution, last_rejection) = (Execution::NotExecuted, Some(rejection.reason));
             self.complete_call(context, id, Err(CallError::Timeout { execution, last_rejection }));
@@ -308,7 +316,7 @@ impl QueryQueue {
 
     /// Resends the queries whose last attempt went to `receiver` or nowhere.
     pub(super) fn resend_queries(&mut self, context: &mut Context, receiver: ReplicaId) {
-        self.in_flight.values_mut().for_each(|query| query.pending_receivers.remove(receiver));
+        self.in_flight.values_mut().for_each(|query| query.remove_receiver(receiver));
         self.restart_queries(context, |query, _| query.receiver.is_none_or(|it| it == receiver));
     }
 
@@ -368,7 +376,7 @@ impl QueryQueue {
                 call,
                 receiver: None,
                 pending_receivers: ReplicaSet::default(),
-                running_job: None,
+                last_report: None,
                 start_time: context.now,
                 retry_time,
                 retry_count: 0,

@@ -1,5 +1,6 @@
 use std::collections::BTreeMap;
 
+use super::queries::{ANNOUNCED_ANSWER_TIMEOUT, PROGRESS_TIMEOUT};
 use super::*;
 use crate::message::{self, CLIENT, EntryPoints, Registered, Rejection, ViewNotice};
 use crate::session::RequestChain;
@@ -576,10 +577,15 @@ fn linearizable_read_that_expired_in_a_queue_is_repeated() {
 #[test]
 fn read_is_not_repeated_while_its_replica_reports_progress() {
     let cases = [
-        (RejectionReason::AnswerInTransit, CALL_TIMEOUT * 3 / 4),
-        (RejectionReason::ReadRunning, CALL_TIMEOUT / 2),
+        (RejectionReason::AnswerInTransit, false, CALL_TIMEOUT * 3 / 4),
+        (
+            RejectionReason::AnswerInTransit,
+            true,
+            CALL_TIMEOUT * 3 / 4 + ANNOUNCED_ANSWER_TIMEOUT - PROGRESS_TIMEOUT,
+        ),
+        (RejectionReason::ReadRunning, true, CALL_TIMEOUT / 2),
     ];
-    for (reason, expected_delay) in cases {
+    for (reason, names_read, expected_delay) in cases {
         let mut fixture = Fixture::new(ClientConfig::default(), 1);
         fixture.start_read(ReadTarget::Any);
         let Some((_, Payload::Read(message::Read { read_id }, _))) = fixture.sent.pop() else {
@@ -587,7 +593,7 @@ fn read_is_not_repeated_while_its_replica_reports_progress() {
         };
         while fixture.sent.is_empty() {
             if fixture.now - Instant(0) < CALL_TIMEOUT * 3 / 4 {
-                fixture.deliver_rejection(1, reason, read_id);
+                fixture.deliver_rejection(1, reason, if names_read { read_id } else { 0 });
             }
             fixture.advance_to_deadline();
         }

@@ -200,8 +200,8 @@ pub enum RejectionReason {
     DiskFull = 13,
     /// [`Read`] or [`StaleRead`]: its job has not finished. This refuses nothing: wait for the answer.
     ReadRunning = 14,
-    /// Any read: the client has not yet received an answer that was sent, behind which the connection's other
-    /// answers are queued. This refuses nothing: wait for them.
+    /// Any read: its answer follows, and is large. With the id zero: the connection has unacknowledged answers,
+    /// behind which any other is queued. This refuses nothing: wait for them.
     AnswerInTransit = 15,
 }
 

@@ -15,6 +15,9 @@ const SUSPICION_DURATION: Duration = Duration::from_secs(5);
 /// sequence of polls only a fraction of its time.
 const AVOIDANCE_FACTOR: u32 = 8;
 const MAX_AVOIDANCE_DURATION: Duration = Duration::from_secs(120);
+/// A slow transfer makes the client try another replica at most this often. Usually the client's own link is
+/// the slow one, and each connection that starts to send first overflows its queue.
+const MIN_TRANSFER_SWITCH_INTERVAL: Duration = Duration::from_secs(30);
 
 /// What the client knows of the cluster at one time.
 #[derive(Clone, Copy)]
@@ -32,8 +35,12 @@ pub(super) struct ClusterState {
 
 #[derive(Default)]
 struct State {
-    /// When each replica last failed a poll, and for how long it had delayed that.
-    failures: BTreeMap<ReplicaId, (Instant, Duration)>,
+    /// When each replica last failed a poll.
+    failure_times: BTreeMap<ReplicaId, Instant>,
+    /// Until when each replica gets no first attempt.
+    avoidance_end_times: BTreeMap<ReplicaId, Instant>,
+    /// When a replica was last avoided for a slow transfer.
+    transfer_switch_time: Option<Instant>,
     attempt_timeout: Duration,
 }
 
@@ -48,12 +55,9 @@ impl PollRouter {
         cluster: &ClusterState,
         preferred: ReplicaId,
     ) -> Option<ReplicaId> {
-        let state = self.lock_state();
+        let (state, now) = (self.lock_state(), Instant::now());
         cluster.members.iter().min_by_key(|&replica| {
-            let is_avoided = state.failures.get(&replica).is_some_and(|&(time, delay)| {
-                let duration = delay.saturating_mul(AVOIDANCE_FACTOR);
-                time.elapsed() < duration.clamp(SUSPICION_DURATION, MAX_AVOIDANCE_DURATION)
-            });
+            let is_avoided = state.avoidance_end_times.get(&replica).is_some_and(|&it| now < it);
             let is_remote = Some(replica) != cluster.local_replica;
             (
                 !cluster.reachable.contains(replica),
@@ -75,14 +79,27 @@ impl PollRouter {
     ) -> Option<ReplicaId> {
         let state = self.lock_state();
         candidates.min_by_key(|&replica| {
-            let failure = state.failures.get(&replica);
-            let is_suspected = failure.is_some_and(|(time, _)| time.elapsed() < SUSPICION_DURATION);
+            let failure_time = state.failure_times.get(&replica);
+            let is_suspected = failure_time.is_some_and(|time| time.elapsed() < SUSPICION_DURATION);
             (!cluster.reachable.contains(replica), is_suspected, replica <= previous)
         })
     }
 
     pub(super) fn record_failure(&self, replica: ReplicaId, delay: Duration) {
-        self.lock_state().failures.insert(replica, (Instant::now(), delay));
+        let (mut state, now) = (self.lock_state(), Instant::now());
+        let duration = (delay.saturating_mul(AVOIDANCE_FACTOR))
+            .clamp(SUSPICION_DURATION, MAX_AVOIDANCE_DURATION);
+        state.failure_times.insert(replica, now);
+        let end_time = state.avoidance_end_times.entry(replica).or_insert(now);
+        *end_time = (now + duration).max(*end_time);
+    }
+
+    pub(super) fn record_slow_transfer(&self, replica: ReplicaId) {
+        let (mut state, now) = (self.lock_state(), Instant::now());
+        if state.transfer_switch_time.is_none_or(|it| now - it >= MIN_TRANSFER_SWITCH_INTERVAL) {
+            state.transfer_switch_time = Some(now);
+            state.avoidance_end_times.insert(replica, now + MAX_AVOIDANCE_DURATION);
+        }
     }
 
     /// Adapts the attempt timeout to a reply. If it `is_late`, a further attempt was started in vain.

@@ -312,8 +312,11 @@ impl Poller {
         let (mut progress, mut is_reply_expected) = (None, false);
         for (&replica, attempt) in attempts.iter().filter(|it| !wait.trimmed.contains_key(it.0)) {
             let (duration, report) = (attempt.start_time.elapsed(), attempt.call.find_progress());
-            if duration >= MIN_ATTEMPT_TIMEOUT {
-                self.get_driver().poll_router.record_failure(replica, duration);
+            let router = &self.get_driver().poll_router;
+            match report {
+                _ if duration < MIN_ATTEMPT_TIMEOUT => {}
+                Some(RejectionReason::AnswerInTransit) => router.record_slow_transfer(replica),
+                _ => router.record_failure(replica, duration),
             }
             progress = progress.or(report);
             is_reply_expected |= match report {

@@ -12,6 +12,8 @@ use super::read_progress::{ReadProgress, ReadStage};
 
 /// Smaller answers are not counted. All that a client can have in flight are below the limit.
 const MIN_COUNTED_BYTES: usize = 1 << 10;
+/// A report precedes a larger answer, because a later one would wait behind it in the queue of a slow link.
+const MIN_ANNOUNCED_BYTES: usize = 16 << 10;
 
 /// Reaches a client through memory or the network.
 #[derive(Clone)]
@@ -59,12 +61,20 @@ impl ClientOutput {
                 self.read_progress.begin_stage(connection, reply.read_id, ReadStage::Transfer);
             // The answer to an earlier attempt is in transit.
             let Some(stage) = stage else { return };
-            if let Some(charge) = self.answer_budget.try_charge(connection, size) {
-                return self.transport.queue_answer(connection, message, (charge, stage), pending);
+            let Message { epoch, view, sender, receiver, .. } = message;
+            let mut queue_notice = |reason| {
+                let notice = Rejection { reason, session: SessionId(0), id: reply.read_id };
+                let payload = Payload::Rejection(notice);
+                let message = Message { epoch, view, sender, receiver, payload };
+                self.transport.queue_for_client(connection, message, pending);
+            };
+            let Some(charge) = self.answer_budget.try_charge(connection, size) else {
+                return queue_notice(RejectionReason::ReadUnavailable);
+            };
+            if size >= MIN_ANNOUNCED_BYTES {
+                queue_notice(RejectionReason::AnswerInTransit);
             }
-            let (reason, id) = (RejectionReason::ReadUnavailable, reply.read_id);
-            let payload = Payload::Rejection(Rejection { reason, session: SessionId(0), id });
-            self.transport.queue_for_client(connection, Message { payload, ..message }, pending);
+            self.transport.queue_answer(connection, message, (charge, stage), pending);
         } else {
             self.transport.queue_for_client(connection, message, pending);
         }

@@ -54,20 +54,19 @@ impl ReadProgress {
     /// Returns a report for each job, and one for all answers of a connection.
     pub(super) fn list_reports(&self) -> Vec<(ConnectionId, Rejection)> {
         let now = Instant::now();
-        let mut keys: Vec<_> = (self.lock_start_times().iter())
+        let keys: Vec<_> = (self.lock_start_times().iter())
             .filter_map(|(&key, &start_time)| (start_time + MIN_REPORTED_AGE <= now).then_some(key))
             .collect();
-        keys.dedup_by_key(|&mut (connection, stage, read_id)| {
-            (connection, (stage == ReadStage::Job).then_some(read_id))
-        });
-        let create_report = |(connection, stage, id)| {
-            let reason = match stage {
-                ReadStage::Job => RejectionReason::ReadRunning,
-                ReadStage::Transfer => RejectionReason::AnswerInTransit,
+        let create_report = |(connection, stage, read_id)| {
+            let (reason, id) = match stage {
+                ReadStage::Job => (RejectionReason::ReadRunning, read_id),
+                ReadStage::Transfer => (RejectionReason::AnswerInTransit, 0),
             };
             (connection, Rejection { reason, session: SessionId(0), id })
         };
-        keys.into_iter().map(create_report).collect()
+        let mut reports: Vec<_> = keys.into_iter().map(create_report).collect();
+        reports.dedup();
+        reports
     }
 
     fn lock_start_times(&self) -> MutexGuard<'_, BTreeMap<StageKey, Instant>> {
