@@ -16,7 +16,8 @@ attempts across a timeout. `tail` and `export` continue after a timeout with ans
 
 **A failed attempt.** With only the periodic reports, and a change of the replica after each slow answer, one `tail` got 33% of
 2 Mbit/s. The first report waited in the link's queue behind the answer, and each new connection overflowed that queue. So a report
-also precedes each large answer, and a client changes its replica for slowness at most every 30 s.
+also precedes each large answer, and a client changes its replica for slowness at most every 30 s. A lost report
+blocks the later ones, so the transport also tells the client of arriving data.
 
 **Cost.** Two rejection reasons on the wire, 128 bytes for each large answer, and a timer task for each stale read. A poll leaves a
 replica that fails during its answer after up to 5 s instead of 0.4 s. A replica whose own link is slow delays at least one answer in

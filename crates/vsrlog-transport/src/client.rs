@@ -75,6 +75,8 @@ impl ClientTransportConfig {
 pub enum ClientEvent {
     /// Messages from a replica.
     Messages(ReplicaId, MessageBatch),
+    /// Data from the replica is arriving, and has not yet completed a message. It repeats while that lasts.
+    DataArriving(ReplicaId),
     /// The name of the cluster's state machine. This precedes each `Connected`.
     Identified(StateMachineName),
     /// The replica accepted a new connection. Messages sent earlier may have been dropped.
@@ -234,6 +236,7 @@ impl ClientTransport {
                     sink(ClientEvent::Identified(state_machine));
                     ClientEvent::Connected(to_replica(link))
                 }
+                LinkEvent::DataArriving => ClientEvent::DataArriving(to_replica(link)),
                 LinkEvent::Refused(..) => return,
                 LinkEvent::Disconnected(error) => {
                     ClientEvent::Disconnected(to_replica(link), error)

@@ -25,6 +25,8 @@ pub(crate) enum LinkEvent<'a> {
     /// A replica at this address dialed, and is not the right process. The event belongs to no link.
     Refused(SocketAddr, ConnectionError),
     Messages(ClientIdentity, MessageBatch),
+    /// A client receives data that has not yet completed a message.
+    DataArriving,
 }
 
 /// What a replica says about itself in its greeting.

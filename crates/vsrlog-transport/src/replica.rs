@@ -463,6 +463,7 @@ fn create_owner(
         let replica = ReplicaId(link as u8);
         match event {
             LinkEvent::Messages(_, batch) => sink(ReplicaEvent::ReplicaMessages(replica, batch)),
+            LinkEvent::DataArriving => {}
             LinkEvent::Refused(address, error) => {
                 sink(ReplicaEvent::ReplicaRefused(address, error))
             }
@@ -501,6 +502,7 @@ fn convert_client_event(connection: ConnectionId, event: LinkEvent<'_>) -> Repli
             let address = ClientAddress { connection, identity: peer.to_client_identity() };
             ReplicaEvent::ClientConnected(address, peer.clone())
         }
+        LinkEvent::DataArriving => unreachable!("only the profile `ClientDialer` reports it"),
         LinkEvent::Disconnected(_) => ReplicaEvent::ClientDisconnected(connection),
         LinkEvent::Refused(address, error) => ReplicaEvent::ReplicaRefused(address, error),
     }

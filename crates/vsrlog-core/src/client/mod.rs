@@ -393,10 +393,7 @@ impl Client {
                     self.complete_query(rejection.id, Err(CallError::DataDamaged));
                 }
                 RejectionReason::AnswerInTransit if rejection.id == 0 => {
-                    let index = message.sender.to_index();
-                    if let Some(report_time) = context.transit_report_times.get_mut(index) {
-                        *report_time = Some(now);
-                    }
+                    self.handle_data_in_transit(now, message.sender);
                 }
                 RejectionReason::ReadUnavailable
                 | RejectionReason::OpNotReached
@@ -414,6 +411,13 @@ impl Client {
             _ => {}
         }
         self.follow_router();
+    }
+
+    /// Handles a sign that data from `replica` is in transit, behind which any answer is queued.
+    pub fn handle_data_in_transit(&mut self, now: Instant, replica: ReplicaId) {
+        if let Some(report_time) = self.context.transit_report_times.get_mut(replica.to_index()) {
+            *report_time = Some(now);
+        }
     }
 
     /// Handles a new connection to `replica`. Whatever was sent on an earlier one may be lost.

@@ -6,6 +6,7 @@
 
 mod ack_delay;
 mod answers;
+mod arrival;
 mod credit;
 mod framing;
 mod greeting;
@@ -13,12 +14,14 @@ mod prober;
 mod reassembly;
 mod receiver;
 
+use std::cell::Cell;
 use std::mem;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ack_delay::{AckDelay, MAX_BURST_DELAY};
 pub(crate) use answers::ANSWER_BYTES_PER_TURN;
+use arrival::ArrivalMonitor;
 pub(crate) use credit::Budget;
 pub use credit::MessageBatch;
 use framing::StreamWriter;
@@ -102,6 +105,7 @@ pub(crate) struct Connection {
     phase: Phase,
     writers: Vec<StreamWriter>,
     receiver: Receiver,
+    arrival_monitor: ArrivalMonitor,
     prober: Prober,
     pub(crate) packet_sizer: PacketSizer,
     /// Whether the next packet holds a heartbeat or a probe, which a full window must not delay.
@@ -138,6 +142,7 @@ impl Connection {
             phase: Phase::Opening { peer: None, greeting: Vec::new(), ping_at },
             writers: Vec::new(),
             receiver: Receiver::default(),
+            arrival_monitor: ArrivalMonitor::default(),
             is_next_packet_urgent: false,
             is_sending: false,
             is_drained: false,
@@ -231,8 +236,20 @@ impl Connection {
     /// Delivers received messages to the owner.
     pub(crate) fn poll_receive(&mut self, context: &Context) -> Backlog {
         let Phase::Established { link, peer } = self.phase else { return Backlog::default() };
-        let deliver = |batch| (self.owner.sink)(link, LinkEvent::Messages(peer, batch));
-        self.receiver.receive_messages(&mut self.quic, context, self.owner.cluster_id, deliver)
+        let has_message = Cell::new(false);
+        let deliver = |batch| {
+            has_message.set(true);
+            (self.owner.sink)(link, LinkEvent::Messages(peer, batch))
+        };
+        let backlog =
+            self.receiver.receive_messages(&mut self.quic, context, self.owner.cluster_id, deliver);
+        if context.profile == Profile::ClientDialer
+            && let frame_count = self.quic.stats().frame_rx.stream
+            && self.arrival_monitor.record_turn(self.received_at, frame_count, has_message.get())
+        {
+            (self.owner.sink)(link, LinkEvent::DataArriving);
+        }
+        backlog
     }
 
     /// Sends one quantum of packets. Returns whether there may be more to send.

@@ -383,6 +383,10 @@ impl Driver {
     fn handle_event(&self, event: ClientEvent) {
         let (replica, link) = match event {
             ClientEvent::Messages(_, messages) => return self.handle_messages(messages),
+            ClientEvent::DataArriving(replica) => {
+                return self
+                    .update_state(|state, now| state.core.handle_data_in_transit(now, replica));
+            }
             ClientEvent::Identified(name) => return self.identify_cluster(name),
             ClientEvent::Connected(replica) => (replica, Link::Up),
             ClientEvent::Disconnected(replica, cause) if cause.is_permanent() => {
