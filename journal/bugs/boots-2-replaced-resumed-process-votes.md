@@ -12,3 +12,5 @@ The restart record lists the last eight boots, so that the admission of a predec
 **Tests.** `replaced_resumed_boot_loses_its_full_vote` and `replaced_trusted_boot_loses_its_full_vote`. `unsynced_admission_of_a_predecessor_prevents_no_resumption` covers the list.
 
 **Cost.** `--trust-disk` on a copy that predates the replica's last boot takes effect only at the second start. A restart record of an earlier build is ignored once.
+
+**Planted bugs.** This rule detects most of what the tokens do. Three patches that disable tokens survived 2,000 seeds, so they now disable this rule too.
