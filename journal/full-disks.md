@@ -25,7 +25,7 @@ it is half a margin behind, and those seeds pass.
 ## Who takes entries
 
 If a full backup kept following the log, it would spend its reserve while the others commit, and an append without space blocks its votes. So it stops
-while the primary serves. The primary refuses requests once the voters with space are no view-change quorum, not only no replication quorum: with three of six
+while the primary serves. The primary refuses requests once the voters that are not known to be full are no view-change quorum, not only no replication quorum: with three of six
 full and behind, no membership change could be confirmed. A stopped backup cannot reach the checkpoint that deletes its history, so it unlinks what a quorum has deleted.
 
 ## Which requests

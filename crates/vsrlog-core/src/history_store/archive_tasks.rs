@@ -181,11 +181,16 @@ impl HistoryWorker {
         Ok(entry.map_or(StepOutcome::Idle, |_| StepOutcome::Progressed))
     }
 
+    /// A full backup may be unable to reach the history that the hints describe, so it reads the objects itself.
     fn upload_segment(&mut self, step: &mut Step<'_>) -> TaskResult {
-        if !step.command.is_primary {
+        let number = self.store.lock_state().get_next_uploaded_number();
+        let lacks_hint = step.command.is_disk_full
+            && step.command.is_archive_ahead
+            && number >= step.command.deleted_end
+            && self.store.lock_state().holdings.archive.is_marked;
+        if !step.command.is_primary && !lacks_hint {
             return Ok(StepOutcome::Idle);
         }
-        let number = self.store.lock_state().get_next_uploaded_number();
         let is_done = |state: &mut SharedState| state.uploaded_numbers.remove(&number);
         let Some(entry) = self.archive_in_order(step, number, is_done)? else {
             return Ok(StepOutcome::Idle);

@@ -97,6 +97,8 @@ pub struct HistoryCommand {
     pub(crate) is_primary: bool,
     /// The summary of the peer that reports the most archived segments of `root`.
     pub(crate) archive_hint: HistorySummary,
+    /// Whether a peer has archived segments beyond `root`. Its report cannot be checked against this history.
+    pub(crate) is_archive_ahead: bool,
     /// The highest `damaged_object_end` of a linked peer.
     pub(crate) peer_damaged_object_end: u64,
     /// A replication quorum has deleted the segments below this number.

@@ -85,6 +85,13 @@ impl Replica {
         }
     }
 
+    /// Returns whether the log of a peer is full although it has saved the latest checkpoint.
+    fn is_checkpoint_needed_by_peer(&self) -> bool {
+        let saved_op = self.log.get_checkpoint().head.op;
+        (self.peers.iter_linked())
+            .any(|(_, it)| !it.has_space && !it.is_disk_full() && it.checkpoint.head.op >= saved_op)
+    }
+
     /// Returns whether the primary appends a `Checkpoint` entry now. A full log or disk needs one early.
     pub(super) fn poll_checkpoint_due(&mut self, schedule: &mut CheckpointSchedule) -> bool {
         let is_previous_captured = self.apply_feed.get_sent_op() >= schedule.last_checkpoint_op;
@@ -96,7 +103,8 @@ impl Replica {
         let (interval_bytes, max_overrun_bytes) = self.get_checkpoint_limits();
         let is_urgent = schedule.is_requested
             || schedule.has_inherited_deletion && self.history.has_segments()
-            || self.find_space_refusal().is_some();
+            || self.find_space_refusal().is_some()
+            || self.is_checkpoint_needed_by_peer();
         let due_bytes = if is_urgent { 1 } else { interval_bytes };
         if schedule.uncaptured_bytes >= due_bytes && is_previous_captured && self.can_capture() {
             return true;

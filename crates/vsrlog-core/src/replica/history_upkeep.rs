@@ -206,6 +206,9 @@ impl Replica {
             budget_bytes: self.config.get_kept_history_bytes(),
             is_primary: self.get_role() == Role::Primary,
             archive_hint: hint.max_by_key(|it| it.archived_end).unwrap_or_default(),
+            is_archive_ahead: self
+                .iter_peer_histories()
+                .any(|(_, it)| it.archived_end > root.count_segments()),
             peer_damaged_object_end: (self.iter_peer_histories())
                 .map(|(_, it)| it.damaged_object_end)
                 .fold(0, u64::max),

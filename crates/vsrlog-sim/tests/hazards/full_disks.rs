@@ -7,29 +7,34 @@ use vsrlog_core::history_store::HistoryLimits;
 use vsrlog_core::operator::OperatorCommand;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_sim::{A, B, C, CallOptions, ClientId, ClientLocation, Cluster, ClusterOptions, D, E};
-use vsrlog_sim::{HistoryOptions, Stage};
+use vsrlog_sim::{ArchiveFaults, HistoryOptions, Stage};
 
 use crate::history::get_history;
 use crate::script::*;
 
+const BUDGET_BYTES: u64 = 64 << 10;
 const CAPACITY_BYTES: u64 = 64 << 20;
 /// A record of the history is smaller on average.
 const REQUEST_SIZE: usize = 1 << 10;
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 
 fn start_with_zones(zones: &[u8]) -> (Cluster, ClientId) {
-    start_with_resident_records(zones, 0)
+    start_with_history_options(zones, HistoryOptions { resident_count: 0, ..Default::default() })
 }
 
-/// Starts a cluster whose history has one checkpoint. Automatic demotion would hide a stall.
-fn start_with_resident_records(zones: &[u8], resident_count: u64) -> (Cluster, ClientId) {
+/// Starts a cluster whose history has one checkpoint. Its archive, if it has one, is down. Automatic demotion would
+/// hide a stall.
+fn start_with_history_options(zones: &[u8], history: HistoryOptions) -> (Cluster, ClientId) {
     let limits =
         HistoryLimits { segment_bytes: 16 << 10, node_item_count: 16, root_item_count: 32 };
-    let history = Some(HistoryOptions { limits, resident_count, ..Default::default() });
+    let budget_bytes = history.has_archive.then_some(BUDGET_BYTES);
+    let history = Some(HistoryOptions { limits, ..history });
     let mut options = ClusterOptions { zones: zones.to_vec(), history, ..Default::default() };
     options.protocol.demotion_timeout_ms = 0;
+    options.protocol.history_budget_bytes = budget_bytes;
     (options.storage.segment_size, options.storage.log_retention) = (64 << 10, 0);
     let (mut cluster, _) = start_with_options(options);
+    cluster.set_archive_faults(ArchiveFaults { error_probability: 1.0, ..Default::default() });
     let client = cluster.add_client();
     (0..1_000).for_each(|_| assert!(try_request(&mut cluster, client)));
     request_checkpoint(&mut cluster);
@@ -226,7 +231,8 @@ fn client_leaves_an_entry_point_whose_disk_fills() {
 
 #[test]
 fn deletion_frees_the_resident_history_of_a_full_backup_whose_log_ends_at_its_checkpoint() {
-    let (mut cluster, client) = start_with_resident_records(&[0, 1, 2], u64::MAX);
+    let history = HistoryOptions { resident_count: u64::MAX, ..Default::default() };
+    let (mut cluster, client) = start_with_history_options(&[0, 1, 2], history);
     while try_request(&mut cluster, client) {
         [B, C].into_iter().for_each(|replica| take_free_space(&cluster, replica));
     }
@@ -246,4 +252,37 @@ fn deletion_frees_the_resident_history_of_a_full_backup_whose_log_ends_at_its_ch
         cluster.run_until(lease + RECOVERY_TIMEOUT, |it| it.get_status(C).is_ready()),
         "{cluster}"
     );
+}
+
+#[test]
+fn full_backup_frees_what_was_archived_after_it_fell_behind() {
+    let history = HistoryOptions { has_archive: true, ..Default::default() };
+    let (mut cluster, client) = start_with_history_options(&[0, 1, 2], history);
+    fill_backup(&mut cluster, client, C);
+    // This stands for a disk without space for the chunks of a transfer.
+    cluster.stall_stage(C, Stage::Chunk);
+    cluster.isolate_replicas(&[C]);
+    request_checkpoint(&mut cluster);
+    cluster.set_archive_faults(ArchiveFaults::default());
+    cluster.wait_until(|it| get_history(it, A).local_bytes <= BUDGET_BYTES);
+    cluster.run_for_timeouts(64);
+
+    cluster.heal_links();
+
+    let is_freed = |it: &Cluster| get_history(it, C).local_bytes <= BUDGET_BYTES;
+    assert!(cluster.run_until(RECOVERY_TIMEOUT, is_freed), "{cluster}");
+}
+
+#[test]
+fn full_logs_of_the_backups_force_a_checkpoint() {
+    let mut options = ClusterOptions { zones: vec![0, 1, 2], ..Default::default() };
+    (options.storage.segment_size, options.storage.max_log_size) = (32 << 10, 256 << 10);
+    let (mut cluster, client) = start_with_options(options);
+    // Its larger group commits have less padding, so its log is shorter.
+    cluster.slow_stage(A, Stage::Write, 20);
+
+    cluster.commit_requests(client, 100);
+
+    cluster.run_for(RECOVERY_TIMEOUT);
+    assert!(cluster.iter_replicas().all(|it| cluster.get_status(it).is_ready()), "{cluster}");
 }
