@@ -10,12 +10,21 @@ use crate::message::{CLIENT, HEADER_SIZE, Message, Payload, Probe};
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::types::{Instant, RegistrationNonce, ReplicaId};
 
+/// The calls that share one limit of `max_pending_bytes`.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Budget {
+    /// A subscription always has a poll pending, so no producer may have to wait until all of them end.
+    Polls,
+    OtherCalls,
+}
+
 /// An accepted call. It counts against `max_pending_bytes` until it is released.
 #[derive(Clone, Debug)]
 pub(super) struct Call {
     pub(super) id: CallId,
     pub(super) body: Body,
     pub(super) deadline: Instant,
+    pub(super) budget: Budget,
 }
 
 impl Call {
@@ -34,7 +43,8 @@ pub(super) struct Context {
     pub(super) pending_count: usize,
     /// By replica: when it last reported unacknowledged answers.
     pub(super) transit_report_times: [Option<Instant>; MAX_REPLICA_COUNT],
-    pending_bytes: usize,
+    /// By [`Budget`].
+    pending_bytes: [usize; 2],
     random: RandomSource,
 }
 
@@ -54,7 +64,7 @@ impl Context {
             actions: VecDeque::new(),
             pending_count: 0,
             transit_report_times: [None; MAX_REPLICA_COUNT],
-            pending_bytes: 0,
+            pending_bytes: [0; 2],
             random,
         }
     }
@@ -68,19 +78,20 @@ impl Context {
         self.random.draw_number() as u64 >> 1
     }
 
-    pub(super) fn has_capacity(&self, size: usize) -> bool {
-        let available_bytes = self.config.max_pending_bytes.saturating_sub(self.pending_bytes);
-        self.pending_count == 0 || size.saturating_add(HEADER_SIZE) <= available_bytes
+    pub(super) fn has_capacity(&self, budget: Budget, size: usize) -> bool {
+        let pending_bytes = self.pending_bytes[budget as usize];
+        let available_bytes = self.config.max_pending_bytes.saturating_sub(pending_bytes);
+        pending_bytes == 0 || size.saturating_add(HEADER_SIZE) <= available_bytes
     }
 
     pub(super) fn retain_call(&mut self, call: &Call) {
         self.pending_count += 1;
-        self.pending_bytes += call.get_message_size();
+        self.pending_bytes[call.budget as usize] += call.get_message_size();
     }
 
     pub(super) fn release_call(&mut self, call: &Call) {
         self.pending_count -= 1;
-        self.pending_bytes -= call.get_message_size();
+        self.pending_bytes[call.budget as usize] -= call.get_message_size();
     }
 
     pub(super) fn report_result(&mut self, id: CallId, result: Result<Reply, CallError>) {

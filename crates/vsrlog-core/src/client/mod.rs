@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use self::context::{Call, Context};
+use self::context::{Budget, Call, Context};
 pub use self::error::{CallError, Execution};
 use self::queries::{QueryKind, QueryQueue};
 pub use self::random::RandomSource;
@@ -40,6 +40,7 @@ use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet, SessionId};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ClientConfig {
     /// The bytes of all incomplete calls, above which a call fails with [`CallError::QueueFull`].
+    /// Stale reads and subscriptions count separately from the other calls.
     pub max_pending_bytes: usize,
     /// The unanswered bytes of requests, and separately of the reads for each target, above which
     /// calls wait in the client. One call is always allowed.
@@ -154,7 +155,7 @@ impl Client {
         request: Body,
         deadline: Instant,
     ) -> Result<CallId, CallError> {
-        let call = self.accept_call(now, request, deadline)?;
+        let call = self.accept_call(now, Budget::OtherCalls, request, deadline)?;
         let id = call.id;
         self.requests.push_call(&mut self.context, call);
         Ok(id)
@@ -266,9 +267,9 @@ impl Client {
         }
     }
 
-    /// Returns whether a call of `size` bytes would fit within `max_pending_bytes`.
+    /// Returns whether a request of `size` bytes would fit within `max_pending_bytes`.
     pub fn has_capacity(&self, size: usize) -> bool {
-        self.context.has_capacity(size)
+        self.context.has_capacity(Budget::OtherCalls, size)
     }
 
     /// Returns the size limit of a request in the last session, if one has been registered.
@@ -461,6 +462,7 @@ impl Client {
     fn accept_call(
         &mut self,
         now: Instant,
+        budget: Budget,
         body: Body,
         deadline: Instant,
     ) -> Result<Call, CallError> {
@@ -469,10 +471,10 @@ impl Client {
             return Err(CallError::Closed { execution: Execution::NotExecuted });
         } else if size > MAX_PAYLOAD_SIZE {
             return Err(CallError::RequestTooLarge { size, limit: MAX_PAYLOAD_SIZE });
-        } else if !self.has_capacity(size) {
+        } else if !self.context.has_capacity(budget, size) {
             return Err(CallError::QueueFull { limit: self.context.config.max_pending_bytes });
         }
-        let call = Call { id: self.next_call_id, body, deadline };
+        let call = Call { id: self.next_call_id, body, deadline, budget };
         self.next_call_id.0 += 1;
         self.next_expiry_scan = self.next_expiry_scan.into_iter().chain([deadline]).min();
         self.context.now = now;
@@ -506,7 +508,8 @@ impl Client {
                 });
             }
         };
-        let call = self.accept_call(now, body, deadline)?;
+        let budget = if kind.is_poll() { Budget::Polls } else { Budget::OtherCalls };
+        let call = self.accept_call(now, budget, body, deadline)?;
         let id = call.id;
         self.queries[index].push_call(&mut self.context, kind, call);
         Ok(id)

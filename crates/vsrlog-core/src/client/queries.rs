@@ -47,7 +47,7 @@ pub(super) enum QueryKind {
 
 impl QueryKind {
     /// Returns whether a rejection ends the call, so that its caller can select another replica.
-    fn is_poll(self) -> bool {
+    pub(super) fn is_poll(self) -> bool {
         matches!(self, Self::StaleRead { .. } | Self::Entries { .. } | Self::CheckOp { .. })
     }
 }

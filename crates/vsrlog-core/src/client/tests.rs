@@ -629,6 +629,21 @@ fn repeated_read_follows_a_new_entry_point_at_once() {
 }
 
 #[test]
+fn polls_and_requests_do_not_take_capacity_from_each_other() {
+    let mut fixture =
+        Fixture::new(ClientConfig { max_pending_bytes: 1000, ..Default::default() }, 1);
+    let start_poll = |fixture: &mut Fixture| {
+        fixture.client.read_entries(fixture.now, (ReplicaId(1), OpNumber(1)), Instant(u64::MAX))
+    };
+    start_poll(&mut fixture).unwrap();
+    assert!(fixture.client.has_capacity(2000));
+    fixture.submit_request(2000);
+    assert!(!fixture.client.has_capacity(0));
+    let poll_count = 1 + (0..100).take_while(|_| start_poll(&mut fixture).is_ok()).count();
+    assert_eq!(poll_count, 1000 / message::HEADER_SIZE);
+}
+
+#[test]
 fn read_window_is_per_target() {
     let mut fixture =
         Fixture::new(ClientConfig { max_reads_in_flight: 1, ..Default::default() }, 1);

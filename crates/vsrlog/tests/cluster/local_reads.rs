@@ -223,3 +223,16 @@ async fn trimmed_error_names_the_first_op_at_the_end_of_the_wait() {
     let ClientError::Call(CallError::Trimmed { first_op }) = error else { panic!("{error}") };
     assert!(first_op > trimmed_op, "first_op is {first_op}, and op {trimmed_op} is trimmed");
 }
+
+#[tokio::test]
+async fn idle_subscription_outlasts_a_timeout_below_the_duration_of_a_poll() {
+    let cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let client = cluster.connect_client().await.unwrap().with_timeout(Duration::from_millis(150));
+    let mut subscription = client.subscribe(OpNumber(1));
+    let deadline = Instant::now() + TEST_TIMEOUT;
+    // A slow machine can exceed the short timeout, but not in every round.
+    while let Ok(result) = tokio::time::timeout(2 * SHORT_TIMEOUT, subscription.next_record()).await
+    {
+        assert!(result.is_err() && Instant::now() < deadline, "{result:?}");
+    }
+}
