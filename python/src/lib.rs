@@ -14,6 +14,7 @@ mod operation;
 mod process;
 mod session;
 mod subscription;
+mod waiter_lock;
 
 #[pyo3::pymodule]
 mod _native {
@@ -34,6 +35,8 @@ mod _native {
     use crate::session::{Session, connect_session};
     #[pymodule_export]
     use crate::subscription::{Subscription, subscribe_to_records, subscribe_to_transfers};
+    #[pymodule_export]
+    use crate::waiter_lock::{WaiterGuard, WaiterLock};
 
     #[pymodule_export]
     const MAX_BATCH_SIZE: usize = fernhollow::MAX_BATCH_SIZE;

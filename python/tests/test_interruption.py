@@ -28,7 +28,7 @@ def run_while_blocked(action):
 
     def is_blocked():
         frame = sys._current_frames()[thread_id]
-        return frame.f_code.co_qualname == "Call.wait" and frame.f_locals["self"]._lock.locked()
+        return frame.f_code.co_qualname == "Call.wait" and frame.f_locals["self"]._lock.is_locked()
 
     thread = threading.Thread(target=lambda: wait_until("the call blocks", is_blocked) and action())
     thread.start()

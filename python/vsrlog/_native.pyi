@@ -7,6 +7,8 @@ __all__ = [
     "Operation",
     "Session",
     "Subscription",
+    "WaiterGuard",
+    "WaiterLock",
     "append_records",
     "connect_session",
     "create_accounts",
@@ -34,6 +36,17 @@ class Notifier:
     def __new__(cls) -> Notifier: ...
     def get_descriptor(self) -> int: ...
     def take_tokens(self) -> list[int]: ...
+
+@final
+class WaiterGuard:
+    def __enter__(self) -> None: ...
+    def __exit__(self, *_exception: object) -> None: ...
+
+@final
+class WaiterLock:
+    def __new__(cls) -> WaiterLock: ...
+    def is_locked(self) -> bool: ...
+    def acquire_guard(self, subject: str) -> WaiterGuard: ...
 
 @final
 class Operation:

@@ -46,13 +46,6 @@ exit_event = threading.Event()
 """Set once the interpreter's exit closes sessions."""
 
 
-def require_unlocked(lock: "threading.Lock", subject: str) -> "threading.Lock":
-    """Return `lock` for a `with` statement, which no interrupt can leave with the lock held."""
-    if lock.locked():
-        raise RuntimeError(f"another thread or task is waiting for this {subject}")
-    return lock
-
-
 def _is_daemon_at_exit() -> bool:
     """Such a thread must not print an error: CPython aborts if it holds the lock of `stderr`."""
     return exit_event.is_set() and threading.current_thread() is not threading.main_thread()
@@ -98,12 +91,12 @@ class Call(Coroutine[Any, Any, T]):
         # Keeps the session open.
         self._owner = owner
         self._error: BaseException | None = None
-        self._lock = threading.Lock()
+        self._lock = _native.WaiterLock()
         self._steps: Generator[Any, None, T] | None = None
 
     def wait(self) -> T:
         """Block until the call is complete, and return its result or raise its error."""
-        with require_unlocked(self._lock, "call"):
+        with self._lock.acquire_guard("call"):
             try:
                 if self._operation is not None:
                     self._result = self._convert(self._operation.wait_for_result())
@@ -117,7 +110,7 @@ class Call(Coroutine[Any, Any, T]):
         return self._get_outcome()
 
     def __await__(self) -> Generator[Any, None, T]:
-        with require_unlocked(self._lock, "call"):
+        with self._lock.acquire_guard("call"):
             try:
                 if self._operation is not None:
                     self._result = self._convert((yield from _await_operation(self._operation)))
@@ -146,7 +139,7 @@ class Call(Coroutine[Any, Any, T]):
         """Abandon a call that no task awaits. Its request may still execute."""
         if self._steps is not None:
             self._steps.close()
-        with require_unlocked(self._lock, "call"):
+        with self._lock.acquire_guard("call"):
             self._record_error(GeneratorExit())
             self._operation = self._owner = None
 

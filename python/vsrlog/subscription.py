@@ -8,13 +8,12 @@ None of these may come between the removal of an item from the buffer and its re
 """
 
 import asyncio
-import threading
 from collections import deque
 from collections.abc import Callable
 from typing import Any, Generic, NamedTuple, Self, TypeVar
 
 from . import _native
-from .call import Call, require_unlocked
+from .call import Call
 
 
 class Position(NamedTuple):
@@ -67,7 +66,7 @@ class AsyncSubscription(Generic[T]):
         self._source: _native.Subscription = subscribe(*self._position)
         self._is_fetch_incomplete = False
         self._buffer: deque[T] = deque()
-        self._lock = threading.Lock()
+        self._lock = _native.WaiterLock()
 
     @property
     def position(self) -> Position:
@@ -89,7 +88,7 @@ class AsyncSubscription(Generic[T]):
 
     async def _fill_buffer(self) -> None:
         while not self._buffer:
-            with require_unlocked(self._lock, "subscription"):
+            with self._lock.acquire_guard("subscription"):
                 # A prefetched batch is ready at once, so a backlog would block the event loop.
                 await asyncio.sleep(0)
                 await self._start_fetch()
@@ -147,5 +146,5 @@ class Subscription(Generic[T]):
 
     def _fill_buffer(self) -> None:
         while not self._inner._buffer:
-            with require_unlocked(self._inner._lock, "subscription"):
+            with self._inner._lock.acquire_guard("subscription"):
                 self._inner._start_fetch().wait()

@@ -55,7 +55,8 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let first_op = outcome.first_retained_op;
     if outcome.has_deleted_transfers {
         if !arguments.shorten_id_window {
-            eprintln!(
+            let _ = writeln!(
+                std::io::stderr(),
                 "note: transfers keep their disk space while their ids are in the id window; see --shorten-id-window"
             );
         }
@@ -70,7 +71,7 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         );
         // A command that has deleted transfers must not look like one without an effect.
         ensure!(outcome.has_deleted_transfers, message);
-        eprintln!("warning: {message}");
+        let _ = writeln!(std::io::stderr(), "warning: {message}");
     }
     Ok(())
 }

@@ -6,6 +6,7 @@ use std::thread::{self, JoinHandle};
 
 use anyhow::anyhow;
 use fernhollow::{ExportedTransfer, LedgerError, LostFields};
+use tokio::sync::oneshot;
 use vsrlog::{OpNumber, ReplicaId};
 use vsrlog_cli::{ClientArguments, exit_when_output_closes, report_outage};
 
@@ -42,11 +43,13 @@ pub(crate) struct Arguments {
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let (sender, receiver) = mpsc::sync_channel::<JoinHandle<Vec<u8>>>(MAX_QUEUED_BATCH_COUNT);
+    let (exit_sender, writer_exit) = oneshot::channel();
     let writer = thread::spawn(move || {
+        let _exit_sender = exit_sender;
         let mut batches = receiver.into_iter().map(|it| it.join().expect("formatting panicked"));
         batches.try_for_each(|lines| io::stdout().write_all(&lines))
     });
-    let result = fetch_transfers(arguments, move |transfers| {
+    let result = fetch_transfers(arguments, writer_exit, move |transfers| {
         let formatter = thread::spawn(move || {
             let mut lines = Vec::with_capacity(transfers.len() * TYPICAL_LINE_SIZE);
             transfers.iter().for_each(|transfer| append_line(&mut lines, transfer));
@@ -58,9 +61,10 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     result
 }
 
-/// Passes each batch to `consume`, until that returns `false`.
+/// Passes each batch to `consume`, until that returns `false` or `writer_exit` completes.
 fn fetch_transfers(
     arguments: Arguments,
+    mut writer_exit: oneshot::Receiver<()>,
     consume: impl Fn(Vec<ExportedTransfer>) -> bool,
 ) -> anyhow::Result<()> {
     let Arguments { from_op, from_time, to_op, follow, allow_incomplete, replica, client } =
@@ -92,7 +96,11 @@ fn fetch_transfers(
         // The search ends at the latest write, and log time may reach `from_time` only later.
         let mut start_time_ns = from_time.unwrap_or(0);
         loop {
-            let mut transfers = match export.next_batch_until(last_op).await {
+            let result = tokio::select! {
+                result = export.next_batch_until(last_op) => result,
+                _ = &mut writer_exit => return Ok(()),
+            };
+            let mut transfers = match result {
                 Ok(Some(transfers)) => transfers,
                 Ok(None) => return Ok(()),
                 Err(LedgerError::Client(error)) if error.is_answer_in_transit() => continue,

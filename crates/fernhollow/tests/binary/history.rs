@@ -1,5 +1,6 @@
 //! The commands that read and delete the history.
 
+use std::fs::File;
 use std::time::Duration;
 
 use fernhollow::{LedgerError, Transfer, generate_transfer_id};
@@ -125,4 +126,25 @@ async fn archived_ops_are_deleted_while_the_archive_is_down() {
     });
     let expected = format!("the first available op is {}", ops[2]);
     expect_error(&mut cluster.build_client_command("export"), &expected);
+}
+
+#[test]
+fn deletion_succeeds_if_its_note_cannot_be_printed() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    let op = cluster.run_client("export").parse::<Value>().unwrap()["op"].as_u64().unwrap();
+    let mut command =
+        cluster.build_client_command(&format!("delete-history --before-op {}", op + 1));
+    let output = command.stderr(File::create("/dev/full").unwrap()).output().unwrap();
+    assert!(output.status.success() && output.stdout.starts_with(b"Deleted"), "{output:?}");
+}
+
+#[test]
+fn export_that_follows_an_idle_ledger_ends_if_its_output_fails() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    let mut command = cluster.build_client_command("export --follow");
+    expect_error(command.stdout(File::create("/dev/full").unwrap()), "No space left");
 }
