@@ -301,12 +301,72 @@ async fn deletion_executes_before_a_later_write_without_being_awaited() {
     let operator = LedgerClient::new(cluster.connect_operator().await.unwrap());
     let transfers = [1, 2].map(|amount| build_transfer([1, 2], amount));
     let first = operator.create_transfers(&transfers[..1]).await.unwrap();
-    let mut deletion = std::pin::pin!(operator.delete_history(first.op + 1));
-    assert!(deletion.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+    let deletion = operator.delete_history(first.op + 1);
     let second = operator.create_transfers(&transfers[1..]).await.unwrap();
     let states = client.lookup_transfers(&transfers.map(|it| it.id)).await.unwrap().results;
     assert_eq!(states, [TransferState::Deleted, build_state(&second, 0, transfers[1])]);
     assert!(deletion.await.unwrap());
+}
+
+#[tokio::test]
+async fn deletion_by_time_deletes_no_later_write() {
+    let (cluster, client) = start_cluster(LedgerLimits::default()).await;
+    let operator = LedgerClient::new(cluster.connect_operator().await.unwrap());
+    let (transfer, delay) = (build_transfer([1, 2], 1), Duration::from_secs(1));
+    let timestamp_ns = (UNIX_EPOCH.elapsed().unwrap() + delay).as_nanos() as u64;
+    let deletion = operator.delete_history_before_time(timestamp_ns);
+    let reply = operator.create_transfers(&[transfer]).await.unwrap();
+    tokio::time::sleep(delay).await;
+    let result = deletion.await;
+    assert!(matches!(result, Result::Ok(_) | Err(LedgerError::FutureTime { .. })), "{result:?}");
+    let states = client.lookup_transfers(&[transfer.id]).await.unwrap().results;
+    assert_eq!(states, [build_state(&reply, 0, transfer)]);
+}
+
+#[tokio::test]
+async fn id_window_is_shortened_before_a_later_write_without_being_awaited() {
+    let (cluster, _) = start_cluster(LedgerLimits::default()).await;
+    let operator = LedgerClient::new(cluster.connect_operator().await.unwrap());
+    let shortening = operator.shorten_id_window();
+    let reply = operator.create_transfers(&[build_transfer([1, 2], 1)]).await.unwrap();
+    shortening.await.unwrap();
+    assert_eq!(operator.get_summary().await.unwrap().time.write_op, reply.op.0);
+}
+
+#[tokio::test]
+async fn writes_behind_a_prefetch_obey_their_timeout_and_max_pending_bytes() {
+    let cluster = TestCluster::create(1, || Ledger::new().unwrap()).unwrap();
+    let mut options = vsrlog::ClientOptions::default();
+    options.limits.max_pending_bytes = 100_000;
+    let connector = vsrlog::Connector::new(cluster.get_config(), options).unwrap();
+    let client = connector.connect_in_background().unwrap().with_timeout(10 * TEST_TIMEOUT);
+    let client = LedgerClient::new(client);
+    let transfers: Vec<_> =
+        (0..100).map(|index| build_old_transfer(HOUR_MS + 1000 * index, [1, 2])).collect();
+    let _prefetching_write = client.create_transfers(&transfers);
+
+    let write = client.with_timeout(Duration::from_millis(10)).create_transfers(&transfers);
+    let error =
+        timeout(TEST_TIMEOUT, write).await.expect("the write ignored its timeout").unwrap_err();
+    assert!(
+        matches!(error, LedgerError::Client(ClientError::Call(CallError::Timeout { .. }))),
+        "{error}"
+    );
+    assert_eq!(error.get_execution(), Execution::NotExecuted);
+
+    let mut writes: Vec<_> = (0..1000).map(|_| client.create_transfers(&transfers)).collect();
+    let error = timeout(TEST_TIMEOUT, writes.pop().unwrap()).await.unwrap().unwrap_err();
+    assert!(
+        matches!(
+            error,
+            LedgerError::Client(ClientError::Call(CallError::QueueFull { limit: 100_000 }))
+        ),
+        "{error}"
+    );
+    client.get_log_client().close().await;
+    for write in writes {
+        assert_eq!(write.await.unwrap_err().get_execution(), Execution::NotExecuted);
+    }
 }
 
 #[tokio::test]

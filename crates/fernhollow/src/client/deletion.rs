@@ -1,19 +1,22 @@
 //! The deletion of history: a read in which the ledger derives the bounds from its records, and a write.
 //!
 //! A deletion by op takes effect in an earlier write, so that it keeps its position in the order of the calls.
+//! A deletion by time begins with a barrier, and deletes only ops before that.
 //! A write reads no record, so neither an archive nor a damaged chunk can stop the commits at it.
 
-use vsrlog::{CallError, ClientError, OpNumber};
+use vsrlog::{CallError, ClientError, Execution, OpNumber};
 
 use super::history::{check_past_time, read_local_time_ns};
 use super::import::is_import_blocked;
-use super::{LedgerClient, LedgerError, SummaryReply};
+use super::{LedgerClient, LedgerError, start_call};
 use crate::results::Refusal;
 use crate::wire::history::{
     DeletedRange, DeletionBound, DeletionPlan, DeletionRequest, ExportPage, ExportRange, Progress,
     decode_step,
 };
-use crate::wire::{Operation, ReplyError, decode_reply, encode_request};
+use crate::wire::{
+    LedgerTime, Operation, ReplyError, decode_reply, decode_reply_time, encode_request,
+};
 
 /// The result of [`LedgerClient::delete_transfers`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,41 +37,63 @@ impl LedgerClient {
     ///
     /// Reads of those ops fail at once. Their space is freed once their ids have left the id window.
     /// An error after the deletion has taken effect is [`LedgerError::UnfinishedDeletion`].
-    pub async fn delete_history(&self, op: OpNumber) -> Result<bool, LedgerError> {
-        Ok(self.delete_transfers(DeletionBound::Op(op)).await?.has_deleted_transfers)
+    pub fn delete_history(
+        &self,
+        op: OpNumber,
+    ) -> impl Future<Output = Result<bool, LedgerError>> + Send + use<> {
+        let deletion = self.delete_transfers(DeletionBound::Op(op));
+        async { Ok(deletion.await?.has_deleted_transfers) }
     }
 
     /// Like [`LedgerClient::delete_history`], up to the first transfer with a timestamp of `timestamp_ns` or
     /// later. Returns the first op that is kept. It refuses a time after log time.
-    pub async fn delete_history_before_time(
+    pub fn delete_history_before_time(
         &self,
         timestamp_ns: u64,
-    ) -> Result<OpNumber, LedgerError> {
-        Ok(self.delete_transfers(DeletionBound::Time { timestamp_ns }).await?.first_retained_op)
+    ) -> impl Future<Output = Result<OpNumber, LedgerError>> + Send + use<> {
+        let deletion = self.delete_transfers(DeletionBound::Time { timestamp_ns });
+        async { Ok(deletion.await?.first_retained_op) }
     }
 
     /// Performs [`LedgerClient::delete_history`] or [`LedgerClient::delete_history_before_time`], and
     /// returns the whole outcome.
-    pub async fn delete_transfers(
+    pub fn delete_transfers(
         &self,
         bound: DeletionBound,
-    ) -> Result<DeletionOutcome, LedgerError> {
-        match bound {
-            DeletionBound::Op(op) => self.delete_before_op(op).await,
-            DeletionBound::Time { timestamp_ns } => self.delete_before_time(timestamp_ns).await,
-        }
+    ) -> impl Future<Output = Result<DeletionOutcome, LedgerError>> + Send + use<> {
+        let client = self.clone();
+        start_call(async move {
+            match bound {
+                DeletionBound::Op(op) => client.delete_before_op(op, 0).await,
+                DeletionBound::Time { timestamp_ns } => {
+                    client.delete_before_time(timestamp_ns).await
+                }
+            }
+        })
     }
 
     /// Moves the start of the id window up to about 10 s ago, from where the window grows again. The next
     /// checkpoint then frees the deleted transfers that were in it, and their retries no longer get their
     /// first answer. It needs an operator's certificate.
-    pub async fn shorten_id_window(&self) -> Result<(), LedgerError> {
+    pub fn shorten_id_window(
+        &self,
+    ) -> impl Future<Output = Result<(), LedgerError>> + Send + use<> {
         let request = DeletionRequest { shortens_window: 1, ..DeletionRequest::default() };
-        self.delete_ops(request).await.map(drop)
+        let client = self.clone();
+        start_call(async move { client.delete_ops(request).await.map(drop) })
     }
 
-    async fn delete_before_op(&self, op: OpNumber) -> Result<DeletionOutcome, LedgerError> {
-        let request = DeletionRequest { awaits_plan: 1, ..DeletionRequest::without_plan(op.0) };
+    /// The ledger refuses the deletion if `requested_timestamp_ns` is after log time.
+    async fn delete_before_op(
+        &self,
+        op: OpNumber,
+        requested_timestamp_ns: u64,
+    ) -> Result<DeletionOutcome, LedgerError> {
+        let request = DeletionRequest {
+            awaits_plan: 1,
+            requested_timestamp_ns,
+            ..DeletionRequest::without_plan(op.0)
+        };
         let result = self.delete_ops(request).await;
         if let Err(LedgerError::Reply(ReplyError::Refused(Refusal::OpOutOfRange))) = result {
             // An op of a lost history has an error of its own.
@@ -117,25 +142,44 @@ impl LedgerClient {
         Ok(self.submit_operator_request(request, 1).await?[0])
     }
 
+    /// Submits a deletion that the ledger always refuses, and that full disks admit. Returns its op and the time there.
+    async fn submit_barrier(&self) -> Result<(OpNumber, LedgerTime), LedgerError> {
+        let request = DeletionRequest { requested_timestamp_ns: u64::MAX, ..Default::default() };
+        let request = encode_request(Operation::DeleteHistory, &[request]);
+        let write = self.writer.submit_request(request.into(), Vec::new());
+        let mut result = write.receive_reply(0).await;
+        if let Err(ClientError::Call(CallError::Timeout { execution, .. })) = &mut result {
+            *execution = Execution::NotExecuted;
+        }
+        let reply = result?;
+        Ok((reply.op, decode_reply_time(&reply.body)?))
+    }
+
     async fn delete_before_time(&self, timestamp_ns: u64) -> Result<DeletionOutcome, LedgerError> {
-        let SummaryReply { time, .. } = self.get_summary().await?;
+        let local_time_ns = read_local_time_ns();
+        let (barrier_op, time) = self.submit_barrier().await?;
         let max_timestamp_ns = time.timestamp_ns.saturating_add(1);
         let future_time = LedgerError::FutureTime { timestamp_ns, max_timestamp_ns };
         // The ledger compares the time with log time, which can itself be ahead.
-        check_past_time(timestamp_ns, &time, read_local_time_ns())?;
+        check_past_time(timestamp_ns, &time, local_time_ns)?;
         let (plan, lacks_import) = self.plan_deletion(DeletionBound::Time { timestamp_ns }).await?;
         let logged_op = match lacks_import {
             true => self.find_logged_op_at_time(timestamp_ns).await?,
             false => None,
         };
-        let outcome = match self.submit_deletion(plan, timestamp_ns).await {
+        // A write that was called later can have an earlier timestamp, if the client's clock is ahead.
+        let result = match plan.op > barrier_op.0 {
+            true => self.delete_before_op(barrier_op, timestamp_ns).await,
+            false => self.submit_deletion(plan, timestamp_ns).await,
+        };
+        let outcome = match result {
             Err(LedgerError::Reply(ReplyError::Refused(Refusal::FutureTime))) => Err(future_time),
             result => result,
         }?;
         let Some(op) = logged_op.filter(|&op| op > outcome.first_retained_op) else {
             return Ok(outcome);
         };
-        let mut rest = self.delete_before_op(op).await?;
+        let mut rest = self.delete_before_op(op, 0).await?;
         rest.has_deleted_transfers |= outcome.has_deleted_transfers;
         Ok(DeletionOutcome { earlier_op: outcome.earlier_op, ..rest })
     }

@@ -5,7 +5,7 @@ use std::time::UNIX_EPOCH;
 use vsrlog::{CallError, ClientError, ClientRole, OpNumber};
 use zerocopy::{FromBytes, Immutable};
 
-use super::{BatchReply, LedgerClient, LedgerError, check_batch_size};
+use super::{BatchReply, LedgerClient, LedgerError, check_batch_size, start_call};
 use crate::decisions::TransferState;
 use crate::records::{AccountState, Transfer};
 use crate::results::{Refusal, TransferResult};
@@ -85,7 +85,17 @@ impl LedgerClient {
     ///
     /// It waits until the replica has applied `op`, and fails with [`CallError::Trimmed`] if the next op
     /// is deleted. An account that was created later has totals of zero. The reply's `time` is current.
-    pub async fn lookup_accounts_at(
+    pub fn lookup_accounts_at(
+        &self,
+        op: OpNumber,
+        ids: &[u128],
+    ) -> impl Future<Output = Result<BatchReply<Option<AccountState>>, LedgerError>> + Send + use<>
+    {
+        let (client, ids) = (self.clone(), ids.to_vec());
+        start_call(async move { client.read_accounts_at(op, &ids).await })
+    }
+
+    async fn read_accounts_at(
         &self,
         op: OpNumber,
         ids: &[u128],
@@ -182,7 +192,15 @@ impl LedgerClient {
     /// would tell, the op is an earlier one.
     ///
     /// It fails with [`LedgerError::FutureTime`] if neither a transfer nor the present has reached that time.
-    pub async fn find_op_at_time(&self, timestamp_ns: u64) -> Result<OpNumber, LedgerError> {
+    pub fn find_op_at_time(
+        &self,
+        timestamp_ns: u64,
+    ) -> impl Future<Output = Result<OpNumber, LedgerError>> + Send + use<> {
+        let client = self.clone();
+        start_call(async move { client.read_op_at_time(timestamp_ns).await })
+    }
+
+    async fn read_op_at_time(&self, timestamp_ns: u64) -> Result<OpNumber, LedgerError> {
         self.try_import_log().await?;
         let local_time_ns = read_local_time_ns();
         let query = encode_request(Operation::FindOpAtTime, &[timestamp_ns]);

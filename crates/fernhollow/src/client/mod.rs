@@ -14,6 +14,7 @@ mod writer;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -381,6 +382,18 @@ impl LedgerClient {
             let reply = call.await?;
             let (time, results) = decode_reply(&reply.body, item_count, convert_item)?;
             Ok(BatchReply { op: reply.op, first_item_index: 0, time, results })
+        }
+    }
+}
+
+/// Polls `call` once, which submits its first request or read, and returns the remainder of it.
+fn start_call<F: Future>(call: F) -> impl Future<Output = F::Output> {
+    let mut call = Box::pin(call);
+    let first_poll = call.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+    async move {
+        match first_poll {
+            Poll::Ready(output) => output,
+            Poll::Pending => call.await,
         }
     }
 }

@@ -3,7 +3,7 @@
 //! A replica applies nothing else while it reads the records of old ids, and ids that are far apart in
 //! time need separate reads. The client estimates which batches those are, and asks a replica about them.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use foldhash::HashSet;
 use vsrlog::{Client, Coalescer, Wait};
@@ -46,10 +46,12 @@ pub(super) fn prefetch_stored_ids(
     client: &Client,
     coalescer: &Coalescer,
     ids: Vec<u128>,
+    get_remaining_time: impl Fn() -> Duration,
 ) -> Result<(), LedgerError> {
     if ids.is_empty() {
         return Ok(());
     }
+    let client = client.with_timeout(get_remaining_time());
     let reply = client.read(encode_request(Operation::FindStoredIds, &ids)).wait()?;
     let (_, flags) = decode_reply(&reply.body, ids.len(), |flag: u8| Some(flag != 0))?;
     let mut stored_ids: Vec<_> =
@@ -58,6 +60,7 @@ pub(super) fn prefetch_stored_ids(
     let parts = split_old_ids(&stored_ids, |&id| id);
     if parts.len() > 1 {
         for part in parts {
+            let coalescer = coalescer.with_timeout(get_remaining_time());
             coalescer.submit_alone(encode_request(Operation::PrefetchTransfers, part)).wait()?;
         }
     }

@@ -10,7 +10,8 @@ use std::future::poll_fn;
 use std::ops::Range;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::task::Poll;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use forkguard::Guard;
@@ -25,7 +26,6 @@ use crate::wire::{compute_max_batch_size, encode_transfers};
 
 /// A larger batch gains little from company, and is encoded without a copy.
 const MAX_COALESCED_BATCH_SIZE: usize = 1_000;
-const MAX_BACKLOG_BYTES: usize = 64 << 20;
 
 /// Clones share the order of their writes.
 #[derive(Clone, Debug)]
@@ -38,17 +38,18 @@ pub(super) struct Writer {
     process: Guard,
 }
 
-#[derive(Debug, Default)]
-struct Backlog {
-    writes: VecDeque<WaitingWrite>,
-    size: usize,
-}
+type Backlog = VecDeque<WaitingWrite>;
+
+/// The capacity of a waiting write. Either its caller takes it, to report its timeout, or the thread, to
+/// submit the write.
+type Reservation = Arc<Mutex<Option<Call>>>;
 
 #[derive(Debug)]
 struct WaitingWrite {
-    /// Both have the timeout of the caller.
+    /// It has the timeout of the caller, which runs from `start_time`.
     client: Client,
-    coalescer: Coalescer,
+    start_time: Instant,
+    reservation: Reservation,
     prefetched_ids: Vec<u128>,
     request: Bytes,
     call_sender: oneshot::Sender<Call>,
@@ -58,7 +59,7 @@ struct WaitingWrite {
 pub(super) enum PendingWrite {
     Coalesced(CoalescedCall),
     Alone(Call),
-    Waiting(oneshot::Receiver<Call>, Guard),
+    Waiting(Reservation, oneshot::Receiver<Call>, Guard),
     Failed(ClientError),
 }
 
@@ -81,6 +82,10 @@ fn encode_coalesced_transfers(_header: &[u8], records: &[u8]) -> Bytes {
 /// Fails in a child of `process`, where a write has the outcome `execution`.
 fn check_process(process: &Guard, execution: Execution) -> Result<(), ClientError> {
     if process.clone().detected_fork() { Err(ClientError::Inherited { execution }) } else { Ok(()) }
+}
+
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 impl Writer {
@@ -142,43 +147,54 @@ impl Writer {
             }
         }
         let backlog = backlog.get_or_insert_default();
-        if backlog.size + request.len() > MAX_BACKLOG_BYTES {
-            return PendingWrite::Failed(CallError::QueueFull { limit: MAX_BACKLOG_BYTES }.into());
-        }
         let (call_sender, call_receiver) = oneshot::channel();
-        let Self { client, coalescer, .. } = self.clone();
-        backlog.size += request.len();
-        backlog.writes.push_back(WaitingWrite {
+        let (client, start_time) = (self.client.clone(), Instant::now());
+        let reservation = match client.reserve_capacity(request.clone()) {
+            Ok(call) => Arc::new(Mutex::new(Some(call))),
+            Err(error) => return PendingWrite::Failed(error),
+        };
+        backlog.push_back(WaitingWrite {
             client,
-            coalescer,
+            start_time,
+            reservation: reservation.clone(),
             prefetched_ids,
             request,
             call_sender,
         });
-        PendingWrite::Waiting(call_receiver, self.process.clone())
+        PendingWrite::Waiting(reservation, call_receiver, self.process.clone())
     }
 
     fn submit_backlog(&self) {
-        while let Some(WaitingWrite { client, coalescer, prefetched_ids, request, call_sender }) =
-            self.take_write()
-        {
-            // A prefetch affects only speed. After an error, the request reports its own.
-            let _ = prefetch_stored_ids(&client, &coalescer, prefetched_ids);
-            let _ = call_sender.send(coalescer.submit_alone(request));
+        while let Some(write) = self.take_write() {
+            let WaitingWrite { client, start_time, prefetched_ids, .. } = write;
+            let get_remaining_time = || client.get_timeout().saturating_sub(start_time.elapsed());
+            // A prefetch affects only speed, so it leaves half of the time to the request, which
+            // reports its own error.
+            let request_time = get_remaining_time() / 2;
+            let get_prefetch_time = || get_remaining_time().saturating_sub(request_time);
+            let _ =
+                prefetch_stored_ids(&client, &self.coalescer, prefetched_ids, get_prefetch_time);
+            let Some(reservation) = lock_mutex(&write.reservation).take() else { continue };
+            // The lock keeps a later write from taking the capacity.
+            let backlog = self.lock_backlog();
+            drop(reservation);
+            let coalescer = self.coalescer.with_timeout(get_remaining_time());
+            let call = coalescer.submit_alone(write.request);
+            drop(backlog);
+            let _ = write.call_sender.send(call);
         }
     }
 
     /// Removes the next write from the backlog, or else ends the backlog.
     fn take_write(&self) -> Option<WaitingWrite> {
         let mut backlog = self.lock_backlog().ok()?;
-        backlog.take_if(|backlog| backlog.writes.is_empty());
-        let Backlog { writes, size } = backlog.as_mut()?;
-        writes.pop_front().inspect(|write| *size -= write.request.len())
+        backlog.take_if(|backlog| backlog.is_empty());
+        backlog.as_mut()?.pop_front()
     }
 
     fn lock_backlog(&self) -> Result<MutexGuard<'_, Option<Backlog>>, ClientError> {
         check_process(&self.process, Execution::NotExecuted)?;
-        Ok(self.backlog.lock().unwrap_or_else(PoisonError::into_inner))
+        Ok(lock_mutex(&self.backlog))
     }
 }
 
@@ -196,9 +212,16 @@ impl PendingWrite {
                 });
             }
             Self::Alone(call) => call.await?,
-            Self::Waiting(mut call_receiver, process) => {
+            Self::Waiting(reservation, mut call_receiver, process) => {
                 let receive_call = poll_fn(|context| {
                     check_process(&process, Execution::Unknown)?;
+                    let mut reservation = lock_mutex(&reservation);
+                    if let Some(call) = &mut *reservation
+                        && let Poll::Ready(Err(error)) = Pin::new(call).poll(context)
+                    {
+                        *reservation = None;
+                        return Poll::Ready(Err(error));
+                    }
                     let closed = CallError::Closed { execution: Execution::Unknown };
                     Pin::new(&mut call_receiver)
                         .poll(context)

@@ -301,6 +301,12 @@ pub fn decode_reply<T: FromBytes + Immutable + Copy, U>(
     })
 }
 
+/// Returns the time of a reply, also of a refusal.
+pub(crate) fn decode_reply_time(body: &[u8]) -> Result<LedgerTime, ReplyError> {
+    let header = ReplyHeader::read_from_prefix(body);
+    Ok(header.map_err(|_| ReplyError::Malformed { size: body.len() })?.0.time)
+}
+
 /// Decodes the reply to a write of `item_count` items, and converts each result with `convert_code`.
 pub fn decode_results<R>(
     body: &[u8],

@@ -15,6 +15,7 @@ mod error;
 mod queries;
 mod random;
 mod requests;
+mod reservations;
 mod router;
 #[cfg(test)]
 mod tests;
@@ -30,6 +31,7 @@ pub use self::error::{CallError, Execution};
 use self::queries::{QueryKind, QueryQueue};
 pub use self::random::RandomSource;
 use self::requests::RequestPipeline;
+use self::reservations::Reservations;
 pub use self::topology::Topology;
 use crate::entry::{Body, MAX_PAYLOAD_SIZE};
 use crate::message::{LogTrimmed, LostHistory, Message, Payload, ReadReply, RejectionReason};
@@ -113,6 +115,7 @@ pub enum ClientAction {
 pub struct Client {
     context: Context,
     requests: RequestPipeline,
+    reservations: Reservations,
     /// One queue for each replica id that has been a target, and a last one for [`ReadTarget::Any`], so that an
     /// unreachable target delays no other.
     queries: Vec<QueryQueue>,
@@ -141,6 +144,7 @@ impl Client {
             entry_point: context.router.get_entry_point(),
             context,
             requests: RequestPipeline::default(),
+            reservations: Reservations::default(),
             queries: vec![QueryQueue::new(ReadTarget::Any)],
             next_call_id,
             next_expiry_scan: None,
@@ -158,6 +162,19 @@ impl Client {
         let call = self.accept_call(now, Budget::OtherCalls, request, deadline)?;
         let id = call.id;
         self.requests.push_call(&mut self.context, call);
+        Ok(id)
+    }
+
+    /// Starts a call that only counts `request` against `max_pending_bytes`, until it fails or is cancelled.
+    pub fn reserve_capacity(
+        &mut self,
+        now: Instant,
+        request: Body,
+        deadline: Instant,
+    ) -> Result<CallId, CallError> {
+        let call = self.accept_call(now, Budget::OtherCalls, request, deadline)?;
+        let id = call.id;
+        self.reservations.push_call(call);
         Ok(id)
     }
 
@@ -251,6 +268,7 @@ impl Client {
     pub fn cancel(&mut self, now: Instant, id: CallId) {
         self.context.now = now;
         self.requests.cancel_call(&mut self.context, id);
+        self.reservations.cancel_call(&mut self.context, id);
         for queue in &mut self.queries {
             queue.cancel_call(&mut self.context, id);
         }
@@ -262,6 +280,7 @@ impl Client {
         self.is_closed = true;
         self.next_expiry_scan = None;
         self.requests.close(&mut self.context);
+        self.reservations.close_calls(&mut self.context);
         for queue in &mut self.queries {
             queue.close(&mut self.context);
         }
@@ -538,9 +557,10 @@ impl Client {
     /// spaced in proportion to their cost, which delays a timeout by 0.1 ms per 1,000 calls.
     fn expire_calls(&mut self) {
         let context = &mut self.context;
-        let request_deadline = self.requests.expire_calls(context);
+        let other_deadlines =
+            [self.requests.expire_calls(context), self.reservations.expire_calls(context)];
         let query_deadlines = self.queries.iter_mut().map(|queue| queue.expire_calls(context));
-        let deadline = query_deadlines.chain([request_deadline]).flatten().min();
+        let deadline = query_deadlines.chain(other_deadlines).flatten().min();
         let earliest_scan = context.now + Duration::from_nanos(100 * context.pending_count as u64);
         self.next_expiry_scan = deadline.map(|deadline| deadline.max(earliest_scan));
     }

@@ -1,9 +1,9 @@
-//! Merges concurrent small calls into one request, without a timer.
+//! Merges concurrent small calls into one request.
 //!
 //! With nothing in flight, a call is sent at once by its caller. Otherwise it joins the open batch,
 //! which a task sends as soon as it runs and fewer than [`MAX_IN_FLIGHT_COUNT`] batches are in
-//! flight. So a batch is whatever accumulated meanwhile, and grows with the load. Batches are
-//! submitted under the mutex, which keeps the order of the calls.
+//! flight, or else after [`MAX_OPEN_DURATION`]. So a batch is whatever accumulated meanwhile, and grows
+//! with the load. Batches are submitted under the mutex, which keeps the order of the calls.
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -11,9 +11,10 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::task::{Context, Poll, Waker};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
+use tokio::time::Sleep;
 use vsrlog_core::client::{CallError, Execution, Reply};
 use vsrlog_core::types::OpNumber;
 
@@ -22,6 +23,8 @@ use super::{Call, Client, ClientError};
 
 /// The open batch waits for a reply only when this many are unanswered.
 const MAX_IN_FLIGHT_COUNT: usize = 8;
+/// The longest such wait. The timeout of a batch starts when it is sent, so that none of its calls fails early.
+const MAX_OPEN_DURATION: Duration = Duration::from_millis(20);
 /// A batch of this size is sent at once: a larger one saves little and takes longer to transmit.
 const FULL_BATCH_BYTES: usize = 128 << 10;
 
@@ -59,6 +62,7 @@ struct SharedOwner(Arc<Shared>);
 struct Shared {
     client: Client,
     max_item_count: usize,
+    max_request_bytes: usize,
     /// `None` sends the header and the items as they are.
     encode_request: Option<RequestEncoder>,
     state: Mutex<State>,
@@ -81,7 +85,8 @@ struct OpenBatch {
     /// The size up to which further calls may join.
     max_bytes: usize,
     item_count: usize,
-    start_time: Instant,
+    /// Present once the batch has had to wait for a reply.
+    send_timer: Option<Pin<Box<Sleep>>>,
     timeout: Duration,
     completer: Completer,
 }
@@ -116,22 +121,25 @@ impl Coalescer {
     /// Creates a coalescer that merges calls up to `max_item_count` items and the cluster's request
     /// size limit. It uses the session and the timeout of `client`.
     pub fn new(client: Client, max_item_count: usize) -> Self {
-        Self::start_task(Shared {
-            client,
-            max_item_count,
-            encode_request: None,
-            state: Mutex::default(),
-        })
+        Self::with_limits(client, max_item_count, usize::MAX, None)
     }
 
     /// Like [`Coalescer::new`], but passes each request through `encoder`, for example to compress
     /// it. The size limit applies both before and after that.
     pub fn with_encoder(client: Client, max_item_count: usize, encoder: RequestEncoder) -> Self {
-        let encode_request = Some(encoder);
-        Self::start_task(Shared { client, max_item_count, encode_request, state: Mutex::default() })
+        Self::with_limits(client, max_item_count, usize::MAX, Some(encoder))
     }
 
-    fn start_task(shared: Shared) -> Self {
+    /// `max_request_bytes` is the state machine's limit, which applies in addition to the cluster's.
+    pub(crate) fn with_limits(
+        client: Client,
+        max_item_count: usize,
+        max_request_bytes: usize,
+        encode_request: Option<RequestEncoder>,
+    ) -> Self {
+        let max_request_bytes = max_request_bytes.min(client.get_max_request_bytes());
+        let state = Mutex::default();
+        let shared = Shared { client, max_item_count, max_request_bytes, encode_request, state };
         let (timeout, shared) = (shared.client.timeout, Arc::new(shared));
         if !shared.get_process().is_inherited() {
             let mut task = Task { shared: Arc::clone(&shared), batches: VecDeque::new() };
@@ -148,7 +156,8 @@ impl Coalescer {
 
     /// Submits `items`, the encoding of `item_count` items, without waiting for the returned future
     /// to be polled. A call is never split. It shares a request, which starts with `header`, only
-    /// with adjacent calls that have the same header and timeout.
+    /// with adjacent calls that have the same header and timeout. A call without items shares none,
+    /// because its `first_index` would be that of another call.
     ///
     /// Like [`Client::submit`], it fails if the client is full; see [`Client::wait_for_capacity`].
     pub fn submit(&self, header: &[u8], item_count: usize, items: &[u8]) -> CoalescedCall {
@@ -177,7 +186,7 @@ impl Coalescer {
             return CoalescedCall::from_error(error);
         }
         let size: usize = parts.iter().map(|part| part.len()).sum();
-        let max_bytes = shared.client.get_max_request_bytes();
+        let max_bytes = shared.max_request_bytes;
         if header.len() + size > max_bytes {
             let (size, limit) = (header.len() + size, max_bytes);
             return CoalescedCall::from_error(CallError::RequestTooLarge { size, limit });
@@ -190,6 +199,7 @@ impl Coalescer {
         let can_join = |batch: &OpenBatch| {
             batch.request[..batch.header_size] == *header
                 && batch.timeout == self.timeout
+                && batch.item_count.min(item_count) > 0
                 && batch.request.len() + size <= batch.max_bytes
                 && batch.item_count.saturating_add(item_count) <= shared.max_item_count
         };
@@ -209,7 +219,7 @@ impl Coalescer {
                 request,
                 header_size: header.len(),
                 item_count: 0,
-                start_time: Instant::now(),
+                send_timer: None,
                 timeout: self.timeout,
                 completer: Completer::default(),
             }
@@ -237,16 +247,14 @@ impl Shared {
 
     fn send_open_batch(&self, state: &mut State) {
         let Some(batch) = state.open_batch.take() else { return };
-        let OpenBatch { request, header_size, item_count, start_time, timeout, completer, .. } =
-            batch;
+        let OpenBatch { request, header_size, item_count, timeout, completer, .. } = batch;
         let request = match self.encode_request {
             Some(encode_request) => {
                 encode_request(&request[..header_size], &request[header_size..])
             }
             None => request.into(),
         };
-        let client = self.client.with_timeout(timeout.saturating_sub(start_time.elapsed()));
-        let call = client.submit(request);
+        let call = self.client.with_timeout(timeout).submit(request);
         state.sent_batches.push_back(SentBatch { call, item_count, completer });
         state.in_flight_count += 1;
     }
@@ -283,7 +291,13 @@ impl Task {
         loop {
             let mut state = lock_mutex(&self.shared.state);
             state.in_flight_count -= completers.len();
-            if state.in_flight_count < MAX_IN_FLIGHT_COUNT {
+            let poll_send_timer = |batch: &mut OpenBatch| {
+                let start_timer = || Box::pin(tokio::time::sleep(MAX_OPEN_DURATION));
+                batch.send_timer.get_or_insert_with(start_timer).as_mut().poll(context).is_ready()
+            };
+            if state.in_flight_count < MAX_IN_FLIGHT_COUNT
+                || state.open_batch.as_mut().is_some_and(poll_send_timer)
+            {
                 self.shared.send_open_batch(&mut state);
             }
             self.batches.append(&mut state.sent_batches);

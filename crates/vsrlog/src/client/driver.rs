@@ -48,6 +48,7 @@ pub(super) enum CallKind {
     PrimaryStatus,
     Operator(ReplicaId),
     Request,
+    Reservation,
     Read(ReadTarget),
     StaleRead(ReplicaId, OpNumber),
     Entries(ReplicaId, OpNumber),
@@ -189,6 +190,7 @@ impl Driver {
                 CallKind::PrimaryStatus => state.core.query_primary_status(now, deadline),
                 CallKind::Operator(id) => state.core.send_operator_command(now, id, body, deadline),
                 CallKind::Request => state.core.submit(now, body, deadline),
+                CallKind::Reservation => state.core.reserve_capacity(now, body, deadline),
                 CallKind::Read(target) => state.core.read(now, target, body, deadline),
                 CallKind::StaleRead(replica, op) => {
                     state.core.read_stale(now, (replica, op), body, deadline)

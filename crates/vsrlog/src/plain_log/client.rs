@@ -31,8 +31,9 @@ const RECORDS: Source = Source {
 
 /// A session with a cluster that runs a [`PlainLog`](super::PlainLog). Clones share the session.
 ///
-/// Appends start when they are called, from any thread, and enter the log once each and in that
-/// order. Concurrent appends share an op. If one fails, later ones may still succeed.
+/// Appends, trims and changes of the retention start when they are called, from any thread, and execute
+/// once each and in that order. Concurrent appends share an op. If one call fails, later ones may
+/// still succeed.
 #[derive(Clone, Debug)]
 pub struct LogClient {
     client: Client,
@@ -48,7 +49,10 @@ impl LogClient {
     /// Uses the session of `client`.
     pub fn new(client: Client) -> Self {
         let client = client.with_state_machine(super::NAME);
-        Self { coalescer: Coalescer::new(client.clone(), u32::MAX as usize), client }
+        let max_request_bytes = APPEND_HEADER.len() + MAX_APPEND_BYTES;
+        let coalescer =
+            Coalescer::with_limits(client.clone(), u32::MAX as usize, max_request_bytes, None);
+        Self { coalescer, client }
     }
 
     /// Returns the underlying client, which reports status and closes the session.
@@ -76,7 +80,7 @@ impl LogClient {
     }
 
     /// Appends all of `records` or none, and returns the position of the first. The others have the
-    /// same op and the following indexes.
+    /// same op and the following indexes. An empty batch gets an op of its own, which has no record.
     pub fn append_batch(&self, records: impl IntoIterator<Item: AsRef<[u8]>>) -> Append {
         let (mut bytes, mut record_count) = (Vec::new(), 0);
         for record in records {
@@ -114,27 +118,38 @@ impl LogClient {
     ///
     /// `u64::MAX` removes all records. An op of a lost history fails with [`CallError::LostHistory`],
     /// because it may be above records that its consumer has not seen.
-    pub async fn trim(&self, first_op: OpNumber) -> Result<(), ClientError> {
-        self.submit_request(Request::CheckedTrim { first_op }).await
+    pub fn trim(
+        &self,
+        first_op: OpNumber,
+    ) -> impl Future<Output = Result<(), ClientError>> + Send + use<> {
+        self.submit_request(Request::CheckedTrim { first_op })
     }
 
     /// Replaces the log's retention, and removes the records that the new one does not cover. It
     /// needs an operator's certificate, like [`LogClient::trim`].
-    pub async fn set_retention(&self, retention: Retention) -> Result<(), ClientError> {
-        self.submit_request(Request::SetRetention(retention)).await
+    pub fn set_retention(
+        &self,
+        retention: Retention,
+    ) -> impl Future<Output = Result<(), ClientError>> + Send + use<> {
+        self.submit_request(Request::SetRetention(retention))
     }
 
     /// Like [`LogClient::set_retention`], but atomically keeps each current limit for which `retention`
     /// has `None`.
-    pub async fn update_retention(&self, retention: Retention) -> Result<(), ClientError> {
-        self.submit_request(Request::UpdateRetention(retention)).await
+    pub fn update_retention(
+        &self,
+        retention: Retention,
+    ) -> impl Future<Output = Result<(), ClientError>> + Send + use<> {
+        self.submit_request(Request::UpdateRetention(retention))
     }
 
-    /// Passes through the coalescer, so that it follows the earlier appends. The request is its
-    /// header, so a call that merges with it is the same idempotent request.
-    async fn submit_request(&self, request: Request) -> Result<(), ClientError> {
-        let reply = self.coalescer.submit(&encode_message(&request, &[]), 0, &[]).await?;
-        decode_success(&reply.body).map(drop)
+    /// Passes through the coalescer, so that it follows the earlier appends.
+    fn submit_request(
+        &self,
+        request: Request,
+    ) -> impl Future<Output = Result<(), ClientError>> + Send + use<> {
+        let call = self.coalescer.submit(&encode_message(&request, &[]), 0, &[]);
+        async { decode_success(&call.await?.body).map(drop) }
     }
 }
 

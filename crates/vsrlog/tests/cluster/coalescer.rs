@@ -1,8 +1,8 @@
 //! Merging of concurrent calls.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use vsrlog::testing::TestCluster;
+use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
 use vsrlog::{CallError, ClientError, Coalescer, Connector, Execution, LogClient, PlainLog, Wait};
 
 use crate::fixture::{RequestCounter, create_client_options};
@@ -90,4 +90,29 @@ fn producer_that_waits_for_capacity_is_never_refused() {
     let appends: Vec<_> = (0..1000).map(append_record).collect();
     let positions: Vec<_> = appends.into_iter().map(|append| append.wait().unwrap()).collect();
     assert!(positions.is_sorted());
+}
+
+/// Returns a coalescer of a stopped cluster that has the maximum number of batches in flight.
+fn create_saturated_coalescer(cluster: &TestCluster<RequestCounter>) -> Coalescer {
+    let connector = Connector::new(cluster.get_config(), create_client_options()).unwrap();
+    let client = connector.connect_in_background().unwrap().with_timeout(10 * TEST_TIMEOUT);
+    let coalescer = Coalescer::new(client, 100);
+    (0..20).for_each(|header| drop(coalescer.submit(&[header], 1, b"a")));
+    coalescer
+}
+
+#[tokio::test]
+async fn call_behind_unanswered_batches_fails_at_its_own_timeout() {
+    let cluster = TestCluster::create(1, RequestCounter::default).unwrap();
+    let timeout = Duration::from_millis(300);
+    let coalescer = create_saturated_coalescer(&cluster).with_timeout(timeout);
+    drop(coalescer.submit(b"", 1, b"a"));
+    // This also blocks the coalescer's task, so the batch stays open.
+    std::thread::sleep(timeout / 2);
+
+    let start_time = Instant::now();
+    let call = tokio::time::timeout(TEST_TIMEOUT, coalescer.submit(b"", 1, b"b"));
+    let error = call.await.expect("the call ignored its timeout").unwrap_err();
+    assert!(matches!(error, ClientError::Call(CallError::Timeout { .. })), "{error}");
+    assert!(start_time.elapsed() >= timeout, "it failed after {:?}", start_time.elapsed());
 }

@@ -182,3 +182,44 @@ async fn appends_are_merged_within_a_limit_that_is_lower_than_the_configured_one
         append.await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn trim_and_retention_execute_in_call_order_without_being_polled() {
+    let (cluster, _) = start_log().await;
+    let log = LogClient::new(cluster.connect_operator().await.unwrap());
+    log.append("old").await.unwrap();
+    let trim = log.trim(OpNumber(u64::MAX));
+    let position = log.append("new").await.unwrap();
+    trim.await.unwrap();
+    assert_eq!(log.subscribe(position).next_record().await.unwrap().body, "new");
+
+    let (max_bytes, max_age) = (Some(1 << 20), Some(Duration::from_secs(3600)));
+    let replacement = log.set_retention(Retention { max_bytes, max_age: None });
+    let update = log.update_retention(Retention { max_bytes: None, max_age });
+    log.append("last").await.unwrap();
+    assert_eq!(log.get_bounds().await.unwrap().retention, Retention { max_bytes, max_age });
+    update.await.and(replacement.await).unwrap();
+}
+
+/// The runtime has one thread, so the coalescer's task cannot run between the calls.
+#[tokio::test]
+async fn valid_appends_are_not_merged_above_the_limit_of_the_log() {
+    let mut cluster = TestCluster::create(1, PlainLog::default).unwrap();
+    cluster.get_config_mut().protocol.max_request_bytes = 8 << 20;
+    cluster.start_stopped_replicas().unwrap();
+    let log = LogClient::new(cluster.connect_client().await.unwrap());
+    let record = vec![0; log.get_max_record_bytes()];
+    for append in [log.append("a"), log.append("b"), log.append(record)] {
+        append.await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn empty_batch_does_not_return_the_position_of_another_call() {
+    let (_cluster, log) = start_log().await;
+    let mut positions = Vec::new();
+    for append in [1, 0, 1, 0, 0, 1].map(|record_count| log.append_batch(vec!["a"; record_count])) {
+        positions.push(append.await.unwrap());
+    }
+    assert!(positions.is_sorted_by(|earlier, later| earlier < later), "{positions:?}");
+}
