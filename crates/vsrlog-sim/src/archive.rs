@@ -35,6 +35,9 @@ pub(crate) struct ArchiveState {
     pub(crate) late_uploads: BTreeSet<SegmentId>,
     /// The segments that were uploaded without some blocks, since the last check.
     pub(crate) incomplete_uploads: BTreeSet<SegmentId>,
+    /// The objects of failed uploads, which are readable but not durable.
+    pub(crate) unsynced_objects: BTreeSet<SegmentId>,
+    pub(crate) location: String,
     rng: Rng,
 }
 
@@ -84,6 +87,8 @@ impl SimulatedArchive {
             has_had_damage: false,
             late_uploads: BTreeSet::new(),
             incomplete_uploads: BTreeSet::new(),
+            unsynced_objects: BTreeSet::new(),
+            location: "memory".to_owned(),
             rng: Rng::with_seed(seed),
         })))
     }
@@ -123,7 +128,7 @@ impl ArchiveClient {
 
 impl Archive for ArchiveClient {
     fn get_location(&self) -> String {
-        "memory".to_owned()
+        self.archive.lock_state().location.clone()
     }
 
     fn put_segment(&self, id: SegmentId, object: Bytes) -> Result<(), ArchiveError> {
@@ -142,7 +147,13 @@ impl Archive for ArchiveClient {
         if state.rng.draw_chance(state.faults.bad_upload_probability) {
             state.damage_object(id);
         }
-        state.draw_error()
+        state.unsynced_objects.remove(&id);
+        state.draw_error().inspect_err(|_| _ = state.unsynced_objects.insert(id))
+    }
+
+    fn sync_segment(&self, id: SegmentId) -> Result<(), ArchiveError> {
+        self.archive.lock_state().unsynced_objects.remove(&id);
+        Ok(())
     }
 
     fn read_segment(

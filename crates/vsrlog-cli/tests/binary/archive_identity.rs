@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use serde_json::Value;
+use vsrlog_harness::launcher::ReplicaProcesses;
 
 use crate::archive_fixture::BUDGET_MIB;
 use crate::fixture::{TestCluster, expect_success, wait_until};
@@ -92,4 +93,36 @@ fn every_replica_records_the_marker_before_the_first_segment() {
     });
     let names: Vec<_> = cluster.list_archived_objects(&store).into_keys().collect();
     assert_eq!(names, [format!("{}/marker", cluster.config.cluster_id)]);
+}
+
+#[test]
+fn primary_with_an_empty_store_writes_no_second_marker() {
+    let store = TestStore::create_in_directory();
+    let cluster = TestCluster::create_with_archive(3, &store.url);
+    let start_replica = |command| {
+        let log_directory = tempfile::tempdir_in(cluster.get_directory()).unwrap().keep();
+        ReplicaProcesses::start_all(vec![command], &log_directory).unwrap()
+    };
+    let [_first, _second, third] = [0, 1, 2]
+        .map(|replica| start_replica(cluster.build_command(&format!("start --replica {replica}"))));
+    wait_until("every replica has saved its holdings", || {
+        (0..3).all(|replica| cluster.measure_local_history(replica) > 0).then_some(())
+    });
+    drop(third);
+    let mount_point = cluster.get_directory().join("mount-point");
+    fs::create_dir(&mount_point).unwrap();
+    let third = start_replica(cluster.build_misconfigured_command("start --replica 2", |config| {
+        config.archive.as_mut().unwrap().url = mount_point.display().to_string();
+    }));
+    wait_until("replica 2 is the primary", || {
+        cluster.build_command("handover --to 2").output().unwrap();
+        (cluster.wait_until_ready(&third, 3) == 2).then_some(())
+    });
+
+    cluster.append_history("a", 1);
+
+    wait_until("the status names the marker", || {
+        assert_eq!(mount_point.read_dir().unwrap().count(), 0);
+        cluster.run_client("status").contains("not the cluster's archive").then_some(())
+    });
 }

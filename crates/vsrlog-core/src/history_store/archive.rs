@@ -31,14 +31,18 @@ pub trait Archive: Send + Sync {
         Ok(())
     }
 
-    /// Writes the marker, unless it exists. Fails if the store has no object of the cluster, unless it
-    /// `may_be_empty`.
+    /// Writes the marker, or makes an existing one durable. Fails if the store has no object of the cluster,
+    /// unless it `may_be_empty`.
     fn create_marker(&self, _may_be_empty: bool) -> Result<(), ArchiveError> {
         Ok(())
     }
 
     /// Creates or replaces the object of segment `id`, atomically and durably.
     fn put_segment(&self, id: SegmentId, object: Bytes) -> Result<(), ArchiveError>;
+
+    /// Makes the existing object of segment `id` durable. A readable object need not be, because its upload may
+    /// be unfinished or have failed.
+    fn sync_segment(&self, id: SegmentId) -> Result<(), ArchiveError>;
 
     /// Reads the bytes `range` of the object of segment `id`. Returns `None` if there is no such object,
     /// and `None` or fewer bytes if it ends before `range` does.

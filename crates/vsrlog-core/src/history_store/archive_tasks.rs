@@ -2,6 +2,7 @@
 //!
 //! The primary uploads each segment and reads it back, and its heartbeats tell the others how far it is.
 //! A replica that frees its own copy reads the object once more, and replaces it if it is damaged.
+//! It retains its file while the object lacks a block, because a later read of the file may succeed.
 //! Both advance one segment at a time, and the lookahead lanes do the slow part for the next ones.
 
 use std::sync::Arc;
@@ -27,6 +28,13 @@ impl SharedState {
     fn get_next_verified_number(&self) -> u64 {
         self.verified_end_number.max(self.holdings.unlinked_end).max(self.holdings.start.number)
     }
+
+    /// Allows the deletion of the file of segment `number`, unless that is retained.
+    fn record_verified(&mut self, number: u64) {
+        if !self.retained_numbers.contains(&number) {
+            self.verified_numbers.insert(number..number + 1);
+        }
+    }
 }
 
 fn compute_tag(state: &SharedState, id: SegmentId) -> u64 {
@@ -45,7 +53,7 @@ pub(super) fn record_archived(state: &mut SharedState, entry: &SegmentEntry) {
 }
 
 impl HistoryWorker {
-    pub(super) const ARCHIVE_TASKS: [Task; 9] = [
+    pub(super) const ARCHIVE_TASKS: [Task; 10] = [
         Self::adopt_archive_hint,
         Self::mark_archive,
         Self::delete_objects,
@@ -54,6 +62,7 @@ impl HistoryWorker {
         Self::replace_damaged_object,
         Self::upload_segment,
         Self::repeat_failed_read,
+        Self::probe_archive,
         Self::scrub_object,
     ];
 
@@ -84,8 +93,8 @@ impl HistoryWorker {
         Ok(StepOutcome::Idle)
     }
 
-    /// An empty store is taken for the archive only if nothing is known to be archived, and this replica can
-    /// fill it from the first segment on. Only a primary knows that its history is current.
+    /// An empty store is taken for the archive only if no peer has seen a marker, nothing is known to be archived,
+    /// and this replica can fill it from the first segment on. Only a primary knows that its history is current.
     fn mark_archive(&mut self, step: &mut Step<'_>) -> TaskResult {
         let may_be_empty = {
             let holdings = &self.store.lock_state().holdings;
@@ -94,13 +103,17 @@ impl HistoryWorker {
                 return Ok(StepOutcome::Idle);
             }
             holdings.archive.archived_end.number.max(hint.archived_end) <= start
+                && !step.command.has_peer_seen_marker
                 && (holdings.is_local(start) || start >= step.command.root.count_segments())
         };
         match step.command.is_primary {
             true => self.get_archive().create_marker(may_be_empty)?,
             false => match self.get_archive().check_marker() {
                 // The primary may not have written it yet.
-                Err(_) if step.command.archive_hint.archived_end == 0 => {
+                Err(_)
+                    if step.command.archive_hint.archived_end == 0
+                        && !step.command.has_peer_seen_marker =>
+                {
                     return Ok(StepOutcome::Idle);
                 }
                 result => result?,
@@ -160,7 +173,7 @@ impl HistoryWorker {
                 let Some(entry) = self.archive_in_order(step, number, is_done)? else {
                     return Ok(StepOutcome::Idle);
                 };
-                self.update_state(step, |state| state.verified_numbers.insert(number..number + 1))?;
+                self.update_state(step, |state| state.record_verified(number))?;
                 end = (number + 1, Some(entry.range.end));
                 break;
             }
@@ -172,7 +185,10 @@ impl HistoryWorker {
     }
 
     fn replace_damaged_object(&mut self, step: &mut Step<'_>) -> TaskResult {
-        let damaged = self.store.lock_state().damaged_in_archive.clone();
+        let damaged = {
+            let state = self.store.lock_state();
+            &state.damaged_in_archive | &state.retained_numbers
+        };
         let Some(number) = self.choose_segment(|end| damaged.range(..end).next_back().copied())
         else {
             return Ok(StepOutcome::Idle);
@@ -246,14 +262,16 @@ impl HistoryWorker {
                 }
             }
             let result = self.ensure_archived(step, number, false);
-            self.update_state(step, |state| {
-                state.claimed_numbers.remove(&number);
+            // The claim may be newer than `step.generation`.
+            let state = &mut *self.store.lock_state();
+            state.claimed_numbers.remove(&number);
+            if state.generation == step.generation {
                 match result {
                     Ok(Some(_)) if is_upload => _ = state.uploaded_numbers.insert(number),
-                    Ok(Some(_)) => state.verified_numbers.insert(number..number + 1),
+                    Ok(Some(_)) => state.record_verified(number),
                     _ => {}
                 }
-            })?;
+            }
             return match result {
                 Ok(Some(_)) => Ok(StepOutcome::Progressed),
                 Ok(None) | Err(StepOutcome::Missing(_)) => Ok(StepOutcome::Idle),
@@ -269,6 +287,15 @@ impl HistoryWorker {
         self.read_object(step, id, &Piece::new(id, 0..1))?;
         self.store.lock_state().unread_segment.take_if(|it| *it == id);
         Ok(StepOutcome::Progressed)
+    }
+
+    /// Ends the report of an error whose request no task repeats, such as an upload by a former primary.
+    fn probe_archive(&mut self, step: &mut Step<'_>) -> TaskResult {
+        if step.command.has_archive_error && self.failed_task_indexes.is_empty() {
+            self.get_archive().check_marker()?;
+            step.has_reached_archive = true;
+        }
+        Ok(StepOutcome::Idle)
     }
 
     /// Reads one whole object. The replica then pauses the scrubber in proportion to its size.
@@ -334,13 +361,20 @@ impl HistoryWorker {
                 return Err(ArchiveError(message).into());
             }
         }
+        if missing.is_empty() {
+            self.get_archive().sync_segment(id)?;
+        }
         // A mount can disappear between two calls.
         self.get_archive().check_marker()?;
-        self.store.lock_state().holdings.archive.is_marked = true;
+        let state = &mut *self.store.lock_state();
+        state.holdings.archive.is_marked = true;
         if missing.is_empty() {
-            let state = &mut *self.store.lock_state();
             state.damaged_in_archive.remove(&number);
             state.holdings.lost.remove(number..number + 1);
+            state.release_files(number..number + 1);
+        } else if number >= state.holdings.start.number {
+            state.retained_numbers.insert(number);
+            state.verified_numbers.remove(number..number + 1);
         }
         Ok(Some(entry))
     }

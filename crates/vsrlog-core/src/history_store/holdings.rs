@@ -39,7 +39,7 @@ pub(super) struct Holdings {
     /// The numbers of the segments with a block that neither the peers nor the archive could supply.
     #[serde(skip)]
     pub(super) lost: RangeSet<u64>,
-    /// No segment below this number has a file.
+    /// No segment below this number has a file. In memory, retained files are an exception.
     pub(super) unlinked_end: u64,
     pub(super) scrub_cursor: ScrubCursor,
     pub(super) archive: ArchiveHoldings,
@@ -61,9 +61,20 @@ pub(super) struct ArchiveHoldings {
     pub(super) tag: u64,
     /// This replica relies on the archive for the segments before this position.
     pub(super) evicted_end: Position,
+    /// The segments below this number were evicted to an earlier location of the archive. No peer can fetch
+    /// them from this replica, but they count as missing until `evicted_end` has passed them.
+    #[serde(skip)]
+    pub(super) unverified_end: u64,
     /// This replica has deleted the objects below this number.
     pub(super) deleted_end: u64,
     pub(super) scrub_cursor: ScrubCursor,
+}
+
+impl ArchiveHoldings {
+    /// Returns the number below which the segments were evicted, to this location or an earlier one.
+    pub(super) fn get_freed_end(&self) -> u64 {
+        self.evicted_end.number.max(self.unverified_end)
+    }
 }
 
 /// The progress of a scrubber: one more than the number of the segment that it has read last, or zero
@@ -92,10 +103,9 @@ impl Holdings {
         self.start.max(self.archive.evicted_end)
     }
 
-    /// Returns the end of the prefix whose segments are deleted, evicted or local.
-    pub(super) fn get_complete_end(&self) -> Position {
-        let start = self.get_kept_start();
-        self.local.get(&start).map_or(start, |range| range.end)
+    /// Returns the first number, from `start` on, whose segment is not local.
+    pub(super) fn find_local_end(&self, start: u64) -> u64 {
+        self.iter_local_numbers().find(|range| range.contains(&start)).map_or(start, |it| it.end)
     }
 
     /// Returns whether a segment is lost and not evicted.
@@ -134,8 +144,9 @@ impl Holdings {
     pub(super) fn encode(&self, sequence: u64) -> (usize, [u8; BLOCK_SIZE]) {
         let (local, lost) = (Vec::from_iter(self.local.iter()), Vec::from_iter(self.lost.iter()));
         // These come last, so that the zero padding of an older file decodes as their defaults.
-        let identity = (self.archive.local_fingerprint, self.archive.is_marked);
-        let bytes = postcard::to_stdvec(&(sequence, self, local, lost, identity))
+        let ArchiveHoldings { local_fingerprint, is_marked, unverified_end, .. } = self.archive;
+        let suffix = (local_fingerprint, is_marked, unverified_end);
+        let bytes = postcard::to_stdvec(&(sequence, self, local, lost, suffix))
             .expect("integers are encodable");
         let mut block = [0; BLOCK_SIZE];
         encode_block(FILE_ID, &bytes, 0, &mut block);
@@ -145,14 +156,15 @@ impl Holdings {
     /// Returns the latest intact version in `file`, and its sequence number.
     pub(super) fn decode(file: &[u8]) -> (u64, Self) {
         let decode_version = |block| {
-            let (sequence, mut holdings, local, lost, identity): (
+            let (sequence, mut holdings, local, lost, suffix): (
                 u64,
                 Self,
                 Vec<Range<Position>>,
                 Vec<Range<u64>>,
                 _,
             ) = postcard::from_bytes(decode_block(FILE_ID, 0, block)?).ok()?;
-            (holdings.archive.local_fingerprint, holdings.archive.is_marked) = identity;
+            let archive = &mut holdings.archive;
+            (archive.local_fingerprint, archive.is_marked, archive.unverified_end) = suffix;
             let (local, lost) = (local.into_iter().collect(), lost.into_iter().collect());
             Some((sequence, Self { local, lost, ..holdings }))
         };

@@ -52,7 +52,7 @@ impl HistoryWorker {
         }
         let state = &mut *self.store.lock_state();
         if !is_continued {
-            let Holdings { unlinked_end, archive, .. } = state.holdings;
+            let (unlinked_end, archive) = (state.get_first_file_number(), state.holdings.archive);
             let archive = ArchiveHoldings {
                 fingerprint: archive.fingerprint,
                 local_fingerprint: archive.local_fingerprint,
@@ -100,6 +100,7 @@ impl HistoryWorker {
         state.damaged_in_archive.retain(|&number| number >= start.number);
         if start.number > 0 {
             state.holdings.lost.remove(0..start.number);
+            state.release_files(0..start.number);
         }
         Ok(StepOutcome::Idle)
     }
@@ -129,11 +130,16 @@ impl HistoryWorker {
     }
 
     /// Gives up the local segments that the archive lane has verified, and those that were never copied.
-    fn evict_segments(&mut self, _: &mut Step<'_>) -> TaskResult {
+    fn evict_segments(&mut self, step: &mut Step<'_>) -> TaskResult {
         let state = &mut *self.store.lock_state();
         let end = state.get_eviction_limit().min(state.verified_end);
         state.remove_local_before(end);
         state.holdings.archive.evicted_end = state.holdings.archive.evicted_end.max(end);
+        // A replaced disk inherits the bound, because the peers that report it may be replaced next.
+        let Holdings { local, archive, .. } = &mut state.holdings;
+        let local_start = local.first().map_or(0, |range| range.start.number);
+        let end = step.command.peer_unverified_end.min(state.budget_start.number).min(local_start);
+        archive.unverified_end = archive.unverified_end.max(end);
         Ok(StepOutcome::Idle)
     }
 
@@ -168,6 +174,9 @@ impl HistoryWorker {
             return Ok(StepOutcome::Idle);
         }
         for number in numbers.take(MAX_PROBED_COUNT) {
+            if self.skip_retained_file(number) {
+                break;
+            }
             let staged_size = self.store.files.get_size(number | STAGED_FILE_FLAG)?;
             let size = self.store.files.get_size(number)?;
             if size > 0 && self.restart_verification(number) {
@@ -195,6 +204,16 @@ impl HistoryWorker {
         Ok(StepOutcome::Progressed)
     }
 
+    /// Returns whether the file of segment `number` is retained, and then moves the deletion past it.
+    fn skip_retained_file(&self, number: u64) -> bool {
+        let state = &mut *self.store.lock_state();
+        let is_retained = state.retained_numbers.contains(&number);
+        if is_retained && state.holdings.unlinked_end == number {
+            state.holdings.unlinked_end += 1;
+        }
+        is_retained
+    }
+
     /// Returns whether the archive lane must read segment `number` before its file is deleted, and makes it
     /// do so. A checkpoint job that a transfer has superseded can write a file after that lane has passed it.
     fn restart_verification(&self, number: u64) -> bool {
@@ -211,13 +230,15 @@ impl HistoryWorker {
     ///
     /// The budget exempts only archived segments. The others are taken from a peer or from an existing file.
     /// Without either, they are in an archive that has yet to be read back, and could fill the disk.
+    /// So could those that were evicted before a move of the archive, even if a lagging peer has some.
     fn find_missing_number(&self, step: &Step<'_>) -> impl Fn(u64) -> Option<u64> + use<> {
         let (holdings, root_end) = (&self.store.lock_state().holdings, step.command.root.get_end());
         let budget_start = self.plan.as_ref().map_or(root_end, |&(_, start)| start);
         let start = budget_start.min(holdings.archive.archived_end).max(holdings.start);
         let gaps: Vec<_> = holdings.local.gaps(&(start..root_end)).collect();
-        let first_fetched_number =
-            budget_start.number.min(step.command.first_peer_number.unwrap_or(u64::MAX));
+        let unverified_end = holdings.archive.unverified_end.max(step.command.peer_unverified_end);
+        let first_peer_number = step.command.first_peer_number.unwrap_or(u64::MAX);
+        let first_fetched_number = budget_start.number.min(first_peer_number.max(unverified_end));
         let files = Arc::clone(&self.store.files);
         move |end| {
             let gap = gaps.iter().rfind(|gap| gap.start.number < end)?;

@@ -68,6 +68,9 @@ pub(super) struct SharedState {
     pub(super) verified_end_number: u64,
     /// The numbers of those segments, until their files are deleted.
     pub(super) verified_numbers: RangeSet<u64>,
+    /// The segments whose objects lack a block. Their files outlast the eviction, even below
+    /// `holdings.unlinked_end`, because an unreadable block may be the only copy.
+    pub(super) retained_numbers: BTreeSet<u64>,
     /// The segments after `archived_end` that a lookahead lane has uploaded and read back.
     pub(super) uploaded_numbers: BTreeSet<u64>,
     /// The segments on which the lookahead lanes are working.
@@ -89,6 +92,19 @@ impl SharedState {
     /// Returns the position before which the replica may rely on the archive.
     pub(super) fn get_eviction_limit(&self) -> Position {
         self.budget_start.min(self.holdings.archive.archived_end)
+    }
+
+    /// Returns the number below which no segment has a file, not even a retained one.
+    pub(super) fn get_first_file_number(&self) -> u64 {
+        self.holdings.unlinked_end.min(self.retained_numbers.first().copied().unwrap_or(u64::MAX))
+    }
+
+    /// Subjects the retained files of the segments `numbers` to deletion again.
+    pub(super) fn release_files(&mut self, numbers: Range<u64>) {
+        while let Some(&number) = self.retained_numbers.range(numbers.clone()).next() {
+            self.retained_numbers.remove(&number);
+            self.holdings.unlinked_end = self.holdings.unlinked_end.min(number);
+        }
     }
 
     /// Records that the object of segment `number` has failed a read, unless it is not meant to exist.
@@ -184,7 +200,9 @@ impl TieredStore {
         if holdings.archive.fingerprint != fingerprint
             || ![0, local_fingerprint].contains(&holdings.archive.local_fingerprint)
         {
-            holdings.archive = ArchiveHoldings { fingerprint, ..Default::default() };
+            let unverified_end = archive.as_ref().map_or(0, |_| holdings.archive.get_freed_end());
+            holdings.archive =
+                ArchiveHoldings { fingerprint, unverified_end, ..Default::default() };
         }
         holdings.archive.local_fingerprint = local_fingerprint;
         let lost: Vec<u64> =
@@ -200,7 +218,7 @@ impl TieredStore {
     /// Returns whether a reader of segment `number` should try the archive before it asks the peers.
     pub fn prefers_archive(&self, number: u64) -> bool {
         let state = self.lock_state();
-        number < state.holdings.archive.evicted_end.number && !state.has_archive_failed
+        number < state.holdings.archive.get_freed_end() && !state.has_archive_failed
     }
 
     /// Does what [`ChunkStore::write_chunk`] does for a segment, and calls `pace` before each write.
@@ -412,7 +430,11 @@ impl TieredStore {
     /// Writes the holdings if they have changed.
     pub(super) fn save_holdings(&self) -> Result<(), CheckpointError> {
         let saved = &mut *lock(&self.saved_holdings);
-        let holdings = self.lock_state().holdings.clone();
+        let holdings = {
+            let state = self.lock_state();
+            // The next boot finds the retained files when it verifies their objects.
+            Holdings { unlinked_end: state.get_first_file_number(), ..state.holdings.clone() }
+        };
         if holdings != saved.1 {
             let (index, block) = holdings.encode(saved.0 + 1);
             let size = 2 * BLOCK_SIZE as u64;

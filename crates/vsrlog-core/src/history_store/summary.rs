@@ -11,7 +11,8 @@ pub struct HistorySummary {
     pub lineage: Lineage,
     /// The segments below are deleted.
     pub deleted_end: u64,
-    /// The sender relies on the archive for the segments below.
+    /// The sender relies on the archive for the segments below. It exceeds `archived_end` while a moved archive
+    /// is verified.
     pub evicted_end: u64,
     /// The segments below are deleted, evicted, or on the sender's disk.
     pub complete_end: u64,
@@ -21,13 +22,15 @@ pub struct HistorySummary {
     pub archive_tag: u64,
     /// The end of the last evicted segment whose object is known to be missing or damaged, or zero.
     pub damaged_object_end: u64,
-    /// Whether a segment that is not evicted has a block that the sender could read nowhere.
+    /// Whether a segment whose file the sender keeps has a block that it could read nowhere.
     pub has_lost_segments: bool,
     /// Whether the sender is known to have all of its checkpoint's history, apart from evicted segments
     /// and lost blocks.
     pub is_complete: bool,
     /// Whether the sender's log is intact and its disk has space, so that it can compute later segments.
     pub can_compute_segments: bool,
+    /// Whether the sender has seen the marker of its archive.
+    pub has_seen_marker: bool,
 }
 
 impl HistorySummary {
@@ -66,7 +69,8 @@ impl From<HistorySummary> for PackedHistorySummary {
             numbers: numbers.map(|number| std::array::from_fn(|index| number.to_le_bytes()[index])),
             flags: u32::from(summary.is_complete)
                 | u32::from(summary.can_compute_segments) << 1
-                | u32::from(summary.has_lost_segments) << 2,
+                | u32::from(summary.has_lost_segments) << 2
+                | u32::from(summary.has_seen_marker) << 3,
         }
     }
 }
@@ -94,6 +98,7 @@ impl From<PackedHistorySummary> for HistorySummary {
             has_lost_segments: packed.flags & 4 != 0,
             is_complete: packed.flags & 1 != 0,
             can_compute_segments: packed.flags & 2 != 0,
+            has_seen_marker: packed.flags & 8 != 0,
         }
     }
 }
@@ -105,7 +110,7 @@ mod tests {
     #[test]
     fn packing_keeps_every_field() {
         let mut bytes: [u8; 56] = std::array::from_fn(|index| 255 - index as u8);
-        for flags in 0..8_u32 {
+        for flags in 0..16_u32 {
             bytes[52..].copy_from_slice(flags.as_bytes());
             let packed = PackedHistorySummary::read_from_bytes(&bytes).unwrap();
             assert_eq!(PackedHistorySummary::from(HistorySummary::from(packed)), packed);

@@ -107,6 +107,11 @@ pub struct HistoryCommand {
     pub(crate) unapplied_deleted_end: u64,
     /// The lowest number of a segment that a linked peer reports on its disk.
     pub(crate) first_peer_number: Option<u64>,
+    /// The highest `evicted_end` of a linked peer that exceeds its `archived_end`, as after a move of the archive.
+    pub(crate) peer_unverified_end: u64,
+    pub(crate) has_peer_seen_marker: bool,
+    /// Whether the status reports an error of the archive.
+    pub(crate) has_archive_error: bool,
     pub(crate) is_disk_full: bool,
     pub(crate) may_scrub: bool,
     /// Whether no peer has supplied the pieces that the previous step lacked.
@@ -161,6 +166,8 @@ pub struct HistoryEvent {
     pub(crate) report: Option<(HistorySummary, HistoryStatus)>,
     /// Whether the step has made a successful request to the archive.
     pub(crate) has_reached_archive: bool,
+    /// Whether this replica has seen the archive's marker, which precedes the first `report`.
+    pub(crate) has_seen_marker: bool,
 }
 
 /// The inputs of a task.
@@ -180,7 +187,7 @@ pub struct HistoryWorker {
     /// The task of the previous step, and the pieces that it lacked.
     last_task_index: usize,
     last_missing: Vec<ChunkId>,
-    failed_task_indexes: BTreeSet<usize>,
+    pub(super) failed_task_indexes: BTreeSet<usize>,
     step_count: u32,
     /// Whether missing pieces are read from the archive, because peers have lacked the last ones.
     pub(super) prefers_archive: bool,
@@ -249,12 +256,14 @@ impl HistoryWorker {
         if is_local && let Err(error @ CheckpointError::Fatal(_)) = self.store.save_holdings() {
             outcome = error.into();
         }
+        let has_seen_marker = self.store.lock_state().holdings.archive.is_marked;
         HistoryEvent {
             lane: command.lane,
             outcome,
             report: (is_local && self.has_adopted(&command.root))
                 .then(|| self.describe_holdings(&command.root)),
             has_reached_archive: step.has_reached_archive,
+            has_seen_marker,
         }
     }
 
@@ -338,21 +347,21 @@ impl HistoryWorker {
         let count_bytes =
             |range: Range<Position>| range.end.offset.saturating_sub(range.start.offset);
         let kept_range = holdings.get_kept_start()..root.get_end();
-        let complete_end = holdings.get_complete_end().number;
+        let evicted_end = archive.get_freed_end();
         let last_damaged_object =
             state.damaged_in_archive.range(..archive.evicted_end.number).next_back();
         let summary = HistorySummary {
             lineage: root.last_segment.map(SegmentId::get_lineage).unwrap_or_default(),
             deleted_end: holdings.start.number,
-            evicted_end: archive.evicted_end.number,
-            complete_end,
+            evicted_end,
+            complete_end: holdings.find_local_end(holdings.start.number.max(evicted_end)),
             archived_end: archive.archived_end.number,
             archive_tag: archive.tag,
-            has_lost_segments: holdings.has_lost_segments(),
+            has_lost_segments: holdings.has_lost_segments() || !state.retained_numbers.is_empty(),
             damaged_object_end: last_damaged_object.map_or(0, |number| number + 1),
-            is_complete: complete_end >= root.count_segments()
+            is_complete: holdings.find_local_end(kept_range.start.number) >= root.count_segments()
                 && state.damaged.iter().all(|number| holdings.lost.contains(number)),
-            can_compute_segments: false,
+            ..Default::default()
         };
         let status = HistoryStatus {
             total_bytes: count_bytes(holdings.start..root.get_end()),

@@ -51,7 +51,12 @@ impl Replica {
                     || summary.can_compute_segments && heartbeat.processed_op >= newest_op)
                 && !summary.lineage.conflicts_with(self.history.summary.lineage)
                 && removed_summary.is_none_or(|removed| {
-                    damaged_object_end <= removed.get_dropped_end() && !summary.has_lost_segments
+                    // A member retains the file of an evicted segment whose object is incomplete.
+                    let first_file_number = match removed.has_lost_segments {
+                        true => removed.deleted_end,
+                        false => removed.get_dropped_end(),
+                    };
+                    damaged_object_end <= first_file_number && !summary.has_lost_segments
                 })
                 && required_op.is_none_or(|op| heartbeat.trimmed_op < op)
         });

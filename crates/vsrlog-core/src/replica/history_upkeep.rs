@@ -84,6 +84,7 @@ impl Replica {
             (history.summary, history.status) = report;
             history.is_outdated &= !is_current || history.is_restoring;
         }
+        history.summary.has_seen_marker = event.has_seen_marker;
         if event.has_reached_archive {
             history.archive_error = None;
         }
@@ -219,6 +220,13 @@ impl Replica {
                 .filter(|(_, it)| it.complete_end > it.get_dropped_end())
                 .map(|(_, it)| it.get_dropped_end())
                 .min(),
+            peer_unverified_end: (self.iter_peer_histories())
+                .filter(|(_, it)| it.evicted_end > it.archived_end)
+                .filter(|(_, it)| !it.lineage.conflicts_with(self.history.summary.lineage))
+                .map(|(_, it)| it.evicted_end)
+                .fold(0, u64::max),
+            has_peer_seen_marker: self.iter_peer_histories().any(|(_, it)| it.has_seen_marker),
+            has_archive_error: self.history.archive_error.is_some(),
             is_disk_full: self.disk_space.is_full(),
             may_scrub: now >= next_scrub_at,
             has_fetch_failed,

@@ -54,6 +54,17 @@ impl Cluster {
         self.history_state.archive.lock_state().faults = faults;
     }
 
+    /// Deletes the objects that are not durable, as a power loss of the archive does.
+    pub fn discard_unsynced_objects(&mut self) {
+        let archive = &mut *self.history_state.archive.lock_state();
+        archive.objects.retain(|id, _| !archive.unsynced_objects.remove(id));
+    }
+
+    /// Sets the `location` of the archive for later boots. The objects are unchanged.
+    pub fn move_archive(&mut self, location: &str) {
+        self.history_state.archive.lock_state().location = location.to_owned();
+    }
+
     /// Deletes, truncates or corrupts the object of segment `id`.
     pub fn damage_object(&mut self, id: SegmentId) {
         self.trace("archive", format_args!("gets a damaged segment {id}"));

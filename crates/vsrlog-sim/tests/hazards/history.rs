@@ -268,7 +268,10 @@ fn segment_that_is_lost_before_its_upload_stops_neither_uploads_nor_eviction() {
     cluster.set_archive_faults(ArchiveFaults::default());
 
     let is_evicted = |cluster: &Cluster| {
-        ALL.into_iter().all(|replica| cluster.list_segment_files(replica)[0] > id.number)
+        ALL.into_iter().all(|replica| {
+            let numbers = cluster.list_segment_files(replica);
+            numbers[0] == id.number && numbers[1] > id.number + 1
+        })
     };
     assert!(cluster.run_until(Duration::from_secs(60), is_evicted), "{cluster}");
     let damaged = cluster.list_objects().into_iter().filter(|&(_, is_intact)| !is_intact);

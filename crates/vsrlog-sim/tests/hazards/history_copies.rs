@@ -11,7 +11,7 @@ use crate::history::*;
 use crate::script::*;
 
 /// Repeats `change` as the operator's command does, and returns whether it has committed.
-fn try_change(cluster: &mut Cluster, change: MembershipChange) -> bool {
+pub(crate) fn try_change(cluster: &mut Cluster, change: MembershipChange) -> bool {
     for _ in 0..16 {
         if let Some(primary) = cluster.find_primary() {
             cluster.request_membership_change(ClientId(0), primary, change.clone());

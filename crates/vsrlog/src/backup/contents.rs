@@ -80,6 +80,7 @@ pub(super) struct Contents {
     storage: Arc<ObjectStorage>,
     pub(super) segments: SegmentObjects,
     generations: Arc<Mutex<ChunkGenerations>>,
+    synced_prefixes: Arc<Mutex<BTreeSet<String>>>,
 }
 
 impl Contents {
@@ -88,6 +89,7 @@ impl Contents {
             storage: Arc::clone(storage),
             segments: SegmentObjects::new(storage, HISTORY_PREFIX),
             generations: Arc::new(Mutex::new(generations)),
+            synced_prefixes: Arc::default(),
         }
     }
 
@@ -114,7 +116,24 @@ impl Contents {
     pub(super) fn reuse_object(&self, id: ChunkId) -> Result<bool, ObjectError> {
         self.lock_generations().add_chunk(id);
         let size = SegmentId::from_chunk_id(id).map_or(id.size, SegmentId::get_object_size);
-        Ok(self.storage.read_size(&self.get_name(id))? == Some(size))
+        let name = self.get_name(id);
+        let exists = self.storage.read_size(&name)? == Some(size);
+        if exists {
+            self.sync_prefix(&name)?;
+        }
+        Ok(exists)
+    }
+
+    /// Syncs the directories of the object `name`, which an interrupted backup may have left unsynced. Once per
+    /// prefix suffices, because the writer's lock excludes other backups.
+    fn sync_prefix(&self, name: &str) -> Result<(), ObjectError> {
+        let (prefix, _) = name.rsplit_once('/').expect("every name has a prefix");
+        let lock_prefixes = || self.synced_prefixes.lock().expect("no holder panics");
+        if !lock_prefixes().contains(prefix) {
+            self.storage.sync_object(prefix)?;
+            lock_prefixes().insert(prefix.to_owned());
+        }
+        Ok(())
     }
 
     /// Returns `None` if the object is missing or damaged.
@@ -130,11 +149,40 @@ impl Contents {
     pub(super) fn write_content(&self, id: ChunkId, content: Bytes) -> Result<(), ObjectError> {
         self.lock_generations().add_chunk(id);
         let object = SegmentId::from_chunk_id(id).map(|id| id.encode_object(&content).into());
-        self.storage.write_object(&self.get_name(id), object.unwrap_or(content))
+        let name = self.get_name(id);
+        self.storage.write_object(&name, object.unwrap_or(content))?;
+        self.sync_prefix(&name)
     }
 
     pub(super) fn to_reader(&self) -> Arc<dyn ChunkStore> {
         let contents = self.clone();
         create_reader(move |id| contents.read_content(id).map_err(CheckpointError::from_cause))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+
+    use super::*;
+
+    /// A sync has no inotify event, but no other step opens a directory.
+    #[test]
+    fn reuse_of_an_object_syncs_each_of_its_directories() {
+        let directory = tempfile::tempdir().unwrap();
+        let location = crate::objects::Location::Directory(directory.path().into());
+        let storage = Arc::new(ObjectStorage::open(&location).unwrap());
+        let open_contents = || Contents::new(&storage, ChunkGenerations::default());
+        let id = ChunkId::compute(b"content");
+        open_contents().write_content(id, "content".into()).unwrap();
+        for path in open_contents().get_path(id).ancestors().skip(1).take(3) {
+            let events = inotify::init(CreateFlags::NONBLOCK).unwrap();
+            inotify::add_watch(&events, path, WatchFlags::OPEN).unwrap();
+            assert!(open_contents().reuse_object(id).unwrap());
+            let mut buffer = [std::mem::MaybeUninit::uninit(); 1024];
+            let mut reader = inotify::Reader::new(&events, &mut buffer);
+            // An event with a name is about a child of `path`.
+            while reader.next().expect("the directory is synced").file_name().is_some() {}
+        }
     }
 }

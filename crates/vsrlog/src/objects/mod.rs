@@ -149,6 +149,18 @@ impl ObjectStorage {
         })
     }
 
+    /// Makes the existing object or prefix `name` durable, with the directories that lead to it. A writer that
+    /// was interrupted leaves them visible but unsynced. A bucket shows only durable objects.
+    pub(crate) fn sync_object(&self, name: &str) -> Result<(), ObjectError> {
+        let Location::Directory(root) = &self.location else { return Ok(()) };
+        let paths = Vec::from_iter(std::path::Path::new(name).ancestors().map(|it| root.join(it)));
+        let sync_paths =
+            move || paths.iter().try_for_each(|it| std::fs::File::open(it)?.sync_all());
+        self.run_call("sync", name, TIMEOUT, |_, _| async move {
+            tokio::task::spawn_blocking(sync_paths).await?.map_err(convert_io_error)
+        })
+    }
+
     /// Returns `None` if the object does not exist.
     pub(crate) fn read_object(&self, name: &str) -> Result<Option<Bytes>, ObjectError> {
         self.run_call("read", name, TIMEOUT, |store, path| async move {

@@ -138,7 +138,9 @@ impl Archive for SegmentObjects {
     }
 
     fn create_marker(&self, may_be_empty: bool) -> Result<(), ArchiveError> {
-        let Err(error) = self.check_marker() else { return Ok(()) };
+        let Err(error) = self.check_marker() else {
+            return Ok(self.storage.sync_object(&self.get_marker_name())?);
+        };
         if !may_be_empty && self.storage.list_children(&self.prefix)?.is_empty() {
             return Err(error);
         }
@@ -148,6 +150,10 @@ impl Archive for SegmentObjects {
     fn put_segment(&self, id: SegmentId, object: Bytes) -> Result<(), ArchiveError> {
         self.check_marker()?;
         Ok(self.storage.write_object(&self.get_name(id), object)?)
+    }
+
+    fn sync_segment(&self, id: SegmentId) -> Result<(), ArchiveError> {
+        Ok(self.storage.sync_object(&self.get_name(id))?)
     }
 
     fn read_segment(

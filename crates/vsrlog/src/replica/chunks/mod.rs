@@ -276,6 +276,10 @@ mod tests {
             "hung".to_owned()
         }
 
+        fn sync_segment(&self, _: SegmentId) -> Result<(), ArchiveError> {
+            Ok(())
+        }
+
         fn put_segment(&self, _: SegmentId, _: Bytes) -> Result<(), ArchiveError> {
             unreachable!()
         }
