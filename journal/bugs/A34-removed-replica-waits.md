@@ -1,9 +1,11 @@
 # A34: a removed replica that no member dials waits for ever
 
-**Found by** a review of the documents (a model). **Open.**
+**Found by** a review of the documents (a model). It never learned of its removal.
 
-**Cause.** The lower id of two replicas dials, and members do not dial a removed replica. One whose id is above all members' never learns of its removal.
+**Cause.** The lower id of two replicas dials, and members do not dial a removed replica.
 
-**Untried fixes.** Members could dial removed addresses indefinitely, which disturbs whatever reuses them. A replica without a link could dial lower ids, which needs a change of the transport.
+**Fix.** The dial requests of [operator-3](operator-3-voter-missed-replacement.md). A member stops dialing 10 s after the last one.
 
-**Test.** `removed_replica_with_the_highest_id_stops_when_it_returns` is expected to fail.
+**Test.** `removed_replica_with_the_highest_id_stops_when_it_returns`.
+
+**Cost.** As for operator-3.

@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use std::num::NonZero;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, PoisonError, Weak};
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use tokio::io::Interest;
@@ -32,6 +33,8 @@ use crate::statistics::{Counters, TransportStatistics};
 
 /// A busy driver lets the runtime's other tasks run after this long.
 const TIME_SLICE: Duration = Duration::from_micros(200);
+/// A socket that tokio could not register, as at the limit of open files, is read this often.
+const UNREGISTERED_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The parameters of a [`ClientTransport`].
 #[derive(Clone, Debug)]
@@ -166,10 +169,7 @@ impl PoolState {
     fn spawn_driver(&self, key: SocketKey) -> Result<SharedSocket, TransportError> {
         let runtime = Handle::try_current().map_err(|_| TransportError::NoRuntime)?;
         let socket = PacketSocket::bind(key.local_address, key.options, |_| Ok(()))?;
-        let readiness = socket
-            .get_udp_socket()
-            .try_clone()
-            .and_then(UdpSocket::from_std)
+        let readiness = register_sockets(&socket)
             .map_err(|source| TransportError::Socket { address: key.local_address, source })?;
         let wake_signal = Arc::new(Notify::new());
         let notifier = wake_signal.clone();
@@ -237,7 +237,7 @@ impl ClientTransport {
                     ClientEvent::Connected(to_replica(link))
                 }
                 LinkEvent::DataArriving => ClientEvent::DataArriving(to_replica(link)),
-                LinkEvent::Refused(..) => return,
+                LinkEvent::Refused(..) | LinkEvent::DialRequested(_) => return,
                 LinkEvent::Disconnected(error) => {
                     ClientEvent::Disconnected(to_replica(link), error)
                 }
@@ -297,7 +297,33 @@ impl Drop for ClientTransport {
     }
 }
 
-async fn run_driver(mut driver: Driver, readiness: UdpSocket, wake_signal: Arc<Notify>) {
+/// Returns duplicates of the UDP sockets, through which tokio reports their readiness.
+fn register_sockets(socket: &PacketSocket) -> io::Result<Vec<UdpSocket>> {
+    socket.iter_udp_sockets().map(|(it, _)| UdpSocket::from_std(it.try_clone()?)).collect()
+}
+
+/// Clears the readiness that it reports, before the turn that drains the socket, so no packet is missed.
+fn poll_readiness(
+    context: &mut Context<'_>,
+    socket: &PacketSocket,
+    readiness: &[UdpSocket],
+) -> Poll<io::Result<()>> {
+    for (duplicate, (_, is_send_blocked)) in readiness.iter().zip(socket.iter_udp_sockets()) {
+        let interest = if duplicate.poll_recv_ready(context)?.is_ready() {
+            Interest::READABLE
+        } else if is_send_blocked && duplicate.poll_send_ready(context)?.is_ready() {
+            Interest::WRITABLE
+        } else {
+            continue;
+        };
+        let _ = duplicate.try_io(interest, || Err::<(), _>(io::ErrorKind::WouldBlock.into()));
+        return Poll::Ready(Ok(()));
+    }
+    Poll::Pending
+}
+
+async fn run_driver(mut driver: Driver, mut readiness: Vec<UdpSocket>, wake_signal: Arc<Notify>) {
+    let mut generation = driver.get_socket().get_generation();
     let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
     loop {
         let slice_end = Instant::now() + TIME_SLICE;
@@ -309,23 +335,28 @@ async fn run_driver(mut driver: Driver, readiness: UdpSocket, wake_signal: Arc<N
                 NextStep::Stop => return,
             }
         };
-        let Some(deadline) = deadline else {
+        let Some(mut deadline) = deadline else {
             tokio::task::yield_now().await;
             continue;
         };
+        let socket = driver.get_socket();
+        if generation != socket.get_generation() {
+            match register_sockets(socket) {
+                Ok(sockets) => (readiness, generation) = (sockets, socket.get_generation()),
+                Err(_) => deadline = Some(Instant::now() + UNREGISTERED_POLL_INTERVAL),
+            }
+        }
         if let Some(deadline) = deadline {
             timer.as_mut().reset(deadline.into());
         }
-        let is_send_blocked = driver.get_socket().is_send_blocked();
-        let ready = tokio::select! {
-            ready = readiness.readable() => ready.map(|()| Interest::READABLE),
-            ready = readiness.writable(), if is_send_blocked => ready.map(|()| Interest::WRITABLE),
+        let result = tokio::select! {
+            result = std::future::poll_fn(|it| poll_readiness(it, socket, &readiness)) => result,
             () = wake_signal.notified() => continue,
             () = &mut timer, if deadline.is_some() => continue,
         };
         // This fails only when the runtime shuts down.
-        let Ok(interest) = ready else { return };
-        // Clears the readiness before the turn that drains the socket, so no packet is missed.
-        let _ = readiness.try_io(interest, || Err::<(), _>(io::ErrorKind::WouldBlock.into()));
+        if result.is_err() {
+            return;
+        }
     }
 }

@@ -19,8 +19,12 @@ const MAX_HANDSHAKE_COUNT: usize = 16;
 const REFUSAL_DELAY: Duration = Duration::from_millis(500);
 /// The delay after any other failed dial that did not already wait for a timeout.
 const RETRY_DELAY: Duration = Duration::from_millis(10);
+/// A destination without a connection gets a new source port after this many dials have timed out.
+const TIMEOUT_COUNT_PER_PORT: u32 = 3;
 
 pub(crate) enum DialAction {
+    /// The destination has neither a connection nor a dial in progress.
+    ChangeSourcePort(SocketAddr),
     Dial(DialTarget),
     /// Probe the link's connection if no ACK has arrived for this long.
     Probe(LinkId, Duration),
@@ -40,6 +44,8 @@ struct Destination {
     dialing: BTreeSet<LinkId>,
     connected: BTreeSet<LinkId>,
     is_reachable: bool,
+    /// The consecutive dials from the current source port that have timed out.
+    timeout_count: u32,
     /// Whether a connection was reset or an outage ended since all connections were last probed.
     may_have_restarted: bool,
 }
@@ -98,6 +104,7 @@ impl Dialer {
         destination.connected.insert(id);
         destination.may_have_restarted |= !destination.is_reachable;
         destination.is_reachable = true;
+        destination.timeout_count = 0;
         true
     }
 
@@ -117,12 +124,17 @@ impl Dialer {
             return;
         }
         if is_silent && !was_connected && destination.connected.is_empty() {
+            destination.timeout_count += u32::from(destination.dialing.is_empty());
             // The dial was made on behalf of all waiting links.
             for id in &self.destinations[&address].waiting {
                 self.links.get_mut(id).expect("a waiting link exists").report_error(error);
             }
         }
         self.enqueue_link(id);
+    }
+
+    pub(crate) fn iter_destinations(&self) -> impl Iterator<Item = SocketAddr> {
+        self.destinations.keys().copied()
     }
 
     pub(crate) fn get_deadline(&self) -> Option<Instant> {
@@ -137,7 +149,11 @@ impl Dialer {
             self.enqueue_link(id);
         }
         if mem::take(&mut self.may_dial) {
-            for destination in self.destinations.values_mut() {
+            for (&address, destination) in &mut self.destinations {
+                if destination.timeout_count >= TIMEOUT_COUNT_PER_PORT {
+                    destination.timeout_count = 0;
+                    actions.push(DialAction::ChangeSourcePort(address));
+                }
                 let limit = if destination.is_reachable { MAX_HANDSHAKE_COUNT } else { 1 };
                 while destination.dialing.len() < limit
                     && let Some(id) = destination.waiting.pop_front()

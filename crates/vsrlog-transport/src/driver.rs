@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -457,9 +458,22 @@ impl Driver {
     fn run_dialer(&mut self, now: Instant) {
         for action in self.dialer.poll_actions(now) {
             match action {
+                DialAction::ChangeSourcePort(address) => self.change_source_port(address),
                 DialAction::Dial(target) => self.dial_target(now, target),
                 DialAction::Probe(link, idle_time) => self.probe_link(now, link, idle_time),
             }
+        }
+    }
+
+    fn change_source_port(&mut self, destination: SocketAddr) {
+        let local_address = self.socket.get_local_address();
+        let convert_address = |address| convert_address_family(address, local_address);
+        let is_in_use =
+            |address| self.dialer.iter_destinations().any(|it| convert_address(it) == address);
+        if let Err(error) =
+            self.socket.change_source_port(convert_address(destination), self.options, is_in_use)
+        {
+            tracing::debug!(%error, "cannot change the source port for {destination}");
         }
     }
 
@@ -572,7 +586,17 @@ impl Driver {
                 })
             }
             (Some(target), _) if self.dialer.handle_connected(target.link) => Ok(target.link),
-            (None, Some(acceptor)) => (acceptor.admit_peer)(peer, self.links.len()),
+            (None, Some(acceptor)) => {
+                match (peer, peer_process.and_then(|it| it.requested_address.decode_address())) {
+                    (Identity::Replica(id), Some(address))
+                        if self.context.profile == Profile::Bulk =>
+                    {
+                        (owner.sink)(id.0.into(), LinkEvent::DialRequested(address));
+                        Err(ConnectionError::Closed)
+                    }
+                    _ => (acceptor.admit_peer)(peer, self.links.len()),
+                }
+            }
             _ => Err(ConnectionError::Closed),
         };
         let link = match link {

@@ -16,6 +16,7 @@ mod client;
 mod coalescer;
 mod congestion;
 mod connection;
+mod dial_requests;
 mod dialer;
 mod driver;
 mod duplicates;

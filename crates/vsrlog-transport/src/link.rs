@@ -3,7 +3,7 @@
 //! A link is the sequence of connections to one peer. It has at most one established connection
 //! at a time.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 
 use vsrlog_core::quorum::MAX_REPLICA_COUNT;
@@ -24,6 +24,8 @@ pub(crate) enum LinkEvent<'a> {
     Disconnected(ConnectionError),
     /// A replica at this address dialed, and is not the right process. The event belongs to no link.
     Refused(SocketAddr, ConnectionError),
+    /// The replica asks to be dialed at this address. See [`dial_requests`](crate::dial_requests).
+    DialRequested(SocketAddr),
     Messages(ClientIdentity, MessageBatch),
     /// A client receives data that has not yet completed a message.
     DataArriving,
@@ -36,6 +38,29 @@ pub(crate) struct ReplicaProcess {
     pub(crate) state_machine: StateMachineName,
     /// See [`duplicates`](crate::duplicates).
     pub(crate) location: Checksum,
+    /// In a dial request, the sender's address. Otherwise zero.
+    pub(crate) requested_address: EncodedAddress,
+}
+
+/// An IPv6 or IPv4-mapped address, and a little-endian port.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub(crate) struct EncodedAddress([u8; 16], [u8; 2]);
+
+impl EncodedAddress {
+    pub(crate) fn encode_address(address: SocketAddr) -> Self {
+        let ip = match address.ip() {
+            IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+            IpAddr::V6(ip) => ip,
+        };
+        Self(ip.octets(), address.port().to_le_bytes())
+    }
+
+    /// Returns `None` unless the address can be dialed.
+    pub(crate) fn decode_address(self) -> Option<SocketAddr> {
+        let (ip, port) = (Ipv6Addr::from(self.0).to_canonical(), u16::from_le_bytes(self.1));
+        (port != 0 && !ip.is_unspecified()).then_some(SocketAddr::new(ip, port))
+    }
 }
 
 /// The local end of links.

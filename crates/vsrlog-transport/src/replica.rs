@@ -3,14 +3,15 @@
 //! Of two replicas, the one with the lower id dials the other, twice: one connection for bulk
 //! transfers and one for everything else. Each peer's second connection has a driver
 //! of its own, in the [`PeerLoop`]. Bulk transfers have two threads, for the lower and for the higher
-//! peers, and clients have a few.
+//! peers, and clients have a few. The higher id can ask to be dialed (see `dial_requests`).
 //!
 //! Accepting drivers share the listening port (see `routing`). Dialing ones have ephemeral ports.
 
 use std::net::SocketAddr;
 use std::num::NonZero;
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::time::Instant;
 
 use vsrlog_core::message::{Lane, Message};
 use vsrlog_core::quorum::MAX_REPLICA_COUNT;
@@ -19,11 +20,13 @@ use vsrlog_core::types::{ClientAddress, ClusterId, ConnectionId, ReplicaId, Stat
 use crate::body_pool::BodyPool;
 use crate::certificates::{Credentials, Identity};
 use crate::connection::MessageBatch;
+use crate::dial_requests::{DialRequests, RequestAction};
 use crate::driver::{Acceptor, AdmitPeer, Driver, DriverConfig};
 use crate::duplicates::compute_location;
 use crate::error::{ConnectionError, TransportError};
 use crate::link::{
-    DialTarget, LinkEvent, LinkId, LinkOwner, ReplicaProcess, validate_address, validate_addresses,
+    DialTarget, EncodedAddress, LinkEvent, LinkId, LinkOwner, ReplicaProcess, validate_address,
+    validate_addresses,
 };
 use crate::mailbox::{Command, Mailbox, PendingSends};
 use crate::peer_loop::{PeerInbox, PeerLoop};
@@ -47,8 +50,8 @@ pub struct ReplicaTransportConfig {
     pub state_machine: StateMachineName,
     /// The UDP address on which replicas and clients are accepted.
     pub listen_address: SocketAddr,
-    /// The address to dial for each replica, indexed by id. Only those above `replica_id` are used,
-    /// and its own once, if that is not `listen_address`, to find another process that runs as this replica.
+    /// The address to dial for each replica, indexed by id. Those below `replica_id` get only dial requests.
+    /// Its own is dialed once, if that is not `listen_address`, to find another process that runs as this replica.
     /// One that is `None` is not dialed until [`ReplicaTransport::set_replica_address`].
     pub replica_addresses: Vec<Option<SocketAddr>>,
     /// The credentials of `replica_id`.
@@ -177,6 +180,7 @@ pub struct ReplicaTransport {
     bulk_dialer: Worker,
     /// The owners of the links of `dialers` and of `bulk_dialer`.
     dial_owners: [Arc<LinkOwner>; 2],
+    dial_requests: Arc<Mutex<DialRequests>>,
     local_address: SocketAddr,
     credentials: Credentials,
     counters: Arc<Counters>,
@@ -205,8 +209,14 @@ impl ReplicaTransport {
         let mut bulk_dialer = Worker::new()?;
         let bulk_mailbox = bulk_dialer.mailbox.clone();
         let location = compute_location(sockets[0].get_local_address());
-        let process = ReplicaProcess { state_machine: config.state_machine, location };
-        let create_owner = |profile| create_owner(&config, process, profile, &sink, &bulk_mailbox);
+        let process = ReplicaProcess {
+            state_machine: config.state_machine,
+            location,
+            requested_address: EncodedAddress::default(),
+        };
+        let dial_requests = Arc::default();
+        let create_owner =
+            |profile| create_owner(&config, process, profile, &sink, &bulk_mailbox, &dial_requests);
         let dial_settings = DialSettings {
             local_address: select_dial_address(&config.replica_addresses),
             options: config.network,
@@ -224,6 +234,7 @@ impl ReplicaTransport {
             dialers: Default::default(),
             bulk_dialer,
             dial_owners: [Profile::Replica, Profile::Bulk].map(create_owner),
+            dial_requests: dial_requests.clone(),
             local_address: sockets[0].get_local_address(),
             credentials: config.credentials.clone(),
             counters: dial_settings.counters.clone(),
@@ -257,11 +268,61 @@ impl ReplicaTransport {
         replica: ReplicaId,
         address: SocketAddr,
     ) -> Result<(), TransportError> {
+        let mut requests = lock_requests(&self.dial_requests);
+        let validity = validate_address(replica, address);
+        if validity.is_ok() {
+            requests.set_address(replica, Some(address));
+        }
         // A replica with a lower id dials this one.
         if replica <= self.routing_table.replica {
             return Ok(());
         }
-        validate_address(replica, address)?;
+        validity.and_then(|()| self.start_dialing(replica, address))
+    }
+
+    /// Asks the lower replicas that are not connected to dial this one, and dials the higher ones that have
+    /// asked and have no address. Call it at least once per second.
+    pub fn process_dial_requests(&self) -> Result<(), TransportError> {
+        let mut requests = lock_requests(&self.dial_requests);
+        let mut result = Ok(());
+        for (replica, action) in requests.poll_actions(Instant::now(), self.routing_table.replica) {
+            match action {
+                RequestAction::SendRequest { address, own_address } => {
+                    self.send_dial_request(replica, address, own_address)
+                }
+                RequestAction::StartDialing(address) => {
+                    if let Err(error) = self.start_dialing(replica, address) {
+                        // The next request repeats the attempt.
+                        requests.set_address(replica, None);
+                        result = Err(error);
+                    }
+                }
+                RequestAction::StopDialing => self.stop_dialing(replica, &mut requests),
+            }
+        }
+        result
+    }
+
+    fn send_dial_request(&self, replica: ReplicaId, address: SocketAddr, own_address: SocketAddr) {
+        let LinkOwner { cluster_id, process, .. } = *self.dial_owners[1];
+        let requested_address = EncodedAddress::encode_address(own_address);
+        let mailbox = self.bulk_dialer.mailbox.clone();
+        let owner = Arc::new(LinkOwner {
+            cluster_id,
+            process: process.map(|process| ReplicaProcess { requested_address, ..process }),
+            credentials: self.credentials.clone(),
+            // Any answer ends the request.
+            sink: Box::new(move |link, event| {
+                if !matches!(event, LinkEvent::Disconnected(ConnectionError::NoResponse(_))) {
+                    mailbox.push_command(Command::RemoveLink(link));
+                }
+            }),
+        });
+        let target = DialTarget { link: replica.0.into(), replica, address, owner };
+        self.bulk_dialer.mailbox.push_command(Command::AddLink(target));
+    }
+
+    fn start_dialing(&self, replica: ReplicaId, address: SocketAddr) -> Result<(), TransportError> {
         let mailboxes = [self.get_or_start_dialer(replica)?, &self.bulk_dialer.mailbox];
         for (mailbox, owner) in mailboxes.into_iter().zip(self.dial_owners.clone()) {
             let target = DialTarget { link: replica.0.into(), replica, address, owner };
@@ -272,7 +333,19 @@ impl ReplicaTransport {
 
     /// Stops dialing `replica`, and closes the connections to it if this replica had dialed them.
     pub fn remove_replica(&self, replica: ReplicaId) {
+        let mut requests = lock_requests(&self.dial_requests);
+        requests.set_address(replica, None);
+        self.stop_dialing(replica, &mut requests);
+        if replica < self.routing_table.replica {
+            // This ends an unanswered dial request.
+            self.bulk_dialer.mailbox.push_command(Command::RemoveLink(replica.0.into()));
+        }
+    }
+
+    fn stop_dialing(&self, replica: ReplicaId, requests: &mut DialRequests) {
         if let Some(dialer) = self.dialers.get(replica.to_index()).and_then(OnceLock::get) {
+            // A removed link reports no disconnection.
+            requests.set_connected(replica, false);
             for mailbox in [dialer, &self.bulk_dialer.mailbox] {
                 mailbox.push_command(Command::RemoveLink(replica.0.into()));
             }
@@ -426,6 +499,10 @@ impl ReplicaTransport {
     }
 }
 
+fn lock_requests(requests: &Mutex<DialRequests>) -> MutexGuard<'_, DialRequests> {
+    requests.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
 /// The link of a replica is its id.
 fn admit_replicas(indexes: Range<usize>) -> AdmitPeer {
     Box::new(move |peer, _| match peer {
@@ -454,7 +531,9 @@ fn create_owner(
     profile: Profile,
     sink: &Sink,
     bulk_mailbox: &Arc<Mailbox>,
+    dial_requests: &Arc<Mutex<DialRequests>>,
 ) -> Arc<LinkOwner> {
+    let dial_requests = dial_requests.clone();
     let (sink, bulk_mailbox, own_id) = (sink.clone(), bulk_mailbox.clone(), config.replica_id);
     let handle_event = move |link, event: LinkEvent<'_>| {
         if profile == Profile::ClientAcceptor {
@@ -464,6 +543,9 @@ fn create_owner(
         match event {
             LinkEvent::Messages(_, batch) => sink(ReplicaEvent::ReplicaMessages(replica, batch)),
             LinkEvent::DataArriving => {}
+            LinkEvent::DialRequested(address) => {
+                lock_requests(&dial_requests).record_request(Instant::now(), replica, address)
+            }
             LinkEvent::Refused(address, error) => {
                 sink(ReplicaEvent::ReplicaRefused(address, error))
             }
@@ -477,9 +559,11 @@ fn create_owner(
             LinkEvent::Connected(..) => {
                 // The peer may have restarted, which an idle bulk connection has not noticed.
                 bulk_mailbox.push_command(Command::ProbeLink(link));
+                lock_requests(&dial_requests).set_connected(replica, true);
                 sink(ReplicaEvent::ReplicaConnected(replica));
             }
             LinkEvent::Disconnected(error) => {
+                lock_requests(&dial_requests).set_connected(replica, false);
                 sink(ReplicaEvent::ReplicaDisconnected(replica, error))
             }
         }
@@ -503,6 +587,7 @@ fn convert_client_event(connection: ConnectionId, event: LinkEvent<'_>) -> Repli
             ReplicaEvent::ClientConnected(address, peer.clone())
         }
         LinkEvent::DataArriving => unreachable!("only the profile `ClientDialer` reports it"),
+        LinkEvent::DialRequested(_) => unreachable!("only the profile `Bulk` reports it"),
         LinkEvent::Disconnected(_) => ReplicaEvent::ClientDisconnected(connection),
         LinkEvent::Refused(address, error) => ReplicaEvent::ReplicaRefused(address, error),
     }

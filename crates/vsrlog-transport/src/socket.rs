@@ -1,4 +1,7 @@
 //! A non-blocking UDP socket with segmentation offload in both directions.
+//!
+//! A fault can be bound to a pair of ports, such as a stale NAT entry that each retry keeps alive. So a
+//! destination can get a *dedicated* socket with a new source port, which affects no other destination.
 
 use std::collections::VecDeque;
 use std::io::{self, IoSliceMut};
@@ -28,6 +31,11 @@ pub(crate) struct Packet {
 
 pub(crate) struct PacketSocket {
     socket: UdpSocket,
+    /// Each with its destination.
+    dedicated_sockets: Vec<(SocketAddr, UdpSocket)>,
+    /// The number of changes of `dedicated_sockets`.
+    generation: u64,
+    /// It holds no descriptor, and all sockets have the same options.
     state: UdpSocketState,
     local_address: SocketAddr,
     receive_buffer: Vec<u8>,
@@ -56,6 +64,8 @@ impl PacketSocket {
                 state: UdpSocketState::new((&socket).into())?,
                 local_address: socket.local_addr()?,
                 socket,
+                dedicated_sockets: Vec::new(),
+                generation: 0,
                 receive_buffer: vec![0; RECEIVE_BATCH_COUNT << 16],
                 blocked_batch: None,
                 coalescer: Coalescer::default(),
@@ -71,6 +81,41 @@ impl PacketSocket {
         &self.socket
     }
 
+    /// Sends to `destination` from a new port, and closes the sockets of destinations that are not in use.
+    pub(crate) fn change_source_port(
+        &mut self,
+        destination: SocketAddr,
+        options: NetworkOptions,
+        is_in_use: impl Fn(SocketAddr) -> bool,
+    ) -> Result<(), TransportError> {
+        let address = SocketAddr::new(self.local_address.ip(), 0);
+        let Self { socket, .. } = Self::bind(address, options, |_| Ok(()))?;
+        self.dedicated_sockets.retain(|&(other, _)| other != destination && is_in_use(other));
+        self.dedicated_sockets.push((destination, socket));
+        self.generation += 1;
+        Ok(())
+    }
+
+    /// Returns a number that changes whenever the sockets of [`Self::iter_udp_sockets`] do.
+    pub(crate) fn get_generation(&self) -> u64 {
+        self.generation
+    }
+
+    /// Iterates over the sockets, each with whether a batch waits for room in its send buffer.
+    pub(crate) fn iter_udp_sockets(&self) -> impl Iterator<Item = (&UdpSocket, bool)> {
+        let blocked = self.blocked_batch.as_ref().map(|it| self.select_socket(it.0.destination));
+        let sockets =
+            [&self.socket].into_iter().chain(self.dedicated_sockets.iter().map(|it| &it.1));
+        sockets.map(move |socket| (socket, blocked.is_some_and(|it| std::ptr::eq(it, socket))))
+    }
+
+    fn select_socket(&self, destination: SocketAddr) -> &UdpSocket {
+        self.dedicated_sockets
+            .iter()
+            .find(|it| it.0 == destination)
+            .map_or(&self.socket, |it| &it.1)
+    }
+
     pub(crate) fn get_local_address(&self) -> SocketAddr {
         self.local_address
     }
@@ -81,12 +126,18 @@ impl PacketSocket {
 
     /// Appends received packets to `packets`. Returns whether more may be waiting.
     pub(crate) fn receive_packets(&mut self, packets: &mut VecDeque<Packet>) -> bool {
+        let indexes = 0..=self.dedicated_sockets.len();
+        indexes.fold(false, |has_more, index| self.receive_batches(index, packets) | has_more)
+    }
+
+    /// The `index` after those of the dedicated sockets is that of the shared one.
+    fn receive_batches(&mut self, index: usize, packets: &mut VecDeque<Packet>) -> bool {
+        let socket = self.dedicated_sockets.get(index).map_or(&self.socket, |it| &it.1);
         let mut chunks = self.receive_buffer.chunks_mut(1 << 16);
         let mut buffers: [_; RECEIVE_BATCH_COUNT] =
             std::array::from_fn(|_| IoSliceMut::new(chunks.next().expect("sized in bind")));
         let mut metadata = [RecvMeta::default(); RECEIVE_BATCH_COUNT];
-        let batch_count = match self.state.recv((&self.socket).into(), &mut buffers, &mut metadata)
-        {
+        let batch_count = match self.state.recv(socket.into(), &mut buffers, &mut metadata) {
             Ok(batch_count) => batch_count,
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return false,
             Err(error) => {
@@ -144,7 +195,7 @@ impl PacketSocket {
         let contents = &buffer[..transmit.size];
         let Transmit { destination, segment_size, src_ip, size, .. } = *transmit;
         let batch = quinn_udp::Transmit { destination, ecn: None, contents, segment_size, src_ip };
-        match self.state.try_send((&self.socket).into(), &batch) {
+        match self.state.try_send(self.select_socket(destination).into(), &batch) {
             Ok(()) => {}
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                 self.blocked_batch.get_or_insert_with(|| {
@@ -167,7 +218,8 @@ impl PacketSocket {
     fn restore_offload(&mut self, batch: &quinn_udp::Transmit<'_>) {
         let contents = &batch.contents[..batch.segment_size.unwrap_or(batch.contents.len())];
         let packet = quinn_udp::Transmit { contents, segment_size: None, ..*batch };
-        if let Err(error) = self.state.try_send((&self.socket).into(), &packet)
+        if let Err(error) =
+            self.state.try_send(self.select_socket(batch.destination).into(), &packet)
             && error.raw_os_error() == Some(libc::EMSGSIZE)
             && let Ok(state) = UdpSocketState::new((&self.socket).into())
         {

@@ -42,16 +42,17 @@ impl Waker {
     /// not at all if `has_work` returns true. Bit `i` of the result is set if socket `i` is ready.
     pub(crate) fn wait_for_sockets<'a>(
         &self,
-        sockets: impl Iterator<Item = &'a PacketSocket>,
+        sockets: impl Iterator<Item = &'a PacketSocket> + Clone,
         deadline: Option<Instant>,
         has_work: impl FnOnce() -> bool,
     ) -> u32 {
         let WakerState { is_sleeping, event } = &*self.0;
         let mut descriptors = vec![PollFd::new(event, PollFlags::IN)];
-        descriptors.extend(sockets.map(|socket| {
+        let udp_sockets = sockets.clone().flat_map(PacketSocket::iter_udp_sockets);
+        descriptors.extend(udp_sockets.map(|(socket, is_send_blocked)| {
             let mut interest = PollFlags::IN;
-            interest.set(PollFlags::OUT, socket.is_send_blocked());
-            PollFd::new(socket.get_udp_socket(), interest)
+            interest.set(PollFlags::OUT, is_send_blocked);
+            PollFd::new(socket, interest)
         }));
         is_sleeping.store(true, Ordering::Relaxed);
         fence(Ordering::SeqCst);
@@ -72,6 +73,8 @@ impl Waker {
             let _ = rustix::io::read(event, &mut [0; 8]);
         }
         let is_ready = descriptors[1..].iter().map(|it| !it.revents().is_empty());
-        is_ready.enumerate().map(|(index, is_ready)| u32::from(is_ready) << index).sum()
+        let indexes =
+            sockets.enumerate().flat_map(|(index, it)| it.iter_udp_sockets().map(move |_| index));
+        indexes.zip(is_ready).fold(0, |mask, (index, is_ready)| mask | u32::from(is_ready) << index)
     }
 }

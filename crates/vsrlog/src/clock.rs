@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use rustix::time::{ClockId, clock_gettime};
+use rustix::time::{ClockId, Timespec, clock_gettime};
 use vsrlog_core::Now;
 use vsrlog_core::types::{Instant, Timestamp};
 
@@ -41,5 +41,27 @@ impl Clock {
 
     pub(crate) fn convert_instant(&self, instant: Instant) -> std::time::Instant {
         self.origin + Duration::from_nanos(instant.0).saturating_sub(self.suspended_time)
+    }
+}
+
+/// The clock of clients. Every reading includes suspensions of the machine, during which sessions expire.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct BootClock {
+    origin: Timespec,
+}
+
+impl BootClock {
+    pub(crate) fn new() -> Self {
+        Self { origin: clock_gettime(ClockId::Boottime) }
+    }
+
+    pub(crate) fn read_monotonic(&self) -> Instant {
+        let elapsed_time = clock_gettime(ClockId::Boottime) - self.origin;
+        Instant(0) + Duration::try_from(elapsed_time).unwrap_or_default()
+    }
+
+    pub(crate) fn convert_instant(&self, instant: Instant) -> std::time::Instant {
+        let remaining_ns = instant.0.saturating_sub(self.read_monotonic().0);
+        std::time::Instant::now() + Duration::from_nanos(remaining_ns)
     }
 }

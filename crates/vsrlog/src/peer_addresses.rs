@@ -4,8 +4,9 @@
 //! after the start: a host name is looked up on a thread of its own, and used once it is known.
 
 use std::collections::{BTreeMap, HashMap};
+use std::io;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::time::{Duration, Instant};
 
 use vsrlog_core::quorum::Membership;
@@ -15,6 +16,8 @@ use crate::config::{Config, ConfigError, resolve_address};
 
 /// The host name of a replica that is not connected is looked up this often.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
+/// Once one address is known, a start waits this long for the others.
+const START_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 struct Lookup {
@@ -47,13 +50,33 @@ impl Resolver {
 
     /// Blocks on DNS. After a failure the last address stays in use.
     fn look_up(&self, name: &str) -> Result<SocketAddr, ConfigError> {
-        let result = resolve_address("address", name);
+        self.record_result(name, resolve_address("address", name))
+    }
+
+    /// A wildcard, which is the answer of a DNS sinkhole, counts as a failure.
+    fn record_result(
+        &self,
+        name: &str,
+        result: Result<SocketAddr, ConfigError>,
+    ) -> Result<SocketAddr, ConfigError> {
+        let result = result.and_then(|address| match address.ip().is_unspecified() {
+            true => Err(create_lookup_error(
+                name,
+                io::Error::other(format!("it resolves to the wildcard {}", address.ip())),
+            )),
+            false => Ok(address),
+        });
         let mut lookups = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         let lookup = lookups.entry(name.to_owned()).or_default();
         lookup.address = result.as_ref().ok().copied().or(lookup.address);
         lookup.ended_at = Some(Instant::now());
         result
     }
+}
+
+fn create_lookup_error(name: &str, cause: io::Error) -> ConfigError {
+    let (key, address) = ("address".to_owned(), name.to_owned());
+    ConfigError::UnresolvedAddress { key, address, cause: Arc::new(cause) }
 }
 
 #[derive(Clone)]
@@ -72,14 +95,48 @@ pub(crate) struct PeerAddresses {
 
 impl PeerAddresses {
     /// Resolves the configured addresses, which may block on DNS. Fails only if none resolves: the
-    /// name of a dead machine may not exist.
-    pub(crate) fn resolve_configured(config: &Config) -> Result<Self, ConfigError> {
+    /// name of a dead machine may not exist. Slow lookups continue in the background, except that of `own_id`.
+    pub(crate) fn resolve_configured(
+        config: &Config,
+        own_id: Option<ReplicaId>,
+    ) -> Result<Self, ConfigError> {
+        Self::resolve_concurrently(config, own_id, |name| resolve_address("address", name))
+    }
+
+    fn resolve_concurrently(
+        config: &Config,
+        own_id: Option<ReplicaId>,
+        resolve_name: fn(&str) -> Result<SocketAddr, ConfigError>,
+    ) -> Result<Self, ConfigError> {
         let names = config.iter_replicas().map(|(id, replica)| (id, replica.address.clone()));
         let configured_names = Arc::new(BTreeMap::from_iter(names));
-        let (resolver, mut peers, mut last_error) = (Resolver::default(), BTreeMap::new(), None);
+        let lookups = configured_names.values().map(|name| (name.clone(), Lookup::default()));
+        let resolver = Resolver(Arc::new(Mutex::new(lookups.collect())));
+        let ((sender, results), mut peers) = (mpsc::channel(), BTreeMap::new());
         for (&id, name) in &*configured_names {
-            let address = resolver.look_up(name).map_err(|error| last_error = Some(error)).ok();
-            peers.insert(id, Peer { name: name.clone(), address });
+            peers.insert(id, Peer { name: name.clone(), address: None });
+            let is_inline = Some(id) == own_id || name.parse::<SocketAddr>().is_ok();
+            let (resolver, sender, name) = (resolver.clone(), sender.clone(), name.clone());
+            let run_lookup =
+                move || drop(sender.send((id, resolver.record_result(&name, resolve_name(&name)))));
+            let thread = std::thread::Builder::new().name("vsr-resolve".to_owned());
+            if is_inline || thread.spawn(run_lookup.clone()).is_err() {
+                run_lookup();
+            }
+        }
+        drop(sender);
+        let (mut deadline, mut last_error) = (None::<Instant>, None);
+        while let Some((id, result)) = match deadline {
+            Some(time) => results.recv_timeout(time.saturating_duration_since(Instant::now())).ok(),
+            None => results.recv().ok(),
+        } {
+            match result {
+                Ok(address) => {
+                    peers.entry(id).and_modify(|peer| peer.address = Some(address));
+                    deadline.get_or_insert_with(|| Instant::now() + START_TIMEOUT);
+                }
+                Err(error) => last_error = Some(error),
+            }
         }
         match last_error.filter(|_| peers.values().all(|peer| peer.address.is_none())) {
             Some(error) => Err(error),
@@ -143,10 +200,14 @@ mod tests {
     use crate::ReplicaConfig;
 
     fn resolve_names(names: &[&str]) -> Result<PeerAddresses, ConfigError> {
+        PeerAddresses::resolve_configured(&create_config(names), None)
+    }
+
+    fn create_config(names: &[&str]) -> Config {
         let to_replica =
             |name: &&str| ReplicaConfig { address: name.to_string(), ..Default::default() };
         let replicas = names.iter().map(to_replica).collect();
-        PeerAddresses::resolve_configured(&Config::new(1.into(), replicas, "/".as_ref()))
+        Config::new(1.into(), replicas, "/".as_ref())
     }
 
     fn create_membership(members: &[(u8, Option<&str>)]) -> Membership {
@@ -185,6 +246,19 @@ mod tests {
             assert!(Instant::now() < deadline);
             std::thread::sleep(Duration::from_millis(10));
         }
+    }
+
+    #[test]
+    fn start_omits_a_wildcard_answer_and_does_not_wait_for_a_slow_lookup() {
+        let resolve_name = |name: &str| {
+            if name == "slow:1" {
+                std::thread::sleep(crate::testing::TEST_TIMEOUT);
+            }
+            Ok((if name == "wildcard:1" { [0; 4] } else { [127, 0, 0, 1] }, 1).into())
+        };
+        let config = create_config(&["slow:1", "wildcard:1", "valid:1"]);
+        let peers = PeerAddresses::resolve_concurrently(&config, None, resolve_name).unwrap();
+        assert_eq!(peers.list_addresses(), [None, None, "127.0.0.1:1".parse().ok()]);
     }
 
     /// A name without a port fails without a query.

@@ -10,4 +10,5 @@ mod raw_client;
 mod recovery;
 mod relay;
 mod removal;
+mod source_port;
 mod support;

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use vsrlog_core::client::{ClientConfig, Execution, Topology};
 use vsrlog_core::quorum::Membership;
-use vsrlog_core::types::ClientIdentity;
+use vsrlog_core::types::{ClientIdentity, Epoch};
 use vsrlog_transport::{ClientSocketPool, ClientTransportConfig, Credentials};
 
 use super::driver::Driver;
 use super::process::OwnerProcess;
 use super::runtime::ClientRuntime;
 use super::{Client, ClientError, DriverOwner};
-use crate::clock::Clock;
+use crate::clock::BootClock;
 use crate::config::Config;
 use crate::peer_addresses::PeerAddresses;
 
@@ -41,17 +41,41 @@ impl Default for ClientOptions {
     }
 }
 
+/// The latest membership that a client of one [`Connector`] has learned, or the configured one.
+#[derive(Clone)]
+pub(super) struct SharedMembership(Arc<Mutex<Membership>>);
+
+impl SharedMembership {
+    pub(super) fn record_membership(&self, membership: &Membership) {
+        let mut latest = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if membership.get_epoch() > latest.get_epoch() {
+            *latest = membership.clone();
+        }
+    }
+
+    /// Like a configured membership, the result has epoch 0, so that any announced one replaces it.
+    pub(super) fn get_initial_membership(&self) -> Membership {
+        let latest = self.0.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        match latest.get_epoch() {
+            Epoch(0) => latest,
+            _ => {
+                Membership::from_members(Epoch(0), latest.get_members().to_vec()).unwrap_or(latest)
+            }
+        }
+    }
+}
+
 /// Creates clients of one cluster. They have separate sessions and connections but share sockets and
 /// what they measure of the replicas, so a process can have thousands. Use a connector and its clones within one tokio runtime.
 #[derive(Clone)]
 pub struct Connector {
     pub(super) options: ClientOptions,
-    pub(super) membership: Membership,
+    pub(super) membership: SharedMembership,
     pub(super) peers: PeerAddresses,
     pub(super) transport_config: ClientTransportConfig,
     pub(super) socket_pool: ClientSocketPool,
     pub(super) topology: Topology,
-    pub(super) clock: Clock,
+    pub(super) clock: BootClock,
     pub(super) process: OwnerProcess,
     max_request_bytes: usize,
     /// The thread of the clients that are connected outside a tokio runtime.
@@ -61,11 +85,11 @@ pub struct Connector {
 impl Connector {
     /// Reads the client certificate and resolves the replicas' addresses. It may block on both.
     pub fn new(config: &Config, options: ClientOptions) -> Result<Self, ClientError> {
-        let membership = config.to_membership()?;
+        let membership = SharedMembership(Arc::new(Mutex::new(config.to_membership()?)));
         let Config { authority_certificate, client_certificate, client_key, .. } = config;
         let credentials = Credentials::load(authority_certificate, client_certificate, client_key)
             .map_err(|error| ClientError::Certificate(Arc::new(error)))?;
-        let peers = PeerAddresses::resolve_configured(config)?;
+        let peers = PeerAddresses::resolve_configured(config, None)?;
         let addresses = peers.list_addresses();
         let mut transport_config =
             ClientTransportConfig::new(config.cluster_id, addresses, credentials);
@@ -77,7 +101,7 @@ impl Connector {
             socket_pool: ClientSocketPool::new(options.socket_count),
             max_request_bytes: config.protocol.max_request_bytes,
             topology: Topology::default(),
-            clock: Clock::new(),
+            clock: BootClock::new(),
             own_runtime: Arc::default(),
             process: OwnerProcess::default(),
             options,

@@ -21,11 +21,12 @@ use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Membership};
 use vsrlog_core::types::{Instant, OpNumber, ReplicaId, ReplicaSet, StateMachineName};
 use vsrlog_transport::{ClientEvent, ClientTransport, ConnectionError};
 
+use super::connector::SharedMembership;
 use super::poll_router::{ClusterState, PollRouter};
 use super::process::OwnerProcess;
 use super::runtime::ClientRuntime;
 use super::{ClientError, Connector};
-use crate::clock::Clock;
+use crate::clock::BootClock;
 use crate::peer_addresses::PeerAddresses;
 use crate::random::draw_unique_number;
 use crate::replica::LocalLink;
@@ -98,7 +99,8 @@ pub(super) struct Driver {
     pub(super) process: OwnerProcess,
     pub(super) runtime: ClientRuntime,
     pub(super) poll_router: PollRouter,
-    clock: Clock,
+    clock: BootClock,
+    shared_membership: SharedMembership,
     retry_timeout: Duration,
     timer_signal: Notify,
     link_signal: Notify,
@@ -115,9 +117,11 @@ impl Driver {
     ) -> Result<Arc<Self>, ClientError> {
         let Connector { options, membership, peers, transport_config, socket_pool, .. } = connector;
         let clock = connector.clock;
+        let (initial_membership, mut peers) = (membership.get_initial_membership(), peers.clone());
+        peers.update_peers(&initial_membership, false, |_| true);
         let core = CoreClient::new(
             clock.read_monotonic(),
-            membership.clone(),
+            initial_membership,
             options.limits.clone(),
             RandomSource::new(draw_unique_number),
             connector.topology.clone(),
@@ -128,7 +132,7 @@ impl Driver {
                 transport: None,
                 result_senders: BTreeMap::new(),
                 links: vec![Link::Untried; MAX_REPLICA_COUNT],
-                peers: peers.clone(),
+                peers,
                 dialed: ReplicaSet::default(),
                 required: None,
                 state_machine: None,
@@ -145,6 +149,7 @@ impl Driver {
             runtime: runtime.clone(),
             poll_router: PollRouter::default(),
             clock,
+            shared_membership: membership.clone(),
             retry_timeout: options.limits.retry_timeout,
             timer_signal: Notify::new(),
             link_signal: Notify::new(),
@@ -418,6 +423,9 @@ impl Driver {
                     _ => false,
                 };
                 state.core.handle_message(now, message);
+            }
+            if may_change_peers {
+                self.shared_membership.record_membership(state.core.get_membership());
             }
         });
         if may_change_peers {

@@ -40,7 +40,7 @@ fn packet_size_of_an_older_file_is_accepted() {
 fn host_names_and_ipv6_addresses_resolve() {
     let (config, _) = load_bytes(VALID_FILE).unwrap();
     let expected: [SocketAddr; 2] = ["127.0.0.1:7000", "[::1]:7001"].map(|a| a.parse().unwrap());
-    let peers = crate::peer_addresses::PeerAddresses::resolve_configured(&config).unwrap();
+    let peers = crate::peer_addresses::PeerAddresses::resolve_configured(&config, None).unwrap();
     assert_eq!(
         peers.iter_addresses().filter_map(|(_, address)| address).collect::<Vec<_>>(),
         expected

@@ -160,7 +160,7 @@ impl Replica {
             .transpose()?;
         let loop_processor = reservation.as_ref().map(|it| it.index);
         let protocol = ProtocolRunner::new()?;
-        let peers = PeerAddresses::resolve_configured(config)?;
+        let peers = PeerAddresses::resolve_configured(config, Some(replica))?;
         let (transport, peer_loop) =
             start_transport(config, name, &peers, Arc::clone(&lifecycle), Arc::clone(&protocol))?;
         let transport = Arc::new(transport);

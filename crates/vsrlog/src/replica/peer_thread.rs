@@ -30,6 +30,9 @@ pub(super) fn follow_membership(
                 Some(Err(error)) => tracing::error!(replica, peer = peer.0, "cannot dial: {error}"),
             }
         }
+        if let Err(error) = transport.process_dial_requests() {
+            tracing::error!(replica, "cannot dial a replica that requested it: {error}");
+        }
         let (epoch, version) = (membership.get_epoch(), membership.get_version());
         if std::mem::replace(&mut logged_epoch, epoch) != epoch {
             let members = membership.get_members().iter();

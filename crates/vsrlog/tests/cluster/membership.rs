@@ -327,9 +327,46 @@ async fn rollback_tolerance_is_raised_only_if_that_many_rollbacks_cannot_undo_it
     operator.set_rollback_tolerance(1).await.unwrap();
 }
 
-/// Known bug: the lower id dials, and no member dials a removed replica.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the removed replica still runs")]
+async fn voter_that_missed_a_replacement_connects_to_the_new_member() {
+    let mut cluster = create_cluster(3);
+    cluster.start_stopped_replicas().unwrap();
+    cluster.wait_until_ready().unwrap();
+    let operator = cluster.connect_operator().await.unwrap();
+    let ([old, other, stale], old_config) =
+        ([0, 1, 2].map(ReplicaId), cluster.get_config().clone());
+    cluster.stop_replica(stale).unwrap();
+    let new = add_current_standby(&mut cluster, &operator, 0).await;
+    operator.change_voters(&[new], &[old], true).await.unwrap();
+    operator.submit("first").await.unwrap();
+    [old, other].into_iter().for_each(|id| cluster.stop_replica(id).unwrap());
+
+    *cluster.get_config_mut() = old_config;
+    cluster.start_replica(stale).unwrap();
+
+    // The restart leaves it unverified, so the two cannot commit yet.
+    let is_linked = || cluster.get_replica(new).get_status().linked_replicas.contains(&stale);
+    wait_until("the new member has a link to the stale voter", is_linked).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn connector_creates_clients_after_every_configured_replica_was_replaced() {
+    let mut cluster = create_cluster(1);
+    cluster.start_stopped_replicas().unwrap();
+    let connector = vsrlog::Connector::new(cluster.get_config(), Default::default()).unwrap();
+    let first_client = connector.connect().await.unwrap();
+    let operator = cluster.connect_operator().await.unwrap();
+    let new = add_current_standby(&mut cluster, &operator, 0).await;
+    operator.change_voters(&[new], &[ReplicaId(0)], true).await.unwrap();
+    first_client.submit("first").await.unwrap();
+    cluster.stop_replica(ReplicaId(0)).unwrap();
+
+    let second_client = connector.connect().await.unwrap();
+
+    assert_eq!(get_count(&second_client.submit("second").await.unwrap()), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn removed_replica_with_the_highest_id_stops_when_it_returns() {
     let mut cluster = create_cluster(1);
     cluster.start_stopped_replicas().unwrap();
@@ -345,6 +382,6 @@ async fn removed_replica_with_the_highest_id_stops_when_it_returns() {
     *cluster.get_config_mut() = old_config;
     cluster.start_replica(removed).unwrap();
     let stop = cluster.get_replica(removed).wait_async();
-    let result = tokio::time::timeout(std::time::Duration::from_secs(8), stop).await;
+    let result = tokio::time::timeout(vsrlog::testing::TEST_TIMEOUT, stop).await;
     assert!(result.expect("the removed replica still runs").is_err());
 }

@@ -1,0 +1,114 @@
+//! Lets the higher id of two replicas start their link.
+//!
+//! The lower id dials, but it has no address for a replica that was added without its knowledge, or that was
+//! removed. So a replica without a link to a lower one sends it *dial requests*: connections that end after
+//! the greeting, which has the sender's address. The link itself is dialed and authenticated as always.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use vsrlog_core::quorum::MAX_REPLICA_COUNT;
+use vsrlog_core::types::ReplicaId;
+
+/// The time without a link before the first request, and between requests.
+const REQUEST_INTERVAL: Duration = Duration::from_secs(2);
+/// A requested address is dialed for this long after the last request.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum RequestAction {
+    SendRequest { address: SocketAddr, own_address: SocketAddr },
+    StartDialing(SocketAddr),
+    StopDialing,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// The address that the transport's user has set. A request never overrides it.
+    address: Option<SocketAddr>,
+    is_connected: bool,
+    /// For a lower id: when the next request is due.
+    request_time: Option<Instant>,
+    /// For a higher id: the address and the arrival time of its last request.
+    last_request: Option<(SocketAddr, Instant)>,
+    /// The address that is dialed because of a request.
+    requested_address: Option<SocketAddr>,
+}
+
+#[derive(Default)]
+pub(crate) struct DialRequests([Peer; MAX_REPLICA_COUNT]);
+
+impl DialRequests {
+    /// The caller also changes or removes the link.
+    pub(crate) fn set_address(&mut self, replica: ReplicaId, address: Option<SocketAddr>) {
+        if let Some(peer) = self.0.get_mut(replica.to_index()) {
+            (peer.address, peer.last_request, peer.requested_address) = (address, None, None);
+        }
+    }
+
+    pub(crate) fn set_connected(&mut self, replica: ReplicaId, is_connected: bool) {
+        if let Some(peer) = self.0.get_mut(replica.to_index()) {
+            (peer.is_connected, peer.request_time) = (is_connected, None);
+        }
+    }
+
+    pub(crate) fn record_request(&mut self, now: Instant, sender: ReplicaId, address: SocketAddr) {
+        if let Some(peer) = self.0.get_mut(sender.to_index()).filter(|it| it.address.is_none()) {
+            peer.last_request = Some((address, now));
+        }
+    }
+
+    pub(crate) fn poll_actions(
+        &mut self,
+        now: Instant,
+        own_id: ReplicaId,
+    ) -> Vec<(ReplicaId, RequestAction)> {
+        let own_address = self.0[own_id.to_index()].address;
+        let poll_peer = |(id, peer): (ReplicaId, &mut Peer)| match id < own_id {
+            true => Some((id, peer.poll_request(now, own_address?)?)),
+            false => Some((id, peer.poll_dialing(now)?)),
+        };
+        (0..).map(ReplicaId).zip(&mut self.0).filter_map(poll_peer).collect()
+    }
+}
+
+impl Peer {
+    fn poll_request(&mut self, now: Instant, own_address: SocketAddr) -> Option<RequestAction> {
+        let address = self.address.filter(|_| !self.is_connected)?;
+        let request_time = self.request_time.get_or_insert(now + REQUEST_INTERVAL);
+        (now >= *request_time).then(|| {
+            *request_time = now + REQUEST_INTERVAL;
+            RequestAction::SendRequest { address, own_address }
+        })
+    }
+
+    fn poll_dialing(&mut self, now: Instant) -> Option<RequestAction> {
+        self.last_request.take_if(|(_, time)| !self.is_connected && now >= *time + REQUEST_TIMEOUT);
+        let address = self.last_request.map(|(address, _)| address);
+        (std::mem::replace(&mut self.requested_address, address) != address)
+            .then(|| address.map_or(RequestAction::StopDialing, RequestAction::StartDialing))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn request_overrides_no_address_and_expires_only_without_a_connection() {
+        let (mut requests, now) = (DialRequests::default(), Instant::now());
+        let [own_id, known, unknown] = [0, 1, 2].map(ReplicaId);
+        let address = SocketAddr::from(([127, 0, 0, 1], 2));
+        requests.set_address(known, Some(([127, 0, 0, 1], 1).into()));
+        requests.record_request(now, known, address);
+        requests.record_request(now, unknown, address);
+        let expected = [(unknown, RequestAction::StartDialing(address))];
+        assert_eq!(requests.poll_actions(now, own_id), expected);
+
+        requests.set_connected(unknown, true);
+        assert_eq!(requests.poll_actions(now + REQUEST_TIMEOUT, own_id), []);
+        requests.set_connected(unknown, false);
+        let expected = [(unknown, RequestAction::StopDialing)];
+        assert_eq!(requests.poll_actions(now + REQUEST_TIMEOUT, own_id), expected);
+    }
+}
