@@ -37,6 +37,8 @@ pub(crate) struct ArchiveState {
     pub(crate) incomplete_uploads: BTreeSet<SegmentId>,
     /// The objects of failed uploads, which are readable but not durable.
     pub(crate) unsynced_objects: BTreeSet<SegmentId>,
+    /// The objects whose reads fail with a media error until their next upload.
+    pub(crate) unreadable_objects: BTreeSet<SegmentId>,
     pub(crate) location: String,
     rng: Rng,
 }
@@ -69,7 +71,7 @@ impl ArchiveState {
 
     fn draw_error(&mut self) -> Result<(), ArchiveError> {
         let has_failed = self.rng.draw_chance(self.faults.error_probability);
-        if has_failed { Err(ArchiveError("simulated outage".to_owned())) } else { Ok(()) }
+        if has_failed { Err(ArchiveError::new("simulated outage".to_owned())) } else { Ok(()) }
     }
 }
 
@@ -88,6 +90,7 @@ impl SimulatedArchive {
             late_uploads: BTreeSet::new(),
             incomplete_uploads: BTreeSet::new(),
             unsynced_objects: BTreeSet::new(),
+            unreadable_objects: BTreeSet::new(),
             location: "memory".to_owned(),
             rng: Rng::with_seed(seed),
         })))
@@ -143,6 +146,7 @@ impl Archive for ArchiveClient {
             state.incomplete_uploads.insert(id);
         }
         state.objects.insert(id, object);
+        state.unreadable_objects.remove(&id);
         state.late_uploads.extend((id.number < state.deleted_end).then_some(id));
         if state.rng.draw_chance(state.faults.bad_upload_probability) {
             state.damage_object(id);
@@ -162,6 +166,9 @@ impl Archive for ArchiveClient {
         range: Range<u64>,
     ) -> Result<Option<Bytes>, ArchiveError> {
         let state = self.begin_request()?;
+        if state.unreadable_objects.contains(&id) {
+            return Err(ArchiveError { message: "simulated EIO".to_owned(), is_media_error: true });
+        }
         if range == (0..id.get_object_size()) && state.contains_segment(id) {
             self.verified_numbers
                 .lock()

@@ -8,8 +8,20 @@ use super::segment::SegmentId;
 
 /// A request to the archive failed. The replica repeats it later.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0}")]
-pub struct ArchiveError(pub String);
+#[error("{message}")]
+pub struct ArchiveError {
+    /// The request and the cause of its failure.
+    pub message: String,
+    /// Whether the store reported damage, such as a bad sector.
+    pub is_media_error: bool,
+}
+
+impl ArchiveError {
+    /// Creates an error that is no media error.
+    pub fn new(message: String) -> Self {
+        Self { message, is_media_error: false }
+    }
+}
 
 /// An object store that all replicas of one cluster, and no others, share. It holds one object per
 /// segment, and is not trusted: the replica verifies whatever it reads.

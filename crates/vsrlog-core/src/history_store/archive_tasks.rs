@@ -322,8 +322,7 @@ impl HistoryWorker {
     fn check_object(&self, step: &mut Step<'_>, number: u64) -> Result<Option<u64>, StepOutcome> {
         let entry = step.history.find_segment(number)?;
         let Some(SegmentEntry { id, .. }) = entry else { return Ok(None) };
-        let whole = Piece::cover_segment(id);
-        if !whole.matches_bytes(&self.read_object(step, id, &whole)?) {
+        if !Piece::cover_segment(id).matches_bytes(&self.read_whole_object(step, id)?.0) {
             self.store.lock_state().record_damaged_object(number);
         }
         Ok(Some(id.get_object_size()))
@@ -339,7 +338,7 @@ impl HistoryWorker {
     ) -> Result<Option<SegmentEntry>, StepOutcome> {
         let Some(entry) = step.history.find_segment(number)? else { return Ok(None) };
         let (id, whole) = (entry.id, Piece::cover_segment(entry.id));
-        let mut object = self.read_object(step, id, &whole)?;
+        let (mut object, media_error) = self.read_whole_object(step, id)?;
         let damaged = whole.find_invalid_parts(&object);
         let mut missing = Vec::new();
         if !damaged.is_empty() {
@@ -347,9 +346,17 @@ impl HistoryWorker {
             self.complete_object(step, &damaged, &mut object)?;
             missing = whole.find_invalid_parts(&object);
         }
-        if !missing.is_empty() && !is_lost {
-            // The archive has just answered, so it is no reason to doubt a loss.
-            self.store.lock_state().record_archive_read(id, false);
+        if !missing.is_empty() && (!is_lost || media_error.is_some()) {
+            let state = &mut *self.store.lock_state();
+            match media_error {
+                // The archive has just answered, so it is no reason to doubt a loss.
+                None => state.record_archive_read(id, false),
+                // The object may have the missing blocks. The status shows either its damage or the error.
+                Some(_) if state.damaged_in_archive.contains(&number) => {
+                    state.unread_numbers.insert(number..number + 1);
+                }
+                Some(error) => return Err(error.into()),
+            }
             return Err(StepOutcome::Missing(missing.iter().map(Piece::to_chunk_id).collect()));
         }
         if missing != damaged {
@@ -358,7 +365,7 @@ impl HistoryWorker {
             if !invalid.is_empty() && invalid != missing {
                 let location = self.get_archive().get_location();
                 let message = format!("object {id} in {location} differs from what was uploaded");
-                return Err(ArchiveError(message).into());
+                return Err(ArchiveError::new(message).into());
             }
         }
         if missing.is_empty() {
@@ -370,6 +377,7 @@ impl HistoryWorker {
         state.holdings.archive.is_marked = true;
         if missing.is_empty() {
             state.damaged_in_archive.remove(&number);
+            state.unread_numbers.remove(number..number + 1);
             state.holdings.lost.remove(number..number + 1);
             state.release_files(number..number + 1);
         } else if number >= state.holdings.start.number {
@@ -377,6 +385,23 @@ impl HistoryWorker {
             state.verified_numbers.remove(number..number + 1);
         }
         Ok(Some(entry))
+    }
+
+    /// Returns all blocks of segment `id` in the archive, or zeros and the media error of that object.
+    fn read_whole_object(
+        &self,
+        step: &mut Step<'_>,
+        id: SegmentId,
+    ) -> Result<(Vec<u8>, Option<ArchiveError>), ArchiveError> {
+        let whole = Piece::cover_segment(id);
+        match self.read_object(step, id, &whole) {
+            Err(error) if error.is_media_error => {
+                // An outage of a file system gives the same error for every object.
+                self.get_archive().check_marker()?;
+                Ok((vec![0; whole.get_size()], Some(error)))
+            }
+            result => Ok((result?, None)),
+        }
     }
 
     /// Returns the blocks of `piece` in the archive. Those that it lacks, even in part, are zeros.

@@ -99,7 +99,8 @@ impl TieredStore {
     }
 
     /// Moves the staged blocks of segment `id`, which belongs to the saved checkpoint, to its allocated file.
-    /// The staged file of another segment stays, because a transfer may need it.
+    /// The staged file of another segment stays, because a transfer may need it. So does one with an unreadable
+    /// block that the allocated file lacks.
     pub(super) fn install_staged_file(
         &self,
         id: SegmentId,
@@ -118,6 +119,81 @@ impl TieredStore {
                 has_valid_block = true;
             }
         }
-        if has_valid_block { self.files.delete_segment(file_number) } else { Ok(()) }
+        if has_valid_block && self.list_missing_pieces(id, pace)?.is_empty() {
+            self.files.delete_segment(file_number)?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+    use std::ops::Range;
+    use std::sync::{Arc, Mutex};
+
+    use super::*;
+    use crate::checkpoint::MemoryChunkStore;
+    use crate::checkpoint::block::BLOCK_SIZE;
+    use crate::history_store::SegmentFiles;
+
+    #[derive(Default)]
+    struct MemoryFiles(Mutex<BTreeMap<u64, Vec<u8>>>);
+
+    impl SegmentFiles for MemoryFiles {
+        fn allocate_segment(&self, number: u64, size: u64, _: bool) -> Result<(), CheckpointError> {
+            lock(&self.0).entry(number).or_default().resize(size as usize, 0);
+            Ok(())
+        }
+
+        fn read_blocks(
+            &self,
+            number: u64,
+            blocks: Range<usize>,
+        ) -> Result<Vec<u8>, CheckpointError> {
+            let mut file = lock(&self.0).get(&number).cloned().unwrap_or_default();
+            file.resize(blocks.end * BLOCK_SIZE, 0);
+            Ok(file.split_off(blocks.start * BLOCK_SIZE))
+        }
+
+        fn write_blocks(
+            &self,
+            number: u64,
+            first_block: usize,
+            bytes: &[u8],
+        ) -> Result<(), CheckpointError> {
+            if let Some(file) = lock(&self.0).get_mut(&number) {
+                file[first_block * BLOCK_SIZE..][..bytes.len()].copy_from_slice(bytes);
+            }
+            Ok(())
+        }
+
+        fn get_size(&self, number: u64) -> Result<u64, CheckpointError> {
+            Ok(lock(&self.0).get(&number).map_or(0, |file| file.len() as u64))
+        }
+
+        fn delete_segment(&self, number: u64) -> Result<(), CheckpointError> {
+            lock(&self.0).remove(&number);
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn staged_file_is_kept_until_the_file_of_its_segment_is_complete() {
+        let (files, content) = (Arc::new(MemoryFiles::default()), [7; 2 * BLOCK_SIZE]);
+        let id = SegmentId::compute(None, &content);
+        lock(&files.0).insert(STAGED_FILE_FLAG, id.encode_object(&content));
+        let store =
+            TieredStore::open(Arc::new(MemoryChunkStore::default()), files.clone(), None).unwrap();
+        // An unreadable block has arbitrary content.
+        let toggle_read_error =
+            || lock(&files.0).get_mut(&STAGED_FILE_FLAG).expect("the staged file exists")[99] ^= 1;
+
+        toggle_read_error();
+        assert_eq!(store.prepare_copy(id, &mut drop).unwrap().len(), 1);
+        toggle_read_error();
+
+        assert_eq!(store.prepare_copy(id, &mut drop).unwrap(), []);
+        assert_eq!(files.get_size(STAGED_FILE_FLAG), Ok(0));
     }
 }

@@ -107,7 +107,7 @@ impl Replica {
             StepOutcome::DiskFull => lane.next_step_at = now + timeout * ERROR_TIMEOUTS,
             StepOutcome::ArchiveFailed(error) => {
                 lane.next_step_at = now + timeout * ERROR_TIMEOUTS;
-                history.archive_error = Some(error.0);
+                history.archive_error = Some(error.message);
                 self.trace_event(TraceEvent::ArchiveFailed);
             }
             StepOutcome::Fatal(message) => {

@@ -60,6 +60,11 @@ impl Cluster {
         archive.objects.retain(|id, _| !archive.unsynced_objects.remove(id));
     }
 
+    /// Makes reads of the objects `ids`, and no others, fail with a media error until their next upload.
+    pub fn set_unreadable_objects(&mut self, ids: &[SegmentId]) {
+        self.history_state.archive.lock_state().unreadable_objects = ids.iter().copied().collect();
+    }
+
     /// Sets the `location` of the archive for later boots. The objects are unchanged.
     pub fn move_archive(&mut self, location: &str) {
         self.history_state.archive.lock_state().location = location.to_owned();

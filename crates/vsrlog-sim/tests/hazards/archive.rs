@@ -165,3 +165,24 @@ fn member_is_not_removed_with_the_retained_file_of_an_incomplete_object() {
     cluster.commit_membership(&[B], &[]);
     assert_history_is_readable(&mut cluster, B);
 }
+
+#[test]
+fn unreadable_object_is_replaced_only_with_a_complete_copy() {
+    let mut options = create_archive_options(3);
+    options.protocol.scrub_interval_ms = 100;
+    let (mut cluster, client) = start_with_history(options);
+    let segments = cluster.list_segments(A);
+    let (evicted, local) = (segments[1], *segments.last().unwrap());
+    cluster.set_unreadable_objects(&[evicted, local]);
+
+    commit_checkpoints(&mut cluster, client, &VOTERS, 15);
+
+    cluster.wait_until(|it| VOTERS.iter().all(|&id| it.list_segment_files(id)[0] > local.number));
+    cluster.wait_until(|it| get_history(it, A).damaged_object_count == 1);
+    cluster.run_for_timeouts(128);
+    assert!(VOTERS.iter().all(|&voter| get_history(&cluster, voter).lost_segment_count == 0));
+
+    cluster.set_unreadable_objects(&[]);
+    cluster.wait_until(|it| get_history(it, A).damaged_object_count == 0);
+    assert_history_is_readable(&mut cluster, A);
+}

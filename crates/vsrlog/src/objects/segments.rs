@@ -114,7 +114,7 @@ impl SegmentObjects {
 
 impl From<ObjectError> for ArchiveError {
     fn from(error: ObjectError) -> Self {
-        Self(error.to_string())
+        Self { message: error.to_string(), is_media_error: error.is_media_error() }
     }
 }
 

@@ -292,7 +292,7 @@ mod tests {
             assert_eq!(id.number, 1, "only the read with the permit may reach the archive");
             self.0.wait();
             self.0.wait();
-            Err(ArchiveError("no answer".to_owned()))
+            Err(ArchiveError::new("no answer".to_owned()))
         }
 
         fn delete_segments_before(&self, _: u64) -> Result<(), ArchiveError> {
