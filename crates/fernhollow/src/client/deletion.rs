@@ -11,8 +11,8 @@ use super::import::is_import_blocked;
 use super::{LedgerClient, LedgerError, start_call};
 use crate::results::Refusal;
 use crate::wire::history::{
-    DeletedRange, DeletionBound, DeletionPlan, DeletionRequest, ExportPage, ExportRange, Progress,
-    decode_step,
+    DeletedRange, DeletionBound, DeletionPlan, DeletionRequest, ExportPage, ExportRange,
+    FREED_RECORDS_FLAG, Progress, decode_step,
 };
 use crate::wire::{
     LedgerTime, Operation, ReplyError, decode_reply, decode_reply_time, encode_request,
@@ -119,8 +119,13 @@ impl LedgerClient {
             let (plan, _) = self.plan_deletion(DeletionBound::Op(OpNumber(0))).await?;
             let query = encode_request(Operation::FindDeletedTransfer, &[ops]);
             let reply = self.start_read(query, None).await?;
-            let (_, flags) = decode_reply(&reply.body, 1, |flag: u8| Some(flag != 0))?;
-            Ok((plan.op, plan.end_timestamp_ns, flags[0]))
+            let (_, flags) = decode_reply(&reply.body, 1, Some::<u8>)?;
+            if flags[0] == FREED_RECORDS_FLAG {
+                // A later deletion has finished first.
+                let first_op = OpNumber(plan.op);
+                return Err(ClientError::from(CallError::Trimmed { first_op }).into());
+            }
+            Ok((plan.op, plan.end_timestamp_ns, flags[0] != 0))
         };
         let (op, end_timestamp_ns, has_transfers) = match read_records.await {
             // The records are damaged, or in an unavailable archive. The ledger then assumes the latest

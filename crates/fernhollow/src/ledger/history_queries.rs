@@ -14,8 +14,8 @@ use super::journal::{
 use crate::decisions::TransferState;
 use crate::records::get_id_time_ms;
 use crate::wire::history::{
-    ExportPage, ExportRange, HistoryQuery, ImportStatus, LaterTotals, PAGE_HINT_COUNT, Progress,
-    SummedAccount, encode_step,
+    ExportPage, ExportRange, FREED_RECORDS_FLAG, HistoryQuery, ImportStatus, LaterTotals,
+    PAGE_HINT_COUNT, Progress, SummedAccount, encode_step,
 };
 use crate::wire::{LedgerTime, begin_reply};
 
@@ -161,7 +161,10 @@ impl Ledger {
             }),
             HistoryQuery::FindDeletedTransfer(ops) => self.defer_time_search(view, move |search| {
                 let has_transfers = search.has_transfers(ops.first_op.max(1)..ops.end_op)?;
-                Ok(encode_item(search.view.time, &[has_transfers.into()]))
+                Ok(encode_item(
+                    search.view.time,
+                    &[has_transfers.map_or(FREED_RECORDS_FLAG, u8::from)],
+                ))
             }),
             HistoryQuery::LookupLaterTotals { op, ids } => self.defer_later_totals(view, op, ids),
             HistoryQuery::SumTransfers { first_op, accounts } => {

@@ -15,6 +15,9 @@ use crate::decisions::{ExportedTransfer, LostFields};
 use crate::records::{AccountState, Transfer};
 use crate::results::Refusal;
 
+/// The reply to [`Operation::FindDeletedTransfer`], instead of 0 or 1, if the records are already freed.
+pub const FREED_RECORDS_FLAG: u8 = 2;
+
 /// The number of later pages that a page of an export announces.
 pub const PAGE_HINT_COUNT: usize = 8;
 /// Bounds what a decoder allocates for a page.

@@ -2,7 +2,7 @@
 
 use fernhollow::TransferResult::{Exists, IdOutOfWindow, Ok};
 use fernhollow::TransferState::{Deleted, NotFound};
-use fernhollow::wire::history::{DeletedRange, DeletionRequest};
+use fernhollow::wire::history::{DeletedRange, DeletionRequest, FREED_RECORDS_FLAG};
 use fernhollow::wire::{Operation, decode_reply, encode_request};
 use fernhollow::{Transfer, TransferResult};
 
@@ -213,6 +213,16 @@ fn deletion_by_time_keeps_the_ops_between_its_time_and_the_next_transfer() {
 #[test]
 #[should_panic(expected = "the deletion reports no transfer")]
 fn unfinished_deletion_finds_its_transfer_after_a_later_one_has_freed_it() {
+    assert_eq!(find_freed_transfer(), 1, "the deletion reports no transfer");
+}
+
+#[test]
+fn freed_transfer_of_an_unfinished_deletion_is_not_reported_as_absent() {
+    assert_eq!(find_freed_transfer(), FREED_RECORDS_FLAG);
+}
+
+/// Returns the reply to `FindDeletedTransfer` for a deletion whose transfer a later deletion has freed.
+fn find_freed_transfer() -> u8 {
     let mut ledger = TestLedger::new();
     ledger.create_transfer(build_transfer(START_MS, 0));
     ledger.take_checkpoint();
@@ -226,5 +236,5 @@ fn unfinished_deletion_finds_its_transfer_after_a_later_one_has_freed_it() {
     ledger.take_checkpoint();
     let reply = ledger.read_query(&encode_request(Operation::FindDeletedTransfer, &[ops]));
     let (_, flags) = decode_reply::<u8, _>(&reply, 1, Some).unwrap();
-    assert_eq!(flags, [1], "the deletion reports no transfer");
+    flags[0]
 }

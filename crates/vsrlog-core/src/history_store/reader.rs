@@ -69,6 +69,11 @@ impl Checkpoint {
 }
 
 impl History {
+    /// Returns the stamp below which this view shows no chunk.
+    pub fn get_lowest_stamp(&self) -> u64 {
+        self.lowest_stamp
+    }
+
     /// Iterates over the chunks whose keys are in `keys`, in ascending order. An error ends the iteration.
     pub fn iter_chunks(
         &self,

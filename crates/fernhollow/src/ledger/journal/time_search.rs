@@ -70,17 +70,18 @@ impl TimeSearch<'_> {
         })
     }
 
-    /// Returns whether `ops` have a transfer that no checkpoint has freed.
+    /// Returns whether `ops` have a transfer, or `None` if only the records that a checkpoint has freed could tell.
     pub(in crate::ledger) fn has_transfers(
         &self,
         ops: Range<u64>,
-    ) -> Result<bool, CheckpointError> {
+    ) -> Result<Option<bool>, CheckpointError> {
+        let is_stored = ops.is_empty() || ops.start >= self.view.source.history.get_lowest_stamp();
         for stretch in self.list_stretches(ops) {
             if self.find_transfer_end(stretch.ops)?.is_some() {
-                return Ok(true);
+                return Ok(Some(true));
             }
         }
-        Ok(false)
+        Ok(is_stored.then_some(false))
     }
 
     /// Returns a time after the timestamp of each deleted transfer. It reads a record only if the latest
