@@ -114,6 +114,8 @@ fn create_samples() -> Vec<Message> {
         is_state_independent: true,
         configured_rollback_tolerance: 1,
         is_backlogged: true,
+        has_fast_vote_quorum: true,
+        reserved: [0; 7],
         history: Default::default(),
         max_checkpoint_interval_bytes: 1 << 20,
         max_in_flight_bytes: 1 << 19,

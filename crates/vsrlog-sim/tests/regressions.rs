@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use vsrlog_core::message::Payload;
+use vsrlog_core::operator::OperatorCommand;
 use vsrlog_core::{ProtocolConfig, TraceEvent, WaitReason};
 use vsrlog_sim::{
     A, B, C, Cluster, ClusterOptions, D, DiskFaults, E, Nondeterminism, Stage, get_true_wall_time,
@@ -108,7 +109,7 @@ fn create_retaining_options(zones: Vec<u8>) -> ClusterOptions {
 
 #[test]
 fn state_transfer_begins_although_views_change_faster_than_its_timeout() {
-    // A commit needs four replicas, so each primary resigns while A and B are empty.
+    // A commit needs four replicas, so it waits until A or B has recovered.
     let mut cluster = Cluster::start(create_retaining_options(vec![0, 1, 2, 2, 2]));
     let client = cluster.add_client();
     let op = cluster.commit_request(client).op;
@@ -120,8 +121,20 @@ fn state_transfer_begins_although_views_change_faster_than_its_timeout() {
         cluster.restart_replica(replica);
     }
 
-    cluster.commit_request(client);
-    assert!(cluster.count_started_views() > 2);
+    let call = cluster.submit_request(client);
+    let deadline = cluster.get_time() + cluster.get_suspicion_timeout() * 1_000;
+    while cluster.get_result(call).is_none() {
+        if let Some(primary) = cluster.find_primary() {
+            let view = cluster.get_status(primary).view;
+            let command = OperatorCommand::Handover { view, successor: None };
+            cluster.send_operator_command(client, primary, &command);
+        }
+        cluster.run_for(cluster.get_suspicion_timeout());
+        assert!(cluster.get_time() < deadline, "the request has no result\n{cluster}");
+    }
+
+    cluster.wait_for_answer(call);
+    assert!(cluster.count_started_views() > 8);
     assert!(cluster.get_coverage().count_event(TraceEvent::InstalledCheckpoint) > 0);
 }
 

@@ -39,8 +39,8 @@ pub enum ChunkCommand {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the fields are described with their variants")]
 pub enum ChunkEvent {
-    /// The content of chunk `id`, if it is here and intact.
-    Served { replica: ReplicaId, id: ChunkId, body: Option<Body> },
+    /// The content of chunk `id`, if it is here and intact. It `is_damaged` if it is here and unreadable.
+    Served { replica: ReplicaId, id: ChunkId, body: Option<Body>, is_damaged: bool },
     /// Whether chunk `id` was stored.
     Stored { id: ChunkId, is_stored: bool },
     /// Whether chunk `id` is here after all.
@@ -93,15 +93,16 @@ impl ChunkWorker {
         Ok(match command {
             // A segment exceeds the size of a message, and is served in pieces.
             ChunkCommand::Serve { replica, id } if id.is_segment() => {
-                ChunkEvent::Served { replica, id, body: None }
+                ChunkEvent::Served { replica, id, body: None, is_damaged: false }
             }
             ChunkCommand::Serve { replica, id } => {
+                let is_stored = !id.is_piece() && self.store.contains_chunk(id);
                 let result = match id.is_piece() {
                     true => self.segments.store.read_surviving_blocks(id),
                     false => self.store.read_chunk(id),
                 };
                 let body = separate_fatal(result)?.ok().map(Body::new);
-                ChunkEvent::Served { replica, id, body }
+                ChunkEvent::Served { replica, id, is_damaged: is_stored && body.is_none(), body }
             }
             ChunkCommand::Reread { id } => {
                 ChunkEvent::Reread { id, is_intact: separate_fatal(self.verify_chunk(id))?.is_ok() }

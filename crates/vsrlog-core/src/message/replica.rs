@@ -130,6 +130,8 @@ pub enum ViewChangeReason {
     MembershipChange = 12,
     #[error("the previous view change did not finish")]
     ViewChangeFailed = 13,
+    #[error("the primary's entries did not reach a replication quorum for the health timeout")]
+    ReplicationStalled = 14,
 }
 
 define_wire_struct! {
@@ -289,6 +291,10 @@ define_wire_struct! {
         lacks_history: bool,
         /// Whether the sender's clients submit faster than the primary takes their requests from it.
         is_backlogged: bool,
+        /// Whether the sender could start a view without the vote of a replica that has `is_disk_slow`.
+        has_fast_vote_quorum: bool,
+        /// Zero.
+        reserved: [u8; 7],
     }
 }
 

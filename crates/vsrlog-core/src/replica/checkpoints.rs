@@ -128,7 +128,14 @@ impl Replica {
     pub fn handle_chunk_event(&mut self, event: ChunkEvent) {
         self.has_new_events = true;
         match event {
-            ChunkEvent::Served { replica, id, body } => self.send_chunk(replica, id, body),
+            ChunkEvent::Served { replica, id, body, is_damaged } => {
+                // `replica` may have no other source. The fetch may fail, because peers free the chunks
+                // of a superseded checkpoint.
+                if is_damaged {
+                    self.demand_chunk(id);
+                }
+                self.send_chunk(replica, id, body)
+            }
             ChunkEvent::Stored { id, is_stored } => self.handle_chunk_stored(id, is_stored),
             ChunkEvent::Reread { id, is_intact } => self.handle_chunk_reread(id, is_intact),
             ChunkEvent::Listed { manifest, missing, total_bytes, later_bytes } => {

@@ -9,6 +9,8 @@
 //! loses its disk cannot recover into the previous epoch, and a voter that has helped to start a later
 //! view there cannot recover into this one and confirm.
 
+use std::time::Duration;
+
 use super::action::TraceEvent;
 use super::{Phase, Replica, ResendTimer};
 use crate::message::{EpochConfirmation, NoFields, Payload, Standing};
@@ -17,6 +19,9 @@ use crate::types::{Epoch, Instant, OpNumber, ReplicaId, ReplicaSet, View};
 /// The primary offers to resign if its epoch is not confirmed within this many suspicion timeouts.
 /// Restarted voters cannot confirm it, but they can vote.
 const CONFIRMATION_TIMEOUTS: u32 = 2;
+/// While enough voters can confirm, it waits this many health timeouts instead: for the write of the epoch,
+/// and for one before it. A view change would need the same writes, and more.
+const CONFIRMATION_WRITE_COUNT: u32 = 2;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Continuation {
@@ -50,8 +55,22 @@ impl Replica {
     }
 
     pub(super) fn is_confirmation_overdue(&self) -> bool {
-        let timeout = self.peers.get_timeout() * CONFIRMATION_TIMEOUTS;
-        self.is_epoch_pending() && self.get_now() - self.continuation.entered_at >= timeout
+        let elapsed_time = self.get_now() - self.continuation.entered_at;
+        self.is_epoch_pending() && elapsed_time >= self.get_confirmation_timeout()
+    }
+
+    fn get_confirmation_timeout(&self) -> Duration {
+        let peers = self.peers.iter_linked().map(|(id, it)| (id, it.standing, it.is_disk_stalled));
+        let expected = (peers.chain([(self.id, self.standing, self.is_disk_stalled())]))
+            .filter(|&(_, standing, is_stalled)| standing == Standing::Verified && !is_stalled)
+            .map(|(replica, ..)| replica)
+            .chain(self.continuation.confirmed.iter());
+        let (expected_count, quorum) = self.membership.count_confirmations(expected.collect());
+        if expected_count >= quorum {
+            self.config.get_health_timeout() * CONFIRMATION_WRITE_COUNT
+        } else {
+            self.peers.get_timeout() * CONFIRMATION_TIMEOUTS
+        }
     }
 
     /// Returns the number of previous voters that have confirmed the epoch, and the required one.

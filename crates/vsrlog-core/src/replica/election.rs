@@ -15,8 +15,11 @@ use crate::message::{Heartbeat, Role, Standing, StartView, ViewChangeReason};
 use crate::quorum::VoteSummary;
 use crate::types::{BootId, Instant, OpNumber, ReplicaId};
 
-/// A view change times out after at most `2.pow(MAX_BACKOFF_EXPONENT)` suspicion timeouts.
+/// A view change times out after at most `2.pow(MAX_BACKOFF_EXPONENT)` suspicion timeouts, plus the time
+/// for [`AWAITED_WRITE_COUNT`] writes.
 const MAX_BACKOFF_EXPONENT: u32 = 5;
+/// After a replica has synced the view number, a peer may still have to sync it and the boot records.
+const AWAITED_WRITE_COUNT: u32 = 2;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Election {
@@ -25,6 +28,9 @@ pub(super) struct Election {
     attempt_count: u32,
     /// When the view was entered or its view change last moved entries. `None` in the boot's view.
     progress_at: Option<Instant>,
+    /// When the view was entered, and how long the sync of its number has taken.
+    entered_at: Instant,
+    view_sync_time: Duration,
     /// Since when this replica has had a quorum of complaints.
     evidence_since: Option<Instant>,
     /// Since when the primary has had a damaged entry that is not committed.
@@ -52,6 +58,7 @@ impl Election {
         self.complaint = None;
         self.attempt_count = self.attempt_count.saturating_add(1);
         self.progress_at = Some(now);
+        (self.entered_at, self.view_sync_time) = (now, Duration::ZERO);
         self.evidence_since = None;
         self.damaged_since = None;
     }
@@ -128,7 +135,7 @@ impl Replica {
                 }
                 // A commit proves the support, however late the heartbeats are.
                 let lacks_support = now - started_at.max(self.election.last_commit.1) >= timeout
-                    && self.count_supporters(&start) < self.membership.get_replication_quorum();
+                    && !self.has_support(&start);
                 let is_unconfirmed = self.is_confirmation_overdue();
                 (self.update_damage(started_at).then_some(ViewChangeReason::PrimaryDamaged))
                     .or(lacks_support.then_some(ViewChangeReason::PrimaryLostQuorum))
@@ -145,11 +152,12 @@ impl Replica {
             }
             Phase::Observer | Phase::Voter(_) => match self.election.progress_at {
                 None => Some(ViewChangeReason::Boot),
-                Some(time) => {
+                Some(_) => {
                     let is_silent =
                         primary_id != self.id && !self.peers.get_heard().contains(primary_id);
-                    let backoff = 1 << self.election.attempt_count.clamp(1, MAX_BACKOFF_EXPONENT);
-                    let has_failed = is_silent || now - time >= timeout * backoff;
+                    self.measure_view_sync();
+                    let has_failed = is_silent
+                        || self.get_view_change_idle_time() >= self.get_view_change_timeout();
                     resignation.or(has_failed.then_some(ViewChangeReason::ViewChangeFailed))
                 }
             },
@@ -165,7 +173,23 @@ impl Replica {
         self.election.complaint = complaint;
     }
 
-    /// Defers the timeout of the view change, because entries are moving.
+    /// Counts the sync of the view number as progress, unless the disk is stalled.
+    fn measure_view_sync(&mut self) {
+        if self.log.get_synced_view() != self.view && !self.is_disk_stalled() {
+            self.election.view_sync_time = self.get_now() - self.election.entered_at;
+            self.record_view_change_progress();
+        }
+    }
+
+    /// Assumes that the peers' disks are as slow as this replica's. So V replicas with fast disks do not
+    /// wait for a slow candidate, and fewer cannot end a view change that needs a slow disk.
+    fn get_view_change_timeout(&self) -> Duration {
+        let backoff = 1 << self.election.attempt_count.clamp(1, MAX_BACKOFF_EXPONENT);
+        let write_time = self.election.view_sync_time.min(self.config.get_health_timeout());
+        self.peers.get_timeout() * backoff + write_time * AWAITED_WRITE_COUNT
+    }
+
+    /// Defers the timeout of the view change, because entries are moving or a write is in progress.
     pub(super) fn record_view_change_progress(&mut self) {
         let now = self.get_now();
         self.election.progress_at = self.election.progress_at.map(|_| now);
@@ -197,14 +221,29 @@ impl Replica {
         self.membership.compute_weight(peers.chain(own_id))
     }
 
-    /// Returns the number of linked voters, this one included, that acknowledge the view's entries
-    /// or will without recovery.
-    pub(super) fn count_supporters(&self, start: &StartView) -> usize {
+    /// Iterates over the linked replicas that acknowledge the view's entries, or will without recovery.
+    fn iter_supporters(&self, start: &StartView) -> impl Iterator<Item = ReplicaId> {
         let supporters = self.peers.iter_linked().filter(|(replica, heartbeat)| {
             heartbeat.standing == Standing::Verified
                 || heartbeat.boot_id == start.voter_boot_ids[replica.to_index()]
         });
-        self.count_voters_with_self(supporters.map(|(replica, _)| replica))
+        supporters.map(|(replica, _)| replica)
+    }
+
+    /// Returns the number of voters among the supporters and this replica.
+    pub(super) fn count_supporters(&self, start: &StartView) -> usize {
+        self.count_voters_with_self(self.iter_supporters(start))
+    }
+
+    /// Returns whether R voters are supporters, or are empty and can recover from the supporters. A view
+    /// change verifies no empty replica, and would restart its recovery.
+    fn has_support(&self, start: &StartView) -> bool {
+        let can_recover = self.count_supporters(start) >= self.membership.get_recovery_quorum();
+        let recovering = (self.peers.iter_linked())
+            .filter(|(_, heartbeat)| can_recover && heartbeat.standing == Standing::Empty)
+            .map(|(replica, _)| replica);
+        self.count_voters_with_self(self.iter_supporters(start).chain(recovering))
+            >= self.membership.get_replication_quorum()
     }
 
     /// Returns the number of votes within reach, and the number that a view change needs with them.
@@ -215,7 +254,7 @@ impl Replica {
         self.count_linked_votes(!self.is_disk_stalled(), |it| !it.is_disk_stalled)
     }
 
-    /// Returns whether a view change needs no slow disk. Otherwise a view that works is not handed over.
+    /// Returns whether a view change needs no slow disk. Otherwise no primary hands over to this replica.
     pub(super) fn has_fast_vote_quorum(&self) -> bool {
         let (vote_count, quorum) =
             self.count_linked_votes(!self.is_disk_slow(), |it| !it.is_disk_slow);

@@ -65,6 +65,11 @@ impl Replica {
         self.find_flow_control().is_some_and(|it| it.window.get_unconfirmed_bytes() >= LOADED_BYTES)
     }
 
+    /// Returns whether this is a primary with entries that a replication quorum has not received.
+    pub(super) fn has_entries_in_transit(&self) -> bool {
+        self.find_flow_control().is_some_and(|it| it.window.get_unconfirmed_bytes() > 0)
+    }
+
     /// Returns the backups to which the primary sends new entries.
     pub(super) fn iter_streamed_backups(&self) -> impl Iterator<Item = ReplicaId> + use<> {
         let skipped = self.find_flow_control().map(|it| it.skipped).unwrap_or_default();

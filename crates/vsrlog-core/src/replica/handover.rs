@@ -104,6 +104,10 @@ impl Replica {
                 ViewChangeReason::PrimaryImpaired => {
                     (self.peers.get_timeout() * 2, TraceEvent::YieldedForImpairment)
                 }
+                // After an outage, the entries get this long to arrive.
+                ViewChangeReason::ReplicationStalled => {
+                    (self.config.get_health_timeout(), TraceEvent::YieldedForImpairment)
+                }
                 _ => (interval, TraceEvent::YieldedForDistance),
             };
             let outranked_since = *self.handover.outranked_since.get_or_insert(now);

@@ -97,6 +97,8 @@ impl Replica {
             is_state_independent: self.determinism.is_independent(),
             configured_rollback_tolerance: self.config.rollback_tolerance as u8,
             is_backlogged: self.is_backlogged(),
+            has_fast_vote_quorum: self.has_fast_vote_quorum(),
+            reserved: [0; 7],
         }
     }
 

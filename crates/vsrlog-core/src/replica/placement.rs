@@ -24,6 +24,8 @@ const MIN_DISTANCE_MARGIN_US: u32 = 700;
 const LOAD_DISTANCE_US: u32 = 6_000;
 /// The utilization of the executor is averaged over this many `lag_timeout_ms`.
 const UTILIZATION_TIMEOUTS: u32 = 4;
+/// Stalled replication counts as resolved after this many health timeouts without a repetition.
+const STALL_HOLD_TIMEOUTS: u32 = 30;
 
 /// Each interruption adds to a score, which decreases by one per `handover_interval_ms`. A short
 /// interruption is one that ends before the suspicion timeout.
@@ -47,6 +49,8 @@ pub(super) struct Placement {
     quorum_silence: Duration,
     /// When the score of interruptions reaches zero.
     stable_at: Instant,
+    /// When the replication of this primary was last stalled.
+    stalled_at: Instant,
 }
 
 /// The reasons against a primary, in descending order of weight. Lower is better.
@@ -90,6 +94,9 @@ impl Replica {
     pub(super) fn update_placement(&mut self) {
         self.update_lag();
         self.update_utilization();
+        if self.is_replication_stalled() {
+            self.placement.stalled_at = self.get_now();
+        }
         let peer_count = self.membership.get_replication_quorum() - 1;
         let silence = self.peers.compute_silence(self.get_now(), peer_count);
         let previous_silence = std::mem::replace(&mut self.placement.quorum_silence, silence);
@@ -213,9 +220,8 @@ impl Replica {
 
     /// Iterates over the backups to which this primary can hand over.
     pub(super) fn iter_successors(&self) -> impl Iterator<Item = (ReplicaId, &Heartbeat)> {
-        let has_votes = self.has_fast_vote_quorum();
         self.iter_current_peers().filter(move |&(replica, heartbeat)| {
-            has_votes
+            heartbeat.has_fast_vote_quorum
                 && self.peers.get_linked().contains(replica)
                 && self.peers.find_heartbeat_in_view(replica, self.view).is_some()
                 && (heartbeat.role, heartbeat.standing) == (Role::Backup, Standing::Verified)
@@ -237,6 +243,20 @@ impl Replica {
         best.map(|(replica, _)| replica)
     }
 
+    /// Returns whether nothing commits because this primary's entries do not arrive.
+    fn is_replication_stalled(&self) -> bool {
+        self.are_commits_stalled() && self.has_entries_in_transit()
+    }
+
+    /// Returns whether this view replaced one with stalled replication, and that may not be resolved. If all
+    /// links are slow, each further handover would discard the entries in transit, and none would commit.
+    fn is_view_held(&self) -> bool {
+        let Phase::Primary(primary) = &self.phase else { return false };
+        self.view_reason.get_reason() == ViewChangeReason::ReplicationStalled
+            && self.get_now() - primary.started_at.max(self.placement.stalled_at)
+                < self.config.get_health_timeout() * STALL_HOLD_TIMEOUTS
+    }
+
     /// Returns a backup that would do clearly better than this primary, and the reason.
     pub(super) fn find_better_primary(&self) -> Option<(ReplicaId, ViewChangeReason)> {
         let own_heartbeat = self.describe_self();
@@ -253,8 +273,13 @@ impl Replica {
                     && (!is_overloaded || it.load == Load::Light)
             };
             (self.find_best_successor(is_better), ViewChangeReason::PrimaryImpaired)
+        } else if self.is_replication_stalled() && !self.is_view_held() {
+            let is_unimpaired = |it: &Heartbeat| rate(it).get_impairments() == Penalty::default();
+            (self.find_best_successor(is_unimpaired), ViewChangeReason::ReplicationStalled)
         } else if self.exceeds_score(FLAPPING_SCORE) {
             (self.find_best_successor(is_flawless), ViewChangeReason::PrimaryFlapping)
+        } else if self.is_view_held() {
+            return None;
         } else {
             // Peers announce upper estimates, so noise in the samples never causes a handover.
             let peer_count = self.membership.get_replication_quorum() - 1;

@@ -12,7 +12,9 @@ use std::time::Duration;
 
 use super::action::{Action, TraceEvent};
 use super::{Phase, Replica};
-use crate::message::{CLIENT, EntryPoints, Heartbeat, Payload, Standing, ViewNotice};
+use crate::message::{
+    CLIENT, EntryPoints, Heartbeat, Payload, Standing, ViewChangeReason, ViewNotice,
+};
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::types::{ConnectionId, Instant, OpNumber, ReplicaId, ReplicaSet, View};
 
@@ -67,7 +69,7 @@ impl Replica {
     fn hears_quorum(&self) -> bool {
         let overdue = self.peers.find_overdue(self.get_now());
         let peers = self.peers.get_linked().iter().filter(|&it| !overdue.contains(it));
-        peers.count() + 1 >= self.membership.get_replication_quorum()
+        self.count_voters_with_self(peers) >= self.membership.get_replication_quorum()
     }
 
     fn select_entry_points(&mut self) -> ReplicaSet {
@@ -144,7 +146,8 @@ impl Replica {
     fn create_view_notice(&self, echo: Instant) -> Payload {
         let has_primary = match self.phase {
             Phase::Primary(_) => self.hears_quorum(),
-            Phase::Backup(_) => self.find_primary_heartbeat().is_some(),
+            Phase::Backup(_) => (self.find_primary_heartbeat())
+                .is_some_and(|it| it.complaint_reason != ViewChangeReason::PrimaryLostQuorum),
             Phase::Observer | Phase::Voter(_) => false,
         };
         Payload::ViewNotice(ViewNotice {

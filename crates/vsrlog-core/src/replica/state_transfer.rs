@@ -76,7 +76,7 @@ pub(super) struct StateTransfer {
     /// The checkpoint of the last transfer if that failed, and the highest op that was ever pinned.
     abandoned: Option<CheckpointDescriptor>,
     highest_op: OpNumber,
-    /// The segment of the history on which that transfer failed, if it is lost. Later transfers omit it.
+    /// The last lost segment of the history on which a transfer failed. Later transfers omit it.
     pub(super) lost_number: Option<u64>,
     /// The number of different checkpoints that this boot has begun to fetch.
     pub(super) begun_count: u64,
@@ -124,7 +124,9 @@ impl Replica {
         if transfer.fetcher.has_failed(now, self.peers.get_timeout()) {
             // The fetched chunks stay. If a transfer is still needed, another checkpoint is pinned.
             self.state_transfer.abandoned = Some(transfer.checkpoint);
-            self.state_transfer.lost_number = self.find_lost_segment(&transfer.fetcher);
+            // A failure for another reason does not disprove an earlier loss.
+            self.state_transfer.lost_number =
+                self.find_lost_segment(&transfer.fetcher).or(self.state_transfer.lost_number);
             return self.trace_event(TraceEvent::AbandonedStateTransfer);
         }
         for (replica, heartbeat) in self.peers.iter_linked() {

@@ -176,24 +176,29 @@ fn placement_replaces_a_primary_whose_outages_are_shorter_than_the_timeout() {
     assert_eq!(cluster.count_started_views(), 2);
 }
 
-/// C and E are the next in line. Every view change needs their slow disks, so several time out.
+/// C and E are the next in line. Every view change needs their slow disks.
 #[test]
 fn placement_avoids_lagging_replicas_when_only_four_run() {
-    let (mut cluster, client) = start_cluster();
-    cluster.crash_replica(B);
-    for replica in [C, E] {
-        cluster.slow_stage(replica, Stage::Write, 2_000);
-        cluster.stall_stage(replica, Stage::Apply);
+    for failed_view_count in [0, 3] {
+        let (mut cluster, client) = start_cluster();
+        cluster.crash_replica(B);
+        for replica in [C, E] {
+            cluster.slow_stage(replica, Stage::Write, 2_000);
+            cluster.stall_stage(replica, Stage::Apply);
+        }
+        run_load(&mut cluster, client, Duration::from_secs(1));
+        let expected_count = cluster.count_event(TraceEvent::ProposedView) + failed_view_count + 1;
+        let votes = cluster.drop_packets(match_packets!(Payload::DoViewChange(..)));
+
+        cluster.crash_replica(A);
+        cluster.wait_until(|it| it.count_event(TraceEvent::ProposedView) >= expected_count);
+        cluster.remove_rule(votes);
+        cluster.commit_request(client);
+
+        assert_eq!(cluster.count_event(TraceEvent::ProposedView), expected_count);
+        assert!([D, F].contains(&cluster.find_primary().unwrap()), "{cluster}");
+        assert_eq!(cluster.count_started_views(), 2);
     }
-    run_load(&mut cluster, client, Duration::from_secs(1));
-    let proposal_count = cluster.count_event(TraceEvent::ProposedView);
-
-    cluster.crash_replica(A);
-    cluster.commit_request(client);
-
-    assert!(cluster.count_event(TraceEvent::ProposedView) > proposal_count + 3);
-    assert!([D, F].contains(&cluster.find_primary().unwrap()), "{cluster}");
-    assert_eq!(cluster.count_started_views(), 2);
 }
 
 #[test]

@@ -1,0 +1,206 @@
+//! States in which a quorum runs, and must commit despite slow disks, slow links or cut links.
+
+use std::time::Duration;
+
+use vsrlog_core::TraceEvent;
+use vsrlog_core::message::Payload;
+use vsrlog_core::types::{ReplicaId, View};
+use vsrlog_sim::{A, B, Bottleneck, C, CallId, CallOptions, ClientId, Cluster, ClusterOptions};
+use vsrlog_sim::{D, E, F, Nondeterminism, Stage};
+use vsrlog_storage::format_history_file_name;
+
+use crate::history::{commit_checkpoints, create_options};
+use crate::script::*;
+
+const ONE_DAY_MS: u64 = 86_400_000;
+/// An entry of [`submit_large_request`] takes about 10 s at this rate, beside the heartbeats.
+const SLOW_LINK_BYTES_PER_S: u64 = 250_000;
+
+/// Returns options without automatic demotion and scrubbing, which would end some stalls.
+fn configure_zones(zones: &[u8], mut options: ClusterOptions) -> ClusterOptions {
+    options.zones = zones.to_vec();
+    (options.protocol.demotion_timeout_ms, options.protocol.scrub_interval_ms) = (0, ONE_DAY_MS);
+    options
+}
+
+fn start_with_zones(zones: &[u8]) -> (Cluster, ClientId) {
+    let mut options = configure_zones(zones, ClusterOptions::default());
+    options.storage.segment_size = 4 << 20;
+    start_with_options(options)
+}
+
+/// Makes a write of each of `replicas` take at most `duration_ms`, and at least half of that.
+fn slow_writes(cluster: &mut Cluster, replicas: &[ReplicaId], duration_ms: u32) {
+    let factor = duration_ms * 1_000 / cluster.get_options().delays.write.end().as_micros() as u32;
+    replicas.iter().for_each(|&replica| cluster.slow_stage(replica, Stage::Write, factor));
+}
+
+fn cut_both_directions(cluster: &mut Cluster, first: &[ReplicaId], second: &[ReplicaId]) {
+    cluster.cut_links(first, second);
+    cluster.cut_links(second, first);
+}
+
+fn slow_links(cluster: &mut Cluster, replica: ReplicaId) {
+    for peer in cluster.iter_replicas().filter(|&peer| peer != replica) {
+        for (source, destination) in [(replica, peer), (peer, replica)] {
+            let link = Bottleneck::Link(source.into(), destination.into());
+            cluster.set_bandwidth(link, Some(SLOW_LINK_BYTES_PER_S));
+        }
+    }
+}
+
+fn submit_large_request(cluster: &mut Cluster, client: ClientId) -> CallId {
+    let timeout = Duration::from_secs(60);
+    let options = CallOptions { request_size: 1_000_000, timeout, ..Default::default() };
+    cluster.submit_request_with(client, options)
+}
+
+#[test]
+fn empty_voter_that_every_commit_needs_recovers_without_a_view_change() {
+    let (mut cluster, client) = start_with_zones(&[0, 0, 1]);
+    assert_eq!(cluster.get_membership().get_replication_quorum(), 3);
+    cluster.erase_disk(B);
+    slow_writes(&mut cluster, &[B], 200);
+
+    cluster.restart_replica(B);
+    cluster.commit_request(client);
+
+    assert_eq!(cluster.count_started_views(), 1);
+}
+
+#[test]
+fn view_change_finishes_on_disks_that_are_almost_stalled() {
+    for zones in [&[0, 1, 2][..], &[0, 0, 1, 1, 2, 2]] {
+        let (mut cluster, client) = start_with_zones(zones);
+        slow_writes(&mut cluster, &ALL[..zones.len()], 1_900);
+
+        cluster.crash_replica(A);
+        cluster.commit_request(client);
+
+        assert_eq!(cluster.get_status(C).view, View(2));
+    }
+}
+
+#[test]
+fn candidate_with_a_hung_disk_is_skipped_before_the_health_timeout() {
+    let (mut cluster, client) = start_cluster();
+    cluster.stall_stage(C, Stage::Write);
+    let start = cluster.get_time();
+
+    cluster.crash_replica(A);
+    cluster.commit_request(client);
+
+    assert!(cluster.get_status(E).view > View(2));
+    assert!(cluster.get_time() - start < cluster.get_suspicion_timeout() * 8);
+}
+
+#[test]
+fn membership_change_on_slow_disks_starts_no_view() {
+    for slow_replicas in [&ALL[..], &ALL[1..]] {
+        let (mut cluster, client) = start_cluster();
+        slow_writes(&mut cluster, slow_replicas, 300);
+
+        cluster.commit_membership(&[A, B, C, D, E], &[F]);
+        cluster.commit_request(client);
+
+        assert_eq!(cluster.get_status(A).view, View(1));
+    }
+}
+
+#[test]
+fn primary_with_a_hung_disk_hands_over_although_it_is_not_linked_to_the_votes() {
+    for (zones, unlinked) in [(&[0, 1, 2][..], &[C][..]), (&[0, 0, 1, 1, 2, 2], &[E, F])] {
+        let (mut cluster, client) = start_with_zones(zones);
+        cut_both_directions(&mut cluster, &[A], unlinked);
+        cluster.stall_stage(A, Stage::Write);
+
+        run_load(&mut cluster, client, Duration::from_secs(4));
+
+        assert_ne!(cluster.find_primary(), Some(A));
+        assert_eq!(cluster.count_started_views(), 2);
+    }
+}
+
+#[test]
+fn primary_with_slow_links_hands_over() {
+    let (mut cluster, client) = start_with_zones(&[0, 0, 1, 1, 2, 2]);
+    slow_links(&mut cluster, A);
+
+    let call = submit_large_request(&mut cluster, client);
+    cluster.wait_for_answer(call);
+
+    assert_ne!(cluster.find_primary(), Some(A));
+    assert_eq!(cluster.count_started_views(), 2);
+}
+
+#[test]
+fn slow_links_between_all_replicas_cause_at_most_one_handover() {
+    let (mut cluster, client) = start_with_zones(&[0, 1, 2]);
+    [A, B, C].into_iter().for_each(|replica| slow_links(&mut cluster, replica));
+
+    for _ in 0..12 {
+        let call = submit_large_request(&mut cluster, client);
+        cluster.wait_for_answer(call);
+    }
+
+    assert!(cluster.count_started_views() <= 2, "{cluster}");
+}
+
+/// A client surveys the other replicas only if none of its connections recommends an entry point.
+#[test]
+fn primary_and_standby_without_a_quorum_recommend_no_entry_point() {
+    let options = ClusterOptions { spare_zones: vec![0], ..Default::default() };
+    let (mut cluster, _) = start_with_options(configure_zones(&[0, 1, 2], options));
+    cluster.commit_membership(&[A, B, C], &[D]);
+    cluster.wait_for_convergence();
+    cluster.isolate_replicas(&[A, D]);
+    cluster.run_for_timeouts(8);
+
+    let notices = cluster.copy_packets(match_packets!(Payload::ViewNotice(_)));
+    cluster.add_client();
+    cluster.wait_until(|cluster| cluster.list_senders(notices) == [A, B, C, D]);
+
+    for packet in cluster.get_matched_packets(notices) {
+        let (sender, payload) = (packet.message.sender, &packet.message.payload);
+        let Payload::ViewNotice(notice) = payload else { panic!("the rule matched {payload:?}") };
+        let has_entry_points = notice.entry_points.replicas.count_replicas() > 0;
+        assert_eq!(has_entry_points, [B, C].contains(&sender), "replica {sender}");
+    }
+}
+
+#[test]
+fn only_source_of_a_transfer_repairs_the_manifest_that_it_cannot_serve() {
+    let options = configure_zones(&[0, 1, 2], ClusterOptions::default().with_checkpoints());
+    let (mut cluster, client) = start_with_options(options);
+    cluster.erase_disk(C);
+    commit_checkpoints(&mut cluster, client, &[A, B], 30);
+    cluster.run_for_timeouts(16);
+    assert!(cluster.corrupt_chunk(A, cluster.get_status(A).checkpoint.manifest));
+    cut_both_directions(&mut cluster, &[B], &[C]);
+
+    cluster.restart_replica(C);
+    cluster.wait_for_convergence();
+
+    assert_eq!(cluster.get_status(C).transfer_count, 1);
+    assert_eq!(cluster.list_damaged_chunks(A), []);
+}
+
+#[test]
+fn transfer_omits_a_lost_segment_after_an_attempt_at_an_unavailable_checkpoint() {
+    let (mut cluster, client) =
+        start_with_options(configure_zones(&[0, 1, 2], create_options(false)));
+    commit_checkpoints(&mut cluster, client, &[A, B, C], 30);
+    cluster.erase_disk(C);
+    cluster.set_nondeterminism(B, Some(Nondeterminism::Replies));
+    commit_checkpoints(&mut cluster, client, &[A, B], 3);
+    cluster.run_for_timeouts(16);
+    assert_ne!(cluster.list_segments(A), cluster.list_segments(B));
+    let file_name = format_history_file_name(cluster.list_segments(A)[1].number);
+    [A, B].into_iter().for_each(|replica| _ = cluster.get_disk(replica).flip_bit(&file_name, 100));
+    assert!(cluster.corrupt_chunk(B, cluster.get_status(B).checkpoint.manifest));
+
+    cluster.restart_replica(C);
+    cluster.wait_until(|it| it.get_status(C).checkpoint == it.get_status(A).checkpoint);
+
+    assert!(cluster.count_event(TraceEvent::AbandonedStateTransfer) >= 2);
+}
