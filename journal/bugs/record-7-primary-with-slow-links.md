@@ -10,3 +10,8 @@
   against repeated view changes.
 - **Cost:** if all links are that slow, one needless view change, which may resend the entries in transit. A nearer replica
   whose links stay slow can become the primary again after 60 s, and stall commits for another 4 s.
+- **A first attempt** covered only entries, and the reproduction still failed in 2 of 10 runs: with a backup as the entry point,
+  the request did not reach the primary, which looked idle. An entry point now reports an unconfirmed submission, and each backup
+  that has received a body from it repeats the report. Only a repeated report counts, so an entry point whose own links are slow
+  deposes nobody (`entry_point_with_slow_links_causes_no_view_change`).
+- **Limit:** a primary that commits other requests at least every 4 s stays, however slow its links are.

@@ -130,7 +130,7 @@ pub enum ViewChangeReason {
     MembershipChange = 12,
     #[error("the previous view change did not finish")]
     ViewChangeFailed = 13,
-    #[error("the primary's entries did not reach a replication quorum for the health timeout")]
+    #[error("nothing committed while requests or entries were in transit on the primary's links")]
     ReplicationStalled = 14,
 }
 
@@ -245,6 +245,9 @@ define_wire_struct! {
         body_sources: ReplicaSet,
         /// The entry points for whose bodies the sender sends a [`BodyReceipt`].
         late_sources: ReplicaSet,
+        /// The sender, if the primary does not confirm its forwarded submissions, and each peer that reports
+        /// this although one of its bodies has reached the sender.
+        stalled_entry_points: ReplicaSet,
         /// The replica to which the sender, a primary, offers to hand over. Otherwise empty.
         successor: ReplicaSet,
         /// The replicas that clients should use.
@@ -294,7 +297,7 @@ define_wire_struct! {
         /// Whether the sender could start a view without the vote of a replica that has `is_disk_slow`.
         has_fast_vote_quorum: bool,
         /// Zero.
-        reserved: [u8; 7],
+        reserved: [u8; 3],
     }
 }
 

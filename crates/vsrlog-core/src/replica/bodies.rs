@@ -11,6 +11,7 @@
 //! other, so nothing else here affects safety. See `journal/body-distribution.md`.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use zerocopy::IntoBytes;
 
@@ -28,6 +29,8 @@ use crate::types::{
 pub(super) const MAX_WAIT_TIMEOUTS: u32 = 4;
 /// A body that no entry has used after this many suspicion timeouts was a retry, or was refused.
 const MAX_AGE_TIMEOUTS: u32 = 32;
+/// An entry point reports an unconfirmed submission after this many, while its peers still have the body.
+const STALL_REPORT_TIMEOUTS: u32 = MAX_AGE_TIMEOUTS / 2;
 
 #[derive(Clone, Debug)]
 struct StoredBody {
@@ -101,6 +104,7 @@ pub(super) struct Bodies {
     held_bytes: usize,
     /// The entry points whose bodies were too late, until a fence shows that their queue has drained.
     slow_entry_points: ReplicaSet,
+    stalled_entry_points: ReplicaSet,
     /// The highest op of the primary's new entries that has arrived, with its view.
     last_streamed: (View, OpNumber),
     /// Whether the primary has stopped sending new entries to this backup (see `flow_control`).
@@ -270,7 +274,37 @@ impl Replica {
             let (now, max_age) = (self.get_now(), self.peers.get_timeout() * MAX_AGE_TIMEOUTS);
             self.bodies.store.remove_expired(|received_at| now - received_at >= max_age);
             self.request_body_fences();
+            self.update_stalled_entry_points();
         }
+    }
+
+    /// Returns the value for [`Heartbeat::stalled_entry_points`](crate::message::Heartbeat::stalled_entry_points).
+    pub(super) fn get_stalled_entry_points(&self) -> ReplicaSet {
+        self.bodies.stalled_entry_points
+    }
+
+    fn update_stalled_entry_points(&mut self) {
+        let Bodies { store, stalled_entry_points, .. } = &self.bodies;
+        let has_delivered_body = |&peer: &ReplicaId| {
+            stalled_entry_points.contains(peer)
+                || store.bodies.values().any(|it| it.entry_point == peer)
+        };
+        let peers = (self.peers.iter_linked())
+            .filter_map(|(peer, it)| it.stalled_entry_points.contains(peer).then_some(peer))
+            .filter(has_delivered_body);
+        let max_delay =
+            Duration::from_millis(self.config.suspicion_timeout_ms) * STALL_REPORT_TIMEOUTS;
+        let own_id = (self.get_forwarding_delay() >= max_delay).then_some(self.id);
+        self.bodies.stalled_entry_points = peers.chain(own_id).collect();
+    }
+
+    /// Returns whether a request has reached a second backup and not this primary. So the slow link is not
+    /// only that of its entry point.
+    pub(super) fn is_forwarding_stalled(&self) -> bool {
+        self.iter_other_replicas().any(|peer| {
+            let heartbeat = self.peers.find_heartbeat_in_view(peer, self.view);
+            heartbeat.is_some_and(|it| it.stalled_entry_points.iter().any(|id| id != peer))
+        })
     }
 
     /// Asks the entry points whose bodies are late to answer behind all that they have queued. A body

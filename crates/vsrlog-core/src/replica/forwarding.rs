@@ -197,6 +197,17 @@ impl Replica {
         self.get_now() < self.entry_point.stream.backlogged_until
     }
 
+    /// Returns for how long the primary has not confirmed the first submission that it was sent.
+    pub(super) fn get_forwarding_delay(&self) -> Duration {
+        let stream = &self.entry_point.stream;
+        let is_unconfirmed = stream.position == (self.membership.get_epoch(), self.view)
+            && (stream.confirmed_token + 1..stream.next_token).contains(&stream.first_token);
+        match stream.slots.front() {
+            Some(Some(first)) if is_unconfirmed => self.get_now() - first.sent_at,
+            _ => Duration::ZERO,
+        }
+    }
+
     fn forward_submissions(&mut self) {
         let (now, primary) = (self.get_now(), self.get_primary());
         let stream = &self.entry_point.stream;

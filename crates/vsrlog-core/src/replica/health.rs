@@ -104,8 +104,7 @@ impl Replica {
     fn update_stall_timers(&mut self) {
         let (now, probe_interval) = (self.get_now(), self.config.get_health_timeout() / 2);
         let (commit, applied_op) = (self.log.get_commit(), self.apply_feed.get_applied_op());
-        let has_requests = matches!(&self.phase, Phase::Primary(primary)
-            if primary.admission.has_queued_submissions() || self.log.get_head().op > commit);
+        let has_requests = self.has_pending_requests();
         let health = &mut self.health;
         health.commits.record_progress(now, commit.0, has_requests);
 
@@ -223,6 +222,17 @@ impl Replica {
 
     pub(super) fn are_commits_stalled(&self) -> bool {
         self.has_stalled(self.health.commits)
+    }
+
+    /// Returns whether this primary has no requests, and has committed nothing for the health timeout.
+    pub(super) fn are_commits_idle(&self) -> bool {
+        !self.has_pending_requests()
+            && self.get_now() - self.health.commits.advanced_at >= self.config.get_health_timeout()
+    }
+
+    fn has_pending_requests(&self) -> bool {
+        matches!(&self.phase, Phase::Primary(primary)
+            if primary.admission.has_queued_submissions() || self.log.get_head().op > self.log.get_commit())
     }
 
     /// Returns whether this replica has synced what the primary had committed `lag_timeout_ms` ago.

@@ -68,6 +68,7 @@ impl Replica {
             linked: self.peers.get_linked(),
             body_sources: self.get_body_sources(),
             late_sources: self.get_late_sources(),
+            stalled_entry_points: self.get_stalled_entry_points(),
             successor: offer.iter().map(|offer| offer.successor).collect(),
             entry_points: self.describe_entry_points(),
             distance_us: self
@@ -98,7 +99,7 @@ impl Replica {
             configured_rollback_tolerance: self.config.rollback_tolerance as u8,
             is_backlogged: self.is_backlogged(),
             has_fast_vote_quorum: self.has_fast_vote_quorum(),
-            reserved: [0; 7],
+            reserved: [0; 3],
         }
     }
 

@@ -243,9 +243,10 @@ impl Replica {
         best.map(|(replica, _)| replica)
     }
 
-    /// Returns whether nothing commits because this primary's entries do not arrive.
+    /// Returns whether nothing commits because entries do not reach the backups, or requests this primary.
     fn is_replication_stalled(&self) -> bool {
         self.are_commits_stalled() && self.has_entries_in_transit()
+            || self.are_commits_idle() && self.is_forwarding_stalled()
     }
 
     /// Returns whether this view replaced one with stalled replication, and that may not be resolved. If all

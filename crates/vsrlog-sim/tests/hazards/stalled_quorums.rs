@@ -6,7 +6,7 @@ use vsrlog_core::TraceEvent;
 use vsrlog_core::message::Payload;
 use vsrlog_core::types::{ReplicaId, View};
 use vsrlog_sim::{A, B, Bottleneck, C, CallId, CallOptions, ClientId, Cluster, ClusterOptions};
-use vsrlog_sim::{D, E, F, Nondeterminism, Stage};
+use vsrlog_sim::{D, E, F, LinkState, Nondeterminism, Stage};
 use vsrlog_storage::format_history_file_name;
 
 use crate::history::{commit_checkpoints, create_options};
@@ -121,16 +121,32 @@ fn primary_with_a_hung_disk_hands_over_although_it_is_not_linked_to_the_votes() 
     }
 }
 
-#[test]
-fn primary_with_slow_links_hands_over() {
+/// Commits a large request through `entry_point`, with slow links between `slow_replica` and its peers.
+fn commit_with_slow_links(entry_point: ReplicaId, slow_replica: ReplicaId) -> Cluster {
     let (mut cluster, client) = start_with_zones(&[0, 0, 1, 1, 2, 2]);
-    slow_links(&mut cluster, A);
-
+    for replica in ALL.into_iter().filter(|&it| it != entry_point) {
+        cluster.set_link(client, replica, LinkState::Cut);
+    }
+    cluster.commit_request(client);
+    slow_links(&mut cluster, slow_replica);
     let call = submit_large_request(&mut cluster, client);
     cluster.wait_for_answer(call);
+    cluster
+}
 
-    assert_ne!(cluster.find_primary(), Some(A));
-    assert_eq!(cluster.count_started_views(), 2);
+#[test]
+fn primary_with_slow_links_hands_over() {
+    for entry_point in [A, E] {
+        let cluster = commit_with_slow_links(entry_point, A);
+
+        assert_ne!(cluster.find_primary(), Some(A), "entry point {entry_point}");
+        assert_eq!(cluster.count_started_views(), 2);
+    }
+}
+
+#[test]
+fn entry_point_with_slow_links_causes_no_view_change() {
+    assert_eq!(commit_with_slow_links(E, E).count_started_views(), 1);
 }
 
 #[test]
@@ -196,7 +212,7 @@ fn transfer_omits_a_lost_segment_after_an_attempt_at_an_unavailable_checkpoint()
     cluster.run_for_timeouts(16);
     assert_ne!(cluster.list_segments(A), cluster.list_segments(B));
     let file_name = format_history_file_name(cluster.list_segments(A)[1].number);
-    [A, B].into_iter().for_each(|replica| _ = cluster.get_disk(replica).flip_bit(&file_name, 100));
+    [A, B].into_iter().for_each(|replica| cluster.get_disk(replica).flip_bit(&file_name, 100));
     assert!(cluster.corrupt_chunk(B, cluster.get_status(B).checkpoint.manifest));
 
     cluster.restart_replica(C);
