@@ -9,7 +9,7 @@ An earlier, partial run had twelve clients that never got an answer. Lost succes
 |---|---|
 | 606955 | The checker read a whole file with an unreadable block. Fixed. |
 | 207566 | The only voter declared a segment lost while an unreachable standby had it, and uploaded the intact blocks. Whether the rule or the checker must change is open. |
-| 725196 | A reset kept the future timestamp, probably because its threshold uses the adaptive timeout. Not fixed. |
+| 725196 | A reset kept the future timestamp, because of a threshold. [Fixed](bugs/seed-725196-reset-keeps-lead.md). |
 | 642681 | A delayed `Recovery` of an earlier boot revoked a token. Not fixed. |
 | 47699 | The drain window grew tenfold in one step, apparently because a header counts as a whole body in its rate. Not fixed. |
 

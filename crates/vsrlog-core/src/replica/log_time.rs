@@ -15,7 +15,7 @@ use super::steady_clock::{ClockReading, ClockSample, SteadyClock};
 use super::{Phase, Replica};
 use crate::message::{Standing, SteadyState};
 use crate::operator::{OperatorError, OperatorReply, OperatorResult};
-use crate::quorum::MAX_VOTER_COUNT;
+use crate::quorum::MAX_REPLICA_COUNT;
 use crate::types::{Instant, OpNumber, ReplicaId, Timestamp, View};
 
 const NANOSECONDS_PER_MS: i128 = 1_000_000;
@@ -137,6 +137,7 @@ impl Replica {
     fn sample_clocks(&self, max_lag: Duration) -> ClockSample {
         let own_wall_ns = self.clock.get_machine_time().wall.0;
         let reset_count = self.get_time_reset_count();
+        let max_extrapolation = Duration::from_millis(self.config.suspicion_timeout_ms);
         let read_clocks = |voter: ReplicaId| {
             if voter == self.id {
                 let (steady_ns, steady_state) =
@@ -151,10 +152,13 @@ impl Replica {
             }
             let heartbeat = self.peers.find_heartbeat(voter)?;
             let age = self.peers.find_heartbeat_age(voter, &self.clock)?;
-            let add_age = |time: Timestamp| time.0.saturating_add(convert_to_ns(*age.start()));
+            // The own monotonic clock may be fast. Its error must stay within the tolerance of every
+            // peer, or that peer takes `past_ns` as proof that its correct wall clock is behind.
+            let min_age = max_extrapolation.min(*age.start());
+            let add_age = |time: Timestamp| time.0.saturating_add(convert_to_ns(min_age));
             let has_steady_time = heartbeat.steady_state != SteadyState::Unset
                 && heartbeat.time_reset_count == reset_count;
-            (age.end().saturating_sub(*age.start()) <= max_lag).then(|| ClockReading {
+            (age.end().saturating_sub(min_age) <= max_lag).then(|| ClockReading {
                 wall_ns: add_age(heartbeat.wall_time),
                 start_ns: add_age(heartbeat.start_time),
                 steady_ns: if has_steady_time { add_age(heartbeat.steady_time) } else { 0 },
@@ -166,14 +170,9 @@ impl Replica {
                 is_own: false,
             })
         };
-        let mut readings = [None; MAX_VOTER_COUNT];
-        for (reading, voter) in readings.iter_mut().zip(self.membership.get_voters().iter()) {
+        let mut readings = [None; MAX_REPLICA_COUNT];
+        for (reading, voter) in readings.iter_mut().zip(self.iter_clock_voters()) {
             *reading = read_clocks(voter);
-        }
-        // The tie-breakers have one reading: the earliest, or none unless all are heard.
-        let joint_readings = self.membership.get_tie_breakers().iter().map(read_clocks);
-        if let Some(reading) = joint_readings.min_by_key(|it| it.map(|it| it.wall_ns)) {
-            readings[self.membership.get_voter_count()] = reading;
         }
         let tolerance_ns = self.get_clock_tolerance_ns();
         // The log of any other replica may lack a reset.
@@ -184,7 +183,7 @@ impl Replica {
             readings,
             own_wall_ns,
             past_ns: head_ns.saturating_sub(2 * tolerance_ns),
-            voter_count: self.membership.get_voter_count(),
+            voter_count: self.iter_clock_voters().count(),
             majority: self.get_clock_majority(),
             quorum: self.get_clock_quorum(),
             tolerance_ns,
@@ -201,7 +200,20 @@ impl Replica {
         convert_to_ns(max_offset + self.peers.get_timeout())
     }
 
+    /// A demoted voter counts, so that a demotion does not let fewer wrong clocks move log time.
+    fn iter_clock_voters(&self) -> impl Iterator<Item = ReplicaId> {
+        let membership = &self.membership;
+        membership
+            .iter_replicas()
+            .filter(|&id| membership.is_voter(id) || membership.is_demoted(id))
+    }
+
     fn get_clock_majority(&self) -> usize {
+        self.iter_clock_voters().count() / 2 + 1
+    }
+
+    /// Returns a majority of the voters that are not demoted.
+    fn get_active_majority(&self) -> usize {
         self.membership.get_voter_count() / 2 + 1
     }
 
@@ -222,8 +234,9 @@ impl Replica {
                     .is_some_and(|age| *age.end() <= max_age)
             })
         };
-        self.count_voters_with_self(self.peers.get_heard().iter().filter(is_current))
-            >= self.get_clock_quorum()
+        let heard = self.peers.get_heard();
+        let is_counted = |id: &ReplicaId| *id == self.id || heard.contains(*id) && is_current(id);
+        self.iter_clock_voters().filter(is_counted).count() >= self.get_clock_quorum()
     }
 
     /// Compares the steady clock with the other clocks. Call it at every tick.
@@ -265,12 +278,11 @@ impl Replica {
             self.trace_event(TraceEvent::CorrectedClock);
             time = Timestamp(cluster_ns);
         }
+        if self.is_time_reset_due() {
+            return NextTimestamp::Step(time);
+        }
         // Two correct clocks may differ by this much.
         let slack_ns = 2 * self.get_clock_tolerance_ns();
-        if self.is_time_reset_due() {
-            let is_ahead = head_time.0.saturating_sub(time.0) > slack_ns;
-            return NextTimestamp::Step(if is_ahead { time } else { time.max(head_time) });
-        }
         let running_ns = convert_to_ns(self.get_now() - self.log_time.stamped_at);
         if time.0.saturating_sub(head_time.0) > running_ns.saturating_add(slack_ns) {
             return NextTimestamp::Step(time);
@@ -303,7 +315,7 @@ impl Replica {
             let reset_count = self.get_time_reset_count();
             let informed =
                 self.peers.iter_heard().filter(|it| it.1.time_reset_count == reset_count);
-            self.count_voters_with_self(informed.map(|(id, _)| id)) >= self.get_clock_majority()
+            self.count_voters_with_self(informed.map(|(id, _)| id)) >= self.get_active_majority()
         }
     }
 
@@ -312,8 +324,11 @@ impl Replica {
         if !matches!(self.phase, Phase::Primary(_)) {
             return Err(OperatorError::NotPrimary { replica: self.id, view: self.view });
         }
-        let time_ns = self.sample_precise_clocks().find_agreed_wall_time();
-        let required_count = self.get_clock_majority();
+        // The operator's clock replaces those of demoted voters while no majority is heard.
+        let required_count = (self.sample_clocks(Duration::MAX).count_readings())
+            .clamp(self.get_active_majority(), self.get_clock_majority());
+        let sample = ClockSample { majority: required_count, ..self.sample_precise_clocks() };
+        let time_ns = sample.find_agreed_wall_time();
         let time_ns = time_ns.ok_or(OperatorError::ClocksDisagree { required_count })?;
         if time_ns.abs_diff(operator_time.0) > MAX_OPERATOR_OFFSET_NS {
             let offset_ms = compute_offset_ms(time_ns, operator_time.0);

@@ -14,7 +14,7 @@
 use std::time::Duration;
 
 use crate::message::SteadyState;
-use crate::quorum::MAX_VOTER_COUNT;
+use crate::quorum::MAX_REPLICA_COUNT;
 use crate::types::Instant;
 
 /// The clocks of one voter. A peer's are lower bounds, because its heartbeat took some time.
@@ -32,7 +32,7 @@ pub(super) struct ClockReading {
 /// The readings of the voters that a replica hears, and what it needs to judge them.
 #[derive(Clone, Debug)]
 pub(super) struct ClockSample {
-    pub(super) readings: [Option<ClockReading>; MAX_VOTER_COUNT],
+    pub(super) readings: [Option<ClockReading>; MAX_REPLICA_COUNT],
     pub(super) own_wall_ns: u64,
     /// A time that the log proves to have passed, or zero.
     pub(super) past_ns: u64,
@@ -44,12 +44,12 @@ pub(super) struct ClockSample {
     pub(super) tolerance_ns: u64,
 }
 
-/// Up to [`MAX_VOTER_COUNT`] times in ascending order.
-struct SortedTimes([u64; MAX_VOTER_COUNT], usize);
+/// Up to [`MAX_REPLICA_COUNT`] times in ascending order.
+struct SortedTimes([u64; MAX_REPLICA_COUNT], usize);
 
 impl SortedTimes {
     fn new(times: impl Iterator<Item = u64>) -> Self {
-        let mut sorted = Self([0; MAX_VOTER_COUNT], 0);
+        let mut sorted = Self([0; MAX_REPLICA_COUNT], 0);
         for time in times {
             sorted.0[sorted.1] = time;
             sorted.1 += 1;
@@ -78,11 +78,16 @@ impl ClockSample {
         self.readings.iter().flatten()
     }
 
-    /// Returns the highest time that one of the two clocks of each of `quorum` voters has reached.
-    /// Either clock counts, so that one that is behind does not hold log time back.
+    pub(super) fn count_readings(&self) -> usize {
+        self.iter_readings().count()
+    }
+
+    /// Returns the highest time that one of the two clocks of each of `majority` voters has reached, or of
+    /// `quorum` voters if a single one could otherwise hold log time back. Either clock counts for the same reason.
     pub(super) fn find_quorum_time(&self) -> Option<u64> {
         let times = self.iter_readings().map(|it| it.wall_ns.max(it.steady_ns));
-        SortedTimes::new(times).find_reached_by(self.quorum)
+        let count = self.count_readings().saturating_sub(1).min(self.majority).max(self.quorum);
+        SortedTimes::new(times).find_reached_by(count)
     }
 
     /// Returns the highest time that log time may reach: [`Self::find_quorum_time`], unless a majority
@@ -211,7 +216,7 @@ impl SteadyClock {
             self.set_time(now, time_ns, SteadyState::Provisional);
         }
         if sample.count_agreeing_wall_clocks(time_ns) >= sample.majority
-            || sample.readings[..sample.voter_count].iter().all(Option::is_some)
+            || sample.count_readings() == sample.voter_count
         {
             self.state = SteadyState::Confirmed;
         }

@@ -59,6 +59,7 @@ struct Faults {
 pub(crate) struct TimestampChecker {
     /// The smallest values that the cluster has had.
     voter_count: usize,
+    configured_voter_count: usize,
     replication_quorum: usize,
     config: ProtocolConfig,
     faults: Faults,
@@ -73,10 +74,16 @@ pub(crate) struct TimestampChecker {
     pub(crate) last_context: Option<ApplyContext>,
 }
 
+fn count_configured_voters(membership: &Membership) -> usize {
+    membership.get_voter_count()
+        + membership.iter_replicas().filter(|&id| membership.is_demoted(id)).count()
+}
+
 impl TimestampChecker {
     pub(crate) fn new(membership: &Membership, config: &ProtocolConfig) -> Self {
         Self {
             voter_count: membership.get_voter_count(),
+            configured_voter_count: count_configured_voters(membership),
             replication_quorum: membership.get_replication_quorum(),
             config: config.clone(),
             faults: Faults::default(),
@@ -91,6 +98,8 @@ impl TimestampChecker {
 
     pub(crate) fn record_membership(&mut self, membership: &Membership) {
         self.voter_count = self.voter_count.min(membership.get_voter_count());
+        self.configured_voter_count =
+            self.configured_voter_count.min(count_configured_voters(membership));
         self.replication_quorum = self.replication_quorum.min(membership.get_replication_quorum());
     }
 
@@ -107,7 +116,7 @@ impl TimestampChecker {
             let Faults { wall_ahead, wall_behind, .. } = &mut self.faults;
             (if wall > true_time { wall_ahead } else { wall_behind }).insert(replica);
         }
-        if self.faults.wall_ahead.count_replicas() > self.voter_count / 2 {
+        if self.faults.wall_ahead.count_replicas() > self.configured_voter_count / 2 {
             self.faults.majority_ahead_at.get_or_insert(now);
         }
     }
@@ -147,8 +156,8 @@ impl TimestampChecker {
         }
         let may_start = *state == SteadyState::Provisional
             || *state == SteadyState::Unset && status.role == Role::Primary;
-        self.faults.has_started_from_wall_clocks |=
-            may_start && self.faults.wall_ahead_at_boot.count_replicas() > self.voter_count / 2;
+        self.faults.has_started_from_wall_clocks |= may_start
+            && self.faults.wall_ahead_at_boot.count_replicas() > self.configured_voter_count / 2;
         for action in actions {
             if let Action::SendToReplica(_, message) = action
                 && let Payload::Heartbeat(heartbeat) = &message.payload
@@ -183,14 +192,13 @@ impl TimestampChecker {
         let faults = &self.faults;
         let wrong_wall = faults.wall_ahead.0 | faults.wall_behind.0;
         let fast = faults.monotonic_fast.0 | faults.confirmed_jump.0;
-        let quorum = self.replication_quorum.min(self.voter_count / 2 + 1);
+        let quorum = self.replication_quorum.min(self.configured_voter_count / 2 + 1);
         let delay = Duration::from_millis(self.config.clock_jump_delay_ms);
         fast != 0 && faults.wall_ahead.0 != 0 && (fast | wrong_wall).count_ones() as usize >= quorum
             || faults.majority_ahead_at.is_some_and(|time| {
-                now - time + self.get_max_error() >= delay
-                    || faults.has_started_from_wall_clocks
-                    || self.is_reset_requested
+                now - time + self.get_max_error() >= delay || faults.has_started_from_wall_clocks
             })
+            || self.is_reset_requested && faults.wall_ahead.count_replicas() > self.voter_count / 2
     }
 
     pub(crate) fn check_new_entry(&mut self, now: Instant, entry: &Entry) {

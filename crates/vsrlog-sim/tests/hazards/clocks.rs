@@ -506,3 +506,151 @@ fn rolling_restarts_do_not_move_log_time_back() {
     assert!(cluster.get_committed_entry(op).timestamp >= start_time, "{cluster}");
     assert_eq!([A, B, C].map(|replica| find_warning(&cluster, replica)), [None; 3]);
 }
+
+fn set_rates(cluster: &mut Cluster, replicas: &[ReplicaId], rate_percent: u64) {
+    for &replica in replicas {
+        cluster.set_clock_rate(replica, rate_percent);
+        cluster.set_wall_clock_rate(replica, rate_percent);
+    }
+}
+
+fn hand_over_to(cluster: &mut Cluster, client: ClientId, successor: ReplicaId) {
+    cluster.wait_until(|cluster| cluster.find_primary().is_some());
+    let primary = cluster.find_primary().unwrap();
+    let view = cluster.get_status(primary).view;
+    let handover = OperatorCommand::Handover { view, successor: Some(successor) };
+    cluster.send_operator_command(client, primary, &handover);
+    cluster.wait_until(|cluster| cluster.find_primary() == Some(successor));
+}
+
+/// The primary's suspicion timeout grows with its clock rate, and it hears the crashed voter for that long.
+#[test]
+fn fast_primary_does_not_advance_log_time_with_the_reading_of_a_crashed_voter() {
+    for (rate_percent, other_rate_percent, cut_count) in [(1_600, 100, 8), (800, 25, 0)] {
+        let mut options = create_options(4);
+        options.protocol.max_clock_offset_ms = 10;
+        let (mut cluster, client) = start_with_options(options);
+        set_rates(&mut cluster, &[A, C], rate_percent);
+        [B, D].into_iter().for_each(|replica| cluster.set_clock_rate(replica, other_rate_percent));
+        cluster.run_for(SECOND);
+        hand_over_to(&mut cluster, client, A);
+        for cut_number in 1..=cut_count {
+            cluster.cut_links(&[B, D], &[A]);
+            cluster.run_for(Duration::from_millis(cut_number * 4_000 / rate_percent));
+            cluster.heal_links();
+            cluster.commit_request(client);
+        }
+        hand_over_to(&mut cluster, client, A);
+        cluster.crash_replica(B);
+        run_load(&mut cluster, client, SECOND);
+        assert_log_time(&mut cluster, client, 0);
+    }
+}
+
+#[test]
+fn fast_clocks_of_half_of_the_voters_do_not_advance_log_time() {
+    for down in [&[][..], &[F]] {
+        let (mut cluster, client) = start_replicas(6);
+        down.iter().for_each(|&replica| cluster.crash_replica(replica));
+        set_rates(&mut cluster, &[A, B, C], 200);
+        cluster.run_for(JUMP_DELAY * 2);
+        assert_log_time(&mut cluster, client, 0);
+    }
+}
+
+/// A known issue: these three commit, and see the same as three voters with correct clocks.
+#[test]
+#[should_panic(expected = "ms ahead")]
+fn fast_clocks_of_the_only_running_half_do_not_advance_log_time() {
+    let (mut cluster, client) = start_replicas(6);
+    [D, E, F].into_iter().for_each(|replica| cluster.crash_replica(replica));
+    set_rates(&mut cluster, &[A, B, C], 200);
+    cluster.run_for(JUMP_DELAY);
+    assert_log_time(&mut cluster, client, 0);
+}
+
+/// Starts six replicas, and crashes `down` until they are demoted.
+fn start_with_demotion(down: &[ReplicaId]) -> (Cluster, ClientId) {
+    let (mut cluster, client) = start_replicas(6);
+    down.iter().for_each(|&replica| cluster.crash_replica(replica));
+    cluster.run_for(Duration::from_millis(ProtocolConfig::default().demotion_timeout_ms) + SECOND);
+    assert_ne!(cluster.count_event(TraceEvent::DemotedVoter), 0);
+    (cluster, client)
+}
+
+#[test]
+fn demotion_does_not_make_three_wall_clocks_of_six_a_majority() {
+    for (down, has_outage) in [(&[F][..], false), (&[F], true), (&[E, F], false), (&[E, F], true)] {
+        let (mut cluster, client) = start_with_demotion(down);
+        set_offsets(&mut cluster, &[A, B, C], YEAR_MS);
+        let restarted = ALL.into_iter().filter(|it| has_outage && !down.contains(it));
+        restarted.clone().for_each(|replica| cluster.crash_replica(replica));
+        restarted.for_each(|replica| cluster.restart_replica(replica));
+        cluster.run_for(JUMP_DELAY * 2);
+        assert_log_time(&mut cluster, client, 0);
+        assert!(!reset_log_time(&mut cluster, client, YEAR_MS));
+    }
+}
+
+#[test]
+fn three_running_voters_of_six_reset_log_time_after_a_demotion() {
+    let (mut cluster, client) = start_with_demotion(&[E, F]);
+    cluster.crash_replica(D);
+    set_offsets(&mut cluster, &ALL, -DAY_MS);
+    cluster.run_for(SECOND);
+    assert!(reset_log_time(&mut cluster, client, -DAY_MS));
+    cluster.run_for(SECOND * 5);
+    assert_log_time(&mut cluster, client, -DAY_MS);
+}
+
+#[test]
+fn reset_removes_a_lead_of_any_size() {
+    for lead_ms in [300, 700, 1_100, 3_000] {
+        let (mut cluster, client) = start_replicas(3);
+        set_offsets(&mut cluster, &[A, B, C], lead_ms);
+        cluster.run_for(JUMP_DELAY * 2);
+        cluster.commit_request(client);
+        set_offsets(&mut cluster, &[A, B, C], 0);
+        cluster.run_for_timeouts(1);
+        assert!(reset_log_time(&mut cluster, client, 0));
+        let op = cluster.commit_request(client).op;
+        let timestamp = cluster.get_committed_entry(op).timestamp;
+        assert!(timestamp <= get_true_wall_time(cluster.get_time()), "lead_ms = {lead_ms}");
+    }
+}
+
+/// A known issue: the replicas see the same as in a jump from the true time to a wrong one.
+#[test]
+#[should_panic(expected = "ms ahead")]
+fn first_synchronization_of_the_clocks_is_adopted_at_once() {
+    let mut cluster = Cluster::new(create_options(3));
+    set_offsets(&mut cluster, &[A, B, C], -DAY_MS);
+    restart_all_replicas(&mut cluster);
+    let client = cluster.add_client();
+    set_offsets(&mut cluster, &[A, B, C], 0);
+    cluster.run_for(SECOND);
+    assert_log_time(&mut cluster, client, 0);
+}
+
+/// A known issue: the replicas see the same as in the first synchronization of their clocks.
+#[test]
+#[should_panic(expected = "ms ahead")]
+fn lasting_wrong_jump_of_a_majority_is_not_adopted() {
+    let (mut cluster, client) = start_replicas(3);
+    set_offsets(&mut cluster, &[A, B, C], DAY_MS);
+    cluster.run_for(JUMP_DELAY * 2);
+    assert_log_time(&mut cluster, client, 0);
+}
+
+/// A known issue: the replicas see the same as if the clock of `A` were ahead.
+#[test]
+#[should_panic(expected = "ms ahead")]
+fn one_of_two_clocks_that_is_behind_at_boot_does_not_hide_an_outage() {
+    let (mut cluster, client) = start_replicas(2);
+    [A, B].into_iter().for_each(|replica| cluster.crash_replica(replica));
+    cluster.run_for(SECOND * 100);
+    cluster.set_wall_clock_offset(B, -90_000);
+    restart_all_replicas(&mut cluster);
+    cluster.run_for(JUMP_DELAY * 2);
+    assert_log_time(&mut cluster, client, 0);
+}
