@@ -238,3 +238,39 @@ fn find_freed_transfer() -> u8 {
     let (_, flags) = decode_reply::<u8, _>(&reply, 1, Some).unwrap();
     flags[0]
 }
+
+/// A legacy cut by op has the timestamp of the first kept transfer.
+#[test]
+fn search_by_time_finds_the_first_transfer_that_a_legacy_cut_has_kept() {
+    for is_saved in [false, true] {
+        let mut ledger = TestLedger::new();
+        let [_, _, kept_op] = [0, 1, 2].map(|hour| ledger.commit_at(START_MS + hour * HOUR_MS));
+        ledger.delete_history(kept_op, START_MS + 2 * HOUR_MS).unwrap();
+        if is_saved {
+            ledger.take_checkpoint();
+        }
+        let check_searches = |ledger: &mut TestLedger| {
+            assert!(ledger.find_op_at_time(START_MS + HOUR_MS) < kept_op);
+            for offset_ms in [HOUR_MS + 1, 2 * HOUR_MS] {
+                assert_eq!(ledger.find_op_at_time(START_MS + offset_ms), kept_op);
+            }
+        };
+        check_searches(&mut ledger);
+        // The plan stores the bound before a checkpoint frees the records.
+        ledger.delete_before_op(1);
+        ledger.commit_at(START_MS + 3 * DAY_MS);
+        ledger.take_checkpoint();
+        check_searches(&mut ledger);
+    }
+}
+
+/// An export from an op that a restore has skipped would fail with `LostHistory`.
+#[test]
+fn search_for_a_deleted_time_returns_no_op_that_a_restore_has_skipped() {
+    let mut ledger = TestLedger::new();
+    let restored_op = ledger.commit_at(START_MS);
+    ledger.op.0 += 1 << 40;
+    let next_op = ledger.commit_at(START_MS + HOUR_MS);
+    ledger.delete_history(next_op, START_MS + HOUR_MS).unwrap();
+    assert!(ledger.find_op_at_time(START_MS) <= restored_op);
+}

@@ -223,3 +223,17 @@ fn reply_to_a_repeated_id_below_the_window_has_its_first_answer() {
     ledger.now_ms += 2 * DAY_MS;
     assert_eq!(ledger.create_transfer(transfer), Exists, "the reply lacks the first answer");
 }
+
+/// Known issue: the ids of that time are archived, and no commit may wait for the archive.
+#[test]
+#[should_panic(expected = "the current id is refused")]
+fn current_id_is_accepted_at_the_time_of_an_archived_future_id() {
+    let mut ledger = TestLedger::new();
+    ledger.history_budget_bytes = Some(1 << 30);
+    for (offset_ms, index) in [(10 * DAY_MS, 0), (0, 1), (10 * DAY_MS, 2)] {
+        ledger.now_ms = START_MS + offset_ms;
+        let result = ledger.create_transfer(build_transfer(ledger.now_ms, index));
+        assert_eq!(result, Ok, "the current id is refused");
+        ledger.take_checkpoint();
+    }
+}

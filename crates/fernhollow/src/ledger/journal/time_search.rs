@@ -30,7 +30,8 @@ impl TimeSearch<'_> {
         if timestamp_ns < edits.get_deleted_times().end_ns
             && timestamp_ns < self.find_deleted_end_ns()?
         {
-            return Ok(edits.first_retained_op - 1);
+            // A later op can be one that a restore has skipped.
+            return Ok(1);
         }
         self.find_retained_op(timestamp_ns)
     }
@@ -90,7 +91,7 @@ impl TimeSearch<'_> {
         self.estimate_end_ns(self.view.edits.first_retained_op)
     }
 
-    /// Returns a time after each transfer before `op`. Those are deleted, and it reads none of them.
+    /// Returns a time after each transfer before `op`. Those are deleted, and it reads only resident ones.
     fn estimate_end_ns(&self, op: u64) -> Result<u64, CheckpointError> {
         let deleted = self.view.edits.get_deleted_times();
         let mut end_ns = deleted.planned_end_ns;
@@ -101,6 +102,8 @@ impl TimeSearch<'_> {
             }
             let stretch_end_ns = if op - 1 <= self.get_first_format_last_op() {
                 self.view.find_first_format_end_ns(ops.start..op)?
+            } else if let Some(end_ns) = self.find_resident_end_ns(ops.start..op.min(ops.end))? {
+                end_ns
             } else {
                 let first_kept = self.find_first_record(op..ops.end, 0)?;
                 first_kept.map_or(timestamps_ns.end, |it| it.timestamp_ns.saturating_add(1))
@@ -108,6 +111,13 @@ impl TimeSearch<'_> {
             end_ns = end_ns.max(stretch_end_ns);
         }
         Ok(end_ns.min(deleted.end_ns))
+    }
+
+    /// Returns the time just after the last transfer of `ops`, which are in one stretch, if that is resident.
+    fn find_resident_end_ns(&self, ops: Range<u64>) -> Result<Option<u64>, CheckpointError> {
+        let first_resident_op = self.view.journal.residency.get_first_resident_op();
+        let first_op = ops.start.max(first_resident_op).max(self.get_first_format_last_op() + 1);
+        Ok(self.find_transfer_end(first_op..ops.end)?.map(|(_, end_ns)| end_ns))
     }
 
     fn get_first_format_last_op(&self) -> u64 {
