@@ -115,7 +115,7 @@ fn position_after_the_survivors_log_fails_in_a_forced_cluster() {
     assert_eq!(forced.run_client(&format!("tail --from {op}.1")), "b\n");
 }
 
-/// A known issue: a position does not identify the last record that its consumer has read.
+/// A known issue: the backup cannot tell whether the lost ops before the position had a record.
 #[test]
 #[should_panic(expected = "is not in this cluster's history")]
 fn position_before_the_first_lost_record_continues() {
@@ -128,4 +128,39 @@ fn position_before_the_first_lost_record_continues() {
     let (restored, _processes) = start_restored(&backup, &[format!("--to-op={kept_op}")]);
     restored.append_record("b");
     assert_eq!(restored.run_client(&format!("tail --from {lost_op}")), "b\n");
+}
+
+#[test]
+fn position_of_a_subscription_continues_if_its_records_are_restored() {
+    let original = TestCluster::create(1);
+    let _processes = original.start_replicas();
+    let kept_op = original.append_record("a");
+    let backup = original.create_backup();
+    original.append_record("lost");
+    let position = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let log = vsrlog::LogClient::connect(&original.config).await.unwrap();
+        let mut subscription = log.subscribe(vsrlog::OpNumber(kept_op));
+        assert_eq!(subscription.next_record().await.unwrap().body, "a");
+        subscription.get_position()
+    });
+    let (restored, _processes) = start_restored(&backup, &[format!("--to-op={kept_op}")]);
+    restored.append_record("b");
+    assert_eq!(restored.run_client(&format!("tail --from {position}")), "b\n");
+}
+
+#[test]
+fn position_after_the_last_trimmed_record_continues_also_after_a_restore() {
+    let original = TestCluster::create(1);
+    let _processes = original.start_replicas();
+    let op = original.append_record("a");
+    original.run_client(&format!("trim --before-op {}", op + 1));
+    let (restored, _processes) = start_restored(&original.create_backup(), &[]);
+    for cluster in [&original, &restored] {
+        assert_eq!(cluster.run_client(&format!("tail --from {op}.1")), "");
+        let new_op = cluster.append_record("b");
+        assert_eq!(cluster.run_client(&format!("tail --from {op}.1")), "b\n");
+        cluster.run_client(&format!("trim --before-op {new_op}"));
+        assert_eq!(cluster.run_client(&format!("tail --from {op}.1")), "b\n");
+        cluster.expect_lost_position(&op.to_string(), &format!("first available op is {new_op}"));
+    }
 }

@@ -214,7 +214,10 @@ impl Client {
     /// [`Position`]. They come from the write-ahead log, which reaches back
     /// [`log_retention_mib`](crate::StorageConfig::log_retention_mib) before a replica's checkpoint.
     pub fn subscribe(&self, from: impl Into<Position>) -> Subscription {
-        Subscription::new(self.clone(), Source::REQUESTS, from.into())
+        // An op has at most one request, so a position after that does not need the op, which may be trimmed.
+        let Position { op, index } = from.into();
+        let first_op = OpNumber(op.0.saturating_add(u64::from(index > 0)));
+        Subscription::new(self.clone(), Source::REQUESTS, first_op.into())
     }
 
     /// Asks `replica` for its status. This needs neither a session nor a quorum.

@@ -78,16 +78,19 @@ pub struct Record {
 /// How a subscription fetches its records.
 #[derive(Clone, Copy)]
 pub(crate) struct Source {
-    /// Asks for the records from an op on.
-    pub(crate) create_question: fn(OpNumber) -> Question,
+    /// Asks for the records from the op of a position on.
+    pub(crate) create_question: fn(Position) -> Question,
     /// Appends the records in the reply to that question, and returns the last op that it covers.
     pub(crate) decode_reply: fn(Reply, &mut Vec<Record>) -> Result<OpNumber, ClientError>,
+    /// Whether a position stays valid when only ops without records are trimmed after it.
+    pub(crate) skips_trimmed_ops: bool,
 }
 
 impl Source {
     pub(super) const REQUESTS: Self = Self {
-        create_question: |first_op| Question::Entries { first_op },
+        create_question: |position| Question::Entries { first_op: position.op },
         decode_reply: decode_requests,
+        skips_trimmed_ops: false,
     };
 }
 
@@ -121,6 +124,8 @@ pub struct Subscription {
     source: Source,
     /// The position after the buffered records.
     fetch_position: Position,
+    /// The position after the returned records, which a restore keeps if it keeps those.
+    consumed_position: Position,
     buffer: VecDeque<Record>,
 }
 
@@ -130,6 +135,7 @@ impl Subscription {
             poller: Poller::new(client, None, TimeLimit::Silence),
             source,
             fetch_position: from.max(OpNumber(1).into()),
+            consumed_position: from.max(OpNumber(1).into()),
             buffer: VecDeque::new(),
         }
     }
@@ -142,6 +148,9 @@ impl Subscription {
 
     /// Returns the position from which a new subscription would return the same records.
     pub fn get_position(&self) -> Position {
+        if self.source.skips_trimmed_ops {
+            return self.consumed_position;
+        }
         self.buffer.front().map_or(self.fetch_position, |record| record.position)
     }
 
@@ -153,20 +162,25 @@ impl Subscription {
     /// Waits for the next record, and returns it with all that were fetched together with it.
     pub async fn next_batch(&mut self) -> Result<Vec<Record>, ClientError> {
         poll_fn(|context| self.poll_buffer(context)).await?;
+        self.consumed_position =
+            (self.buffer.back().expect("it is not empty").position.op + 1).into();
         Ok(std::mem::take(&mut self.buffer).into())
     }
 
     fn poll_record(&mut self, context: &mut Context<'_>) -> Poll<Result<Record, ClientError>> {
-        self.poll_buffer(context).map_ok(|()| self.buffer.pop_front().expect("it is not empty"))
+        ready!(self.poll_buffer(context))?;
+        let record = self.buffer.pop_front().expect("it is not empty");
+        let (op, next_position) = (record.position.op, self.buffer.front().map(|it| it.position));
+        self.consumed_position = next_position.filter(|it| it.op == op).unwrap_or((op + 1).into());
+        Poll::Ready(Ok(record))
     }
 
     /// Is ready when the buffer is not empty.
     fn poll_buffer(&mut self, context: &mut Context<'_>) -> Poll<Result<(), ClientError>> {
-        let Source { create_question, decode_reply } = self.source;
+        let Source { create_question, decode_reply, .. } = self.source;
         while self.buffer.is_empty() {
             let position = self.fetch_position;
-            let reply = match ready!(self.poller.poll_reply(context, &create_question(position.op)))
-            {
+            let reply = match ready!(self.poller.poll_reply(context, &create_question(position))) {
                 Ok(reply) => reply,
                 Err(error) => {
                     self.fetch_position = position.skip_gap(error)?;
@@ -177,7 +191,7 @@ impl Subscription {
             self.fetch_position = (decode_reply(reply, &mut records)? + 1).into();
             self.buffer = records.into();
             self.buffer.drain(..self.buffer.partition_point(|record| record.position < position));
-            self.poller.start_attempt(&create_question(self.fetch_position.op));
+            self.poller.start_attempt(&create_question(self.fetch_position));
         }
         Poll::Ready(Ok(()))
     }

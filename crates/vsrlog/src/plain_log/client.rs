@@ -22,11 +22,12 @@ use crate::config::Config;
 static APPEND_HEADER: LazyLock<Vec<u8>> = LazyLock::new(|| encode_message(&Request::Append, &[]));
 
 const RECORDS: Source = Source {
-    create_question: |first_op| Question::StaleRead {
-        min_op: first_op,
-        query: encode_message(&Query::Fetch { first_op }, &[]).into(),
+    create_question: |position| Question::StaleRead {
+        min_op: position.op,
+        query: encode_message(&Query::Fetch(position), &[]).into(),
     },
     decode_reply: decode_records,
+    skips_trimmed_ops: true,
 };
 
 /// A session with a cluster that runs a [`PlainLog`](super::PlainLog). Clones share the session.
@@ -100,6 +101,13 @@ impl LogClient {
     /// Returns the records from `from` on, which is an op or a [`Position`].
     pub fn subscribe(&self, from: impl Into<Position>) -> Subscription {
         Subscription::new(self.client.clone(), RECORDS, from.into())
+    }
+
+    /// Fails with [`CallError::Trimmed`] if a subscription from `position` would. It waits for no record.
+    #[doc(hidden)]
+    pub async fn check_retention(&self, position: Position) -> Result<(), ClientError> {
+        let reply = self.client.read(encode_message(&Query::Fetch(position), &[])).await?;
+        decode_success(&reply.body).map(drop)
     }
 
     /// Returns what the log holds, including every append that completed before this call.

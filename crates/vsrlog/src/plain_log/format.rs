@@ -7,6 +7,7 @@
 //! | Payload of a fetch's reply; a stored block | Frames |
 //! | Record | Size (4), bytes |
 //! | Frame | Op (8), timestamp (8), size (4), the records of that op |
+//! | Link | A frame without records that starts a block: the last op before the block, and its record count as the timestamp |
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,7 @@ use vsrlog_core::entry::MAX_PAYLOAD_SIZE;
 use vsrlog_core::types::{OpNumber, Timestamp};
 
 use super::{LogBounds, Retention};
+use crate::Position;
 
 /// Makes a client that is connected to another state machine fail instead of misreading replies.
 const MAGIC: &[u8] = b"vL1";
@@ -39,7 +41,7 @@ pub(super) enum Request {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Query {
-    Fetch { first_op: OpNumber },
+    Fetch(Position),
     GetBounds,
 }
 
@@ -86,6 +88,20 @@ pub(super) struct Frame<'a> {
 }
 
 impl<'a> Frame<'a> {
+    /// Returns the frame that stores the `end` of the previous block, which a trim can delete.
+    pub(super) fn create_link(end: Position) -> Self {
+        Self { op: end.op, timestamp: Timestamp(end.index.into()), records: &[] }
+    }
+
+    /// Returns the position after the last record of its op.
+    pub(super) fn compute_end(mut self) -> Position {
+        let index = match self.records {
+            [] => self.timestamp.0 as u32,
+            _ => std::iter::from_fn(|| take_record(&mut self.records)).count() as u32,
+        };
+        Position { op: self.op, index }
+    }
+
     pub(super) fn append_to(&self, bytes: &mut Vec<u8>) {
         bytes.extend_from_slice(&self.op.0.to_le_bytes());
         bytes.extend_from_slice(&self.timestamp.0.to_le_bytes());

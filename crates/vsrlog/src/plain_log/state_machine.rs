@@ -22,6 +22,7 @@ use super::format::{
 };
 use super::spans::{PRECISION_DIVISOR, Span, Spans};
 use super::{LogBounds, Retention};
+use crate::Position;
 
 /// The size of a block, unless it is a single frame. A fetch returns at most one block.
 const BLOCK_BYTES: usize = 512 << 10;
@@ -44,6 +45,10 @@ pub struct PlainLog {
     blocks: VecDeque<Block>,
     open_frames: Vec<u8>,
     last_timestamp_ms: u64,
+    /// The number of records of `summary.last_op`, from the fourth format on.
+    last_record_count: Option<u32>,
+    /// The last op of the last removed span, from the fourth format on. A fetch up to it fails without a read.
+    removed_op: Option<OpNumber>,
     /// The last op in a captured block.
     captured_op: OpNumber,
     /// Mapping and unmapping the memory of a whole checkpoint interval would delay replies.
@@ -65,12 +70,16 @@ struct Summary {
 struct StoredState {
     summary: Summary,
     spans: Vec<Span>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    last_record_count: Option<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    removed_op: Option<OpNumber>,
 }
 
 impl PlainLog {
     fn append_records(&mut self, context: &ApplyContext, records: &[u8]) -> Response {
         let mut remainder = records;
-        while take_record(&mut remainder).is_some() {}
+        let record_count = std::iter::from_fn(|| take_record(&mut remainder)).count();
         if !remainder.is_empty() {
             return Response::Malformed;
         } else if records.len() > MAX_APPEND_BYTES {
@@ -84,11 +93,15 @@ impl PlainLog {
             self.seal_block();
         }
         if self.open_frames.is_empty() {
-            self.open_frames.reserve_exact(size.max(BLOCK_BYTES));
+            self.open_frames.reserve_exact((FRAME_HEADER_SIZE + size).max(BLOCK_BYTES));
+            if context.format >= FOURTH_FORMAT {
+                Frame::create_link(self.get_end()).append_to(&mut self.open_frames);
+            }
         }
         Frame { op: context.op, timestamp: context.timestamp, records }
             .append_to(&mut self.open_frames);
         self.summary.last_op = context.op;
+        self.last_record_count = (context.format >= FOURTH_FORMAT).then_some(record_count as u32);
         self.last_timestamp_ms = context.timestamp.0 / NANOSECONDS_PER_MS;
         let (last_op, last_timestamp_ms) = (context.op, self.last_timestamp_ms);
         let mut span = Span { last_op, last_timestamp_ms, duration_ms: 0, size_bytes: size as u64 };
@@ -152,6 +165,7 @@ impl PlainLog {
                 break;
             }
             self.summary.trimmed_op = trimmed_op.max(span.last_op);
+            self.removed_op = (context.format >= FOURTH_FORMAT).then_some(span.last_op);
             self.spans.remove_first();
         }
         if self.summary.trimmed_op >= last_op {
@@ -168,18 +182,48 @@ impl PlainLog {
         self.blocks.partition_point(|block| block.last_op <= op)
     }
 
-    fn fetch_frames(&self, first_op: OpNumber) -> Vec<u8> {
+    /// Returns the position after the last record, or the end of its op if an earlier format has appended it.
+    fn get_end(&self) -> Position {
+        Position { op: self.summary.last_op, index: self.last_record_count.unwrap_or(u32::MAX) }
+    }
+
+    /// Returns the op whose block answers a fetch from `position`, unless a record from there on is known to be removed.
+    fn find_fetched_op(&self, position: Position) -> Option<OpNumber> {
+        (self.removed_op.is_none_or(|op| position > op.into()))
+            .then(|| position.op.max(self.summary.trimmed_op + 1))
+    }
+
+    fn fetch_frames(&self, position: Position, first_op: OpNumber) -> Vec<u8> {
         assert!(first_op > self.stored_op, "defer_read answers for stored blocks");
+        if first_op > self.summary.last_op {
+            return encode_frames(&[], position, first_op, Some(self.get_end()));
+        }
         let block = self.blocks.get(self.count_blocks_through(first_op - 1));
-        encode_frames(block.map_or(&self.open_frames, |block| &block.frames), first_op)
+        encode_frames(
+            block.map_or(&self.open_frames, |block| &block.frames),
+            position,
+            first_op,
+            None,
+        )
     }
 }
 
-/// Returns the reply with those of `frames` that are not before `first_op`.
-fn encode_frames(mut frames: &[u8], first_op: OpNumber) -> Vec<u8> {
-    let mut remainder = frames;
-    while Frame::take_from(&mut remainder).is_some_and(|frame| frame.op < first_op) {
-        frames = remainder;
+/// Returns the reply with those of `frames` that are not before `first_op`, or `Trimmed` if that may omit a record
+/// from `position` on. `previous_end` is the position after the last record before `frames`, if it is known.
+fn encode_frames(
+    mut frames: &[u8],
+    position: Position,
+    first_op: OpNumber,
+    previous_end: Option<Position>,
+) -> Vec<u8> {
+    let (mut remainder, mut skipped) = (frames, None);
+    while let Some(frame) = Frame::take_from(&mut remainder).filter(|frame| frame.op < first_op) {
+        (frames, skipped) = (remainder, Some(frame));
+    }
+    if position.op < first_op
+        && skipped.map(Frame::compute_end).or(previous_end).is_none_or(|end| position < end)
+    {
+        return encode_message(&Response::Trimmed { first_op }, &[]);
     }
     encode_message(&Response::Done, frames)
 }
@@ -251,11 +295,14 @@ impl StateMachine for PlainLog {
         checkpoint: &Checkpoint,
     ) -> Result<Option<ReadJob>, CheckpointError> {
         match decode_message(query) {
-            Some((Query::Fetch { first_op }, []))
-                if first_op > self.summary.trimmed_op && first_op <= self.stored_op =>
+            Some((Query::Fetch(position), []))
+                if let Some(first_op) = self.find_fetched_op(position)
+                    && first_op <= self.stored_op =>
             {
                 let checkpoint = checkpoint.clone();
-                let job = move || Ok(encode_frames(&read_block(&checkpoint, first_op)?, first_op));
+                let job = move || {
+                    Ok(encode_frames(&read_block(&checkpoint, first_op)?, position, first_op, None))
+                };
                 Ok(Some(Box::new(job)))
             }
             _ => Ok(None),
@@ -265,10 +312,10 @@ impl StateMachine for PlainLog {
     fn read(&self, query: &[u8]) -> Vec<u8> {
         let Summary { trimmed_op, last_op, retention } = self.summary;
         let response = match decode_message(query) {
-            Some((Query::Fetch { first_op }, [])) if first_op > trimmed_op => {
-                return self.fetch_frames(first_op);
+            Some((Query::Fetch(position), [])) if let Some(op) = self.find_fetched_op(position) => {
+                return self.fetch_frames(position, op);
             }
-            Some((Query::Fetch { .. }, [])) => Response::Trimmed { first_op: trimmed_op + 1 },
+            Some((Query::Fetch(_), [])) => Response::Trimmed { first_op: trimmed_op + 1 },
             Some((Query::GetBounds, [])) => {
                 let (first_op, size_bytes) = (trimmed_op + 1, self.get_size_bytes());
                 Response::Bounds(LogBounds { first_op, last_op, size_bytes, retention })
@@ -280,7 +327,9 @@ impl StateMachine for PlainLog {
 
     fn capture(&mut self) -> Box<dyn Snapshot> {
         self.seal_block();
-        let state = StoredState { summary: self.summary, spans: self.spans.to_vec() };
+        let Self { summary, last_record_count, removed_op, .. } = *self;
+        let state =
+            StoredState { summary, spans: self.spans.to_vec(), last_record_count, removed_op };
         let first_index = self.count_blocks_through(self.captured_op);
         let new_blocks: Vec<Block> = self.blocks.range(first_index..).cloned().collect();
         self.captured_op = self.summary.last_op;
@@ -307,14 +356,27 @@ impl StateMachine for PlainLog {
     }
 
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
-        let StoredState { summary, spans } = if checkpoint.has_first_format_value() {
-            let spans = list_first_format_spans(checkpoint);
-            StoredState { summary: checkpoint.read_value()?, spans }
-        } else {
-            checkpoint.read_value()?
-        };
+        let StoredState { summary, spans, last_record_count, removed_op } =
+            if checkpoint.has_first_format_value() {
+                let spans = list_first_format_spans(checkpoint);
+                StoredState {
+                    summary: checkpoint.read_value()?,
+                    spans,
+                    last_record_count: None,
+                    removed_op: None,
+                }
+            } else {
+                checkpoint.read_value()?
+            };
         let (captured_op, stored_op) = (summary.last_op, summary.last_op);
-        *self = Self { summary, captured_op, stored_op, ..Self::default() };
+        *self = Self {
+            summary,
+            last_record_count,
+            removed_op,
+            captured_op,
+            stored_op,
+            ..Self::default()
+        };
         spans.into_iter().for_each(|span| self.spans.push_span(span));
         Ok(())
     }

@@ -9,6 +9,7 @@ use vsrlog_core::types::{OpNumber, Timestamp};
 
 use super::format::{Frame, Query, Request, Response, decode_message, encode_message, encode_size};
 use super::{LogBounds, PlainLog, Retention};
+use crate::Position;
 
 /// A log with its checkpoints, and the size of each appended record.
 struct Driver {
@@ -69,15 +70,19 @@ impl Driver {
         }
     }
 
+    fn fetch_frames(&mut self, position: Position) -> Vec<u8> {
+        let query = encode_message(&Query::Fetch(position), &[]);
+        let job = self.log.defer_read(&query, &self.checkpoint).unwrap();
+        job.map_or_else(|| self.log.read(&query), |job| job().unwrap())
+    }
+
     /// Checks that fetches return exactly the records from the first op of the bounds on.
     fn check_records(&mut self) {
         let mut first_op = self.get_bounds().first_op;
-        let mut expected =
-            self.records[self.records.partition_point(|it| it.0 < first_op)..].iter();
+        let records = self.records.clone();
+        let mut expected = records[records.partition_point(|it| it.0 < first_op)..].iter();
         while expected.len() > 0 {
-            let query = encode_message(&Query::Fetch { first_op }, &[]);
-            let job = self.log.defer_read(&query, &self.checkpoint).unwrap();
-            let reply = job.map_or_else(|| self.log.read(&query), |job| job().unwrap());
+            let reply = self.fetch_frames(first_op.into());
             let Some((Response::Done, mut frames @ [_, ..])) = decode_message(&reply) else {
                 panic!("no record from op {first_op}");
             };
@@ -162,4 +167,51 @@ fn state_stays_small_and_retention_stays_precise_in_a_long_log() {
         root
     };
     assert_eq!(run_log(false), run_log(true));
+}
+
+#[test]
+fn fetch_fails_exactly_if_a_record_from_its_position_on_is_removed() {
+    for seed in 0..20 {
+        let mut rng = crate::testing::Rng::with_seed(seed);
+        let (mut driver, mut positions) = (Driver::new(CURRENT_FORMAT, rng.bool()), Vec::new());
+        for _ in 0..60 {
+            match rng.u8(..10) {
+                0 | 1 => _ = driver.take_checkpoint(),
+                2 | 3 => {
+                    let first_op = OpNumber(rng.u64(..=driver.op.0 + 2));
+                    driver.apply_request(&Request::Trim { first_op }, &[]);
+                }
+                4 | 5 => {
+                    let max_bytes = (rng.u8(..4) == 0).then_some(100);
+                    driver.apply_request(
+                        &Request::SetRetention(Retention { max_bytes, max_age: None }),
+                        &[],
+                    );
+                }
+                _ => {
+                    let (op, count) = (driver.op + 1, rng.u32(1..=3));
+                    driver.apply_request(
+                        &Request::Append,
+                        &create_record(op, 0).repeat(count as usize),
+                    );
+                    positions.extend((0..count).map(|index| Position { op, index }));
+                }
+            }
+            let first_op = driver.get_bounds().first_op;
+            for number in 4..4 * (driver.op.0 + 2) {
+                let position = Position { op: OpNumber(number / 4), index: number as u32 % 4 };
+                let reply = driver.fetch_frames(position);
+                let (response, mut frames) = decode_message(&reply).unwrap();
+                let is_removed = positions.iter().any(|&it| it >= position && it.op < first_op);
+                assert_eq!(
+                    matches!(response, Response::Trimmed { .. }),
+                    is_removed,
+                    "seed {seed}, position {position}"
+                );
+                let expected =
+                    positions.iter().find(|it| !is_removed && it.op >= first_op.max(position.op));
+                assert_eq!(Frame::take_from(&mut frames).map(|it| it.op), expected.map(|it| it.op));
+            }
+        }
+    }
 }

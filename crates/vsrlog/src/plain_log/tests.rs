@@ -10,6 +10,7 @@ use vsrlog_core::types::{ClientIdentity, OpNumber, Timestamp};
 
 use super::format::{Frame, Query, Request, Response, decode_message, encode_message, encode_size};
 use super::{PlainLog, Retention};
+use crate::Position;
 use crate::testing::{Rng, Workload, check_conformance, simulate_application};
 
 fn encode_append(record: &[u8]) -> Vec<u8> {
@@ -43,7 +44,10 @@ impl Workload<PlainLog> for LogWorkload {
 
     fn create_query(&mut self, rng: &mut Rng) -> Vec<u8> {
         let first_op = OpNumber(rng.u64(1..=self.last_op + 1));
-        encode_message(&if rng.bool() { Query::GetBounds } else { Query::Fetch { first_op } }, &[])
+        encode_message(
+            &if rng.bool() { Query::GetBounds } else { Query::Fetch(first_op.into()) },
+            &[],
+        )
     }
 
     fn record_reply(&mut self, request: &[u8], result: Result<Reply, CallError>) {
@@ -54,7 +58,8 @@ impl Workload<PlainLog> for LogWorkload {
     }
 
     fn record_answer(&mut self, query: &[u8], result: Result<Reply, CallError>) {
-        let (Some((Query::Fetch { first_op }, _)), Ok(reply)) = (decode_message(query), result)
+        let (Some((Query::Fetch(Position { op: first_op, .. }), _)), Ok(reply)) =
+            (decode_message(query), result)
         else {
             return;
         };

@@ -64,7 +64,13 @@ async fn print_records(
         (Some(count), _) => find_last_records(client, subscribe, bounds, count)
             .await
             .with_context(|| format!("cannot read the last {count} records"))?,
-        (None, Some(position)) => client.resolve_position(position).await?,
+        (None, Some(position)) => {
+            let position = client.resolve_position(position).await?.max(OpNumber(1).into());
+            if position.op < bounds.first_op {
+                log.check_retention(position).await?;
+            }
+            position.max(bounds.first_op.into())
+        }
         (None, None) => bounds.first_op.into(),
     };
     let mut end_op = if arguments.follow { OpNumber(u64::MAX) } else { bounds.last_op };
