@@ -84,6 +84,8 @@ pub enum ClientEvent {
     Identified(StateMachineName),
     /// The replica accepted a new connection. Messages sent earlier may have been dropped.
     Connected(ReplicaId),
+    /// The replica has acknowledged no packet for half a second. It repeats while that lasts.
+    Silent(ReplicaId),
     /// The connection ended, or a dial failed for a new reason. The transport reconnects by itself.
     Disconnected(ReplicaId, ConnectionError),
 }
@@ -232,6 +234,7 @@ impl ClientTransport {
         let handle_event = move |link, event: LinkEvent<'_>| {
             sink(match event {
                 LinkEvent::Messages(_, batch) => ClientEvent::Messages(to_replica(link), batch),
+                LinkEvent::Silent => ClientEvent::Silent(to_replica(link)),
                 LinkEvent::Connected(_, state_machine) => {
                     sink(ClientEvent::Identified(state_machine));
                     ClientEvent::Connected(to_replica(link))

@@ -22,6 +22,8 @@ pub(crate) enum LinkEvent<'a> {
     Connected(&'a Identity, StateMachineName),
     /// The connection ended, or a dial failed with another error than the previous one.
     Disconnected(ConnectionError),
+    /// See [`crate::ClientEvent::Silent`].
+    Silent,
     /// A replica at this address dialed, and is not the right process. The event belongs to no link.
     Refused(SocketAddr, ConnectionError),
     /// The replica asks to be dialed at this address. See [`dial_requests`](crate::dial_requests).

@@ -28,6 +28,7 @@ mod positions;
 mod records;
 mod roles;
 mod store_fixture;
+mod suspension;
 mod upgrade;
 mod verify;
 

@@ -453,6 +453,15 @@ impl Client {
         self.follow_router();
     }
 
+    /// Handles the report, repeated while that lasts, that `replica` acknowledges no packet.
+    pub fn handle_silence(&mut self, now: Instant, replica: ReplicaId) {
+        self.context.now = now;
+        if replica == self.entry_point {
+            self.context.router.handle_silence(now, self.requests.get_in_flight_bytes());
+            self.follow_router();
+        }
+    }
+
     /// Handles the loss of the connection to `replica`, or a failed dial. Nothing is sent to it until
     /// [`Self::handle_connected`].
     pub fn handle_disconnected(&mut self, now: Instant, replica: ReplicaId) {

@@ -50,6 +50,8 @@ struct NumberedRequest {
     chain: RequestChain,
     /// Whether the caller already has a result.
     is_reported: bool,
+    /// The time of the first transmission.
+    numbered_at: Instant,
     /// When the window last admitted the request.
     sent_at: Instant,
     transmission_count: u64,
@@ -77,6 +79,11 @@ struct PartialRetry {
 #[derive(Clone, Debug, Default)]
 pub(super) struct RequestPipeline {
     session: Session,
+    /// The primary counts the session's idle time from no earlier than this: the latest first transmission
+    /// of an answered message. The answer itself may have waited for a paused process.
+    last_use_time: Instant,
+    /// Whether the previous session was replaced before its first request.
+    is_registration_repeated: bool,
     /// The limit of the last session.
     max_request_bytes: Option<usize>,
     /// The last session that has ended, or zero.
@@ -116,16 +123,8 @@ impl RequestPipeline {
     pub(super) fn push_call(&mut self, context: &mut Context, call: Call) {
         let was_idle = self.is_idle();
         self.waiting.push_back(call);
-        match self.session {
-            // Replace a session that may have expired, while the outcome is still certain.
-            Session::Active { registered, last_answer_time } if was_idle => {
-                let session_timeout = Duration::from_millis(registered.session_timeout_ms);
-                if context.now - last_answer_time >= session_timeout / 2 {
-                    self.end_session(context, CallError::SessionExpired);
-                }
-            }
-            Session::Registering(_) if was_idle => self.send_registration(context),
-            _ => {}
+        if was_idle {
+            self.send_registration(context);
         }
         self.send_requests(context);
     }
@@ -216,6 +215,10 @@ impl RequestPipeline {
             Session::Registering(nonce) if nonce == registered.nonce && !is_closed => {
                 self.session =
                     Session::Active { registered: *registered, last_answer_time: context.now };
+                // Otherwise no request would be sent while registrations are slow.
+                if self.is_registration_repeated {
+                    self.last_use_time = context.now;
+                }
                 self.max_request_bytes = Some(registered.max_request_bytes as usize);
                 self.resume_time = None;
                 self.record_progress();
@@ -283,6 +286,7 @@ impl RequestPipeline {
         context.release_call(&call);
         self.window.record_reply_size(result.as_ref().map_or(0, |reply| reply.body.len()));
         request.report_result(context, result);
+        self.last_use_time = self.last_use_time.max(request.numbered_at);
         let size = call.get_message_size();
         if index < self.send_index {
             self.window.record_answer(context.now, request.sent_at, size, self.in_flight_bytes);
@@ -353,6 +357,10 @@ impl RequestPipeline {
         self.rewind_to(0);
         self.send_registration(context);
         self.send_requests(context);
+    }
+
+    pub(super) fn get_in_flight_bytes(&self) -> usize {
+        self.in_flight_bytes
     }
 
     pub(super) fn has_unanswered_requests(&self) -> bool {
@@ -435,9 +443,22 @@ impl RequestPipeline {
         }
     }
 
+    fn may_session_expire(&self, context: &Context) -> bool {
+        let Session::Active { registered, .. } = &self.session else { return false };
+        let timeout_ms = context.router.limit_session_timeout_ms(registered.session_timeout_ms);
+        context.now - self.last_use_time >= Duration::from_millis(timeout_ms) / 2
+    }
+
     /// Transmits what the windows allow, and keeps the retry timer running while there is work.
     fn send_requests(&mut self, context: &mut Context) {
+        // Replace a session that may have expired, while the outcome is still certain.
+        if self.numbered.is_empty() && !self.is_idle() && self.may_session_expire(context) {
+            let is_unused = self.acknowledged == RequestNumber(0);
+            self.end_session(context, CallError::SessionExpired);
+            self.is_registration_repeated = is_unused;
+        }
         if matches!(self.session, Session::Absent) && !self.is_idle() {
+            self.last_use_time = context.now;
             self.session = Session::Registering(context.draw_nonce());
             self.send_registration(context);
         }
@@ -466,6 +487,9 @@ impl RequestPipeline {
 
     /// Returns whether a waiting request got the next number.
     fn number_next_request(&mut self, context: &mut Context, registered: &Registered) -> bool {
+        if self.may_session_expire(context) {
+            return false;
+        }
         while self.numbered.len() < registered.max_requests_in_flight.max(1) as usize
             && self.window.has_reply_room(self.numbered.len(), context.config.max_in_flight_bytes)
             && let Some(call) = self.waiting.pop_front()
@@ -484,6 +508,7 @@ impl RequestPipeline {
                     chain: self.chain,
                     call: Some(call),
                     is_reported: false,
+                    numbered_at: context.now,
                     sent_at: context.now,
                     transmission_count: 0,
                 };

@@ -9,6 +9,7 @@
 //! broken link, is found by probes after a retry timeout. A client then leaves only for a replica that has
 //! answered such a probe, so it stays where it is during an outage. A wrong choice costs only time.
 
+use std::num::NonZero;
 use std::time::Duration;
 
 use super::topology::{SURVEY_DURATION, Topology};
@@ -27,6 +28,8 @@ const SUSPICION_DURATION: Duration = Duration::from_secs(10);
 const MAX_TIMEOUT_COUNT: u32 = 8;
 /// A probe follows the requests on its connection, and gets one more timeout for every so many bytes of them.
 const BYTES_PER_TIMEOUT: usize = 64 << 10;
+/// Reports of silence that are less than this apart describe the same silence.
+const MAX_SILENCE_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// The connection for a query stays for this long.
 const QUERY_CONNECTION_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -54,6 +57,10 @@ pub(super) struct Router {
     responsive: (Instant, ReplicaSet),
     /// Whether the entry point's last notice reported a backlog.
     is_backlogged: bool,
+    /// By replica: the nonzero `session_timeout_ms` of its last notice.
+    session_timeouts_ms: [Option<NonZero<u32>>; MAX_REPLICA_COUNT],
+    /// The entry point that the transport last reported as silent, and the time of that report.
+    last_silence: Option<(ReplicaId, Instant)>,
     suspected: ReplicaSet,
     suspected_until: Instant,
     /// The targets of queries, since the start of the current period and in the one before.
@@ -83,6 +90,8 @@ impl Router {
             unprobed: ReplicaSet::default(),
             responsive: Default::default(),
             is_backlogged: false,
+            session_timeouts_ms: [None; MAX_REPLICA_COUNT],
+            last_silence: None,
             suspected: ReplicaSet::default(),
             suspected_until: Instant(0),
             query_targets: Default::default(),
@@ -128,6 +137,13 @@ impl Router {
     /// no backlog.
     pub(super) fn is_entry_point_keeping_up(&self) -> bool {
         self.responsive.1.contains(self.entry_point) && !self.is_backlogged
+    }
+
+    /// Returns the lowest of `timeout_ms` and the members' settings, which a restart may have lowered.
+    pub(super) fn limit_session_timeout_ms(&self, timeout_ms: u64) -> u64 {
+        let members = self.membership.iter_replicas();
+        let settings = members.filter_map(|replica| self.session_timeouts_ms[replica.to_index()]);
+        settings.map(|setting| setting.get().into()).fold(timeout_ms, u64::min)
     }
 
     /// A primary of such a view has been deposed, and may not even know the client's session.
@@ -191,6 +207,18 @@ impl Router {
             if is_urgent {
                 self.primary.0 = self.highest_replying_view;
             }
+        } else if is_urgent {
+            self.dial_responsive_replica(now);
+        }
+    }
+
+    /// Dials one of the replicas that answer the other clients, unless this one is connected to any of them.
+    fn dial_responsive_replica(&mut self, now: Instant) {
+        let responsive = self.topology.get_responsive_replicas(&self.membership, now);
+        if responsive.0 & self.connected.0 == 0
+            && let Some(replica) = self.choose_replica(responsive, 1)
+        {
+            self.record_query_target(replica);
         }
     }
 
@@ -228,14 +256,39 @@ impl Router {
             timeout_count.is_multiple_of(MAX_TIMEOUT_COUNT) && !is_rejected && !self.is_backlogged;
         if is_stuck || is_silent {
             if responsive.count_replicas() > 0 {
-                self.suspected = ReplicaSet(self.connected.0 & !responsive.0);
-                self.suspected_until = now + SUSPICION_DURATION;
+                self.suspect_others(now, responsive);
             } else {
                 self.begin_survey(now, true);
             }
         }
         self.unprobed = self.connected;
         self.select_entry_point(false);
+    }
+
+    /// Handles a report that the entry point acknowledges no packet. That shows what a probe behind many
+    /// bytes cannot. The first report sends probes, and a later one leaves for a replica that has answered.
+    pub(super) fn handle_silence(&mut self, now: Instant, in_flight_bytes: usize) {
+        if in_flight_bytes < BYTES_PER_TIMEOUT {
+            return;
+        }
+        let previous = self.last_silence.replace((self.entry_point, now));
+        if previous.is_none_or(|(replica, time)| {
+            replica != self.entry_point || now - time >= MAX_SILENCE_REPORT_INTERVAL
+        }) {
+            self.responsive = (now, ReplicaSet::default());
+        }
+        self.responsive.1.remove(self.entry_point);
+        if self.responsive.1.count_replicas() > 0 {
+            self.suspect_others(now, self.responsive.1);
+            self.select_entry_point(false);
+        } else {
+            self.unprobed = self.connected;
+        }
+    }
+
+    fn suspect_others(&mut self, now: Instant, responsive: ReplicaSet) {
+        self.suspected = ReplicaSet(self.connected.0 & !responsive.0);
+        self.suspected_until = now + SUSPICION_DURATION;
     }
 
     pub(super) fn observe_message(&mut self, now: Instant, message: &Message) {
@@ -254,6 +307,7 @@ impl Router {
         if view > self.primary.0 && self.membership.contains(notice.primary) {
             self.primary = (view, notice.primary);
         }
+        self.session_timeouts_ms[sender.to_index()] = NonZero::new(notice.session_timeout_ms);
         if sender == self.entry_point {
             self.is_backlogged = notice.is_backlogged;
         }
@@ -269,6 +323,9 @@ impl Router {
         let is_answer = (Instant(1)..=now).contains(&notice.echo);
         if is_answer {
             self.topology.record_round_trip(sender, now - notice.echo);
+            if notice.entry_points.replicas.count_replicas() > 0 {
+                self.topology.record_response(sender, now);
+            }
         }
         if let Some((_, probe_counts)) = &mut self.survey
             && is_answer
@@ -364,7 +421,8 @@ mod tests {
             entry_points,
             primary: ReplicaId(0),
             is_backlogged: false,
-            reserved: [0; 6],
+            reserved: [0; 2],
+            session_timeout_ms: 0,
         }
     }
 
@@ -389,6 +447,33 @@ mod tests {
         std::array::from_fn(|id| {
             routers.iter().filter(|it| it.entry_point.to_index() == id).count()
         })
+    }
+
+    #[test]
+    fn clients_move_to_the_only_replica_that_answers_the_survey_of_another() {
+        let membership = Membership::new(Epoch(0), vec![0, 0, 1, 1, 2, 2]).unwrap();
+        let (topology, mut now, reachable) = (Topology::default(), Instant(1), ReplicaId(5));
+        let create_router = |seed| {
+            Router::new(membership.clone(), topology.clone(), fastrand::Rng::with_seed(seed))
+        };
+        let mut routers: Vec<Router> = (0..80).map(create_router).collect();
+        for router in &mut routers {
+            settle_connections(router, now);
+        }
+
+        now = now + SURVEY_DURATION;
+        for timeout_count in 1..=3 {
+            now = now + Duration::from_millis(500);
+            for router in &mut routers {
+                router.handle_timeout(now, timeout_count, 0, false);
+                if router.find_required_replicas().is_none_or(|it| it.contains(reachable)) {
+                    router.handle_connection(reachable, true);
+                    deliver_notice(router, now, reachable, create_notice(now, 0b11_1111, 1));
+                }
+            }
+        }
+
+        assert_eq!(count_clients(&routers), [0, 0, 0, 0, 0, 80]);
     }
 
     #[test]

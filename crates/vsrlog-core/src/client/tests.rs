@@ -100,7 +100,8 @@ impl Fixture {
             entry_points: EntryPoints { replicas: ReplicaSet(entry_points), version: 1 },
             primary: ReplicaId(((view - 1) % 3) as u8),
             is_backlogged: false,
-            reserved: [0; 6],
+            reserved: [0; 2],
+            session_timeout_ms: 0,
         };
         self.deliver_from(sender, view, Payload::ViewNotice(notice));
     }
@@ -332,6 +333,65 @@ fn c4_idle_session_is_replaced_before_sending() {
     assert!(matches!(fixture.sent[..], [(0, Payload::CloseSession(_)), (0, Payload::Register(_))]));
     fixture.answer_registration(1, SessionId(9));
     assert_eq!(fixture.take_requests(), [(0, 1)]);
+}
+
+#[test]
+fn session_is_replaced_after_a_pause_with_an_unread_reply() {
+    for is_reply_read_first in [true, false] {
+        let (mut fixture, _) = Fixture::with_requests(1, 1);
+        fixture.sent.clear();
+        fixture.now = fixture.now + SESSION_TIMEOUT;
+        if is_reply_read_first {
+            fixture.deliver_reply(1, 1);
+        }
+        fixture.submit_request(1);
+        fixture.deliver_reply(1, 1);
+        assert!(matches!(
+            fixture.sent[..],
+            [(0, Payload::CloseSession(_)), (0, Payload::Register(_))]
+        ));
+    }
+}
+
+#[test]
+fn session_whose_registration_was_slow_is_replaced_only_once() {
+    let mut fixture = Fixture::new(ClientConfig::default(), 1);
+    fixture.client.submit(fixture.now, Body::new("request"), Instant(u64::MAX)).unwrap();
+    fixture.drain_actions();
+    for session in [SESSION, SessionId(9)] {
+        assert!(matches!(fixture.sent.last(), Some((0, Payload::Register(_)))));
+        fixture.now = fixture.now + SESSION_TIMEOUT;
+        fixture.answer_registration(1, session);
+    }
+    assert_eq!(fixture.take_requests(), [(0, 1)]);
+}
+
+#[test]
+fn idle_session_is_replaced_after_a_replica_announces_a_lower_timeout() {
+    let (mut fixture, _) = Fixture::with_requests(1, 1);
+    fixture.deliver_reply(1, 1);
+    let (echo, entry_points, primary, is_backlogged, reserved) = Default::default();
+    let session_timeout_ms = 2_000;
+    let notice =
+        ViewNotice { echo, entry_points, primary, is_backlogged, reserved, session_timeout_ms };
+    fixture.deliver_from(1, 1, Payload::ViewNotice(notice));
+    fixture.sent.clear();
+    fixture.now = fixture.now + Duration::from_secs(1);
+    fixture.submit_request(1);
+    assert!(matches!(fixture.sent[..], [(0, Payload::CloseSession(_)), (0, Payload::Register(_))]));
+}
+
+#[test]
+fn client_with_a_large_request_leaves_an_entry_point_that_stays_silent() {
+    let (mut fixture, _) = Fixture::with_requests(1, MAX_REQUEST_BYTES);
+    fixture.sent.clear();
+    // The second report is the first one of another silence.
+    for (delay_ms, expected_requests) in [(600, &[][..]), (600, &[]), (250, &[(2, 1)])] {
+        fixture.now = fixture.now + Duration::from_millis(delay_ms);
+        fixture.client.handle_silence(fixture.now, ReplicaId(0));
+        fixture.deliver_notice(2, 1, 0b111);
+        assert_eq!(fixture.take_requests(), expected_requests);
+    }
 }
 
 #[test]

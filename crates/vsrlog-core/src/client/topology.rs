@@ -26,6 +26,8 @@ struct State {
     /// The lowest round trip to each replica, in the current period and in the one before. A period lasts
     /// for [`MAX_SURVEY_INTERVAL`], so that no overload makes another zone look nearer.
     round_trips: [[Option<Duration>; 2]; MAX_REPLICA_COUNT],
+    /// When each replica last answered a probe with a link to a primary.
+    response_times: [Option<Instant>; MAX_REPLICA_COUNT],
     view: View,
     entry_points: EntryPoints,
     surveyed_at: Option<Instant>,
@@ -72,6 +74,22 @@ impl Topology {
     pub(super) fn record_round_trip(&self, replica: ReplicaId, sample: Duration) {
         let last = &mut self.lock_state().round_trips[replica.to_index()][0];
         *last = Some(last.map_or(sample, |it| it.min(sample)));
+    }
+
+    pub(super) fn record_response(&self, replica: ReplicaId, now: Instant) {
+        self.lock_state().response_times[replica.to_index()] = Some(now);
+    }
+
+    /// Returns the members that have answered any client within the duration of a survey.
+    pub(super) fn get_responsive_replicas(
+        &self,
+        membership: &Membership,
+        now: Instant,
+    ) -> ReplicaSet {
+        let times = self.lock_state().response_times;
+        let is_responsive =
+            |it: &ReplicaId| times[it.to_index()].is_some_and(|time| now < time + SURVEY_DURATION);
+        membership.iter_replicas().filter(is_responsive).collect()
     }
 
     pub(super) fn record_entry_points(&self, view: View, entry_points: EntryPoints) {

@@ -230,7 +230,9 @@ define_wire_struct! {
         /// Whether the sender has a queue of requests that moves. A long wait is then no sign of a fault.
         is_backlogged: bool,
         /// Zero.
-        reserved: [u8; 6],
+        reserved: [u8; 2],
+        /// The sender's `session_timeout_ms`, which applies once it is the primary, or zero if that exceeds the field.
+        session_timeout_ms: u32,
     }
 }
 

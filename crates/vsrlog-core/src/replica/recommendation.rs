@@ -159,7 +159,8 @@ impl Replica {
             },
             primary: self.find_view_start().map_or(CLIENT, |_| self.get_primary()),
             is_backlogged: self.is_backlogged(),
-            reserved: [0; 6],
+            reserved: [0; 2],
+            session_timeout_ms: self.config.session_timeout_ms.try_into().unwrap_or(0),
         })
     }
 

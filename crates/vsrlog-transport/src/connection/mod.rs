@@ -406,7 +406,7 @@ impl Connection {
                     self.send_ping(true);
                 }
             }
-            Phase::Established { .. } => {
+            &mut Phase::Established { link, .. } => {
                 if self.answer_stall_deadline.is_some_and(|deadline| deadline <= now) {
                     context.counters.slow_client_count.add(1);
                     return Err(ConnectionError::SlowReader);
@@ -418,6 +418,11 @@ impl Connection {
                 match self.prober.poll_action(now, self.quic.rtt()) {
                     Some(ProbeAction::SendPing { bypasses_window }) => {
                         self.send_ping(bypasses_window);
+                        if context.profile == Profile::ClientDialer
+                            && self.prober.is_silence_report_due(now, self.quic.rtt())
+                        {
+                            (self.owner.sink)(link, LinkEvent::Silent);
+                        }
                     }
                     Some(ProbeAction::GiveUp) => return Err(no_response),
                     None => {}

@@ -28,6 +28,9 @@ use crate::profile::Profile;
 /// keeps a local stall from being blamed on the peer.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_UNANSWERED_PROBE_COUNT: u32 = 50;
+/// From this much silence on, a client gets a report after every [`PROBES_PER_SILENCE_REPORT`] probes.
+const MIN_REPORTED_SILENCE: Duration = Duration::from_millis(500);
+const PROBES_PER_SILENCE_REPORT: u32 = 5;
 
 const MIN_ACK_ALLOWANCE: Duration = Duration::from_millis(2);
 const MIN_LOSSY_PROBE_INTERVAL: Duration = Duration::from_micros(500);
@@ -215,6 +218,12 @@ impl Prober {
         self.last_sent_at = now;
         let ack_timeout = compute_ack_timeout(rtt).min(self.max_interval);
         Some(ProbeAction::SendPing { bypasses_window: silence >= ack_timeout })
+    }
+
+    /// Call it after [`ProbeAction::SendPing`].
+    pub(super) fn is_silence_report_due(&self, now: Instant, rtt: Duration) -> bool {
+        self.unanswered_probe_count.is_multiple_of(PROBES_PER_SILENCE_REPORT)
+            && now >= self.silent_since + MIN_REPORTED_SILENCE + 2 * compute_ack_timeout(rtt)
     }
 
     /// Redundancy would worsen loss that congestion causes.

@@ -395,6 +395,9 @@ impl Driver {
                     .update_state(|state, now| state.core.handle_data_in_transit(now, replica));
             }
             ClientEvent::Identified(name) => return self.identify_cluster(name),
+            ClientEvent::Silent(replica) => {
+                return self.update_state(|state, now| state.core.handle_silence(now, replica));
+            }
             ClientEvent::Connected(replica) => (replica, Link::Up),
             ClientEvent::Disconnected(replica, cause) if cause.is_permanent() => {
                 (replica, Link::Incompatible(cause))
