@@ -20,7 +20,9 @@ use vsrlog_core::message::Message;
 
 use crate::body_pool::BodyPool;
 use crate::certificates::{ANY_REPLICA_NAME, Identity};
-use crate::connection::{ANSWER_BYTES_PER_TURN, Backlog, Budget, Connection, Context, Transition};
+use crate::connection::{
+    ANSWER_BYTES_PER_TURN, Backlog, Budget, Connection, Context, HostTable, Transition,
+};
 use crate::dialer::{DialAction, Dialer};
 use crate::duplicates::{Contention, judge_contention};
 use crate::error::ConnectionError;
@@ -115,6 +117,7 @@ pub(crate) struct Driver {
     server_config: Option<Arc<ServerConfig>>,
     route: u8,
     paths: PathTable,
+    hosts: HostTable,
     /// Indexed by connection handle, which quinn keeps dense.
     slots: Vec<Option<Box<Slot>>>,
     links: HashMap<LinkId, ConnectionHandle>,
@@ -184,6 +187,7 @@ impl Driver {
             server_config,
             route,
             paths: PathTable::new(route),
+            hosts: HostTable::default(),
             slots: Vec::new(),
             links: HashMap::default(),
             active: VecDeque::new(),
@@ -622,6 +626,9 @@ impl Driver {
         let connection = &mut get_slot(&mut self.slots, handle).connection;
         connection.establish(link, peer, self.context.profile.get_receive_window(self.links.len()));
         connection.packet_sizer.join_path(now, &connection.quic, &mut self.paths);
+        if self.context.profile == Profile::ClientAcceptor {
+            connection.join_host(&mut self.hosts);
+        }
         let state_machine = connection.peer_process.map(|it| it.state_machine).unwrap_or_default();
         (connection.owner.sink)(link, LinkEvent::Connected(peer, state_machine));
     }

@@ -10,6 +10,7 @@ mod arrival;
 mod credit;
 mod framing;
 mod greeting;
+mod host_silence;
 mod prober;
 mod reassembly;
 mod receiver;
@@ -25,6 +26,7 @@ use arrival::ArrivalMonitor;
 pub(crate) use credit::Budget;
 pub use credit::MessageBatch;
 use framing::StreamWriter;
+pub(crate) use host_silence::HostTable;
 use prober::{ProbeAction, Prober};
 use quinn_proto::{Event, StreamEvent};
 pub(crate) use receiver::Backlog;
@@ -207,6 +209,10 @@ impl Connection {
             self.writers.len() - 1
         });
         self.writers[index].push_message(message, cluster_id)
+    }
+
+    pub(crate) fn join_host(&mut self, hosts: &mut HostTable) {
+        self.prober.host = Some(hosts.join_host(self.quic.remote_address().ip()));
     }
 
     /// Starts probing if no ACK has arrived for `idle_time`. Returns whether it did.

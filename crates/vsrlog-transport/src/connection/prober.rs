@@ -21,6 +21,7 @@ use std::time::{Duration, Instant};
 
 use quinn_proto::{ConnectionStats, Transmit};
 
+use super::host_silence::HostSilence;
 use crate::congestion::PathSignals;
 use crate::profile::Profile;
 
@@ -55,6 +56,10 @@ const COPY_WEIGHT: f32 = 0.3;
 
 pub(super) struct Prober {
     signals: Arc<PathSignals>,
+    /// Present at a replica's end of a client connection.
+    pub(super) host: Option<HostSilence>,
+    /// Whether the host had exceeded the limits of silence at the last unanswered probe.
+    was_host_silent: bool,
     max_interval: Duration,
     pub(super) ack_delay: Duration,
     /// The last packet that must be acknowledged, unless it or a later one has been.
@@ -90,6 +95,8 @@ impl Prober {
     pub(super) fn new(signals: Arc<PathSignals>, profile: Profile, now: Instant) -> Self {
         Self {
             signals,
+            host: None,
+            was_host_silent: false,
             max_interval: profile.get_max_probe_interval(),
             ack_delay: profile.get_expected_ack_delay(),
             awaited_packet: None,
@@ -130,7 +137,8 @@ impl Prober {
         if statistics.frame_rx.acks != self.ack_frame_count {
             self.ack_frame_count = statistics.frame_rx.acks;
             self.silent_since = now;
-            self.unanswered_probe_count = 0;
+            (self.unanswered_probe_count, self.was_host_silent) = (0, false);
+            self.host.iter().for_each(HostSilence::record_ack);
             let largest = self.signals.largest_acknowledged_packet.load(Relaxed);
             self.awaited_packet.take_if(|&mut packet| packet <= largest);
         }
@@ -211,7 +219,17 @@ impl Prober {
             return None;
         }
         let silence = now.saturating_duration_since(self.silent_since);
-        if silence >= SILENCE_TIMEOUT && self.unanswered_probe_count >= MIN_UNANSWERED_PROBE_COUNT {
+        let exceeds_limits = |(silence, probe_count)| {
+            silence >= SILENCE_TIMEOUT && probe_count >= MIN_UNANSWERED_PROBE_COUNT
+        };
+        let is_host_silent =
+            self.host.as_ref().is_some_and(|host| exceeds_limits(host.record_probe(now)));
+        // One more probe keeps a local stall from being blamed on the host.
+        let has_host_vanished =
+            mem::replace(&mut self.was_host_silent, is_host_silent) && is_host_silent;
+        if has_host_vanished && silence >= SILENCE_TIMEOUT
+            || exceeds_limits((silence, self.unanswered_probe_count))
+        {
             return Some(ProbeAction::GiveUp);
         }
         self.unanswered_probe_count += 1;
@@ -294,6 +312,31 @@ mod tests {
         for (count, expected) in [(32, (2, 500)), (1032, (1, 2_000_000))] {
             path.prober.awaiting_connection_count = count;
             assert_eq!(path.send_batch(2), expected);
+        }
+    }
+
+    #[test]
+    fn throttled_connections_end_together_only_if_their_host_acknowledges_nothing() {
+        for (is_host_alive, expected_count) in [(true, 400), (false, 0)] {
+            let host = HostSilence::default();
+            let mut paths: Vec<_> = (0..400).map(|_| LossyPath::new()).collect();
+            for path in &mut paths {
+                (path.prober.host, path.prober.awaiting_connection_count) =
+                    (Some(host.clone()), 400);
+                path.send_batch(1);
+            }
+            let start_time = Instant::now();
+            for now in (1..=8).map(|seconds| start_time + Duration::from_secs(seconds)) {
+                paths.retain_mut(|path| {
+                    !matches!(path.prober.poll_action(now, RTT), Some(ProbeAction::GiveUp))
+                });
+                if is_host_alive {
+                    let path = &mut paths[0];
+                    path.statistics.frame_rx.acks += 1;
+                    path.prober.handle_received(now, &path.statistics);
+                }
+            }
+            assert_eq!(paths.len(), expected_count);
         }
     }
 
