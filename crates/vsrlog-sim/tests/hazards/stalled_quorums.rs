@@ -122,23 +122,28 @@ fn primary_with_a_hung_disk_hands_over_although_it_is_not_linked_to_the_votes() 
 }
 
 /// Commits a large request through `entry_point`, with slow links between `slow_replica` and its peers.
-fn commit_with_slow_links(entry_point: ReplicaId, slow_replica: ReplicaId) -> Cluster {
+/// Also returns its latency.
+fn commit_with_slow_links(entry_point: ReplicaId, slow_replica: ReplicaId) -> (Cluster, Duration) {
     let (mut cluster, client) = start_with_zones(&[0, 0, 1, 1, 2, 2]);
     for replica in ALL.into_iter().filter(|&it| it != entry_point) {
         cluster.set_link(client, replica, LinkState::Cut);
     }
     cluster.commit_request(client);
     slow_links(&mut cluster, slow_replica);
-    let call = submit_large_request(&mut cluster, client);
+    let (start, call) = (cluster.get_time(), submit_large_request(&mut cluster, client));
     cluster.wait_for_answer(call);
-    cluster
+    let latency = cluster.get_time() - start;
+    (cluster, latency)
 }
 
 #[test]
 fn primary_with_slow_links_hands_over() {
     for entry_point in [A, E] {
-        let cluster = commit_with_slow_links(entry_point, A);
+        let (cluster, latency) = commit_with_slow_links(entry_point, A);
 
+        let max_latency = cluster.get_options().protocol.get_health_timeout() * 3;
+        // A request that enters at A needs its slow links in any view.
+        assert!(entry_point == A || latency < max_latency, "{latency:?}");
         assert_ne!(cluster.find_primary(), Some(A), "entry point {entry_point}");
         assert_eq!(cluster.count_started_views(), 2);
     }
@@ -146,7 +151,7 @@ fn primary_with_slow_links_hands_over() {
 
 #[test]
 fn entry_point_with_slow_links_causes_no_view_change() {
-    assert_eq!(commit_with_slow_links(E, E).count_started_views(), 1);
+    assert_eq!(commit_with_slow_links(E, E).0.count_started_views(), 1);
 }
 
 #[test]
