@@ -49,7 +49,7 @@ because it asked only whether the bytes decode.
 |---|---|
 | Encode the restored value and compare the bytes | Misses this very case, since the encoding omits widths and type names. It also refuses a `HashMap` in a request, whose order changes. |
 | Refuse every type that calls `deserialize_any` | Refuses `flatten`, internal tags, JSON values and unambiguous enums, and does not see an enum inside another's buffer. |
-| Require `PartialEq` | Exact, but it changes every type of every program, and a `NaN` or a skipped cache would stop the replicas. |
+| Require `PartialEq` | Exact, but it changes every type of every program, and a `NaN` or a skipped cache would stop the replicas. Adopted later: see `bugs/A15-identical-untagged-variants.md`. |
 | Feed the type a value that fits no variant, and count the errors with equal expectations | Cannot tell `Cents(u64), Dollars(u64)` from the correct `Known(Code), Other(u64)` with `try_from`, and would stop the replicas for it. |
 | Compare a hash of all that a `Serializer` observes | Chosen: methods, values, type names of fields and collections, in any order of elements. |
 

@@ -16,8 +16,8 @@ use vsrlog_core::types::{ReplicaId, View};
 use vsrlog_core::value::{STATE_STACK_BYTES, encode_value};
 use vsrlog_core::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
 
-trait Value: Serialize + DeserializeOwned {}
-impl<T: Serialize + DeserializeOwned> Value for T {}
+trait Value: PartialEq + Serialize + DeserializeOwned {}
+impl<T: PartialEq + Serialize + DeserializeOwned> Value for T {}
 
 /// Decodes `stored` as a request and as a reply of type `T`.
 fn convert_value<T: Value>(stored: impl Value) -> Result<T, String> {
@@ -39,7 +39,7 @@ enum Tagged<T> {
     Account(T),
 }
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(untagged)]
 enum Either<A, B> {
     First(A),
@@ -53,12 +53,12 @@ struct Terms<T> {
 
 #[test]
 fn moved_field_is_refused() {
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct Moved {
         #[serde(default)]
         terms: Terms<u64>,
     }
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct Flattened {
         #[serde(flatten)]
         content: Moved,
@@ -154,6 +154,7 @@ fn compatible_changes_are_accepted() {
 
 #[test]
 fn value_that_decodes_in_another_order_is_not_encoded() {
+    #[derive(PartialEq)]
     struct Queue(Vec<(u8, u8)>);
     impl Serialize for Queue {
         fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -165,7 +166,7 @@ fn value_that_decodes_in_another_order_is_not_encoded() {
             Ok(Self(BTreeMap::deserialize(deserializer)?.into_iter().collect()))
         }
     }
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     #[serde(from = "BTreeSet<u64>")]
     struct Sorted(Vec<u64>);
     impl From<BTreeSet<u64>> for Sorted {
@@ -180,7 +181,7 @@ fn value_that_decodes_in_another_order_is_not_encoded() {
 
 #[test]
 fn variant_whose_omitted_field_selects_another_is_not_encoded() {
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     #[serde(untagged, deny_unknown_fields)]
     enum Request {
         Delete {
@@ -231,14 +232,14 @@ fn struct_with_a_tag_round_trips() {
     assert_refused::<Counter>(Tagged::Account(Terms { limit: 5 }), "in `type`");
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 enum Filter {
     Not(Box<Filter>),
     OneOf(Vec<String>),
     Blocks(Vec<Option<[[u128; 32]; 32]>>),
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct FilterService;
 
 impl TypedStateMachine for FilterService {
@@ -275,7 +276,7 @@ fn deeply_nested_input_is_refused_in_both_encodings() {
 #[test]
 fn input_that_expands_in_memory_is_refused() {
     /// Only its first occurrence has the text of the name.
-    #[derive(Clone, Deserialize)]
+    #[derive(Clone, PartialEq, Deserialize)]
     struct LongName;
     impl Serialize for LongName {
         fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -283,7 +284,7 @@ fn input_that_expands_in_memory_is_refused() {
             serializer.serialize_unit_variant("LongName", 0, str::from_utf8(&NAME).unwrap())
         }
     }
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     enum Input {
         OneOf(Vec<LongName>),
         Blocks(Vec<Option<()>>),
@@ -377,7 +378,7 @@ fn nested_hash_map_that_is_written_as_pairs_is_accepted_in_every_order() {
 
 #[test]
 fn variant_that_is_decoded_as_another_is_refused() {
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     enum Reduced {
         Card,
         #[serde(other)]
@@ -422,7 +423,7 @@ fn borrowed_cow_is_encoded() {
 #[test]
 fn buffered_hash_map_with_a_fixed_hasher_is_encoded() {
     type Labels = HashMap<String, u64, BuildHasherDefault<DefaultHasher>>;
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct Flattened {
         #[serde(flatten)]
         labels: Labels,
@@ -433,7 +434,7 @@ fn buffered_hash_map_with_a_fixed_hasher_is_encoded() {
     convert_value::<Flattened>(Flattened { labels }).unwrap();
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct RouteService;
 
 impl TypedStateMachine for RouteService {
@@ -468,7 +469,7 @@ fn converted_request_of_the_second_format_replays_with_its_old_reply() {
     let expected = encode_value(&[Route::Card, Route::Wire], vec![3]).unwrap();
     assert_eq!(RouteService.apply(&context, &request), expected);
 
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct Empty {}
     let create_terms = || Terms { limit: "none".to_owned() };
     assert!(decode_input::<Empty>(&encode_old_input(create_terms())).is_err());
@@ -558,11 +559,82 @@ fn create_fixed_hasher_pairs() -> Pairs<HashMap<u64, u64, BuildHasherDefault<Def
     Pairs(map)
 }
 
-/// An open bug: these pairs cannot be told from a `Vec` that its `Deserialize` reorders.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Register<T>(T);
+
+impl<T: Value + Clone + Send + 'static> TypedStateMachine for Register<T> {
+    const NAME: &'static str = "test";
+
+    type Request = T;
+    type Reply = T;
+    type Query = ();
+    type Answer = ();
+
+    fn apply_request(&mut self, _: &ApplyContext, value: T) -> T {
+        std::mem::replace(&mut self.0, value)
+    }
+
+    fn answer_query(&self, (): ()) {}
+}
+
+/// Returns whether `value` is accepted as a state, a request and a reply, which must agree.
+fn is_transferable<T: Value + Clone + Send + 'static>(value: T) -> bool {
+    let mut state = Register(value.clone());
+    let initial = Checkpoint::new(Arc::new(MemoryChunkStore::default()));
+    let mut writer = CheckpointWriter::new(&initial);
+    let is_saved = state.capture().write_to(&mut writer).is_ok();
+    let request = encode_input(&value);
+    assert_eq!(request.is_ok(), is_saved);
+    if let Ok(request) = request {
+        state.get_request_validator().unwrap()(&request, 1).unwrap();
+        let context = ApplyContext::new(Default::default(), Default::default());
+        decode_output::<T>(&state.apply(&context, &request)).unwrap();
+        state.restore(&writer.finish_checkpoint().unwrap().0).unwrap();
+        assert_eq!(state.0 == value, value.clone() == value);
+    }
+    is_saved
+}
+
 #[test]
-#[should_panic(expected = "the order of stored elements")]
 fn pairs_of_a_hash_map_with_a_fixed_hasher_are_checkpointed() {
-    write_checkpoint(&create_fixed_hasher_pairs(), CURRENT_FORMAT).unwrap();
+    assert!(is_transferable(create_fixed_hasher_pairs()));
+}
+
+#[test]
+fn unordered_request_with_the_old_suffix_replays() {
+    let mut request = encode_input(&create_fixed_hasher_pairs()).unwrap();
+    *request.iter_mut().rfind(|byte| **byte == b'3').unwrap() = b'2';
+    assert_eq!(decode_input(&request), Ok(create_fixed_hasher_pairs()));
+}
+
+#[test]
+fn small_flattened_map_with_a_fixed_hasher_is_accepted() {
+    for key_count in 0..8 {
+        let mut labels =
+            HashMap::with_capacity_and_hasher(1000, BuildHasherDefault::<DefaultHasher>::new());
+        labels.extend(create_entries::<Vec<_>>(&"abcdefgh"[..key_count]));
+        assert!(is_transferable(Order { hops: (), labels }));
+    }
+}
+
+#[test]
+fn difference_that_no_serializer_observes_is_refused() {
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
+    struct Account {
+        #[serde(skip)]
+        balance: u64,
+    }
+    assert!(!is_transferable(Account { balance: 1 }));
+    assert!(is_transferable(Account { balance: 0 }));
+    assert!(!is_transferable([Either::<u64, u64>::Second(1)]));
+    assert!(is_transferable([Either::<u64, u64>::First(1)]));
+}
+
+#[test]
+fn value_with_a_nan_is_compared_by_its_serialization() {
+    assert!(is_transferable((f64::NAN, SortedQueue(create_entries("ab")))));
+    assert!(!is_transferable((f64::NAN, SortedQueue(create_entries("ba")))));
+    assert!(!is_transferable((f64::NAN, Either::<u32, u64>::Second(1))));
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -674,28 +746,4 @@ fn deep_state_with_a_hidden_hash_map_is_compared_without_a_stack_overflow() {
         write_checkpoint(&state, CURRENT_FORMAT).unwrap();
     });
     thread.unwrap().join().unwrap();
-}
-
-/// An open bug: no `Serializer` observes a skipped field.
-#[test]
-#[should_panic(expected = "is_err")]
-fn value_of_a_skipped_field_is_not_dropped() {
-    #[derive(Serialize, Deserialize)]
-    struct Account {
-        #[serde(skip)]
-        _balance: u64,
-    }
-    assert!(encode_input(&Account { _balance: 1 }).is_err());
-}
-
-/// An open bug: these two entries make the calls of a flattened list that is sorted or reversed.
-#[test]
-#[should_panic(expected = "in another order")]
-fn flattened_map_of_two_entries_with_a_fixed_hasher_is_encoded() {
-    for key in 'b'..='z' {
-        let hasher = BuildHasherDefault::<DefaultHasher>::new();
-        let mut labels = HashMap::with_capacity_and_hasher(1000, hasher);
-        labels.extend(create_entries::<Vec<_>>(&format!("a{key}")));
-        encode_input(&Order { hops: (), labels }).unwrap();
-    }
 }

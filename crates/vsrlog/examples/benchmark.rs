@@ -100,7 +100,7 @@ impl StateMachine for OpEcho {
 }
 
 /// Replies with the size of the request.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct SizeEcho;
 
 impl TypedStateMachine for SizeEcho {

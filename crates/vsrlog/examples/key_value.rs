@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 use vsrlog::testing::TestCluster;
 use vsrlog::{ApplyContext, TypedClient, TypedStateMachine};
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Store(BTreeMap<String, String>);
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 enum Request {
     Put { key: String, value: String },
     Delete { key: String },

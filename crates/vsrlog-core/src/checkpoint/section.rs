@@ -16,11 +16,14 @@ use super::writer::CheckpointWriter;
 use crate::executor::read_checkpoint_format;
 use crate::format::{FIRST_FORMAT, SECOND_FORMAT};
 use crate::value::{
-    SetEncoding, decode_postcard, decode_second_format_state, decode_state, encode_value,
-    encode_with_sets, verify_state,
+    SetEncoding, ValueError, decode_postcard, decode_second_format_state, decode_state,
+    encode_value, encode_with_sets, remove_order_tag, verify_comparable_state, verify_state,
 };
 
 const FIRST_KEY: u128 = 1 << 32;
+
+/// Takes a value and its encoding, and returns the bytes to store.
+type Verifier<T> = fn(&T, Vec<u8>) -> Result<Vec<u8>, ValueError>;
 
 impl CheckpointWriter<'_> {
     /// Fails if `value` cannot be read back, because the log is trimmed once a checkpoint is saved.
@@ -29,9 +32,26 @@ impl CheckpointWriter<'_> {
         section: Section,
         value: &T,
     ) -> Result<(), CheckpointError> {
+        self.write_verified(section, value, verify_state)
+    }
+
+    /// Like [`Self::write_value`], but also fails unless the restored value equals `value`.
+    pub(crate) fn write_comparable_value<T: Serialize + DeserializeOwned + PartialEq>(
+        &mut self,
+        value: &T,
+    ) -> Result<(), CheckpointError> {
+        self.write_verified(Section::Value, value, verify_comparable_state)
+    }
+
+    fn write_verified<T: Serialize + DeserializeOwned>(
+        &mut self,
+        section: Section,
+        value: &T,
+        verifier: Verifier<T>,
+    ) -> Result<(), CheckpointError> {
         let (first_key, bytes) = match self.encode_in_first_format(value) {
             Some(bytes) => (0, bytes),
-            None => (FIRST_KEY, encode_verified(value, self.get_format())?),
+            None => (FIRST_KEY, encode_verified(value, self.get_format(), verifier)?),
         };
         self.manifest.entries.retain(|&(other, _), _| other != section);
         for (key, piece) in (first_key..).zip(bytes.chunks(MAX_CHUNK_SIZE)) {
@@ -57,6 +77,7 @@ impl CheckpointWriter<'_> {
 fn encode_verified<T: Serialize + DeserializeOwned>(
     value: &T,
     format: u32,
+    verifier: Verifier<T>,
 ) -> Result<Vec<u8>, CheckpointError> {
     let type_name = type_name::<T>();
     let set_encoding =
@@ -64,13 +85,13 @@ fn encode_verified<T: Serialize + DeserializeOwned>(
     let bytes = encode_with_sets(value, Vec::new(), set_encoding).map_err(|error| {
         CheckpointError::Fatal(format!("cannot serialize {type_name} for a checkpoint: {error}"))
     })?;
-    verify_state(value, &bytes).map_err(|error| {
+    let bytes = verifier(value, bytes).map_err(|error| {
         CheckpointError::Fatal(format!(
             "{type_name} cannot deserialize what it serializes: {error}; no checkpoint was saved and \
              the log is complete, so correct the type and start again"
         ))
     })?;
-    Ok(bytes)
+    Ok(if format > SECOND_FORMAT { bytes } else { remove_order_tag(bytes) })
 }
 
 impl Checkpoint {

@@ -31,7 +31,7 @@ mod tests {
     use crate::state_machine::{ApplyContext, StateMachine};
     use crate::typed::{TypedStateMachine, decode_output};
 
-    #[derive(Clone, Serialize, serde::Deserialize)]
+    #[derive(Clone, PartialEq, Serialize, serde::Deserialize)]
     struct Increment;
 
     impl TypedStateMachine for Increment {

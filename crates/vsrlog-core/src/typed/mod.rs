@@ -12,12 +12,12 @@ use std::any::type_name;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::checkpoint::{Checkpoint, CheckpointError, Snapshot, capture_value};
+use crate::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
 use crate::client::Execution;
 use crate::state_machine::{ApplyContext, RequestValidator, StateMachine};
 use crate::value::{
-    decode_reply, decode_second_format, decode_untrusted, decode_value, encode_message,
-    encode_second_format_reply,
+    INEQUALITY_REMEDIES, decode_reply, decode_second_format, decode_untrusted, decode_value,
+    encode_message, encode_second_format_reply,
 };
 
 /// Tells an input from one of release 0.1.0, which ends with a checksum.
@@ -33,18 +33,23 @@ const SECOND_FORMAT_SUFFIX: &[u8] = b"\xffvsr2\xc0\x9e\xfe";
 /// Fields and variants are stored by name. Requests stay in the log and states in checkpoints, so a
 /// new release may add variants and fields with a default, but may not remove or rename any. A replica
 /// stops before a committed request or a checkpoint that is not a value of its type.
-pub trait TypedStateMachine: Clone + Serialize + DeserializeOwned + Send + 'static {
+///
+/// A state or a message is refused unless it equals its own decoding. So the `PartialEq` of a type must
+/// ignore a cache that has `#[serde(skip)]`. A clone must not share mutable data, as `Arc<Mutex<_>>` does.
+pub trait TypedStateMachine:
+    Clone + PartialEq + Serialize + DeserializeOwned + Send + 'static
+{
     /// A name that never changes. See [`StateMachine::get_name`].
     const NAME: &'static str;
 
     /// A change of the state.
-    type Request: Serialize + DeserializeOwned;
+    type Request: PartialEq + Serialize + DeserializeOwned;
     /// The result of a request.
-    type Reply: Serialize + DeserializeOwned;
+    type Reply: PartialEq + Serialize + DeserializeOwned;
     /// A question about the state.
-    type Query: Serialize + DeserializeOwned;
+    type Query: PartialEq + Serialize + DeserializeOwned;
     /// The result of a query.
-    type Answer: Serialize + DeserializeOwned;
+    type Answer: PartialEq + Serialize + DeserializeOwned;
 
     /// See [`StateMachine::get_version`].
     const VERSION: u32 = crate::quorum::INITIAL_VERSION;
@@ -93,7 +98,9 @@ impl Outcome<()> {
 }
 
 /// Encodes a request or a query. Fails if a replica would decode another value than `value`.
-pub fn encode_input<T: Serialize + DeserializeOwned>(value: &T) -> Result<Vec<u8>, EncodingError> {
+pub fn encode_input<T: PartialEq + Serialize + DeserializeOwned>(
+    value: &T,
+) -> Result<Vec<u8>, EncodingError> {
     let mut bytes = encode_message(value, Vec::new()).map_err(|error| EncodingError {
         message: format!("the client cannot encode a {}: {error}", type_name::<T>()),
         execution: Execution::NotExecuted,
@@ -116,6 +123,17 @@ pub fn decode_output<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T,
         _ => (describe_cause("it is not a typed reply".to_owned()), Execution::Unknown),
     };
     Err(EncodingError { message, execution })
+}
+
+/// Returns the message of `reply` if it reports a `Reply` or an `Answer` that was not encoded.
+/// `reply` may come from any state machine.
+pub fn find_output_error(reply: &[u8]) -> Option<String> {
+    match postcard::take_from_bytes::<Outcome<()>>(reply) {
+        Ok((Outcome::InvalidOutput(message), [])) if message.ends_with(INEQUALITY_REMEDIES) => {
+            Some(message)
+        }
+        _ => None,
+    }
 }
 
 /// Decodes a committed request, for example one from a subscription. It accepts what any release has
@@ -162,7 +180,7 @@ fn validate_request<S: TypedStateMachine>(
 
 /// Replies are compared between replicas, so these messages contain nothing that a new compiler or
 /// a new version of a library could change, such as the name of a type.
-fn process_input<I, O: Serialize + DeserializeOwned>(
+fn process_input<I, O: PartialEq + Serialize + DeserializeOwned>(
     bytes: &[u8],
     input: Result<I, EncodingError>,
     process: impl FnOnce(I) -> O,
@@ -181,11 +199,13 @@ fn process_input<I, O: Serialize + DeserializeOwned>(
         return first_format::encode_output(output);
     };
     encode_output(&output, Outcome::Encoded.encode()).unwrap_or_else(|_| {
-        Outcome::InvalidOutput(
+        let mut message =
             "the replica cannot encode its Reply or Answer so that it decodes to the same value"
-                .to_owned(),
-        )
-        .encode()
+                .to_owned();
+        if bytes.ends_with(INPUT_SUFFIX) {
+            message = format!("{message}: {INEQUALITY_REMEDIES}");
+        }
+        Outcome::InvalidOutput(message).encode()
     })
 }
 
@@ -229,7 +249,8 @@ impl<S: TypedStateMachine> StateMachine for S {
     }
 
     fn capture(&mut self) -> Box<dyn Snapshot> {
-        capture_value(self.clone())
+        let state = self.clone();
+        Box::new(move |writer: &mut CheckpointWriter<'_>| writer.write_comparable_value(&state))
     }
 
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
@@ -241,7 +262,7 @@ impl<S: TypedStateMachine> StateMachine for S {
 mod tests {
     use super::*;
 
-    #[derive(Clone, Serialize, serde::Deserialize)]
+    #[derive(Clone, PartialEq, Serialize, serde::Deserialize)]
     struct EmptyState;
 
     impl TypedStateMachine for EmptyState {

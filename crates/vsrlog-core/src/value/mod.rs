@@ -10,6 +10,7 @@ mod comparison;
 mod decoder;
 mod document;
 mod encoder;
+mod equality;
 mod fingerprint;
 mod order;
 mod second_format;
@@ -29,10 +30,11 @@ use self::comparison::{Comparison, OrderExemption};
 use self::decoder::{Decoder, DecodingTrace};
 use self::document::Document;
 use self::encoder::Encoder;
+pub(crate) use self::equality::{INEQUALITY_REMEDIES, encode_message, verify_comparable_state};
 use self::fingerprint::compute_fingerprint;
 use self::order::{OrderCheck, check_reordering, check_with_varying_paths, get_base_name};
 pub(crate) use self::second_format::{
-    decode_second_format, decode_second_format_state, encode_second_format_reply,
+    decode_second_format, decode_second_format_state, encode_second_format_reply, remove_order_tag,
 };
 use self::trace::EncodingTrace;
 
@@ -96,6 +98,8 @@ mod tag {
     pub(super) const SET: u8 = 19;
     /// A string that is the name of a field among the keys of a map, as with `flatten`.
     pub(super) const FIELD_NAME: u8 = 20;
+    /// Precedes an outermost value that its own type decodes in another order, and considers equal.
+    pub(super) const UNORDERED: u8 = 21;
 }
 
 /// How a set whose elements have fields or variants is written.
@@ -159,29 +163,14 @@ pub(crate) fn encode_with_sets<T: Serialize + ?Sized>(
     Ok(encoder.into_bytes())
 }
 
-/// Like [`encode_value`], but fails if the receiver would decode another value than `value`.
-///
-/// A value that cannot be decoded at all passes, because the receiver reports that.
-pub(crate) fn encode_message<T: Serialize + DeserializeOwned>(
-    value: &T,
-    prefix: Vec<u8>,
-) -> Result<Vec<u8>, ValueError> {
-    let start = prefix.len();
-    let bytes = encode_value(value, prefix)?;
-    let mut decoder = Decoder::with_limits(&bytes[start..], Limits::REPLY);
-    if let Ok(decoded) = decoder.decode_exactly() {
-        check_round_trip(value, &bytes[start..], &decoded, &decoder.trace)?;
-    }
-    Ok(bytes)
-}
-
-/// Fails unless [`decode_state`] restores `state` from `bytes`.
+/// Returns `bytes`, or fails unless [`decode_state`] restores `state` from them.
 pub(crate) fn verify_state<T: Serialize + DeserializeOwned>(
     state: &T,
-    bytes: &[u8],
-) -> Result<(), ValueError> {
-    let (decoded, trace) = decode_losslessly(bytes, Limits::NONE)?;
-    check_round_trip(state, bytes, &decoded, &trace)
+    bytes: Vec<u8>,
+) -> Result<Vec<u8>, ValueError> {
+    let (decoded, trace) = decode_losslessly(&bytes, Limits::NONE)?;
+    check_round_trip(state, &bytes, &decoded, &trace)?;
+    Ok(bytes)
 }
 
 /// Fails if `decoded`, the value of `bytes`, is another `untagged` variant than `original`, or if a
@@ -216,7 +205,7 @@ fn compare_fingerprints<T: Serialize>(
 fn create_mismatch_error() -> ValueError {
     ValueError::new(
         "the value is decoded as another value, for example as an earlier variant of an `untagged` \
-         enum, in another order, or with the default in an omitted field",
+         enum, in another order, or with the default in an omitted or skipped field",
     )
 }
 
@@ -254,6 +243,10 @@ fn decode_and_compare<T: Serialize + DeserializeOwned>(
     limits: Limits,
     order_check: OrderCheck,
 ) -> Result<(T, DecodingTrace), ValueError> {
+    let (bytes, order_check) = match bytes {
+        [tag::UNORDERED, bytes @ ..] => (bytes, OrderCheck::Disabled),
+        _ => (bytes, order_check),
+    };
     let mut decoder = Decoder::with_limits(bytes, limits);
     let value: T = decoder.decode_exactly()?;
     if encode_value(&value, Vec::with_capacity(bytes.len()))? != bytes {

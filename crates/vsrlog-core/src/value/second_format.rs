@@ -12,13 +12,17 @@ use super::document::{Document, Node, Position};
 use super::order::OrderCheck;
 use super::{
     Limits, SetEncoding, ValueError, compare_fingerprints, decode_and_compare, decode_value,
-    encode_value, encode_with_sets,
+    encode_value, encode_with_sets, tag,
 };
 
 /// Decodes all of `bytes`, which are a committed request of the second format.
 pub(crate) fn decode_second_format<T: Serialize + DeserializeOwned>(
     bytes: &[u8],
 ) -> Result<T, ValueError> {
+    // A client may send the current encoding with the old suffix.
+    if bytes.starts_with(&[tag::UNORDERED]) {
+        return decode_value(bytes);
+    }
     let mut decoder = Decoder::with_limits(bytes, Limits::MESSAGE);
     let value: T = decoder.decode_exactly()?;
     if decoder.trace.has_ignored_values()
@@ -34,6 +38,14 @@ pub(crate) fn decode_second_format_state<T: Serialize + DeserializeOwned>(
     bytes: &[u8],
 ) -> Result<T, ValueError> {
     decode_and_compare(bytes, Limits::NONE, OrderCheck::Disabled).map(|(value, _)| value)
+}
+
+/// A state of the second format is restored in any order without [`tag::UNORDERED`].
+pub(crate) fn remove_order_tag(mut bytes: Vec<u8>) -> Vec<u8> {
+    if bytes.starts_with(&[tag::UNORDERED]) {
+        bytes.remove(0);
+    }
+    bytes
 }
 
 /// Appends the reply to a request of the second format to `prefix`. Fails if it did at the commit.

@@ -114,20 +114,23 @@ enum Either<A, B> {
 #[test]
 fn value_that_decodes_as_an_earlier_variant_is_an_error() {
     #[track_caller]
-    fn assert_ambiguous<A: Serialize + DeserializeOwned, B: Serialize + DeserializeOwned>(
+    fn assert_ambiguous<
+        A: PartialEq + Serialize + DeserializeOwned,
+        B: PartialEq + Serialize + DeserializeOwned,
+    >(
         value: B,
     ) {
         let nested = BTreeMap::from([(1, vec![Some(Either::<A, B>::Second(value))])]);
         let message = encode_message(&nested, Vec::new()).unwrap_err().to_string();
         assert!(message.contains("`untagged`"), "{message}");
     }
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct Rank(u8);
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct Balance {
         balance: u64,
     }
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     #[serde(tag = "kind")]
     enum Internal {
         Amount { amount: Either<u32, u64> },
@@ -150,7 +153,7 @@ fn value_that_decodes_as_an_earlier_variant_is_an_error() {
 #[test]
 fn value_that_changes_without_buffering_is_an_error() {
     #[track_caller]
-    fn assert_changed<T: Serialize + DeserializeOwned>(value: T) {
+    fn assert_changed<T: PartialEq + Serialize + DeserializeOwned>(value: T) {
         let message = encode_message(&value, Vec::new()).unwrap_err().to_string();
         assert!(message.contains("decoded as another value"), "{message}");
     }
@@ -189,10 +192,7 @@ fn value_that_changes_without_buffering_is_an_error() {
     assert_round_trip(Flattened { limit: Some(Limit { limit: None }) });
 }
 
-/// An open bug: `Second(value)` calls nothing but `value.serialize`, and only the outermost enum
-/// reveals its discriminant.
 #[test]
-#[should_panic(expected = "is_err")]
 fn nested_untagged_variants_of_one_type_are_an_error() {
     assert!(encode_message(&[Either::<u64, u64>::Second(1)], Vec::new()).is_err());
 }
@@ -251,12 +251,12 @@ fn incompatible_type_is_an_error() {
 
 #[test]
 fn field_that_serde_drops_from_its_buffer_is_an_error() {
-    #[derive(Debug, Serialize, Deserialize)]
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
     struct Flattened {
         #[serde(flatten)]
         user: User,
     }
-    #[derive(Debug, Serialize, Deserialize)]
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
     #[serde(tag = "kind")]
     enum Internal {
         User(User),
@@ -277,7 +277,7 @@ fn field_that_serde_drops_from_its_buffer_is_an_error() {
 
 #[test]
 fn tuple_that_skipped_a_field_is_an_error() {
-    #[derive(Debug, Serialize, Deserialize)]
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
     struct Pair<T: Default + PartialEq>(
         #[serde(default, skip_serializing_if = "is_default")] T,
         #[serde(default)] T,

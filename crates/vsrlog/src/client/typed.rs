@@ -102,7 +102,7 @@ impl<S: TypedStateMachine> TypedClient<S> {
 }
 
 fn start_call<C>(
-    input: &(impl Serialize + DeserializeOwned),
+    input: &(impl PartialEq + Serialize + DeserializeOwned),
     start: impl FnOnce(Vec<u8>) -> C,
 ) -> Result<C, ClientError> {
     Ok(start(encode_input(input)?))

@@ -19,6 +19,7 @@ use vsrlog_core::client::Reply;
 use vsrlog_core::state_machine::{
     ApplyContext, Prepared, StateMachine, answer_query, apply_request,
 };
+use vsrlog_core::typed::find_output_error;
 use vsrlog_core::types::{OpNumber, Timestamp};
 use vsrlog_core::workload::{Rng, Workload};
 
@@ -174,10 +175,12 @@ impl<S: StateMachine> Run<S> {
             context.timestamp.0 += self.rng.u64(..max_delay_ns);
             let request = Bytes::from(workload.create_request(&mut self.rng));
             let reply = self.apply_request(&context, &request)?;
+            find_output_error(&reply).map_or(Ok(()), Err)?;
             workload.check_state(&self.state_machine);
             workload.record_reply(&request, Ok(Reply { op: context.op, body: reply.clone() }));
             let query = Bytes::from(workload.create_query(&mut self.rng));
             let answer = self.answer_query(&query)?;
+            find_output_error(&answer).map_or(Ok(()), Err)?;
             workload.record_answer(&query, Ok(Reply { op: context.op, body: answer.clone() }));
             let mut checkpoint_root = None;
             if self.rng.usize(..CHECKPOINT_PERIOD) == 0 {

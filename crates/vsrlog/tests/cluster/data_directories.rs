@@ -18,7 +18,7 @@ use crate::fixture::{
 
 const FIRST: ReplicaId = ReplicaId(0);
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Sum<const NAME_INDEX: usize = 0> {
     total: u64,
 }

@@ -25,7 +25,7 @@ const PRIMARY: ReplicaId = ReplicaId(0);
 static APPLY_LOCK: Mutex<()> = Mutex::const_new(());
 
 /// `NewerSum` in a binary of version `VERSION`. Version 2 applies nothing while `APPLY_LOCK` is held.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct BlockingSum<const VERSION: u32>;
 
 impl<const VERSION: u32> TypedStateMachine for BlockingSum<VERSION> {

@@ -60,7 +60,7 @@ async fn client_deletes_nothing_and_reader_writes_nothing() {
 }
 
 /// Answers each request with its caller.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct CallerEcho;
 
 impl TypedStateMachine for CallerEcho {

@@ -13,7 +13,7 @@ use vsrlog::{
 use crate::fixture::{create_client_options, wait_for_error, wait_until};
 
 /// Adds numbers, and replies with the sum.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Sum(u64);
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -40,10 +40,10 @@ impl TypedStateMachine for Sum {
 }
 
 /// A later release of `Sum`, with another request and another type of reply.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct NewerSum;
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub(crate) enum NewerRequest {
     Add(u64),
     Clear,
@@ -74,7 +74,7 @@ impl TypedStateMachine for NewerSum {
 }
 
 /// Counts requests of type `R`. Its state has the same encoding for every `R`.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Count<R>(u64, PhantomData<R>);
 
 impl<R> Clone for Count<R> {
@@ -89,7 +89,7 @@ impl<R> Default for Count<R> {
     }
 }
 
-impl<R: Serialize + DeserializeOwned + Send + 'static> TypedStateMachine for Count<R> {
+impl<R: PartialEq + Serialize + DeserializeOwned + Send + 'static> TypedStateMachine for Count<R> {
     const NAME: &'static str = "test";
 
     type Request = R;
@@ -107,7 +107,7 @@ impl<R: Serialize + DeserializeOwned + Send + 'static> TypedStateMachine for Cou
 }
 
 /// Its `Deserialize` panics for zero.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(from = "u64")]
 struct Divisor(u64);
 
@@ -165,7 +165,7 @@ async fn mismatched_types_tell_whether_the_request_executed() {
 /// Commits `u64` requests, starts a binary whose request type is `R`, and then the first binary.
 async fn check_changed_request_type<R>(expected_cause: &str)
 where
-    R: Serialize + DeserializeOwned + Send + 'static,
+    R: PartialEq + Serialize + DeserializeOwned + Send + 'static,
 {
     let mut cluster = TestCluster::start(1, Count::<u64>::default).unwrap();
     let client = TypedClient::<Count<u64>>::new(cluster.connect_client().await.unwrap());
@@ -252,16 +252,18 @@ async fn new_variant_is_refused_until_its_version_is_active() {
 
 #[tokio::test]
 async fn added_reply_field_causes_no_lasting_divergence() {
-    #[derive(Clone, Default, Serialize, Deserialize)]
+    #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
     struct Original {}
-    #[derive(Clone, Default, Serialize, Deserialize)]
+    #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
     struct Extended {
         #[serde(default)]
         note: String,
     }
-    #[derive(Clone, Default, Serialize, Deserialize)]
+    #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
     struct Constant<T>(T);
-    impl<T: Clone + Serialize + DeserializeOwned + Send + 'static> TypedStateMachine for Constant<T> {
+    impl<T: Clone + PartialEq + Serialize + DeserializeOwned + Send + 'static> TypedStateMachine
+        for Constant<T>
+    {
         const NAME: &'static str = "test";
 
         type Request = ();

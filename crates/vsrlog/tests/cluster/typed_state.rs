@@ -12,7 +12,7 @@ use crate::fixture::{wait_for_error, wait_until};
 const REPLICA: ReplicaId = ReplicaId(0);
 
 /// Stores the values of its requests under their keys.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Table<Row>(BTreeMap<u32, Row>);
 
 impl<Row> Default for Table<Row> {
@@ -21,8 +21,8 @@ impl<Row> Default for Table<Row> {
     }
 }
 
-impl<Row: Clone + Serialize + DeserializeOwned + Default + Send + 'static> TypedStateMachine
-    for Table<Row>
+impl<Row: Clone + PartialEq + Serialize + DeserializeOwned + Default + Send + 'static>
+    TypedStateMachine for Table<Row>
 {
     const NAME: &'static str = "test";
 
@@ -80,7 +80,7 @@ async fn skipped_and_swapped_fields_keep_their_values() {
 
 #[tokio::test]
 async fn type_that_would_drop_a_stored_field_stops_the_replica() {
-    #[derive(Clone, Default, Serialize, Deserialize)]
+    #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
     struct Renamed {
         #[serde(default)]
         comments: Vec<String>,
@@ -101,7 +101,7 @@ async fn type_that_would_drop_a_stored_field_stops_the_replica() {
 
 #[tokio::test]
 async fn state_that_does_not_deserialize_is_never_saved() {
-    #[derive(Clone, Default, Serialize, Deserialize)]
+    #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
     struct WithoutDefault {
         #[serde(skip_serializing_if = "Vec::is_empty")]
         notes: Vec<String>,
@@ -132,7 +132,7 @@ enum Amount {
 }
 
 /// Stores every amount as `Wide`, which is decoded as `Narrow` if it is small.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct LastAmount(Option<Amount>);
 
 impl TypedStateMachine for LastAmount {
@@ -177,7 +177,7 @@ async fn ambiguous_untagged_variant_is_an_error_in_a_request_an_answer_and_a_che
 
 #[tokio::test]
 async fn deeply_nested_state_is_restored_or_refused_without_a_stack_overflow() {
-    #[derive(Clone, Default, Serialize, Deserialize)]
+    #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
     struct Revision {
         number: u32,
         parent: Option<Box<Self>>,

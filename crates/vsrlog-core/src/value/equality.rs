@@ -1,0 +1,74 @@
+//! Compares a value with its decoding by `PartialEq`.
+//!
+//! Unlike a `Serializer`, that sees skipped fields, the variants of `untagged` enums, and whether the
+//! order of a collection is part of the value.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::decoder::{Decoder, DecodingTrace};
+use super::order::OrderCheck;
+use super::{
+    Limits, ValueError, check_round_trip, compare_fingerprints, create_mismatch_error,
+    decode_losslessly, encode_value, tag,
+};
+
+/// Part of a reply, which replicas compare, so it must not change within a format.
+pub(crate) const INEQUALITY_REMEDIES: &str = "if a field with `#[serde(skip)]` is a cache, implement \
+    `PartialEq` to ignore it, and otherwise remove `skip`; give an `untagged` enum a tag; do not \
+    deserialize a list in another order";
+
+/// Like [`encode_value`], but fails if the receiver would decode another value than `value`.
+///
+/// A value that cannot be decoded at all passes, because the receiver reports that.
+pub(crate) fn encode_message<T: Serialize + DeserializeOwned + PartialEq>(
+    value: &T,
+    prefix: Vec<u8>,
+) -> Result<Vec<u8>, ValueError> {
+    let start = prefix.len();
+    let mut bytes = encode_value(value, prefix)?;
+    let mut decoder = Decoder::with_limits(&bytes[start..], Limits::REPLY);
+    let Ok(decoded) = decoder.decode_exactly() else { return Ok(bytes) };
+    if *value != decoded || compare_fingerprints(value, &decoded, OrderCheck::Strict).is_err() {
+        compare_fingerprints(value, &decoded, OrderCheck::Disabled)?;
+        drop(decoded);
+        let encoding = verify_encoding(value, bytes.split_off(start), Limits::REPLY)?;
+        bytes.extend(encoding);
+    }
+    Ok(bytes)
+}
+
+/// Returns bytes from which an equal state is restored. `bytes` are the encoding of `state`.
+pub(crate) fn verify_comparable_state<T: Serialize + DeserializeOwned + PartialEq>(
+    state: &T,
+    bytes: Vec<u8>,
+) -> Result<Vec<u8>, ValueError> {
+    verify_encoding(state, bytes, Limits::NONE)
+}
+
+/// Returns `bytes`, after [`tag::UNORDERED`] if a receiver would otherwise refuse the order of an equal value.
+fn verify_encoding<T: Serialize + DeserializeOwned + PartialEq>(
+    original: &T,
+    mut bytes: Vec<u8>,
+    limits: Limits,
+) -> Result<Vec<u8>, ValueError> {
+    let (decoded, trace): (T, DecodingTrace) = decode_losslessly(&bytes, limits).or_else(|_| {
+        bytes.insert(0, tag::UNORDERED);
+        decode_losslessly(&bytes, limits)
+    })?;
+    if *original == decoded {
+        // A `PartialEq` may ignore fields.
+        compare_fingerprints(original, &decoded, OrderCheck::Disabled)?;
+    } else if T::eq(original, original) {
+        compare_fingerprints(original, &decoded, OrderCheck::Disabled)?;
+        return Err(ValueError::new(format_args!(
+            "the value is decoded as another value according to `PartialEq`: {INEQUALITY_REMEDIES}"
+        )));
+    } else if bytes.starts_with(&[tag::UNORDERED]) {
+        return Err(create_mismatch_error());
+    } else {
+        // A value with a NaN equals no value, so only a `Serializer` can compare it.
+        check_round_trip(original, &bytes, &decoded, &trace)?;
+    }
+    Ok(bytes)
+}
