@@ -23,7 +23,7 @@ use crate::value::{
 const FIRST_KEY: u128 = 1 << 32;
 
 /// Takes a value and its encoding, and returns the bytes to store.
-type Verifier<T> = fn(&T, Vec<u8>) -> Result<Vec<u8>, ValueError>;
+type Verifier<T> = fn(&T, Vec<u8>, SetEncoding) -> Result<Vec<u8>, ValueError>;
 
 impl CheckpointWriter<'_> {
     /// Fails if `value` cannot be read back, because the log is trimmed once a checkpoint is saved.
@@ -32,26 +32,29 @@ impl CheckpointWriter<'_> {
         section: Section,
         value: &T,
     ) -> Result<(), CheckpointError> {
-        self.write_verified(section, value, verify_state)
+        self.write_verified(section, value, SetEncoding::Tagged, |value, bytes, _| {
+            verify_state(value, bytes)
+        })
     }
 
-    /// Like [`Self::write_value`], but also fails unless the restored value equals `value`.
+    /// Like [`Self::write_value`], but sorts hashed collections, and fails unless the restored value equals `value`.
     pub(crate) fn write_comparable_value<T: Serialize + DeserializeOwned + PartialEq>(
         &mut self,
         value: &T,
     ) -> Result<(), CheckpointError> {
-        self.write_verified(Section::Value, value, verify_comparable_state)
+        self.write_verified(Section::Value, value, SetEncoding::Sorted, verify_comparable_state)
     }
 
     fn write_verified<T: Serialize + DeserializeOwned>(
         &mut self,
         section: Section,
         value: &T,
+        set_encoding: SetEncoding,
         verifier: Verifier<T>,
     ) -> Result<(), CheckpointError> {
         let (first_key, bytes) = match self.encode_in_first_format(value) {
             Some(bytes) => (0, bytes),
-            None => (FIRST_KEY, encode_verified(value, self.get_format(), verifier)?),
+            None => (FIRST_KEY, encode_verified(value, self.get_format(), set_encoding, verifier)?),
         };
         self.manifest.entries.retain(|&(other, _), _| other != section);
         for (key, piece) in (first_key..).zip(bytes.chunks(MAX_CHUNK_SIZE)) {
@@ -77,15 +80,15 @@ impl CheckpointWriter<'_> {
 fn encode_verified<T: Serialize + DeserializeOwned>(
     value: &T,
     format: u32,
+    set_encoding: SetEncoding,
     verifier: Verifier<T>,
 ) -> Result<Vec<u8>, CheckpointError> {
     let type_name = type_name::<T>();
-    let set_encoding =
-        if format > SECOND_FORMAT { SetEncoding::Tagged } else { SetEncoding::Sequence };
+    let set_encoding = if format > SECOND_FORMAT { set_encoding } else { SetEncoding::Sequence };
     let bytes = encode_with_sets(value, Vec::new(), set_encoding).map_err(|error| {
         CheckpointError::Fatal(format!("cannot serialize {type_name} for a checkpoint: {error}"))
     })?;
-    let bytes = verifier(value, bytes).map_err(|error| {
+    let bytes = verifier(value, bytes, set_encoding).map_err(|error| {
         CheckpointError::Fatal(format!(
             "{type_name} cannot deserialize what it serializes: {error}; no checkpoint was saved and \
              the log is complete, so correct the type and start again"

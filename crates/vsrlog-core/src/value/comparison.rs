@@ -161,9 +161,7 @@ impl<'a> Comparison<'a> {
         (stored, restored): (Position<'a>, Position<'a>),
     ) -> Result<Vec<Option<usize>>> {
         let is_unordered = match self.encoding.find_collection(restored).map(|it| it.kind) {
-            Some(CollectionKind::BTreeSet) => {
-                self.stored.is_set(stored) && self.restored.is_set(restored)
-            }
+            Some(CollectionKind::BTreeSet) => self.stored.is_set(stored),
             Some(CollectionKind::Other | CollectionKind::Tuple) | None => {
                 matches!(self.exemption, OrderExemption::All)
             }

@@ -1,13 +1,16 @@
 //! Reads a value, and refuses every conversion that would drop or reinterpret stored data.
 
-use serde::de::value::{BorrowedStrDeserializer, SeqDeserializer};
-use serde::de::{self, DeserializeSeed, Deserializer as _, IntoDeserializer, Visitor};
+use std::any::type_name;
+
+use serde::de::value::BorrowedStrDeserializer;
+use serde::de::{self, DeserializeSeed, Deserializer as _, Visitor};
 use serde::{Deserialize, forward_to_deserialize_any};
 
 use super::aliases::NameTrace;
 use super::document::Position;
+use super::order::get_base_name;
 use super::tuple::TupleVisitor;
-use super::{Limits, NEW_NAME, ValueError, find_name, tag};
+use super::{BUFFERED_ELEMENT_BYTES, Limits, NEW_NAME, ValueError, find_name, tag};
 
 type Name = &'static str;
 type Result<T> = std::result::Result<T, ValueError>;
@@ -115,6 +118,18 @@ impl<'de> Decoder<'de> {
         }
     }
 
+    /// Decodes an element of a collection, which counts at least the size of its type.
+    #[inline]
+    fn decode_element<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value> {
+        let (bytes, previous_bytes) = (self.bytes, self.decoded_bytes);
+        let element = seed.deserialize(&mut *self)?;
+        if self.limits.max_decoded_bytes < usize::MAX {
+            let size = estimate_element_size::<S::Value>(bytes);
+            self.add_decoded_bytes(size.saturating_sub(self.decoded_bytes - previous_bytes))?;
+        }
+        Ok(element)
+    }
+
     pub(super) fn decode_exactly<T: Deserialize<'de>>(&mut self) -> Result<T> {
         match (T::deserialize(&mut *self), self.bytes.len(), self.last_name) {
             (Ok(value), 0, _) => Ok(value),
@@ -219,7 +234,7 @@ impl<'de> Decoder<'de> {
         let value = self.decode_nested(decode)?;
         match self.take_array()? {
             [tag::END] => Ok(value),
-            _ => Err(ValueError::new("more elements are stored than the type has")),
+            _ => Err(create_count_error()),
         }
     }
 
@@ -249,8 +264,9 @@ impl<'de> Decoder<'de> {
             tag::SOME => self.decode_nested(|decoder| visitor.visit_some(decoder)),
             tag::SEQUENCE | tag::SET => self.decode_compound(|decoder| visitor.visit_seq(decoder)),
             tag::BYTE_SEQUENCE => {
-                let bytes = self.take_sized()?.iter().copied().map(ByteDecoder);
-                SeqDeserializer::new(bytes).deserialize_any(visitor)
+                let mut elements = ByteElements { bytes: self.take_sized()?, decoder: self };
+                let value = visitor.visit_seq(&mut elements)?;
+                if elements.bytes.is_empty() { Ok(value) } else { Err(create_count_error()) }
             }
             tag::MAP | tag::STRUCT => self.decode_compound(|decoder| {
                 visitor.visit_map(Entries { decoder, fields, has_names: tag == tag::STRUCT })
@@ -271,6 +287,32 @@ impl<'de> Decoder<'de> {
         }
         Err(de::Error::invalid_type(de::Unexpected::Other("another kind of value"), &visitor))
     }
+}
+
+/// Returns the final size of an element that is read as a `T` from the start of `bytes`.
+///
+/// Below `tag`, `untagged` and `flatten`, `T` is the buffer of `serde`, which builds the final type
+/// without a call to the decoder. An `Option`, an enum or a struct can far exceed its content.
+#[inline]
+fn estimate_element_size<T>(bytes: &[u8]) -> usize {
+    let is_unknown = type_name::<T>().starts_with("serde")
+        && matches!(
+            bytes.iter().find(|&&tag| tag != tag::SOME),
+            Some(
+                &(tag::NONE
+                    | tag::UNIT
+                    | tag::UNIT_VARIANT
+                    | tag::VARIANT
+                    | tag::STRUCT
+                    | tag::MAP)
+            )
+        )
+        && get_base_name::<T>() == "Content";
+    if is_unknown { BUFFERED_ELEMENT_BYTES } else { size_of::<T>() }
+}
+
+fn create_count_error() -> ValueError {
+    ValueError::new("more elements are stored than the type has")
 }
 
 fn create_truncation_error() -> ValueError {
@@ -373,7 +415,7 @@ impl<'de> de::SeqAccess<'de> for Decoder<'de> {
 
     #[inline]
     fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
-        (self.peek_tag()? != tag::END).then(|| seed.deserialize(self)).transpose()
+        (self.peek_tag()? != tag::END).then(|| self.decode_element(seed)).transpose()
     }
 }
 
@@ -446,7 +488,11 @@ impl<'de> de::MapAccess<'de> for Entries<'_, 'de> {
 
     #[inline]
     fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value> {
-        seed.deserialize(&mut *self.decoder)
+        if self.has_names {
+            seed.deserialize(&mut *self.decoder)
+        } else {
+            self.decoder.decode_element(seed)
+        }
     }
 }
 
@@ -492,10 +538,23 @@ impl<'de> de::Deserializer<'de> for ByteDecoder {
     }
 }
 
-impl IntoDeserializer<'_, ValueError> for ByteDecoder {
-    type Deserializer = Self;
+/// The remaining elements of a sequence of bytes.
+struct ByteElements<'a, 'de> {
+    decoder: &'a mut Decoder<'de>,
+    bytes: &'de [u8],
+}
 
-    fn into_deserializer(self) -> Self {
-        self
+impl<'de> de::SeqAccess<'de> for ByteElements<'_, 'de> {
+    type Error = ValueError;
+
+    #[inline]
+    fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
+        let Some(&byte) = self.bytes.split_off_first() else { return Ok(None) };
+        self.decoder.add_decoded_bytes(size_of::<S::Value>())?;
+        seed.deserialize(ByteDecoder(byte)).map(Some)
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        Some(self.bytes.len())
     }
 }

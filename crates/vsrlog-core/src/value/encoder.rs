@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use serde::ser::{self, Serialize};
 
 use super::fingerprint::{hash_bytes, mix_hashes};
-use super::order::get_base_name;
+use super::order::{get_base_name, is_hashed};
 use super::trace::{Collection, CollectionKind, EncodingTrace};
 use super::{MAX_ENCODED_DEPTH, NEW_NAME, SetEncoding, ValueError, tag};
 
@@ -24,6 +24,8 @@ pub(super) struct Encoder {
     trace: Option<EncodingTrace>,
     /// The [path](Collection::path) of the next value, if there is a `trace`.
     path: u64,
+    /// Whether `bytes` only determine an order, and are never decoded.
+    is_sort_key: bool,
 }
 
 impl Encoder {
@@ -36,6 +38,7 @@ impl Encoder {
             depth: 0,
             trace: None,
             path: 0,
+            is_sort_key: false,
         }
     }
 
@@ -103,6 +106,23 @@ impl Encoder {
         value.serialize(&mut *self)?;
         self.depth -= 1;
         Ok(())
+    }
+
+    #[inline]
+    fn should_sort<I>(&self) -> bool {
+        self.set_encoding == SetEncoding::Sorted && is_hashed::<I>()
+    }
+
+    /// Returns an encoding of `key` that does not depend on the names before it.
+    #[inline(never)]
+    fn compute_sort_key(&self, key: &impl Serialize) -> Result<Vec<u8>> {
+        let mut encoder = Self {
+            depth: self.depth,
+            is_sort_key: true,
+            ..Self::new(Vec::new(), self.set_encoding)
+        };
+        key.serialize(&mut encoder)?;
+        Ok(encoder.bytes)
     }
 
     fn begin_variant(&mut self, tag: u8, variant: Name) -> Result<&mut Self> {
@@ -277,11 +297,16 @@ impl<'a> ser::Serializer for &'a mut Encoder {
         let mut compound =
             self.begin_collection(tag::SEQUENCE, CollectionKind::classify_type::<I>)?;
         let name_count = compound.encoder.name_count;
-        elements.into_iter().try_for_each(|element| compound.encode_part(|| 0, &element))?;
-        if compound.encoder.name_count > name_count
-            && compound.encoder.set_encoding == SetEncoding::Tagged
-            && matches!(get_base_name::<I>(), "BTreeSet" | "HashSet")
-        {
+        if compound.encoder.should_sort::<I>() {
+            compound.encode_sorted(elements.into_iter().map(|element| (element, None::<()>)))?;
+        } else {
+            elements.into_iter().try_for_each(|element| compound.encode_part(|| 0, &element))?;
+        }
+        let is_set = match get_base_name::<I>() {
+            "BTreeSet" => compound.encoder.name_count > name_count,
+            name => name == "HashSet",
+        };
+        if is_set && compound.encoder.set_encoding != SetEncoding::Sequence {
             compound.encoder.bytes[compound.start] = tag::SET;
         }
         compound.finish_compound()
@@ -292,8 +317,12 @@ impl<'a> ser::Serializer for &'a mut Encoder {
         entries: I,
     ) -> Result {
         let mut compound = self.begin_collection(tag::MAP, CollectionKind::classify_type::<I>)?;
-        for (key, value) in entries {
-            ser::SerializeMap::serialize_entry(&mut compound, &key, &value)?;
+        if compound.encoder.should_sort::<I>() {
+            compound.encode_sorted(entries.into_iter().map(|(key, value)| (key, Some(value))))?;
+        } else {
+            for (key, value) in entries {
+                ser::SerializeMap::serialize_entry(&mut compound, &key, &value)?;
+            }
         }
         compound.finish_compound()
     }
@@ -338,6 +367,27 @@ impl CompoundEncoder<'_> {
     ) -> Result {
         self.encoder.set_path(self.path, hash_component);
         value.serialize(&mut *self.encoder)
+    }
+
+    /// Writes `entries` in the order of their encoded keys. The entries of a set have no value.
+    fn encode_sorted<K: Serialize, V: Serialize>(
+        &mut self,
+        entries: impl Iterator<Item = (K, Option<V>)>,
+    ) -> Result {
+        let mut entries = entries
+            .map(|(key, value)| Ok((self.encoder.compute_sort_key(&key)?, key, value)))
+            .collect::<Result<Vec<_>>>()?;
+        entries.sort_unstable_by(|first, second| first.0.cmp(&second.0));
+        for (sort_key, key, value) in entries {
+            // A second encoding of `key` would double the work for each level of nested sets.
+            if self.encoder.is_sort_key {
+                self.encoder.bytes.extend(sort_key);
+            } else {
+                key.serialize(&mut *self.encoder)?;
+            }
+            value.map_or(Ok(()), |value| value.serialize(&mut *self.encoder))?;
+        }
+        Ok(())
     }
 
     /// A sequence of bytes, such as a `Vec<u8>`, loses the tags of its elements.
@@ -425,7 +475,7 @@ impl ser::SerializeMap for CompoundEncoder<'_> {
         if type_name::<T>() != type_name::<str>() {
             return Ok(());
         }
-        if self.encoder.set_encoding == SetEncoding::Tagged {
+        if self.encoder.set_encoding != SetEncoding::Sequence {
             self.encoder.bytes[offset] = tag::FIELD_NAME;
         }
         if let Some(trace) = &mut self.encoder.trace {

@@ -7,10 +7,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::decoder::{Decoder, DecodingTrace};
+use super::fingerprint::compute_fingerprint_without_zero_sign;
 use super::order::OrderCheck;
 use super::{
-    Limits, ValueError, check_round_trip, compare_fingerprints, create_mismatch_error,
-    decode_losslessly, encode_value, tag,
+    Limits, SetEncoding, ValueError, check_round_trip, compare_fingerprints, create_mismatch_error,
+    decode_losslessly, encode_with_sets, tag,
 };
 
 /// Part of a reply, which replicas compare, so it must not change within a format.
@@ -18,7 +19,7 @@ pub(crate) const INEQUALITY_REMEDIES: &str = "if a field with `#[serde(skip)]` i
     `PartialEq` to ignore it, and otherwise remove `skip`; give an `untagged` enum a tag; do not \
     deserialize a list in another order";
 
-/// Like [`encode_value`], but fails if the receiver would decode another value than `value`.
+/// Appends the encoding of `value` to `prefix`. Fails if the receiver would decode another value than `value`.
 ///
 /// A value that cannot be decoded at all passes, because the receiver reports that.
 pub(crate) fn encode_message<T: Serialize + DeserializeOwned + PartialEq>(
@@ -26,13 +27,14 @@ pub(crate) fn encode_message<T: Serialize + DeserializeOwned + PartialEq>(
     prefix: Vec<u8>,
 ) -> Result<Vec<u8>, ValueError> {
     let start = prefix.len();
-    let mut bytes = encode_value(value, prefix)?;
+    let mut bytes = encode_with_sets(value, prefix, SetEncoding::Sorted)?;
     let mut decoder = Decoder::with_limits(&bytes[start..], Limits::REPLY);
     let Ok(decoded) = decoder.decode_exactly() else { return Ok(bytes) };
     if *value != decoded || compare_fingerprints(value, &decoded, OrderCheck::Strict).is_err() {
-        compare_fingerprints(value, &decoded, OrderCheck::Disabled)?;
+        check_content(value, &decoded)?;
         drop(decoded);
-        let encoding = verify_encoding(value, bytes.split_off(start), Limits::REPLY)?;
+        let encoding =
+            verify_encoding(value, bytes.split_off(start), SetEncoding::Sorted, Limits::REPLY)?;
         bytes.extend(encoding);
     }
     Ok(bytes)
@@ -42,12 +44,36 @@ pub(crate) fn encode_message<T: Serialize + DeserializeOwned + PartialEq>(
 pub(crate) fn verify_comparable_state<T: Serialize + DeserializeOwned + PartialEq>(
     state: &T,
     bytes: Vec<u8>,
+    set_encoding: SetEncoding,
 ) -> Result<Vec<u8>, ValueError> {
-    verify_encoding(state, bytes, Limits::NONE)
+    verify_encoding(state, bytes, set_encoding, Limits::NONE)
+}
+
+/// Like [`verify_exactly`], but encodes the decoded value if that has only lost the sign of a decimal
+/// zero. A replica that has restored the value then writes the same bytes.
+fn verify_encoding<T: Serialize + DeserializeOwned + PartialEq>(
+    original: &T,
+    bytes: Vec<u8>,
+    set_encoding: SetEncoding,
+    limits: Limits,
+) -> Result<Vec<u8>, ValueError> {
+    verify_exactly(original, bytes, limits).or_else(|error| {
+        let bytes = encode_with_sets(original, Vec::new(), set_encoding)?;
+        match Decoder::with_limits(&bytes, limits).decode_exactly::<T>() {
+            Ok(decoded) if *original == decoded && check_content(original, &decoded).is_ok() => {
+                verify_exactly(
+                    &decoded,
+                    encode_with_sets(&decoded, Vec::new(), set_encoding)?,
+                    limits,
+                )
+            }
+            _ => Err(error),
+        }
+    })
 }
 
 /// Returns `bytes`, after [`tag::UNORDERED`] if a receiver would otherwise refuse the order of an equal value.
-fn verify_encoding<T: Serialize + DeserializeOwned + PartialEq>(
+fn verify_exactly<T: Serialize + DeserializeOwned + PartialEq>(
     original: &T,
     mut bytes: Vec<u8>,
     limits: Limits,
@@ -71,4 +97,11 @@ fn verify_encoding<T: Serialize + DeserializeOwned + PartialEq>(
         check_round_trip(original, &bytes, &decoded, &trace)?;
     }
     Ok(bytes)
+}
+
+/// Fails if a `Serializer` observes another difference than an order or the sign of a decimal zero.
+fn check_content<T: Serialize>(original: &T, decoded: &T) -> Result<(), ValueError> {
+    let is_equal = compute_fingerprint_without_zero_sign(original)?
+        == compute_fingerprint_without_zero_sign(decoded)?;
+    if is_equal { Ok(()) } else { Err(create_mismatch_error()) }
 }

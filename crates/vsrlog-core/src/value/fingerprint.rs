@@ -19,7 +19,18 @@ pub(super) fn compute_fingerprint<T: Serialize + ?Sized>(
     value: &T,
     order_check: OrderCheck,
 ) -> Result {
-    Ok(mix_hashes(hash_bytes(type_name::<T>()), value.serialize(Fingerprinter(order_check))?))
+    Fingerprinter { order_check, ignores_zero_sign: false }.hash_value(value)
+}
+
+/// Returns a fingerprint without order, in which the strings `-0.00` and `0.00` are equal.
+pub(super) fn compute_fingerprint_without_zero_sign<T: Serialize>(value: &T) -> Result {
+    Fingerprinter { order_check: OrderCheck::Disabled, ignores_zero_sign: true }.hash_value(value)
+}
+
+fn remove_zero_sign(text: &str) -> &str {
+    let is_zero =
+        |digits: &&str| digits.starts_with('0') && matches!(digits.trim_matches('0'), "" | ".");
+    text.strip_prefix('-').filter(is_zero).unwrap_or(text)
 }
 
 #[inline]
@@ -64,12 +75,19 @@ enum Method {
 }
 
 #[derive(Clone, Copy)]
-struct Fingerprinter(OrderCheck);
+struct Fingerprinter {
+    order_check: OrderCheck,
+    ignores_zero_sign: bool,
+}
 
 impl Fingerprinter {
+    fn hash_value<T: Serialize + ?Sized>(self, value: &T) -> Result {
+        Ok(mix_hashes(hash_bytes(type_name::<T>()), value.serialize(self)?))
+    }
+
     /// Returns how the order of the elements of an `I` counts.
     fn get_order_check<I>(self) -> OrderCheck {
-        if is_hashed::<I>() { OrderCheck::Disabled } else { self.0 }
+        if is_hashed::<I>() { OrderCheck::Disabled } else { self.order_check }
     }
 }
 
@@ -131,6 +149,7 @@ impl ser::Serializer for Fingerprinter {
     }
 
     fn serialize_str(self, value: &str) -> Result {
+        let value = if self.ignores_zero_sign { remove_zero_sign(value) } else { value };
         Ok(mix_hashes(Method::Str as u64, hash_bytes(value)))
     }
 
@@ -143,7 +162,7 @@ impl ser::Serializer for Fingerprinter {
     }
 
     fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Result {
-        Ok(mix_hashes(Method::Some as u64, compute_fingerprint(value, self.0)?))
+        Ok(mix_hashes(Method::Some as u64, self.hash_value(value)?))
     }
 
     fn serialize_unit(self) -> Result {
@@ -155,7 +174,7 @@ impl ser::Serializer for Fingerprinter {
     }
 
     fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: Name, value: &T) -> Result {
-        Ok(mix_hashes(hash_bytes(name), compute_fingerprint(value, self.0)?))
+        Ok(mix_hashes(hash_bytes(name), self.hash_value(value)?))
     }
 
     fn serialize_unit_variant(self, name: Name, _: u32, variant: Name) -> Result {
@@ -169,7 +188,7 @@ impl ser::Serializer for Fingerprinter {
         variant: Name,
         value: &T,
     ) -> Result {
-        Ok(mix_hashes(hash_variant(name, variant), compute_fingerprint(value, self.0)?))
+        Ok(mix_hashes(hash_variant(name, variant), self.hash_value(value)?))
     }
 
     fn serialize_seq(self, _: Option<usize>) -> Result<Compound> {
@@ -237,17 +256,17 @@ struct Compound {
     hash: u64,
     /// What identifies the next part: its index in a tuple, or the hash of its name or key.
     key: u64,
-    order_check: OrderCheck,
+    fingerprinter: Fingerprinter,
 }
 
 impl Compound {
-    fn new(Fingerprinter(order_check): Fingerprinter, hash: u64) -> Self {
-        Self { hash, key: 0, order_check }
+    fn new(fingerprinter: Fingerprinter, hash: u64) -> Self {
+        Self { hash, key: 0, fingerprinter }
     }
 
     fn add_part<T: Serialize + ?Sized>(&mut self, key: u64, value: &T) -> Result<()> {
-        let part = mix_hashes(key, compute_fingerprint(value, self.order_check)?);
-        self.hash = append_hash(self.hash, part, self.order_check);
+        let part = mix_hashes(key, self.fingerprinter.hash_value(value)?);
+        self.hash = append_hash(self.hash, part, self.fingerprinter.order_check);
         self.key = key;
         Ok(())
     }
@@ -289,7 +308,7 @@ impl ser::SerializeMap for Compound {
     type Error = ValueError;
 
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<()> {
-        self.key = compute_fingerprint(key, self.order_check)?;
+        self.key = self.fingerprinter.hash_value(key)?;
         Ok(())
     }
 

@@ -49,6 +49,9 @@ pub const STATE_STACK_BYTES: usize = 256 << 20;
 /// A new request or query may decode to this size, and [`MAX_EXPANSION_FACTOR`] times its own.
 const BASE_DECODED_BYTES: usize = 16 << 20;
 const MAX_EXPANSION_FACTOR: usize = 64;
+/// The size that is assumed for an element in a buffer of `serde` if its content does not determine it.
+/// An element that is encoded in 8 bytes raises the limit by as much.
+const BUFFERED_ELEMENT_BYTES: usize = 8 * MAX_EXPANSION_FACTOR;
 
 #[derive(Clone, Copy)]
 struct Limits {
@@ -94,7 +97,7 @@ mod tag {
     pub(super) const VARIANT: u8 = 17;
     /// Ends a sequence, a map or a struct.
     pub(super) const END: u8 = 18;
-    /// A set whose elements have fields or variants. Their declaration order determines its order.
+    /// A `HashSet`, or a `BTreeSet` whose order depends on the declaration order of fields or variants.
     pub(super) const SET: u8 = 19;
     /// A string that is the name of a field among the keys of a map, as with `flatten`.
     pub(super) const FIELD_NAME: u8 = 20;
@@ -102,10 +105,12 @@ mod tag {
     pub(super) const UNORDERED: u8 = 21;
 }
 
-/// How a set whose elements have fields or variants is written.
+/// How sets and hashed maps are written.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum SetEncoding {
     Tagged,
+    /// Like `Tagged`, with each `HashMap` and `HashSet` in the order of its encoded keys.
+    Sorted,
     /// As in the second format, which also lacks [`tag::FIELD_NAME`].
     Sequence,
 }

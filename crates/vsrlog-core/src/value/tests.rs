@@ -241,7 +241,7 @@ fn incompatible_type_is_an_error() {
     assert_refused::<User>((None::<String>, [0_u8; 0], 1), "expected struct User");
     assert_refused::<Tree>(Ok::<u8, u8>(1), "unknown variant `Ok`");
     assert_refused::<(u32, u32)>((1, 2, 3), "more elements");
-    assert_refused::<[u8; 2]>([1_u8, 2, 3], "invalid length 3");
+    assert_refused::<[u8; 2]>([1_u8, 2, 3], "more elements");
     assert_refused::<u8>(256, "expected u8");
     assert_refused::<u64>(-1, "expected u64");
     assert_refused::<f32>(0.1_f64, "expected f32");
