@@ -71,6 +71,13 @@ async fn subscription_uses_the_replica_that_still_has_its_position() {
         panic!("expected Trimmed, got {error:?}");
     };
     assert!(first_op > OpNumber(1));
+    // The position after a trimmed request needs only later ops. The replica may have trimmed those since.
+    let position = vsrlog::Position::from(first_op - 1).to_next();
+    client.submit("last").await.unwrap();
+    match client.subscribe(position).with_replica(ReplicaId(1)).next_record().await {
+        Err(ClientError::Call(CallError::Trimmed { first_op: op })) if op > first_op => {}
+        result => assert!(result.unwrap().position.op >= first_op),
+    }
 
     // A replica that does not answer may have the position, so only the timeout ends the wait for it.
     cluster.stop_replica(ReplicaId(0)).unwrap();
