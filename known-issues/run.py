@@ -29,7 +29,6 @@ SCRIPT_ENVIRONMENT = {name: value for name, value in os.environ.items() if name 
     "BIN_DIR": f"{TARGET_DIRECTORY}/release",
     "EXAMPLE_DIR": str(EXAMPLE_DIRECTORY),
     "MANY": f"{EXAMPLE_DIRECTORY}/many_clients",
-    "SIZED_REPLIES": f"{EXAMPLE_DIRECTORY}/sized_replies",
     "OLD_BIN_DIR": os.environ.get("OLD_BIN_DIR", f"{OUTPUT_DIRECTORY}/a1dde4d"),
     "PYTHON": f"{OUTPUT_DIRECTORY}/venv/bin/python",
     "PYTHONDONTWRITEBYTECODE": "1",

@@ -80,6 +80,8 @@ pub enum ClientEvent {
     Messages(ReplicaId, MessageBatch),
     /// Data from the replica is arriving, and has not yet completed a message. It repeats while that lasts.
     DataArriving(ReplicaId),
+    /// The transfer of a large request to the replica, or of a large reply from it, makes progress.
+    RequestInTransit(ReplicaId),
     /// The name of the cluster's state machine. This precedes each `Connected`.
     Identified(StateMachineName),
     /// The replica accepted a new connection. Messages sent earlier may have been dropped.
@@ -240,6 +242,7 @@ impl ClientTransport {
                     ClientEvent::Connected(to_replica(link))
                 }
                 LinkEvent::DataArriving => ClientEvent::DataArriving(to_replica(link)),
+                LinkEvent::RequestInTransit => ClientEvent::RequestInTransit(to_replica(link)),
                 LinkEvent::Refused(..) | LinkEvent::DialRequested(_) => return,
                 LinkEvent::Disconnected(error) => {
                     ClientEvent::Disconnected(to_replica(link), error)

@@ -42,7 +42,7 @@ const MAX_HANDSHAKE_COUNT: usize = 1024;
 const MAX_CLIENT_INBOUND_BYTES: usize = 64 << 20;
 /// The large bodies that all clients of one driver have begun to send.
 const MAX_CLIENT_REASSEMBLY_BYTES: usize = 128 << 20;
-/// Above this many bytes queued for all of its clients, a driver disconnects any client that has
+/// Above this many bytes queued for all of its clients, a driver drops the messages to any client that has
 /// more than [`MIN_SLOW_CLIENT_BYTES`] queued.
 const MAX_CLIENT_OUTBOUND_BYTES: usize = 256 << 20;
 const MIN_SLOW_CLIENT_BYTES: usize = 64 << 10;
@@ -417,8 +417,7 @@ impl Driver {
         }
         self.context.counters.dropped_message_count.add(1);
         if is_sendable && is_client {
-            self.context.counters.slow_client_count.add(1);
-            self.close_connection(now, handle, &ConnectionError::SlowReader);
+            get_slot(&mut self.slots, handle).connection.start_overflow_timer(now);
         }
     }
 

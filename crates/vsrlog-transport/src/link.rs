@@ -31,6 +31,8 @@ pub(crate) enum LinkEvent<'a> {
     Messages(ClientIdentity, MessageBatch),
     /// A client receives data that has not yet completed a message.
     DataArriving,
+    /// See [`crate::ClientEvent::RequestInTransit`].
+    RequestInTransit,
 }
 
 /// What a replica says about itself in its greeting.

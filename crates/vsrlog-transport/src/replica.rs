@@ -542,7 +542,7 @@ fn create_owner(
         let replica = ReplicaId(link as u8);
         match event {
             LinkEvent::Messages(_, batch) => sink(ReplicaEvent::ReplicaMessages(replica, batch)),
-            LinkEvent::Silent | LinkEvent::DataArriving => {}
+            LinkEvent::Silent | LinkEvent::DataArriving | LinkEvent::RequestInTransit => {}
             LinkEvent::DialRequested(address) => {
                 lock_requests(&dial_requests).record_request(Instant::now(), replica, address)
             }
@@ -586,7 +586,7 @@ fn convert_client_event(connection: ConnectionId, event: LinkEvent<'_>) -> Repli
             let address = ClientAddress { connection, identity: peer.to_client_identity() };
             ReplicaEvent::ClientConnected(address, peer.clone())
         }
-        LinkEvent::Silent | LinkEvent::DataArriving => {
+        LinkEvent::Silent | LinkEvent::DataArriving | LinkEvent::RequestInTransit => {
             unreachable!("only the profile `ClientDialer` reports it")
         }
         LinkEvent::DialRequested(_) => unreachable!("only the profile `Bulk` reports it"),

@@ -47,6 +47,9 @@ pub struct ClientConfig {
     /// The unanswered bytes of requests, and separately of the reads for each target, above which
     /// calls wait in the client. One call is always allowed.
     pub max_in_flight_bytes: usize,
+    /// The unanswered requests with which a burst starts, before the size of its replies is known. The limit
+    /// doubles in each round trip. The default's largest replies fill half of the default `max_retained_reply_bytes`.
+    pub initial_request_count: usize,
     /// The unanswered reads for each target, above which reads wait in the client.
     pub max_reads_in_flight: usize,
     /// The time without progress before the first retry. It doubles with each retry.
@@ -68,6 +71,7 @@ impl Default for ClientConfig {
         Self {
             max_pending_bytes: 256 << 20,
             max_in_flight_bytes: 8 << 20,
+            initial_request_count: 16,
             max_reads_in_flight: 256,
             retry_timeout: Duration::from_millis(250),
             retry_timeout_per_mib: Duration::from_millis(500),
@@ -437,6 +441,13 @@ impl Client {
     pub fn handle_data_in_transit(&mut self, now: Instant, replica: ReplicaId) {
         if let Some(report_time) = self.context.transit_report_times.get_mut(replica.to_index()) {
             *report_time = Some(now);
+        }
+    }
+
+    /// Handles progress in the transfer of a large request to `replica`, or of a large reply from it.
+    pub fn handle_request_in_transit(&mut self, now: Instant, replica: ReplicaId) {
+        if replica == self.entry_point {
+            self.requests.record_transfer(now);
         }
     }
 

@@ -12,6 +12,10 @@
 //! answer to a probe, which follows it on its connection, has shown that it waits neither there nor in a
 //! backlog of the entry point.
 //!
+//! While the transport makes progress with a large request or reply, a timeout neither resends nor counts
+//! against the entry point, because copies would only compete for the link. It stops new requests instead,
+//! so that their transfers cannot hide a loss for ever.
+//!
 //! An answer counts only if it names the checksum of this client's request. Otherwise a clone of the
 //! client has used that number, and the session is given up.
 
@@ -101,6 +105,10 @@ pub(super) struct RequestPipeline {
     window: SendWindow,
     retry_time: Option<Instant>,
     retry_count: u32,
+    /// When the transport last reported progress, since the last answer or rejection.
+    transfer_time: Option<Instant>,
+    /// Whether such progress has postponed the last timeout.
+    is_retry_postponed: bool,
     partial_retry: Option<PartialRetry>,
     /// After a rejection, nothing is transmitted before this time.
     resume_time: Option<Instant>,
@@ -122,6 +130,12 @@ impl RequestPipeline {
 
     pub(super) fn push_call(&mut self, context: &mut Context, call: Call) {
         let was_idle = self.is_idle();
+        if let Session::Active { last_answer_time, .. } = self.session
+            && was_idle
+            && context.now - last_answer_time >= context.config.retry_timeout
+        {
+            self.window.reset_request_count();
+        }
         self.waiting.push_back(call);
         if was_idle {
             self.send_registration(context);
@@ -178,7 +192,9 @@ impl RequestPipeline {
         if self.resume_time.take_if(|time| *time <= context.now).is_some() {
             self.send_registration(context);
         }
-        if self.retry_time.take_if(|time| *time <= context.now).is_some() {
+        if self.retry_time.take_if(|time| *time <= context.now).is_some()
+            && !self.try_postpone_retry(context)
+        {
             self.retry_count = self.retry_count.saturating_add(1);
             let entry_point = context.router.get_entry_point();
             let is_rejected = self.last_rejection.is_some_and(|it| it != RejectionReason::Lost);
@@ -199,6 +215,20 @@ impl RequestPipeline {
             self.retry_requests(context, is_probe_answered);
         }
         self.send_requests(context);
+    }
+
+    pub(super) fn record_transfer(&mut self, now: Instant) {
+        self.transfer_time = Some(now);
+    }
+
+    fn try_postpone_retry(&mut self, context: &Context) -> bool {
+        let is_recent = |time| context.now - time < context.config.max_backoff;
+        self.is_retry_postponed =
+            !self.numbered.is_empty() && self.transfer_time.is_some_and(is_recent);
+        if self.is_retry_postponed {
+            self.window.record_timeout(context.now);
+        }
+        self.is_retry_postponed
     }
 
     pub(super) fn find_max_request_bytes(&self) -> Option<usize> {
@@ -284,7 +314,9 @@ impl RequestPipeline {
         let request = &mut self.numbered[index];
         let call = request.call.take().expect("the request is unanswered");
         context.release_call(&call);
-        self.window.record_reply_size(result.as_ref().map_or(0, |reply| reply.body.len()));
+        if let Ok(reply) = &result {
+            self.window.record_reply(reply.body.len(), self.send_index, &context.config);
+        }
         request.report_result(context, result);
         self.last_use_time = self.last_use_time.max(request.numbered_at);
         let size = call.get_message_size();
@@ -353,6 +385,7 @@ impl RequestPipeline {
     /// Sends everything that is unanswered again, because the entry point probably lacks it.
     pub(super) fn resend_all(&mut self, context: &mut Context) {
         (self.retry_time, self.resume_time, self.partial_retry) = (None, None, None);
+        (self.transfer_time, self.is_retry_postponed) = (None, false);
         self.window.record_new_path();
         self.rewind_to(0);
         self.send_registration(context);
@@ -380,10 +413,11 @@ impl RequestPipeline {
     fn record_progress(&mut self) {
         (self.retry_time, self.retry_count) = (None, 0);
         (self.last_rejection, self.rejection_count) = (None, 0);
+        (self.transfer_time, self.is_retry_postponed) = (None, false);
     }
 
     fn start_backoff(&mut self, context: &mut Context, reason: RejectionReason) {
-        self.last_rejection = Some(reason);
+        (self.last_rejection, self.transfer_time) = (Some(reason), None);
         if self.resume_time.is_none() {
             self.resume_time = Some(context.draw_resume_time(self.rejection_count));
             self.rejection_count = self.rejection_count.saturating_add(1);
@@ -468,6 +502,7 @@ impl RequestPipeline {
             && context.is_entry_point_connected()
         {
             while self.window.has_room(self.in_flight_bytes, context.config.max_in_flight_bytes)
+                && self.window.has_reply_room(self.send_index, &context.config)
                 && (self.send_index < self.numbered.len()
                     || self.number_next_request(context, &registered))
             {
@@ -491,7 +526,7 @@ impl RequestPipeline {
             return false;
         }
         while self.numbered.len() < registered.max_requests_in_flight.max(1) as usize
-            && self.window.has_reply_room(self.numbered.len(), context.config.max_in_flight_bytes)
+            && !self.is_retry_postponed
             && let Some(call) = self.waiting.pop_front()
         {
             let (size, limit) =

@@ -811,3 +811,19 @@ fn unanswered_operator_command_is_sent_once_and_has_an_unknown_outcome() {
         }
     }
 }
+
+#[test]
+fn transfer_in_progress_postpones_retries_and_new_requests_until_it_stops() {
+    let (mut fixture, _) = Fixture::with_requests(1, 10);
+    fixture.take_requests();
+    for _ in 0..20 {
+        fixture.client.handle_request_in_transit(fixture.now, ReplicaId(0));
+        fixture.advance_to_deadline();
+        fixture.deliver_notice(1, 1, 0b111);
+    }
+    fixture.submit_request(10);
+    assert_eq!(fixture.take_requests(), []);
+
+    (0..4).for_each(|_| fixture.advance_to_deadline());
+    assert_eq!(fixture.take_requests()[..2], [(0, 1), (0, 2)]);
+}

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use super::ClientConfig;
 use crate::types::Instant;
 
 /// Two of the ledger's largest batches start at once.
@@ -16,7 +17,7 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(40);
 /// A delay that remains after this long at the minimum size is not this client's queue.
 const REBASE_INTERVAL: Duration = Duration::from_secs(5);
 /// The requests that may be in flight whatever the size of their replies.
-const MIN_REQUEST_COUNT: usize = 1024;
+const MIN_REQUEST_COUNT: usize = 2;
 
 #[derive(Clone, Debug)]
 pub(super) struct SendWindow {
@@ -27,7 +28,9 @@ pub(super) struct SendWindow {
     /// Since when the size has been below twice `MIN_BYTES`, and the lowest latency since then.
     minimum_period: Option<(Instant, Duration)>,
     /// A decaying maximum of the sizes of replies.
-    reply_bytes: Option<usize>,
+    reply_bytes: usize,
+    /// The limit of the requests in flight, if it is above `initial_request_count`.
+    max_request_count: usize,
 }
 
 impl Default for SendWindow {
@@ -37,7 +40,8 @@ impl Default for SendWindow {
             min_latency: Duration::MAX,
             reduced_at: Instant(0),
             minimum_period: None,
-            reply_bytes: None,
+            reply_bytes: 0,
+            max_request_count: 0,
         }
     }
 }
@@ -49,15 +53,28 @@ impl SendWindow {
     }
 
     /// Returns whether `request_count` requests in flight leave room for the reply to another. A
-    /// replica disconnects a client for which it has queued too many bytes.
-    pub(super) fn has_reply_room(&self, request_count: usize, max_bytes: usize) -> bool {
+    /// replica drops the replies that exceed its send queue, and retains a limited size of them for retries.
+    pub(super) fn has_reply_room(&self, request_count: usize, config: &ClientConfig) -> bool {
         request_count < MIN_REQUEST_COUNT
-            || self.reply_bytes.is_some_and(|size| request_count.saturating_mul(size) < max_bytes)
+            || request_count < self.max_request_count.max(config.initial_request_count)
+                && request_count.saturating_mul(self.reply_bytes) < config.max_in_flight_bytes
     }
 
-    pub(super) fn record_reply_size(&mut self, size: usize) {
-        let decayed_size = self.reply_bytes.map_or(0, |bytes| bytes - bytes.div_ceil(256));
-        self.reply_bytes = Some(size.max(decayed_size));
+    /// Records a reply of `size` bytes to one of `request_count` requests in flight.
+    pub(super) fn record_reply(
+        &mut self,
+        size: usize,
+        request_count: usize,
+        config: &ClientConfig,
+    ) {
+        self.reply_bytes = size.max(self.reply_bytes - self.reply_bytes.div_ceil(256));
+        let limit = self.max_request_count.max(config.initial_request_count);
+        self.max_request_count = limit + usize::from(2 * request_count > limit);
+    }
+
+    /// Starts a new burst, whose replies may have another size than those of the last.
+    pub(super) fn reset_request_count(&mut self) {
+        self.max_request_count = 0;
     }
 
     /// Records the answer to a request of `size` bytes, which `in_flight_bytes` still includes.
@@ -101,7 +118,12 @@ impl SendWindow {
 
     /// Forgets the latency of the previous path. The size stays, so that a move does not add to an overload.
     pub(super) fn record_new_path(&mut self) {
-        *self = Self { bytes: self.bytes, ..Self::default() };
+        *self = Self {
+            bytes: self.bytes,
+            reply_bytes: self.reply_bytes,
+            max_request_count: self.max_request_count,
+            ..Self::default()
+        };
     }
 
     /// Records that the primary admitted only `admitted_bytes`.
@@ -141,14 +163,19 @@ mod tests {
 
     #[test]
     fn large_replies_limit_the_request_count_until_small_ones_follow() {
-        let (mut window, max_bytes) = (SendWindow::default(), 8 << 20);
-        assert!(window.has_reply_room(1023, max_bytes) && !window.has_reply_room(1024, max_bytes));
-        window.record_reply_size(4096);
-        assert!(window.has_reply_room(2047, max_bytes) && !window.has_reply_room(2048, max_bytes));
-        window.record_reply_size(8);
-        assert!(!window.has_reply_room(4096, max_bytes));
-        (0..1024).for_each(|_| window.record_reply_size(8));
-        assert!(window.has_reply_room(16_384, max_bytes));
+        let (mut window, config) = (SendWindow::default(), &ClientConfig::default());
+        (0..100).for_each(|_| window.record_reply(8, 1, config));
+        assert!(window.has_reply_room(15, config) && !window.has_reply_room(16, config));
+        (16..20_000).for_each(|request_count| window.record_reply(4096, request_count, config));
+        assert!(window.has_reply_room(2047, config) && !window.has_reply_room(2048, config));
+        window.record_reply(8, 1, config);
+        assert!(!window.has_reply_room(4096, config));
+        (0..1024).for_each(|_| window.record_reply(8, 1, config));
+        assert!(window.has_reply_room(16_384, config));
+        window.reset_request_count();
+        assert!(!window.has_reply_room(16, config));
+        window.record_reply(1 << 20, 1, config);
+        assert!(window.has_reply_room(7, config) && !window.has_reply_room(8, config));
     }
 
     #[test]

@@ -173,7 +173,10 @@ fn backlog_beyond_the_uncommitted_window_takes_one_round_trip_per_window() {
 
 #[test]
 fn backlog_is_answered_while_the_new_primary_applies_it() {
-    let (mut cluster, client) = start_with_protocol(configure_single_entry_ranges());
+    let mut options =
+        ClusterOptions { protocol: configure_single_entry_ranges(), ..Default::default() };
+    options.client.initial_request_count = 100;
+    let (mut cluster, client) = start_with_options(options);
     let (calls, last_entry) = cluster.prepare_on(&[A, C], client, 100);
     cluster.crash_replica(A);
     cluster.drop_packets(match_packets!(Payload::RequestRange(_), |p| p.message.view == View(1)));

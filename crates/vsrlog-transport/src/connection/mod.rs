@@ -11,6 +11,7 @@ mod credit;
 mod framing;
 mod greeting;
 mod host_silence;
+mod overflow;
 mod prober;
 mod reassembly;
 mod receiver;
@@ -27,12 +28,13 @@ pub(crate) use credit::Budget;
 pub use credit::MessageBatch;
 use framing::StreamWriter;
 pub(crate) use host_silence::HostTable;
+use overflow::OverflowTimer;
 use prober::{ProbeAction, Prober};
 use quinn_proto::{Event, StreamEvent};
 pub(crate) use receiver::Backlog;
 use receiver::Receiver;
 use rustls::pki_types::CertificateDer;
-use vsrlog_core::message::{Lane, Message};
+use vsrlog_core::message::{Lane, Message, Payload};
 use vsrlog_core::types::ClientIdentity;
 
 use crate::body_pool::BodyPool;
@@ -41,7 +43,7 @@ use crate::congestion::{get_path_signals, has_open_window};
 use crate::error::ConnectionError;
 use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner, ReplicaProcess};
 use crate::path_mtu::{PacketSizer, QuicConfig};
-use crate::profile::Profile;
+use crate::profile::{MIN_CLIENT_WINDOW_BYTES, Profile};
 use crate::socket::PacketSocket;
 use crate::statistics::Counters;
 
@@ -49,6 +51,9 @@ use crate::statistics::Counters;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The limit for a handshake and greeting once the peer has been heard.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// After this much silence, a client must answer a probe before its waiting body is allocated.
+const MAX_SENDER_SILENCE: Duration = Duration::from_secs(1);
 
 /// Batches of up to 64 KiB sent in one turn, which bounds the delay of other connections.
 const SEND_QUANTUM_BATCH_COUNT: usize = 2;
@@ -108,6 +113,11 @@ pub(crate) struct Connection {
     writers: Vec<StreamWriter>,
     receiver: Receiver,
     arrival_monitor: ArrivalMonitor,
+    /// They count the frames of large requests and of large replies.
+    request_monitor: ArrivalMonitor,
+    reply_monitor: ArrivalMonitor,
+    /// Each large request holds a clone until it is acknowledged.
+    request_guard: Arc<()>,
     prober: Prober,
     pub(crate) packet_sizer: PacketSizer,
     /// Whether the next packet holds a heartbeat or a probe, which a full window must not delay.
@@ -120,6 +130,7 @@ pub(crate) struct Connection {
     ack_delay: AckDelay,
     /// Present while answers wait for the client's flow control.
     answer_stall_deadline: Option<Instant>,
+    overflow_timer: Option<OverflowTimer>,
 }
 
 impl Connection {
@@ -145,12 +156,16 @@ impl Connection {
             writers: Vec::new(),
             receiver: Receiver::default(),
             arrival_monitor: ArrivalMonitor::default(),
+            request_monitor: ArrivalMonitor::default(),
+            reply_monitor: ArrivalMonitor::default(),
+            request_guard: Arc::default(),
             is_next_packet_urgent: false,
             is_sending: false,
             is_drained: false,
             is_replica_link: profile == Profile::Replica,
             ack_delay: AckDelay::default(),
             answer_stall_deadline: None,
+            overflow_timer: None,
         }
     }
 
@@ -193,7 +208,7 @@ impl Connection {
         let (code, reason) = greeting::encode_close(error, &self.owner);
         self.quic.close(now, code, reason);
         (self.phase, self.answer_stall_deadline) = (Phase::Closed, None);
-        (self.writers, self.receiver) = Default::default();
+        (self.writers, self.receiver, self.overflow_timer) = Default::default();
         self.is_next_packet_urgent = true;
     }
 
@@ -208,7 +223,14 @@ impl Connection {
             self.writers.push(StreamWriter::new(lane));
             self.writers.len() - 1
         });
-        self.writers[index].push_message(message, cluster_id)
+        let is_queued = self.writers[index].push_message(message, cluster_id);
+        if is_queued
+            && matches!(message.payload, Payload::Request(..))
+            && message.estimate_size() > MIN_CLIENT_WINDOW_BYTES
+        {
+            self.writers[index].push_guard(Box::new(self.request_guard.clone()));
+        }
+        is_queued
     }
 
     pub(crate) fn join_host(&mut self, hosts: &mut HostTable) {
@@ -242,6 +264,9 @@ impl Connection {
     /// Delivers received messages to the owner.
     pub(crate) fn poll_receive(&mut self, context: &Context) -> Backlog {
         let Phase::Established { link, peer } = self.phase else { return Backlog::default() };
+        if self.probe_silent_sender(context) {
+            return Backlog::default();
+        }
         let has_message = Cell::new(false);
         let deliver = |batch| {
             has_message.set(true);
@@ -249,6 +274,9 @@ impl Connection {
         };
         let backlog =
             self.receiver.receive_messages(&mut self.quic, context, self.owner.cluster_id, deliver);
+        if context.profile == Profile::ClientDialer && self.poll_request_progress() {
+            (self.owner.sink)(link, LinkEvent::RequestInTransit);
+        }
         if context.profile == Profile::ClientDialer
             && let frame_count = self.quic.stats().frame_rx.stream
             && self.arrival_monitor.record_turn(self.received_at, frame_count, has_message.get())
@@ -256,6 +284,28 @@ impl Connection {
             (self.owner.sink)(link, LinkEvent::DataArriving);
         }
         backlog
+    }
+
+    /// Returns whether a body could be allocated now, but its client must first show that it is alive.
+    /// Otherwise dead clients would hold the reassembly budget in turns, for one stall timeout each.
+    fn probe_silent_sender(&mut self, context: &Context) -> bool {
+        let is_silent = context.profile == Profile::ClientAcceptor
+            && self.receiver.has_unallocated_body()
+            && context.reassembly_budget.has_room()
+            && self.received_at.elapsed() >= MAX_SENDER_SILENCE;
+        if is_silent {
+            self.probe_if_idle(Instant::now(), Duration::ZERO);
+        }
+        is_silent
+    }
+
+    /// Returns whether a report is due that a large request or reply is being transferred.
+    fn poll_request_progress(&mut self) -> bool {
+        let (now, statistics) = (self.received_at, self.quic.stats());
+        let has_request = Arc::strong_count(&self.request_guard) > 1;
+        let has_reply = self.receiver.has_partial_large_reply();
+        self.request_monitor.record_turn(now, statistics.frame_tx.stream, !has_request)
+            | self.reply_monitor.record_turn(now, statistics.frame_rx.stream, !has_reply)
     }
 
     /// Sends one quantum of packets. Returns whether there may be more to send.
@@ -336,7 +386,8 @@ impl Connection {
         let stalled_at = self.receiver.get_stall_deadline();
         let deadlines =
             [own_deadline, stalled_at, self.ack_delay.get_deadline(), self.quic.poll_timeout()];
-        deadlines.into_iter().flatten().chain(self.answer_stall_deadline).min()
+        let overflow_deadline = self.overflow_timer.as_ref().map(|timer| timer.deadline);
+        deadlines.into_iter().chain([self.answer_stall_deadline, overflow_deadline]).flatten().min()
     }
 
     fn handle_events(&mut self) -> Result<(), ConnectionError> {
@@ -413,7 +464,9 @@ impl Connection {
                 }
             }
             &mut Phase::Established { link, .. } => {
-                if self.answer_stall_deadline.is_some_and(|deadline| deadline <= now) {
+                if self.answer_stall_deadline.is_some_and(|deadline| deadline <= now)
+                    || self.poll_overflow_timer(now)
+                {
                     context.counters.slow_client_count.add(1);
                     return Err(ConnectionError::SlowReader);
                 }

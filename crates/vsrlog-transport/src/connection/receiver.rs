@@ -10,7 +10,8 @@ use vsrlog_core::types::ClusterId;
 use super::Context;
 use super::credit::{Budget, MessageBatch};
 use super::framing::{FramingError, STREAM_REJECTED, StreamDecoder, require_lane};
-use crate::profile::get_lane_limits;
+use super::reassembly::PartialMessage;
+use crate::profile::{MIN_CLIENT_WINDOW_BYTES, get_lane_limits};
 
 /// Bytes read from a stream in one turn, which bounds the delay of other streams.
 const READ_QUANTUM_BYTES: usize = 256 << 10;
@@ -104,6 +105,21 @@ impl Receiver {
 
     pub(super) fn get_stall_deadline(&self) -> Option<Instant> {
         self.streams.iter().filter_map(|(_, decoder)| decoder.stall_timer.get_deadline()).min()
+    }
+
+    pub(super) fn has_unallocated_body(&self) -> bool {
+        self.iter_partial_messages(Lane::FromClient).any(|message| !message.is_allocated())
+    }
+
+    pub(super) fn has_partial_large_reply(&self) -> bool {
+        self.iter_partial_messages(Lane::ToClient)
+            .any(|message| message.header.get_body_size() > MIN_CLIENT_WINDOW_BYTES)
+    }
+
+    fn iter_partial_messages(&self, lane: Lane) -> impl Iterator<Item = &PartialMessage> {
+        let streams =
+            self.streams.iter().filter(move |(_, decoder)| decoder.get_lane() == Some(lane));
+        streams.filter_map(|(_, decoder)| decoder.partial_message.as_ref())
     }
 
     fn read_stream(

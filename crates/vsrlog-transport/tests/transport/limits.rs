@@ -1,5 +1,7 @@
 //! Queues are bounded, and one full queue does not block another.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use quinn_proto::{Dir, Side, StreamId};
 use vsrlog_core::message::{HEADER_SIZE, Lane, Message, Payload, StatusQuery};
 use vsrlog_core::types::{ReplicaId, View};
@@ -100,6 +102,20 @@ fn client_that_does_not_read_is_disconnected_and_others_are_served() {
     });
     assert_eq!(disconnected, slow_address.connection);
     assert_eq!(replica.transport.get_statistics().slow_client_count, 1);
+}
+
+#[test]
+fn client_that_reads_keeps_its_connection_and_queue_when_replies_overflow() {
+    let cluster = Cluster::new();
+    let replica = cluster.start_replica(0, &[]);
+    let (client, address) = cluster.connect_client(&replica, replica.get_address());
+    let reply = create_reply(1, MIB);
+    (0..100).for_each(|_| replica.transport.send_to_client(address.connection, reply.clone()));
+    wait_until(|| replica.transport.get_statistics().dropped_message_count > 0);
+    for _ in 0..64 {
+        assert!(client.receive_messages(1) == [reply.clone()]);
+    }
+    assert_eq!(replica.transport.get_statistics().slow_client_count, 0);
 }
 
 #[test]
@@ -208,6 +224,34 @@ fn stalled_bodies_are_bounded_and_block_other_clients_only_until_they_are_reject
         assert!(get_rejected_count() > 0, "a large body was allocated beyond the budget");
     });
     assert_eq!(get_rejected_count(), 16);
+}
+
+#[test]
+fn waiting_bodies_of_silent_clients_are_not_allocated() {
+    const CLIENT_COUNT: usize = 64;
+    let cluster = Cluster::new();
+    let replica = start_with_one_client_thread(&cluster);
+    let (client, _) = cluster.connect_client(&replica, replica.get_address());
+    let marker = create_request(0, 1).encode(cluster.id);
+    let header = &create_request(1, 8 * MIB).encode(cluster.id)[..HEADER_SIZE];
+    let is_killed = AtomicBool::new(false);
+    let run_killed_client = || {
+        let mut client = RawClient::connect(&cluster, replica.get_address(), CLIENT_ROUTE);
+        client.send_stream(Dir::Uni, &[&[FROM_CLIENT_STREAM], &marker, header]);
+        client.run_until(|_| is_killed.load(Ordering::Relaxed));
+    };
+    std::thread::scope(|scope| {
+        (0..CLIENT_COUNT).for_each(|_| drop(scope.spawn(run_killed_client)));
+        replica.receive_messages(CLIENT_COUNT);
+        is_killed.store(true, Ordering::Relaxed);
+    });
+    let get_rejected_count = || replica.transport.get_statistics().rejected_message_count;
+    let (initial_count, request) = (get_rejected_count(), create_request(2, MIB));
+    client.transport.send_to_replica(ReplicaId(0), request.clone());
+    assert!(replica.receive_messages(1) == [request]);
+    // The budget holds 16 bodies, and can change its holders once before the silence is evident.
+    let stalled_count = get_rejected_count() - initial_count;
+    assert!(stalled_count <= 32, "{stalled_count} bodies of silent clients were allocated");
 }
 
 #[test]

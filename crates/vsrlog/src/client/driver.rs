@@ -390,6 +390,10 @@ impl Driver {
     fn handle_event(&self, event: ClientEvent) {
         let (replica, link) = match event {
             ClientEvent::Messages(_, messages) => return self.handle_messages(messages),
+            ClientEvent::RequestInTransit(replica) => {
+                return self
+                    .update_state(|state, now| state.core.handle_request_in_transit(now, replica));
+            }
             ClientEvent::DataArriving(replica) => {
                 return self
                     .update_state(|state, now| state.core.handle_data_in_transit(now, replica));

@@ -15,6 +15,7 @@ mod fixture;
 mod fork;
 mod handover;
 mod history;
+mod large_replies;
 mod local_reads;
 mod membership;
 mod new_replica_certificates;
