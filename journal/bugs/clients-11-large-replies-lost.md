@@ -7,4 +7,4 @@
 - **Test:** `pipelined_large_replies_all_arrive_after_small_ones`.
 - **Cost:** A burst of 1,000 separate requests after 250 ms of idleness takes six round trips instead of one.
 - **Remaining limit:** If replies turn from small to large within one deep pipeline, or many clients start such bursts at once, they can still exceed `max_retained_reply_bytes`. The size of a reply is unknown until its request has executed.
-- **Changed tests:** `backlog_is_answered_while_the_new_primary_applies_it` sets `initial_request_count`, so that its client still sends 100 requests at once. The window's unit test asserted the limit of 1,024.
+- **Changed tests:** `backlog_is_answered_while_the_new_primary_applies_it` sets `initial_request_count`, so that its client still sends 100 requests at once. The clients of scenarios keep their 1,024. The window's unit test asserted the limit of 1,024.

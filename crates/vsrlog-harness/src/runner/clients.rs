@@ -17,12 +17,14 @@ use crate::scenario::{MAX_BATCH_SIZE, Phase, ZONE_COUNT};
 const MAX_CONNECTING_CLIENT_COUNT: usize = 16;
 
 pub(super) fn create_connector(config: &Config) -> anyhow::Result<Connector> {
-    let options = ClientOptions {
+    let mut options = ClientOptions {
         timeout: REQUEST_TIMEOUT,
         connect_timeout: REQUEST_TIMEOUT,
         socket_count: 1,
         ..ClientOptions::default()
     };
+    // The replies are small, and `kill_with_backlog` needs many requests while none is answered.
+    options.limits.initial_request_count = 1024;
     Ok(Connector::new(config, options)?)
 }
 
