@@ -15,8 +15,10 @@ fn idle_client_renews_its_session_after_a_suspension() {
     let mut cluster = TestCluster::create(1);
     cluster.edit_config(|config| config.protocol.session_timeout_ms = 6_000);
     let _processes = cluster.start_replicas();
+    // The directory of the cluster may be mounted with `noexec`.
+    let directory = tempfile::tempdir().unwrap();
     let [library_path, offset_path] =
-        ["clock.so", "offset"].map(|name| cluster.get_directory().join(name));
+        ["clock.so", "offset"].map(|name| directory.path().join(name));
     let source_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/binary/suspended_clock.c");
     expect_success(
         Command::new("cc").args(["-shared", "-fPIC", source_path, "-o"]).arg(&library_path),
