@@ -15,7 +15,7 @@ fn idle_client_renews_its_session_after_a_suspension() {
     let mut cluster = TestCluster::create(1);
     cluster.edit_config(|config| config.protocol.session_timeout_ms = 6_000);
     let _processes = cluster.start_replicas();
-    // The directory of the cluster may be mounted with `noexec`.
+    // The path of the cluster contains a space, which is a separator in `LD_PRELOAD`.
     let directory = tempfile::tempdir().unwrap();
     let [library_path, offset_path] =
         ["clock.so", "offset"].map(|name| directory.path().join(name));
