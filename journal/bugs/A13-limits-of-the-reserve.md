@@ -7,4 +7,4 @@
   request. None of these was attempted.
 - **Not reproduced:** A22 and J13. The primary excludes a full entry point as it does any that lags, and
   `client_leaves_an_entry_point_whose_disk_fills` has a gap below 80 ms without a change.
-- **Not attempted:** A14.
+- A14 has [its own file](A14-full-log-delays-new-view.md).

@@ -321,3 +321,32 @@ fn rolled_back_voter_does_not_erase_a_commit_of_the_tie_breakers() {
     [E, F].into_iter().for_each(|replica| cluster.restart_replica(replica));
     assert_eq!(cluster.commit_request(client).state.version, answer.state.version + 1);
 }
+
+/// B, C and D could start a view after the demotion, so A, E and F are no replication quorum.
+#[test]
+#[should_panic(expected = "commits stop with demotion_timeout_ms = 300")]
+fn primary_commits_with_a_returned_zone_while_three_voters_are_down() {
+    for demotion_timeout_ms in [0, SHORT_DEMOTION_TIMEOUT_MS] {
+        let (mut cluster, client) = start_with_zones(&[0, 0, 1, 1, 2, 2], demotion_timeout_ms);
+        cluster.isolate_replicas(&[E, F]);
+        cluster.run_for(Duration::from_secs(1));
+
+        [B, C, D].into_iter().for_each(|replica| cluster.crash_replica(replica));
+        cluster.heal_links();
+
+        let is_answered = try_commit_request(&mut cluster, client);
+        assert!(is_answered, "commits stop with demotion_timeout_ms = {demotion_timeout_ms}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "four intact disks start no view")]
+fn cluster_continues_with_two_erased_and_two_restarted_replicas() {
+    let (mut cluster, client) = start_with_demoted_zone();
+    cluster.commit_request(client);
+    [A, E].into_iter().for_each(|replica| cluster.erase_disk(replica));
+
+    [A, B, E, F].into_iter().for_each(|replica| cluster.restart_replica(replica));
+
+    assert!(try_commit_request(&mut cluster, client), "four intact disks start no view");
+}

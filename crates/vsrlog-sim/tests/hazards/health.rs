@@ -235,3 +235,32 @@ fn every_replica_learns_why_the_view_changed() {
         assert!(reasons.iter().all(|&reason| reason == expected), "{expected:?}: {reasons:?}");
     }
 }
+
+#[test]
+fn primary_stops_serving_within_the_health_timeout_after_the_loss_of_its_quorum() {
+    let faults: [fn(&mut Cluster, &[ReplicaId]); _] = [
+        |cluster, lost| lost.iter().for_each(|&replica| cluster.crash_replica(replica)),
+        |cluster, lost| lost.iter().for_each(|&replica| cluster.pause_replica(replica)),
+        |cluster, lost| cluster.isolate_replicas(lost),
+        |cluster, lost| cluster.cut_links(lost, &[A, B]),
+        |cluster, lost| cluster.cut_links(&[A, B], lost),
+    ];
+    for (zones, lost) in [(&[0, 1, 2][..], &ALL[1..3]), (&[0, 0, 1, 1, 2, 2], &ALL[2..])] {
+        for (fault_index, start_fault) in faults.iter().enumerate() {
+            for has_request in [false, true] {
+                let (mut cluster, client) = start_ready_cluster(zones);
+                assert!(cluster.get_status(A).is_serving);
+                start_fault(&mut cluster, lost);
+                if has_request {
+                    cluster.submit_request(client);
+                }
+
+                let timeout = cluster.get_options().protocol.get_health_timeout();
+                let is_reported = cluster.run_until(timeout, |it| !it.get_status(A).is_serving);
+
+                assert!(is_reported, "fault {fault_index}\n{cluster}");
+                assert!(!cluster.run_until(timeout, |it| it.get_status(A).is_serving));
+            }
+        }
+    }
+}

@@ -561,3 +561,24 @@ fn primary_stays_a_voter_unless_a_successor_is_linked_to_both_quorums() {
     cluster.commit_membership(&[C, D, E, F], &[A, B]);
     cluster.commit_request(client);
 }
+
+/// The change may be refused, or the new membership may tolerate the loss.
+#[test]
+#[should_panic(expected = "the loss of one zone stops commits")]
+fn second_voter_in_one_of_three_zones_keeps_the_tolerance_of_a_zone_loss() {
+    let (zones, spare_zones) = (vec![0, 1, 2], vec![2]);
+    let (mut cluster, client) =
+        start_with_options(ClusterOptions { zones, spare_zones, ..Default::default() });
+    cluster.commit_membership(&[A, B, C], &[D]);
+    cluster.wait_for_convergence();
+    cluster.run_for_timeouts(1);
+    let mut change = cluster.create_change(&[A, B, C, D], &[]);
+    change.allows_single_point_of_failure = false;
+    cluster.request_membership_change(client, A, change);
+    cluster.run_for_timeouts(8);
+    cluster.commit_request(client);
+
+    [C, D].into_iter().for_each(|replica| cluster.crash_replica(replica));
+
+    assert!(try_commit_request(&mut cluster, client), "the loss of one zone stops commits");
+}

@@ -480,3 +480,27 @@ fn repair_backoff_ends_with_a_completed_transfer() {
     let timeout = cluster.get_suspicion_timeout() * 2;
     assert!(cluster.run_until(timeout, |cluster| cluster.has_converged(&[F])), "{cluster}");
 }
+
+#[test]
+#[should_panic(expected = "the read waits for the checkpoint of C")]
+fn new_view_answers_reads_although_it_needs_a_lagging_backup_with_a_full_log() {
+    let mut options = ClusterOptions { zones: vec![0, 1, 2], ..Default::default() };
+    options.storage.max_log_size = 4 * options.storage.segment_size;
+    let (mut cluster, client) = start_with_options(options);
+    cluster.stall_stage(C, Stage::Checkpoint);
+    let request = CallOptions { request_size: 20_000, ..Default::default() };
+    while cluster.get_commit() < cluster.get_status(C).head.op + 4 {
+        let call = cluster.submit_request_with(client, request);
+        cluster.wait_for_answer(call);
+    }
+    assert_eq!(cluster.get_status(C).wait_reason, Some(WaitReason::LogSpace));
+
+    cluster.crash_replica(A);
+    let read = cluster.start_read(client, B);
+    let is_answered =
+        cluster.run_until(Duration::from_secs(10), |it| matches!(it.get_result(read), Some(Ok(_))));
+    cluster.resume_stage(C, Stage::Checkpoint);
+    cluster.commit_request(client);
+
+    assert!(is_answered, "the read waits for the checkpoint of C");
+}

@@ -77,6 +77,12 @@ pub(crate) fn run_load(cluster: &mut Cluster, client: ClientId, duration: Durati
     max_latency
 }
 
+/// Submits a request, and returns whether it is answered within 30 s, which is three demotion timeouts.
+pub(crate) fn try_commit_request(cluster: &mut Cluster, client: ClientId) -> bool {
+    let call = cluster.submit_request(client);
+    cluster.run_until(Duration::from_secs(30), |it| matches!(it.get_result(call), Some(Ok(_))))
+}
+
 /// Returns the latency of a request that waits for no timer and no retry: four hops, two writes (a
 /// group commit may be in progress) and the executor.
 pub(crate) fn compute_latency_bound(cluster: &Cluster) -> Duration {

@@ -137,3 +137,14 @@ fn size_two_recovers_an_erased_backup_while_the_primary_keeps_running() {
 
     assert!(can_commit(&mut cluster, client), "{cluster}");
 }
+
+#[test]
+#[should_panic(expected = "the erased primary stops commits")]
+fn size_two_recovers_an_erased_primary() {
+    let (mut cluster, client, replicas) = start_row(&read_rows()[1]);
+    cluster.erase_disk(replicas[0]);
+    cluster.restart_replica(replicas[0]);
+    assert_eq!(cluster.get_status(replicas[1]).synced_op, cluster.get_commit());
+
+    assert!(try_commit_request(&mut cluster, client), "the erased primary stops commits");
+}

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use vsrlog_core::TraceEvent;
 use vsrlog_core::message::Payload;
+use vsrlog_core::operator::OperatorCommand;
 use vsrlog_core::types::{ReplicaId, View};
 use vsrlog_sim::{A, B, Bottleneck, C, CallId, CallOptions, ClientId, Cluster, ClusterOptions};
 use vsrlog_sim::{D, E, F, LinkState, Nondeterminism, Stage};
@@ -41,10 +42,14 @@ fn cut_both_directions(cluster: &mut Cluster, first: &[ReplicaId], second: &[Rep
 }
 
 fn slow_links(cluster: &mut Cluster, replica: ReplicaId) {
+    limit_links(cluster, replica, SLOW_LINK_BYTES_PER_S);
+}
+
+fn limit_links(cluster: &mut Cluster, replica: ReplicaId, bytes_per_s: u64) {
     for peer in cluster.iter_replicas().filter(|&peer| peer != replica) {
         for (source, destination) in [(replica, peer), (peer, replica)] {
             let link = Bottleneck::Link(source.into(), destination.into());
-            cluster.set_bandwidth(link, Some(SLOW_LINK_BYTES_PER_S));
+            cluster.set_bandwidth(link, Some(bytes_per_s));
         }
     }
 }
@@ -121,14 +126,19 @@ fn primary_with_a_hung_disk_hands_over_although_it_is_not_linked_to_the_votes() 
     }
 }
 
-/// Commits a large request through `entry_point`, with slow links between `slow_replica` and its peers.
-/// Also returns its latency.
-fn commit_with_slow_links(entry_point: ReplicaId, slow_replica: ReplicaId) -> (Cluster, Duration) {
+fn start_with_entry_point(entry_point: ReplicaId) -> (Cluster, ClientId) {
     let (mut cluster, client) = start_with_zones(&[0, 0, 1, 1, 2, 2]);
     for replica in ALL.into_iter().filter(|&it| it != entry_point) {
         cluster.set_link(client, replica, LinkState::Cut);
     }
     cluster.commit_request(client);
+    (cluster, client)
+}
+
+/// Commits a large request through `entry_point`, with slow links between `slow_replica` and its peers.
+/// Also returns its latency.
+fn commit_with_slow_links(entry_point: ReplicaId, slow_replica: ReplicaId) -> (Cluster, Duration) {
+    let (mut cluster, client) = start_with_entry_point(entry_point);
     slow_links(&mut cluster, slow_replica);
     let (start, call) = (cluster.get_time(), submit_large_request(&mut cluster, client));
     cluster.wait_for_answer(call);
@@ -224,4 +234,50 @@ fn transfer_omits_a_lost_segment_after_an_attempt_at_an_unavailable_checkpoint()
     cluster.wait_until(|it| it.get_status(C).checkpoint == it.get_status(A).checkpoint);
 
     assert!(cluster.count_event(TraceEvent::AbandonedStateTransfer) >= 2);
+}
+
+#[test]
+#[should_panic(expected = "the large request fails with has_small_requests = true")]
+fn primary_with_slow_links_hands_over_although_small_requests_commit() {
+    for has_small_requests in [false, true] {
+        let (mut cluster, client) = start_with_entry_point(E);
+        let other_client = cluster.add_client();
+        cluster.commit_request(other_client);
+        limit_links(&mut cluster, A, 50_000);
+        let timeout = cluster.get_options().protocol.get_health_timeout() * 8;
+        let options = CallOptions { request_size: 1_000_000, timeout, ..Default::default() };
+
+        let call = cluster.submit_request_with(client, options);
+        while !cluster.run_until(Duration::from_secs(1), |it| it.get_result(call).is_some()) {
+            if has_small_requests {
+                cluster.commit_request(other_client);
+            }
+        }
+
+        assert!(
+            cluster.wait_for_result(call).is_ok(),
+            "the large request fails with has_small_requests = {has_small_requests}\n{cluster}"
+        );
+    }
+}
+
+/// A, B and C are a replication quorum, but a view change needs four disks.
+#[test]
+#[should_panic(expected = "commits stop with has_handover = true")]
+fn cluster_commits_if_two_disks_hang_during_a_handover_with_one_replica_down() {
+    for has_handover in [false, true] {
+        let (mut cluster, client) = start_cluster();
+        cluster.crash_replica(F);
+        cluster.run_for_timeouts(4);
+        if has_handover {
+            let command = OperatorCommand::Handover { view: View(1), successor: Some(C) };
+            cluster.send_operator_command(client, A, &command);
+        }
+
+        [D, E].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Write));
+        cluster.run_for_timeouts(1);
+
+        let is_answered = try_commit_request(&mut cluster, client);
+        assert!(is_answered, "commits stop with has_handover = {has_handover}");
+    }
 }

@@ -349,3 +349,30 @@ fn s09_restarted_replica_does_not_apply_its_uncommitted_entries() {
     assert!(calls.iter().all(|&call| cluster.find_executed_op(call).is_none()));
     cluster.assert_state(client, answer);
 }
+
+/// C may have acknowledged the entry before it was erased, so a fix may add an operator's command here.
+#[test]
+#[should_panic(expected = "commits stop with is_damaged = true")]
+fn cluster_with_an_erased_voter_continues_without_a_damaged_uncommitted_entry() {
+    for is_damaged in [false, true] {
+        let (mut cluster, client) =
+            start_with_options(ClusterOptions { zones: vec![0, 1, 2], ..Default::default() });
+        let (_, entry) = cluster.prepare_on(&[A], client, 1);
+        cluster.restart_client(client);
+        cluster.partition_replicas(&[]);
+        cluster.run_for_timeouts(1);
+        if is_damaged {
+            cluster.corrupt_entry(A, entry.op);
+        }
+        cluster.restart_trusted(A);
+        cluster.erase_disk(C);
+        cluster.restart_replica(C);
+        assert!(!cluster.is_committed(entry));
+        assert_eq!(cluster.list_holders(entry).is_empty(), is_damaged);
+
+        cluster.heal_links();
+
+        let is_answered = try_commit_request(&mut cluster, client);
+        assert!(is_answered, "commits stop with is_damaged = {is_damaged}\n{cluster}");
+    }
+}

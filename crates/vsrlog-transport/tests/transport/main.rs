@@ -4,6 +4,7 @@ mod authentication;
 mod certificates;
 mod damage;
 mod delivery;
+mod expiry;
 mod limits;
 mod path_mtu;
 mod raw_client;

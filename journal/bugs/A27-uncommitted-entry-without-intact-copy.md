@@ -1,0 +1,7 @@
+# A27: an uncommitted entry without an intact copy stops the cluster
+
+- **Found by:** a model that read the manual and the journal.
+- **Symptom:** of three voters, one has the only copy of an entry, which is damaged, and another is erased. No view starts.
+- **Cause:** too few voters can prove that the entry is uncommitted, and no command discards it.
+- **Open:** no fix was attempted. Discarding it automatically could lose a commit, so a fix needs an operator's command.
+- **Test:** `cluster_with_an_erased_voter_continues_without_a_damaged_uncommitted_entry` is expected to fail.

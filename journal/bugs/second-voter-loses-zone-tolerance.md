@@ -1,0 +1,8 @@
+# A second voter in one of three zones makes that zone necessary
+
+- **Found by:** a model, during the work on other bugs.
+- **Symptom:** the change from 1 + 1 + 1 to 1 + 1 + 2 voters needs no flag, and the loss of the third zone then stops
+  commits.
+- **Cause:** `check_fault_tolerance` refuses a zone with a majority, but not one with half of the voters.
+- **Open:** arefusal would also affect a growth from three to five voters in single steps.
+- **Test:** `second_voter_in_one_of_three_zones_keeps_the_tolerance_of_a_zone_loss` is expected to fail.
