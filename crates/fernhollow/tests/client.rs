@@ -12,7 +12,8 @@ use fernhollow::{
 };
 use tokio::time::timeout;
 use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
-use vsrlog::{CallError, ClientError, Execution, OpNumber, Position, Replica, ReplicaId};
+use vsrlog::{CallError, ClientError, Config, Execution, OpNumber, Position, Replica, ReplicaId};
+use vsrlog_harness::emulator::{Emulator, EmulatorConfig, Node, Rules};
 
 const HOUR_MS: u64 = 3_600_000;
 
@@ -370,12 +371,12 @@ async fn writes_behind_a_prefetch_obey_their_timeout_and_max_pending_bytes() {
 }
 
 #[tokio::test]
-async fn isolated_replica_neither_denies_an_account_nor_exports_deleted_transfers() {
+async fn isolated_replica_neither_sums_nor_exports_deleted_transfers() {
     let (mut cluster, client) = start_cluster(LedgerLimits::default()).await;
     let op = client.create_transfers(&[build_transfer([1, 2], 1)]).await.unwrap().op;
     let replica = ReplicaId((cluster.wait_until_ready().unwrap().0 + 1) % 3);
     client.with_read_replica(Some(replica)).get_summary().await.unwrap();
-    // `replica` cannot tell whether the others have created an account or deleted history since.
+    // `replica` cannot tell whether the others have deleted history since.
     for other in (0..3).map(ReplicaId).filter(|&other| other != replica) {
         cluster.stop_replica(other).unwrap();
     }
@@ -386,9 +387,51 @@ async fn isolated_replica_neither_denies_an_account_nor_exports_deleted_transfer
         matches!(error, LedgerError::Client(ClientError::Call(CallError::Timeout { .. }))),
         "{error}"
     );
-    let has_balance = reader.lookup_accounts_at(op, &[4]).await.is_ok();
-    let has_export = reader.export_transfers(op).next_batch().await.is_ok();
-    assert_eq!((has_balance, has_export), (false, false));
+    assert!(reader.export_transfers(op).next_batch().await.is_err());
+}
+
+/// Starts three replicas that reach each other and their clients through an emulator.
+fn start_emulated_cluster() -> (TestCluster<Ledger>, Emulator) {
+    let mut cluster = TestCluster::create(3, || Ledger::new().unwrap()).unwrap();
+    let replicas = &mut cluster.get_config_mut().replicas;
+    replicas.iter_mut().for_each(|it| it.listen_address = Some(it.address.clone()));
+    let addresses = replicas.iter().map(|it| it.address.parse().unwrap()).collect();
+    let config = EmulatorConfig { thread_count: 1, ..EmulatorConfig::new(addresses, 1, 1) };
+    let emulator = Emulator::start_threads(config, &Rules::default()).unwrap();
+    let set_addresses = |config: &mut Config, node| {
+        for (replica, address) in config.replicas.iter_mut().zip(emulator.get_addresses(node)) {
+            replica.address = address.to_string();
+        }
+    };
+    for id in 0..3 {
+        set_addresses(cluster.get_config_mut(), Node::Replica(id));
+        cluster.start_replica(ReplicaId(id as u8)).unwrap();
+    }
+    set_addresses(cluster.get_config_mut(), Node::Clients(0));
+    (cluster, emulator)
+}
+
+#[tokio::test]
+async fn isolated_replica_does_not_deny_an_account_that_the_quorum_has_created() {
+    let (cluster, mut emulator) = start_emulated_cluster();
+    let client = LedgerClient::new(cluster.connect_client().await.unwrap());
+    let op = client.create_accounts(&[build_account(1, 0)]).await.unwrap().op;
+    let replica = ReplicaId((cluster.wait_until_ready().unwrap().0 + 1) % 3);
+    let reader = client.with_read_replica(Some(replica));
+    reader.get_summary().await.unwrap();
+    let (mut rules, node) = (Rules::default(), Node::Replica(replica.to_index()));
+    for other in (0..3).map(Node::Replica).filter(|&other| other != node) {
+        rules.get_link_mut(other, node).is_cut = true;
+        rules.get_link_mut(node, other).is_cut = true;
+    }
+    emulator.set_rules(&rules).unwrap();
+    let creation_op = client.create_accounts(&[build_account(2, 0)]).await.unwrap().op;
+
+    let states = reader.lookup_accounts_at(op, &[2, 3]).await.unwrap().results;
+
+    assert!(cluster.get_replica(replica).get_status().applied_op < creation_op);
+    let ids: Vec<_> = states.iter().map(|state| state.map(|it| it.account.id)).collect();
+    assert_eq!(ids, [Some(2), None]);
 }
 
 #[tokio::test]
