@@ -1,6 +1,7 @@
 //! Read-only access to the log of a stopped replica, for verification and inspection.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use vsrlog_core::entry::Entry;
@@ -10,6 +11,7 @@ use vsrlog_core::types::OpNumber;
 use crate::disk::Disk;
 use crate::error::StorageError;
 use crate::open::list_storage_files;
+use crate::preserved_log::PreservedLog;
 use crate::reader::LogReader;
 use crate::recovery::{RecoveredLog, recover_log};
 use crate::superblock::SuperblockFiles;
@@ -57,6 +59,12 @@ impl LogIterator {
     /// Returns the state that a restart would find.
     pub fn get_stored_state(&self) -> &StoredState {
         &self.stored_state
+    }
+
+    /// Returns the [preserved ops](crate::LogWriter::find_preserved_ops) of the directory, which it does not yield.
+    pub fn read_preserved_ops(&self) -> Result<Option<RangeInclusive<OpNumber>>, StorageError> {
+        let log = PreservedLog::read_file(&*self.reader.disk)?;
+        Ok(log.filter(|it| it.is_reset_saved(self.stored_state.trimmed_op)).map(|it| it.get_ops()))
     }
 
     /// Returns a reader for random access to the same log.

@@ -52,6 +52,7 @@ pub mod memory_disk;
 mod open;
 mod options;
 mod preparer;
+mod preserved_log;
 mod reader;
 mod record;
 mod recovery;

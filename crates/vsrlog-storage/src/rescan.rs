@@ -55,20 +55,30 @@ impl BootLog {
         disk: &dyn Disk,
         anchor: Option<&Anchor>,
     ) -> Result<ScannedLog, StorageError> {
-        let end = self.anchor.position;
-        let mut segments = list_segments(disk, &list_storage_files(disk)?)?;
-        segments.retain(|file| file.segment <= end.segment);
-        if let Some(file) = segments.last_mut().filter(|file| file.segment == end.segment) {
-            file.block_count = file.block_count.min(end.block);
-        }
-        scan_log(disk, &segments, self.salt, anchor)
+        scan_log_before(disk, self.anchor.position, self.salt, anchor)
     }
 }
 
+/// Scans the records before `end`, whatever has been appended since.
+pub(crate) fn scan_log_before(
+    disk: &dyn Disk,
+    end: Position,
+    salt: u64,
+    anchor: Option<&Anchor>,
+) -> Result<ScannedLog, StorageError> {
+    let mut segments = list_segments(disk, &list_storage_files(disk)?)?;
+    segments.retain(|file| file.segment <= end.segment);
+    if let Some(file) = segments.last_mut().filter(|file| file.segment == end.segment) {
+        file.block_count = file.block_count.min(end.block);
+    }
+    scan_log(disk, &segments, salt, anchor)
+}
+
 impl LogReader {
-    /// Returns whether a read from `op` on would first [finish the scan](Self::finish_scan).
+    /// Returns whether a read from `op` on may first [finish the scan](Self::finish_scan), or scan a preserved log.
     pub fn needs_scan(&self, op: OpNumber) -> bool {
-        matches!(self.index.lock_shared().find_op(op), Lookup::Unscanned)
+        self.preserved_log.contains_op(op)
+            || matches!(self.index.lock_shared().find_op(op), Lookup::Unscanned)
     }
 
     /// Verifies the part of the log that [opening skipped](crate::StorageOptions::defers_retained_log),

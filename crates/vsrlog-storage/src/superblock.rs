@@ -123,7 +123,7 @@ pub(crate) struct Superblock {
 
 impl Superblock {
     /// Returns one copy, padded to whole blocks.
-    fn encode_copy(&self, sequence: u64) -> Result<Vec<Block>, StorageError> {
+    pub(crate) fn encode_copy(&self, sequence: u64) -> Result<Vec<Block>, StorageError> {
         let Self { identity, state_machine, state, salt, anchor } = self;
         let run_count = anchor.history.get_runs().len();
         let membership = identity.membership.encode();
@@ -171,7 +171,7 @@ impl Superblock {
 
     /// Decodes the copy at the start of `blocks`, with its sequence number. A damaged copy is
     /// `None`; an intact one that this binary does not understand is an error.
-    fn decode_copy(blocks: &[Block]) -> Result<Option<(u64, Self)>, StorageError> {
+    pub(crate) fn decode_copy(blocks: &[Block]) -> Result<Option<(u64, Self)>, StorageError> {
         let bytes = blocks.as_bytes();
         let (header, _) = Header::ref_from_prefix(bytes).expect("a block holds a header");
         let content = bytes.get(size_of::<Checksum>()..header.size as usize);

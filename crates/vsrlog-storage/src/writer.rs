@@ -7,6 +7,7 @@
 //! between leaves a valid log.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -20,6 +21,7 @@ use crate::disk::{BLOCK_SIZE, Block, count_blocks, reserve_blocks};
 use crate::error::StorageError;
 use crate::options::StorageOptions;
 use crate::preparer::SegmentPool;
+use crate::preserved_log::PreservedLog;
 use crate::reader::LogReader;
 use crate::record::{RECORD_HEADER_SIZE, RECORD_MAGIC, RecordHeader, count_record_blocks};
 use crate::scrubber::RewriteRequests;
@@ -50,6 +52,7 @@ pub struct LogWriter {
     is_sealed: bool,
     /// The trimmed op on disk.
     saved_trimmed_op: OpNumber,
+    saved_first_segment: u32,
     has_unsaved_commit: bool,
     is_disk_full: bool,
     has_failed: bool,
@@ -74,6 +77,7 @@ impl LogWriter {
             last_required_op: OpNumber(0),
             tail: LogTail::default(),
             saved_trimmed_op: superblock.anchor.start.trimmed_op,
+            saved_first_segment: superblock.anchor.start.first_segment,
             saved_position: superblock.anchor.position,
             superblock,
             superblock_files,
@@ -153,6 +157,35 @@ impl LogWriter {
 
     fn has_required_ops(&self) -> bool {
         self.superblock.anchor.start.trimmed_op < self.last_required_op
+    }
+
+    /// Returns the committed ops that remain readable after a reset, because some of them were required.
+    pub fn find_preserved_ops(&self) -> Option<RangeInclusive<OpNumber>> {
+        self.reader.preserved_log.find_log().map(|log| log.get_ops())
+    }
+
+    /// Frees the [preserved ops](Self::find_preserved_ops), if any.
+    pub fn discard_preserved_log(&mut self) -> Result<(), StorageError> {
+        let Some(log) = self.reader.preserved_log.find_log() else { return Ok(()) };
+        PreservedLog::delete_file(&*self.reader.disk)?;
+        self.reader.preserved_log.set_log(None);
+        let first_segment = self.saved_first_segment;
+        self.pool.release_segments(log.get_segments().filter(|&segment| segment < first_segment));
+        Ok(())
+    }
+
+    /// Preserves a log with required ops before its reset. The log after an earlier such reset is not preserved,
+    /// because it is a copy from peers, which keep theirs.
+    fn preserve_required_log(&mut self) -> Result<(), StorageError> {
+        let Anchor { start, commit, .. } = self.superblock.anchor;
+        if self.has_required_ops()
+            && start.trimmed_op < commit
+            && self.find_preserved_ops().is_none()
+        {
+            let log = PreservedLog::write_file(&*self.reader.disk, self.superblock.clone())?;
+            self.reader.preserved_log.set_log(Some(log));
+        }
+        Ok(())
     }
 
     /// Returns whether the WAL has reached `max_log_size` or the disk is full, and how often the disk needs a
@@ -247,6 +280,7 @@ impl LogWriter {
                 return self.complete_superblock_command(queue);
             }
             WriteOperation::ResetLog(checkpoint) => {
+                self.preserve_required_log()?;
                 self.record_reset(checkpoint)?;
                 self.measure_tail();
                 return self.complete_superblock_command(queue);
@@ -481,7 +515,9 @@ impl LogWriter {
             let Anchor { position, start, .. } = self.superblock.anchor;
             (self.saved_position, self.saved_trimmed_op) = (position, start.trimmed_op);
             let index = &self.reader.index;
-            let trimmed = index.lock_exclusive().remove_segments_before(start.first_segment);
+            let mut trimmed = index.lock_exclusive().remove_segments_before(start.first_segment);
+            trimmed.retain(|&segment| !self.reader.preserved_log.contains_segment(segment));
+            self.saved_first_segment = start.first_segment;
             self.pool.release_segments(trimmed);
         }
         Ok(std::mem::take(&mut self.is_superblock_dirty))

@@ -296,8 +296,10 @@ define_wire_struct! {
         is_backlogged: bool,
         /// Whether the sender could start a view without the vote of a replica that has `is_disk_slow`.
         has_fast_vote_quorum: bool,
+        /// Whether the sender keeps required ops from before a state transfer.
+        has_preserved_log: bool,
         /// Zero.
-        reserved: [u8; 3],
+        reserved: [u8; 2],
     }
 }
 

@@ -99,7 +99,8 @@ impl Replica {
             configured_rollback_tolerance: self.config.rollback_tolerance as u8,
             is_backlogged: self.is_backlogged(),
             has_fast_vote_quorum: self.has_fast_vote_quorum(),
-            reserved: [0; 3],
+            has_preserved_log: self.local_reads.preserved_ops.is_some(),
+            reserved: [0; 2],
         }
     }
 

@@ -67,6 +67,8 @@ impl Replica {
     /// to the checkpoint count, because a state transfer omits them.
     fn find_first_required_op(&self, member: ReplicaId) -> Option<OpNumber> {
         let heartbeat = self.peers.iter_last_heartbeats().find(|&(id, _)| id == member);
+        // A preserved log may start at any op.
+        let heartbeat = heartbeat.filter(|(_, it)| !it.has_preserved_log);
         let trimmed_op = heartbeat.map(|(_, it)| it.trimmed_op).unwrap_or_default();
         let last_op = self.disk_space.last_required_op.min(self.log.get_checkpoint().head.op);
         (trimmed_op < last_op).then(|| trimmed_op + 1)

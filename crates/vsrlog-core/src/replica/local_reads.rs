@@ -7,6 +7,7 @@
 //! why a slow subscriber costs a replica nothing.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -83,6 +84,8 @@ pub(super) struct LocalReads {
     /// Whether the executor has been told to restore a checkpoint, and will report its `op_gaps`.
     pub(super) has_restored: bool,
     pub(super) op_gaps: Option<OpGaps>,
+    /// The committed ops before the log that storage can still read.
+    pub(super) preserved_ops: Option<RangeInclusive<OpNumber>>,
 }
 
 impl Replica {
@@ -166,13 +169,12 @@ impl Replica {
     pub(super) fn advance_local_reads(&mut self) {
         if self.can_answer_polls() {
             self.execute_stale_reads();
-            self.send_cached_entries();
+            self.send_cached_entries(self.log.get_commit());
             self.start_subscriber_read();
-        }
-        if self.disk_space.last_required_op != OpNumber(0) && self.is_awaiting_import() {
-            self.send_cached_entries();
+        } else if self.local_reads.preserved_ops.is_some() {
+            // The state transfer may need the space that only the end of the import frees.
+            self.send_cached_entries(self.log.get_trimmed_op());
             self.start_subscriber_read();
-            self.report_missed_ops();
         }
         let now = self.get_now();
         while let Some(poll) = (self.local_reads.stale_reads.pop_expired(now))
@@ -226,11 +228,13 @@ impl Replica {
         ));
     }
 
-    fn send_cached_entries(&mut self) {
+    fn send_cached_entries(&mut self, last_op: OpNumber) {
         // The subscribers at the tail ask for the same op.
         let mut ranges = BTreeMap::new();
-        for mut poll in self.local_reads.entry_requests.take_ready(self.log.get_commit()) {
-            if poll.op <= self.log.get_trimmed_op() {
+        for mut poll in self.local_reads.entry_requests.take_ready(last_op) {
+            if poll.op <= self.log.get_trimmed_op()
+                && self.find_last_preserved_op(poll.op).is_none()
+            {
                 self.report_trimmed(&poll);
             } else if let Some(entries) =
                 ranges.entry(poll.op).or_insert_with(|| self.log.find_cached_committed(poll.op))
@@ -252,10 +256,14 @@ impl Replica {
         {
             let Poll { connection, op, .. } = queue.polls[index];
             *last_reading_connection = connection;
+            if let Some(last_op) = self.find_last_preserved_op(op) {
+                return self.log.issue_read(Reader::Subscriber, op, last_op, &mut self.actions);
+            }
             if self.log.start_read(Reader::Subscriber, op, self.log.get_commit(), &mut self.actions)
             {
                 return;
             }
+            let queue = &mut self.local_reads.stored_entry_requests;
             let poll = queue.polls.remove(index).expect("the index was just found");
             if op <= self.log.get_trimmed_op() {
                 self.report_trimmed(&poll);
@@ -277,19 +285,18 @@ impl Replica {
         self.send_to_client(poll.connection, Payload::Entries(reply, entries));
     }
 
-    /// Answers the requests for ops after the commit number that the peers have trimmed, which this log never gets.
-    fn report_missed_ops(&mut self) {
-        let Some(trimmed_op) = self.find_trimmed_op_of_sources() else { return };
-        for poll in self.local_reads.entry_requests.take_ready(trimmed_op) {
-            self.report_first_op(&poll, trimmed_op + 1);
-        }
+    /// Returns the last op of the preserved log, if that contains `op`.
+    fn find_last_preserved_op(&self, op: OpNumber) -> Option<OpNumber> {
+        self.local_reads
+            .preserved_ops
+            .as_ref()
+            .filter(|ops| ops.contains(&op))
+            .map(|ops| *ops.end())
     }
 
     fn report_trimmed(&mut self, poll: &Poll) {
-        self.report_first_op(poll, self.log.get_trimmed_op() + 1);
-    }
-
-    fn report_first_op(&mut self, poll: &Poll, stored_op: OpNumber) {
+        let lowest_op = Some(self.get_lowest_trimmed_op()).filter(|&op| poll.op <= op);
+        let stored_op = lowest_op.unwrap_or(self.log.get_trimmed_op()) + 1;
         let first_op = self
             .local_reads
             .op_gaps

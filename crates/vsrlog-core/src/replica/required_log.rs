@@ -1,40 +1,49 @@
 //! Keeps the last copy of the ops that the state machine
-//! [requires](crate::state_machine::StateMachine::get_last_required_op) from a state transfer.
+//! [requires](crate::state_machine::StateMachine::get_last_required_op).
 //!
-//! A replica with that copy stays behind and serves it to subscribers, until the checkpoint of a peer no longer
-//! requires it.
+//! When a state transfer resets a log with such ops, storage preserves its committed entries. They take no part in
+//! the protocol. The replica serves them to subscribers, until a checkpoint no longer requires them.
+
+use std::ops::RangeInclusive;
 
 use super::Replica;
 use crate::types::OpNumber;
 
 impl Replica {
-    /// Returns whether this log has required ops that no linked peer with a checkpoint after it retains. Other
-    /// peers do not count, because they may discard their logs at the same time.
+    /// Records the trimmed `ops` that storage can still read. Call it at the start, and for a reset before the
+    /// completion of any later write.
+    pub fn handle_log_preserved(&mut self, ops: Option<RangeInclusive<OpNumber>>) {
+        self.has_new_events = true;
+        self.local_reads.preserved_ops = ops;
+    }
+
+    /// Returns the last op of the preserved log if a peer retains that log, or a checkpoint no longer requires it. A
+    /// peer's checkpoint counts, because the state transfer may need the space.
+    pub fn find_discardable_op(&self) -> Option<OpNumber> {
+        let ops = self.local_reads.preserved_ops.as_ref()?;
+        (!self.may_have_only_copy(ops, *ops.end())).then_some(*ops.end())
+    }
+
     pub(super) fn may_have_only_required_log(&self) -> bool {
-        let (trimmed_op, head_op) = (self.log.get_trimmed_op(), self.log.get_head().op);
+        let ops = self.log.get_trimmed_op() + 1..=self.log.get_commit();
+        self.may_have_only_copy(&ops, self.log.get_head().op)
+    }
+
+    /// Returns whether `ops` include required ones that no linked peer with a checkpoint after `head_op` retains.
+    fn may_have_only_copy(&self, ops: &RangeInclusive<OpNumber>, head_op: OpNumber) -> bool {
         let iter_heartbeats = || self.peers.iter_linked().map(|(_, heartbeat)| heartbeat);
         // A later checkpoint never requires more ops than an earlier one.
-        let last_op = (iter_heartbeats().map(|it| it.last_required_op))
-            .fold(self.disk_space.last_required_op.min(self.log.get_commit()), OpNumber::min);
-        trimmed_op < last_op
-            && self.log.is_complete()
+        let last_op = (iter_heartbeats().filter(|it| it.checkpoint.head.op > *ops.end()))
+            .map(|it| it.last_required_op)
+            .fold(self.disk_space.last_required_op.min(*ops.end()), OpNumber::min);
+        *ops.start() <= last_op
             && !iter_heartbeats()
-                .any(|it| it.trimmed_op <= trimmed_op && it.checkpoint.head.op > head_op)
+                .any(|it| it.trimmed_op < *ops.start() && it.checkpoint.head.op > head_op)
     }
 
-    /// Returns whether this replica needs a state transfer, and postpones it to keep its required ops.
-    pub(super) fn is_awaiting_import(&self) -> bool {
-        self.may_have_only_required_log()
-            && self.find_required_op().is_some()
-            && self.find_trimmed_op_of_sources().is_some()
-    }
-
-    /// Returns the lowest trimmed op of the linked peers whose checkpoints follow this log.
-    pub(super) fn find_trimmed_op_of_sources(&self) -> Option<OpNumber> {
-        (self.peers.iter_linked())
-            .filter(|(_, it)| it.checkpoint.head.op > self.log.get_commit())
-            .filter(|(_, it)| !self.log.contains_entry(&it.checkpoint.head))
-            .map(|(_, it)| it.trimmed_op)
-            .min()
+    /// Returns the op before the first one that a subscriber can read here.
+    pub(super) fn get_lowest_trimmed_op(&self) -> OpNumber {
+        let preserved_ops = self.local_reads.preserved_ops.as_ref();
+        preserved_ops.map_or(self.log.get_trimmed_op(), |ops| *ops.start() - 1)
     }
 }

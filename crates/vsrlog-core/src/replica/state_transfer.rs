@@ -179,7 +179,7 @@ impl Replica {
     }
 
     /// Returns the lowest op of a checkpoint that would get this replica past what it cannot fetch.
-    pub(super) fn find_required_op(&self) -> Option<OpNumber> {
+    fn find_required_op(&self) -> Option<OpNumber> {
         // Before the reset, the gap is the one for which the current checkpoint was pinned.
         let awaits_reset = (self.state_transfer.transfer.as_ref())
             .is_some_and(|transfer| !self.log.contains_entry(&transfer.checkpoint.head));
@@ -213,7 +213,6 @@ impl Replica {
             .filter(|checkpoint| {
                 checkpoint.head.op >= required_op && checkpoint != self.log.get_checkpoint()
             })
-            .filter(|it| self.log.contains_entry(&it.head) || !self.may_have_only_required_log())
             .collect();
         let get_rank =
             |checkpoint: &CheckpointDescriptor| (checkpoint.head.op, checkpoint.manifest);

@@ -47,7 +47,7 @@ pub struct ReplicaStatus {
     pub damaged_op_count: u64,
     /// The number of chunks of its checkpoint that are known to be damaged and not yet repaired.
     pub damaged_chunk_count: usize,
-    /// Its log holds the ops after this one.
+    /// Its log holds the ops after this one. While the state machine requires them, a state transfer can leave a gap.
     pub trimmed_op: OpNumber,
     /// Its latest checkpoint, which is at op 0 if it has none.
     pub checkpoint: CheckpointDescriptor,
@@ -149,10 +149,6 @@ pub enum WaitReason {
     DamagedChunk,
     #[error("the replica needs a checkpoint from its peers, because their logs start too late")]
     StateTransfer,
-    #[error(
-        "the replica needs a checkpoint from its peers, but only its log has ops {first_op} to {last_op}, which await an import; run `import-log`"
-    )]
-    LogImport { first_op: OpNumber, last_op: OpNumber },
     #[error("view {view} is being started by replica {primary}")]
     ViewChange { view: View, primary: ReplicaId },
     #[error(
@@ -229,7 +225,7 @@ impl Replica {
             applied_op: self.apply_feed.get_applied_op(),
             damaged_op_count: self.log.count_damaged_ops(),
             damaged_chunk_count: self.chunk_repair.count_missing(),
-            trimmed_op: self.log.get_trimmed_op(),
+            trimmed_op: self.get_lowest_trimmed_op(),
             checkpoint: *self.log.get_checkpoint(),
             checkpoint_count: self.checkpoints.completed_count,
             is_waiting_for_checkpoint: self.is_waiting_for_checkpoint(),
@@ -258,10 +254,6 @@ impl Replica {
         }
         if let Some(replica) = self.iter_unchecked_replicas().next() {
             return Some(WaitReason::MembershipCheck { replica });
-        }
-        if self.is_awaiting_import() {
-            let (first_op, last_op) = (self.log.get_trimmed_op() + 1, self.log.get_commit());
-            return Some(WaitReason::LogImport { first_op, last_op });
         }
         if self.disk_space.is_full() {
             return Some(self.find_quorum_wait().unwrap_or(WaitReason::DiskFull));

@@ -365,3 +365,45 @@ fn required_ops_are_not_trimmed_and_do_not_fill_the_log() {
     fixture.save_checkpoint(40).unwrap();
     assert_eq!(get_trimmed_op(&fixture), 40);
 }
+
+#[test]
+fn required_log_survives_a_power_loss_at_each_step_of_a_reset() {
+    for operation_count in 0.. {
+        let mut fixture = create_fixture(0);
+        append_records(&mut fixture, 10);
+        let required_log = fixture.log[..9].to_vec();
+        let compare_required_log = |fixture: &mut Fixture| {
+            for (op, entry) in (1..).zip(&required_log) {
+                let outcome = read_from(&mut fixture.storage.reader, op);
+                assert!(matches!(outcome, ReadOutcome::Entries(it) if it[0] == *entry), "op {op}");
+            }
+        };
+        fixture.storage.writer.record_commit(OpNumber(9));
+        fixture.run_idle_steps();
+        fixture.storage.writer.set_last_required_op(OpNumber(15));
+        fixture.disk.schedule_power_loss(operation_count);
+        let result = fixture.reset_log(9, 2, 20);
+        for reset_op in [30, 100] {
+            fixture.restart_storage();
+            compare_required_log(&mut fixture);
+            fixture.storage.writer.set_last_required_op(OpNumber(15));
+            fixture.reset_log(fixture.log.len(), 2, reset_op).unwrap();
+            append_records(&mut fixture, 20);
+            fixture.save_checkpoint(reset_op + 20).unwrap();
+            append_records(&mut fixture, 40);
+            compare_required_log(&mut fixture);
+            assert_eq!(fixture.storage.writer.find_preserved_ops(), Some(to_op_range(1..=9)));
+            assert_eq!(read_from(&mut fixture.storage.reader, 10), ReadOutcome::Truncated);
+        }
+
+        fixture.storage.writer.discard_preserved_log().unwrap();
+        append_records(&mut fixture, 20);
+        assert_eq!(read_from(&mut fixture.storage.reader, 1), ReadOutcome::Truncated);
+        assert!(!fixture.disk.list_files().unwrap().contains(&"wal-0000000001".to_owned()));
+        fixture.restart_and_compare();
+        assert_eq!(fixture.storage.writer.find_preserved_ops(), None);
+        if result.is_ok() {
+            break;
+        }
+    }
+}

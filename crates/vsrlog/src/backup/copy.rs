@@ -234,6 +234,11 @@ impl Backup<'_> {
             self.repair_contents()?;
         }
         self.repository.check_member_logs(&self.source.options.trimmed_ops)?;
+        if let Some(ops) = log.read_preserved_ops().map_err(|e| self.source.convert_error(e))?
+            && let Some(identity) = self.source.read_metadata()?.identity
+        {
+            self.repository.check_member_logs(&[(identity.replica, Some(*ops.start() - 1))])?;
+        }
         self.summary.head = self.repository.catalog.find_head().unwrap_or_default();
         self.summary.copied_bytes = self.progress.get_copied_bytes();
         self.summary.gaps = self.repository.list_gaps();

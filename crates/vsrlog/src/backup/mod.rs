@@ -91,7 +91,8 @@ pub enum BackupError {
     SourceUnavailable { data_directory: PathBuf, reason: String },
     #[error(
         "the backup is stored, but lacks the log up to op {last_op}, which awaits an import and which replica \
-         {replica} may have; run `import-log` and repeat the backup, or add a backup of that replica"
+         {replica} may have; run `import-log` and repeat the backup, or add a backup of that replica if its log \
+         has no gap"
     )]
     RequiredLogMissing { replica: ReplicaId, last_op: OpNumber },
     #[error(

@@ -42,6 +42,7 @@ pub(super) enum Event {
     ReadCompleted(u64, ReadOutcome),
     LogSpace(vsrlog_core::storage::LogSpace),
     LogTrimmed(OpNumber),
+    LogPreserved(Option<std::ops::RangeInclusive<OpNumber>>),
     LogDamaged(std::ops::RangeInclusive<OpNumber>),
     Executor(ExecutorEvent),
     Checkpointer(CheckpointerEvent),
@@ -140,6 +141,7 @@ impl ProtocolHost {
     fn publish_status(&self) {
         let status = self.get_status();
         self.disk_load.record_status(&status);
+        self.disk_load.set_discardable_op(self.replica.find_discardable_op().unwrap_or_default());
         self.role_publisher.publish_status(&status);
         self.status.publish_status(status);
     }
@@ -170,6 +172,7 @@ impl ProtocolHost {
             Event::ReadCompleted(id, outcome) => self.replica.handle_read_completed(id, outcome),
             Event::LogSpace(space) => self.replica.handle_log_space(space),
             Event::LogTrimmed(op) => self.replica.handle_log_trimmed(op),
+            Event::LogPreserved(ops) => self.replica.handle_log_preserved(ops),
             Event::LogDamaged(ops) => self.replica.handle_log_damaged(ops),
             Event::Checkpointer(event) => self.replica.handle_checkpointer_event(event),
             Event::Chunk(event) => self.replica.handle_chunk_event(event),

@@ -42,9 +42,20 @@ pub(super) fn run_writer(
     let mut queue = VecDeque::new();
     let (mut space, mut is_sealed) = (LogSpace::default(), false);
     let mut trimmed_op = writer.get_trimmed_op();
+    let mut preserved_ops = writer.find_preserved_ops();
     let mut rate_meter = RateMeter::new(Instant::now());
     while !lifecycle.is_stopping() {
         writer.set_last_required_op(disk_load.get_last_required_op());
+        if preserved_ops.as_ref().is_some_and(|ops| *ops.end() == disk_load.get_discardable_op()) {
+            match writer.discard_preserved_log() {
+                Err(error) if !error.is_retryable() => return Err(error),
+                _ => {}
+            }
+        }
+        if preserved_ops != writer.find_preserved_ops() {
+            preserved_ops = writer.find_preserved_ops();
+            protocol.send_event(Event::LogPreserved(preserved_ops.clone()));
+        }
         if trimmed_op != writer.get_trimmed_op() {
             trimmed_op = writer.get_trimmed_op();
             protocol.send_event(Event::LogTrimmed(trimmed_op));

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use vsrlog::backup::{BackupError, BackupOptions, create_backup};
 use vsrlog::testing::TestCluster;
 use vsrlog::{
     ApplyContext, CallError, Checkpoint, CheckpointError, ClientError, OpNumber, ReplicaId,
-    Snapshot, StateMachine, WaitReason,
+    Snapshot, StateMachine,
 };
 
 use crate::fixture::{RequestCounter, wait_until};
@@ -41,10 +42,14 @@ impl StateMachine for LogImporter {
     fn get_last_required_op(&self) -> OpNumber {
         OpNumber(self.last_required_op.load(Ordering::SeqCst))
     }
+
+    fn read_last_required_op(_: &Checkpoint) -> Result<OpNumber, CheckpointError> {
+        Ok(OpNumber(u64::MAX))
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn lagging_replica_serves_the_only_required_log_before_its_state_transfer() {
+async fn lagging_replica_commits_and_serves_the_only_required_log_after_its_state_transfer() {
     let (mut cluster, lagging) =
         (TestCluster::create(3, RequestCounter::default).unwrap(), ReplicaId(2));
     cluster.get_config_mut().storage.log_retention_mib = 0;
@@ -63,26 +68,39 @@ async fn lagging_replica_serves_the_only_required_log_before_its_state_transfer(
         counter: RequestCounter::default(),
         last_required_op: Arc::clone(&last_required_op),
     };
-    let replicas = [0, 1, 2].map(ReplicaId).map(|id| {
-        vsrlog::Replica::start(cluster.get_config(), id, Default::default(), create_importer(id))
-            .unwrap()
-    });
+    let config = cluster.get_config();
+    let start_replica =
+        |id| vsrlog::Replica::start(config, id, Default::default(), create_importer(id)).unwrap();
+    let mut replicas = Vec::from([0, 1, 2].map(ReplicaId).map(start_replica));
     let client = cluster.connect_operator().await.unwrap();
-    client.submit("new").await.unwrap();
-    wait_until("the replica needs a state transfer", || {
-        let status = replicas[2].get_status();
-        status.transfer_count > 0
-            || matches!(status.wait_reason, Some(WaitReason::LogImport { .. }))
-    })
-    .await;
-    assert_eq!(replicas[2].get_status().transfer_count, 0);
-    let record = client.subscribe(first_op).with_replica(lagging).next_record().await.unwrap();
-    assert_eq!(record.body, "a");
-    let result = client.subscribe(missed_op).with_replica(lagging).next_record().await;
-    assert!(matches!(result, Err(ClientError::Call(CallError::Trimmed { .. }))), "{result:?}");
+    // Each restart needs both other replicas.
+    for id in [0, 1, 2, 0].map(ReplicaId) {
+        let op = client.submit(vec![0; 256 << 10]).await.unwrap().op;
+        client.request_checkpoint().await.unwrap();
+        wait_until("all replicas have recovered", || {
+            let mut statuses = replicas.iter().map(|it| it.get_status());
+            statuses.all(|it| it.applied_op >= op && it.standing == vsrlog::Standing::Verified)
+        })
+        .await;
+        let record = client.subscribe(first_op).with_replica(lagging).next_record().await.unwrap();
+        assert_eq!(record.body, "a");
+        let result = client.subscribe(missed_op).with_replica(lagging).next_record().await;
+        assert!(matches!(result, Err(ClientError::Call(CallError::Trimmed { .. }))), "{result:?}");
+        drop(replicas.remove(id.to_index()));
+        replicas.insert(id.to_index(), start_replica(id));
+    }
+
+    let (directory, backup) = (cluster.get_data_directory(lagging), tempfile::tempdir().unwrap());
+    let options = BackupOptions::default().with_state_machine::<LogImporter>();
+    let result = create_backup(config, directory, backup.path(), &options);
+    assert!(matches!(result, Err(BackupError::RequiredLogMissing { .. })), "{result:?}");
 
     last_required_op.store(0, Ordering::SeqCst);
-    let op = client.submit("import").await.unwrap().op;
+    client.submit("import").await.unwrap();
     client.request_checkpoint().await.unwrap();
-    wait_until("the replica has caught up", || replicas[2].get_status().applied_op >= op).await;
+    wait_until("the preserved log is freed", || {
+        replicas[2].get_status().trimmed_op >= missed_op
+            && !directory.join("preserved-log").exists()
+    })
+    .await;
 }

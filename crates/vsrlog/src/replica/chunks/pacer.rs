@@ -33,6 +33,8 @@ pub(in crate::replica) struct DiskLoad {
     is_scan_awaited: AtomicBool,
     synced_commit: AtomicU64,
     last_required_op: AtomicU64,
+    /// The last op of a preserved log that may be discarded, or 0.
+    discardable_op: AtomicU64,
     disk_status: Mutex<Option<DiskStatus>>,
 }
 
@@ -44,6 +46,14 @@ impl DiskLoad {
 
     pub(in crate::replica) fn get_last_required_op(&self) -> OpNumber {
         OpNumber(self.last_required_op.load(Ordering::Relaxed))
+    }
+
+    pub(in crate::replica) fn get_discardable_op(&self) -> OpNumber {
+        OpNumber(self.discardable_op.load(Ordering::Relaxed))
+    }
+
+    pub(in crate::replica) fn set_discardable_op(&self, op: OpNumber) {
+        self.discardable_op.store(op.0, Ordering::Relaxed);
     }
 
     pub(in crate::replica) fn set_last_required_op(&self, op: OpNumber) {
