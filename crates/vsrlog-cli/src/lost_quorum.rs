@@ -32,7 +32,8 @@ pub struct Arguments {
     /// be lost.
     #[arg(long, value_name = "OP")]
     accept_loss_after_op: Option<u64>,
-    /// Omit the segments of the history that neither a directory nor the archive has intact.
+    /// Omit the segments of the history that neither a directory nor the archive has intact, and the ops that await
+    /// an import and cannot be kept.
     #[arg(long)]
     allow_history_loss: bool,
     /// How long to wait for answers from the old cluster.

@@ -138,3 +138,20 @@ fn backup_functions_keep_the_log_without_a_state_machine_and_restore_refuses_its
     expect_error(&mut restore, "awaits an import, and is damaged");
     expect_success(restore.arg("--allow-history-loss"));
 }
+
+#[test]
+fn force_new_cluster_refuses_a_damaged_log_before_the_import() {
+    let (cluster, expected) = open_history_fixture("whole");
+    let op = get_op(&expected[ROUND_SIZE]);
+    damage_entry(&cluster, op);
+    let build_command = || {
+        let mut command = cluster.build_command("force-new-cluster");
+        command.arg("--data-directory").arg(&cluster.config.replicas[0].data_directory);
+        command
+    };
+    let directory = cluster.get_directory().join("refused");
+    expect_error(build_command().arg(&directory), "op 1 awaits an import");
+    assert!(!directory.exists());
+
+    TestCluster::create_with(1, build_command().arg("--allow-history-loss"));
+}

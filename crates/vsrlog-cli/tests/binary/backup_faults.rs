@@ -436,18 +436,29 @@ fn archive_without_the_old_objects_does_not_get_the_only_copy_of_a_restored_hist
     expect_success(&mut cluster.build_backup_command(0, &backup));
     drop(processes);
 
-    // An unmount, and then a mount, each hide what the directory had.
-    let clear_archive = || {
-        fs::remove_dir_all(&archive).unwrap();
+    let volume = directory.path().join("volume");
+    for is_archive_lost in [false, true] {
+        fs::rename(&archive, &volume).unwrap();
         fs::create_dir(&archive).unwrap();
-    };
-    clear_archive();
-    let restored =
-        TestCluster::create_with(1, &mut build_url_command("restore", backup.to_str().unwrap()));
-    clear_archive();
-    let _processes = restored.start_replicas();
-    restored.check_records(&expected);
-    restored.wait_until_archived();
+        let mut restore = build_url_command("restore", backup.to_str().unwrap());
+        let restored = TestCluster::create_with(1, &mut restore);
+        let _processes = restored.start_replicas();
+        wait_until("the status names the marker", || {
+            assert_eq!(archive.read_dir().unwrap().count(), 0);
+            restored.run_client("status").contains("not the cluster's archive").then_some(())
+        });
+        restored.check_records(&expected);
+
+        if is_archive_lost {
+            let prefix = archive.join(restored.config.cluster_id.to_string());
+            fs::create_dir(&prefix).unwrap();
+            fs::write(prefix.join("marker"), "").unwrap();
+        } else {
+            fs::rename(&volume, &archive).unwrap();
+        }
+        restored.wait_until_archived();
+        restored.check_records(&expected);
+    }
 }
 
 #[test]

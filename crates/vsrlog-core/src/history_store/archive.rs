@@ -52,6 +52,12 @@ pub trait Archive: Send + Sync {
     /// Creates or replaces the object of segment `id`, atomically and durably.
     fn put_segment(&self, id: SegmentId, object: Bytes) -> Result<(), ArchiveError>;
 
+    /// Durably stores the intact blocks of `object`, which lacks others. It must keep every intact block that the
+    /// store has. The default suits only a store with exact reads and without concurrent uploads.
+    fn put_incomplete_segment(&self, id: SegmentId, object: Bytes) -> Result<(), ArchiveError> {
+        self.put_segment(id, object)
+    }
+
     /// Makes the existing object of segment `id` durable. A readable object need not be, because its upload may
     /// be unfinished or have failed.
     fn sync_segment(&self, id: SegmentId) -> Result<(), ArchiveError>;

@@ -360,7 +360,10 @@ impl HistoryWorker {
             return Err(StepOutcome::Missing(missing.iter().map(Piece::to_chunk_id).collect()));
         }
         if missing != damaged {
-            self.get_archive().put_segment(id, object.into())?;
+            match missing.is_empty() {
+                true => self.get_archive().put_segment(id, object.into())?,
+                false => self.get_archive().put_incomplete_segment(id, object.into())?,
+            }
             let invalid = whole.find_invalid_parts(&self.read_object(step, id, &whole)?);
             if !invalid.is_empty() && invalid != missing {
                 let location = self.get_archive().get_location();

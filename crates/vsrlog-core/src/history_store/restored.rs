@@ -8,14 +8,17 @@ use crate::checkpoint::CheckpointError;
 impl TieredStore {
     /// Records that the disk has the segments of `history` from `first_local_number` on, and that the
     /// store's archive, if it has one, has returned all of them. Otherwise the replica would count them
-    /// as missing until it has read the whole history again.
+    /// as missing until it has read the whole history again. The caller must write the marker of that archive.
     pub fn record_restore(
         &self,
         history: &History,
         first_local_number: u64,
     ) -> Result<(), CheckpointError> {
         let (root, end) = (&history.root, history.root.get_end());
-        let Some(last_segment) = root.last_segment else { return Ok(()) };
+        self.lock_state().holdings.archive.is_marked = self.archive.is_some();
+        let Some(last_segment) = root.last_segment else {
+            return if self.archive.is_some() { self.save_holdings() } else { Ok(()) };
+        };
         let start = history.find_position(root.deleted_stamp, 0)?;
         let first_local = history.find_segment(first_local_number.max(start.number))?;
         let local_start = first_local.map_or(end, |entry| entry.range.start);

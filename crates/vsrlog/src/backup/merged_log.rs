@@ -114,6 +114,19 @@ impl MergedLog {
         self.extents.first().map_or(self.head.op, |(ops, _)| *ops.start() - 1)
     }
 
+    /// Returns the first op before this chain that a source has not trimmed, intact or not, and that source's path.
+    pub(super) fn find_first_omitted_op<'a>(
+        &self,
+        sources: &[SourceLog<'a>],
+    ) -> Option<(OpNumber, &'a Path)> {
+        let find_op = |source: &SourceLog<'a>| {
+            let state = source.entries.get_stored_state();
+            let op = state.trimmed_op + 1;
+            (op <= state.head.op.min(self.get_trimmed_op())).then_some((op, source.path))
+        };
+        sources.iter().filter_map(find_op).min()
+    }
+
     /// Reads the chain after `trimmed_op` from the `sources` in which it was found.
     pub(super) fn read_entries(
         &self,

@@ -100,6 +100,12 @@ pub enum BackupError {
          --repair`, or pass --allow-history-loss to restore without the log up to that op"
     )]
     RequiredLogDamaged { last_op: OpNumber },
+    #[error(
+        "op {op} awaits an import, and the new cluster would lack it, because the log in {} is damaged or does not \
+         reach the selected log; add further data directories, or pass --allow-history-loss",
+        data_directory.display()
+    )]
+    RequiredOpOmitted { data_directory: PathBuf, op: OpNumber },
     #[error("op {0} does not continue the log before it")]
     BrokenChain(OpNumber),
     #[error(

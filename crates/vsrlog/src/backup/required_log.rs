@@ -16,7 +16,7 @@ pub(super) type RequiredOpReader = fn(&Checkpoint) -> Result<OpNumber, Checkpoin
 
 /// The [`RequiredOpReader`] of a caller that names no state machine. A single value and a plain log hold their whole
 /// state. Any other checkpoint may be that of a ledger before its import.
-fn assume_required_op(checkpoint: &Checkpoint) -> Result<OpNumber, CheckpointError> {
+pub(super) fn assume_required_op(checkpoint: &Checkpoint) -> Result<OpNumber, CheckpointError> {
     if checkpoint.iter_chunks(0..=u128::MAX).next().is_none() {
         return Ok(OpNumber(0));
     }

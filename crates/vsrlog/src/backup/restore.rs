@@ -212,13 +212,11 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<Log> {
             config.protocol = previous.protocol.clone();
             config.storage = previous.storage.clone();
             config.network = previous.network.clone();
-            config.archive = previous.archive.clone();
-            let mut archive = SegmentObjects::open_archive(config)?;
-            archive.as_ref().map(|archive| archive.storage.create_directory()).transpose()?;
-            if self.inherits_archive && may_be_unmounted(previous)? {
-                archive = None;
-            }
-            let result = self.write_directories(config, roles, archive.as_ref());
+            let archive = configure_archive(config, previous, self.inherits_archive)?;
+            let result = self.write_directories(config, roles, archive.as_ref()).and_then(|head| {
+                archive.iter().try_for_each(|archive| archive.write_marker())?;
+                Ok(head)
+            });
             if let (Err(_), Some(archive)) = (&result, archive) {
                 // The error that caused the removal is the one to report.
                 let _ = archive.delete_before::<BackupError>(u64::MAX, &|| Ok(()));
@@ -282,12 +280,34 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<Log> {
     }
 }
 
-/// Returns whether the archive of `config` is a directory without any object of that cluster. It may be an empty
-/// mount point, so it must not get the only copy of a segment.
-fn may_be_unmounted(config: &Config) -> Result<bool, BackupError> {
-    let Some(archive) = SegmentObjects::open_archive(config)? else { return Ok(false) };
-    Ok(matches!(archive.storage.get_location(), Location::Directory(_))
-        && archive.storage.list_children(&config.cluster_id.to_string())?.is_empty())
+/// Gives `config` the archive of `previous`. Returns it, unless it is an inherited directory that may be unmounted.
+/// `config` then names the clusters whose objects the replicas must find there before they use it.
+fn configure_archive(
+    config: &mut Config,
+    previous: &Config,
+    inherits_archive: bool,
+) -> Result<Option<Arc<SegmentObjects>>, BackupError> {
+    let Some(mut settings) = previous.archive.clone() else { return Ok(None) };
+    if inherits_archive && matches!(settings.parse_location(), Ok(Location::Directory(_))) {
+        settings.add_previous_cluster(previous.cluster_id);
+    } else {
+        settings.previous_cluster_ids.clear();
+    }
+    config.archive = Some(settings.clone());
+    let archive = SegmentObjects::open_archive(config)?.expect("config.archive is set");
+    archive.storage.create_directory()?;
+    if archive.may_be_unmounted()? {
+        tracing::warn!(
+            "the archive {} has no object of the old cluster, so it counts as down; mount it, or create the \
+             empty file {} in it if the archive is lost",
+            settings.url,
+            archive.get_marker_name()
+        );
+        return Ok(None);
+    }
+    settings.previous_cluster_ids.clear();
+    config.archive = Some(settings);
+    Ok(Some(archive))
 }
 
 /// The data directories of the new cluster.

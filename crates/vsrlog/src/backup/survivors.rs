@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use vsrlog_core::entry::LogHead;
+use vsrlog_core::op_gaps::OpGaps;
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::state_machine::StateMachine;
 use vsrlog_core::types::ReplicaId;
@@ -18,7 +19,7 @@ use vsrlog_storage::StorageError;
 
 use super::layout::{Layout, find_location};
 use super::merged_log::{MergedLog, SourceLog};
-use super::required_log::{RequiredOpReader, is_log_required};
+use super::required_log::{RequiredOpReader, assume_required_op, is_log_required};
 use super::restore::State;
 use super::sources::read_directories;
 use super::{BackupError, check_cluster, create_storage_error};
@@ -127,7 +128,8 @@ impl Survivors {
         Self { required_op_reader: Some(S::read_last_required_op), ..self }
     }
 
-    /// Lets a new cluster omit the segments of the history that have no intact copy.
+    /// Lets a new cluster omit the segments of the history that have no intact copy, and required ops that it
+    /// cannot keep.
     pub fn with_history_loss_allowed(self) -> Self {
         Self { allows_history_loss: true, ..self }
     }
@@ -190,6 +192,14 @@ impl Survivors {
         let mut result = Err(BackupError::NoUsableSurvivor);
         // An earlier checkpoint may name deleted segments, but does not need the latest ones.
         for &checkpoint in self.log.checkpoints.iter().rev() {
+            let reader = self.required_op_reader.unwrap_or(assume_required_op);
+            if let Some((op, path)) = self.log.find_first_omitted_op(&sources)
+                && !self.allows_history_loss
+                && is_log_required(reader, chunks.clone(), &checkpoint, op - 1)?
+            {
+                let op = OpGaps::load_from(chunks, &checkpoint)?.to_original_op(op);
+                return Err(BackupError::RequiredOpOmitted { data_directory: path.to_owned(), op });
+            }
             let mut create_cluster = |trimmed_op| {
                 let log = self.log.read_entries(&mut sources, trimmed_op);
                 let state = State {

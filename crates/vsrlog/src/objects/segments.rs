@@ -8,9 +8,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use vsrlog_core::checkpoint::block::{BLOCK_SIZE, decode_block};
 use vsrlog_core::history_store::{Archive, ArchiveError, SegmentId};
 
-use super::{ObjectError, ObjectStorage};
+use super::{Location, ObjectError, ObjectStorage};
 use crate::{Config, ConfigError};
 
 /// The number of digits of a segment's number that each level of a name has.
@@ -22,11 +23,17 @@ const MARKER_NAME: &str = "marker";
 pub(crate) struct SegmentObjects {
     pub(crate) storage: Arc<ObjectStorage>,
     prefix: String,
+    /// The prefixes of `archive.previous_cluster_ids`.
+    previous_prefixes: Vec<String>,
 }
 
 impl SegmentObjects {
     pub(crate) fn new(storage: &Arc<ObjectStorage>, prefix: impl ToString) -> Self {
-        Self { storage: Arc::clone(storage), prefix: prefix.to_string() }
+        Self {
+            storage: Arc::clone(storage),
+            prefix: prefix.to_string(),
+            previous_prefixes: Vec::new(),
+        }
     }
 
     /// Returns the archive of the cluster `config`, without accessing it. Its prefix is the cluster's id,
@@ -36,10 +43,26 @@ impl SegmentObjects {
         let location = archive.parse_location().map_err(ConfigError::InvalidValue)?;
         let storage = ObjectStorage::open(&location)
             .map_err(|error| ConfigError::InvalidValue(format!("archive.url: {error}")))?;
-        Ok(Some(Arc::new(Self::new(&Arc::new(storage), config.cluster_id))))
+        let objects = Self::new(&Arc::new(storage), config.cluster_id);
+        Ok(Some(Arc::new(Self { previous_prefixes: archive.list_previous_prefixes(), ..objects })))
     }
 
-    fn get_marker_name(&self) -> String {
+    /// Returns whether there are previous clusters, and the store has no object of any. It may then be an empty
+    /// mount point, so it must not get the only copy of a segment.
+    pub(crate) fn may_be_unmounted(&self) -> Result<bool, ObjectError> {
+        for prefix in &self.previous_prefixes {
+            if !self.storage.list_children(prefix)?.is_empty() {
+                return Ok(false);
+            }
+        }
+        Ok(!self.previous_prefixes.is_empty())
+    }
+
+    pub(crate) fn write_marker(&self) -> Result<(), ObjectError> {
+        self.storage.write_object(&self.get_marker_name(), Bytes::new())
+    }
+
+    pub(crate) fn get_marker_name(&self) -> String {
         format!("{}/{MARKER_NAME}", self.prefix)
     }
 
@@ -112,6 +135,14 @@ impl SegmentObjects {
     }
 }
 
+/// Returns the byte range of each block of `object` that belongs to segment `id`.
+fn list_intact_ranges(id: SegmentId, object: &[u8]) -> Vec<Range<usize>> {
+    (object.as_chunks().0.iter().enumerate())
+        .filter(|&(index, block)| decode_block(id.to_chunk_id(), index, block).is_some())
+        .map(|(index, _)| index * BLOCK_SIZE..(index + 1) * BLOCK_SIZE)
+        .collect()
+}
+
 impl From<ObjectError> for ArchiveError {
     fn from(error: ObjectError) -> Self {
         Self { message: error.to_string(), is_media_error: error.is_media_error() }
@@ -141,15 +172,38 @@ impl Archive for SegmentObjects {
         let Err(error) = self.check_marker() else {
             return Ok(self.storage.sync_object(&self.get_marker_name())?);
         };
-        if !may_be_empty && self.storage.list_children(&self.prefix)?.is_empty() {
+        if (!may_be_empty || self.may_be_unmounted()?)
+            && self.storage.list_children(&self.prefix)?.is_empty()
+        {
             return Err(error);
         }
-        Ok(self.storage.write_object(&self.get_marker_name(), Bytes::new())?)
+        Ok(self.write_marker()?)
     }
 
     fn put_segment(&self, id: SegmentId, object: Bytes) -> Result<(), ArchiveError> {
         self.check_marker()?;
         Ok(self.storage.write_object(&self.get_name(id), object)?)
+    }
+
+    fn put_incomplete_segment(&self, id: SegmentId, object: Bytes) -> Result<(), ArchiveError> {
+        self.check_marker()?;
+        let name = self.get_name(id);
+        if matches!(self.storage.get_location(), Location::Directory(_)) {
+            let ranges = list_intact_ranges(id, &object);
+            return Ok(self.storage.write_file_ranges(&name, object, ranges)?);
+        }
+        let (stored, version) = self.storage.read_versioned(&name)?.unzip();
+        let (stored, mut merged) = (stored.unwrap_or_default(), Vec::from(object));
+        for range in list_intact_ranges(id, &stored[..stored.len().min(merged.len())]) {
+            merged[range.clone()].copy_from_slice(&stored[range]);
+        }
+        if !self.storage.write_if_unchanged(&name, merged.into(), version)? {
+            return Err(self
+                .storage
+                .create_error("write", &name, "it changed after it was read")
+                .into());
+        }
+        Ok(())
     }
 
     fn sync_segment(&self, id: SegmentId) -> Result<(), ArchiveError> {

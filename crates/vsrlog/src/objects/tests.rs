@@ -1,5 +1,6 @@
 //! The contract of [`ObjectStorage`] on a directory. The tests of `vsrlog-cli` cover S3.
 
+use vsrlog_core::checkpoint::block::BLOCK_SIZE;
 use vsrlog_core::history_store::{Archive, SegmentId};
 
 use super::*;
@@ -131,4 +132,31 @@ fn writer_fails_once_its_directory_is_replaced() {
     let error = storage.write_object("second", Bytes::new()).unwrap_err().to_string();
     assert!(error.contains("unmounted or replaced"), "{error}");
     assert!(storage.read_object("first").is_err() && !path.join("second").exists());
+}
+
+#[test]
+fn incomplete_upload_keeps_the_intact_blocks_of_the_stored_object() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut bucket = open_directory(directory.path());
+    bucket.location = Location::Bucket("memory://bucket".parse().unwrap());
+    bucket.backend = Backend::Bucket(Arc::new(object_store::memory::InMemory::new()));
+    let content = vec![7; 3 * BLOCK_SIZE];
+    let id = SegmentId { size: content.len() as _, ..SegmentId::default() };
+    let object = id.encode_object(&content);
+    let erase_block = |index: usize| {
+        let mut object = object.clone();
+        object[index * BLOCK_SIZE..][..BLOCK_SIZE].fill(0);
+        Bytes::from(object)
+    };
+    for storage in [open_directory(directory.path()), bucket].map(Arc::new) {
+        let segments = SegmentObjects::new(&storage, "history");
+        let read_object = || storage.read_object(&segments.get_name(id)).unwrap().unwrap();
+        segments.create_marker(true).unwrap();
+        segments.put_incomplete_segment(id, erase_block(3)).unwrap();
+        assert!(read_object() == erase_block(3));
+        for index in [0, 1] {
+            segments.put_incomplete_segment(id, erase_block(index)).unwrap();
+            assert!(read_object() == object, "the upload without block {index} removed a block");
+        }
+    }
 }
