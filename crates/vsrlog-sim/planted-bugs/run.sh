@@ -55,10 +55,27 @@ find_failure() {
     awk '/^seed [0-9]+ failed: / && !count++ { sub(/^seed /, ""); sub(/ failed:/, ""); print }' <<<"$output"
 }
 
+# Succeeds if the test $1 of tests/hazards has the result $2.
+has_test_result() {
+    local output
+    output=$(cargo test --release -p vsrlog-sim --test hazards -- --exact "$1" 2>&1) || true
+    [[ $output == *"test $1 ... $2"* ]] || { echo "$output" >&2; return 1; }
+}
+
 failure_count=0
-needed_seed_count=0
+needed_seed_count=1
 printf '%-48s %8s  %s\n' "planted bug" seeds violation
 for patch in "${patches[@]}"; do
+    test_name=$(sed -n 's/^Test: //p' "$patch")
+    if [[ -n $test_name ]]; then
+        has_test_result "$test_name" ok
+        git apply "$patch"
+        result=test
+        has_test_result "$test_name" FAILED || { result=SURVIVED; failure_count=$((failure_count + 1)); }
+        git apply --reverse "$patch"
+        printf '%-48s %8s  %s\n' "$(basename "$patch" .patch)" "$result" "$test_name"
+        continue
+    fi
     git apply "$patch"
     build_simulator
     read -r seed violation <<<"$(find_failure "$max_seeds")"
