@@ -108,6 +108,11 @@ pub enum ChangeRefusal {
          remaining voters have: import them first, for a ledger with `import-log`"
     )]
     LogNotImported { replica: ReplicaId },
+    #[error(
+        "rollbacks could undo this rollback tolerance unless more members store it: start and connect the \
+         replicas {:?}, or remove and erase them", replicas.iter().map(|replica| replica.0).collect::<Vec<_>>()
+    )]
+    ToleranceNeedsMembers { replicas: Vec<ReplicaId> },
 }
 
 /// The result of an accepted [`OperatorCommand`].

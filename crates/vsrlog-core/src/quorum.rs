@@ -529,16 +529,6 @@ impl Membership {
         self.get_total_weight() - self.get_view_change_quorum() + 1
     }
 
-    /// Returns the weight that must sync a change of the rollback tolerance from `previous` to `tolerance`. The
-    /// other voters and `tolerance` rolled-back ones are then no view-change quorum under `previous`.
-    pub fn get_tolerance_change_quorum(&self, previous: usize, tolerance: usize) -> usize {
-        if tolerance <= previous {
-            return 0;
-        }
-        let total_weight = self.get_total_weight();
-        total_weight.min(total_weight - self.get_vote_quorum(tolerance, previous) + tolerance + 1)
-    }
-
     /// Returns the highest value that a weight of R reaches. Each replica has at most one value.
     pub fn find_replicated_value<T: Ord + Copy + Default>(
         &self,

@@ -8,14 +8,19 @@ use super::Replica;
 use crate::config::DEFAULT_ROLLBACK_TOLERANCE;
 use crate::operator::{ChangeRefusal, OperatorReply, OperatorResult};
 use crate::quorum::{MemberRole, Membership, MembershipRecord};
-use crate::types::Epoch;
+use crate::types::{Epoch, ReplicaSet};
 
 impl Replica {
     pub(super) fn get_rollback_tolerance(&self) -> usize {
+        self.combine_rollback_tolerances(usize::max)
+    }
+
+    /// Returns the stored value, or else the known configured values, reduced with `combine`.
+    fn combine_rollback_tolerances(&self, combine: fn(usize, usize) -> usize) -> usize {
         let configured =
             self.peers.iter_heard().map(|(_, it)| it.configured_rollback_tolerance.into());
-        let find_highest = || configured.fold(self.config.rollback_tolerance, usize::max);
-        self.membership.find_rollback_tolerance().map_or_else(find_highest, usize::from)
+        let combine_all = || configured.fold(self.config.rollback_tolerance, combine);
+        self.membership.find_rollback_tolerance().map_or_else(combine_all, usize::from)
     }
 
     pub(super) fn request_rollback_tolerance(
@@ -25,16 +30,6 @@ impl Replica {
     ) -> OperatorResult {
         self.check_can_change(epoch)?;
         let next = self.create_membership_with_tolerance(tolerance)?;
-        let previous = self
-            .membership
-            .find_rollback_tolerance()
-            .map_or(DEFAULT_ROLLBACK_TOLERANCE, usize::from);
-        let required_count = next.get_tolerance_change_quorum(previous, tolerance.into());
-        let live_count = next.compute_weight(self.select_verified(|it| !it.is_disk_stalled).iter());
-        if live_count < required_count {
-            let voters = next.get_voters().iter().collect();
-            return Err(ChangeRefusal::NoLiveQuorum { voters, live_count, required_count }.into());
-        }
         self.queue_membership(next);
         Ok(OperatorReply::ChangeMembership)
     }
@@ -56,6 +51,37 @@ impl Replica {
     fn create_membership_with_tolerance(&self, tolerance: u8) -> Result<Membership, ChangeRefusal> {
         let members = self.membership.get_members().to_vec();
         let next = self.check_change(members, self.membership.get_version(), false)?;
-        Ok(MembershipRecord { rollback_tolerance: Some(tolerance), ..next.into() }.try_into()?)
+        let next: Membership =
+            MembershipRecord { rollback_tolerance: Some(tolerance), ..next.into() }.try_into()?;
+        let writable = self.select_verified(|it| it.is_log_synced && !it.is_disk_stalled);
+        next.check_tolerance_copies(self.combine_rollback_tolerances(usize::min), writable)?;
+        Ok(next)
+    }
+}
+
+impl Membership {
+    /// Fails if the rollbacks that this membership tolerates can undo its tolerance although `holders` have
+    /// synced it. That happens if the rolled-back replicas and those outside `holders` are a view-change quorum
+    /// of any earlier epoch, under `previous_tolerance` or the default.
+    pub fn check_tolerance_copies(
+        &self,
+        previous_tolerance: usize,
+        holders: ReplicaSet,
+    ) -> Result<(), ChangeRefusal> {
+        // A higher previous value may never have had enough copies.
+        let previous_tolerance = previous_tolerance.min(DEFAULT_ROLLBACK_TOLERANCE);
+        let tolerance = self.find_rollback_tolerance().map_or(0, usize::from);
+        let replicas: Vec<_> = self.iter_replicas().filter(|&id| !holders.contains(id)).collect();
+        // The voters of all earlier epochs are known only if there is one such epoch. Otherwise any member
+        // may have been a voter.
+        let has_quorum = self.get_epoch() == Epoch(1)
+            && self.compute_weight(holders.iter())
+                + self.get_vote_quorum(tolerance, previous_tolerance)
+                > self.get_total_weight() + tolerance;
+        if tolerance <= previous_tolerance || replicas.is_empty() || has_quorum {
+            Ok(())
+        } else {
+            Err(ChangeRefusal::ToleranceNeedsMembers { replicas })
+        }
     }
 }

@@ -582,3 +582,26 @@ fn second_voter_in_one_of_three_zones_keeps_the_tolerance_of_a_zone_loss() {
 
     assert!(try_commit_request(&mut cluster, client), "the loss of one zone stops commits");
 }
+
+#[test]
+fn configured_rollback_tolerance_is_stored_only_if_that_many_rollbacks_cannot_undo_it() {
+    let protocol =
+        ProtocolConfig { rollback_tolerance: 2, demotion_timeout_ms: 0, ..Default::default() };
+    let options = ClusterOptions { zones: vec![0, 1, 2, 3, 4], protocol, ..Default::default() };
+    let mut cluster = Cluster::new(options);
+    // D and E vote for the first view, but are never verified.
+    let probes = cluster
+        .drop_packets(match_packets!(Payload::RecoveryResponse(_) | Payload::StartView(..), |p| {
+            p.destination == D || p.destination == E
+        }));
+    let entries = cluster.drop_entries_to(&[D, E]);
+    cluster.wait_until(|cluster| cluster.find_primary().is_some());
+    cluster.isolate_replicas(&[D, E]);
+    cluster.run_for_timeouts(20);
+    assert!(cluster.get_status(cluster.find_primary().unwrap()).is_serving);
+    assert_eq!(cluster.get_membership().find_rollback_tolerance(), None);
+
+    [probes, entries].into_iter().for_each(|rule| cluster.remove_rule(rule));
+    cluster.heal_links();
+    cluster.wait_until(|cluster| cluster.get_membership().find_rollback_tolerance() == Some(2));
+}

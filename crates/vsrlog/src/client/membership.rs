@@ -125,13 +125,15 @@ impl Client {
 
     /// Stores the number of disks that may be silently rolled back at the same time, which replaces
     /// [`ProtocolConfig::rollback_tolerance`](crate::ProtocolConfig) on every replica. A higher value needs so many
-    /// voters that `tolerance` rollbacks cannot undo it.
+    /// members that `tolerance` rollbacks cannot undo it.
     pub async fn set_rollback_tolerance(&self, tolerance: u8) -> Result<Membership, ClientError> {
         let deadline = Instant::now() + self.timeout;
-        // An equal value may be from a call that ended before enough voters had synced it.
-        let previous = (self.get_membership().await?.find_rollback_tolerance())
-            .filter(|&it| it != tolerance)
-            .map_or(crate::ProtocolConfig::default().rollback_tolerance, usize::from);
+        let previous = match self.get_membership().await?.find_rollback_tolerance() {
+            None => crate::ProtocolConfig::default().rollback_tolerance,
+            // An equal value may be from a change that too few members have synced.
+            Some(stored) if stored == tolerance => tolerance.saturating_sub(1).into(),
+            Some(stored) => stored.into(),
+        };
         let membership = self
             .repeat_command(|membership| {
                 let command = OperatorCommand::SetRollbackTolerance {
@@ -141,24 +143,24 @@ impl Client {
                 Ok((membership.find_rollback_tolerance() != Some(tolerance)).then_some(command))
             })
             .await?;
-        let required_count = membership.get_tolerance_change_quorum(previous, tolerance.into());
-        self.wait_until_epoch_synced(&membership, required_count, deadline).await?;
+        self.wait_until_tolerance_synced(&membership, previous, deadline).await?;
         Ok(membership)
     }
 
-    /// Waits until voters with a weight of `required_count` have synced an entry of the epoch of `membership`.
-    async fn wait_until_epoch_synced(
+    /// Waits until enough members have synced an entry of the epoch of `membership`.
+    async fn wait_until_tolerance_synced(
         &self,
         membership: &Membership,
-        required_count: usize,
+        previous_tolerance: usize,
         deadline: Instant,
     ) -> Result<(), ClientError> {
         let client = self.with_timeout(STATUS_TIMEOUT);
         // The first head in that epoch that each voter has reported.
         let (mut epoch_ops, mut synced) = (BTreeMap::new(), ReplicaSet::default());
         loop {
-            for id in ReplicaSet(membership.get_electorate().0 & !synced.0).iter() {
-                if membership.compute_weight(synced.iter()) < required_count
+            for id in membership.iter_replicas() {
+                if !synced.contains(id)
+                    && membership.check_tolerance_copies(previous_tolerance, synced).is_err()
                     && let Ok(status) = client.get_status(id).await
                     && status.head.epoch >= membership.get_epoch()
                     && status.synced_op >= *epoch_ops.entry(id).or_insert(status.head.op)
@@ -166,12 +168,10 @@ impl Client {
                     synced.insert(id);
                 }
             }
-            let live_count = membership.compute_weight(synced.iter());
-            if live_count >= required_count {
+            let Err(refusal) = membership.check_tolerance_copies(previous_tolerance, synced) else {
                 return Ok(());
-            } else if Instant::now() >= deadline {
-                let voters = membership.get_voters().iter().collect();
-                let refusal = ChangeRefusal::NoLiveQuorum { voters, live_count, required_count };
+            };
+            if Instant::now() >= deadline {
                 return Err(ClientError::Operator(refusal.into()).into_unknown_outcome());
             }
             self.sleep_for(RETRY_INTERVAL).await;
@@ -295,6 +295,7 @@ fn is_temporary(error: &ClientError) -> bool {
                             | HistoryNotCopied { .. }
                             | ChangeRefusal::VotersLackHistory { .. }
                             | ChangeRefusal::NoLinkedSuccessor
+                            | ChangeRefusal::ToleranceNeedsMembers { .. }
                             | ChangeRefusal::LogNotImported { .. }
                     )
             )

@@ -302,15 +302,37 @@ async fn rollback_tolerance_of_one_configuration_file_binds_all_replicas_until_i
     cluster.connect_client().await.unwrap().submit("five suffice").await.unwrap();
 }
 
-/// Two stopped voters of five, and two that return to earlier snapshots, are a quorum under a tolerance of 1.
-#[tokio::test(flavor = "multi_thread")]
-async fn rollback_tolerance_is_raised_only_if_that_many_rollbacks_cannot_undo_it() {
+/// Starts five voters, and stops two backups, whose ids it returns.
+fn start_five_and_stop_two() -> (TestCluster<RequestCounter>, [ReplicaId; 2]) {
     let mut cluster = TestCluster::create(5, RequestCounter::default).unwrap();
     cluster.get_config_mut().protocol.demotion_timeout_ms = 0;
     cluster.start_stopped_replicas().unwrap();
     let primary = cluster.wait_until_ready().unwrap();
     let stopped = [1, 2].map(|offset| ReplicaId((primary.0 + offset) % 5));
     stopped.into_iter().for_each(|id| cluster.stop_replica(id).unwrap());
+    (cluster, stopped)
+}
+
+/// A rollback can reach the epoch in which the stopped standbys were voters.
+#[tokio::test(flavor = "multi_thread")]
+async fn rollback_tolerance_is_not_raised_without_former_voters() {
+    let (mut cluster, stopped) = start_five_and_stop_two();
+    let operator = cluster.connect_operator().await.unwrap().with_fewer_copies_allowed();
+    operator.change_voters(&[], &stopped, true).await.unwrap();
+
+    let short_timeout_operator = operator.with_timeout(std::time::Duration::from_secs(2));
+    short_timeout_operator.set_rollback_tolerance(2).await.unwrap_err();
+    assert_eq!(operator.get_membership().await.unwrap().find_rollback_tolerance(), None);
+
+    cluster.start_stopped_replicas().unwrap();
+    let epoch = operator.set_rollback_tolerance(2).await.unwrap().get_epoch();
+    assert!(cluster.iter_replicas().all(|(_, it)| it.get_status().head.epoch >= epoch));
+}
+
+/// Two stopped voters of five, and two that return to earlier snapshots, are a quorum under a tolerance of 1.
+#[tokio::test(flavor = "multi_thread")]
+async fn rollback_tolerance_is_raised_only_if_that_many_rollbacks_cannot_undo_it() {
+    let (mut cluster, stopped) = start_five_and_stop_two();
     let operator = cluster.connect_operator().await.unwrap();
     let short_timeout_operator = operator.with_timeout(std::time::Duration::from_secs(2));
 
