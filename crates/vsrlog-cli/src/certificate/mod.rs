@@ -158,18 +158,27 @@ fn renew_certificates(arguments: RenewArguments) -> anyhow::Result<()> {
     let config = arguments.probe.client.config.load_config()?;
     let authority = load_authority(&config)?.with_validity_days(arguments.validity.valid_days);
     let mut paths = arguments.paths;
-    if paths.is_empty() {
+    let selects_all = paths.is_empty();
+    if selects_all {
         paths.extend(find_certificate_files(&config)?.into_iter().map(|(path, _)| path));
     }
     ensure!(!paths.is_empty(), "none of the configured certificates is on this machine");
     let renew = |path| authority.renew_certificate(path);
     let contents = paths.iter().map(renew).collect::<Result<Vec<_>, _>>()?;
-    rotation::check_authority_is_trusted(&config, &authority, &arguments.probe)?;
+    let members = rotation::check_authority_is_trusted(&config, &authority, &arguments.probe)?;
+    let mut lines = Vec::new();
     for (path, content) in paths.iter().zip(contents) {
-        replace_file(path, &content, CERTIFICATE_MODE)?;
+        if let Some(members) = members.as_ref().filter(|_| selects_all)
+            && members.excludes_certificate(&config, path)?
+        {
+            lines.push(format!("Skipped {}, whose replica is not a member", path.display()));
+        } else {
+            replace_file(path, &content, CERTIFICATE_MODE)?;
+            lines.push(format!("Renewed {}", path.display()));
+        }
     }
     let mut output = std::io::stdout();
-    paths.iter().try_for_each(|path| writeln!(output, "Renewed {}", path.display()))?;
+    lines.iter().try_for_each(|line| writeln!(output, "{line}"))?;
     Ok(writeln!(output, "Copy each file to its machine. No restart is needed.")?)
 }
 

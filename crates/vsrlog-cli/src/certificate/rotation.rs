@@ -5,13 +5,14 @@
 //! replicas off at their next connection, which may be weeks later. So the second and the third step
 //! first connect to each replica in a way that succeeds only if it has those files.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::Path;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
-use vsrlog::Config;
 use vsrlog::certificates::{Certificate, CertificateAuthority, Identity};
+use vsrlog::{Config, ReplicaId};
 
 use super::{CERTIFICATE_MODE, KEY_MODE, find_certificate_files, load_authority, replace_file};
 use crate::arguments::{ClientArguments, create_connector};
@@ -27,6 +28,31 @@ pub struct ProbeArguments {
     /// During a rotation, do not check that every replica has the files of the previous step.
     #[arg(long)]
     force: bool,
+}
+
+/// The address of each member, as the cluster reports it. The file lacks the removals through other copies.
+pub(super) struct MemberAddresses(BTreeMap<ReplicaId, String>);
+
+impl MemberAddresses {
+    /// Returns whether the certificate at `path` belongs to a replica that is no member, or whose id in
+    /// `config` now belongs to a member at another address.
+    pub(super) fn excludes_certificate(
+        &self,
+        config: &Config,
+        path: &Path,
+    ) -> anyhow::Result<bool> {
+        let Some(Identity::Replica(id)) = Certificate::load_all(path)?[0].identity else {
+            return Ok(false);
+        };
+        let entry = config.replicas.get(id.to_index()).filter(|it| !it.address.is_empty());
+        Ok(self.0.get(&id).is_none_or(|address| entry.is_some_and(|it| it.address != *address)))
+    }
+}
+
+impl From<ClusterStatus> for MemberAddresses {
+    fn from(status: ClusterStatus) -> Self {
+        Self(status.replicas.into_iter().map(|it| (it.id, it.address)).collect())
+    }
 }
 
 pub(super) fn add_authority(config: &Config) -> anyhow::Result<()> {
@@ -67,16 +93,17 @@ fn copy_key(source_path: &Path, target_path: &Path) -> anyhow::Result<()> {
     replace_file(target_path, key, KEY_MODE)
 }
 
-/// During a rotation, fails unless every replica accepts a certificate from `authority`.
+/// During a rotation, fails unless every replica accepts a certificate from `authority`, and returns
+/// the members if they are known.
 pub(super) fn check_authority_is_trusted(
     config: &Config,
     authority: &CertificateAuthority,
     arguments: &ProbeArguments,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Option<MemberAddresses>> {
     let path = &config.authority_certificate;
     let authorities = Certificate::load_all(path)?;
     if authorities.len() == 1 {
-        return Ok(());
+        return Ok(None);
     }
     let trusted_pem: String = authorities.iter().map(Certificate::to_pem).collect();
     probe_replicas(config, authority, &trusted_pem, arguments)
@@ -97,7 +124,17 @@ pub(super) fn remove_old_authority(arguments: &ProbeArguments) -> anyhow::Result
         config.authority_key.display(),
         path.display()
     );
+    let probe_result =
+        probe_replicas(&config, &authority, authority.get_certificate_pem(), arguments);
+    let fetched_members =
+        probe_result.is_err().then(|| fetch_members(&config, arguments)).flatten();
+    let members = probe_result.as_ref().unwrap_or(&fetched_members);
     for (certificate_path, _) in find_certificate_files(&config)? {
+        if let Some(members) = members
+            && members.excludes_certificate(&config, &certificate_path)?
+        {
+            continue;
+        }
         ensure!(
             Certificate::load_all(&certificate_path)?[0].issuer
                 == authority.get_certificate().subject,
@@ -105,8 +142,7 @@ pub(super) fn remove_old_authority(arguments: &ProbeArguments) -> anyhow::Result
             certificate_path.display()
         );
     }
-    probe_replicas(&config, &authority, authority.get_certificate_pem(), arguments)
-        .context("copy its renewed certificate to every replica first, or pass --force")?;
+    probe_result.context("copy its renewed certificate to every replica first, or pass --force")?;
     replace_file(path, authority.get_certificate_pem(), CERTIFICATE_MODE)?;
     Ok(writeln!(
         std::io::stdout(),
@@ -115,15 +151,24 @@ pub(super) fn remove_old_authority(arguments: &ProbeArguments) -> anyhow::Result
     )?)
 }
 
+/// Returns the members if the cluster serves and accepts the client certificate of `config`.
+fn fetch_members(config: &Config, arguments: &ProbeArguments) -> Option<MemberAddresses> {
+    let connector = create_connector(config, arguments.client.get_timeout()).ok()?;
+    let status = run_async(async {
+        Ok(ClusterStatus::fetch_statuses(&connector.connect_in_background()?, config).await)
+    });
+    status.ok().filter(|it| it.is_serving).map(MemberAddresses::from)
+}
+
 /// Connects to every replica with a certificate from `authority`, and trusts only `trusted_pem`.
 fn probe_replicas(
     config: &Config,
     authority: &CertificateAuthority,
     trusted_pem: &str,
     arguments: &ProbeArguments,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Option<MemberAddresses>> {
     if arguments.force {
-        return Ok(());
+        return Ok(fetch_members(config, arguments));
     }
     let directory = tempfile::tempdir().context("cannot create a temporary directory")?;
     let mut config = config.clone();
@@ -140,9 +185,9 @@ fn probe_replicas(
         let (client, start_time) = (connector.connect_in_background()?, Instant::now());
         // A replica may not have reloaded a file that was copied a moment ago.
         loop {
-            let replicas = ClusterStatus::fetch_statuses(&client, &config).await.replicas;
-            match replicas.into_iter().find_map(|replica| Some((replica.id, replica.error?))) {
-                None => return Ok(()),
+            let status = ClusterStatus::fetch_statuses(&client, &config).await;
+            match status.replicas.iter().find_map(|it| Some((it.id, it.error.as_ref()?))) {
+                None => return Ok(Some(status.into())),
                 Some((id, error)) if start_time.elapsed() >= timeout => {
                     bail!("replica {id}: {error}")
                 }

@@ -35,7 +35,7 @@ pub(crate) struct ClusterStatus {
 #[derive(Serialize)]
 pub(crate) struct ReplicaReport {
     pub(crate) id: ReplicaId,
-    address: String,
+    pub(crate) address: String,
     zone: u8,
     /// Absent if no replica reports a membership.
     member_role: Option<MemberRole>,

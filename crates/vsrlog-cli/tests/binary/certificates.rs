@@ -246,6 +246,27 @@ fn interrupted_rotation_never_removes_the_new_authority() {
 }
 
 #[test]
+fn rotation_locks_out_a_replica_that_was_removed_through_another_file() {
+    for options in ["", " --force"] {
+        let mut cluster = TestCluster::create(1);
+        let _processes = cluster.start_replicas();
+        drop(crate::member::add_replica(&mut cluster, "member add --standby", 1));
+        let config_path = cluster.get_directory().join("cluster.toml");
+        let config_text = fs::read(&config_path).unwrap();
+        cluster.run_client("member remove 1");
+        fs::write(&config_path, config_text).unwrap();
+        let removed_certificate = fs::read(&cluster.config.replicas[1].certificate).unwrap();
+
+        run_command(&cluster, "certificate add-authority");
+        cluster.run_client(&format!("certificate renew{options}"));
+        cluster.run_client("certificate remove-old-authority");
+
+        let certificate = fs::read(&cluster.config.replicas[1].certificate).unwrap();
+        assert!(certificate == removed_certificate, "the removed replica was renewed");
+    }
+}
+
+#[test]
 fn rotation_locks_out_a_removed_replica() {
     let mut cluster = TestCluster::create(3);
     cluster.edit_config(|config| config.replicas[2].is_removed = true);
