@@ -6,12 +6,12 @@
 
 **Cause.** The fix of limits-4 waited for every configured replica.
 
-**Fix.** The superblock records which replicas were removed, and those are not awaited. If `member` reuses such an id, it writes `added_after_epoch`, and a
-directory that is not from a later epoch waits again.
+**Open.** `member remove` and `replace` tell the operator to copy the file again when one voter remains.
 
-**Test.** `only_voter_waits_for_a_removed_replica_only_if_it_was_added_again`.
+**Failed attempt.** The superblock recorded the removed replicas, and those were not awaited. That lost commits (identity-10) and was undone. A current directory and an old one from before
+the replica was added again have the same bytes, the same file and the same silent peers.
 
-**Cost.** Four bytes of the superblock and one optional key.
+**Test.** `only_voter_restarts_with_a_configuration_from_before_a_removal`, expected to fail.
 
 **Unchanged.** An only voter still waits for a standby that is down, such as that of an interrupted `member add`. A copy of its directory from that time, started after the standby
 was promoted, has the same bytes and receives the same messages, and must not serve.

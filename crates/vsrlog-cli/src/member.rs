@@ -281,6 +281,13 @@ impl Operator<'_> {
                 "Replica {id} is removed. Stop it, and erase its data directory."
             ))?;
         }
+        if let [voter] = self.membership.get_voters().iter().collect::<Vec<_>>()[..] {
+            print_line(&format!(
+                "Copy {} to replica {voter} now. It is the only voter, so after a restart it waits for \
+                 every replica that its copy lists without `is_removed`.",
+                self.arguments.client.config.get_file_path().display()
+            ))?;
+        }
         Ok(())
     }
 

@@ -10,7 +10,7 @@ use crate::entry::{EntryRange, LogHead};
 use crate::history::ViewHistory;
 use crate::message::BootRecord;
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
-use crate::types::{BootId, OpNumber, ReplicaSet, View};
+use crate::types::{BootId, OpNumber, View};
 
 /// The protocol state that is stored outside the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -25,8 +25,6 @@ pub struct DurableState {
     pub record_id: BootId,
     /// The latest known admission of each replica.
     pub boot_records: [BootRecord; MAX_REPLICA_COUNT],
-    /// The replicas of earlier memberships on this disk that the stored one lacks.
-    pub removed_replicas: ReplicaSet,
 }
 
 /// What storage found on disk. Everything described here is synced.

@@ -11,7 +11,7 @@ use vsrlog_core::message::BootRecord;
 use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Membership};
 use vsrlog_core::storage::DurableState;
 use vsrlog_core::types::{
-    BootId, Checksum, ClusterId, OpNumber, ReplicaId, ReplicaSet, StateMachineName, View,
+    BootId, Checksum, ClusterId, OpNumber, ReplicaId, StateMachineName, View,
 };
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
@@ -73,7 +73,8 @@ struct Header {
     shared_op: OpNumber,
     record_id: BootId,
     boot_record_count: u32,
-    removed_replicas: ReplicaSet,
+    /// Written as zero. Some directories of format 3 have other values.
+    ignored: u32,
     /// Like `reserved` it is zero, and a binary that gives it no meaning refuses other values.
     unassigned: [u8; 160],
 }
@@ -156,7 +157,6 @@ impl Superblock {
             shared_op: state.shared_op,
             record_id: state.record_id,
             boot_record_count: boot_records.len() as u32,
-            removed_replicas: state.removed_replicas,
             state_machine: *state_machine,
             ..Header::new_zeroed()
         };
@@ -214,7 +214,6 @@ impl Superblock {
                 shared_op: header.shared_op,
                 record_id: header.record_id,
                 boot_records,
-                removed_replicas: header.removed_replicas,
             },
             salt,
             anchor: Anchor {

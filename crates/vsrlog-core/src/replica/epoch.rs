@@ -13,7 +13,7 @@ use crate::message::{CLIENT, Message, NoFields, Payload, ViewChangeReason};
 use crate::quorum::Membership;
 use crate::state_machine::UnsupportedVersion;
 use crate::storage::StoredState;
-use crate::types::{ConnectionId, Epoch, Instant, ReplicaId, ReplicaSet, View};
+use crate::types::{ConnectionId, Epoch, Instant, ReplicaId, View};
 
 /// A replica stops this many suspicion timeouts after it has learned of its removal. Its own log or a
 /// lagging peer may show the removal before any peer shows a later epoch that adds it again.
@@ -28,8 +28,6 @@ pub(super) struct Epochs {
     applied: Option<Membership>,
     /// The last known epoch without this replica, and when it stops.
     removal: Option<(Epoch, Instant)>,
-    /// The replicas of earlier memberships that the current one lacks.
-    pub(super) removed_replicas: ReplicaSet,
     address: Option<String>,
     pub(super) supported_version: u32,
 }
@@ -38,14 +36,8 @@ impl Epochs {
     pub(super) fn new(options: &ReplicaOptions, stored: &StoredState) -> Self {
         let (address, epoch) = (options.address.clone(), options.membership.get_epoch());
         let supported_version = options.state_machine_version;
-        let mut epochs = Self {
-            is_joining: false,
-            applied: None,
-            removal: None,
-            removed_replicas: stored.durable_state.removed_replicas,
-            address,
-            supported_version,
-        };
+        let mut epochs =
+            Self { is_joining: false, applied: None, removal: None, address, supported_version };
         // An empty directory gets epoch 0 from a configuration file, which may list other replicas.
         epochs.is_joining = stored.durable_state.is_empty && epoch == Epoch(0)
             || stored.head.epoch > epoch
@@ -127,11 +119,6 @@ impl Replica {
         let previous = std::mem::replace(&mut self.membership, membership);
         (self.epochs.is_joining, self.has_new_events) = (false, true);
         self.peers.set_membership(&self.membership);
-        // A placeholder may list replicas that are added later.
-        let former_members = previous.iter_replicas().filter(|_| !is_joining);
-        self.epochs.removed_replicas = (self.epochs.removed_replicas.iter().chain(former_members))
-            .filter(|&id| !self.membership.contains(id))
-            .collect();
         // Within skipped epochs, a member may have been removed and added again.
         if epoch.0 > own_epoch.0 + 1
             || self.membership.iter_replicas().any(|id| !previous.contains(id))

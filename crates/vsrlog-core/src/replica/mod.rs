@@ -626,7 +626,6 @@ impl Replica {
             shared_op,
             record_id,
             boot_records: self.boots.get_records(),
-            removed_replicas: self.epochs.removed_replicas,
         };
         let write_id = self.log.save_state(state, &mut self.actions);
         self.boots.record_write(write_id);

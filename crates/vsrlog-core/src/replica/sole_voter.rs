@@ -2,7 +2,8 @@
 //!
 //! Such a replica is a quorum by itself, so no vote reveals a directory from before the cluster grew. It therefore
 //! votes only once the other replicas in its configuration file have shown no later epoch. Any
-//! of them may have missed the growth, so it waits for all.
+//! of them may have missed the growth, so it waits for all. That includes those that it knows as removed: they may
+//! have been added again.
 
 use super::{Replica, ReplicaOptions};
 use crate::message::{Message, Standing};

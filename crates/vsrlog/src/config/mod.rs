@@ -108,9 +108,6 @@ pub struct ReplicaConfig {
     /// Whether the replica has left the cluster. Its entry stays, so that later ones keep their ids.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_removed: bool,
-    /// If the replica reuses the id of a removed one, the last epoch in which it may not have been a member.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub added_after_epoch: Option<u32>,
 }
 
 /// A configuration cannot be read, written or used.

@@ -5,8 +5,8 @@ use std::time::UNIX_EPOCH;
 use std::{fs, io};
 
 use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Member, Membership};
-use vsrlog_core::types::{Epoch, ReplicaId, ReplicaSet};
-use vsrlog_transport::{CertificateAuthority, CertificateError, Identity};
+use vsrlog_core::types::ReplicaId;
+use vsrlog_transport::{Certificate, CertificateAuthority, CertificateError, Identity};
 
 use super::{Config, ConfigError, ReplicaConfig};
 use crate::{CreateError, ReplicaLocation};
@@ -17,8 +17,8 @@ impl Config {
     /// [`Client::add_standby`](crate::Client::add_standby).
     ///
     /// An entry with that address is reused, so the call can be repeated. Otherwise the id is a new
-    /// one, or, after 15 replicas, the lowest one that `membership` has freed. Such an id gets a new
-    /// key if the authority's key is on this machine.
+    /// one, or, after 15 replicas, the lowest one that `membership` has freed. Such an id, and one whose
+    /// certificate is from an old authority, gets a new key if the authority's key is on this machine.
     pub fn add_replica(
         &mut self,
         location: ReplicaLocation,
@@ -41,9 +41,6 @@ impl Config {
             })?;
         if is_free(&index) {
             let replica = config.get_or_insert_entry(index);
-            if index < self.replicas.len() {
-                replica.added_after_epoch = Some(membership.get_epoch().0);
-            }
             (replica.address, replica.zone, replica.listen_address) =
                 (address, zone, listen_address);
         } else {
@@ -60,7 +57,10 @@ impl Config {
         let is_issued = fs::metadata(certificate).is_ok_and(|metadata| metadata.len() > 0);
         let is_id_reused = (self.replicas.get(index))
             .is_some_and(|it| it.is_removed || it.address != config.replicas[index].address);
-        if !is_issued || (owns_key && is_id_reused && config.authority_key.exists()) {
+        let can_replace_key = owns_key && config.authority_key.exists();
+        if !is_issued
+            || can_replace_key && (is_id_reused || config.has_old_authority(certificate)?)
+        {
             let issued =
                 CertificateAuthority::load(&config.authority_certificate, &config.authority_key)?
                     .issue_certificate(&Identity::Replica(id))?;
@@ -83,13 +83,7 @@ impl Config {
             for (other_id, other) in (0..).map(ReplicaId).zip(&mut self.replicas) {
                 other.is_removed |= other.address == *address && !membership.contains(other_id);
             }
-            let is_id_reused = (self.replicas.get(id.to_index())).is_some_and(|it| {
-                !it.address.is_empty() && (it.is_removed || it.address != *address)
-            });
             let replica = self.get_or_insert_entry(id.to_index());
-            if is_id_reused {
-                replica.added_after_epoch = membership.get_epoch().0.checked_sub(1);
-            }
             if replica.address != *address {
                 replica.listen_address = None;
             }
@@ -98,19 +92,11 @@ impl Config {
         self.complete_paths(&std::path::absolute(directory).unwrap_or(directory.to_owned()));
     }
 
-    /// Returns the configured replicas that may be members in `epoch` or later, given that `removed_replicas` had
-    /// been removed by then.
-    pub(crate) fn select_possible_members(
-        &self,
-        epoch: Epoch,
-        removed_replicas: ReplicaSet,
-    ) -> ReplicaSet {
-        (self.iter_replicas())
-            .filter(|(id, it)| {
-                !removed_replicas.contains(*id) || it.added_after_epoch >= Some(epoch.0)
-            })
-            .map(|(id, _)| id)
-            .collect()
+    /// Returns whether the chain at `path` is not from the newest authority, like that of a replica that was
+    /// removed before a rotation.
+    fn has_old_authority(&self, path: &Path) -> Result<bool, CertificateError> {
+        let newest = Certificate::load_all(&self.authority_certificate)?.pop().map(|it| it.subject);
+        Ok(Certificate::load_all(path)?.into_iter().all(|it| Some(it.issuer) != newest))
     }
 
     fn get_or_insert_entry(&mut self, index: usize) -> &mut ReplicaConfig {

@@ -212,15 +212,11 @@ impl Replica {
         config.storage.apply_to(&mut protocol_config);
         protocol_config.history_budget_bytes =
             config.archive.as_ref().map(|it| it.local_budget_mib << 20);
-        let configured_replicas = config.select_possible_members(
-            membership.get_epoch(),
-            stored_state.durable_state.removed_replicas,
-        );
         let core_options = vsrlog_core::ReplicaOptions {
             id: replica,
             membership,
             address: Some(replica_config.address.clone()),
-            configured_replicas,
+            configured_replicas: config.iter_replica_ids().collect(),
             state_machine_version,
             request_validator: state_machine.get_request_validator(),
             frees_space: S::frees_space,

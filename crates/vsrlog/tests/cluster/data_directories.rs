@@ -362,27 +362,41 @@ async fn only_voter_restarts_beside_a_configured_replica_that_is_no_member() {
     commit_requests(&client, 2, 1).await;
 }
 
-/// The configuration never gets `is_removed`, like a file that was copied before the removal.
-#[tokio::test(flavor = "multi_thread")]
-async fn only_voter_waits_for_a_removed_replica_only_if_it_was_added_again() {
+/// Restarts an only voter after the removal of its standby. The configuration never gets `is_removed`.
+async fn restart_after_removal_of_standby() -> TestCluster<RequestCounter> {
     let mut cluster = TestCluster::start(1, RequestCounter::default).unwrap();
     let operator = cluster.connect_operator().await.unwrap();
     let other = cluster.add_standby(1).await.unwrap();
     operator.wait_until_caught_up(other, |_| {}).await.unwrap();
-    let membership = operator.remove_standby(other).await.unwrap();
+    operator.remove_standby(other).await.unwrap();
     cluster.stop_replica(FIRST).unwrap();
     // It may have stopped with the error `Removed`.
     let _ = cluster.stop_replica(other);
     cluster.start_replica(FIRST).unwrap();
-    commit_requests(&cluster.connect_client().await.unwrap(), 0, 1).await;
+    cluster
+}
 
-    // The directory is now like a copy from before a second `member add`.
-    cluster.stop_replica(FIRST).unwrap();
-    let location = ReplicaLocation::new(&cluster.get_config().replicas[1].address, 1);
-    let directory = cluster.get_directory().to_owned();
-    let id = cluster.get_config_mut().add_replica(location, &membership, &directory).unwrap();
-    assert_eq!(id, other);
-    cluster.start_replica(FIRST).unwrap();
+/// Known bug: nothing tells this start from that of the next test, which must wait.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the only voter waits for a removed replica")]
+async fn only_voter_restarts_with_a_configuration_from_before_a_removal() {
+    let cluster = restart_after_removal_of_standby().await;
+    wait_until("the replica serves", || {
+        let status = cluster.get_replica(FIRST).get_status();
+        let reason = status.wait_reason.map(|it| it.to_string()).unwrap_or_default();
+        assert!(
+            !reason.contains("reconnect replica 1"),
+            "the only voter waits for a removed replica"
+        );
+        status.is_serving
+    })
+    .await;
+}
+
+/// The directory is like a copy from before a second `member add` at the same address.
+#[tokio::test(flavor = "multi_thread")]
+async fn only_voter_waits_for_a_removed_replica_that_may_have_been_added_again() {
+    let cluster = restart_after_removal_of_standby().await;
     wait_until("the replica waits for replica 1", || {
         let status = cluster.get_replica(FIRST).get_status();
         assert!(!status.is_serving, "the old directory serves");

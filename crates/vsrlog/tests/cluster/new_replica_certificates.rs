@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use vsrlog::certificates::Credentials;
+use vsrlog::certificates::{CertificateAuthority, Credentials};
 use vsrlog::testing::TestCluster;
 use vsrlog::{Config, ReplicaConfig, ReplicaLocation};
 
@@ -46,4 +46,19 @@ fn reused_id_gets_a_new_key_once() {
     assert_eq!(replica.key, removed[0].0.key);
     assert!(key != removed[0].1, "the new replica has the removed replica's key");
     assert_eq!(add_replica(&cluster, &mut config, 15).1, key);
+}
+
+/// The entry has no `is_removed`, as after a removal through another copy of the file.
+#[test]
+fn key_that_a_rotation_has_locked_out_is_replaced() {
+    let cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let mut config = cluster.get_config().clone();
+    let (_, removed_key) = add_replica(&cluster, &mut config, 1);
+    [config.authority_certificate, config.authority_key] =
+        ["new-authority.pem", "new-authority.key"].map(|name| cluster.get_directory().join(name));
+    let authority = CertificateAuthority::generate().unwrap().to_pem();
+    authority.save(&config.authority_certificate, &config.authority_key).unwrap();
+
+    let (_, key) = add_replica(&cluster, &mut config, 1);
+    assert!(key != removed_key, "the new replica has the removed replica's key");
 }
