@@ -98,3 +98,20 @@ async fn idle_subscription_skips_a_replica_of_another_cluster() {
     writer.submit("1").await.unwrap();
     assert_eq!(subscription.next_record().await.unwrap().body, "1");
 }
+
+/// Heartbeats ignore the congestion window, so they fill the queue of a link that cannot carry them all.
+#[tokio::test]
+#[should_panic(expected = "the request times out behind the queued heartbeats")]
+async fn idle_cluster_commits_over_slow_links_with_deep_queues() {
+    let (_cluster, mut emulator, client) = start_cluster().await;
+    client.submit("").await.unwrap();
+    let mut rules = Rules::default();
+    let limit = BandwidthLimit { bytes_per_second: 50_000, queue_bytes: 1_500_000 };
+    (0..3).for_each(|id| rules.set_egress_limit(Node::Replica(id), Some(limit)));
+    emulator.set_rules(&rules).unwrap();
+    tokio::time::sleep(Duration::from_secs(10)).await;
+
+    let result = client.with_timeout(Duration::from_secs(10)).submit("").await;
+
+    assert!(result.is_ok(), "the request times out behind the queued heartbeats");
+}
