@@ -54,6 +54,9 @@ pub struct StorageOptions {
     /// The space in bytes that is reserved beyond the needs of the next checkpoint, so that an operator can free
     /// a full disk. A small disk gets less, and zero keeps no reserve at all. Default: 64 MiB.
     pub reserve_margin: u64,
+    /// The size in bytes of the largest request, by which the entries in flight can exceed their limit. The
+    /// reserve holds twice this size in addition to `reserve_margin`. Default: 0.
+    pub max_request_size: u64,
     /// The number of views in the stored history beyond which committed ones are dropped.
     /// Default: 128.
     pub max_history_run_count: usize,
@@ -80,6 +83,7 @@ impl Default for StorageOptions {
             max_log_size: 64 << 30,
             log_retention: 512 << 20,
             reserve_margin: 64 << 20,
+            max_request_size: 0,
             max_history_run_count: 128,
             max_state_machine_version: u32::MAX,
             state_machine: None,

@@ -118,6 +118,12 @@ impl SpaceBudget {
         }
     }
 
+    /// Returns the space in the log and in the checkpoint for the last admitted entry, which may exceed
+    /// [`Self::get_max_in_flight_size`] by its whole size.
+    fn get_overrun_size(&self) -> u64 {
+        2 * self.options.max_request_size
+    }
+
     /// Returns the number of blocks for a segment that the writer waits for. One from the reserve is small, so
     /// that the checkpoint still fits.
     pub(crate) fn measure_required_segment(&self) -> Result<u32, StorageError> {
@@ -134,7 +140,10 @@ impl SpaceBudget {
     pub(crate) fn get_required_reserve_size(&self) -> u64 {
         match self.get_margin_size() {
             0 => 0,
-            margin_size => margin_size + self.tail_size.load(Relaxed) + self.get_replaced_size(),
+            margin_size => {
+                let checkpoint_size = self.tail_size.load(Relaxed) + self.get_replaced_size();
+                margin_size + self.get_overrun_size() + checkpoint_size
+            }
         }
     }
 
@@ -221,7 +230,7 @@ impl SpaceBudget {
             remaining_bytes: self
                 .usable_size
                 .load(Relaxed)
-                .saturating_sub(2 * self.get_margin_size()),
+                .saturating_sub(2 * self.get_margin_size() + self.get_overrun_size()),
             time_until_full_s: None,
         }
     }

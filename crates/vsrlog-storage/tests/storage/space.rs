@@ -1,6 +1,6 @@
 //! Size limits and full disks.
 
-use vsrlog_core::storage::WriteOperation;
+use vsrlog_core::storage::{DiskState, WriteOperation};
 use vsrlog_core::types::OpNumber;
 use vsrlog_storage::StorageOptions;
 use vsrlog_storage::memory_disk::WriteFault;
@@ -44,6 +44,25 @@ fn full_disk_ends_admission_first_then_writes_and_damages_nothing() {
     assert_eq!(fixture.storage.writer.write_batch(&mut queue).unwrap(), Some(1));
     assert!(fixture.storage.writer.has_space());
     assert!(fixture.restart_and_compare().damaged_ranges.is_empty());
+}
+
+#[test]
+fn reserve_holds_the_checkpoint_of_the_largest_request_that_fills_the_disk() {
+    const REQUEST_SIZE: usize = 1 << 20;
+    let mut fixture = Fixture::new(StorageOptions {
+        reserve_margin: 256 << 10,
+        max_request_size: REQUEST_SIZE as u64,
+        ..create_options()
+    });
+    while fixture.storage.preparer.run_step().unwrap().is_some() {}
+    fixture.disk.set_capacity(fixture.disk.count_used_bytes());
+    assert!(fixture.storage.writer.has_space());
+
+    fixture.append_entries(1, &[REQUEST_SIZE]);
+
+    while fixture.storage.preparer.run_step().unwrap().is_some() {}
+    assert_eq!(fixture.storage.writer.get_space().disk, DiskState::Full);
+    assert!(fixture.storage.preparer.get_disk_status().reserve_bytes > REQUEST_SIZE as u64);
 }
 
 #[test]

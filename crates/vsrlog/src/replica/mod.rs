@@ -177,6 +177,7 @@ impl Replica {
             state_machine: Some(name),
             zone: Some(replica_config.zone),
             defers_retained_log: true,
+            max_request_size: config.protocol.max_request_bytes as u64,
             ..config.storage.to_options()
         };
         let open_storage = || {
