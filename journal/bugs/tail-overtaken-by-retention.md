@@ -13,4 +13,4 @@ it is printed. Plain `tail` reads the last op again when it advances its start.
 short output.
 
 **Cost.** `-n` with a count above the number of retained records also fails if a trim occurs meanwhile, because the number of
-removed records is unknown.
+removed records is unknown. [capacity-3](capacity-3-tail-count-fails.md) replaced these failures.

@@ -60,10 +60,18 @@ async fn print_records(
         Some(replica) => log.subscribe(op).with_replica(ReplicaId(replica)),
         None => log.subscribe(op),
     };
-    let start = match (arguments.last, arguments.from) {
-        (Some(count), _) => find_last_records(client, subscribe, bounds, count)
-            .await
-            .with_context(|| format!("cannot read the last {count} records"))?,
+    let mut last_records = None;
+    let mut start = match (arguments.last, arguments.from) {
+        (Some(count), _) => {
+            let mut records = find_last_records(client, subscribe, bounds, count)
+                .await
+                .with_context(|| format!("cannot read the last {count} records"))?;
+            let was_trimmed = records.bounds.first_op > bounds.first_op;
+            if was_trimmed && records.positions.len() < count && !arguments.follow {
+                records.update_bounds(&log, subscribe).await?;
+            }
+            last_records.insert(records).get_start()
+        }
         (None, Some(position)) => {
             let position = client.resolve_position(position).await?.max(OpNumber(1).into());
             if position.op < bounds.first_op {
@@ -73,21 +81,26 @@ async fn print_records(
         }
         (None, None) => bounds.first_op.into(),
     };
-    let mut end_op = if arguments.follow { OpNumber(u64::MAX) } else { bounds.last_op };
+    let last_op = last_records.as_ref().map_or(bounds, |records| records.bounds).last_op;
+    let mut end_op = if arguments.follow { OpNumber(u64::MAX) } else { last_op };
     // From the start of the op, because the wait for a record after its last would never end.
     let mut reader = RangeReader::new(subscribe(start.op), end_op);
-    let mut may_advance_start = arguments.from.is_none() && arguments.last.is_none();
+    let mut may_advance_start = arguments.from.is_none();
     let mut has_warned = false;
     loop {
         let records = match reader.read_batch().await {
             Ok(Some(records)) => records,
             Ok(None) => return Ok(()),
             // A follower must get every record that is appended after its start.
-            Err(ClientError::Call(CallError::Trimmed { first_op }))
+            Err(ClientError::Call(CallError::Trimmed { mut first_op }))
                 if may_advance_start && (!arguments.follow || first_op <= bounds.last_op + 1) =>
             {
                 // With the old end, the output would be a range that the log never consisted of.
-                if !arguments.follow {
+                if let Some(records) = last_records.as_mut().filter(|_| !arguments.follow) {
+                    records.update_bounds(&log, subscribe).await?;
+                    start = records.get_start();
+                    (first_op, end_op) = (start.op, records.bounds.last_op);
+                } else if !arguments.follow {
                     end_op = log.get_bounds().await?.last_op;
                 }
                 reader = RangeReader::new(subscribe(first_op), end_op);
@@ -130,22 +143,57 @@ impl RangeReader {
     }
 }
 
-/// Returns the position of the first of the last `count` records within `bounds`. Fails with
-/// [`CallError::Trimmed`] if one of them may have been removed since `bounds` were read.
+/// The positions of the last `count` records up to `bounds.last_op`. A trim may have removed some of them.
+struct LastRecords {
+    count: usize,
+    bounds: LogBounds,
+    positions: VecDeque<Position>,
+}
+
+impl LastRecords {
+    fn get_start(&self) -> Position {
+        self.positions.front().copied().unwrap_or((self.bounds.last_op + 1).into())
+    }
+
+    /// Moves to the current bounds of the log. It reads only the new records, because the next trim could
+    /// overtake a whole new search too.
+    async fn update_bounds(
+        &mut self,
+        log: &LogClient,
+        subscribe: impl Fn(OpNumber) -> Subscription,
+    ) -> Result<(), ClientError> {
+        let Self { count, bounds, positions } = self;
+        let previous_last_op = bounds.last_op;
+        *bounds = log.get_bounds().await?;
+        // A restore may have skipped the op after `previous_last_op`.
+        let subscription = subscribe(previous_last_op.max(bounds.first_op));
+        let mut reader = RangeReader::new(subscription, bounds.last_op);
+        while let Some(result) = reader.read_batch().await.transpose() {
+            if let Err(ClientError::Call(CallError::Trimmed { first_op })) = result {
+                bounds.first_op = first_op;
+                reader = RangeReader::new(subscribe(first_op), bounds.last_op);
+                continue;
+            }
+            let batch_positions = result?.into_iter().map(|record| record.position);
+            positions.extend(batch_positions.filter(|position| position.op > previous_last_op));
+            positions.drain(..positions.len().saturating_sub(*count));
+        }
+        positions.retain(|position| position.op >= bounds.first_op);
+        Ok(())
+    }
+}
+
+/// Finds the last `count` records within `bounds` that are still retained.
 async fn find_last_records(
     client: &Client,
     subscribe: impl Fn(OpNumber) -> Subscription,
     mut bounds: LogBounds,
     count: usize,
-) -> Result<Position, ClientError> {
-    let initial_first_op = bounds.first_op;
+) -> Result<LastRecords, ClientError> {
     loop {
         match list_last_positions(client, &subscribe, bounds, count).await {
             Err(ClientError::Call(CallError::Trimmed { first_op })) => bounds.first_op = first_op,
-            Ok(positions) if positions.len() < count && bounds.first_op > initial_first_op => {
-                return Err(CallError::Trimmed { first_op: bounds.first_op }.into());
-            }
-            result => return Ok(result?.pop_front().unwrap_or((bounds.last_op + 1).into())),
+            result => return Ok(LastRecords { count, bounds, positions: result? }),
         }
     }
 }
@@ -232,15 +280,20 @@ mod tests {
         log.append("b").await.unwrap();
         log.append("c").await.unwrap();
         let bounds = log.get_bounds().await.unwrap();
-        log.append("d").await.unwrap();
-        log.trim(first.op + 1).await.unwrap();
+        let fourth = log.append("d").await.unwrap();
+        log.append("e").await.unwrap();
 
-        for (line, expected) in [
-            ("tail -n 2", Some("b\nc\n")),
-            ("tail -n 3", None),
-            ("tail --from 1", None),
-            ("tail", Some("b\nc\nd\n")),
+        for (trimmed_op, line, expected) in [
+            (first.op, "tail -n 2", Some("b\nc\n")),
+            (first.op, "tail -n 3", Some("c\nd\ne\n")),
+            (first.op, "tail -n 9", Some("b\nc\nd\ne\n")),
+            (first.op, "tail --from 1", None),
+            (first.op, "tail", Some("b\nc\nd\ne\n")),
+            (fourth.op, "tail -n 0", Some("")),
+            (fourth.op, "tail -n 2", Some("e\n")),
+            (fourth.op, "tail -n 2 --follow", None),
         ] {
+            log.trim(trimmed_op + 1).await.unwrap();
             let command = Arguments::augment_args(Command::new("tail"));
             let matches = command.get_matches_from(line.split(' ').chain(["--config", "unused"]));
             let (arguments, mut output) =
