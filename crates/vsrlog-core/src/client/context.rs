@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::router::Router;
+use super::silence::SilenceTracker;
 use super::{CallError, CallId, ClientAction, ClientConfig, RandomSource, Reply, Topology};
 use crate::entry::Body;
 use crate::message::{CLIENT, HEADER_SIZE, Message, Payload, Probe};
@@ -43,6 +44,7 @@ pub(super) struct Context {
     pub(super) pending_count: usize,
     /// By replica: when it last reported unacknowledged answers.
     pub(super) transit_report_times: [Option<Instant>; MAX_REPLICA_COUNT],
+    pub(super) silence: SilenceTracker,
     /// By [`Budget`].
     pending_bytes: [usize; 2],
     random: RandomSource,
@@ -64,6 +66,7 @@ impl Context {
             actions: VecDeque::new(),
             pending_count: 0,
             transit_report_times: [None; MAX_REPLICA_COUNT],
+            silence: SilenceTracker::default(),
             pending_bytes: [0; 2],
             random,
         }

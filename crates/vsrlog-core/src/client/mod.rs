@@ -17,6 +17,7 @@ mod random;
 mod requests;
 mod reservations;
 mod router;
+mod silence;
 #[cfg(test)]
 mod tests;
 mod topology;
@@ -331,6 +332,11 @@ impl Client {
         self.queries.iter().find_map(|queue| queue.find_progress(&self.context, id))
     }
 
+    /// Returns whether `replica` sends neither acknowledgements nor data, so that its progress may have ended.
+    pub fn is_silent(&self, now: Instant, replica: ReplicaId) -> bool {
+        self.context.silence.is_silent(now, replica)
+    }
+
     /// Returns the replicas to which the driver keeps connections, or `None` for all whose addresses it
     /// has. It closes the others, and reports that with [`Self::handle_released`].
     pub fn find_required_replicas(&self) -> Option<ReplicaSet> {
@@ -374,6 +380,7 @@ impl Client {
     pub fn handle_message(&mut self, now: Instant, message: Message) {
         self.context.now = now;
         self.context.router.observe_message(now, &message);
+        self.context.silence.record_arrival(now, message.sender);
         let is_stale = self.context.router.is_stale(message.view);
         let context = &mut self.context;
         let to_reply = |op, body: Body| Ok(Reply { op, body: body.get_bytes().clone() });
@@ -439,6 +446,7 @@ impl Client {
 
     /// Handles a sign that data from `replica` is in transit, behind which any answer is queued.
     pub fn handle_data_in_transit(&mut self, now: Instant, replica: ReplicaId) {
+        self.context.silence.record_arrival(now, replica);
         if let Some(report_time) = self.context.transit_report_times.get_mut(replica.to_index()) {
             *report_time = Some(now);
         }
@@ -467,6 +475,7 @@ impl Client {
     /// Handles the report, repeated while that lasts, that `replica` acknowledges no packet.
     pub fn handle_silence(&mut self, now: Instant, replica: ReplicaId) {
         self.context.now = now;
+        self.context.silence.record_missing_acks(now, replica);
         if replica == self.entry_point {
             self.context.router.handle_silence(now, self.requests.get_in_flight_bytes());
             self.follow_router();

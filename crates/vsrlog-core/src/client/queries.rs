@@ -4,7 +4,7 @@
 //! attempt is sent after the call began, so the answer to any attempt is linearizable.
 //!
 //! A read is not repeated while a replica reports progress, because a second answer would take bandwidth from
-//! the first, and a second job would take a thread.
+//! the first, and a second job would take a thread. If that replica becomes silent, another one is asked too.
 //!
 //! An operator's command has an effect, so it is sent once. A refusal then proves that it did not execute,
 //! and without an answer its outcome is unknown.
@@ -154,6 +154,7 @@ impl Query {
         let is_job_overdue = context.now - self.start_time >= self.call.deadline - context.now;
         if let Some((replica, reason)) = self.find_progress(context)
             && !(reason == RejectionReason::ReadRunning && is_job_overdue)
+            && !(target == ReadTarget::Any && context.silence.is_silent(context.now, replica))
         {
             context.router.record_query_target(replica);
             self.retry_time = context.draw_retry_time(0, 0);

@@ -664,6 +664,29 @@ fn read_is_not_repeated_while_its_replica_reports_progress() {
 }
 
 #[test]
+fn announced_read_moves_to_another_replica_only_if_neither_acks_nor_data_arrive() {
+    for is_data_arriving in [false, true] {
+        let mut fixture = Fixture::new(ClientConfig::default(), 1);
+        fixture.start_read(ReadTarget::Any);
+        let Some((_, Payload::Read(message::Read { read_id }, _))) = fixture.sent.pop() else {
+            panic!("no Read")
+        };
+        fixture.deliver_rejection(1, RejectionReason::AnswerInTransit, read_id);
+        while fixture.now - Instant(0) < PROGRESS_TIMEOUT {
+            fixture.advance_to_deadline();
+            if is_data_arriving {
+                fixture.client.handle_data_in_transit(fixture.now, ReplicaId(0));
+            }
+            fixture.client.handle_silence(fixture.now, ReplicaId(0));
+        }
+        assert_eq!(fixture.sent.is_empty(), is_data_arriving);
+        assert_eq!(fixture.client.is_silent(fixture.now, ReplicaId(0)), !is_data_arriving);
+        fixture.client.handle_data_in_transit(fixture.now, ReplicaId(0));
+        assert!(!fixture.client.is_silent(fixture.now, ReplicaId(0)));
+    }
+}
+
+#[test]
 fn reader_dials_all_replicas_after_two_have_not_answered() {
     let mut fixture = Fixture::new(ClientConfig::default(), 1);
     // The initial survey ends, and the next is not due.

@@ -265,6 +265,10 @@ impl Driver {
         self.lock_state().core.find_read_progress(self.clock.read_monotonic(), id)
     }
 
+    pub(super) fn is_silent(&self, replica: ReplicaId) -> bool {
+        self.lock_state().core.is_silent(self.clock.read_monotonic(), replica)
+    }
+
     /// Returns an error if every replica that could answer a call of this kind is incompatible.
     pub(super) fn find_incompatibility(&self, kind: CallKind) -> Option<ClientError> {
         self.lock_state().find_incompatibility(kind)

@@ -2,7 +2,7 @@
 //!
 //! A replica holds a poll for a short time, and rejects it if it has not reached the poll's op or cannot
 //! answer. The poller then asks the next replica. It also does so if a replica is silent, but it abandons no
-//! attempt, so a late answer counts. While a replica reports progress, no other is asked.
+//! attempt, so a late answer counts. While a replica reports progress and is not silent, no other is asked.
 
 use std::collections::BTreeMap;
 use std::pin::Pin;
@@ -23,6 +23,8 @@ use super::{Call, Client, ClientError};
 const POLL_DURATION: Duration = Duration::from_millis(200);
 /// The longest time between two checks of the attempts' progress.
 const CHECK_INTERVAL: Duration = MIN_ATTEMPT_TIMEOUT;
+/// The same while only a replica's progress postpones the next attempt.
+const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// A caller that is later than this after a timer has not been waiting for it.
 const MAX_WAKE_DELAY: Duration = Duration::from_millis(100);
 /// The delay after a refusal. It doubles with each one, up to [`MIN_ATTEMPT_TIMEOUT`].
@@ -298,7 +300,10 @@ impl Poller {
         if let Some(time) = self.exchange.next_attempt_time.filter(|&time| time > now) {
             return Ok(Some(wake_time.min(time)));
         }
-        match self.select_next_replica(&cluster).filter(|_| !is_reply_expected) {
+        match self.select_next_replica(&cluster) {
+            Some(_) if is_reply_expected => {
+                return Ok(Some(wake_time.min(now + PROGRESS_CHECK_INTERVAL)));
+            }
             Some(replica) => self.ask_replica(replica, question),
             None => return Ok(Some(wake_time)),
         }
@@ -313,12 +318,16 @@ impl Poller {
         for (&replica, attempt) in attempts.iter().filter(|it| !wait.trimmed.contains_key(it.0)) {
             let (duration, report) = (attempt.start_time.elapsed(), attempt.call.find_progress());
             let router = &self.get_driver().poll_router;
+            progress = progress.or(report);
+            if report.is_some() && self.get_driver().is_silent(replica) {
+                router.record_failure(replica, duration);
+                continue;
+            }
             match report {
                 _ if duration < MIN_ATTEMPT_TIMEOUT => {}
                 Some(RejectionReason::AnswerInTransit) => router.record_slow_transfer(replica),
                 _ => router.record_failure(replica, duration),
             }
-            progress = progress.or(report);
             is_reply_expected |= match report {
                 Some(RejectionReason::ReadRunning) => duration < attempt.job_timeout,
                 _ => report.is_some(),
