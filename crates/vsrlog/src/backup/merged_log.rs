@@ -114,17 +114,22 @@ impl MergedLog {
         self.extents.first().map_or(self.head.op, |(ops, _)| *ops.start() - 1)
     }
 
-    /// Returns the first op before this chain that a source has not trimmed, intact or not, and that source's path.
+    /// Returns the first op before this chain that a source retains or preserves, intact or not, and that source's path.
     pub(super) fn find_first_omitted_op<'a>(
         &self,
         sources: &[SourceLog<'a>],
-    ) -> Option<(OpNumber, &'a Path)> {
-        let find_op = |source: &SourceLog<'a>| {
+    ) -> Result<Option<(OpNumber, &'a Path)>, BackupError> {
+        let mut first_ops = Vec::new();
+        for source in sources {
             let state = source.entries.get_stored_state();
-            let op = state.trimmed_op + 1;
-            (op <= state.head.op.min(self.get_trimmed_op())).then_some((op, source.path))
-        };
-        sources.iter().filter_map(find_op).min()
+            let preserved_ops =
+                source.entries.read_preserved_ops().map_err(create_storage_error(source.path))?;
+            let ranges = preserved_ops.into_iter().chain([state.trimmed_op + 1..=state.head.op]);
+            first_ops.extend(
+                ranges.filter(|ops| !ops.is_empty()).map(|ops| (*ops.start(), source.path)),
+            );
+        }
+        Ok(first_ops.into_iter().min().filter(|&(op, _)| op <= self.get_trimmed_op()))
     }
 
     /// Reads the chain after `trimmed_op` from the `sources` in which it was found.

@@ -193,7 +193,7 @@ impl Survivors {
         // An earlier checkpoint may name deleted segments, but does not need the latest ones.
         for &checkpoint in self.log.checkpoints.iter().rev() {
             let reader = self.required_op_reader.unwrap_or(assume_required_op);
-            if let Some((op, path)) = self.log.find_first_omitted_op(&sources)
+            if let Some((op, path)) = self.log.find_first_omitted_op(&sources)?
                 && !self.allows_history_loss
                 && is_log_required(reader, chunks.clone(), &checkpoint, op - 1)?
             {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use vsrlog::backup::{BackupError, BackupOptions, create_backup};
+use vsrlog::backup::{BackupError, BackupOptions, Survivors, create_backup};
 use vsrlog::testing::TestCluster;
 use vsrlog::{
     ApplyContext, CallError, Checkpoint, CheckpointError, ClientError, OpNumber, ReplicaId,
@@ -94,6 +94,15 @@ async fn lagging_replica_commits_and_serves_the_only_required_log_after_its_stat
     let options = BackupOptions::default().with_state_machine::<LogImporter>();
     let result = create_backup(config, directory, backup.path(), &options);
     assert!(matches!(result, Err(BackupError::RequiredLogMissing { .. })), "{result:?}");
+
+    replicas.pop();
+    let survivors = Survivors::read_directories(config, &[directory.to_owned()]).unwrap();
+    let locations = survivors.list_locations();
+    let result = survivors
+        .with_state_machine::<LogImporter>()
+        .create_cluster(backup.path().join("forced"), &locations);
+    assert!(matches!(result, Err(BackupError::RequiredOpOmitted { .. })), "{result:?}");
+    replicas.push(start_replica(lagging));
 
     last_required_op.store(0, Ordering::SeqCst);
     client.submit("import").await.unwrap();
