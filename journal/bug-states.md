@@ -1,6 +1,6 @@
 # The state of each reproduced bug
 
-Independent testers (models) reproduced these on real processes. `known-issues/` has the scripts of the open ones, except followup-1 and followup-2.
+Independent testers (models) reproduced these on real processes. Each open one has a script in `known-issues/` or a `#[should_panic]` test.
 The README also lists the bugs that were only found by reading.
 
 | Id | Class | Reproduction | State |
@@ -10,7 +10,7 @@ The README also lists the bugs that were only found by reading.
 | backup-3 | wrong | `forced_cluster_reuses_acknowledged_ops` | [Fixed](bugs/backup-3-position-gets-other-record.md) |
 | backup-4 | loss | `backup_trusts_deposed_primary` | [Fixed](bugs/backup-4-deposed-primary.md) |
 | backup-5 | hang | `forced_cluster_fails_after_trim_with_archive` | [Fixed](bugs/backup-5-outdated-checkpoint-selected.md) |
-| backup-6 | hang | `added_archive_leaves_full_ledger_stopped` | Open, not attempted |
+| backup-6 | hang | `added_archive_leaves_full_ledger_stopped` | [Fixed](bugs/backup-6-added-archive-frees-nothing.md) |
 | backup-7 | wrong | `archive_moved_to_other_endpoint_is_not_verified` | [Fixed](bugs/backup-7-archive-endpoint.md) |
 | backup-8 | loss | `delayed_catalog_write_undoes_backup` | [Fixed](bugs/backup-8-late-catalog-write.md) |
 | backup-9 | wrong | `lost_segment_report_outlives_archive_move` | [Fixed](bugs/backup-9-stale-loss-report.md) |
@@ -28,15 +28,15 @@ The README also lists the bugs that were only found by reading.
 | clients-3 | loss | `checkpoint_restores_another_order` | [Fixed](bugs/clients-3-checkpoint-restores-another-order.md) |
 | clients-4 | wrong | `append_stores_truncated_record_after_ctrl_c` | [Fixed](bugs/clients-4-partial-record.md) |
 | clients-5 | wrong | `operator_command_executes_after_no_effect_error` | [Fixed](bugs/clients-5-command-executes-after-no-effect.md) |
-| clients-6 | hang | `slow_stale_read_never_completes` | Open, not attempted |
-| clients-6b | hang | `subscription_stalls_on_slow_link` | Open, not attempted |
+| clients-6 | hang | `slow_stale_read_never_completes` | [Fixed](bugs/clients-6-slow-job-restarts.md) |
+| clients-6b | hang | `subscription_stalls_on_slow_link` | [Fixed](bugs/clients-6b-slow-link-prints-nothing.md) |
 | clients-7 | hang | `added_field_causes_lasting_divergence` | [Fixed](bugs/clients-7-added-field-causes-divergence.md) |
 | clients-8 | wrong | `python_subscription_fails_after_cancellation` | [Fixed](bugs/clients-8-cancelled-subscription.md) |
 | clients-9 | wrong | `python_subscription_skips_record_after_ctrl_c` | [Fixed](bugs/clients-9-interrupted-subscription.md) |
 | clients-10 | loss | `python_trim_executes_after_later_append` | [Fixed](bugs/clients-10-trim-order.md) |
-| clients-11 | hang | `pipelined_large_replies_are_lost` | Open, not attempted |
-| clients-12 | other | `coalesced_call_times_out_early` | Open, not attempted |
-| clients-13 | other | `ledger_backlog_ignores_timeout_and_capacity` | Open, not attempted |
+| clients-11 | hang | `pipelined_large_replies_are_lost` | [Fixed](bugs/clients-11-large-replies-lost.md) |
+| clients-12 | other | `coalesced_call_times_out_early` | [Fixed](bugs/clients-12-coalesced-call-timeout.md) |
+| clients-13 | other | `ledger_backlog_ignores_timeout_and_capacity` | [Fixed](bugs/clients-13-ledger-backlog.md) |
 | clients-14 | loss | `reordered_fields_swap_values_after_upgrade` | [Fixed](bugs/clients-14-reordered-fields-swap-values.md) |
 | clients-15 | loss | `untagged_request_executes_as_another_variant` | [Fixed](bugs/clients-15-put-executes-as-delete.md) |
 | clients-16 | hang | `tagged_struct_stops_replicas` | [Fixed](bugs/clients-16-tagged-struct-stops-replicas.md) |
@@ -45,24 +45,24 @@ The README also lists the bugs that were only found by reading.
 | clients-20 | hang | `large_typed_request_causes_view_changes` | [Fixed](bugs/clients-20-large-requests-cause-view-changes.md) |
 | clients-21 | loss | `python_append_stores_object_addresses` | [Fixed](bugs/clients-21-object-arrays.md) |
 | clients-22 | other | `python_child_cannot_connect_on_inherited_loop` | [Fixed](bugs/clients-22-inherited-event-loop.md) |
-| clients-23 | other | `idle_client_fails_after_lower_session_timeout` | Open, not attempted |
-| datapath-1 | hang | `subscription_collapses_on_narrow_link` | Open, not attempted |
-| datapath-2 | hang | `large_replies_hang_client` | Open, not attempted |
-| datapath-3 | hang | `burst_of_large_requests_stops_cluster` | Open, not attempted |
-| datapath-4 | hang | `clients_of_one_connector_stay_on_unreachable_replicas` | Open, not attempted |
-| datapath-5 | hang | `vanished_client_machines_stall_other_clients` | Open, not attempted |
-| datapath-7 | other | `killed_clients_block_large_requests` | Open, not attempted |
+| clients-23 | other | `idle_client_fails_after_lower_session_timeout` | [Fixed](bugs/clients-23-lowered-session-timeout.md) |
+| datapath-1 | hang | `subscription_collapses_on_narrow_link` | [Fixed](bugs/datapath-1-copies-fill-link.md) |
+| datapath-2 | hang | `large_replies_hang_client` | [Fixed](bugs/datapath-2-large-replies-hang-client.md) |
+| datapath-3 | hang | `burst_of_large_requests_stops_cluster` | [Open after a failed attempt](bugs/datapath-3-burst-of-large-requests.md) |
+| datapath-4 | hang | `clients_of_one_connector_stay_on_unreachable_replicas` | [Fixed](bugs/datapath-4-clients-stay-on-unreachable-replicas.md) |
+| datapath-5 | hang | `vanished_client_machines_stall_other_clients` | [Fixed](bugs/datapath-5-vanished-client-machines.md) |
+| datapath-7 | other | `killed_clients_block_large_requests` | [Fixed](bugs/datapath-7-killed-clients-hold-budget.md) |
 | ledger-1 | loss | `deleted_id_executes_twice_after_reset` | [Fixed](bugs/ledger-1-deleted-transfer-executes-twice.md) |
 | ledger-2 | wrong | `deletion_under_wrong_clocks_refuses_all_ids` | [Fixed](bugs/ledger-2-deletion-refuses-current-ids.md) |
 | ledger-3 | loss | `deletion_by_time_removes_newer_transfers` | [Fixed](bugs/ledger-3-deletion-by-time-removes-later-transfers.md) |
 | ledger-4 | loss | `deletion_trusts_operator_clock` | [Fixed](bugs/ledger-4-deletion-trusts-operator-clock.md) |
-| ledger-5 | hang | `full_disk_stays_full_after_reset` | Open, not attempted |
+| ledger-5 | hang | `full_disk_stays_full_after_reset` | [Partly fixed](bugs/ledger-5-future-ids-keep-deleted-history.md) |
 | ledger-6 | wrong | `export_by_time_fails_for_kept_transfers` | [Fixed](bugs/ledger-6-search-by-time-fails-for-kept-transfers.md) |
 | ledger-7 | wrong | `deleted_future_id_is_reported_as_new` | [Fixed](bugs/ledger-7-deleted-future-id-reported-as-new.md) |
-| ledger-8 | hang | `old_id_retry_times_out_with_archive_latency` | Open, not attempted |
+| ledger-8 | hang | `old_id_retry_times_out_with_archive_latency` | [Fixed](bugs/ledger-8-old-id-lookup-times-out.md) |
 | ledger-9 | wrong | `interrupted_transfer_prints_no_id` | [Fixed](bugs/ledger-9-interrupted-transfer.md) |
-| ledger-10 | other | `shortened_window_frees_nothing` | Open, not attempted |
-| ledger-11 | hang | `lost_history_block_stops_commits` | Open, not attempted |
+| ledger-10 | other | `shortened_window_frees_nothing` | [Fixed](bugs/ledger-10-shortened-window-frees-nothing.md) |
+| ledger-11 | hang | `lost_history_block_stops_commits` | [Open, not attempted](bugs/ledger-11-lost-block-stops-commits.md) |
 | limits-1 | loss | `read_errors_at_boot_truncate_log` | [Fixed](bugs/limits-1-read-errors-truncate-log.md) |
 | limits-2 | loss | `read_errors_at_boot_erase_directory` | [Fixed](bugs/limits-2-read-errors-erase-directory.md) |
 | limits-3 | security | `slow_subscribers_exhaust_replica_memory` | [Fixed](bugs/limits-3-subscriber-memory.md) |
@@ -74,7 +74,7 @@ The README also lists the bugs that were only found by reading.
 | limits-8 | hang | `misread_entry_is_not_read_again` | [Fixed](bugs/limits-8-misread-entry.md) |
 | operator-1 | loss | `short_pause_removes_last_history_copies` | [Fixed](bugs/operator-1-pause-removes-last-history-copies.md) |
 | operator-2 | loss | `import_log_skips_unfinished_checkpoint` | [Fixed](bugs/operator-2-import-skips-unfinished-checkpoint.md) |
-| operator-3 | hang | `voter_that_missed_replacement_stops_cluster` | Open, not attempted |
+| operator-3 | hang | `voter_that_missed_replacement_stops_cluster` | [Fixed](bugs/operator-3-voter-missed-replacement.md) |
 | operator-4 | wrong | `lookup_misses_imported_transfers` | [Fixed](bugs/operator-4-lookup-misses-imports.md) |
 | operator-5 | hang | `concurrent_replace_drops_config_entry` | [Fixed](bugs/operator-5-overlapping-member-commands.md) |
 | operator-6 | wrong | `status_reports_outage_of_serving_cluster` | [Fixed](bugs/operator-6-status-reports-outage.md) |
@@ -87,12 +87,12 @@ The README also lists the bugs that were only found by reading.
 | operator-14 | loss | `import_log_exceeds_request_limit` | [Fixed](bugs/operator-14-import-exceeds-request-limit.md) |
 | operator-15 | hang | `zone_demoted_by_old_release_has_no_vote` | [Fixed](bugs/operator-15-old-demotion-has-no-joint-vote.md) |
 | operator-16 | wrong | `status_watch_loses_replaced_cluster` | [Fixed](bugs/operator-16-watch-loses-cluster.md) |
-| record-1 | hang | `primary_with_bad_disk_and_cut_link_stays` | Open, not attempted |
-| record-2 | hang | `full_disk_and_cut_link_stop_commits` | Open, not attempted |
-| record-4 | hang | `subscription_on_slow_link_never_returns` | Open, not attempted |
+| record-1 | hang | `primary_with_bad_disk_and_cut_link_stays` | [Fixed](bugs/record-1-impaired-primary-with-cut-links.md) |
+| record-2 | hang | `full_disk_and_cut_link_stop_commits` | [Fixed](bugs/storage-10-full-backups-stop-primary.md) |
+| record-4 | hang | `subscription_on_slow_link_never_returns` | [Fixed](bugs/record-4-no-records-and-no-error.md) |
 | record-5 | wrong | `rolling_restarts_move_log_time_back` | [Fixed](bugs/record-5-restarts-move-log-time.md) |
-| record-6 | other | `large_request_delays_leaving_entry_point` | Open, not attempted |
-| record-7 | hang | `primary_with_degraded_links_stays` | Open, not attempted |
+| record-6 | other | `large_request_delays_leaving_entry_point` | [Fixed](bugs/record-6-large-request-delays-failover.md) |
+| record-7 | hang | `primary_with_degraded_links_stays` | [Fixed](bugs/record-7-primary-with-slow-links.md) |
 | recovery-1 | loss | `upgrade_on_small_disk_trims_old_log` | [Fixed](bugs/recovery-1-small-disk-trims-old-log.md) |
 | recovery-2 | loss | `restarted_member_loses_last_history_copies` | [Fixed](bugs/recovery-2-restarted-member-holds-nothing.md) |
 | recovery-3 | loss | `prune_deletes_last_restorable_backup` | [Fixed](bugs/recovery-3-prune-deletes-restorable.md) |
@@ -105,28 +105,28 @@ The README also lists the bugs that were only found by reading.
 | recovery-10 | loss | `damaged_catalog_loses_all_backups` | [Fixed](bugs/recovery-10-damaged-catalog.md) |
 | recovery-11 | other | `deletion_times_out_while_archive_is_down` | [Fixed](bugs/recovery-11-deletion-needs-archive.md) |
 | recovery-12 | other | `archive_object_with_extra_bytes_stops_backups` | [Fixed](bugs/recovery-12-object-with-further-bytes.md) |
-| recovery-13 | other | `hung_archive_blocks_exit` | Open, not attempted |
+| recovery-13 | other | `hung_archive_blocks_exit` | [Open, not attempted](bugs/recovery-13-hung-archive-blocks-exit.md) |
 | recovery-14 | loss | `paused_writer_overwrites_later_backup` | [Fixed](bugs/recovery-14-paused-writer.md) |
 | recovery-15 | wrong | `forced_cluster_ignores_added_members` | [Fixed](bugs/recovery-15-added-members-not-asked.md) |
-| reports-1 | hang | `stale_nat_entry_stops_cluster` | Open, not attempted |
-| reports-2 | hang | `one_untrusted_replica_ends_subscription` | Open, not attempted |
-| reports-3 | hang | `slow_archive_starves_subscriptions` | Open, not attempted |
-| reports-4 | hang | `connector_forgets_new_members` | Open, not attempted |
+| reports-1 | hang | `stale_nat_entry_stops_cluster` | [Fixed](bugs/reports-1-stale-nat-entry.md) |
+| reports-2 | hang | `one_untrusted_replica_ends_subscription` | [Fixed](bugs/reports-2-untrusted-replica-ends-subscription.md) |
+| reports-3 | hang | `slow_archive_starves_subscriptions` | [Fixed](bugs/reports-3-slow-archive-starves-subscriptions.md) |
+| reports-4 | hang | `connector_forgets_new_members` | [Fixed](bugs/reports-4-connector-forgets-members.md) |
 | reports-5 | hang | `python_aborts_at_exit_with_daemon_subscriber` | [Fixed](bugs/reports-5-abort-at-exit.md) |
-| reports-6 | other | `retention_by_age_keeps_small_log` | Open, not attempted |
-| reports-7 | hang | `bad_name_of_one_replica_blocks_starts` | Open, not attempted |
+| reports-6 | other | `retention_by_age_keeps_small_log` | [Fixed](bugs/reports-6-retention-by-age-at-low-rate.md) |
+| reports-7 | hang | `bad_name_of_one_replica_blocks_starts` | [Fixed](bugs/reports-7-bad-host-name.md) |
 | reports-8 | wrong | `tail_fails_for_retained_records` | [Fixed](bugs/reports-8-tail-trimmed.md) |
-| reports-9 | other | `suspended_client_gets_session_error` | Open, not attempted |
-| storage-1 | hang | `xfs_chunk_file_cannot_grow` | Open, not attempted |
+| reports-9 | other | `suspended_client_gets_session_error` | [Fixed](bugs/reports-9-suspended-client.md) |
+| storage-1 | hang | `xfs_chunk_file_cannot_grow` | [Fixed](bugs/storage-1-chunk-file-cannot-grow-on-xfs.md) |
 | storage-2 | loss | `lagging_replica_counts_as_history_copy` | [Fixed](bugs/storage-2-lagging-replica-counts-as-copy.md) |
-| storage-3 | hang | `full_ledger_replica_ignores_deletion` | Partly fixed, without a deterministic test |
-| storage-4 | hang | `pipeline_spends_reserve_of_full_disks` | Open, not attempted |
+| storage-3 | hang | `full_ledger_replica_ignores_deletion` | [Fixed](bugs/storage-3-full-backup-ignores-a-deletion.md) |
+| storage-4 | hang | `pipeline_spends_reserve_of_full_disks` | [Fixed](bugs/storage-4-pipeline-spends-reserve.md) |
 | storage-5 | hang | `transient_read_errors_fill_disk` | [Fixed](bugs/storage-5-repairs-fill-disk.md) |
 | storage-6 | other | `history_scrubber_never_ends_pass` | [Fixed](bugs/storage-6-history-scrubber-never-ends-pass.md) |
-| storage-7 | hang | `delete_history_keeps_last_checkpoint_interval` | Open, not attempted |
-| storage-8 | hang | `sparse_copy_leaves_no_reserve` | Open, not attempted |
-| storage-9 | other | `view_change_drops_checkpoint_of_trim` | Open, not attempted |
-| storage-10 | hang | `full_backups_stop_working_primary` | Open, not attempted |
+| storage-7 | hang | `delete_history_keeps_last_checkpoint_interval` | [Fixed](bugs/storage-7-last-checkpoint-interval-stays.md) |
+| storage-8 | hang | `sparse_copy_leaves_no_reserve` | [Fixed](bugs/storage-8-sparse-reserve.md) |
+| storage-9 | other | `view_change_drops_checkpoint_of_trim` | [Fixed](bugs/storage-9-view-change-drops-checkpoint.md) |
+| storage-10 | hang | `full_backups_stop_working_primary` | [Fixed](bugs/storage-10-full-backups-stop-primary.md) |
 | storage-11 | wrong | `deleted_history_files_go_unnoticed` | [Fixed](bugs/storage-11-deleted-history-files.md) |
 | admin-1 | loss | `late_delete_of_prune_destroys_later_backup` | [Fixed](bugs/admin-1-late-deletion.md) |
 | admin-2 | loss | `forced_cluster_discards_unimported_transfers` | [Fixed](bugs/admin-2-unimported-transfers-dropped.md) |
@@ -137,69 +137,120 @@ The README also lists the bugs that were only found by reading.
 | admin-7 | hang | `forced_cluster_needs_old_host_names` | [Fixed](bugs/admin-7-old-host-names-needed.md) |
 | admin-8 | hang | `damaged_retained_entry_blocks_backups` | [Fixed](bugs/admin-8-damaged-entry-blocks-backups.md) |
 | admin-9 | loss | `upload_recreates_missing_archive_root` | [Fixed](bugs/admin-9-recreated-archive-root.md) |
-| admin-10 | hang | `import_waits_for_damaged_entry` | Open, not attempted |
+| admin-10 | hang | `import_waits_for_damaged_entry` | [Fixed](bugs/admin-10-import-waits-for-damaged-entry.md) |
 | admin-11 | wrong | `removal_with_old_file_reports_failure` | [Fixed](bugs/admin-11-removal-with-outdated-file.md) |
 | admin-4b | loss | `forced_cluster_ignores_intact_chunks` | [Fixed](bugs/admin-4-survivors-judged-alone.md) |
 | admin-12 | loss | `demotion_leaves_voters_without_history` | [Fixed](bugs/admin-12-voters-without-history.md) |
 | admin-13 | loss | `concurrent_retention_commands_lose_a_limit` | [Fixed](bugs/admin-13-concurrent-retention.md) |
 | admin-14 | loss | `backup_succeeds_across_unmount` | [Fixed](bugs/admin-14-unmounted-backup.md) |
 | admin-15 | wrong | `verify_reports_pruned_files_as_damaged` | [Fixed](bugs/admin-15-verify-during-prune.md) |
-| boots-1 | loss | `restarts_forget_replaced_process` | Open, not attempted |
-| boots-2 | loss | `replaced_resumed_process_votes` | Open, not attempted |
-| boots-3 | hang | `replacement_of_only_voter_does_not_restart` | Open, not attempted |
-| boots-4 | hang | `simultaneous_restarts_are_not_resumed` | Open, not attempted |
+| apps-1 | loss | `rust_trim_removes_later_append` | [Fixed](bugs/apps-1-rust-trim-order.md) |
+| apps-2 | loss | `flattened_map_hides_renamed_field` | [Fixed](bugs/apps-2-flattened-map-hides-renamed-field.md) |
+| apps-3 | hang | `skip_deserializing_stops_replicas` | [Fixed](bugs/apps-3-skip-deserializing-stops-replicas.md) |
+| apps-4 | hang | `defaulted_tuple_field_stops_replicas` | [Open, no fix is known](bugs/apps-4-defaulted-tuple-field.md) |
+| apps-5 | hang | `subscription_blocks_wait_for_capacity` | [Fixed](bugs/apps-5-subscription-blocks-capacity.md) |
+| apps-6 | wrong | `valid_appends_merge_above_limit` | [Fixed](bugs/apps-6-appends-merged-above-limit.md) |
+| apps-7 | other | `accepted_value_cannot_be_read` | [Fixed](bugs/apps-7-deep-value-cannot-be-read.md) |
+| apps-8 | wrong | `idle_subscription_times_out` | [Fixed](bugs/apps-8-idle-subscription-times-out.md) |
+| apps-9 | wrong | `complete_consumer_gets_trimmed` | [Fixed](bugs/apps-9-complete-consumer-gets-trimmed.md) |
+| apps-10 | wrong | `empty_batch_returns_position_of_other_record` | [Fixed](bugs/apps-10-empty-batch-position.md) |
+| apps-11 | security | `tagged_request_exceeds_decoded_limit` | [Partly fixed](bugs/apps-11-tagged-request-expands.md) |
+| apps-12 | other | `hash_map_reply_stops_replica` | [Partly fixed](bugs/apps-12-hash-map-reply.md) |
+| apps-13 | hang | `interrupt_locks_subscription_on_python_314` | [Fixed](bugs/apps-13-interrupt-keeps-lock.md) |
+| apps-14 | other | `following_export_ignores_output_error` | [Fixed](bugs/apps-14-export-ignores-output-error.md) |
+| apps-15 | other | `deletion_panics_on_failed_error_output` | [Fixed](bugs/apps-15-deletion-panics-on-error-output.md) |
+| boots-1 | loss | `restarts_forget_replaced_process` | [Fixed](bugs/boots-1-restarts-forget-replacement.md) |
+| boots-2 | loss | `replaced_resumed_process_votes` | [Fixed](bugs/boots-2-replaced-resumed-process-votes.md) |
+| boots-3 | hang | `replacement_of_only_voter_does_not_restart` | [Open after a failed attempt](bugs/boots-3-only-voter-waits-for-removed-replica.md) |
+| boots-4 | hang | `simultaneous_restarts_are_not_resumed` | [Fixed](bugs/boots-4-simultaneous-restarts.md) |
 | callers-1 | wrong | `past_balance_reports_account_as_missing` | [Fixed](bugs/callers-1-past-balance-denies-account.md) |
 | callers-2 | wrong | `export_from_future_time_prints_earlier_transfers` | [Fixed](bugs/callers-2-export-from-future-time.md) |
 | callers-3 | wrong | `deletion_of_no_transfer_removes_later_balances` | [Fixed](bugs/callers-3-deletion-by-time-removes-later-ops.md) |
 | callers-4 | hang | `python_polling_subscription_stays_on_isolated_replica` | [Fixed](bugs/callers-4-polled-subscription.md) |
-| callers-5 | hang | `trimmed_error_names_removed_op` | Open, not attempted |
-| callers-6 | other | `export_asks_isolated_replicas_for_every_page` | Open, not attempted |
-| callers-7 | other | `reads_stay_on_two_isolated_replicas` | Open, not attempted |
-| callers-8 | other | `paused_client_gets_session_expired` | Open, not attempted |
+| callers-5 | hang | `trimmed_error_names_removed_op` | [Fixed](bugs/callers-5-trimmed-names-removed-op.md) |
+| callers-6 | other | `export_asks_isolated_replicas_for_every_page` | [Fixed](bugs/callers-6-export-asks-isolated-replicas.md) |
+| callers-7 | other | `reads_stay_on_two_isolated_replicas` | [Fixed](bugs/callers-7-reads-stay-on-isolated-replicas.md) |
+| callers-8 | other | `paused_client_gets_session_expired` | [Fixed](bugs/callers-8-paused-client.md) |
 | callers-9 | other | `python_subscription_blocks_event_loop` | [Fixed](bugs/callers-9-blocked-event-loop.md) |
 | callers-10 | wrong | `small_appends_fail_after_lower_request_limit` | [Fixed](bugs/callers-10-lowered-request-limit.md) |
 | callers-11 | other | `failed_output_hides_executed_write` | [Fixed](bugs/callers-11-failed-output.md) |
 | callers-12 | hang | `nested_state_overflows_stack` | [Fixed](bugs/callers-12-nested-state-overflows-stack.md) |
 | callers-13 | wrong | `export_prints_deleted_transfers` | [Fixed](bugs/callers-13-export-prints-deleted-transfers.md) |
-| callers-14 | hang | `tail_of_isolated_replica_ignores_timeout` | Open, not attempted |
+| callers-14 | hang | `tail_of_isolated_replica_ignores_timeout` | [Fixed](bugs/callers-14-tail-ignores-timeout.md) |
 | callers-15 | wrong | `python_append_stores_utf32_and_pointers` | [Fixed](bugs/callers-15-text-buffers.md) |
 | callers-16 | other | `ledger_reads_exceed_request_limit` | [Fixed](bugs/callers-16-queries-exceed-request-limit.md) |
-| callers-17 | wrong | `python_past_balance_has_current_timestamp` | Open after an attempt: the timestamp is not stored |
-| callers-18 | other | `window_is_not_shortened_after_reset` | Open, not attempted |
+| callers-17 | wrong | `python_past_balance_has_current_timestamp` | [Partly fixed](bugs/callers-17-past-balance-timestamp.md) |
+| callers-18 | other | `window_is_not_shortened_after_reset` | [Fixed](bugs/ledger-10-shortened-window-frees-nothing.md) |
 | callers-19 | wrong | `python_read_is_not_retried_until_awaited` | [Fixed](bugs/callers-19-unpolled-read.md) |
+| capacity-1 | hang | `large_requests_exceed_reserve` | [Fixed](bugs/capacity-1-large-requests-exceed-reserve.md) |
+| capacity-2 | hang | `export_waits_for_crashed_replica` | [Fixed](bugs/capacity-2-export-waits-for-crashed-replica.md) |
+| capacity-3 | other | `tail_count_fails_under_retention` | [Fixed](bugs/capacity-3-tail-count-fails.md) |
 | core-1 | wrong | `resumed_primary_uses_time_of_its_pause` | [Fixed](bugs/core-1-time-of-a-pause.md) |
-| core-2 | hang | `view_changes_prevent_recovery_of_empty_replica` | Open, not attempted |
+| core-2 | hang | `view_changes_prevent_recovery_of_empty_replica` | [Fixed](bugs/core-2-view-changes-prevent-recovery.md) |
 | core-3 | hang | `change_without_linked_quorum_stops_cluster` | [Fixed](bugs/core-3-change-without-linked-quorum.md) |
-| core-4 | hang | `slow_disks_never_finish_view_change` | Open, not attempted |
-| core-5 | other | `membership_change_on_slow_disks_starts_view` | Open, not attempted |
+| core-4 | hang | `slow_disks_never_finish_view_change` | [Fixed](bugs/core-4-slow-disks-never-finish-view-change.md) |
+| core-5 | other | `membership_change_on_slow_disks_starts_view` | [Fixed](bugs/core-5-membership-change-starts-view.md) |
 | disks-1 | hang | `full_disks_block_replacement` | [Fixed](bugs/disks-1-full-disks-block-replacement.md) |
 | disks-2 | loss | `pause_hides_missing_archive_object` | [Fixed](bugs/disks-2-pause-hides-missing-object.md) |
 | disks-3 | loss | `offline_backup_stops_at_damaged_header` | [Fixed](bugs/live-scan-ends-at-damaged-header.md) |
 | disks-4 | loss | `replacement_discards_unimported_transfers` | [Fixed](bugs/disks-4-replacement-discards-unimported-log.md) |
 | disks-5 | loss | `read_errors_allow_removal_of_last_copy` | [Fixed](bugs/disks-5-read-errors-remove-last-copy.md) |
 | disks-6 | loss | `misread_chunk_index_is_overwritten` | [Fixed](bugs/disks-6-misread-metadata.md) |
-| final-1 | loss | `backup_of_short_log_omits_transfers` | Open, not attempted |
-| followup-1 | hang | `fixed_hasher_state_stops_replicas` | Open for maps written as pairs, after an attempt |
-| followup-2 | loss | `old_log_is_converted_silently` | Open: the stored entries cannot show the change |
+| final-1 | loss | `backup_of_short_log_omits_transfers` | [Fixed](bugs/final-1-backup-of-short-log.md) |
+| followup-1 | hang | `fixed_hasher_state_stops_replicas` | [Fixed](bugs/followup-1-fixed-hasher-in-a-state.md) |
+| followup-2 | loss | `old_log_is_converted_silently` | [Open, no fix is possible](bugs/followup-2-old-log-is-converted.md) |
 | followup-3 | other | `set_tag_diverges_after_upgrade` | [Fixed](bugs/followup-3-set-tag-diverges-after-upgrade.md) |
 | followup-4 | hang | `alias_of_skipped_field_stops_replica` | [Fixed](bugs/followup-4-alias-of-skipped-field.md) |
-| followup-5 | loss | `flattened_hash_map_hides_sorted_list` | Open, not attempted |
-| followup-6 | wrong | `flattened_reply_is_silently_sorted` | Open, not attempted |
+| followup-5 | loss | `flattened_hash_map_hides_sorted_list` | [Fixed](bugs/followup-5-hash-map-hides-sorted-list.md) |
+| followup-6 | wrong | `flattened_reply_is_silently_sorted` | [Fixed](bugs/followup-6-flattened-reply-is-sorted.md) |
 | history-1 | loss | `backup_ends_silently_at_damage_across_checkpoint` | [Fixed](bugs/history-1-backup-ends-at-damage.md) |
 | history-2 | other | `prune_breaks_restore_of_kept_backup` | [Fixed](bugs/history-2-prune-fails-restore.md) |
 | history-3 | wrong | `failed_deletion_claims_no_effect` | [Fixed](bugs/history-3-failed-deletion-claims-no-effect.md) |
-| history-4 | wrong | `overlapping_deletions_swap_results` | [Fixed](bugs/history-4-overlapping-deletions.md) |
+| history-4 | wrong | `overlapping_deletions_swap_results` | [Partly fixed](bugs/history-4-overlapping-deletions.md) |
 | history-5 | other | `prune_keeps_trimmed_records_after_new_catalog` | [Fixed](bugs/history-5-new-catalog-restarts-generations.md) |
 | history-6 | loss | `slow_backup_ends_silently_at_checkpoint` | [Fixed](bugs/history-6-slow-backup-ends-early.md) |
 | history-7 | loss | `interrupted_conversion_hides_later_backups` | [Fixed](bugs/history-7-interrupted-conversion.md) |
 | history-8 | other | `deletion_imports_deleted_transfers` | [Fixed](bugs/history-8-deletion-imports-deleted-transfers.md) |
+| identity-1 | loss | `rollbacks_undo_tolerance_after_demotion` | [Fixed](bugs/identity-1-rollbacks-undo-tolerance-after-demotion.md) |
+| identity-2 | loss | `rollbacks_undo_configured_tolerance` | [Fixed](bugs/identity-2-rollbacks-undo-configured-tolerance.md) |
+| identity-3 | loss | `forced_cluster_drops_disconnected_log` | [Fixed](bugs/identity-3-forced-cluster-drops-required-log.md) |
+| identity-4 | loss | `forced_cluster_drops_log_before_damage` | [Fixed](bugs/identity-3-forced-cluster-drops-required-log.md) |
+| identity-5 | hang | `restart_beside_lagging_replica_stops_cluster` | [Fixed](bugs/identity-5-7-8-11-postponed-transfer-stops-cluster.md) |
+| identity-6 | loss | `restored_cluster_evicts_to_unmounted_archive` | [Fixed](bugs/identity-6-restored-cluster-marks-mount-point.md) |
+| identity-7 | hang | `lagging_replica_and_lost_peer_never_commit` | [Fixed](bugs/identity-5-7-8-11-postponed-transfer-stops-cluster.md) |
+| identity-8 | hang | `lagging_zone_blocks_upgrade` | [Fixed](bugs/identity-5-7-8-11-postponed-transfer-stops-cluster.md) |
+| identity-9 | security | `rotation_renews_replica_removed_elsewhere` | [Fixed](bugs/identity-9-rotation-renews-replica-removed-elsewhere.md) |
+| identity-10 | loss | `sole_voter_ignores_readded_replica` | [Fixed](bugs/identity-10-only-voter-ignores-readded-replica.md) |
+| identity-11 | hang | `two_lagging_replicas_block_import` | [Fixed](bugs/identity-5-7-8-11-postponed-transfer-stops-cluster.md) |
+| links-1 | hang | `slow_zone_links_repeat_handovers` | Open, not attempted |
+| links-2 | hang | `client_stays_on_slow_link` | Open, not attempted |
+| links-3 | hang | `successor_with_slow_links_stays` | Open, not attempted |
+| record2-1 | loss | `unsynced_archive_object_is_only_copy` | [Fixed](bugs/record2-1-unsynced-archive-object.md) |
+| record2-2 | loss | `read_errors_evict_unarchived_segment` | [Fixed](bugs/record2-2-read-errors-evict-unarchived-segment.md) |
+| record2-3 | loss | `rollback_undoes_rollback_tolerance` | [Fixed](bugs/record2-3-rollbacks-undo-tolerance.md) |
+| record2-4 | hang | `standby_keeps_clients_on_deposed_primary` | [Fixed](bugs/record2-4-standby-keeps-clients.md) |
+| record2-5 | wrong | `full_log_of_backup_forces_no_checkpoint` | [Fixed](bugs/record2-5-full-log-of-backup.md) |
+| record2-6 | other | `interrupted_addition_leaves_key_without_certificate` | [Fixed](bugs/runbook-6-interrupted-member-add.md) |
+| runbook-1 | hang | `forced_cluster_needs_deleted_history` | [Partly fixed](bugs/runbook-1-new-cluster-needs-deleted-history.md) |
+| runbook-2 | security | `interrupted_rotation_keeps_old_authority` | [Fixed](bugs/runbook-2-interrupted-rotation.md) |
+| runbook-3 | loss | `restore_silently_drops_required_log` | [Fixed](bugs/runbook-3-restore-drops-required-log.md) |
+| runbook-4 | wrong | `interrupted_backup_fails_verification` | [Fixed](bugs/runbook-4-interrupted-backup-fails-verification.md) |
+| runbook-5 | hang | `archive_verification_blocks_state_transfer` | [Fixed](bugs/runbook-5-archive-verification-blocks-transfer.md) |
+| runbook-6 | other | `interrupted_member_add_cannot_continue` | [Fixed](bugs/runbook-6-interrupted-member-add.md) |
+| runbook-7 | security | `reused_id_gets_key_of_removed_replica` | [Fixed](bugs/runbook-7-reused-id-keeps-key.md) |
+| runbook-8 | loss | `forced_cluster_writes_to_unmounted_archive` | [Fixed](bugs/runbook-8-new-cluster-writes-to-unmounted-archive.md) |
+| runbook-9 | wrong | `old_deletion_breaks_export_by_time` | [Fixed](bugs/runbook-9-legacy-deletion-breaks-export-by-time.md) |
+| runbook-10 | wrong | `archive_error_outlives_outage` | [Fixed](bugs/runbook-10-archive-error-outlives-outage.md) |
+| runbook-11 | wrong | `second_marker_on_empty_mount_point` | [Fixed](bugs/runbook-11-second-archive-marker.md) |
+| state-1 | wrong | `log_time_stops_after_demotion_and_restart` | Open, not attempted |
+| state-2 | wrong | `negative_zero_changes_at_restore` | Open, not attempted |
 | upgrades-1 | loss | `restore_trims_unimported_log` | [Fixed](bugs/upgrades-1-restore-trims-required-log.md) |
 | upgrades-2 | loss | `backup_omits_unimported_transfers` | [Fixed](bugs/upgrades-2-backup-omits-required-log.md) |
-| upgrades-3 | loss | `transfer_discards_unimported_log` | Open, not attempted |
+| upgrades-3 | loss | `transfer_discards_unimported_log` | [Fixed](bugs/upgrades-3-transfer-discards-unimported-log.md) |
 | upgrades-4 | wrong | `forced_cluster_replays_restored_log_from_op_zero` | [Fixed](bugs/upgrades-4-restored-log-attached-to-op-zero.md) |
 | upgrades-5 | other | `restore_fails_for_optional_log` | [Fixed](bugs/upgrades-5-restore-fails-for-optional-log.md) |
-| upgrades-6 | hang | `full_disk_blocks_deletion_before_import` | Open, not attempted |
-| upgrades-7 | hang | `full_disk_blocks_export_before_import` | Open, not attempted |
+| upgrades-6 | hang | `full_disk_blocks_deletion_before_import` | [Fixed](bugs/upgrades-6-full-disk-blocks-deletion-before-import.md) |
+| upgrades-7 | hang | `full_disk_blocks_export_before_import` | [Fixed](bugs/upgrades-7-full-disk-blocks-export-before-import.md) |
 | values-1 | loss | `replay_skips_acknowledged_request` | [Fixed](bugs/values-1-replay-skips-request.md) |
 | values-2 | loss | `hashed_pairs_decode_at_random` | [Fixed](bugs/values-2-request-decodes-at-random.md) |
 | values-3 | loss | `marker_is_not_written_at_start` | [Fixed](bugs/values-3-late-archive-marker.md) |
@@ -207,6 +258,7 @@ The README also lists the bugs that were only found by reading.
 | values-5 | hang | `reordered_fields_in_set_stop_replicas` | [Fixed](bugs/values-5-reordered-fields-in-set.md) |
 | values-6 | other | `borrowed_cow_is_refused` | [Fixed](bugs/values-6-borrowed-cow-is-refused.md) |
 | values-7 | other | `fixed_hasher_is_refused` | [Fixed](bugs/values-7-fixed-hasher-is-refused.md) |
+| datapath-1b | other | `subscription_collapses_on_narrow_link` | [Open, not attempted](bugs/datapath-1b-low-goodput-on-narrowest-links.md) |
 
 ## The cost of the fixes
 
