@@ -1,8 +1,8 @@
-# A negative decimal zero stops every replica
+# A negative decimal zero stops every replica (open)
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** A state with the decimal `-0.00` failed its checkpoint.
 - **Cause:** `rust_decimal` writes the sign of a zero, and drops it in a decoding.
-- **Fix:** If a value equals its decoding, and they differ only in that sign, the decoding is stored. So a restored replica writes the same bytes as the others.
-- **Test:** `negative_decimal_zero_is_stored_as_zero` in `crates/vsrlog-core/tests/typed_replicas.rs`.
-- **Cost and limits:** It is still refused beside a NaN, and in `write_value`. A program that formats the zero into a string can observe that a restore removes the sign.
+- **Failed attempt:** Storing the zero without its sign [changed the state at a restart](state-2-negative-zero-changes-at-restore.md), and is undone. No encoding restores the sign, because the type's `Deserialize` drops it.
+- **Test:** `negative_decimal_zero_is_checkpointed` in `crates/vsrlog-core/tests/typed_replicas.rs` is expected to fail.
+- **Remedy:** The log stays complete. Remove the sign of a zero in `apply_request`, and start again.

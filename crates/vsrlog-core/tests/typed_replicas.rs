@@ -93,25 +93,39 @@ fn hash_set_is_restored_as_a_sorted_set() {
     assert_eq!(checkpoint.read_value(), Ok(Some((0..100).collect::<BTreeSet<u8>>())));
 }
 
+/// It loses its sign in a decoding, and its `PartialEq` ignores that.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "String")]
+struct DecimalZero(String);
+
+impl From<String> for DecimalZero {
+    fn from(text: String) -> Self {
+        Self(text.replace('-', ""))
+    }
+}
+
+impl PartialEq for DecimalZero {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.replace('-', "") == other.0.replace('-', "")
+    }
+}
+
 #[test]
-fn negative_decimal_zero_is_stored_as_zero() {
-    /// It loses each sign in a decoding, and its `PartialEq` ignores that.
-    #[derive(Clone, Serialize, Deserialize)]
-    #[serde(from = "String")]
-    struct Decimal(String);
-    impl From<String> for Decimal {
-        fn from(text: String) -> Self {
-            Self(text.replace('-', ""))
-        }
-    }
-    impl PartialEq for Decimal {
-        fn eq(&self, other: &Self) -> bool {
-            self.0.replace('-', "") == other.0.replace('-', "")
-        }
-    }
-    assert!(compute_outputs(Decimal("-0.00".into())) == compute_outputs(Decimal("0.00".into())));
+fn decimal_zero_that_would_lose_its_sign_is_refused() {
+    let value = DecimalZero("-0.00".into());
+    let initial = Checkpoint::new(Arc::new(MemoryChunkStore::default()));
+    let mut writer = CheckpointWriter::new(&initial);
+    assert!(Register(Some(value.clone())).capture().write_to(&mut writer).is_err());
+    assert!(encode_input(&value).is_err());
+    compute_outputs(DecimalZero("0.00".into()));
     assert!(compute_outputs("-0.00".to_owned()) != compute_outputs("0.00".to_owned()));
-    assert!(encode_input(&Decimal("-0.010".into())).is_err());
+}
+
+/// An open bug: no encoding restores the sign, so the checkpoint is refused.
+#[test]
+#[should_panic(expected = "cannot deserialize what it serializes")]
+fn negative_decimal_zero_is_checkpointed() {
+    write_checkpoint(DecimalZero("-0.00".into()));
 }
 
 /// Returns whether `request` is within the limit on its size as a `T`.

@@ -23,7 +23,7 @@ use crate::value::{
 const FIRST_KEY: u128 = 1 << 32;
 
 /// Takes a value and its encoding, and returns the bytes to store.
-type Verifier<T> = fn(&T, Vec<u8>, SetEncoding) -> Result<Vec<u8>, ValueError>;
+type Verifier<T> = fn(&T, Vec<u8>) -> Result<Vec<u8>, ValueError>;
 
 impl CheckpointWriter<'_> {
     /// Fails if `value` cannot be read back, because the log is trimmed once a checkpoint is saved.
@@ -32,9 +32,7 @@ impl CheckpointWriter<'_> {
         section: Section,
         value: &T,
     ) -> Result<(), CheckpointError> {
-        self.write_verified(section, value, SetEncoding::Tagged, |value, bytes, _| {
-            verify_state(value, bytes)
-        })
+        self.write_verified(section, value, SetEncoding::Tagged, verify_state)
     }
 
     /// Like [`Self::write_value`], but sorts hashed collections, and fails unless the restored value equals `value`.
@@ -88,7 +86,7 @@ fn encode_verified<T: Serialize + DeserializeOwned>(
     let bytes = encode_with_sets(value, Vec::new(), set_encoding).map_err(|error| {
         CheckpointError::Fatal(format!("cannot serialize {type_name} for a checkpoint: {error}"))
     })?;
-    let bytes = verifier(value, bytes, set_encoding).map_err(|error| {
+    let bytes = verifier(value, bytes).map_err(|error| {
         CheckpointError::Fatal(format!(
             "{type_name} cannot deserialize what it serializes: {error}; no checkpoint was saved and \
              the log is complete, so correct the type and start again"

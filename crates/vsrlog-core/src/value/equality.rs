@@ -7,7 +7,6 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::decoder::{Decoder, DecodingTrace};
-use super::fingerprint::compute_fingerprint_without_zero_sign;
 use super::order::OrderCheck;
 use super::{
     Limits, SetEncoding, ValueError, check_round_trip, compare_fingerprints, create_mismatch_error,
@@ -31,10 +30,9 @@ pub(crate) fn encode_message<T: Serialize + DeserializeOwned + PartialEq>(
     let mut decoder = Decoder::with_limits(&bytes[start..], Limits::REPLY);
     let Ok(decoded) = decoder.decode_exactly() else { return Ok(bytes) };
     if *value != decoded || compare_fingerprints(value, &decoded, OrderCheck::Strict).is_err() {
-        check_content(value, &decoded)?;
+        compare_fingerprints(value, &decoded, OrderCheck::Disabled)?;
         drop(decoded);
-        let encoding =
-            verify_encoding(value, bytes.split_off(start), SetEncoding::Sorted, Limits::REPLY)?;
+        let encoding = verify_encoding(value, bytes.split_off(start), Limits::REPLY)?;
         bytes.extend(encoding);
     }
     Ok(bytes)
@@ -44,36 +42,12 @@ pub(crate) fn encode_message<T: Serialize + DeserializeOwned + PartialEq>(
 pub(crate) fn verify_comparable_state<T: Serialize + DeserializeOwned + PartialEq>(
     state: &T,
     bytes: Vec<u8>,
-    set_encoding: SetEncoding,
 ) -> Result<Vec<u8>, ValueError> {
-    verify_encoding(state, bytes, set_encoding, Limits::NONE)
-}
-
-/// Like [`verify_exactly`], but encodes the decoded value if that has only lost the sign of a decimal
-/// zero. A replica that has restored the value then writes the same bytes.
-fn verify_encoding<T: Serialize + DeserializeOwned + PartialEq>(
-    original: &T,
-    bytes: Vec<u8>,
-    set_encoding: SetEncoding,
-    limits: Limits,
-) -> Result<Vec<u8>, ValueError> {
-    verify_exactly(original, bytes, limits).or_else(|error| {
-        let bytes = encode_with_sets(original, Vec::new(), set_encoding)?;
-        match Decoder::with_limits(&bytes, limits).decode_exactly::<T>() {
-            Ok(decoded) if *original == decoded && check_content(original, &decoded).is_ok() => {
-                verify_exactly(
-                    &decoded,
-                    encode_with_sets(&decoded, Vec::new(), set_encoding)?,
-                    limits,
-                )
-            }
-            _ => Err(error),
-        }
-    })
+    verify_encoding(state, bytes, Limits::NONE)
 }
 
 /// Returns `bytes`, after [`tag::UNORDERED`] if a receiver would otherwise refuse the order of an equal value.
-fn verify_exactly<T: Serialize + DeserializeOwned + PartialEq>(
+fn verify_encoding<T: Serialize + DeserializeOwned + PartialEq>(
     original: &T,
     mut bytes: Vec<u8>,
     limits: Limits,
@@ -97,11 +71,4 @@ fn verify_exactly<T: Serialize + DeserializeOwned + PartialEq>(
         check_round_trip(original, &bytes, &decoded, &trace)?;
     }
     Ok(bytes)
-}
-
-/// Fails if a `Serializer` observes another difference than an order or the sign of a decimal zero.
-fn check_content<T: Serialize>(original: &T, decoded: &T) -> Result<(), ValueError> {
-    let is_equal = compute_fingerprint_without_zero_sign(original)?
-        == compute_fingerprint_without_zero_sign(decoded)?;
-    if is_equal { Ok(()) } else { Err(create_mismatch_error()) }
 }

@@ -19,18 +19,7 @@ pub(super) fn compute_fingerprint<T: Serialize + ?Sized>(
     value: &T,
     order_check: OrderCheck,
 ) -> Result {
-    Fingerprinter { order_check, ignores_zero_sign: false }.hash_value(value)
-}
-
-/// Returns a fingerprint without order, in which the strings `-0.00` and `0.00` are equal.
-pub(super) fn compute_fingerprint_without_zero_sign<T: Serialize>(value: &T) -> Result {
-    Fingerprinter { order_check: OrderCheck::Disabled, ignores_zero_sign: true }.hash_value(value)
-}
-
-fn remove_zero_sign(text: &str) -> &str {
-    let is_zero =
-        |digits: &&str| digits.starts_with('0') && matches!(digits.trim_matches('0'), "" | ".");
-    text.strip_prefix('-').filter(is_zero).unwrap_or(text)
+    Ok(mix_hashes(hash_bytes(type_name::<T>()), value.serialize(Fingerprinter(order_check))?))
 }
 
 #[inline]
@@ -75,19 +64,12 @@ enum Method {
 }
 
 #[derive(Clone, Copy)]
-struct Fingerprinter {
-    order_check: OrderCheck,
-    ignores_zero_sign: bool,
-}
+struct Fingerprinter(OrderCheck);
 
 impl Fingerprinter {
-    fn hash_value<T: Serialize + ?Sized>(self, value: &T) -> Result {
-        Ok(mix_hashes(hash_bytes(type_name::<T>()), value.serialize(self)?))
-    }
-
     /// Returns how the order of the elements of an `I` counts.
     fn get_order_check<I>(self) -> OrderCheck {
-        if is_hashed::<I>() { OrderCheck::Disabled } else { self.order_check }
+        if is_hashed::<I>() { OrderCheck::Disabled } else { self.0 }
     }
 }
 
@@ -149,7 +131,6 @@ impl ser::Serializer for Fingerprinter {
     }
 
     fn serialize_str(self, value: &str) -> Result {
-        let value = if self.ignores_zero_sign { remove_zero_sign(value) } else { value };
         Ok(mix_hashes(Method::Str as u64, hash_bytes(value)))
     }
 
@@ -162,7 +143,7 @@ impl ser::Serializer for Fingerprinter {
     }
 
     fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Result {
-        Ok(mix_hashes(Method::Some as u64, self.hash_value(value)?))
+        Ok(mix_hashes(Method::Some as u64, compute_fingerprint(value, self.0)?))
     }
 
     fn serialize_unit(self) -> Result {
@@ -174,7 +155,7 @@ impl ser::Serializer for Fingerprinter {
     }
 
     fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: Name, value: &T) -> Result {
-        Ok(mix_hashes(hash_bytes(name), self.hash_value(value)?))
+        Ok(mix_hashes(hash_bytes(name), compute_fingerprint(value, self.0)?))
     }
 
     fn serialize_unit_variant(self, name: Name, _: u32, variant: Name) -> Result {
@@ -188,7 +169,7 @@ impl ser::Serializer for Fingerprinter {
         variant: Name,
         value: &T,
     ) -> Result {
-        Ok(mix_hashes(hash_variant(name, variant), self.hash_value(value)?))
+        Ok(mix_hashes(hash_variant(name, variant), compute_fingerprint(value, self.0)?))
     }
 
     fn serialize_seq(self, _: Option<usize>) -> Result<Compound> {
@@ -256,17 +237,17 @@ struct Compound {
     hash: u64,
     /// What identifies the next part: its index in a tuple, or the hash of its name or key.
     key: u64,
-    fingerprinter: Fingerprinter,
+    order_check: OrderCheck,
 }
 
 impl Compound {
-    fn new(fingerprinter: Fingerprinter, hash: u64) -> Self {
-        Self { hash, key: 0, fingerprinter }
+    fn new(Fingerprinter(order_check): Fingerprinter, hash: u64) -> Self {
+        Self { hash, key: 0, order_check }
     }
 
     fn add_part<T: Serialize + ?Sized>(&mut self, key: u64, value: &T) -> Result<()> {
-        let part = mix_hashes(key, self.fingerprinter.hash_value(value)?);
-        self.hash = append_hash(self.hash, part, self.fingerprinter.order_check);
+        let part = mix_hashes(key, compute_fingerprint(value, self.order_check)?);
+        self.hash = append_hash(self.hash, part, self.order_check);
         self.key = key;
         Ok(())
     }
@@ -308,7 +289,7 @@ impl ser::SerializeMap for Compound {
     type Error = ValueError;
 
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<()> {
-        self.key = self.fingerprinter.hash_value(key)?;
+        self.key = compute_fingerprint(key, self.order_check)?;
         Ok(())
     }
 
