@@ -179,12 +179,17 @@ impl Replica {
         let is_log_current =
             self.standing == Standing::Verified || matches!(self.phase, Phase::Primary(_));
         let head_ns = if is_log_current { self.log.get_head().timestamp.0 } else { 0 };
+        let heard = self.peers.get_heard();
+        let heard_count =
+            self.iter_clock_voters().filter(|&id| id == self.id || heard.contains(id)).count();
+        let majority = self.get_clock_majority();
         ClockSample {
             readings,
             own_wall_ns,
             past_ns: head_ns.saturating_sub(2 * tolerance_ns),
             voter_count: self.iter_clock_voters().count(),
-            majority: self.get_clock_majority(),
+            majority,
+            heard_majority: heard_count.clamp(self.get_active_majority(), majority),
             quorum: self.get_clock_quorum(),
             tolerance_ns,
         }
@@ -325,9 +330,9 @@ impl Replica {
             return Err(OperatorError::NotPrimary { replica: self.id, view: self.view });
         }
         // The operator's clock replaces those of demoted voters while no majority is heard.
-        let required_count = (self.sample_clocks(Duration::MAX).count_readings())
-            .clamp(self.get_active_majority(), self.get_clock_majority());
-        let sample = ClockSample { majority: required_count, ..self.sample_precise_clocks() };
+        let sample = self.sample_precise_clocks();
+        let required_count = sample.heard_majority;
+        let sample = ClockSample { majority: required_count, ..sample };
         let time_ns = sample.find_agreed_wall_time();
         let time_ns = time_ns.ok_or(OperatorError::ClocksDisagree { required_count })?;
         if time_ns.abs_diff(operator_time.0) > MAX_OPERATOR_OFFSET_NS {

@@ -38,6 +38,9 @@ pub(super) struct ClockSample {
     pub(super) past_ns: u64,
     pub(super) voter_count: usize,
     pub(super) majority: usize,
+    /// `majority`, or the number of heard voters if that is lower, but at least a majority of the
+    /// voters that are not demoted.
+    pub(super) heard_majority: usize,
     /// The number of voters without which log time does not advance.
     pub(super) quorum: usize,
     /// The largest difference between two clocks that agree.
@@ -141,8 +144,10 @@ impl ClockSample {
     }
 
     fn clamp_to_start_times(&self, time_ns: u64) -> Option<u64> {
-        SortedTimes::new(self.iter_readings().map(|it| it.start_ns))
-            .clamp_time(time_ns, self.majority)
+        // Voters that can start a view must be able to start a steady clock, but not to raise one.
+        let is_unset = self.iter_readings().all(|it| it.steady_state == SteadyState::Unset);
+        let majority = if is_unset { self.heard_majority } else { self.majority };
+        SortedTimes::new(self.iter_readings().map(|it| it.start_ns)).clamp_time(time_ns, majority)
     }
 
     fn count_agreeing_wall_clocks(&self, time_ns: u64) -> usize {

@@ -603,6 +603,36 @@ fn three_running_voters_of_six_reset_log_time_after_a_demotion() {
     assert_log_time(&mut cluster, client, -DAY_MS);
 }
 
+/// Demotes two voters of six, and restarts only three after a total outage, with clocks at `offset_ms`.
+fn restart_half_after_demotion(offset_ms: i64) -> (Cluster, ClientId) {
+    let (mut cluster, client) = start_with_demotion(&[E, F]);
+    cluster.run_for(SECOND * 5);
+    [A, B, C, D].into_iter().for_each(|replica| cluster.crash_replica(replica));
+    cluster.run_for(SECOND * 5);
+    set_offsets(&mut cluster, &[A, B, C], offset_ms);
+    [A, B, C].into_iter().for_each(|replica| cluster.restart_trusted(replica));
+    (cluster, client)
+}
+
+#[test]
+fn three_restarted_voters_of_six_advance_log_time_after_a_demotion() {
+    let (mut cluster, client) = restart_half_after_demotion(0);
+    assert_log_time(&mut cluster, client, 0);
+    cluster.run_for(SECOND * 5);
+    assert_log_time(&mut cluster, client, 0);
+    [D, E, F].into_iter().for_each(|replica| cluster.restart_replica(replica));
+    cluster.run_for(SECOND * 5);
+    assert_log_time(&mut cluster, client, 0);
+}
+
+/// A known issue: the replicas see the same as after an outage of a year.
+#[test]
+#[should_panic(expected = "ahead of the correct clocks")]
+fn wrong_clocks_of_the_only_restarted_half_do_not_advance_log_time() {
+    let (mut cluster, client) = restart_half_after_demotion(YEAR_MS);
+    assert_log_time(&mut cluster, client, 0);
+}
+
 #[test]
 fn reset_removes_a_lead_of_any_size() {
     for lead_ms in [300, 700, 1_100, 3_000] {
