@@ -97,6 +97,15 @@ fn every_replica_records_the_marker_before_the_first_segment() {
 
 #[test]
 fn primary_with_an_empty_store_writes_no_second_marker() {
+    check_absence_of_second_marker(false);
+}
+
+#[test]
+fn primary_with_a_stray_object_writes_no_second_marker() {
+    check_absence_of_second_marker(true);
+}
+
+fn check_absence_of_second_marker(has_stray_object: bool) {
     let store = TestStore::create_in_directory();
     let cluster = TestCluster::create_with_archive(3, &store.url);
     let start_replica = |command| {
@@ -111,6 +120,11 @@ fn primary_with_an_empty_store_writes_no_second_marker() {
     drop(third);
     let mount_point = cluster.get_directory().join("mount-point");
     fs::create_dir(&mount_point).unwrap();
+    let prefix = mount_point.join(cluster.config.cluster_id.to_string());
+    if has_stray_object {
+        fs::create_dir(&prefix).unwrap();
+        fs::write(prefix.join("stray"), "stray").unwrap();
+    }
     let third = start_replica(cluster.build_misconfigured_command("start --replica 2", |config| {
         config.archive.as_mut().unwrap().url = mount_point.display().to_string();
     }));
@@ -122,7 +136,8 @@ fn primary_with_an_empty_store_writes_no_second_marker() {
     cluster.append_history("a", 1);
 
     wait_until("the status names the marker", || {
-        assert_eq!(mount_point.read_dir().unwrap().count(), 0);
+        assert_eq!(mount_point.read_dir().unwrap().count(), usize::from(has_stray_object));
+        assert!(!prefix.join("marker").exists());
         cluster.run_client("status").contains("not the cluster's archive").then_some(())
     });
 }

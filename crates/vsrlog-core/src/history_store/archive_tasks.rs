@@ -93,7 +93,7 @@ impl HistoryWorker {
         Ok(StepOutcome::Idle)
     }
 
-    /// An empty store is taken for the archive only if no peer has seen a marker, nothing is known to be archived,
+    /// No store is marked once a peer has seen a marker. An empty one is marked only if nothing is known to be archived,
     /// and this replica can fill it from the first segment on. Only a primary knows that its history is current.
     fn mark_archive(&mut self, step: &mut Step<'_>) -> TaskResult {
         let may_be_empty = {
@@ -103,10 +103,9 @@ impl HistoryWorker {
                 return Ok(StepOutcome::Idle);
             }
             holdings.archive.archived_end.number.max(hint.archived_end) <= start
-                && !step.command.has_peer_seen_marker
                 && (holdings.is_local(start) || start >= step.command.root.count_segments())
         };
-        match step.command.is_primary {
+        match step.command.is_primary && !step.command.has_peer_seen_marker {
             true => self.get_archive().create_marker(may_be_empty)?,
             false => match self.get_archive().check_marker() {
                 // The primary may not have written it yet.

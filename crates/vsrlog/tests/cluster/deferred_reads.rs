@@ -133,12 +133,12 @@ async fn expired_read_is_not_reported_as_an_idle_log() {
     wait_until("4 jobs run", || control.started_count.load(Ordering::Relaxed) >= 4).await;
 
     let short_client = client.with_timeout(Duration::from_secs(1));
+    let progress_reports = [RejectionReason::ReadRunning, RejectionReason::AnswerInTransit];
     let receive_rejection = async {
         loop {
             if let Err(ClientError::Call(CallError::Timeout { last_rejection, .. })) =
                 short_client.read_stale("").await
-                && let Some(reason) =
-                    last_rejection.filter(|&it| it != RejectionReason::ReadRunning)
+                && let Some(reason) = last_rejection.filter(|&it| !progress_reports.contains(&it))
             {
                 return reason;
             }
