@@ -14,7 +14,8 @@
 //!
 //! While the transport makes progress with a large request or reply, a timeout neither resends nor counts
 //! against the entry point, because copies would only compete for the link. It stops new requests instead,
-//! so that their transfers cannot hide a loss for ever.
+//! so that their transfers cannot hide a loss for ever. This ends after `MAX_RETRY_POSTPONEMENT` without an
+//! answer, because another entry point may have a faster link.
 //!
 //! An answer counts only if it names the checksum of this client's request. Otherwise a clone of the
 //! client has used that number, and the session is given up.
@@ -33,6 +34,9 @@ use crate::message::{
 };
 use crate::session::RequestChain;
 use crate::types::{ClientRole, Instant, RegistrationNonce, RequestNumber, SessionId};
+
+/// How long transfers in progress may postpone the retry timeout of one request.
+const MAX_RETRY_POSTPONEMENT: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Debug, Default)]
 enum Session {
@@ -109,6 +113,8 @@ pub(super) struct RequestPipeline {
     transfer_time: Option<Instant>,
     /// Whether such progress has postponed the last timeout.
     is_retry_postponed: bool,
+    /// When it first did so since the last answer. A change of the entry point does not reset it.
+    first_postponement_time: Option<Instant>,
     partial_retry: Option<PartialRetry>,
     /// After a rejection, nothing is transmitted before this time.
     resume_time: Option<Instant>,
@@ -223,8 +229,10 @@ impl RequestPipeline {
 
     fn try_postpone_retry(&mut self, context: &Context) -> bool {
         let is_recent = |time| context.now - time < context.config.max_backoff;
-        self.is_retry_postponed =
-            !self.numbered.is_empty() && self.transfer_time.is_some_and(is_recent);
+        self.is_retry_postponed = !self.numbered.is_empty()
+            && self.transfer_time.is_some_and(is_recent)
+            && context.now - *self.first_postponement_time.get_or_insert(context.now)
+                < MAX_RETRY_POSTPONEMENT;
         if self.is_retry_postponed {
             self.window.record_timeout(context.now);
         }
@@ -411,7 +419,7 @@ impl RequestPipeline {
     }
 
     fn record_progress(&mut self) {
-        (self.retry_time, self.retry_count) = (None, 0);
+        (self.retry_time, self.retry_count, self.first_postponement_time) = (None, 0, None);
         (self.last_rejection, self.rejection_count) = (None, 0);
         (self.transfer_time, self.is_retry_postponed) = (None, false);
     }

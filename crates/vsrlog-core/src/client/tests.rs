@@ -836,6 +836,19 @@ fn unanswered_operator_command_is_sent_once_and_has_an_unknown_outcome() {
 }
 
 #[test]
+fn client_leaves_an_entry_point_whose_transfer_progresses_too_slowly() {
+    let (mut fixture, _) = Fixture::with_requests(1, 10);
+    fixture.take_requests();
+    let deadline = fixture.now + Duration::from_secs(12);
+    while fixture.take_requests().iter().all(|&(replica, _)| replica == 0) {
+        assert!(fixture.now < deadline, "replica 0 is still the entry point after 12 s");
+        fixture.client.handle_request_in_transit(fixture.now, ReplicaId(0));
+        fixture.advance_to_deadline();
+        fixture.deliver_notice(1, 1, 0b111);
+    }
+}
+
+#[test]
 fn transfer_in_progress_postpones_retries_and_new_requests_until_it_stops() {
     let (mut fixture, _) = Fixture::with_requests(1, 10);
     fixture.take_requests();

@@ -49,8 +49,8 @@ pub(super) struct Placement {
     quorum_silence: Duration,
     /// When the score of interruptions reaches zero.
     stable_at: Instant,
-    /// When the replication of this primary was last stalled.
-    stalled_at: Instant,
+    /// When the last handover for stalled replication counts as resolved. Later views do not reset it.
+    stall_hold_deadline: Instant,
 }
 
 /// The reasons against a primary, in descending order of weight. Lower is better.
@@ -94,8 +94,8 @@ impl Replica {
     pub(super) fn update_placement(&mut self) {
         self.update_lag();
         self.update_utilization();
-        if self.is_replication_stalled() {
-            self.placement.stalled_at = self.get_now();
+        if self.is_view_held() && self.is_replication_stalled() {
+            self.restart_stall_hold();
         }
         let peer_count = self.membership.get_replication_quorum() - 1;
         let silence = self.peers.compute_silence(self.get_now(), peer_count);
@@ -249,13 +249,15 @@ impl Replica {
             || self.are_commits_idle() && self.is_forwarding_stalled()
     }
 
-    /// Returns whether this view replaced one with stalled replication, and that may not be resolved. If all
+    pub(super) fn restart_stall_hold(&mut self) {
+        self.placement.stall_hold_deadline =
+            self.get_now() + self.config.get_health_timeout() * STALL_HOLD_TIMEOUTS;
+    }
+
+    /// Returns whether an earlier view ended with stalled replication, and that may not be resolved. If all
     /// links are slow, each further handover would discard the entries in transit, and none would commit.
     fn is_view_held(&self) -> bool {
-        let Phase::Primary(primary) = &self.phase else { return false };
-        self.view_reason.get_reason() == ViewChangeReason::ReplicationStalled
-            && self.get_now() - primary.started_at.max(self.placement.stalled_at)
-                < self.config.get_health_timeout() * STALL_HOLD_TIMEOUTS
+        self.get_now() < self.placement.stall_hold_deadline
     }
 
     /// Returns a backup that would do clearly better than this primary, and the reason.

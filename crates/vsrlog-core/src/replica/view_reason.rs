@@ -63,6 +63,9 @@ impl Replica {
         if self.view_reason.reason == ViewChangeReason::Unknown && reason != self.view_reason.reason
         {
             self.view_reason.reason = reason;
+            if reason == ViewChangeReason::ReplicationStalled {
+                self.restart_stall_hold();
+            }
             let report = self.view_reason.pending_report.take();
             self.actions.extend(
                 report.map(|it| Action::ReportViewChange(ViewChangeReport { reason, ..it })),

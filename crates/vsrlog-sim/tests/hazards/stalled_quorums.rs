@@ -177,6 +177,29 @@ fn slow_links_between_all_replicas_cause_at_most_one_handover() {
     assert!(cluster.count_started_views() <= 2, "{cluster}");
 }
 
+#[test]
+fn view_with_another_reason_allows_no_second_handover_for_slow_links() {
+    let (mut cluster, client) = start_with_zones(&[0, 1, 2]);
+    [A, B, C].into_iter().for_each(|replica| slow_links(&mut cluster, replica));
+    let commit_large_requests = |cluster: &mut Cluster| {
+        for _ in 0..2 {
+            let call = submit_large_request(cluster, client);
+            cluster.wait_for_answer(call);
+        }
+    };
+    commit_large_requests(&mut cluster);
+    assert_eq!(cluster.count_started_views(), 2, "{cluster}");
+    let primary = cluster.find_primary().unwrap();
+    let view = cluster.get_status(primary).view;
+    let command = OperatorCommand::Handover { view, successor: Some(A) };
+    cluster.send_operator_command(client, primary, &command);
+    cluster.wait_until(|cluster| cluster.count_started_views() == 3);
+
+    commit_large_requests(&mut cluster);
+
+    assert_eq!(cluster.count_started_views(), 3, "{cluster}");
+}
+
 /// A client surveys the other replicas only if none of its connections recommends an entry point.
 #[test]
 fn primary_and_standby_without_a_quorum_recommend_no_entry_point() {
