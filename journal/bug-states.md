@@ -222,9 +222,9 @@ The README also lists the bugs that were only found by reading.
 | identity-9 | security | `rotation_renews_replica_removed_elsewhere` | [Fixed](bugs/identity-9-rotation-renews-replica-removed-elsewhere.md) |
 | identity-10 | loss | `sole_voter_ignores_readded_replica` | [Fixed](bugs/identity-10-only-voter-ignores-readded-replica.md) |
 | identity-11 | hang | `two_lagging_replicas_block_import` | [Fixed](bugs/identity-5-7-8-11-postponed-transfer-stops-cluster.md) |
-| links-1 | hang | `slow_zone_links_repeat_handovers` | Open, not attempted |
-| links-2 | hang | `client_stays_on_slow_link` | Open, not attempted |
-| links-3 | hang | `successor_with_slow_links_stays` | Open, not attempted |
+| links-1 | hang | `slow_zone_links_repeat_handovers` | [Fixed](bugs/links-1-slow-links-repeat-handovers.md) |
+| links-2 | hang | `client_stays_on_slow_link` | [Fixed](bugs/links-2-client-stays-on-slow-link.md) |
+| links-3 | hang | `successor_with_slow_links_stays` | [Open, not attempted](bugs/links-3-successor-with-slow-links.md) |
 | record2-1 | loss | `unsynced_archive_object_is_only_copy` | [Fixed](bugs/record2-1-unsynced-archive-object.md) |
 | record2-2 | loss | `read_errors_evict_unarchived_segment` | [Fixed](bugs/record2-2-read-errors-evict-unarchived-segment.md) |
 | record2-3 | loss | `rollback_undoes_rollback_tolerance` | [Fixed](bugs/record2-3-rollbacks-undo-tolerance.md) |
@@ -242,8 +242,9 @@ The README also lists the bugs that were only found by reading.
 | runbook-9 | wrong | `old_deletion_breaks_export_by_time` | [Fixed](bugs/runbook-9-legacy-deletion-breaks-export-by-time.md) |
 | runbook-10 | wrong | `archive_error_outlives_outage` | [Fixed](bugs/runbook-10-archive-error-outlives-outage.md) |
 | runbook-11 | wrong | `second_marker_on_empty_mount_point` | [Fixed](bugs/runbook-11-second-archive-marker.md) |
-| state-1 | wrong | `log_time_stops_after_demotion_and_restart` | Open, not attempted |
-| state-2 | wrong | `negative_zero_changes_at_restore` | Open, not attempted |
+| state-1 | wrong | `log_time_stops_after_demotion_and_restart` | [Fixed](bugs/state-1-log-time-stops-after-demotion.md) |
+| state-2 | wrong | `negative_zero_changes_at_restore` | [Fixed](bugs/state-2-negative-zero-changes-at-restore.md) |
+| state-3 | loss | `stray_object_allows_second_marker` | [Fixed](bugs/state-3-stray-object-allows-second-marker.md) |
 | upgrades-1 | loss | `restore_trims_unimported_log` | [Fixed](bugs/upgrades-1-restore-trims-required-log.md) |
 | upgrades-2 | loss | `backup_omits_unimported_transfers` | [Fixed](bugs/upgrades-2-backup-omits-required-log.md) |
 | upgrades-3 | loss | `transfer_discards_unimported_log` | [Fixed](bugs/upgrades-3-transfer-discards-unimported-log.md) |

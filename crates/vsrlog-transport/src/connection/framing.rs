@@ -63,6 +63,8 @@ pub(super) struct StreamWriter {
     /// The size of `encoder` and `chunks`; that of `encoder` is an estimate.
     encoder_bytes: usize,
     chunk_bytes: usize,
+    /// Set by the overflow timer, and cleared when the stream accepts data.
+    pub(super) is_stalled: bool,
 }
 
 impl StreamWriter {
@@ -73,6 +75,7 @@ impl StreamWriter {
             encoder: EncodedMessages::default(),
             chunks: VecDeque::new(),
             encoder_bytes: 0,
+            is_stalled: false,
             chunk_bytes: 0,
         }
     }
@@ -124,6 +127,7 @@ impl StreamWriter {
             match quic.send_stream(stream).write_chunks(chunks) {
                 Ok(written) => {
                     total_bytes += written.bytes;
+                    self.is_stalled = false;
                     self.chunk_bytes -= written.bytes;
                     self.chunks.drain(..written.chunks);
                 }

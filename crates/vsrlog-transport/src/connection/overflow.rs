@@ -9,25 +9,29 @@ use super::Connection;
 
 const OVERFLOW_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The connection must send more than `stream_frame_count` frames by `deadline`, or drain its queue.
+/// Each stream that has queued data must accept some of it by `deadline`.
 pub(super) struct OverflowTimer {
     pub(super) deadline: Instant,
-    stream_frame_count: u64,
 }
 
 impl Connection {
     pub(crate) fn start_overflow_timer(&mut self, now: Instant) {
-        self.overflow_timer.get_or_insert_with(|| OverflowTimer {
-            deadline: now + OVERFLOW_STALL_TIMEOUT,
-            stream_frame_count: self.quic.stats().frame_tx.stream,
-        });
+        if self.overflow_timer.is_none() {
+            self.overflow_timer = Some(OverflowTimer { deadline: now + OVERFLOW_STALL_TIMEOUT });
+            for writer in &mut self.writers {
+                writer.is_stalled = writer.get_queued_bytes() > 0;
+            }
+        }
     }
 
-    /// Returns whether the client has accepted no data for a whole timeout since an overflow.
+    /// Returns whether a stream has accepted no data for a whole timeout since an overflow.
     pub(super) fn poll_overflow_timer(&mut self, now: Instant) -> bool {
         let timer = self.overflow_timer.take_if(|timer| timer.deadline <= now);
-        let Some(timer) = timer.filter(|_| self.get_queued_bytes() > 0) else { return false };
+        if timer.is_none() || self.get_queued_bytes() == 0 {
+            return false;
+        }
+        let is_stalled = self.writers.iter().any(|it| it.is_stalled && it.get_queued_bytes() > 0);
         self.start_overflow_timer(now);
-        self.quic.stats().frame_tx.stream == timer.stream_frame_count
+        is_stalled
     }
 }
