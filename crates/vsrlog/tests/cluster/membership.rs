@@ -303,20 +303,36 @@ async fn rollback_tolerance_of_one_configuration_file_binds_all_replicas_until_i
 }
 
 /// Starts five voters, and stops two backups, whose ids it returns.
-fn start_five_and_stop_two() -> (TestCluster<RequestCounter>, [ReplicaId; 2]) {
+async fn start_five_and_stop_two() -> (TestCluster<RequestCounter>, [ReplicaId; 2]) {
     let mut cluster = TestCluster::create(5, RequestCounter::default).unwrap();
     cluster.get_config_mut().protocol.demotion_timeout_ms = 0;
     cluster.start_stopped_replicas().unwrap();
     let primary = cluster.wait_until_ready().unwrap();
     let stopped = [1, 2].map(|offset| ReplicaId((primary.0 + offset) % 5));
     stopped.into_iter().for_each(|id| cluster.stop_replica(id).unwrap());
+    wait_until("the primary has no link to a stopped backup", || {
+        let linked_replicas = cluster.get_replica(primary).get_status().linked_replicas;
+        !stopped.iter().any(|id| linked_replicas.contains(id))
+    })
+    .await;
     (cluster, stopped)
+}
+
+/// Asks each running replica, because the status of its handle may be outdated.
+async fn assert_heads_in_epoch(
+    cluster: &TestCluster<RequestCounter>,
+    client: &vsrlog::Client,
+    epoch: vsrlog_core::types::Epoch,
+) {
+    for (id, _) in cluster.iter_replicas() {
+        assert!(client.get_status(id).await.unwrap().head.epoch >= epoch, "replica {id}");
+    }
 }
 
 /// A rollback can reach the epoch in which the stopped standbys were voters.
 #[tokio::test(flavor = "multi_thread")]
 async fn rollback_tolerance_is_not_raised_without_former_voters() {
-    let (mut cluster, stopped) = start_five_and_stop_two();
+    let (mut cluster, stopped) = start_five_and_stop_two().await;
     let operator = cluster.connect_operator().await.unwrap().with_fewer_copies_allowed();
     operator.change_voters(&[], &stopped, true).await.unwrap();
 
@@ -326,13 +342,13 @@ async fn rollback_tolerance_is_not_raised_without_former_voters() {
 
     cluster.start_stopped_replicas().unwrap();
     let epoch = operator.set_rollback_tolerance(2).await.unwrap().get_epoch();
-    assert!(cluster.iter_replicas().all(|(_, it)| it.get_status().head.epoch >= epoch));
+    assert_heads_in_epoch(&cluster, &operator, epoch).await;
 }
 
 /// Two stopped voters of five, and two that return to earlier snapshots, are a quorum under a tolerance of 1.
 #[tokio::test(flavor = "multi_thread")]
 async fn rollback_tolerance_is_raised_only_if_that_many_rollbacks_cannot_undo_it() {
-    let (mut cluster, stopped) = start_five_and_stop_two();
+    let (mut cluster, stopped) = start_five_and_stop_two().await;
     let operator = cluster.connect_operator().await.unwrap();
     let short_timeout_operator = operator.with_timeout(std::time::Duration::from_secs(2));
 
@@ -341,7 +357,7 @@ async fn rollback_tolerance_is_raised_only_if_that_many_rollbacks_cannot_undo_it
 
     cluster.start_replica(stopped[0]).unwrap();
     let epoch = operator.set_rollback_tolerance(2).await.unwrap().get_epoch();
-    assert!(cluster.iter_replicas().all(|(_, it)| it.get_status().head.epoch >= epoch));
+    assert_heads_in_epoch(&cluster, &operator, epoch).await;
 
     // A repetition cannot know that the first call has completed. Lowering the value needs no further voter.
     cluster.stop_replica(stopped[0]).unwrap();
