@@ -128,6 +128,14 @@ impl Cluster {
         let directory = root.get_path().join(CLUSTER_DIRECTORY_NAME);
         let (config, _) =
             restore_backup(&Repository::open(&backup_directory)?, None, directory, &locations)?;
+        if let Some(archive) = &config.archive
+            && Path::new(&archive.url).is_dir()
+        {
+            // The operator's step for a lost directory archive, which looks like an unmounted one.
+            let prefix = Path::new(&archive.url).join(config.cluster_id.to_string());
+            std::fs::create_dir_all(&prefix)?;
+            std::fs::write(prefix.join("marker"), "")?;
+        }
         std::fs::remove_dir_all(backup_directory)?;
         Ok(Directories { root, config })
     }
