@@ -51,7 +51,7 @@ impl TestLedger {
             now_ms: START_MS,
             op: OpNumber(0),
             time,
-            format: CURRENT_FORMAT,
+            format: crate::second_format::get_default_format(),
             history_budget_bytes: None,
             store,
             checkpoint,

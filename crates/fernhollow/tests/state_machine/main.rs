@@ -14,6 +14,7 @@ mod late_ids;
 mod linked;
 mod reference;
 mod rules;
+mod second_format;
 mod simulation;
 mod space;
 mod steps;
