@@ -1,6 +1,6 @@
 //! Messages that are damaged above TLS, between real processes.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use vsrlog::testing::find_free_address;
 use vsrlog::{Client, EntryKind};
@@ -19,9 +19,6 @@ const DAMAGES: [Damage; 7] = [
     Damage::ChangeSize(50_000),
     Damage::ChangeCluster,
 ];
-
-/// Three times as long as a replica waits for the remainder of a message.
-const REPEAT_INTERVAL: Duration = Duration::from_secs(15);
 
 /// Commits distinct requests, and remembers them.
 struct Writer {
@@ -72,16 +69,15 @@ async fn damaged_messages_are_counted_and_never_applied_and_their_streams_recove
             let description = format!("{damage:?} on {lane:?}");
             relay.lock_state().pending_damage = Some((lane, damage));
             stopped_count += 1;
-            let mut damaged_at = Instant::now();
             let is_stopped = || {
                 let mut state = relay.lock_state();
-                let is_stopped = state.stopped_stream_count >= stopped_count;
-                // A client may close the stalled connection before its stream is stopped.
-                let is_client_lane = matches!(lane, Lane::FromClient | Lane::ToClient);
-                if is_client_lane && !is_stopped && damaged_at.elapsed() > REPEAT_INTERVAL {
-                    (state.pending_damage, damaged_at) = (Some((lane, damage)), Instant::now());
+                // A client that moves to another entry point closes the connection.
+                if std::mem::take(&mut state.is_damaged_connection_closed) {
+                    assert!(matches!(lane, Lane::FromClient | Lane::ToClient), "{description}");
+                    println!("repeating {description}, because its connection was closed");
+                    state.pending_damage = Some((lane, damage));
                 }
-                is_stopped
+                state.stopped_stream_count >= stopped_count
             };
             writer.write_until(&description, is_stopped).await;
             rejected_count += u64::from(lane != Lane::ToClient);

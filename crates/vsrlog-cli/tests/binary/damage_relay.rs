@@ -77,6 +77,8 @@ pub(crate) struct RelayState {
     pub(crate) pending_damage: Option<(Lane, Damage)>,
     /// The streams that their receivers have stopped.
     pub(crate) stopped_stream_count: u64,
+    /// Set when a connection ends with a damaged stream that its receiver has not stopped.
+    pub(crate) is_damaged_connection_closed: bool,
 }
 
 #[derive(Clone, Default)]
@@ -192,13 +194,15 @@ impl DamageRelay {
 
     async fn relay_stream(self, mut source: RecvStream, sink: Connection) -> anyhow::Result<()> {
         let mut sink = sink.open_uni().await?;
-        let stopped = sink.stopped();
+        let (stopped, mut is_damaged) = (sink.stopped(), false);
         tokio::select! {
-            _ = self.copy_messages(&mut source, &mut sink) => {}
+            _ = self.copy_messages(&mut source, &mut sink, &mut is_damaged) => {}
             _ = stopped => {}
         }
         // A stream ends only with its connection or by a rejection.
-        if let Some(code) = sink.stopped().await? {
+        let result = sink.stopped().await;
+        self.lock_state().is_damaged_connection_closed |= is_damaged && result.is_err();
+        if let Some(code) = result? {
             self.lock_state().stopped_stream_count += 1;
             sink.reset(code)?;
             source.stop(code)?;
@@ -210,6 +214,7 @@ impl DamageRelay {
         &self,
         source: &mut RecvStream,
         sink: &mut SendStream,
+        is_damaged: &mut bool,
     ) -> anyhow::Result<()> {
         let (mut lane, mut previous) = ([0], Vec::new());
         source.read_exact(&mut lane).await?;
@@ -219,7 +224,9 @@ impl DamageRelay {
             source.read_exact(&mut message).await?;
             message.resize(HEADER_SIZE + read_body_size(&message), 0);
             source.read_exact(&mut message[HEADER_SIZE..]).await?;
-            sink.write_all(&self.pass_message(lane[0], message, &mut previous)).await?;
+            let bytes = self.pass_message(lane[0], message, &mut previous);
+            *is_damaged |= bytes != previous;
+            sink.write_all(&bytes).await?;
         }
     }
 

@@ -86,7 +86,12 @@ fn position_of_one_restore_fails_in_another_restore_of_the_same_backup() {
     for ((cluster, _), other_op) in clusters.iter().zip(new_ops.into_iter().rev()) {
         cluster.expect_lost_position(&format!("{other_op}.1"), "from another restore");
         let mut trim = cluster.build_client_command(&format!("trim --before-op {other_op}"));
-        expect_error(&mut trim, &format!("op {other_op} is "));
+        // Each restore continues at a random op.
+        let is_after_log = new_ops.iter().any(|&new_op| new_op < other_op);
+        expect_error(
+            &mut trim,
+            if is_after_log { "is after the log" } else { "from another restore" },
+        );
         assert!(cluster.run_client(&format!("tail --from {op}.1")) == format!("{lines}c\n"));
     }
 }
