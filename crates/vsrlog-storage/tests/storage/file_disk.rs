@@ -230,3 +230,25 @@ fn sparse_copy_of_a_directory_gets_the_space_of_its_reserve_and_segments() {
         assert!(metadata.blocks() * 512 >= metadata.len(), "{path:?} is sparse");
     }
 }
+
+/// No test can cut a drive's power, so this checks the flag on which the durability of each write depends.
+#[test]
+fn files_are_written_through_descriptors_with_o_dsync() {
+    let directory = create_directory();
+    let path = directory.path().canonicalize().unwrap().join("file");
+    for is_new in [true, false] {
+        let disk = FileDisk::open(directory.path()).unwrap();
+        if is_new {
+            disk.allocate_file("file", 1).unwrap();
+        }
+        disk.write_blocks("file", 0, &Block::allocate_zeroed(1)).unwrap();
+
+        let mut entries = fs::read_dir("/proc/self/fd").unwrap().flatten();
+        let entry = entries.find(|entry| fs::read_link(entry.path()).is_ok_and(|it| it == path));
+        let info_path = Path::new("/proc/self/fdinfo").join(entry.unwrap().file_name());
+        let info = fs::read_to_string(info_path).unwrap();
+        let flags = info.lines().find_map(|line| line.strip_prefix("flags:")).unwrap();
+        let flags = i32::from_str_radix(flags.trim(), 8).unwrap();
+        assert_ne!(flags & rustix::fs::OFlags::DSYNC.bits() as i32, 0, "the flags are {flags:o}");
+    }
+}

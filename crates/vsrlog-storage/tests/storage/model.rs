@@ -252,6 +252,15 @@ impl Model {
 }
 
 fn run_seed(seed: u64, faults: Faults) {
+    run_seed_with(seed, faults, |_, _, _| {});
+}
+
+/// Calls `prepare_restart` after the faults of each round.
+fn run_seed_with(
+    seed: u64,
+    faults: Faults,
+    prepare_restart: fn(&Arc<MemoryDisk>, &StorageOptions, &mut Rng),
+) {
     let mut rng = Rng::with_seed(seed);
     let options = StorageOptions {
         segment_size: BLOCK_SIZE as u64 * rng.u64(1..40),
@@ -303,6 +312,7 @@ fn run_seed(seed: u64, faults: Faults) {
         if rng.u8(..3) == 0 {
             old_copy = MemoryDisk::clone(&disk);
         }
+        prepare_restart(&disk, &options, &mut rng);
         // A misdirected write of `open` could damage entries after it has reported them as intact.
         let lost_write = if faults == Faults::Arbitrary { 0.05 } else { 0.0 };
         disk.set_fault_probabilities(FaultProbabilities { lost_write, ..Default::default() });
@@ -377,4 +387,16 @@ fn damage_to_synced_data_keeps_the_head_and_the_history() {
 #[test]
 fn arbitrary_faults_never_yield_a_wrong_entry_or_a_failed_open() {
     run_seeds(|seed| run_seed(seed, Faults::Arbitrary));
+}
+
+/// `open` cannot report what its own writes damage, so the model checks the following boot.
+#[test]
+fn misdirected_writes_of_open_never_yield_a_wrong_entry_or_a_failed_open() {
+    run_seeds(|seed| {
+        run_seed_with(seed, Faults::Arbitrary, |disk, options, rng| {
+            let probabilities = FaultProbabilities { misdirected_write: 0.2, ..Default::default() };
+            disk.set_fault_probabilities(probabilities);
+            open_with_crashes(disk, options, rng);
+        });
+    });
 }
