@@ -11,6 +11,7 @@ use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
 use vsrlog::{OpNumber, ReplicaId, ReplicaStatus, Standing};
 
 use crate::blob_store::{BLOB_SIZE, BlobClient, BlobStore, CallCounts};
+use crate::fatal_errors::{Fault, FaultSwitch, create_faulty_options};
 use crate::fixture::wait_until;
 
 /// Tests rewrite this key to advance the log without changing the other blobs.
@@ -61,6 +62,23 @@ impl BlobCluster {
         while self.iter_statuses().any(|status| status.trimmed_op < op) {
             assert!(Instant::now() < deadline, "op {op} is not trimmed: {:?}", self.cluster);
             self.client.put_blobs([FILLER_KEY]).await;
+        }
+    }
+
+    async fn put_blob_on_all_replicas(&mut self, key: u8) {
+        self.client.put_blobs([key]).await;
+        wait_until("every replica has synced the request", || {
+            self.iter_statuses().all(|status| status.synced_op >= self.client.last_op)
+        })
+        .await;
+    }
+
+    /// Submits requests, which every running replica must sync, until `is_done`.
+    async fn put_blobs_until(&mut self, description: &str, is_done: impl Fn(&Self) -> bool) {
+        let deadline = Instant::now() + TEST_TIMEOUT;
+        while !is_done(self) {
+            assert!(Instant::now() < deadline, "timeout until {description}: {:?}", self.cluster);
+            self.put_blob_on_all_replicas(FILLER_KEY).await;
         }
     }
 
@@ -163,6 +181,76 @@ async fn lagging_and_erased_replicas_fetch_a_checkpoint_under_load() {
         })
         .await;
     }
+}
+
+/// The test paces the transfer by the peers' checkpoints, so those fall into it on a machine of any speed.
+#[tokio::test]
+async fn one_transfer_suffices_while_checkpoints_replace_every_chunk() {
+    const KEY_COUNT: u8 = 32;
+    const ROUND_COUNT: u64 = 4;
+    let mut cluster = BlobCluster::create_cluster(3);
+    let protocol = &mut cluster.get_config_mut().protocol;
+    // Most chunks are then requested after the peers' latest checkpoints have stopped using them.
+    protocol.transfer_window_bytes = BLOB_SIZE;
+    // A transfer selects another checkpoint after 128 of these timeouts without a stored chunk.
+    protocol.suspicion_timeout_ms = 1_000;
+    let mut test = BlobCluster::start_from(cluster).await;
+    let id = test.find_backup();
+    let peers = [1, 2].map(|offset| ReplicaId((id.0 + offset) % 3));
+    test.cluster.stop_replica(id).unwrap();
+    test.client.put_blobs(0..KEY_COUNT).await;
+    test.trim_logs().await;
+    let operator = test.cluster.connect_operator().await.unwrap();
+    operator.request_checkpoint().await.unwrap();
+    wait_until("the peers have saved the last checkpoint", || {
+        test.iter_statuses().all(|status| status.checkpoint.head.op >= test.client.last_op)
+    })
+    .await;
+
+    let fault = FaultSwitch::new(Some(Fault::ChunkBlockLimit(0)).into());
+    let options = create_faulty_options(test.cluster.get_data_directory(id), &fault);
+    test.cluster.start_replica_with(id, options, BlobStore::default()).unwrap();
+    wait_until("the transfer has begun", || test.get_status(id).transfer.is_some()).await;
+    let pinned_op = test.get_status(id).transfer.unwrap().op;
+    let initial_counts = peers.map(|peer| test.get_status(peer).checkpoint_count);
+    // The replica stores the live log once an entry has committed after the pin. No blob has this key.
+    let deadline = Instant::now() + TEST_TIMEOUT;
+    while test.get_status(id).synced_op <= pinned_op {
+        assert!(Instant::now() < deadline, "replica {id} stores no live log: {:?}", test.cluster);
+        operator.submit(vec![KEY_COUNT, 0]).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+
+    for _ in 0..ROUND_COUNT {
+        *fault.lock().unwrap() = Some(Fault::ChunkBlockLimit(2 * BLOB_SIZE / BLOCK_SIZE));
+        wait_until("the replica has stored further chunks", || {
+            matches!(*fault.lock().unwrap(), Some(Fault::ChunkBlockLimit(0)))
+        })
+        .await;
+        for key in 0..KEY_COUNT {
+            test.put_blob_on_all_replicas(key).await;
+        }
+        let op = test.client.last_op;
+        test.put_blobs_until("the peers have trimmed the log of this round", |test| {
+            peers.iter().all(|&peer| test.get_status(peer).trimmed_op >= op)
+        })
+        .await;
+    }
+    for (peer, initial_count) in peers.into_iter().zip(initial_counts) {
+        let count = test.get_status(peer).checkpoint_count - initial_count;
+        assert!(count >= ROUND_COUNT, "replica {peer} saved {count} checkpoints in the transfer");
+    }
+    assert_eq!(test.get_status(id).transfer.map(|progress| progress.op), Some(pinned_op));
+
+    *fault.lock().unwrap() = None;
+    let op = test.client.last_op;
+    test.put_blobs_until("the replica has caught up", |test| {
+        let status = test.get_status(id);
+        status.standing == Standing::Verified && status.applied_op >= op
+    })
+    .await;
+    test.assert_blobs().await;
+    assert_eq!(test.get_status(id).transfer_count, 1);
 }
 
 #[tokio::test]

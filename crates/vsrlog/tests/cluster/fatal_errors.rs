@@ -1,6 +1,7 @@
 //! Disk failures and panics while a replica runs.
 
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{fs, io};
@@ -21,21 +22,46 @@ use crate::fixture::{
 const CHECKPOINT_INTERVAL_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy)]
-enum Fault {
+pub(crate) enum Fault {
     Error(io::ErrorKind),
     Panic,
     /// Writes block until the fault ends.
     Hang,
     /// Only the next write of a chunk fails, and the fault then ends.
     ChunkError(io::ErrorKind),
+    /// Writes of chunks subtract their blocks from this count, and block while it is 0.
+    ChunkBlockLimit(usize),
 }
 
-type FaultSwitch = Arc<Mutex<Option<Fault>>>;
+pub(crate) type FaultSwitch = Arc<Mutex<Option<Fault>>>;
 
 /// A real directory whose writes fail while the switch is set.
 struct FaultyDisk {
     inner: FileDisk,
     fault: FaultSwitch,
+}
+
+impl FaultyDisk {
+    fn acquire_chunk_blocks(&self, block_count: usize) {
+        // A failed test drops its switch, and must be able to stop the replica.
+        while Arc::strong_count(&self.fault) > 1 {
+            match &mut *self.fault.lock().unwrap() {
+                Some(Fault::ChunkBlockLimit(0)) => {}
+                Some(Fault::ChunkBlockLimit(limit)) => {
+                    return *limit = limit.saturating_sub(block_count);
+                }
+                _ => return,
+            }
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+}
+
+/// Returns options with a disk in `data_directory` that has the faults of `fault`.
+pub(crate) fn create_faulty_options(data_directory: &Path, fault: &FaultSwitch) -> ReplicaOptions {
+    let inner = FileDisk::open(data_directory).unwrap();
+    let disk = Arc::new(FaultyDisk { inner, fault: Arc::clone(fault) });
+    ReplicaOptions { disk: Some(disk), ..Default::default() }
 }
 
 impl Disk for FaultyDisk {
@@ -70,6 +96,12 @@ impl Disk for FaultyDisk {
                 }
                 self.inner.write_blocks(name, first_block, blocks)
             }
+            Some(Fault::ChunkBlockLimit(_)) => {
+                if name == CHUNK_FILE_NAME {
+                    self.acquire_chunk_blocks(blocks.len());
+                }
+                self.inner.write_blocks(name, first_block, blocks)
+            }
             Some(Fault::Panic) => panic!("injected panic"),
         }
     }
@@ -96,15 +128,8 @@ fn start_with_faulty_disk(replica_count: u8) -> (TestCluster<RequestCounter>, Fa
     let mut cluster = TestCluster::create(replica_count, RequestCounter::default).unwrap();
     cluster.get_config_mut().protocol.checkpoint_interval_bytes = CHECKPOINT_INTERVAL_BYTES;
     let fault = FaultSwitch::default();
-    let inner = FileDisk::open(cluster.get_data_directory(ReplicaId(0))).unwrap();
-    let disk = Arc::new(FaultyDisk { inner, fault: Arc::clone(&fault) });
-    cluster
-        .start_replica_with(
-            ReplicaId(0),
-            ReplicaOptions { disk: Some(disk), ..Default::default() },
-            RequestCounter::default(),
-        )
-        .unwrap();
+    let options = create_faulty_options(cluster.get_data_directory(ReplicaId(0)), &fault);
+    cluster.start_replica_with(ReplicaId(0), options, RequestCounter::default()).unwrap();
     cluster.start_stopped_replicas().unwrap();
     (cluster, fault)
 }

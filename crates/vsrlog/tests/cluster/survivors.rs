@@ -6,7 +6,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use vsrlog::backup::{
-    BackupOptions, Repository, Survivors, create_backup, prune_backups_for, restore_backup,
+    BackupError, BackupOptions, Repository, Survivors, create_backup, prune_backups_for,
+    restore_backup,
 };
 use vsrlog::testing::TestCluster;
 use vsrlog::{
@@ -207,6 +208,32 @@ impl StateMachine for LogUser {
     fn read_last_required_op(_: &Checkpoint) -> Result<OpNumber, CheckpointError> {
         Ok(OpNumber(2))
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_cluster_is_refused_if_a_gap_follows_the_required_log_of_a_lagging_replica() {
+    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    cluster.get_config_mut().storage.log_retention_mib = 0;
+    cluster.start_stopped_replicas().unwrap();
+    let client = cluster.connect_client().await.unwrap();
+    submit_requests(&cluster, &client).await;
+    cluster.stop_replica(ReplicaId(2)).unwrap();
+    let missed_op = submit_requests(&cluster, &client).await[2].0;
+    while cluster.iter_replicas().any(|(_, it)| it.get_status().trimmed_op < missed_op) {
+        take_checkpoint(&cluster, client.submit(vec![0; 256 << 10]).await.unwrap().op).await;
+    }
+    cluster.stop_all_replicas().unwrap();
+    let (directory, locations) = (create_directory(), create_locations(1));
+    let path = directory.path().join("forced");
+    let read_directories = || read_survivors(&cluster, [0, 2]).with_state_machine::<LogUser>();
+
+    let result = read_directories().create_cluster(&path, &locations);
+
+    let Err(BackupError::RequiredOpOmitted { data_directory, op }) = result else {
+        panic!("expected RequiredOpOmitted, got {result:?}");
+    };
+    assert_eq!((&*data_directory, op), (cluster.get_data_directory(ReplicaId(2)), OpNumber(1)));
+    read_directories().with_history_loss_allowed().create_cluster(&path, &locations).unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
