@@ -20,6 +20,8 @@ pub struct ArchiveFaults {
     pub error_probability: f64,
     /// The probability that an upload reports success, and is lost or damaged.
     pub bad_upload_probability: f64,
+    /// The marker is missing while other requests succeed, as if an upload had recreated an unmounted directory.
+    pub lacks_marker: bool,
     /// The time that a step of a history worker takes if it makes a request.
     pub delay: Duration,
 }
@@ -132,6 +134,13 @@ impl ArchiveClient {
 impl Archive for ArchiveClient {
     fn get_location(&self) -> String {
         self.archive.lock_state().location.clone()
+    }
+
+    fn check_marker(&self) -> Result<(), ArchiveError> {
+        match self.archive.lock_state().faults.lacks_marker {
+            true => Err(ArchiveError::new("the marker is missing".to_owned())),
+            false => Ok(()),
+        }
     }
 
     fn put_segment(&self, id: SegmentId, object: Bytes) -> Result<(), ArchiveError> {

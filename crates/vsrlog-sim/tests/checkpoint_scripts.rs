@@ -81,6 +81,26 @@ fn outvoted_replica_stops() {
 }
 
 #[test]
+fn transfer_gets_a_chunk_that_is_damaged_on_the_disks_of_both_sources() {
+    let mut cluster = start_three_replicas();
+    let client = cluster.add_client();
+    cluster.commit_checkpoint(client, &[A, B, C]);
+    cluster.wait_for_convergence();
+    let checkpoint = cluster.get_status(A).checkpoint;
+    for replica in [A, B] {
+        // A later checkpoint would replace the damaged chunk.
+        cluster.stall_stage(replica, Stage::Checkpoint);
+        assert!(cluster.corrupt_chunk_on_disk(replica, checkpoint.manifest));
+    }
+
+    cluster.erase_disk(C);
+    cluster.restart_replica(C);
+
+    cluster.wait_until(|cluster| cluster.get_status(C).checkpoint == checkpoint);
+    assert_eq!(cluster.list_damaged_chunks(C), []);
+}
+
+#[test]
 fn chunk_that_is_damaged_on_every_replica_is_rewritten_from_memory() {
     let mut cluster = start_three_replicas();
     let client = cluster.add_client();

@@ -308,6 +308,24 @@ fn slow_archive_gets_several_uploads_at_a_time() {
 }
 
 #[test]
+fn object_that_is_read_back_from_a_store_without_the_marker_frees_no_segment() {
+    let (mut cluster, client) = start_with_history(create_options(true));
+    let list_first_files = |cluster: &Cluster| ALL.map(|id| cluster.list_segment_files(id)[0]);
+    let first_files = list_first_files(&cluster);
+
+    cluster.set_archive_faults(ArchiveFaults { lacks_marker: true, ..Default::default() });
+    commit_checkpoints(&mut cluster, client, &ALL, 30);
+    cluster.run_for_timeouts(16);
+
+    assert_eq!(list_first_files(&cluster), first_files);
+    assert!(get_history(&cluster, A).archive_error.is_some());
+    cluster.set_archive_faults(ArchiveFaults::default());
+    assert!(cluster.run_until(Duration::from_secs(20), |it| {
+        list_first_files(it).iter().zip(first_files).all(|(&new, old)| new > old)
+    }));
+}
+
+#[test]
 fn archive_that_is_down_or_hangs_delays_no_commit_and_frees_no_segment() {
     let hang = ArchiveFaults {
         delay: Duration::from_secs(5),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use vsrlog_core::message::{Payload, Role, Standing};
 use vsrlog_core::operator::{ChangeRefusal, MembershipChange, OperatorError, decode_result};
 use vsrlog_core::quorum::{Durability, InvalidMembership, MemberRole};
-use vsrlog_core::types::{Epoch, ReplicaId};
+use vsrlog_core::types::{Epoch, ReplicaId, View};
 use vsrlog_core::{FatalError, ProtocolConfig, TraceEvent, WaitReason};
 use vsrlog_sim::{
     A, B, BootFailure, C, ClientId, Cluster, ClusterOptions, D, E, F, Nondeterminism, Stage,
@@ -276,6 +276,26 @@ fn old_epoch_stays_ended_when_a_voter_is_erased_or_rolled_back_into_it() {
         cluster.heal_cluster();
         cluster.assert_state(client, answer);
     }
+}
+
+#[test]
+fn message_of_an_earlier_epoch_does_not_change_the_view() {
+    let (mut cluster, client) = start_with_standbys();
+    let rule = cluster.copy_packets(match_packets!(Payload::PrepareOk(_), |p| p.destination == A));
+    cluster.commit_request(client);
+    let mut packet = cluster.wait_for_packet(rule);
+    cluster.commit_membership(&[A, B, C, D, E, F], &[]);
+    cluster.wait_for_convergence();
+    let (view, epoch) = (cluster.get_status(A).view, cluster.get_membership().get_epoch());
+    packet.message.view = View(view.0 + 100);
+
+    cluster.inject_packets([packet.clone()]);
+    cluster.run_for_timeouts(1);
+    assert_eq!(cluster.get_status(A).view, view);
+
+    packet.message.epoch = epoch;
+    cluster.inject_packets([packet]);
+    cluster.wait_until(|cluster| cluster.get_status(A).view > view);
 }
 
 #[test]
