@@ -85,6 +85,7 @@ fn create_samples() -> Vec<Message> {
         pinned_head: LogHead { op: OpNumber(7), ..LogHead::default() },
         reply_marks: [ReplyMark { op, checksum: 9 }; 2],
         unanimous_op: OpNumber(77),
+        restored_manifest: id,
         head_view: View(2),
         head_epoch: Epoch(2),
         supported_version: 3,

@@ -231,6 +231,8 @@ define_wire_struct! {
         /// The sender's state counts as independent only for ops after this one. Up to it, all members
         /// agreed, but they may have copied one state.
         unanimous_op: OpNumber,
+        /// The checkpoint from which the sender last restored its state, or zero.
+        restored_manifest: ChunkId,
         /// The view of the entry at `head_op`.
         head_view: View,
         /// The epoch of that entry.

@@ -105,6 +105,7 @@ impl Replica {
             }
             (Some(Stage::Writing { .. }), Some(Ok((descriptor, manifest)))) => {
                 self.checkpoints.captured = Some(descriptor);
+                self.determinism.record_own_manifest(descriptor.manifest);
                 self.log.save_checkpoint(descriptor, &mut self.actions);
                 Stage::Saving { manifest, started_at: self.get_now() }
             }

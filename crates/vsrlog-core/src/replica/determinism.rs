@@ -11,8 +11,11 @@
 //! So may a member whose disk is rolled back: an agreement of all replicas proves nothing about the
 //! ops before it, and does not count against a replica that has computed those ops again. Its own
 //! checkpoint does not show that after a restart, so the superblock records how far the state was shared.
+//!
+//! Any state counts against a replica that had the checkpoint from which it was restored, because it
+//! cannot have copied a difference between the two.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +67,7 @@ struct Report<T> {
     value: T,
     is_independent: bool,
     unanimous_op: OpNumber,
+    restored_manifest: ChunkId,
 }
 
 /// The values that replicas reported for recent ops.
@@ -74,12 +78,12 @@ struct Comparison<T> {
 
 impl<T: Copy + Eq> Comparison<T> {
     /// Records a report, and returns what the reports for `op` say about `own_id`, if that is new.
-    /// Its own state was copied at, or has been agreed up to, `base_op`.
+    /// Its own state was copied at, or has been agreed up to, `base_op`, and descends from `own_manifests`.
     fn record_report(
         &mut self,
         replica: ReplicaId,
         (op, report): (OpNumber, Report<T>),
-        (own_id, base_op): (ReplicaId, OpNumber),
+        (own_id, base_op, own_manifests): (ReplicaId, OpNumber, &VecDeque<ChunkId>),
         membership: &Membership,
     ) -> Option<Verdict> {
         if op == OpNumber(0) {
@@ -97,13 +101,15 @@ impl<T: Copy + Eq> Comparison<T> {
         let majority = member_count / 2 + 1;
         let iter_reports =
             || membership.iter_replicas().filter_map(|id| reports[id.to_index()].as_ref());
-        let iter_supporters = |value: T| {
-            iter_reports().filter(move |it| {
-                it.value == value
-                    && it.is_independent
-                    && (value == own_value || it.unanimous_op <= base_op)
-            })
+        let is_counted = |report: &&Report<T>| {
+            if report.value == own_value {
+                return report.is_independent;
+            }
+            report.is_independent && report.unanimous_op <= base_op
+                || own_manifests.contains(&report.restored_manifest)
         };
+        let iter_supporters =
+            |value: T| iter_reports().filter(move |it| it.value == value).filter(is_counted);
         let has_majority = |report: &&Report<T>| iter_supporters(report.value).count() >= majority;
         let report_count = iter_reports().count();
         // The voters may answer clients although most members, being standbys, are down.
@@ -140,6 +146,8 @@ pub(super) struct Determinism {
     checkpoints: Agreement,
     /// The checkpoint that was last restored.
     restored_manifest: Option<ChunkId>,
+    /// The latest checkpoints of the current state: the restored one, and those captured since.
+    own_manifests: VecDeque<ChunkId>,
     /// The checkpoint that the disk had at the boot.
     boot_manifest: ChunkId,
     /// The op of the last checkpoint that was copied from a peer, or else the stored shared op.
@@ -168,8 +176,17 @@ impl Determinism {
         let manifest = checkpoint.manifest;
         (self.own_marks, self.unconfirmed_manifest) = (Default::default(), Some(manifest));
         self.restored_manifest = Some(manifest);
+        self.own_manifests.clear();
+        self.record_own_manifest(manifest);
         if manifest != self.boot_manifest {
             self.copied_op = checkpoint.head.op;
+        }
+    }
+
+    pub(super) fn record_own_manifest(&mut self, manifest: ChunkId) {
+        if manifest != ChunkId::default() {
+            self.own_manifests.truncate(MAX_COMPARED_OPS);
+            self.own_manifests.push_front(manifest);
         }
     }
 
@@ -181,6 +198,10 @@ impl Determinism {
 
     pub(super) fn is_independent(&self) -> bool {
         self.unconfirmed_manifest.is_none()
+    }
+
+    pub(super) fn get_restored_manifest(&self) -> ChunkId {
+        self.restored_manifest.unwrap_or_default()
     }
 
     pub(super) fn get_unanimous_op(&self) -> OpNumber {
@@ -213,15 +234,24 @@ impl Replica {
             self.determinism.saved_shared_op = base_op;
             self.save_state();
         }
-        let (own, membership, unanimous_op) =
-            ((self.id, base_op), &self.membership, heartbeat.unanimous_op);
-        let Determinism { marks, manifests, replies, checkpoints, unconfirmed_manifest, .. } =
-            &mut self.determinism;
+        let (membership, unanimous_op) = (&self.membership, heartbeat.unanimous_op);
+        let Determinism {
+            marks,
+            manifests,
+            replies,
+            checkpoints,
+            unconfirmed_manifest,
+            own_manifests,
+            ..
+        } = &mut self.determinism;
+        let own = (self.id, base_op, &*own_manifests);
         let mut divergence = None;
         for (comparison, ReplyMark { op, checksum }) in marks.iter_mut().zip(heartbeat.reply_marks)
         {
             let is_independent = heartbeat.is_state_independent;
-            let report = Report { value: checksum, is_independent, unanimous_op };
+            let restored_manifest = heartbeat.restored_manifest;
+            let report =
+                Report { value: checksum, is_independent, unanimous_op, restored_manifest };
             let verdict = comparison.record_report(sender, (op, report), own, membership);
             let first_op = replies.record_verdict(op, verdict);
             divergence = divergence
@@ -230,7 +260,13 @@ impl Replica {
         let op = heartbeat.checkpoint.head.op;
         // A transferred checkpoint equals that of its source even if snapshots are not deterministic.
         let is_independent = heartbeat.is_state_independent && heartbeat.is_checkpoint_captured;
-        let report = Report { value: heartbeat.checkpoint.manifest, is_independent, unanimous_op };
+        let restored_manifest = if heartbeat.is_checkpoint_captured {
+            heartbeat.restored_manifest
+        } else {
+            ChunkId::default()
+        };
+        let value = heartbeat.checkpoint.manifest;
+        let report = Report { value, is_independent, unanimous_op, restored_manifest };
         let verdict = manifests.record_report(sender, (op, report), own, membership);
         let saved = self.log.get_checkpoint();
         let is_own_state = *unconfirmed_manifest == Some(saved.manifest)

@@ -61,6 +61,7 @@ impl Replica {
             lacks_history: self.lacks_history(),
             reply_marks: self.determinism.get_own_marks(),
             unanimous_op: self.determinism.get_unanimous_op(),
+            restored_manifest: self.determinism.get_restored_manifest(),
             head_view: head.view,
             head_epoch: head.epoch,
             supported_version: self.epochs.supported_version,

@@ -87,9 +87,8 @@ fn transfer_of_a_diverged_checkpoint_keeps_the_saved_segments_until_it_is_saved(
     assert_eq!(cluster.select_stored_segments(B, &fetched), fetched);
 }
 
-/// The state of C is no copy, but a restarted replica cannot show that.
+/// C restores a checkpoint that B had too, so it has not copied the difference from A.
 #[test]
-#[should_panic(expected = "the diverged replica is still running")]
 fn diverged_replica_is_stopped_by_a_majority_with_a_restarted_replica() {
     let options = ClusterOptions { zones: vec![0, 1, 2], ..Default::default() };
     let (mut cluster, client) = start_with_options(options.with_checkpoints());
@@ -108,5 +107,19 @@ fn diverged_replica_is_stopped_by_a_majority_with_a_restarted_replica() {
 
     assert_eq!(cluster.get_status(C).transfer_count, 0);
     assert_eq!(cluster.get_status(C).checkpoint, cluster.get_status(A).checkpoint);
+    assert!(!cluster.is_running(B), "the diverged replica is still running");
+}
+
+#[test]
+#[should_panic(expected = "the diverged replica is still running")]
+fn one_of_two_differing_replicas_stops_while_the_third_is_down() {
+    let options = ClusterOptions { zones: vec![0, 1, 2], ..Default::default() };
+    let (mut cluster, client) = start_with_options(options.with_checkpoints());
+    cluster.crash_replica(C);
+    cluster.set_nondeterminism(B, Some(Nondeterminism::Replies));
+    cluster.commit_checkpoint(client, &[A, B]);
+    cluster.run_for_timeouts(16);
+
+    assert!(cluster.get_status(A).divergence.is_some());
     assert!(!cluster.is_running(B), "the diverged replica is still running");
 }
