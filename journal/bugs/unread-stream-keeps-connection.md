@@ -6,7 +6,6 @@
 
 **Cause.** Any stream frame counted as progress, and small answers still fitted into the window of another stream.
 
-**Fix.** Progress is measured for each stream. A stream's window grows in steps of 512 KiB, so a client with a full
-queue that reads less than that in 5 s can be disconnected too.
+**Fix.** Progress is measured for each stream. That [disconnected clients on slow links](overflow-disconnects-slow-link.md) too.
 
 **Test.** `client_is_served_beside_floods_and_one_that_never_reads_is_disconnected`.

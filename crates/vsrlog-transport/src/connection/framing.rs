@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::sync::Arc;
 
-use bytes::Bytes;
-use quinn_proto::{Dir, StreamId, VarInt, WriteError};
+use bytes::{Buf, Bytes};
+use quinn_proto::{Dir, SendStream, StreamId, VarInt, WriteError, Written};
 use vsrlog_core::message::{DecodeError, EncodedMessages, HEADER_SIZE, Header, Lane, Message};
 use vsrlog_core::types::ClusterId;
 
@@ -43,15 +44,25 @@ pub(super) fn require_lane(message: Message, expected: Lane) -> Result<Message, 
 }
 
 /// quinn shares the chunks of a stream, and drops them in order as they are acknowledged.
-struct GuardedChunk {
+struct GuardedChunk<G> {
     bytes: Bytes,
-    _guard: SendGuard,
+    _guard: G,
 }
 
-impl AsRef<[u8]> for GuardedChunk {
+impl<G> AsRef<[u8]> for GuardedChunk<G> {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }
+}
+
+/// Writes a prefix of `chunk`, and keeps `guard` until the peer has acknowledged that prefix.
+fn write_guarded_chunk(
+    mut stream: SendStream<'_>,
+    chunk: &mut Bytes,
+    guard: Arc<()>,
+) -> Result<Written, WriteError> {
+    let guarded_chunk = Bytes::from_owner(GuardedChunk { bytes: chunk.clone(), _guard: guard });
+    stream.write_chunks(&mut [guarded_chunk]).inspect(|written| chunk.advance(written.bytes))
 }
 
 /// The outbound queue of one lane, and the stream that drains it.
@@ -65,6 +76,8 @@ pub(super) struct StreamWriter {
     chunk_bytes: usize,
     /// Set by the overflow timer, and cleared when the stream accepts data.
     pub(super) is_stalled: bool,
+    /// On a lane to a client, each unacknowledged chunk in the stream holds a clone.
+    ack_guard: Option<Arc<()>>,
 }
 
 impl StreamWriter {
@@ -77,7 +90,13 @@ impl StreamWriter {
             encoder_bytes: 0,
             is_stalled: false,
             chunk_bytes: 0,
+            ack_guard: matches!(lane, Lane::ToClient | Lane::Answers).then(Arc::default),
         }
+    }
+
+    /// Returns whether a stream to a client has data that is unsent or unacknowledged.
+    pub(super) fn has_unacknowledged_data(&self) -> bool {
+        self.ack_guard.as_ref().is_some_and(|guard| Arc::strong_count(guard) > 1)
     }
 
     pub(super) fn get_queued_bytes(&self) -> usize {
@@ -123,8 +142,13 @@ impl StreamWriter {
             && total_bytes < max_bytes
             && let Some(stream) = self.stream.or_else(|| self.open_stream(quic))
         {
+            let ack_guard = self.ack_guard.clone();
             let chunks = self.select_chunks(max_bytes - total_bytes);
-            match quic.send_stream(stream).write_chunks(chunks) {
+            let result = match ack_guard {
+                Some(guard) => write_guarded_chunk(quic.send_stream(stream), &mut chunks[0], guard),
+                None => quic.send_stream(stream).write_chunks(chunks),
+            };
+            match result {
                 Ok(written) => {
                     total_bytes += written.bytes;
                     self.is_stalled = false;

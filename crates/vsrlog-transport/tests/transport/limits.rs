@@ -1,6 +1,7 @@
 //! Queues are bounded, and one full queue does not block another.
 
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use quinn_proto::{Dir, Side, StreamId};
 use vsrlog_core::message::{HEADER_SIZE, Lane, Message, Payload, StatusQuery};
@@ -116,6 +117,43 @@ fn client_that_reads_keeps_its_connection_and_queue_when_replies_overflow() {
         assert!(client.receive_messages(1) == [reply.clone()]);
     }
     assert_eq!(replica.transport.get_statistics().slow_client_count, 0);
+}
+
+/// Overflows the queue of replies behind a link of `bytes_per_second`, with `answer_count` answers of 1 MiB
+/// queued too, and receives replies for at least 12 s, which is over two periods of the overflow timer.
+fn check_overflow_on_slow_link(bytes_per_second: usize, answer_count: u32) {
+    const REPLY_BYTES: usize = 40_000;
+    let cluster = Cluster::new();
+    let replica = cluster.start_replica(0, &[]);
+    let bottleneck = Some((bytes_per_second as f64, Duration::from_millis(500)));
+    let relay =
+        Relay::start(replica.get_address(), Conditions { bottleneck, ..Default::default() });
+    let (client, address) = cluster.connect_client(&replica, relay.address);
+    let send = |message| replica.transport.send_to_client(address.connection, message);
+    let reply = create_reply(1, REPLY_BYTES);
+    (0..2000).for_each(|_| send(reply.clone()));
+    (0..answer_count).for_each(|number| send(create_answer(number, MIB)));
+    wait_until(|| replica.transport.get_statistics().dropped_message_count > 0);
+
+    let mut reply_count = 0;
+    while reply_count < 12 * bytes_per_second / REPLY_BYTES {
+        reply_count += client.wait_for_event(|event| match event {
+            ClientEvent::Messages(_, batch) => Some(batch.filter(|it| *it == reply).count()),
+            ClientEvent::Disconnected(_, error) => panic!("the client was disconnected: {error}"),
+            _ => None,
+        });
+        assert_eq!(replica.transport.get_statistics().slow_client_count, 0);
+    }
+}
+
+#[test]
+fn client_on_a_slow_link_keeps_its_connection_when_replies_overflow() {
+    check_overflow_on_slow_link(60_000, 0);
+}
+
+#[test]
+fn client_whose_answers_wait_for_replies_keeps_its_connection_when_replies_overflow() {
+    check_overflow_on_slow_link(2_000_000, 8);
 }
 
 #[test]
