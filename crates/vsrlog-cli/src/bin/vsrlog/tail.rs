@@ -106,6 +106,14 @@ async fn print_records(
                 reader = RangeReader::new(subscribe(first_op), end_op);
                 continue;
             }
+            // The trim may have removed only the records of the first op that precede `start`.
+            Err(ClientError::Call(CallError::Trimmed { first_op }))
+                if reader.subscription.get_position() < start =>
+            {
+                log.check_retention(start).await?;
+                reader = RangeReader::new(subscribe(first_op), end_op);
+                continue;
+            }
             Err(error) if arguments.follow && report_outage(&error) => continue,
             Err(error) => return Err(error.into()),
         };
@@ -282,13 +290,16 @@ mod tests {
         let bounds = log.get_bounds().await.unwrap();
         let fourth = log.append("d").await.unwrap();
         log.append("e").await.unwrap();
+        let from_first_end = format!("tail --from {}", first.to_next());
 
         for (trimmed_op, line, expected) in [
             (first.op, "tail -n 2", Some("b\nc\n")),
             (first.op, "tail -n 3", Some("c\nd\ne\n")),
             (first.op, "tail -n 9", Some("b\nc\nd\ne\n")),
             (first.op, "tail --from 1", None),
+            (first.op, &from_first_end, Some("b\nc\n")),
             (first.op, "tail", Some("b\nc\nd\ne\n")),
+            (fourth.op, &from_first_end, None),
             (fourth.op, "tail -n 0", Some("")),
             (fourth.op, "tail -n 2", Some("e\n")),
             (fourth.op, "tail -n 2 --follow", None),
