@@ -318,7 +318,12 @@ impl Poller {
         for (&replica, attempt) in attempts.iter().filter(|it| !wait.trimmed.contains_key(it.0)) {
             let (duration, report) = (attempt.start_time.elapsed(), attempt.call.find_progress());
             let router = &self.get_driver().poll_router;
-            progress = progress.or(report);
+            // The answers in transit may be those of other reads. They did not cause a timeout if a pinned
+            // replica has lacked the op for most of the wait.
+            let is_waiting_for_op = self.pinned_replica.is_some()
+                && wait.last_rejection == Some(RejectionReason::OpNotReached)
+                && duration < self.get_wait_duration() / 2;
+            progress = progress.or(report.filter(|_| !is_waiting_for_op));
             if report.is_some() && self.get_driver().is_silent(replica) {
                 router.record_failure(replica, duration);
                 continue;

@@ -53,6 +53,40 @@ async fn subscription_receives_a_batch_that_takes_longer_than_its_timeout() {
 }
 
 #[tokio::test]
+async fn read_of_an_unreached_op_does_not_report_the_answers_of_other_reads() {
+    let (_cluster, mut emulator, client) = start_cluster().await;
+    let (replica, op) = (ReplicaId(1), client.submit("").await.unwrap().op);
+    // Each answer stays unacknowledged for long enough to be reported.
+    let mut rules = Rules::default();
+    rules.get_link_mut(CLIENT_NODE, Node::Replica(1)).delay = Duration::from_millis(170);
+    emulator.set_rules(&rules).unwrap();
+    let read_continuously = async {
+        loop {
+            client.read_at(Some(replica), op, vec![7; 2000]).await.unwrap();
+        }
+    };
+
+    let short_client = client.with_timeout(Duration::from_secs(2));
+    let receive_rejection = async {
+        let mut consecutive_count = 0;
+        while consecutive_count < 3 {
+            let error = short_client.read_at(Some(replica), op + 1_000_000, "").await.unwrap_err();
+            consecutive_count = match error {
+                ClientError::Call(CallError::Timeout {
+                    last_rejection: Some(RejectionReason::OpNotReached),
+                    ..
+                }) => consecutive_count + 1,
+                _ => 0,
+            };
+        }
+    };
+    tokio::select! {
+        () = read_continuously => {}
+        result = timeout(TEST_TIMEOUT, receive_rejection) => result.expect("the error is OpNotReached"),
+    }
+}
+
+#[tokio::test]
 async fn subscription_times_out_at_a_replica_that_lacks_a_committed_op() {
     let (cluster, mut emulator, client) = start_cluster().await;
     let backup = ReplicaId((cluster.wait_until_ready().unwrap().0 + 1) % 3);
