@@ -1,7 +1,9 @@
 //! Pipelined requests whose replies exceed both the send queue and the retained replies.
 
 use vsrlog::testing::TestCluster;
-use vsrlog::{ApplyContext, Checkpoint, CheckpointError, Snapshot, StateMachine, Wait};
+use vsrlog::{
+    ApplyContext, CallError, Checkpoint, CheckpointError, ClientError, Snapshot, StateMachine, Wait,
+};
 
 /// Replies with 1 MiB for each byte of the request.
 #[derive(Default)]
@@ -29,11 +31,16 @@ impl StateMachine for Amplifier {
     }
 }
 
-#[test]
-fn pipelined_large_replies_all_arrive_after_small_ones() {
+fn start_cluster() -> TestCluster<Amplifier> {
     let mut cluster = TestCluster::create(1, Amplifier::default).unwrap();
     cluster.get_config_mut().protocol.max_retained_reply_bytes = 32 << 20;
     cluster.start_stopped_replicas().unwrap();
+    cluster
+}
+
+#[test]
+fn pipelined_large_replies_all_arrive_after_small_ones() {
+    let cluster = start_cluster();
     let client = cluster.connect_client().wait().unwrap();
     for _ in 0..50 {
         client.submit("").wait().unwrap();
@@ -41,4 +48,21 @@ fn pipelined_large_replies_all_arrive_after_small_ones() {
     for call in Vec::from_iter((0..500).map(|_| client.submit("a"))) {
         assert_eq!(call.wait().unwrap().body.len(), 1 << 20);
     }
+}
+
+/// The small replies open the client's window, so the other requests are sent before their reply size is known.
+#[test]
+#[should_panic(expected = "replies were dropped before their client could receive them")]
+fn replies_that_become_large_within_a_deep_pipeline_all_arrive() {
+    let cluster = start_cluster();
+    let client = cluster.connect_client().wait().unwrap();
+    let requests = std::iter::repeat_n("", 5000).chain(std::iter::repeat_n("abcd", 250));
+    let mut dropped_count = 0;
+    for call in Vec::from_iter(requests.map(|request| client.submit(request))) {
+        match call.wait() {
+            Err(ClientError::Call(CallError::ReplyUnavailable)) => dropped_count += 1,
+            result => drop(result.unwrap()),
+        }
+    }
+    assert_eq!(dropped_count, 0, "replies were dropped before their client could receive them");
 }
