@@ -132,6 +132,37 @@ def test_second_concurrent_waiter_is_refused(log_cluster, log):
     asyncio.run(wait_twice(log.nonblocking))
 
 
+def test_later_task_gets_the_same_result_or_error(log_cluster, log):
+    async def run_in_two_tasks(call):
+        return [(await asyncio.gather(call, return_exceptions=True))[0] for _ in range(2)]
+
+    first, second = asyncio.run(run_in_two_tasks(log.nonblocking.append(b"record")))
+    assert first.op > 0 and second == first
+    log_cluster.pause_replicas()
+    call = log.with_timeout(0.1).nonblocking.append(b"late")
+    first, second = asyncio.run(run_in_two_tasks(call))
+    log_cluster.resume_replicas()
+    assert isinstance(first, CallTimeoutError) and second is first
+
+
+def test_second_concurrent_task_does_not_affect_the_first(log_cluster, log):
+    async def start_three_tasks(log):
+        log_cluster.pause_replicas()
+        call = log.append(b"record")
+        first, refused, cancelled = (asyncio.create_task(call) for _ in range(3))
+        cancelled.cancel()
+        await asyncio.sleep(0)
+        log_cluster.resume_replicas()
+        with pytest.raises(RuntimeError, match="another thread or task"):
+            await refused
+        with pytest.raises(asyncio.CancelledError):
+            await cancelled
+        return await first
+
+    position = asyncio.run(start_three_tasks(log.nonblocking))
+    assert next(log.subscribe(position)).body == b"record"
+
+
 def test_event_loops_and_clients_release_their_descriptors_and_threads(log_cluster):
     def count_resources():
         gc.collect()

@@ -92,7 +92,8 @@ class Call(Coroutine[Any, Any, T]):
         self._owner = owner
         self._error: BaseException | None = None
         self._lock = _native.WaiterLock()
-        self._steps: Generator[Any, None, T] | None = None
+        # The suspended generator of the task that runs this call. No other task may resume it.
+        self._steps: dict[asyncio.Task[Any] | None, Generator[Any, None, T]] = {}
 
     def wait(self) -> T:
         """Block until the call is complete, and return its result or raise its error."""
@@ -125,20 +126,24 @@ class Call(Coroutine[Any, Any, T]):
 
     def send(self, value: None, /) -> Any:
         """Advance the call as a coroutine. Only an asyncio task calls this."""
-        self._steps = self._steps or self.__await__()
-        return self._steps.send(value)
+        task = asyncio.current_task()
+        steps = self._steps.pop(task, None) or self.__await__()
+        future = steps.send(value)
+        self._steps[task] = steps
+        return future
 
     def throw(self, error: Any, value: Any = None, traceback: Any = None, /) -> Any:
         """Raise `error` in the call. Only an asyncio task calls this."""
-        if self._steps is not None:
-            return self._steps.throw(error)
-        self.close()
+        if (steps := self._steps.pop(asyncio.current_task(), None)) is not None:
+            return steps.throw(error)
+        if not self._lock.is_locked():
+            self.close()
         raise error
 
     def close(self) -> None:
         """Abandon a call that no task awaits. Its request may still execute."""
-        if self._steps is not None:
-            self._steps.close()
+        while self._steps:
+            self._steps.popitem()[1].close()
         with self._lock.acquire_guard("call"):
             self._record_error(GeneratorExit())
             self._operation = self._owner = None
