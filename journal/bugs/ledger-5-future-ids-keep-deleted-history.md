@@ -12,6 +12,6 @@
 - **Rejected design:** freeing the records and closing their times. The ledger would later refuse every current id for as
   long as the clocks had been wrong.
 - **Still open:** the copy must fit in the reserve, so it is limited to 1 MiB, or to 1/64 of what it releases up to 32 MiB.
-  Ids that were already released, because they are over two days ahead or had left the window before the reset, are not
-  copied: a checkpoint must not need the archive. `deletion_frees_the_ops_after_ids_that_are_more_than_two_days_ahead` is
-  expected to fail.
+  Ids that were already released are not copied: a checkpoint must not need the archive. Those are the ids that had left the window before the reset, and
+  those over two days ahead if they exceed [the limit](A11-archived-future-ids-close-their-time.md). Below it, `deletion_frees_the_ops_after_ids_that_are_more_than_two_days_ahead` passes.
+  `deletion_frees_the_ops_after_more_future_ids_than_a_checkpoint_copies` is expected to fail.

@@ -19,7 +19,7 @@ use crate::session::Session;
 type ReplyRow = (u64, Option<u64>, u32, Py<PyBytes>);
 
 fn convert_reply<T>(reply: &BatchReply<T>, py: Python<'_>, data: &[u8]) -> ReplyRow {
-    // The `time` of a past balance can be that of a later write.
+    // A past balance has the `time` of a later write if an earlier release stored none for its op.
     let timestamp_ns = (reply.time.write_op <= reply.op.0).then_some(reply.time.timestamp_ns);
     (reply.op.0, timestamp_ns, reply.first_item_index, PyBytes::new(py, data).unbind())
 }

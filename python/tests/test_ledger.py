@@ -106,11 +106,11 @@ def test_balance_is_read_at_a_past_op(ledger):
     assert ledger.lookup_accounts([2], at_op=ops[0]).op == ops[0]
 
 
-def test_past_balance_never_has_the_timestamp_of_a_later_write(ledger):
+def test_past_balance_has_the_timestamp_of_its_op(ledger):
     write = ledger.create_transfers([create_transfer(1)])
     assert ledger.lookup_accounts([2], at_op=write.op).timestamp_ns == write.timestamp_ns
     ledger.create_transfers([create_transfer(2)])
-    assert ledger.lookup_accounts([2], at_op=write.op).timestamp_ns is None
+    assert ledger.lookup_accounts([2], at_op=write.op).timestamp_ns == write.timestamp_ns
 
 
 def test_export_has_each_transfer_with_its_result_and_resumes_inside_an_op(ledger):

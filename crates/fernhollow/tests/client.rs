@@ -495,3 +495,37 @@ async fn search_by_time_refuses_a_future_time() {
     let result = client.find_op_at_time(timestamp_ns + HOUR_MS * 1_000_000).await;
     assert!(matches!(result, Err(LedgerError::FutureTime { .. })), "{result:?}");
 }
+
+#[tokio::test]
+async fn past_balance_has_the_time_of_its_op() {
+    let (_cluster, client) = start_cluster(LedgerLimits::default()).await;
+    let write = client.create_accounts(&[build_account(4, 0)]).await.unwrap();
+    client.create_transfers(&[build_transfer([1, 2], 1)]).await.unwrap();
+    let time = client.lookup_accounts_at(write.op, &[1]).await.unwrap().time;
+    assert_eq!((time.write_op, time.timestamp_ns), (write.op.0, write.time.timestamp_ns));
+}
+
+#[tokio::test]
+async fn deletion_reports_its_result_after_a_later_one_has_freed_its_records() {
+    let (cluster, _) = start_cluster(LedgerLimits::default()).await;
+    let operator = LedgerClient::new(cluster.connect_operator().await.unwrap());
+    let transfer = build_old_transfer(HOUR_MS, [1, 2]);
+    let op = operator.create_transfers(&[transfer]).await.unwrap().op;
+    let deletions = [op, op + 1].map(|op| operator.delete_history(op));
+    let last_op = operator.create_accounts(&[build_account(4, 0)]).await.unwrap().op;
+
+    assert!(!operator.delete_history(last_op).await.unwrap());
+    operator.shorten_id_window().await.unwrap();
+    let checkpoint_op = operator.get_summary().await.unwrap().op;
+    let is_saved = |(_, replica): (_, &Replica)| replica.get_status().checkpoint.head.op > checkpoint_op;
+    let wait_for_checkpoint = async {
+        while !cluster.iter_replicas().all(is_saved) {
+            operator.get_log_client().request_checkpoint().await.unwrap();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(TEST_TIMEOUT, wait_for_checkpoint).await.unwrap();
+
+    let [empty_deletion, deletion] = deletions;
+    assert_eq!([empty_deletion.await.unwrap(), deletion.await.unwrap()], [false, true]);
+}

@@ -104,7 +104,8 @@ class AsyncLedgerClient(AsyncSession):
     def delete_history(self, first_op: int) -> Call[bool]:
         """Permanently delete the transfers before `first_op`, and return whether there were any.
 
-        It needs the operator's role.
+        It needs the operator's role. If the deleted ops are unreadable and the result is unknown,
+        it raises an `Error` whose `execution` is `EXECUTED`.
         """
         return self._create_call(_native.delete_history(self._session, first_op), bool)
 

@@ -32,7 +32,7 @@ class BatchReply(Generic[T]):
         self.timestamp_ns = row[1]
         """The log time of the latest write up to `op`, in Unix nanoseconds.
 
-        With `at_op`, it is None after a later write: the history has only the times of transfers.
+        It is None for an `at_op` whose time an earlier release did not store.
         """
         self.first_item_index = row[2]
         """The index of a write's first item in its op, which concurrent calls can share."""

@@ -11,8 +11,8 @@ use super::import::is_import_blocked;
 use super::{LedgerClient, LedgerError, start_call};
 use crate::results::Refusal;
 use crate::wire::history::{
-    DeletedRange, DeletionBound, DeletionPlan, DeletionRequest, ExportPage, ExportRange,
-    FREED_RECORDS_FLAG, Progress, decode_step,
+    DeletedRange, DeletionBound, DeletionPlan, DeletionRequest, DeletionResult, ExportPage,
+    ExportRange, FREED_RECORDS_FLAG, Progress, decode_deletion_results, decode_step,
 };
 use crate::wire::{
     LedgerTime, Operation, ReplyError, decode_reply, decode_reply_time, encode_request,
@@ -26,9 +26,22 @@ pub struct DeletionOutcome {
     pub first_retained_op: OpNumber,
     /// It is `false` if no transfer was left before `first_retained_op`.
     pub has_deleted_transfers: bool,
+    /// It is `false` if the deleted ops were unreadable. `has_deleted_transfers` is then `true`, although they
+    /// may have had no transfer.
+    pub is_result_known: bool,
     /// The first op with a transfer before the requested time that is kept, because it follows a transfer
     /// from that time on. Only a reset of log time causes that.
     pub earlier_op: Option<OpNumber>,
+}
+
+/// Returns `None` if `result` is the error for records that are damaged or in an unavailable archive.
+fn ignore_unreadable<T>(result: Result<T, LedgerError>) -> Result<Option<T>, LedgerError> {
+    match result {
+        Err(LedgerError::Client(ClientError::Call(
+            CallError::Timeout { .. } | CallError::DataDamaged,
+        ))) => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 impl LedgerClient {
@@ -36,13 +49,19 @@ impl LedgerClient {
     /// needs the operator's role, and `op` must not lie beyond the next op of the log.
     ///
     /// Reads of those ops fail at once. Their space is freed once their ids have left the id window.
-    /// An error after the deletion has taken effect is [`LedgerError::UnfinishedDeletion`].
+    /// An error after the deletion has taken effect is [`LedgerError::UnfinishedDeletion`] or
+    /// [`LedgerError::UnknownDeletionResult`].
     pub fn delete_history(
         &self,
         op: OpNumber,
     ) -> impl Future<Output = Result<bool, LedgerError>> + Send + use<> {
         let deletion = self.delete_transfers(DeletionBound::Op(op));
-        async { Ok(deletion.await?.has_deleted_transfers) }
+        async {
+            let outcome = deletion.await?;
+            let error =
+                LedgerError::UnknownDeletionResult { first_retained_op: outcome.first_retained_op };
+            outcome.is_result_known.then_some(outcome.has_deleted_transfers).ok_or(error)
+        }
     }
 
     /// Like [`LedgerClient::delete_history`], up to the first transfer with a timestamp of `timestamp_ns` or
@@ -64,7 +83,9 @@ impl LedgerClient {
         let client = self.clone();
         start_call(async move {
             match bound {
-                DeletionBound::Op(op) => client.delete_before_op(op, 0).await,
+                DeletionBound::Op(op) => {
+                    client.delete_before_op(DeletionRequest::without_plan(op.0)).await
+                }
                 DeletionBound::Time { timestamp_ns } => {
                     client.delete_before_time(timestamp_ns).await
                 }
@@ -83,25 +104,18 @@ impl LedgerClient {
         start_call(async move { client.delete_ops(request).await.map(drop) })
     }
 
-    /// The ledger refuses the deletion if `requested_timestamp_ns` is after log time.
     async fn delete_before_op(
         &self,
-        op: OpNumber,
-        requested_timestamp_ns: u64,
+        request: DeletionRequest,
     ) -> Result<DeletionOutcome, LedgerError> {
-        let request = DeletionRequest {
-            awaits_plan: 1,
-            requested_timestamp_ns,
-            ..DeletionRequest::without_plan(op.0)
-        };
-        let result = self.delete_ops(request).await;
+        let result = self.delete_ops(DeletionRequest { awaits_plan: 1, ..request }).await;
         if let Err(LedgerError::Reply(ReplyError::Refused(Refusal::OpOutOfRange))) = result {
             // An op of a lost history has an error of its own.
-            self.client.resolve_position(op).await?;
+            self.client.resolve_position(OpNumber(request.op)).await?;
         }
         let ops = result?;
         let first_retained_op = OpNumber(ops.end_op);
-        let has_deleted_transfers = self.finish_deletion(ops).await.map_err(|error| {
+        let has_transfers = self.finish_deletion(ops).await.map_err(|error| {
             // The message of a step must not say that the call had no effect.
             let cause = Box::new(match error {
                 LedgerError::Client(error) => error.into_unknown_outcome().into(),
@@ -109,37 +123,58 @@ impl LedgerClient {
             });
             LedgerError::UnfinishedDeletion { first_retained_op, cause }
         })?;
-        Ok(DeletionOutcome { first_retained_op, has_deleted_transfers, earlier_op: None })
+        Ok(DeletionOutcome {
+            first_retained_op,
+            has_deleted_transfers: has_transfers.unwrap_or(true),
+            is_result_known: has_transfers.is_some(),
+            earlier_op: None,
+        })
     }
 
-    /// Submits the plan that lets a checkpoint free `ops`, and returns whether they had a transfer.
-    async fn finish_deletion(&self, ops: DeletedRange) -> Result<bool, LedgerError> {
-        let read_records = async {
-            // A plan covers at least the ops that are already deleted.
-            let (plan, _) = self.plan_deletion(DeletionBound::Op(OpNumber(0))).await?;
-            let query = encode_request(Operation::FindDeletedTransfer, &[ops]);
-            let reply = self.start_read(query, None).await?;
-            let (_, flags) = decode_reply(&reply.body, 1, Some::<u8>)?;
-            if flags[0] == FREED_RECORDS_FLAG {
-                // A later deletion has finished first.
-                let first_op = OpNumber(plan.op);
-                return Err(ClientError::from(CallError::Trimmed { first_op }).into());
+    /// Submits the plan that lets a checkpoint free `ops`. Returns whether they had a transfer, if that is known.
+    async fn finish_deletion(&self, ops: DeletedRange) -> Result<Option<bool>, LedgerError> {
+        // If the plan times out, this read has had the same period.
+        let concurrent_read = start_call(self.find_deleted_transfer(ops));
+        // A plan covers at least the ops that are already deleted.
+        let plan = ignore_unreadable(self.plan_deletion(DeletionBound::Op(OpNumber(0))).await)?;
+        let (op, end_timestamp_ns, result) = match plan {
+            // The plan may have imported the ops of release 0.1.0.
+            Some((plan, _)) => {
+                (plan.op, plan.end_timestamp_ns, self.find_deleted_transfer(ops).await)
             }
-            Ok((plan.op, plan.end_timestamp_ns, flags[0] != 0))
+            // The ledger then assumes the latest timestamp that the records can have.
+            None => (ops.end_op, u64::MAX, concurrent_read.await),
         };
-        let (op, end_timestamp_ns, has_transfers) = match read_records.await {
-            // The records are damaged, or in an unavailable archive. The ledger then assumes the latest
-            // timestamp that they can have.
-            Err(LedgerError::Client(ClientError::Call(
-                CallError::Timeout { .. } | CallError::DataDamaged,
-            ))) => (ops.end_op, u64::MAX, ops.first_op < ops.end_op),
-            result => result?,
-        };
+        let has_transfers = ignore_unreadable(result)?.flatten();
         // A later deletion still needs its records, and its plan covers `ops` too.
         if op == ops.end_op {
+            self.store_earlier_results(ops.first_op).await?;
             self.delete_ops(DeletionRequest { op, end_timestamp_ns, ..Default::default() }).await?;
         }
         Ok(has_transfers)
+    }
+
+    /// Returns whether `ops` had a transfer, or `None` if their records were freed without a stored result.
+    async fn find_deleted_transfer(&self, ops: DeletedRange) -> Result<Option<bool>, LedgerError> {
+        if ops.first_op == ops.end_op {
+            return Ok(Some(false));
+        }
+        let query = encode_request(Operation::FindDeletedTransfer, &[ops]);
+        let reply = self.start_read(query, None).await?;
+        let (_, flags) = decode_reply(&reply.body, 1, Some::<u8>)?;
+        Ok((flags[0] != FREED_RECORDS_FLAG).then_some(flags[0] != 0))
+    }
+
+    /// Stores the results of the unfinished deletions up to `end_op`, whose records the caller is about to free.
+    async fn store_earlier_results(&self, end_op: u64) -> Result<(), LedgerError> {
+        let query = encode_request(Operation::ListDeletionResults, &[end_op]);
+        let result = self.start_read(query, None).await.map_err(LedgerError::from);
+        let Some(reply) = ignore_unreadable(result)? else { return Ok(()) };
+        let results = decode_deletion_results(&reply.body)?;
+        for results in results.chunks(self.count_max_query_items::<DeletionResult>()) {
+            self.submit_edit(encode_request(Operation::StoreDeletionResults, results)).await?;
+        }
+        Ok(())
     }
 
     async fn delete_ops(&self, request: DeletionRequest) -> Result<DeletedRange, LedgerError> {
@@ -173,20 +208,28 @@ impl LedgerClient {
             false => None,
         };
         // A write that was called later can have an earlier timestamp, if the client's clock is ahead.
-        let result = match plan.op > barrier_op.0 {
-            true => self.delete_before_op(barrier_op, timestamp_ns).await,
-            false => self.submit_deletion(plan, timestamp_ns).await,
+        let (op, end_timestamp_ns, earlier_op) = match plan.op > barrier_op.0 {
+            true => (barrier_op.0, u64::MAX, 0),
+            false => (plan.op, plan.end_timestamp_ns, plan.earlier_op),
         };
-        let outcome = match result {
+        let earlier_op = (earlier_op != 0).then_some(OpNumber(earlier_op));
+        let request = DeletionRequest {
+            op,
+            end_timestamp_ns,
+            requested_timestamp_ns: timestamp_ns,
+            ..Default::default()
+        };
+        let outcome = match self.delete_before_op(request).await {
             Err(LedgerError::Reply(ReplyError::Refused(Refusal::FutureTime))) => Err(future_time),
             result => result,
         }?;
         let Some(op) = logged_op.filter(|&op| op > outcome.first_retained_op) else {
-            return Ok(outcome);
+            return Ok(DeletionOutcome { earlier_op, ..outcome });
         };
-        let mut rest = self.delete_before_op(op, 0).await?;
-        rest.has_deleted_transfers |= outcome.has_deleted_transfers;
-        Ok(DeletionOutcome { earlier_op: outcome.earlier_op, ..rest })
+        let rest = self.delete_before_op(DeletionRequest::without_plan(op.0)).await?;
+        let first_retained_op = rest.first_retained_op;
+        let outcome = if outcome.has_deleted_transfers { outcome } else { rest };
+        Ok(DeletionOutcome { first_retained_op, earlier_op, ..outcome })
     }
 
     /// Reads the plan, after an import if it keeps ops whose timestamps only the log has. Also returns whether that
@@ -220,25 +263,5 @@ impl LedgerClient {
         let query = encode_request(Operation::ExportTransfers, &[ExportRange::default()]);
         let reply = self.client.read(query).await?;
         Ok(ExportPage::decode(&reply.body)?.progress.first_retained_op.max(1))
-    }
-
-    async fn submit_deletion(
-        &self,
-        plan: DeletionPlan,
-        requested_timestamp_ns: u64,
-    ) -> Result<DeletionOutcome, LedgerError> {
-        let DeletionPlan { op, end_timestamp_ns, has_transfers, earlier_op } = plan;
-        let request = DeletionRequest {
-            op,
-            end_timestamp_ns,
-            requested_timestamp_ns,
-            ..DeletionRequest::default()
-        };
-        let ops = self.delete_ops(request).await?;
-        Ok(DeletionOutcome {
-            first_retained_op: OpNumber(ops.end_op),
-            has_deleted_transfers: has_transfers != 0 && ops.first_op < ops.end_op,
-            earlier_op: (earlier_op != 0).then_some(OpNumber(earlier_op)),
-        })
     }
 }

@@ -84,7 +84,10 @@ impl LedgerClient {
     /// `op`, from the replica of [`LedgerClient::with_read_replica`], or else from any. It needs a quorum.
     ///
     /// It waits until the replica has applied `op`, and fails with [`CallError::Trimmed`] if the next op
-    /// is deleted. An account that was created later has totals of zero. The reply's `time` is current.
+    /// is deleted. An account that was created later has totals of zero.
+    ///
+    /// The reply's `time` has the current id window, and the latest write up to `op`. If an earlier release wrote
+    /// `op` and stored no time for it, `time` has the latest write of all, whose `write_op` exceeds `op`.
     pub fn lookup_accounts_at(
         &self,
         op: OpNumber,
@@ -106,6 +109,12 @@ impl LedgerClient {
             let states;
             (time, states) = self.read_past_states(op, ids).await?;
             results.extend(states);
+        }
+        if time.write_op > op.0 {
+            let query = encode_request(Operation::FindWriteTime, &[op.0]);
+            let reply = self.start_read(query, Some(op)).await?;
+            [time.write_op, time.timestamp_ns] =
+                decode_reply(&reply.body, 1, Some::<[u64; 2]>)?.1[0];
         }
         // A replica that lags behind has neither the deletions nor the accounts after its last op.
         let first_retained_op = self.read_first_retained_op().await?;

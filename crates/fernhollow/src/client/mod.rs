@@ -76,6 +76,14 @@ pub enum LedgerError {
         /// The error of the later step.
         cause: Box<LedgerError>,
     },
+    /// [`LedgerClient::delete_history`] is complete, but the records that determine its result were unreadable.
+    #[error(
+        "the ops before op {first_retained_op} are deleted; whether they had a transfer is unknown, because their records were damaged or in an unavailable archive"
+    )]
+    UnknownDeletionResult {
+        /// The first op that is kept.
+        first_retained_op: OpNumber,
+    },
     /// The batch executed, but the earlier results of its ids outside the id window could not be read.
     #[error(
         "op {op} executed the batch, but the lookup of its ids outside the id window failed: {cause}"
@@ -123,7 +131,9 @@ impl LedgerError {
             | Self::LogUnavailable { .. }
             | Self::NoImportSpace { .. }
             | Self::Reply(ReplyError::Refused(_)) => Execution::NotExecuted,
-            Self::OldIdLookup { .. } | Self::UnfinishedDeletion { .. } => Execution::Executed,
+            Self::OldIdLookup { .. }
+            | Self::UnfinishedDeletion { .. }
+            | Self::UnknownDeletionResult { .. } => Execution::Executed,
             Self::Client(error) => error.get_execution(),
             Self::Reply(ReplyError::Malformed { .. }) => Execution::Unknown,
         }

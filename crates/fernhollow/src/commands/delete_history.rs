@@ -60,7 +60,12 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 "note: transfers keep their disk space while their ids are in the id window; see --shorten-id-window"
             );
         }
-        writeln!(std::io::stdout(), "Deleted the transfers before op {first_op}")?;
+        let suffix = if outcome.is_result_known {
+            ""
+        } else {
+            ", if there were any; their records are unreadable"
+        };
+        writeln!(std::io::stdout(), "Deleted the transfers before op {first_op}{suffix}")?;
     } else {
         writeln!(std::io::stdout(), "Nothing was deleted; the history begins at op {first_op}")?;
     }

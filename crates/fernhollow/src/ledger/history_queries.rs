@@ -166,6 +166,14 @@ impl Ledger {
                     &[has_transfers.map_or(FREED_RECORDS_FLAG, u8::from)],
                 ))
             }),
+            HistoryQuery::ListDeletionResults { end_op } => {
+                self.defer_time_search(view, move |search| {
+                    let results = search.list_pending_results(end_op)?;
+                    Ok([&begin_reply::<u8>(search.view.time, results.len()), results.as_bytes()]
+                        .concat())
+                })
+            }
+            HistoryQuery::FindWriteTime { op } => self.defer_write_time(view, op),
             HistoryQuery::LookupLaterTotals { op, ids } => self.defer_later_totals(view, op, ids),
             HistoryQuery::SumTransfers { first_op, accounts } => {
                 self.defer_sums(view, first_op, accounts)
@@ -231,6 +239,21 @@ impl Ledger {
     ) -> ReadJob {
         let records = self.share_unsaved_records();
         create_job(view, move |view| answer(TimeSearch { view, unsaved_records: &records }))
+    }
+
+    fn defer_write_time(&mut self, view: JournalView, op: u64) -> ReadJob {
+        let latest_write = [view.time.write_op, view.time.timestamp_ns];
+        let write = (view.time.write_op <= op)
+            .then_some(latest_write)
+            .or_else(|| self.write_times.find_write(op))
+            .or_else(|| self.captured_write_times.find_write(op));
+        if let Some(write) = write {
+            return create_job(view, move |view| Ok(encode_item(view.time, write.as_bytes())));
+        }
+        self.defer_time_search(view, move |search| {
+            let write = search.find_write_time(op)?.unwrap_or(latest_write);
+            Ok(encode_item(search.view.time, write.as_bytes()))
+        })
     }
 
     fn defer_later_totals(&self, view: JournalView, op: u64, ids: &[Unalign<u128>]) -> ReadJob {

@@ -7,7 +7,7 @@ use zerocopy::IntoBytes;
 
 use super::history::WindowMove;
 use super::journal::{FormatSwitch, TimeReset};
-use super::{FIRST_FORMAT, FOURTH_FORMAT, Ledger};
+use super::{FIFTH_FORMAT, FIRST_FORMAT, FOURTH_FORMAT, Ledger};
 use crate::results::Refusal;
 use crate::wire::begin_reply;
 use crate::wire::history::{DeletedRange, DeletionRequest, HistoryWrite, Import};
@@ -24,6 +24,7 @@ impl Ledger {
                 *op <= context.op.0 && context.find_lost_history(OpNumber(*op)).is_none()
             }
             HistoryWrite::LegacyDelete(cut) => cut.op <= context.op.0,
+            HistoryWrite::StoreResults(_) => true,
             HistoryWrite::Import(Import { ops, .. }) => {
                 let switch_op =
                     self.edits.format_switch.map_or(self.counters.write_op, |it| it.write_op);
@@ -60,7 +61,10 @@ impl Ledger {
             let reset = TimeReset { op, timestamp_ns, previous_timestamp_ns };
             Arc::make_mut(&mut self.edits).time_resets.push(reset);
         }
-        self.counters.write_op = op;
+        let previous_op = std::mem::replace(&mut self.counters.write_op, op);
+        if context.format >= FIFTH_FORMAT {
+            self.write_times.append_write([previous_op, previous_timestamp_ns], [op, timestamp_ns]);
+        }
     }
 
     /// Calls the import hook if the log may hold more of the first format than the latest checkpoint.
@@ -80,6 +84,9 @@ impl Ledger {
         let previous_floor_ms = self.edits.get_window_floor_ms(self.history.get_window());
         let edits = Arc::make_mut(&mut self.edits);
         let previous_end_ms = edits.get_deleted_id_end_ms();
+        if context.format >= FIFTH_FORMAT {
+            edits.deletion_results.track_request(&request, edits.first_retained_op.max(1));
+        }
         edits.delete_history(request, self.counters.timestamp_ns);
         self.history.update_deleted_ids(previous_end_ms, edits.get_deleted_id_end_ms());
         // The first such deletion removes the floor of the legacy rules, which can be in the future.
@@ -104,6 +111,10 @@ impl Ledger {
                     self.delete_history(context, DeletionRequest::without_plan(cut.op));
                 }
                 cut.shortens_window != 0
+            }
+            HistoryWrite::StoreResults(results) => {
+                Arc::make_mut(&mut self.edits).deletion_results.store_results(results);
+                false
             }
             HistoryWrite::Import(import) => {
                 Arc::make_mut(&mut self.edits)

@@ -37,7 +37,7 @@ use self::checkpoint::{CaptureMark, TotalWriter, WrittenJournal};
 use self::first_format::SharedCatalog;
 use self::history::{IdHistory, WindowMove};
 pub(crate) use self::history::{MAX_LEAD_MS, WINDOW_MS};
-use self::journal::{HistoryEdits, JournalState};
+use self::journal::{HistoryEdits, JournalState, WriteTimes, compute_max_copied_count};
 use self::preparation::{PreparedBatch, Preparer};
 use self::small_batches::MAX_SMALL_REQUEST_BYTES;
 use self::totals::{Posting, TotalTable};
@@ -49,6 +49,9 @@ use crate::wire::{LedgerTime, Query, Write, begin_reply, encode_refusal};
 pub(crate) const FIRST_FORMAT: u32 = 1;
 /// From this format on, a checkpoint frees what has just left the id window.
 const FOURTH_FORMAT: u32 = 4;
+/// From this format on, the ledger stores the times of all writes and the results of unfinished deletions, and keeps
+/// ids resident that are far above the window.
+pub(crate) const FIFTH_FORMAT: u32 = 5;
 /// What one id of the window counts against the local disk budget. It typically takes 25 bytes, and
 /// the rest is for the ops that are released next.
 const RESIDENT_BYTES_PER_ID: u64 = 40;
@@ -106,6 +109,10 @@ pub struct Ledger {
     journal: Arc<JournalState>,
     /// It exists from a capture until its checkpoint is finished.
     written_journal: Option<WrittenJournal>,
+    /// The writes of that checkpoint, until it is finished.
+    captured_write_times: Arc<WriteTimes>,
+    /// The writes since the latest capture.
+    write_times: WriteTimes,
     edits: Arc<HistoryEdits>,
     catalog: SharedCatalog,
     import_hook: Option<Box<dyn Fn() + Send>>,
@@ -146,6 +153,8 @@ impl Ledger {
             history: IdHistory::new(DEFAULT_ID_CACHE_SIZE).map_err(add_context)?,
             journal: Arc::default(),
             written_journal: None,
+            captured_write_times: Arc::default(),
+            write_times: WriteTimes::default(),
             edits: Arc::default(),
             catalog: SharedCatalog::default(),
             import_hook: None,
@@ -210,6 +219,8 @@ impl Ledger {
                 .map_or(u64::MAX, |size| size / RESIDENT_BYTES_PER_ID),
             excludes_closed_ids: context.history_budget_bytes.is_some()
                 || self.edits.has_deleted_future_ids(),
+            max_future_count: (context.format >= FIFTH_FORMAT)
+                .then(|| compute_max_copied_count(context.history_budget_bytes)),
         }
     }
 
@@ -246,7 +257,7 @@ impl StateMachine for Ledger {
     }
 
     fn frees_space(request: &[u8]) -> bool {
-        match Write::decode_supported(request, true) {
+        match Write::decode(request) {
             Ok(Write::History(HistoryWrite::Import(Import { ops, transfers }))) => {
                 let op_count = ops.last_op.saturating_sub(ops.first_op).saturating_add(1);
                 transfers.len() as u64 / op_count <= MAX_RESERVE_TRANSFERS_PER_OP
@@ -257,7 +268,7 @@ impl StateMachine for Ledger {
 
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         self.assert_finished();
-        let decoded = Write::decode_supported(request, context.format != FIRST_FORMAT);
+        let decoded = Write::decode_supported(request, context.format);
         let write = match &decoded {
             Ok(write) => write,
             Err(refusal) => return encode_refusal(self.get_time(), *refusal),

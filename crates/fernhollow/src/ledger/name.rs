@@ -8,7 +8,7 @@ pub(crate) const NAME: &str = "fernhollow";
 
 pub(super) fn check_data(data: StoredData<'_>) -> Result<(), CheckpointError> {
     match data {
-        StoredData::Request(request) => Write::decode_supported(request, false)
+        StoredData::Request(request) => Write::decode_supported(request, super::FIRST_FORMAT)
             .map(drop)
             .map_err(|refusal| CheckpointError::Fatal(format!("{refusal:?}"))),
         StoredData::Checkpoint(checkpoint) => super::checkpoint::check_value(checkpoint),

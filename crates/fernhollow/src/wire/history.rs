@@ -93,6 +93,16 @@ define_records! {
         end_op: u64,
     }
 
+    /// Whether a [`DeletedRange`] has a transfer.
+    DeletionResult {
+        /// The first op of the range.
+        first_op: u64,
+        /// The first op after the range.
+        end_op: u64,
+        /// 1 if the range has a transfer, else 0.
+        has_transfers: u64,
+    }
+
     /// The item of [`Operation::DeleteHistory`] in the entries that commit `a31b98e` wrote.
     HistoryCut {
         /// The first op that is kept.
@@ -193,6 +203,8 @@ pub enum HistoryWrite {
     Delete(DeletionRequest),
     /// The same, under the rules of commit `a31b98e` until the log has a [`HistoryWrite::Delete`].
     LegacyDelete(HistoryCut),
+    /// Keeps the results of unfinished deletions, whose records a later deletion is about to free.
+    StoreResults(Vec<DeletionResult>),
     /// Adds what only the log holds of the transfers of release 0.1.0.
     Import(Import),
 }
@@ -202,6 +214,8 @@ impl HistoryWrite {
         if header.operation == Operation::DeleteHistory as u8 {
             (decode_single_item(header, items).map(Self::Delete))
                 .or_else(|_| decode_single_item(header, items).map(Self::LegacyDelete))
+        } else if header.operation == Operation::StoreDeletionResults as u8 {
+            Ok(Self::StoreResults(decode_batch(header, items)?.iter().map(Unalign::get).collect()))
         } else if header.operation != Operation::ImportTransfers as u8 {
             Err(Refusal::UnsupportedOperation)
         } else if header.item_count != 1 {
@@ -221,6 +235,8 @@ pub(crate) enum HistoryQuery<'a> {
     GetImportStatus,
     PlanDeletion(DeletionBound),
     FindDeletedTransfer(DeletedRange),
+    FindWriteTime { op: u64 },
+    ListDeletionResults { end_op: u64 },
 }
 
 impl<'a> HistoryQuery<'a> {
@@ -240,6 +256,10 @@ impl<'a> HistoryQuery<'a> {
             DeletionBound::decode_item(decode_single_item(header, items)?).map(Self::PlanDeletion)
         } else if header.operation == Operation::FindDeletedTransfer as u8 {
             decode_single_item(header, items).map(Self::FindDeletedTransfer)
+        } else if header.operation == Operation::FindWriteTime as u8 {
+            Ok(Self::FindWriteTime { op: decode_single_item(header, items)? })
+        } else if header.operation == Operation::ListDeletionResults as u8 {
+            Ok(Self::ListDeletionResults { end_op: decode_single_item(header, items)? })
         } else if header.operation != Operation::GetImportStatus as u8 {
             Err(Refusal::UnsupportedOperation)
         } else if header.item_count != 0 {
@@ -287,6 +307,16 @@ pub fn decode_step<T: FromBytes + Immutable + Copy>(
             .then(|| (progress, items.iter().map(Unalign::get).collect()))
     })?;
     Ok((time, progress, items))
+}
+
+/// Decodes the reply to [`Operation::ListDeletionResults`].
+pub fn decode_deletion_results(body: &[u8]) -> Result<Vec<DeletionResult>, ReplyError> {
+    let (_, results) = decode_reply_body(body, |item_count, items| {
+        let items =
+            <[Unalign<DeletionResult>]>::ref_from_bytes_with_elems(items, item_count).ok()?;
+        Some(items.iter().map(Unalign::get).collect())
+    })?;
+    Ok(results)
 }
 
 /// The reply to [`Operation::ExportTransfers`].

@@ -16,6 +16,7 @@ use self::column::{Bitmap, PackedColumn, encode_bitmap, encode_column};
 use self::history::{HistoryQuery, HistoryWrite};
 pub use self::transfers::PackedTransfers;
 pub(crate) use self::transfers::TransferItem;
+use crate::ledger::{FIFTH_FORMAT, FIRST_FORMAT};
 use crate::records::{Account, Transfer};
 use crate::results::Refusal;
 
@@ -62,8 +63,14 @@ pub enum Operation {
     FindStoredIds = 14,
     /// A read of the [`DeletionPlan`](history::DeletionPlan) for a [`DeletionBound`](history::DeletionBound).
     PlanDeletion = 15,
-    /// A read of whether a [`DeletedRange`](history::DeletedRange) has a transfer that is still stored.
+    /// A read of whether a [`DeletedRange`](history::DeletedRange) has a transfer.
     FindDeletedTransfer = 16,
+    /// A read of the op and the timestamp of the latest write up to the op in its item.
+    FindWriteTime = 17,
+    /// A read of the [`DeletionResult`](history::DeletionResult) of each unfinished deletion up to the op in its item.
+    ListDeletionResults = 18,
+    /// A write whose items are those results, which [`Operation::FindDeletedTransfer`] then returns without the records.
+    StoreDeletionResults = 19,
 }
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -154,14 +161,11 @@ impl<'a> Write<'a> {
     /// Validates and decodes the body of a log entry.
     #[inline]
     pub fn decode(body: &'a [u8]) -> Result<Self, Refusal> {
-        Self::decode_supported(body, true)
+        Self::decode_supported(body, FIFTH_FORMAT)
     }
 
-    /// Release 0.1.0 had no [`Write::History`], so its entries are decoded without `supports_history`.
-    pub(crate) fn decode_supported(
-        body: &'a [u8],
-        supports_history: bool,
-    ) -> Result<Self, Refusal> {
+    /// Refuses the operations that `format` did not have, so that its entries replay with their results.
+    pub(crate) fn decode_supported(body: &'a [u8], format: u32) -> Result<Self, Refusal> {
         let (header, items) = decode_request_header(body)?;
         if header.operation == Operation::CreateAccounts as u8 {
             decode_batch(&header, items).map(Self::CreateAccounts)
@@ -170,7 +174,9 @@ impl<'a> Write<'a> {
             transfers.map(Self::CreateTransfers).ok_or(Refusal::MalformedItems)
         } else if header.operation == Operation::PrefetchTransfers as u8 {
             decode_batch(&header, items).map(Self::PrefetchTransfers)
-        } else if supports_history {
+        } else if format != FIRST_FORMAT
+            && (format >= FIFTH_FORMAT || header.operation != Operation::StoreDeletionResults as u8)
+        {
             HistoryWrite::decode(&header, items).map(Self::History)
         } else {
             Err(Refusal::UnsupportedOperation)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fernhollow::{LedgerError, Transfer, generate_transfer_id};
 use serde_json::Value;
-use vsrlog::{CallError, ClientError};
+use vsrlog::{CallError, ClientError, OpNumber};
 
 use crate::clock_fixture::{OffsetClock, YEAR_S};
 use crate::fixture::{TestCluster, create_command, expect_error, wait_until};
@@ -120,10 +120,17 @@ async fn archived_ops_are_deleted_while_the_archive_is_down() {
         "{error}"
     );
 
-    let deletion = format!("delete-history --before-op {} --timeout-ms 3000", ops[2]);
-    wait_until("the deletion succeeds", || {
-        cluster.build_command(&deletion).output().unwrap().status.success().then_some(())
-    });
+    let delete_before_op = |op: OpNumber| {
+        let deletion = format!("delete-history --before-op {op} --timeout-ms 3000");
+        wait_until("the deletion succeeds", || {
+            let output = cluster.build_command(&deletion).output().unwrap();
+            output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
+        })
+    };
+    // Op 1 has no transfer.
+    assert_ne!(delete_before_op(OpNumber(2)), "Deleted the transfers before op 2\n");
+    let output = delete_before_op(ops[2]);
+    assert!(!output.contains("unreadable"), "{output}");
     let expected = format!("the first available op is {}", ops[2]);
     expect_error(&mut cluster.build_client_command("export"), &expected);
 }

@@ -2,11 +2,14 @@
 
 use fernhollow::TransferResult::{Exists, IdOutOfWindow, Ok};
 use fernhollow::TransferState::{Deleted, NotFound};
-use fernhollow::wire::history::{DeletedRange, DeletionRequest, FREED_RECORDS_FLAG};
+use fernhollow::wire::history::{
+    DeletedRange, DeletionRequest, FREED_RECORDS_FLAG, decode_deletion_results,
+};
 use fernhollow::wire::{Operation, decode_reply, encode_request};
-use fernhollow::{Transfer, TransferResult};
+use fernhollow::{LedgerLimits, Transfer, TransferResult};
 
 use crate::fixture::{DAY_MS, START_MS, TestLedger, build_account, build_transfer};
+use crate::second_format::get_default_format;
 
 const HOUR_MS: u64 = DAY_MS / 24;
 const YEAR_MS: u64 = 365 * DAY_MS;
@@ -62,8 +65,10 @@ fn id_deleted_just_before_a_reset_never_executes_again() {
 }
 
 /// Returns a ledger with one transfer, whose log time has then moved a year ahead.
-fn create_ledger_in_the_future() -> TestLedger {
-    let mut ledger = TestLedger::new();
+fn create_ledger_in_the_future(format: u32) -> TestLedger {
+    let mut ledger = TestLedger::with_limits(LedgerLimits::default());
+    ledger.format = format;
+    ledger.create_accounts(&[build_account(1), build_account(2)]);
     ledger.commit_at(START_MS);
     assert_eq!(ledger.submit_at(START_MS + YEAR_MS, build_transfer(START_MS, 9)), IdOutOfWindow);
     ledger
@@ -72,7 +77,7 @@ fn create_ledger_in_the_future() -> TestLedger {
 #[test]
 fn deletion_under_wrong_clocks_does_not_refuse_current_ids() {
     for deletion_ms in [START_MS + YEAR_MS, START_MS + HOUR_MS] {
-        let mut ledger = create_ledger_in_the_future();
+        let mut ledger = create_ledger_in_the_future(get_default_format());
         ledger.now_ms = deletion_ms;
         ledger.delete_before_op(3);
         ledger.restart_from_checkpoint();
@@ -176,8 +181,7 @@ fn deletion_without_a_plan_reads_no_archive_and_keeps_later_times_searchable() {
 
 #[test]
 fn legacy_cut_replays_with_its_results_until_the_next_deletion_lowers_its_bound() {
-    let mut ledger = create_ledger_in_the_future();
-    ledger.format = 2;
+    let mut ledger = create_ledger_in_the_future(2);
     ledger.delete_history(3, START_MS + YEAR_MS).unwrap();
     let current = build_transfer(START_MS + HOUR_MS, 0);
     assert_eq!(ledger.submit_at(START_MS + HOUR_MS, current), IdOutOfWindow);
@@ -209,34 +213,67 @@ fn deletion_by_time_keeps_the_ops_between_its_time_and_the_next_transfer() {
     assert_eq!(ledger.read_past_totals(op + 1, &[1]).unwrap(), [[10, 0]]);
 }
 
-/// Known issue: a deletion reads its result from records that a later deletion can free first.
+/// Applies the first write of a deletion of the ops from `first_op` to the latest.
+fn start_deletion(ledger: &mut TestLedger, first_op: u64) -> DeletedRange {
+    let end_op = ledger.op.0 + 1;
+    let request = DeletionRequest { awaits_plan: 1, ..DeletionRequest::without_plan(end_op) };
+    ledger.apply_deletion(request).unwrap();
+    DeletedRange { first_op, end_op }
+}
+
+fn find_deleted_transfer(ledger: &mut TestLedger, ops: DeletedRange) -> u8 {
+    let reply = ledger.read_query(&encode_request(Operation::FindDeletedTransfer, &[ops]));
+    decode_reply(&reply, 1, Some).unwrap().1[0]
+}
+
+/// Returns the results of a deletion with a transfer and one without, after a third has freed their records.
+fn find_freed_results(stores_results: bool) -> [u8; 2] {
+    let mut ledger = TestLedger::new();
+    ledger.commit_at(START_MS);
+    let first_ops = start_deletion(&mut ledger, 1);
+    let second_ops = start_deletion(&mut ledger, first_ops.end_op);
+    ledger.commit_at(START_MS);
+    ledger.restart_from_checkpoint();
+    ledger.commit_at(START_MS + 3 * DAY_MS);
+
+    let third_ops = start_deletion(&mut ledger, second_ops.end_op);
+    if stores_results {
+        let query = encode_request(Operation::ListDeletionResults, &[third_ops.first_op]);
+        let results = decode_deletion_results(&ledger.read_query(&query)).unwrap();
+        ledger.apply_edit(&encode_request(Operation::StoreDeletionResults, &results)).unwrap();
+    }
+    ledger.delete_before_op(third_ops.end_op);
+    ledger.restart_from_checkpoint();
+    [first_ops, second_ops].map(|ops| find_deleted_transfer(&mut ledger, ops))
+}
+
 #[test]
-#[should_panic(expected = "the deletion reports no transfer")]
 fn unfinished_deletion_finds_its_transfer_after_a_later_one_has_freed_it() {
-    assert_eq!(find_freed_transfer(), 1, "the deletion reports no transfer");
+    assert_eq!(find_freed_results(true), [1, 0]);
 }
 
 #[test]
 fn freed_transfer_of_an_unfinished_deletion_is_not_reported_as_absent() {
-    assert_eq!(find_freed_transfer(), FREED_RECORDS_FLAG);
+    assert_eq!(find_freed_results(false), [FREED_RECORDS_FLAG; 2]);
 }
 
-/// Returns the reply to `FindDeletedTransfer` for a deletion whose transfer a later deletion has freed.
-fn find_freed_transfer() -> u8 {
+#[test]
+fn deletion_of_a_whole_chunk_finds_its_transfer_without_the_archive() {
     let mut ledger = TestLedger::new();
-    ledger.create_transfer(build_transfer(START_MS, 0));
-    ledger.take_checkpoint();
-    let ops = DeletedRange { first_op: 1, end_op: ledger.op.0 + 1 };
-    ledger.now_ms += 3 * DAY_MS;
-    ledger.create_transfer(build_transfer(ledger.now_ms, 0));
-    let request = DeletionRequest { awaits_plan: 1, ..DeletionRequest::without_plan(ops.end_op) };
-    ledger.apply_request(&encode_request(Operation::DeleteHistory, &[request]));
-
-    ledger.delete_before_op(ledger.op.0);
-    ledger.take_checkpoint();
-    let reply = ledger.read_query(&encode_request(Operation::FindDeletedTransfer, &[ops]));
-    let (_, flags) = decode_reply::<u8, _>(&reply, 1, Some).unwrap();
-    flags[0]
+    ledger.history_budget_bytes = Some(1 << 30);
+    let transfer_ops = [0, 2, 4].map(|day| {
+        let op = ledger.commit_at(START_MS + day * DAY_MS);
+        ledger.restart_from_checkpoint();
+        op
+    });
+    ledger.store.take_counters();
+    let ops = DeletedRange { first_op: 1, end_op: transfer_ops[0] + 1 };
+    assert_eq!(find_deleted_transfer(&mut ledger, ops), 1);
+    assert_eq!(ledger.store.take_counters().released_read_count, 0);
+    assert_eq!(
+        find_deleted_transfer(&mut ledger, DeletedRange { end_op: transfer_ops[0], ..ops }),
+        0
+    );
 }
 
 /// A legacy cut by op has the timestamp of the first kept transfer.

@@ -116,6 +116,11 @@ impl Model {
         let expected = self.check_retention(op + 1).map(|()| self.compute_totals(op, &ids));
         assert_eq!(ledger.read_past_totals(op, &ids), expected, "totals at op {op}");
 
+        let last_readable = self.split_at_op(op + 1).0.last();
+        if let Some(last) = last_readable.filter(|it| it.op.0 >= self.first_retained_op) {
+            assert_eq!(ledger.find_write_time(last.op.0), [last.op.0, last.timestamp_ns]);
+        }
+
         let sample_size = *[1, 20, 300].choose(rng).unwrap();
         let sample: Vec<_> = self.transfers.sample(rng, sample_size).collect();
         for (offset, sample) in

@@ -57,6 +57,12 @@ impl TestLedger {
         decode_reply(&reply, 1, Some).unwrap().1[0]
     }
 
+    /// Returns the op and the timestamp of the latest write up to `op`.
+    pub(crate) fn find_write_time(&mut self, op: u64) -> [u64; 2] {
+        let reply = self.read_query(&encode_request(Operation::FindWriteTime, &[op]));
+        decode_reply(&reply, 1, Some).unwrap().1[0]
+    }
+
     /// Returns the debits and the credits of each of `ids` after `op`.
     pub(crate) fn read_past_totals(
         &mut self,

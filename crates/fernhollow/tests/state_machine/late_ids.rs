@@ -170,3 +170,30 @@ fn ids_from_before_a_reset_of_log_time_are_found_when_their_time_returns() {
     assert_all_exist(&mut ledger, &transfers);
     assert!(!is_neighbor_read(&mut ledger, rng, &transfers[0]));
 }
+
+/// Known issue: the apply thread reads the records of a whole batch before it applies any other request.
+/// Only `LedgerClient::create_transfers` divides those reads, into steps of 64 slices of id time.
+#[test]
+#[should_panic(expected = "one request delays all others")]
+fn batch_of_scattered_old_ids_reads_no_more_than_one_prefetch_step() {
+    let mut ledger = TestLedger::new().with_id_cache_size(0);
+    let mut scattered_transfers = Vec::new();
+    for _ in 0..256 {
+        ledger.now_ms += PERIOD_MS;
+        let batch = generate_late_transfers(&mut SmallRng::seed_from_u64(1), ledger.now_ms, 0, 500);
+        ledger.create_transfers(&batch);
+        scattered_transfers.push(batch[0]);
+    }
+    ledger.take_checkpoint();
+    let [step_size, batch_size] = [64, 256].map(|count| {
+        ledger.restore_checkpoint();
+        ledger.store.take_counters();
+        assert_all_exist(&mut ledger, &scattered_transfers[..count]);
+        ledger.store.take_counters().read_bytes
+    });
+    assert!(step_size > 0);
+    assert!(
+        batch_size < 2 * step_size,
+        "one request delays all others by {batch_size} bytes of reads"
+    );
+}

@@ -20,3 +20,4 @@ mod space;
 mod steps;
 mod store;
 mod window;
+mod write_times;

@@ -7,7 +7,13 @@ use crate::fixture::CURRENT_FORMAT;
 const FORMAT_VARIABLE: &str = "LEDGER_TEST_FORMAT";
 
 /// The modules and tests of rules that a later format introduced.
-const LATER_FORMAT_TESTS: &[&str] = &["space::"];
+const LATER_FORMAT_TESTS: &[&str] = &[
+    "space::",
+    "write_times::",
+    "deletion::unfinished_deletion_finds_its_transfer_after_a_later_one_has_freed_it",
+    "deletion::deletion_of_a_whole_chunk_finds_its_transfer_without_the_archive",
+    "window::current_id_is_accepted_at_the_time_of_an_archived_future_id",
+];
 
 /// Returns the format of a new `TestLedger`.
 pub(crate) fn get_default_format() -> u32 {

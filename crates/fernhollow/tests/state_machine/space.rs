@@ -118,21 +118,25 @@ fn fill_and_delete_history(ledger: &mut TestLedger) {
 
 #[test]
 fn deletion_frees_the_ops_after_future_ids_and_keeps_their_answers() {
+    check_deletions_after_future_ids(8 * HOUR_MS);
+}
+
+fn check_deletions_after_future_ids(lead_ms: u64) {
     // The index has the first in its open tier, and the others in its dense one.
     for (count, budget_bytes) in [(1, None), (5_000, None), (5_000, Some(1 << 30))] {
-        let (mut ledger, future) = create_ledger_with_future_ids(8 * HOUR_MS, count);
+        let (mut ledger, future) = create_ledger_with_future_ids(lead_ms, count);
         ledger.history_budget_bytes = budget_bytes;
         (0..3).for_each(|_| fill_and_delete_history(&mut ledger));
 
         ledger.restore_checkpoint();
-        ledger.now_ms = START_MS + 8 * HOUR_MS;
+        ledger.now_ms = START_MS + lead_ms;
         ledger.commit_batch(1);
         ledger.assert_results(&future, Exists);
         assert_eq!(ledger.store.take_counters().released_read_count, 0);
 
         fill_and_delete_history(&mut ledger);
         ledger.restore_checkpoint();
-        ledger.now_ms = START_MS + 8 * HOUR_MS;
+        ledger.now_ms = START_MS + lead_ms;
         ledger.assert_results(&future, IdOutOfWindow);
     }
 }
@@ -156,11 +160,28 @@ fn copied_future_ids_are_exported_once_and_answer_retries_after_further_resets()
     ledger.assert_results(&current, Exists);
 }
 
+#[test]
+fn deletion_frees_the_ops_after_ids_that_are_more_than_two_days_ahead() {
+    check_deletions_after_future_ids(3 * DAY_MS);
+    check_deletions_after_future_ids(365 * DAY_MS);
+}
+
 /// Known issue: these ids are released, so a checkpoint cannot copy them without the archive.
 #[test]
 #[should_panic(expected = "the deletion has not freed")]
-fn deletion_frees_the_ops_after_ids_that_are_more_than_two_days_ahead() {
-    fill_and_delete_history(&mut create_ledger_with_future_ids(3 * DAY_MS, 1).0);
+fn deletion_frees_the_ops_after_more_future_ids_than_a_checkpoint_copies() {
+    let mut ledger = TestLedger::new();
+    ledger.history_budget_bytes = Some(64 << 20);
+    ledger.now_ms += 3 * DAY_MS;
+    ledger.commit_batches(6);
+    ledger.take_checkpoint();
+    let future_size = ledger.store.count_stored_bytes();
+    ledger.now_ms = START_MS;
+    ledger.commit_batches(20);
+    ledger.take_checkpoint();
+    ledger.now_ms += 20_000;
+    ledger.free_before_op(ledger.op.0 + 1);
+    ledger.assert_stored_size_below(future_size + SMALL_SIZE);
 }
 
 #[test]

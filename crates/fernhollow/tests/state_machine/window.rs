@@ -5,7 +5,8 @@ use fernhollow::{LedgerLimits, Transfer};
 use vsrlog::OpNumber;
 
 use crate::fixture::{
-    DAY_MS, PERIOD_MS, START_MS, TestLedger, build_account, build_state, build_transfer,
+    CURRENT_FORMAT, DAY_MS, PERIOD_MS, START_MS, TestLedger, build_account, build_state,
+    build_transfer,
 };
 
 #[test]
@@ -130,12 +131,31 @@ fn reset_of_log_time_accepts_current_ids_and_executes_none_twice() {
     }
 }
 
-/// The ids of both stretches of log time are released before their time returns.
+/// A checkpoint copies the records of up to 26,214 future ids under this budget.
+const SMALL_BUDGET_BYTES: u64 = 64 << 20;
+
+/// Decides `batch_count` batches of 8,000 declined transfers with current ids.
+fn decline_transfers(ledger: &mut TestLedger, batch_count: u128) {
+    for batch_index in 1..=batch_count {
+        let build_declined = |index| Transfer {
+            amount: 0,
+            ..build_transfer(ledger.now_ms, batch_index << 16 | index)
+        };
+        let transfers = Vec::from_iter((0..8_000).map(build_declined));
+        ledger.create_transfers(&transfers);
+    }
+}
+
+/// The ids of both stretches of log time are released before their time returns. From format 5 on, that needs
+/// more future ids than a checkpoint copies.
 #[test]
 fn reset_of_log_time_with_an_archive_refuses_released_ids_without_reading_them() {
-    for is_restored in [false, true] {
+    for (is_restored, (format, batch_count)) in [false, true]
+        .into_iter()
+        .flat_map(|it| [(it, (2, 0)), (it, (4, 0)), (it, (CURRENT_FORMAT, 4))])
+    {
         let mut ledger = TestLedger::new().with_id_cache_size(0);
-        ledger.history_budget_bytes = Some(1 << 30);
+        (ledger.format, ledger.history_budget_bytes) = (format, Some(SMALL_BUDGET_BYTES));
         let (minute_ms, lead_ms) = (60_000, 1_000 * DAY_MS);
         let [earlier, future, current, before_future, after_future] =
             [0, lead_ms, minute_ms, lead_ms - minute_ms / 2, lead_ms + minute_ms]
@@ -156,6 +176,9 @@ fn reset_of_log_time_with_an_archive_refuses_released_ids_without_reading_them()
         ] {
             ledger.now_ms = START_MS + offset_ms;
             assert_eq!(ledger.create_transfer(transfer), expected, "at {offset_ms} ms");
+            if (transfer, expected) == (future, Ok) {
+                decline_transfers(&mut ledger, batch_count);
+            }
             ledger.take_checkpoint();
             if is_restored {
                 ledger.restore_checkpoint();
@@ -224,16 +247,37 @@ fn reply_to_a_repeated_id_below_the_window_has_its_first_answer() {
     assert_eq!(ledger.create_transfer(transfer), Exists, "the reply lacks the first answer");
 }
 
+/// Decides a transfer and `batch_count` batches 10 days ahead, resets log time, and runs until that time comes.
+fn check_ids_at_the_time_of_future_ids(batch_count: u128) {
+    let mut ledger = TestLedger::new().with_id_cache_size(0);
+    ledger.history_budget_bytes = Some(SMALL_BUDGET_BYTES);
+    ledger.now_ms += 10 * DAY_MS;
+    let future = build_transfer(ledger.now_ms, 0);
+    assert_eq!(ledger.create_transfer(future), Ok);
+    decline_transfers(&mut ledger, batch_count);
+    for day in 0..=10 {
+        ledger.take_checkpoint();
+        ledger.restore_checkpoint();
+        ledger.now_ms = START_MS + day * DAY_MS;
+        let result = ledger.create_transfer(build_transfer(ledger.now_ms, 1));
+        assert_eq!(result, Ok, "the current id is refused");
+        if day < 10 {
+            decline_transfers(&mut ledger, 1);
+        }
+    }
+    assert_eq!(ledger.create_transfer(future), Exists);
+    assert_eq!(ledger.store.take_counters().released_read_count, 0);
+    assert!(ledger.store.count_resident_bytes() < ledger.store.count_stored_bytes());
+}
+
+#[test]
+fn current_id_is_accepted_at_the_time_of_an_archived_future_id() {
+    [0, 2].into_iter().for_each(check_ids_at_the_time_of_future_ids);
+}
+
 /// Known issue: the ids of that time are archived, and no commit may wait for the archive.
 #[test]
 #[should_panic(expected = "the current id is refused")]
-fn current_id_is_accepted_at_the_time_of_an_archived_future_id() {
-    let mut ledger = TestLedger::new();
-    ledger.history_budget_bytes = Some(1 << 30);
-    for (offset_ms, index) in [(10 * DAY_MS, 0), (0, 1), (10 * DAY_MS, 2)] {
-        ledger.now_ms = START_MS + offset_ms;
-        let result = ledger.create_transfer(build_transfer(ledger.now_ms, index));
-        assert_eq!(result, Ok, "the current id is refused");
-        ledger.take_checkpoint();
-    }
+fn current_id_is_accepted_at_the_time_of_more_future_ids_than_a_checkpoint_copies() {
+    check_ids_at_the_time_of_future_ids(4);
 }

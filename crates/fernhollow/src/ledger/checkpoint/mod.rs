@@ -25,9 +25,9 @@ pub(super) use self::runs::{ChunkKind, Group, select_first_merged_run, split_op_
 pub(super) use self::total_chunks::{GROUP_ACCOUNTS, TotalWriter, decode_run};
 use super::account_fields::FieldTable;
 use super::first_format::{self, FirstFormatIds};
-use super::history::{ClosedIds, IdWindow, RecordRange, Span, list_period_spans};
+use super::history::{ClosedIds, FutureRecords, IdWindow, RecordRange, Span, list_period_spans};
 use super::id_filter::{FilterBuilder, IdFilter, find_late_start_ms};
-use super::journal::{HistoryEdits, JournalChanges, JournalState, write_copy};
+use super::journal::{HistoryEdits, JournalChanges, JournalState, WriteTimes, write_copy};
 use super::{Counters, FIRST_FORMAT, FOURTH_FORMAT, Ledger, LedgerLimits};
 
 const FORMAT_VERSION: u32 = 2;
@@ -54,6 +54,8 @@ struct Value {
     closed_ids: Option<ClosedIds>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     deleted_ids: Option<ClosedIds>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    future_records: Option<FutureRecords>,
     edits: HistoryEdits,
     journal: JournalState,
 }
@@ -75,6 +77,7 @@ struct LedgerSnapshot {
     fields: FieldTable,
     window: Arc<Mutex<IdWindow>>,
     records: Vec<RecordRange>,
+    write_times: Arc<WriteTimes>,
     edits: Arc<HistoryEdits>,
     previous_journal: Arc<JournalState>,
     previous_filter: Arc<IdFilter>,
@@ -142,6 +145,7 @@ impl LedgerSnapshot {
         let changes = JournalChanges {
             records: &self.records,
             spans,
+            write_times: &self.write_times,
             window: &window,
             edits: &self.edits,
             write_op: header.counters.write_op,
@@ -164,7 +168,9 @@ impl LedgerSnapshot {
         let (closed_ids, deleted_ids) = (window.closed_ids.clone(), window.deleted_ids.clone());
         let edits = HistoryEdits::clone(&self.edits);
         let header = Header { format_version: select_format_version(&edits), ..header };
-        let value = Value { header, window, closed_ids, deleted_ids, edits, journal };
+        let future_records = window.future_records;
+        let value =
+            Value { header, window, closed_ids, deleted_ids, future_records, edits, journal };
         writer.write_value(&value)?;
         Ok(value.journal)
     }
@@ -194,6 +200,7 @@ fn read_value(checkpoint: &Checkpoint) -> Result<Value, CheckpointError> {
                 window,
                 closed_ids: None,
                 deleted_ids: None,
+                future_records: None,
                 edits: HistoryEdits::default(),
                 journal,
             },
@@ -223,12 +230,14 @@ impl Ledger {
         let Self { limits, counters, .. } = *self;
         let (window, records) = self.history.capture_changes();
         assert!(self.written_journal.is_none(), "the previous checkpoint is not finished");
+        self.captured_write_times = Arc::new(std::mem::take(&mut self.write_times));
         Box::new(LedgerSnapshot {
             header: Header { format_version: FORMAT_VERSION, limits, counters, mark },
             previous: std::mem::replace(&mut self.capture_mark, mark),
             fields: self.accounts.get_fields().clone(),
             window,
             records,
+            write_times: Arc::clone(&self.captured_write_times),
             edits: Arc::clone(&self.edits),
             previous_journal: Arc::clone(&self.journal),
             previous_filter: Arc::clone(self.history.get_filter()),
@@ -243,7 +252,7 @@ impl Ledger {
     pub(super) fn finish_snapshot(&mut self) {
         let written_journal = self.written_journal.take().expect("a snapshot was captured");
         let (journal, filter) = written_journal.get().expect("the snapshot was written").clone();
-        self.journal = journal;
+        (self.journal, self.captured_write_times) = (journal, Arc::default());
         if !self.edits.unsaved_imports.is_empty() {
             let imports = &mut Arc::make_mut(&mut self.edits).unsaved_imports;
             imports.retain(|import| import.write_op > self.journal.get_last_op());
@@ -255,9 +264,10 @@ impl Ledger {
     }
 
     pub(super) fn restore_state(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
-        let Value { header, mut window, closed_ids, deleted_ids, edits, journal } =
+        let Value { header, mut window, closed_ids, deleted_ids, future_records, edits, journal } =
             read_value(checkpoint)?;
         (window.closed_ids, window.deleted_ids) = (closed_ids, deleted_ids);
+        window.future_records = future_records;
         // The old tables are freed before the new ones are filled. A snapshot that is still being
         // written keeps its own buffers.
         let ledger = Self::with_limits(header.limits).map_err(CheckpointError::from_cause)?;

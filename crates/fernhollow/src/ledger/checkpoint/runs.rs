@@ -32,6 +32,7 @@ pub(in crate::ledger) enum ChunkKind {
     SparseIndex = 8,
     Journal = 9,
     PastTotals = 10,
+    WriteTimes = 11,
 }
 
 impl ChunkKind {

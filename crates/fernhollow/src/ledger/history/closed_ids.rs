@@ -1,13 +1,13 @@
 //! The id times whose records may have left the local disk.
 //!
-//! A checkpoint releases the ids below the window, and those far above it. When it does so is no input of
+//! A checkpoint releases the ids below the window, and those far above it if they are many. When it does so is no input of
 //! `apply`, so the time of a decided id is *closed* as soon as its record qualifies. With an archive, the
 //! window excludes closed times, also after a reset of log time, and so no commit reads the archive.
 //!
 //! A second instance has the times of the deleted ids. A checkpoint frees only records below the window, so
 //! only those times are closed in it. The window excludes them also without an archive.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
@@ -83,6 +83,10 @@ impl ClosedIds {
 
     pub(super) fn is_closed(&self, time_ms: u64) -> bool {
         !self.find_gap(time_ms).contains(&time_ms)
+    }
+
+    pub(super) fn has_open_times(&self, times_ms: &RangeInclusive<u64>) -> bool {
+        self.open.0.iter().any(|it| it.start <= *times_ms.end() && *times_ms.start() < it.end)
     }
 
     /// Closes the times of the decided ids that are not within `resident_ms`.

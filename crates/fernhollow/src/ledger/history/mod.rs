@@ -27,7 +27,7 @@ pub(super) use self::record::{
     FullRecord, RawFields, RecordRange, Span, TransferRecord, count_span_records,
     list_period_spans, split_spans,
 };
-pub(super) use self::window::{IdWindow, MAX_RESIDENT_LEAD_MS, PERIOD_MS, RING_SIZE, WindowMove};
+pub(super) use self::window::{FutureRecords, IdWindow, PERIOD_MS, RING_SIZE, WindowMove};
 pub(crate) use self::window::{MAX_LEAD_MS, WINDOW_MS};
 use super::id_filter::IdFilter;
 use crate::records::get_id_time_ms;
@@ -337,6 +337,7 @@ mod tests {
                 max_record_count,
                 max_resident_count,
                 excludes_closed_ids: false,
+                max_future_count: None,
             });
             history.insert_records(records.clone(), |_| unreachable!("the records are valid"));
             history.capture_changes();

@@ -3,7 +3,7 @@
 //! It bounds the history that `apply` needs, which must be on the local disk. An id takes effect at
 //! most once, because the window never contains the time of an id whose record is deleted.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
@@ -14,8 +14,8 @@ pub(crate) const WINDOW_MS: u64 = 24 * 60 * 60 * 1_000;
 /// How far an id's time may be ahead of log time.
 pub(crate) const MAX_LEAD_MS: u64 = 60_000;
 /// Ids that are further above the window come from a wrong clock. Their time may never come, so they
-/// do not keep later ops resident.
-pub(in crate::ledger) const MAX_RESIDENT_LEAD_MS: u64 = 2 * WINDOW_MS;
+/// stay resident only if a checkpoint can copy them all.
+const MAX_RESIDENT_LEAD_MS: u64 = 2 * WINDOW_MS;
 /// A disk budget never refuses an id that is at most this old.
 const MIN_WINDOW_MS: u64 = 10_000;
 pub(in crate::ledger) const PERIOD_MS: u64 = 4_096;
@@ -35,6 +35,16 @@ pub(in crate::ledger) struct WindowMove {
     pub(in crate::ledger) max_resident_count: u64,
     /// Whether the records of closed times may be in an archive, or deleted.
     pub(in crate::ledger) excludes_closed_ids: bool,
+    /// The number of [`FutureRecords`] up to which [`MAX_RESIDENT_LEAD_MS`] does not apply. It is `None` before
+    /// the fifth format.
+    pub(in crate::ledger) max_future_count: Option<u64>,
+}
+
+/// The records that resets of log time have left above the window, until the window has passed them all.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(in crate::ledger) struct FutureRecords {
+    record_count: u64,
+    last_id_time_ms: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -52,6 +62,8 @@ pub(in crate::ledger) struct IdWindow {
     /// It exists from the first `DeletionRequest` on.
     #[serde(skip)]
     pub(in crate::ledger) deleted_ids: Option<ClosedIds>,
+    #[serde(skip)]
+    pub(in crate::ledger) future_records: Option<FutureRecords>,
 }
 
 fn get_ring_slot(period: u64) -> usize {
@@ -73,6 +85,7 @@ impl IdWindow {
             period_record_counts,
             closed_ids: None,
             deleted_ids: None,
+            future_records: None,
         }
     }
 
@@ -152,18 +165,43 @@ impl IdWindow {
     pub(super) fn move_to(&mut self, window_move: &WindowMove) {
         let (start_ms, max_time_ms) = self.predict_bounds_ms(window_move);
         let end_ms = window_move.now_ms + MAX_LEAD_MS;
+        let previous_count = self.record_count;
         self.forget_counts(end_ms / PERIOD_MS + 1..self.end_ms / PERIOD_MS + 1);
+        if window_move.max_future_count.is_some() && self.record_count < previous_count {
+            self.add_future_records(previous_count - self.record_count);
+        }
         self.end_ms = end_ms;
         self.set_start(start_ms);
         self.shorten_to_budgets(window_move);
+        self.future_records.take_if(|records| records.last_id_time_ms < self.start_ms);
+        let resident_end_ms = match self.future_records.zip(window_move.max_future_count) {
+            Some((records, max_count)) if records.record_count <= max_count => u64::MAX,
+            _ => end_ms + MAX_RESIDENT_LEAD_MS + 1,
+        };
         if let Some(closed_ids) = &mut self.closed_ids {
             closed_ids.max_time_ms = max_time_ms.filter(|_| window_move.excludes_closed_ids);
-            closed_ids.close_times_outside(self.start_ms..end_ms + MAX_RESIDENT_LEAD_MS + 1);
+            closed_ids.close_times_outside(self.start_ms..resident_end_ms);
         }
         if let Some(deleted_ids) = &mut self.deleted_ids {
             deleted_ids.max_time_ms = max_time_ms;
             deleted_ids.close_times_outside(self.start_ms..u64::MAX);
         }
+    }
+
+    /// Counts `record_count` records that the next decrease of `end_ms` leaves above the window.
+    fn add_future_records(&mut self, record_count: u64) {
+        // A reset in an earlier format has not counted its records.
+        let uncounted = if self.last_id_time_ms > self.end_ms + PERIOD_MS { u64::MAX } else { 0 };
+        let previous_count = self.future_records.map_or(uncounted, |records| records.record_count);
+        let record_count = previous_count.saturating_add(record_count);
+        self.future_records =
+            Some(FutureRecords { record_count, last_id_time_ms: self.last_id_time_ms });
+    }
+
+    /// Returns whether `id_times_ms` are far above the window, and the time of each id among them is closed.
+    pub(in crate::ledger) fn is_closed_future(&self, id_times_ms: &RangeInclusive<u64>) -> bool {
+        *id_times_ms.start() > self.end_ms + MAX_RESIDENT_LEAD_MS
+            && !self.closed_ids.as_ref().is_some_and(|ids| ids.has_open_times(id_times_ms))
     }
 
     /// Like [`IdWindow::move_to`], but lowers the start as a reset of log time does.

@@ -7,6 +7,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use vsrlog::Bytes;
 
+use super::deletion_results::DeletionResults;
 use crate::decisions::ExportedTransfer;
 use crate::ledger::checkpoint::ChunkKind;
 use crate::ledger::history::{IdWindow, MAX_LEAD_MS, WINDOW_MS};
@@ -75,6 +76,8 @@ pub(in crate::ledger) struct HistoryEdits {
     /// Replaces those two from the first `DeletionRequest` on. Until then, checkpoints keep their bytes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     deleted_times: Option<DeletedTimes>,
+    #[serde(default, skip_serializing_if = "DeletionResults::is_empty")]
+    pub(in crate::ledger) deletion_results: DeletionResults,
     /// The ops that the latest imports cover without a gap.
     pub(in crate::ledger) imported_ops: Range<u64>,
     /// The earlier values of `imported_ops` that a declared gap has ended, in ascending order.

@@ -6,6 +6,7 @@
 
 mod balances;
 mod chunk_cache;
+mod deletion_results;
 mod edits;
 mod export;
 mod id_chunks;
@@ -19,6 +20,7 @@ mod source;
 mod time_search;
 mod transfer_chunks;
 mod view;
+mod write_times;
 
 use std::ops::RangeInclusive;
 
@@ -27,6 +29,7 @@ use vsrlog::{CheckpointError, CheckpointWriter};
 
 pub(super) use self::balances::TransferAdder;
 pub(super) use self::chunk_cache::ChunkCache;
+use self::deletion_results::SampledOps;
 pub(super) use self::edits::{FormatSwitch, HistoryEdits, TimeReset, convert_to_id_end_ms};
 pub(super) use self::id_chunks::{Fingerprint, IdChunk, LISTED_GROUP_MS};
 pub(super) use self::index_chunks::compute_hash;
@@ -34,14 +37,16 @@ use self::index_writer::{IndexWriter, MinStamps};
 pub(super) use self::lookup::find_records;
 use self::past_totals::CopySchedule;
 pub(super) use self::past_totals::write_copy;
+pub(super) use self::relocation::compute_max_copied_count;
 use self::residency::Residency;
 pub(super) use self::source::{ChunkSource, StoredChunk};
 pub(super) use self::time_search::TimeSearch;
 pub(super) use self::view::{JournalView, resolve_records};
-use super::FOURTH_FORMAT;
+pub(super) use self::write_times::{WriteTime, WriteTimes};
 use super::first_format::FirstFormatIds;
 use super::history::{IdWindow, RecordRange, Span};
 use super::id_filter::{FilterBuilder, find_late_start_ms};
+use super::{FIFTH_FORMAT, FOURTH_FORMAT};
 
 /// The unit in which a lookup reads the index and the journal.
 const PAGE_SIZE: usize = 4_096;
@@ -59,6 +64,11 @@ pub(super) struct JournalState {
     /// Nearly all of the checkpoint's new ids have this time or a later one. A restore loads those times
     /// into the filter.
     late_start_ms: Option<u64>,
+    /// The writes that no history chunk has yet.
+    #[serde(default, skip_serializing_if = "WriteTimes::is_empty")]
+    write_times: WriteTimes,
+    #[serde(default, skip_serializing_if = "SampledOps::is_empty")]
+    sampled_ops: SampledOps,
     /// Derived from the checkpoint's edits. It is `None` until there is a checkpoint in the current format.
     #[serde(skip)]
     last_required_op: Option<u64>,
@@ -68,6 +78,7 @@ pub(super) struct JournalState {
 pub(super) struct JournalChanges<'a> {
     pub(super) records: &'a [RecordRange],
     pub(super) spans: &'a [Span<'a>],
+    pub(super) write_times: &'a WriteTimes,
     pub(super) window: &'a IdWindow,
     pub(super) edits: &'a HistoryEdits,
     pub(super) write_op: u64,
@@ -138,8 +149,16 @@ impl JournalState {
         changes: &JournalChanges<'_>,
         filter: &mut FilterBuilder,
     ) -> Result<(), CheckpointError> {
-        let &JournalChanges { records, spans, window, edits, write_op, checkpoint_count } = changes;
+        let &JournalChanges { records, spans, window, edits, write_op, checkpoint_count, .. } =
+            changes;
         let written = transfer_chunks::write_records(writer, records)?;
+        let last_transfer_op = written.summaries.last().map_or(0, |summary| summary.last_op);
+        if writer.get_format() >= FIFTH_FORMAT {
+            let first_ops =
+                records.iter().flat_map(RecordRange::iter_records).map(|it| it.op).take(1);
+            let ops = first_ops.chain(written.summaries.iter().map(|summary| summary.last_op));
+            self.sampled_ops.add_ops(ops, edits.get_first_stored_op());
+        }
         let (residency, next_op) = (&mut self.residency, write_op + 1);
         let stamps = if writer.get_format() >= FOURTH_FORMAT {
             residency.update_intervals(written.summaries, window, write_op);
@@ -154,6 +173,7 @@ impl JournalState {
             spans,
             window.start_ms,
         )?;
+        self.write_times.write_chunks(writer, changes.write_times, last_transfer_op)?;
         residency.relocate_pinned_ops(writer, window, self.last_op, next_op)?;
         self.last_op = write_op;
         self.late_start_ms = find_late_start_ms(spans).or(self.late_start_ms);

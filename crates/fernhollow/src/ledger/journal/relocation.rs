@@ -12,6 +12,7 @@ use vsrlog::{CheckpointError, CheckpointWriter};
 use super::index_chunks::Tier;
 use super::transfer_chunks::visit_records;
 use super::{ChunkSource, StoredChunk};
+use crate::ledger::RESIDENT_BYTES_PER_ID;
 use crate::ledger::checkpoint::{ChunkKind, split_op_key};
 use crate::ledger::history::PERIOD_MS;
 use crate::records::get_id_time_ms;
@@ -21,6 +22,16 @@ const MAX_COPY_SIZE: usize = 32 << 20;
 const SMALL_COPY_SIZE: usize = 1 << 20;
 /// A copy above [`SMALL_COPY_SIZE`] must release this multiple of its size.
 const MIN_RELEASE_FACTOR: usize = 64;
+/// Bounds the size of a record and its entry of the index.
+const MAX_BYTES_PER_ID: u64 = 100;
+
+/// Returns how many records can stay pinned for any time: their copy is allowed, and the ops that await it
+/// fit in `budget_bytes`.
+pub(in crate::ledger) fn compute_max_copied_count(budget_bytes: Option<u64>) -> u64 {
+    let size =
+        (budget_bytes.unwrap_or(u64::MAX) / MIN_RELEASE_FACTOR as u64).max(SMALL_COPY_SIZE as u64);
+    (size / RESIDENT_BYTES_PER_ID).min(MAX_COPY_SIZE as u64 / MAX_BYTES_PER_ID)
+}
 
 pub(super) struct Relocation {
     /// The ops to copy. The previous checkpoint has them in its resident history.

@@ -12,7 +12,7 @@ use vsrlog::{CheckpointError, CheckpointWriter};
 
 use super::relocation::Relocation;
 use super::transfer_chunks::ChunkSummary;
-use crate::ledger::history::{IdWindow, MAX_LEAD_MS, MAX_RESIDENT_LEAD_MS};
+use crate::ledger::history::{IdWindow, MAX_LEAD_MS};
 
 /// The resident ops are divided into about this many intervals, which are released one at a time.
 const INTERVAL_COUNT: u64 = 256;
@@ -163,7 +163,7 @@ impl Residency {
     ) -> bool {
         if *id_times_ms.end() < window.start_ms {
             self.released_id_end_ms = self.released_id_end_ms.max(id_times_ms.end() + 1);
-        } else if *id_times_ms.start() > window.end_ms + MAX_RESIDENT_LEAD_MS {
+        } else if window.is_closed_future(id_times_ms) {
             let new_ids = FutureIds { first_op, id_times_ms: id_times_ms.clone() };
             let ids = self.future_ids.get_or_insert(new_ids);
             ids.first_op = ids.first_op.min(first_op);

@@ -8,10 +8,10 @@ use vsrlog::CheckpointError;
 
 use super::edits::TimeStretch;
 use super::transfer_chunks::visit_records;
-use super::{JournalView, StoredChunk};
+use super::{JournalView, StoredChunk, WriteTime, WriteTimes};
 use crate::ledger::checkpoint::{ChunkKind, split_op_key};
 use crate::ledger::history::{RecordRange, TransferRecord};
-use crate::wire::history::{DeletionBound, DeletionPlan};
+use crate::wire::history::{DeletionBound, DeletionPlan, DeletionResult};
 
 /// Searches the retained transfers.
 pub(in crate::ledger) struct TimeSearch<'a> {
@@ -76,6 +76,12 @@ impl TimeSearch<'_> {
         &self,
         ops: Range<u64>,
     ) -> Result<Option<bool>, CheckpointError> {
+        if let Some(has_transfers) = self.view.edits.deletion_results.find_result(&ops) {
+            return Ok(Some(has_transfers));
+        }
+        if self.view.journal.sampled_ops.overlaps_ops(&ops) {
+            return Ok(Some(true));
+        }
         let is_stored = ops.is_empty() || ops.start >= self.view.source.history.get_lowest_stamp();
         for stretch in self.list_stretches(ops) {
             if self.find_transfer_end(stretch.ops)?.is_some() {
@@ -83,6 +89,41 @@ impl TimeSearch<'_> {
             }
         }
         Ok(is_stored.then_some(false))
+    }
+
+    /// Returns the results of the deletions up to `end_op` that await a plan and have no stored result.
+    pub(in crate::ledger) fn list_pending_results(
+        &self,
+        end_op: u64,
+    ) -> Result<Vec<DeletionResult>, CheckpointError> {
+        let mut results = Vec::new();
+        for ops in self.view.edits.deletion_results.iter_pending_ops(end_op) {
+            if let Some(has_transfers) = self.has_transfers(ops.clone())?.map(u64::from) {
+                results.push(DeletionResult {
+                    first_op: ops.start,
+                    end_op: ops.end,
+                    has_transfers,
+                });
+            }
+        }
+        Ok(results)
+    }
+
+    /// Returns the latest write up to `op`, given that the unsaved write times begin after `op`. Before the fifth
+    /// format, only an op with a record has a stored time.
+    pub(in crate::ledger) fn find_write_time(
+        &self,
+        op: u64,
+    ) -> Result<Option<WriteTime>, CheckpointError> {
+        let JournalView { journal, source, .. } = self.view;
+        if let Some(write) = journal.write_times.find_write(op) {
+            return Ok(Some(write));
+        }
+        if let Some(write) = WriteTimes::read_chunk(source, op)?.find_write(op) {
+            return Ok(Some(write));
+        }
+        let record = self.find_first_record(op..op.saturating_add(1), 0)?;
+        Ok(record.map(|record| [record.op, record.timestamp_ns]))
     }
 
     /// Returns a time after the timestamp of each deleted transfer. It reads a record only if the latest
