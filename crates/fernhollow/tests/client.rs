@@ -517,7 +517,8 @@ async fn deletion_reports_its_result_after_a_later_one_has_freed_its_records() {
     assert!(!operator.delete_history(last_op).await.unwrap());
     operator.shorten_id_window().await.unwrap();
     let checkpoint_op = operator.get_summary().await.unwrap().op;
-    let is_saved = |(_, replica): (_, &Replica)| replica.get_status().checkpoint.head.op > checkpoint_op;
+    let is_saved =
+        |(_, replica): (_, &Replica)| replica.get_status().checkpoint.head.op > checkpoint_op;
     let wait_for_checkpoint = async {
         while !cluster.iter_replicas().all(is_saved) {
             operator.get_log_client().request_checkpoint().await.unwrap();
@@ -528,4 +529,35 @@ async fn deletion_reports_its_result_after_a_later_one_has_freed_its_records() {
 
     let [empty_deletion, deletion] = deletions;
     assert_eq!([empty_deletion.await.unwrap(), deletion.await.unwrap()], [false, true]);
+}
+
+#[tokio::test]
+async fn lookup_in_several_steps_shows_the_state_at_one_op() {
+    let (cluster, reader) = start_cluster(LedgerLimits::default()).await;
+    let operator = LedgerClient::new(cluster.connect_operator().await.unwrap());
+    let transfers: Vec<_> =
+        (0..200).map(|index| build_old_transfer(HOUR_MS + 1000 * index, [1, 2])).collect();
+    let ids: Vec<_> = transfers.iter().map(|transfer| transfer.id).collect();
+
+    // A lookup starts its first read at once, and each other one only while it is polled.
+    let lookup = reader.lookup_transfers(&ids);
+    reader.get_summary().await.unwrap();
+    let write = operator.create_transfers(&transfers).await.unwrap();
+    let found: Vec<_> =
+        (0..200).map(|index| build_state(&write, index, transfers[index])).collect();
+    let reply = lookup.await.unwrap();
+    let expected = if reply.op < write.op { &[TransferState::NotFound; 200] } else { &found[..] };
+    assert!(
+        reply.results == expected,
+        "the reply at op {} has a part of op {}",
+        reply.op,
+        write.op
+    );
+
+    let lookup = reader.lookup_transfers(&ids);
+    let summary_op = reader.get_summary().await.unwrap().op;
+    operator.delete_history(write.op + 1).await.unwrap();
+    let reply = lookup.await.unwrap();
+    let expected = if reply.op <= summary_op { &found[..] } else { &[TransferState::Deleted; 200] };
+    assert!(reply.results == expected, "the reply at op {} has a part of a deletion", reply.op);
 }

@@ -71,10 +71,10 @@ impl LedgerClient {
         let items: Vec<_> =
             items.filter(|(_, code)| **code == TransferResult::IdOutOfWindow as u8).collect();
         let ids: Vec<_> = items.iter().map(|(transfer, _)| transfer.id).collect();
-        let lookup = self.with_read_replica(None).read_transfers(&ids, Some(op));
-        let reply =
-            lookup.await.map_err(|cause| LedgerError::OldIdLookup { op, cause: cause.into() })?;
-        for ((transfer, code), state) in items.into_iter().zip(reply.results) {
+        let result = self.with_read_replica(None).read_transfers(&ids, Some(op)).await;
+        let states =
+            result.map_err(|cause| LedgerError::OldIdLookup { op, cause: cause.into() })?;
+        for ((transfer, code), state) in items.into_iter().zip(states) {
             *code = resolve_result(transfer, op, state) as u8;
         }
         Ok(())

@@ -150,7 +150,7 @@ impl Importer<'_> {
         for batch in submitted.chunks(MAX_BATCH_SIZE) {
             let ids: Vec<_> = batch.iter().map(|item| item.transfer.id).collect();
             let lookup = self.client.read_transfers(&ids, Some(self.min_lookup_op));
-            states.extend(lookup.await?.results);
+            states.extend(lookup.await?);
         }
         // This read follows the lookups, so it includes each deletion that they have seen.
         let first_retained_op = self.client.read_first_retained_op().await?;

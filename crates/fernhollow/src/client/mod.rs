@@ -7,6 +7,7 @@ mod deletion;
 mod export;
 mod history;
 mod import;
+mod lookup;
 mod old_ids;
 mod old_log;
 mod writer;
@@ -23,9 +24,7 @@ use zerocopy::{FromBytes, Immutable};
 
 pub use self::deletion::DeletionOutcome;
 pub use self::export::TransferExport;
-use self::old_ids::split_old_ids;
 use self::writer::{PendingWrite, WriteReply, Writer};
-use crate::decisions::TransferState;
 use crate::records::{Account, AccountState, Summary, Transfer};
 use crate::results::{AccountResult, TransferResult};
 use crate::wire::{
@@ -48,9 +47,9 @@ pub enum LedgerError {
     /// The reply has no items.
     #[error(transparent)]
     Reply(#[from] ReplyError),
-    /// Release 0.1.0 discarded transfers, or their results, that the read may need.
+    /// Release 0.1.0 may have discarded transfers, or their results, that the read may need.
     #[error(
-        "release 0.1.0 discarded transfers that had left the id window; the history is complete from op {first_op} on"
+        "release 0.1.0 may have discarded transfers that had left the id window; the history is complete from op {first_op} on"
     )]
     IncompleteHistory {
         /// The first op of which no transfer is missing.
@@ -298,18 +297,6 @@ impl LedgerClient {
         async { reply?.await }
     }
 
-    /// Reads the transfers with 1 to [`MAX_BATCH_SIZE`] ids of any age, each with its op and its first result.
-    ///
-    /// Ids that are old and scattered in time are read in several steps, of which the reply describes
-    /// the last.
-    pub fn lookup_transfers(
-        &self,
-        ids: &[u128],
-    ) -> impl Future<Output = Result<BatchReply<TransferState>, LedgerError>> + Send + use<> {
-        let reply = check_batch_size(ids.len()).map(|()| self.read_transfers(ids, None));
-        async { reply?.await }
-    }
-
     /// Reads the ledger's counters and its balance digest.
     pub fn get_summary(
         &self,
@@ -318,32 +305,6 @@ impl LedgerClient {
         async {
             let BatchReply { op, time, results, .. } = reply.await?;
             Ok(SummaryReply { op, time, summary: results[0] })
-        }
-    }
-
-    /// Reads the parts of `ids`, of which there is at least one, in turn.
-    fn read_transfers(
-        &self,
-        ids: &[u128],
-        min_op: Option<OpNumber>,
-    ) -> impl Future<Output = Result<BatchReply<TransferState>, LedgerError>> + Send + use<> {
-        let client = self.clone();
-        let read_part = move |ids: &[u128]| {
-            client.read_items(Operation::LookupTransfers, ids, min_op, TransferState::from_bytes)
-        };
-        let parts: Vec<_> = (ids.chunks(self.count_max_query_items::<u128>()))
-            .flat_map(|ids| split_old_ids(ids, |&id| id))
-            .map(<[u128]>::to_vec)
-            .collect();
-        let first_reply = read_part(&parts[0]);
-        async move {
-            let mut reply = first_reply.await?;
-            for part in &parts[1..] {
-                let BatchReply { op, time, results, .. } = read_part(part).await?;
-                (reply.op, reply.time) = (op, time);
-                reply.results.extend(results);
-            }
-            Ok(reply)
         }
     }
 
