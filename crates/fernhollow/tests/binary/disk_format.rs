@@ -249,7 +249,7 @@ fn import_skips_no_op_that_a_stopped_member_may_retain() {
     operator.with_history_loss_allowed().remove_standby(ReplicaId(1)).wait().unwrap();
     cluster.run_client("import-log");
     assert_eq!(
-        parse_lines(&cluster.run_client("export"))[2 * ROUND_SIZE..],
+        parse_lines(&cluster.run_client("export --allow-incomplete"))[2 * ROUND_SIZE..],
         expected[2 * ROUND_SIZE..]
     );
 }
@@ -273,7 +273,9 @@ fn transfers_before_the_log_of_format_1_have_null_for_what_is_lost() {
     let (mut cluster, mut expected) = open_history_fixture("recent");
     expected[..2 * ROUND_SIZE].iter_mut().for_each(remove_lost_fields);
     check_before_and_after_trim(&mut cluster, |cluster| {
-        assert_eq!(parse_lines(&cluster.run_client("export")), expected);
+        // The counters do not distinguish the fixture's repetitions from discarded declined transfers.
+        expect_error(&mut cluster.build_client_command("export"), "complete from op 134 on");
+        assert_eq!(parse_lines(&cluster.run_client("export --allow-incomplete")), expected);
         assert_eq!(cluster.get_balance(&format!("2 --at-op {}", expected[0]["op"])), 100);
     });
 }

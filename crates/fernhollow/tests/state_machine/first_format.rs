@@ -86,6 +86,27 @@ fn check_in_each_state(ledger: &mut TestLedger, check: impl Fn(&mut TestLedger))
 
 fn check_transfers(ledger: &mut TestLedger, first_op: u64, expected: &[ExportedTransfer]) {
     assert!(ledger.export_transfers(first_op).unwrap() == expected);
+    check_lookups(ledger, expected);
+}
+
+/// Checks an export from op 1 that reports `first_complete_op`, and continues as `--allow-incomplete` does.
+fn check_remaining_transfers(
+    ledger: &mut TestLedger,
+    first_complete_op: u64,
+    expected: &[ExportedTransfer],
+) {
+    assert_eq!(ledger.export_transfers(1).err(), Some(Gap::IncompleteBefore(first_complete_op)));
+    let (mut transfers, mut next_op) = (Vec::new(), 1);
+    while next_op <= ledger.op.0 {
+        let page = ledger.read_page(next_op);
+        transfers.extend(page.transfers);
+        next_op = page.progress.next_op;
+    }
+    assert!(transfers == expected);
+    check_lookups(ledger, expected);
+}
+
+fn check_lookups(ledger: &mut TestLedger, expected: &[ExportedTransfer]) {
     let sample = expected.iter().filter(|transfer| transfer.item_index % 500 < 4);
     let (ids, states): (Vec<_>, Vec<TransferState>) =
         sample.map(|&it| (it.transfer.id, TransferState::from(it))).unzip();
@@ -109,7 +130,7 @@ fn stored_transfers_say_what_is_lost_until_it_is_imported() {
         .map(|it| u128::from(it.transfer.amount));
     let debits: u128 = debits.sum();
     check_in_each_state(&mut ledger, |ledger| {
-        check_transfers(ledger, 1, &remove_before(42));
+        check_remaining_transfers(ledger, 42, &remove_before(42));
         assert_eq!(ledger.read_past_totals(9, &[3]).unwrap()[0][0], debits);
         assert_eq!(ledger.find_op_at_time(START_MS + 30_000), 1);
     });
@@ -119,7 +140,7 @@ fn stored_transfers_say_what_is_lost_until_it_is_imported() {
         import_transfers(&mut ledger, ops, &transfers);
     }
     check_in_each_state(&mut ledger, |ledger| {
-        check_transfers(ledger, 1, &remove_before(20));
+        check_remaining_transfers(ledger, 20, &remove_before(20));
         assert_eq!(ledger.find_op_at_time(START_MS + 30_000), 31);
     });
     assert_eq!(ledger.create_transfers(&retries), [Exists, IdAlreadyFailed]);
@@ -147,9 +168,7 @@ fn ops_from_which_transfers_were_discarded_are_an_error_unless_they_are_imported
     assert_eq!(ledger.create_transfer(oldest.transfer), IdOutOfWindow);
 }
 
-/// Known issue: the counters of release 0.1.0 do not distinguish a declined transfer from a repetition.
 #[test]
-#[should_panic(expected = "the export silently omits the declined transfer")]
 fn export_reports_a_discarded_transfer_that_was_declined() {
     let mut ledger = TestLedger::with_limits(LedgerLimits::default());
     ledger.format = 1;
@@ -160,8 +179,21 @@ fn export_reports_a_discarded_transfer_that_was_declined() {
     ledger.take_checkpoint();
     ledger.format = 2;
     ledger.restore_checkpoint();
-    let transfer_count = ledger.export_transfers(1).map(|transfers| transfers.len());
-    assert_ne!(transfer_count, Ok(1), "the export silently omits the declined transfer");
+    assert_eq!(ledger.export_transfers(1), Err(Gap::IncompleteBefore(ledger.op.0 + 1)));
+    assert_eq!(ledger.read_past_totals(1, &[1]), Ok(vec![[0, 0]]));
+}
+
+#[test]
+fn export_is_complete_without_an_import_if_each_submitted_transfer_is_stored() {
+    let mut ledger = TestLedger::with_limits(LedgerLimits::default());
+    ledger.format = 1;
+    create_numbered_accounts(&mut ledger, 10);
+    let batch = [0, 1].map(|amount| Transfer { amount, ..build_transfer(START_MS, amount.into()) });
+    let transfers = decide_transfers(&mut ledger, &batch);
+    ledger.take_checkpoint();
+    ledger.format = 2;
+    let expected: Vec<_> = transfers.into_iter().map(remove_lost_fields).collect();
+    check_in_each_state(&mut ledger, |ledger| check_transfers(ledger, 1, &expected));
 }
 
 #[test]
@@ -171,7 +203,7 @@ fn stored_transfers_outlast_the_window_until_they_are_deleted() {
     ledger.now_ms += 3 * DAY_MS;
     assert_eq!(ledger.create_transfer(transfers[0].transfer), IdOutOfWindow);
     let expected: Vec<_> = transfers.iter().copied().map(remove_lost_fields).collect();
-    check_in_each_state(&mut ledger, |ledger| check_transfers(ledger, 1, &expected));
+    check_in_each_state(&mut ledger, |ledger| check_remaining_transfers(ledger, 42, &expected));
 
     ledger.delete_history(42, last_ms).unwrap();
     check_in_each_state(&mut ledger, |ledger| {

@@ -1,4 +1,4 @@
-//! The ops in each chunk of the first format, and whether that release discarded any transfer.
+//! The ops in each chunk of the first format, and whether that release discarded a successful transfer.
 //!
 //! No checkpoint says either, so reads collect both from the chunks, a bounded part at a time.
 
@@ -25,8 +25,9 @@ pub(super) struct Catalog {
     pub(super) chunks: Vec<(StoredChunk, RangeInclusive<u64>)>,
     /// The successful transfers in `chunks`, if the counters leave open whether all are stored.
     ok_record_count: u64,
-    /// Whether no transfer was discarded.
-    pub(super) is_complete: bool,
+    /// Whether no successful transfer was discarded. No counter distinguishes a discarded declined transfer
+    /// from a repetition.
+    pub(super) has_all_ok_records: bool,
 }
 
 #[derive(Default)]
@@ -105,7 +106,7 @@ impl Catalog {
             return Ok(false);
         }
         self.chunks.sort_by_key(|(_, ops)| *ops.start());
-        self.is_complete =
+        self.has_all_ok_records =
             ids.has_all_records() || (must_count && self.ok_record_count == ids.ok_transfer_count);
         Ok(true)
     }

@@ -157,10 +157,12 @@ impl JournalView {
         Ok(last_timestamp_ns.map_or(0, |timestamp_ns| timestamp_ns.saturating_add(1)))
     }
 
-    /// Returns the first page of `ops`, which begin in the first format.
+    /// Returns the first page of `ops`, which begin in the first format. Unless it `needs_declined` transfers, an op
+    /// that may lack only those counts as complete.
     pub(in crate::ledger) fn export_first_format(
         &self,
         mut ops: ExportRange,
+        needs_declined: bool,
     ) -> Result<ExportPage, CheckpointError> {
         let ids = self.get_first_format_ids().expect("the first format has the first op");
         let Some(catalog) = self.catalog.advance_catalog(&self.source, ids)? else {
@@ -184,7 +186,9 @@ impl JournalView {
             transfers = all.collect::<BTreeMap<_, _>>().into_values().collect();
         }
         let imported_ops = &self.edits.imported_ops;
-        let first_complete_op = match catalog.is_complete {
+        let is_complete =
+            if needs_declined { ids.has_all_records() } else { catalog.has_all_ok_records };
+        let first_complete_op = match is_complete {
             true => 1,
             false if let Some(earlier_ops) = earlier_ops => earlier_ops.start.max(1),
             false if imported_ops.end > ids.last_op => imported_ops.start.clamp(1, ids.last_op + 1),

@@ -151,7 +151,7 @@ impl JournalView {
         ops: ExportRange,
         adder: &mut TransferAdder,
     ) -> Result<Progress, CheckpointError> {
-        let ExportPage { mut progress, transfers, .. } = self.export_first_format(ops)?;
+        let ExportPage { mut progress, transfers, .. } = self.export_first_format(ops, false)?;
         let mut accounts: HashMap<_, _> = (adder.accounts.iter_mut())
             .map(|(&row, account)| (self.fields.get_fields(row).id, account))
             .collect();

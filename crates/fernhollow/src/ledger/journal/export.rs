@@ -49,7 +49,7 @@ impl JournalView {
         ops: ExportRange,
     ) -> Result<ExportPage, CheckpointError> {
         if ops.first_op <= self.journal.get_first_format_last_op() {
-            return self.export_first_format(ops);
+            return self.export_first_format(ops, true);
         }
         let chunks = self.list_chunks(ops, MIN_PAGE_SIZE, MAX_PAGE_CHUNK_COUNT)?;
         let (mut records, last_op) =
