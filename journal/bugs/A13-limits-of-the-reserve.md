@@ -1,10 +1,15 @@
 # A13, A14, A22, J13: other limits of full disks
 
 - **Found by:** a model that read the manual and the journal.
-- **Open:** the reserve assumes that a checkpoint is no larger than its requests. Valid transfers take 0.72 to 0.96 of their
-  size, but invalid ones take several times as much: `checkpoint_of_invalid_transfers_is_no_larger_than_their_requests` is
-  expected to fail. A deletion still waits behind a refused request of its session, and a retention by age still needs a
-  request. None of these was attempted.
+- **Symptom:** after a million invalid transfers, another program filled the disk, and the next checkpoint never finished.
+- **Cause:** the reserve assumed that a checkpoint is no larger than its requests. Valid transfers take 0.72 to 0.96 of their
+  size, but invalid ones up to seven times as much.
+- **Fix:** the state machine reports the excess of the requests that it has applied, and the reserve grows by it. Packing the fields would not
+  suffice: a request lists a wide account id once, and a page is too small for that.
+- **Tests:** `reserve_holds_the_checkpoint_of_invalid_transfers`, `checkpoint_of_invalid_transfers_is_no_larger_than_their_requests_and_the_reported_excess`.
+- **Cost:** a small disk refuses requests earlier during a load of invalid transfers, until the next checkpoint. Valid transfers change nothing.
+- **Open:** the excess of requests that are logged and not yet applied has only the margin. A deletion still waits behind a refused request of its session,
+  and a retention by age still needs a request. None of these was attempted.
 - **Not reproduced:** A22 and J13. The primary excludes a full entry point as it does any that lags, and
   `client_leaves_an_entry_point_whose_disk_fills` has a gap below 80 ms without a change.
 - A14 has [its own file](A14-full-log-delays-new-view.md).

@@ -192,6 +192,14 @@ pub trait StateMachine {
         Ok(OpNumber(0))
     }
 
+    /// Returns by how many bytes the checkpoints of the applied requests can exceed those requests, until they are
+    /// finished. The disk's reserve holds the size of the requests and this much more.
+    ///
+    /// It is called after each `finish_request`, `finish_checkpoint` and `restore`, so it must be fast.
+    fn get_excess_checkpoint_bytes(&self) -> u64 {
+        0
+    }
+
     /// Returns the highest version of the behavior that this binary implements.
     ///
     /// A cluster starts in version 1, and activates a higher one through its log once every replica

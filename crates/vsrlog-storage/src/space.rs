@@ -53,7 +53,7 @@ pub(crate) struct SpaceBudget {
     usable_size: AtomicU64,
     /// All files of the log, spare and unused ones included.
     pub(crate) log_file_size: AtomicU64,
-    /// [`LogTail::entry_bytes`].
+    /// [`LogTail::entry_bytes`], and the bytes by which the checkpoint of those entries can exceed them.
     pub(crate) tail_size: AtomicU64,
     /// The chunks that the last collection has kept.
     pub(crate) state_size: AtomicU64,

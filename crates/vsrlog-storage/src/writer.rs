@@ -41,6 +41,7 @@ pub struct LogWriter {
     max_log_size: u64,
     last_required_op: OpNumber,
     tail: LogTail,
+    excess_checkpoint_bytes: u64,
     max_history_run_count: usize,
     superblock: Superblock,
     superblock_files: SuperblockFiles,
@@ -76,6 +77,7 @@ impl LogWriter {
             max_history_run_count: options.max_history_run_count,
             last_required_op: OpNumber(0),
             tail: LogTail::default(),
+            excess_checkpoint_bytes: 0,
             saved_trimmed_op: superblock.anchor.start.trimmed_op,
             saved_first_segment: superblock.anchor.start.first_segment,
             saved_position: superblock.anchor.position,
@@ -215,7 +217,14 @@ impl LogWriter {
 
     fn set_tail(&mut self, tail: LogTail) {
         self.tail = tail;
-        self.pool.space.tail_size.store(tail.entry_bytes, Ordering::Relaxed);
+        let size = tail.entry_bytes + self.excess_checkpoint_bytes;
+        self.pool.space.tail_size.store(size, Ordering::Relaxed);
+    }
+
+    /// Makes the reserve hold `bytes` more than the entries after the saved checkpoint.
+    pub fn set_excess_checkpoint_bytes(&mut self, bytes: u64) {
+        self.excess_checkpoint_bytes = bytes.min(u64::MAX / 2);
+        self.set_tail(self.tail);
     }
 
     /// Returns the op after which the log starts. Any call that writes may advance it.

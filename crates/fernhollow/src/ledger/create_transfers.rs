@@ -79,6 +79,7 @@ impl Ledger {
         };
         let new_indexes = (0..items.len()).filter(|&index| results[index].is_remembered());
         let get_raw_fields = |record: &TransferRecord| {
+            self.invalid_count += 1;
             let Transfer { debit_account_id, credit_account_id, ledger, flags, .. } =
                 self.batch.get_transfer(record.item_index.into());
             RawFields { account_ids: [debit_account_id, credit_account_id], ledger, flags }

@@ -35,7 +35,7 @@ use self::accounts::AccountTable;
 use self::batch::TransferBatch;
 use self::checkpoint::{CaptureMark, TotalWriter, WrittenJournal};
 use self::first_format::SharedCatalog;
-use self::history::{IdHistory, WindowMove};
+use self::history::{IdHistory, RawFields, WindowMove};
 pub(crate) use self::history::{MAX_LEAD_MS, WINDOW_MS};
 use self::journal::{HistoryEdits, JournalState, WriteTimes, compute_max_copied_count};
 use self::preparation::{PreparedBatch, Preparer};
@@ -109,10 +109,14 @@ pub struct Ledger {
     journal: Arc<JournalState>,
     /// It exists from a capture until its checkpoint is finished.
     written_journal: Option<WrittenJournal>,
-    /// The writes of that checkpoint, until it is finished.
+    /// The writes of the captured checkpoint, until it is finished.
     captured_write_times: Arc<WriteTimes>,
     /// The writes since the latest capture.
     write_times: WriteTimes,
+    /// The number of invalid transfers in the captured checkpoint, until it is finished.
+    captured_invalid_count: u64,
+    /// The number of invalid transfers since the latest capture.
+    invalid_count: u64,
     edits: Arc<HistoryEdits>,
     catalog: SharedCatalog,
     import_hook: Option<Box<dyn Fn() + Send>>,
@@ -155,6 +159,8 @@ impl Ledger {
             written_journal: None,
             captured_write_times: Arc::default(),
             write_times: WriteTimes::default(),
+            captured_invalid_count: 0,
+            invalid_count: 0,
             edits: Arc::default(),
             catalog: SharedCatalog::default(),
             import_hook: None,
@@ -250,6 +256,11 @@ impl StateMachine for Ledger {
 
     fn get_last_required_op(&self) -> OpNumber {
         OpNumber(self.journal.get_last_required_op())
+    }
+
+    /// A request can list an account once for all of its transfers, but each invalid record has its own fields.
+    fn get_excess_checkpoint_bytes(&self) -> u64 {
+        (self.captured_invalid_count + self.invalid_count) * size_of::<RawFields>() as u64
     }
 
     fn read_last_required_op(checkpoint: &Checkpoint) -> Result<OpNumber, CheckpointError> {

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use fernhollow::{Transfer, generate_transfer_id};
-use vsrlog::ArchiveConfig;
+use vsrlog::{ArchiveConfig, Client};
 use vsrlog_harness::SmallFileSystem;
 
 use crate::disk_fixture::DISK_FULL_ERROR;
@@ -89,4 +89,28 @@ async fn added_archive_frees_full_disks() {
     });
     cluster.run_client("transfer --from 1 --to 2 --amount 5");
     cluster.wait_until_ready(&processes, 1);
+}
+
+/// Each of these transfers takes about 7 bytes in its request, and 45 in the checkpoint.
+#[tokio::test(flavor = "multi_thread")]
+async fn reserve_holds_the_checkpoint_of_invalid_transfers() {
+    let (cluster, disks) = TestCluster::create_on_small_disks(&[256]);
+    let _processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    let (ledger, first_id) = (cluster.connect_ledger().await, generate_transfer_id() >> 32 << 32);
+    for batch_index in 0..120 {
+        let build_invalid =
+            |index| Transfer { id: first_id + batch_index * 8_000 + index, ..Default::default() };
+        let transfers: Vec<_> = (0..8_000).map(build_invalid).collect();
+        ledger.create_transfers(&transfers).await.unwrap();
+    }
+    // The reserve grows before each write of the log.
+    let last_op = ledger.create_transfers(&[Transfer::default()]).await.unwrap().op;
+    assert_eq!(cluster.get_status()["replicas"][0]["status"]["checkpoint_count"], 0);
+    let operator = Client::connect(&cluster.config.to_operator_config()).await.unwrap();
+
+    disks[0].fill().unwrap();
+    operator.request_checkpoint().await.unwrap();
+
+    cluster.wait_for_checkpoint(last_op.0);
 }

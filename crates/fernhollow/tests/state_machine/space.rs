@@ -201,10 +201,9 @@ fn checkpoint_applies_a_new_budget_without_a_batch() {
     assert!(ledger.store.count_resident_bytes() < 2 * SMALL_SIZE);
 }
 
-/// Known issue: the reserve of a full disk assumes this.
+/// The reserve of a full disk assumes this.
 #[test]
-#[should_panic(expected = "the checkpoint exceeds its requests")]
-fn checkpoint_of_invalid_transfers_is_no_larger_than_their_requests() {
+fn checkpoint_of_invalid_transfers_is_no_larger_than_their_requests_and_the_reported_excess() {
     let (mut ledger, mut request_size) = (TestLedger::new(), 0);
     for batch_index in 0..20_u128 {
         let create_transfer = |index: u128| Transfer {
@@ -215,7 +214,14 @@ fn checkpoint_of_invalid_transfers_is_no_larger_than_their_requests() {
         request_size += fernhollow::wire::encode_transfers(&transfers).len();
         ledger.create_transfers(&transfers);
     }
-    ledger.take_checkpoint();
+    let excess_size = ledger.ledger.get_excess_checkpoint_bytes();
+    let snapshot = ledger.ledger.capture();
+    assert_eq!(ledger.ledger.get_excess_checkpoint_bytes(), excess_size);
+    ledger.finish_snapshot(snapshot);
     let size = ledger.store.count_stored_bytes();
-    assert!(size < request_size + SMALL_SIZE, "the checkpoint exceeds its requests: {size} bytes");
+    let max_size = request_size + excess_size as usize + SMALL_SIZE;
+    assert!(size < max_size, "the checkpoint has {size} bytes, and the reserve {max_size}");
+
+    ledger.commit_batch(100);
+    assert_eq!(ledger.ledger.get_excess_checkpoint_bytes(), 0);
 }

@@ -16,7 +16,7 @@ use vsrlog_core::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
 
 use super::ReplicaError;
 use super::checkpoint_threads::CheckpointerCommand;
-use super::chunks::{JobStore, ManagedStore, StoreContext};
+use super::chunks::{DiskLoad, JobStore, ManagedStore, StoreContext};
 use super::client_output::ClientOutput;
 use super::command_queue::{CommandQueue, Task};
 use super::protocol_host::Event;
@@ -48,6 +48,13 @@ impl CallTracker {
 struct TrackedStateMachine<'a, S> {
     inner: S,
     tracker: &'a CallTracker,
+    disk_load: &'a DiskLoad,
+}
+
+impl<S: StateMachine> TrackedStateMachine<'_, S> {
+    fn report_excess_bytes(&self) {
+        self.disk_load.set_excess_checkpoint_bytes(self.inner.get_excess_checkpoint_bytes());
+    }
 }
 
 impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
@@ -83,7 +90,10 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
 
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
         let op = self.tracker.restored_op.get();
-        self.tracker.track_call("StateMachine::restore", op, || self.inner.restore(checkpoint))
+        let call = || self.inner.restore(checkpoint);
+        self.tracker.track_call("StateMachine::restore", op, call)?;
+        self.report_excess_bytes();
+        Ok(())
     }
 
     fn get_last_required_op(&self) -> OpNumber {
@@ -97,11 +107,13 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
     fn finish_checkpoint(&mut self) {
         let call = || self.inner.finish_checkpoint();
         self.tracker.track_call("StateMachine::finish_checkpoint", None, call);
+        self.report_excess_bytes();
     }
 
     fn finish_request(&mut self) {
         self.tracker
             .track_call("StateMachine::finish_request", None, || self.inner.finish_request());
+        self.report_excess_bytes();
     }
 
     fn get_request_validator(&self) -> Option<RequestValidator> {
@@ -163,9 +175,9 @@ pub(super) fn run_executor(
     clients: &ClientOutput,
     query_pool: &QueryPool,
 ) -> Result<(), ReplicaError> {
-    let StoreContext { lifecycle, protocol, .. } = &**context;
+    let StoreContext { lifecycle, protocol, disk_load, .. } = &**context;
     let tracker = CallTracker::default();
-    let state_machine = TrackedStateMachine { inner: state_machine, tracker: &tracker };
+    let state_machine = TrackedStateMachine { inner: state_machine, tracker: &tracker, disk_load };
     let store = ManagedStore::new(context);
     let mut executor = Executor::new(lifecycle.replica, state_machine, Arc::new(store.clone()));
     let mut job_store = ManagedStore::new(context);

@@ -87,6 +87,7 @@ pub(super) fn run_writer(
             disk_load.set_log_rate(bytes_per_s);
         }
         is_sealed = false;
+        writer.set_excess_checkpoint_bytes(disk_load.get_excess_checkpoint_bytes());
         let result = if queue.is_empty() {
             writer.record_commit(disk_load.get_synced_commit());
             writer.run_idle_step().inspect(|has_written| is_sealed = !has_written).map(|_| None)

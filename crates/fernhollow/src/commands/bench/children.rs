@@ -66,6 +66,10 @@ impl StateMachine for NextVersion {
         self.0.get_last_required_op()
     }
 
+    fn get_excess_checkpoint_bytes(&self) -> u64 {
+        self.0.get_excess_checkpoint_bytes()
+    }
+
     fn get_version(&self) -> u32 {
         self.0.get_version() + 1
     }

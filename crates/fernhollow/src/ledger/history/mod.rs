@@ -241,7 +241,7 @@ impl IdHistory {
     pub(super) fn insert_records(
         &mut self,
         records: impl Iterator<Item = (TransferRecord, IdHash)>,
-        get_raw_fields: impl Fn(&TransferRecord) -> RawFields,
+        mut get_raw_fields: impl FnMut(&TransferRecord) -> RawFields,
     ) {
         let (mut hashes, mut runs) = std::mem::take(&mut self.insertion_buffers);
         let (mut id_time_ms, mut run_start) = (0, 0);

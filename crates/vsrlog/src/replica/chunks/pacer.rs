@@ -33,6 +33,7 @@ pub(in crate::replica) struct DiskLoad {
     is_scan_awaited: AtomicBool,
     synced_commit: AtomicU64,
     last_required_op: AtomicU64,
+    excess_checkpoint_bytes: AtomicU64,
     /// The last op of a preserved log that may be discarded, or 0.
     discardable_op: AtomicU64,
     disk_status: Mutex<Option<DiskStatus>>,
@@ -58,6 +59,17 @@ impl DiskLoad {
 
     pub(in crate::replica) fn set_last_required_op(&self, op: OpNumber) {
         self.last_required_op.store(op.0, Ordering::Relaxed);
+    }
+
+    pub(in crate::replica) fn get_excess_checkpoint_bytes(&self) -> u64 {
+        self.excess_checkpoint_bytes.load(Ordering::Relaxed)
+    }
+
+    /// The apply thread calls this for each request, so an unchanged value causes no store.
+    pub(in crate::replica) fn set_excess_checkpoint_bytes(&self, bytes: u64) {
+        if bytes != self.get_excess_checkpoint_bytes() {
+            self.excess_checkpoint_bytes.store(bytes, Ordering::Relaxed);
+        }
     }
 
     pub(in crate::replica) fn get_disk_status(&self) -> Option<DiskStatus> {
