@@ -261,7 +261,7 @@ fn freed_transfer_of_an_unfinished_deletion_is_not_reported_as_absent() {
 fn deletion_of_a_whole_chunk_finds_its_transfer_without_the_archive() {
     let mut ledger = TestLedger::new();
     ledger.history_budget_bytes = Some(1 << 30);
-    let transfer_ops = [0, 2, 4].map(|day| {
+    let transfer_ops = [0, 2, 4, 6, 8].map(|day| {
         let op = ledger.commit_at(START_MS + day * DAY_MS);
         ledger.restart_from_checkpoint();
         op
