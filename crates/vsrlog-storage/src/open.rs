@@ -167,7 +167,7 @@ impl Storage {
             write_zeros(&*disk, segment, block..block + 1)?;
         }
 
-        let chunks = Arc::new(DiskChunkStore::open(&space, options)?);
+        let chunks = Arc::new(DiskChunkStore::open(&space, options, &stored_state)?);
         let segments = file_names.iter().filter_map(|name| parse_segment_name(name));
         let pool = Arc::new(SegmentPool::open(&space, options, segments.clone(), segment)?);
         let preserved_log = SharedPreservedLog::open(&*disk, stored_state.trimmed_op)?;

@@ -5,7 +5,8 @@
 //! its chunks. An unreadable copy is not lost, so loading fails if the other one is not valid.
 //!
 //! Two invalid copies may be wrong reads, so such a page is *quarantined*: neither it nor a block that it may
-//! list is overwritten until a copy is valid again, or every needed chunk is durable elsewhere.
+//! list is overwritten until a copy is valid again, or every needed chunk is durable elsewhere. So are the pages of
+//! zeros if the other pages lack a chunk of the checkpoint.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -49,6 +50,10 @@ impl Page {
         (page.checksum == page.compute_checksum(page_index) || block.is_zero()).then_some(page)
     }
 
+    fn is_written(&self) -> bool {
+        self.sequence > 0
+    }
+
     fn compute_checksum(&self, page_index: usize) -> Checksum {
         Checksum::compute_salted(page_index as u64, &self.as_bytes()[size_of::<Checksum>()..])
     }
@@ -62,6 +67,8 @@ pub(super) struct IndexFiles {
     invalid_pages: [BTreeSet<usize>; 2],
     /// The pages that have had no valid copy since loading. They are not in `invalid_pages`.
     pub(super) quarantined_pages: BTreeSet<usize>,
+    /// The pages whose only valid copies were zeros during loading.
+    zero_pages: BTreeSet<usize>,
     /// Changes whose save has started and not completed.
     unsaved: Changes,
     next_scrubbed_page: usize,
@@ -90,6 +97,7 @@ impl IndexFiles {
                 }
                 let is_quarantined = current.is_none();
                 self.quarantined_pages.extend(is_quarantined.then_some(page_index));
+                self.zero_pages.extend(current.filter(|it| !it.is_written()).map(|_| page_index));
                 let current = current.unwrap_or(&empty_page);
                 for (copy, invalid_pages) in copies.into_iter().zip(&mut self.invalid_pages) {
                     if !is_quarantined && copy.is_none_or(|copy| copy.slots != current.slots) {
@@ -106,6 +114,15 @@ impl IndexFiles {
 
     pub(super) fn has_all_copies(&self) -> bool {
         self.quarantined_pages.is_empty() && self.invalid_pages.iter().all(BTreeSet::is_empty)
+    }
+
+    /// Must precede the first write.
+    pub(super) fn quarantine_zero_pages(&mut self, table: &SharedTable) {
+        for pages in &mut self.invalid_pages {
+            pages.retain(|page_index| !self.zero_pages.contains(page_index));
+        }
+        table.lock_exclusive().quarantine_pages(&self.zero_pages);
+        self.quarantined_pages.append(&mut self.zero_pages);
     }
 
     /// Replaces the quarantined pages with empty ones. Every needed chunk must be in a saved page.
@@ -200,7 +217,9 @@ impl IndexFiles {
         self.next_scrubbed_page = if end == page_count { 0 } else { end };
         let (files, _) = self.read_pages(disk, start..end)?;
         for page_index in start..end {
-            if let (_, Some(page)) = decode_copies(&files, start, page_index) {
+            if let (_, Some(page)) = decode_copies(&files, start, page_index)
+                && page.is_written()
+            {
                 self.restore_page(table, page_index, page);
             }
         }

@@ -19,7 +19,8 @@ use bytes::Bytes;
 use vsrlog_core::checkpoint::block::{
     PAYLOAD_SIZE, count_chunk_blocks, decode_block, encode_block,
 };
-use vsrlog_core::checkpoint::{CheckpointError, ChunkId, ChunkStore, MAX_CHUNK_SIZE};
+use vsrlog_core::checkpoint::{CheckpointError, ChunkId, ChunkStore, MAX_CHUNK_SIZE, Manifest};
+use vsrlog_core::storage::StoredState;
 
 pub use self::index_files::CHUNK_INDEX_FILE_NAMES;
 use self::index_files::IndexFiles;
@@ -91,17 +92,36 @@ pub struct DiskChunkStore {
 }
 
 impl DiskChunkStore {
-    /// Loads the index from synced files, and restores its redundancy. Reads no content.
+    /// Loads the index from synced files, and restores its redundancy. Reads only the manifest of the checkpoint.
     pub(crate) fn open(
         space: &Arc<SpaceBudget>,
         options: &StorageOptions,
+        stored_state: &StoredState,
     ) -> Result<Self, StorageError> {
         let growth_block_count = options.segment_size / BLOCK_SIZE as u64;
         let (store, _) = Self::open_read_only(space.reserve.clone())?;
         let store = Self { space: Some(Arc::clone(space)), growth_block_count, ..store };
+        // After a reset, the log no longer needs the checkpoint.
+        if stored_state.trimmed_op <= stored_state.checkpoint.head.op
+            && stored_state
+                .checkpoint
+                .find_manifest()
+                .is_some_and(|it| store.has_unlisted_chunk(it))
+        {
+            store.lock_files().index.quarantine_zero_pages(&store.table);
+        }
         store.record_state_size(store.lock_files().peak_used_count);
         ignore_full_disk(store.lock_files().index.save_changes(&*store.disk, &store.table))?;
         Ok(store)
+    }
+
+    /// Returns whether the index is found to lack a chunk of the manifest `root`.
+    fn has_unlisted_chunk(&self, root: ChunkId) -> bool {
+        let is_unlisted = |id| self.table.lock_shared().find_chunk(id).is_none();
+        match Manifest::load_from(self, root) {
+            Ok(manifest) => manifest.iter_chunks().any(is_unlisted),
+            Err(error) => matches!(error, CheckpointError::Unavailable(id) if is_unlisted(id)),
+        }
     }
 
     /// Loads the index without writing, and also returns whether both of its copies are current.

@@ -124,7 +124,7 @@ impl ChunkTable {
     pub(super) fn quarantine_pages(&mut self, page_indexes: &BTreeSet<usize>) {
         if !page_indexes.is_empty() {
             self.free_slots.retain(|&it| !page_indexes.contains(&(it as usize / SLOTS_PER_PAGE)));
-            self.quarantined_blocks = std::mem::take(&mut self.allocator).iter_ranges().collect();
+            self.quarantined_blocks.extend(std::mem::take(&mut self.allocator).iter_ranges());
         }
     }
 

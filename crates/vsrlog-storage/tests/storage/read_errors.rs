@@ -289,6 +289,34 @@ fn misread_index_page_keeps_its_chunks_until_it_is_read_again() {
 }
 
 #[test]
+fn index_page_that_is_misread_as_zeros_keeps_the_chunks_of_the_checkpoint() {
+    for other_copy_byte in [0, 1] {
+        let mut fixture = create_directory();
+        let content = create_checkpoint(&fixture.log).head.checksum.0;
+        let root = ChunkId::compute(&content);
+        fixture.storage.chunks.write_chunk(root, &content).unwrap();
+        fixture.storage.chunks.sync_chunks().unwrap();
+        fixture.save_checkpoint(fixture.log.len()).unwrap();
+        let mut page = Block::allocate_zeroed(1);
+        fixture.disk.read_blocks(CHUNK_INDEX_FILE_NAMES[0], 0, &mut page).unwrap();
+        for (name, byte) in CHUNK_INDEX_FILE_NAMES.into_iter().zip([0, other_copy_byte]) {
+            fixture.disk.write_blocks(name, 0, &[Block([byte; 4096])]).unwrap();
+        }
+        fixture.restart_storage();
+        fixture.storage.scrubber.run_step().unwrap();
+        fixture.storage.chunks.write_chunk(ChunkId::compute(&[8; 9000]), &[8; 9000]).unwrap();
+        fixture.storage.chunks.sync_chunks().unwrap();
+
+        fixture.disk.write_blocks(CHUNK_INDEX_FILE_NAMES[0], 0, &page).unwrap();
+        for _ in 0..40 {
+            fixture.storage.scrubber.run_step().unwrap();
+        }
+        assert_eq!(fixture.storage.chunks.read_chunk(ChunkId::compute(CHUNK)).unwrap(), CHUNK);
+        assert_eq!(fixture.storage.chunks.read_chunk(root).unwrap(), content[..]);
+    }
+}
+
+#[test]
 fn damaged_index_page_frees_its_blocks_once_its_chunks_are_stored_again() {
     let fixture = create_misread_index();
     let (chunks, id) = (&fixture.storage.chunks, ChunkId::compute(CHUNK));
