@@ -98,11 +98,25 @@ pub(crate) fn create_cluster_with<E: From<CreateError>>(
     prepare: impl FnOnce(&mut Config) -> Result<(), E>,
 ) -> Result<Config, E> {
     let (mut config, mut created) = create_directories(directory, locations, voter_count)?;
+    let reservation = reserve_config_space(directory)?;
     prepare(&mut config)?;
+    drop(reservation);
     let config_path = created.config_file.insert(directory.join(CONFIG_FILE_NAME));
     config.save(config_path).map_err(CreateError::from)?;
     created.keep_paths();
     Ok(config)
+}
+
+/// Returns an unlinked file that keeps space for the configuration file, because a restore may fill the disk.
+fn reserve_config_space(directory: &Path) -> Result<std::fs::File, CreateError> {
+    const RESERVED_BYTES: usize = 64 << 10;
+    let path = directory.join(format!("{CONFIG_FILE_NAME}.{}", rand::random::<u64>()));
+    let create_file = || {
+        let mut file = std::fs::File::create_new(&path)?;
+        std::fs::remove_file(&path)?;
+        io::Write::write_all(&mut file, &[0; RESERVED_BYTES]).map(|()| file)
+    };
+    create_file().map_err(create_io_error(&path))
 }
 
 fn create_directories(
@@ -207,5 +221,21 @@ impl Drop for CreatedPaths {
         self.config_file.iter().for_each(|path| drop(fs::remove_file(path)));
         self.directories.iter().for_each(|path| drop(fs::remove_dir_all(path)));
         self.ancestors.iter().for_each(|path| drop(fs::remove_dir(path)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn configuration_is_saved_although_the_data_fills_the_disk() {
+        let disk = vsrlog_harness::SmallFileSystem::mount(8).unwrap();
+        let directory = disk.get_path().join("cluster");
+        let locations = [ReplicaLocation::new("127.0.0.1:1", 0)];
+        let fill_disk = |_: &mut Config| disk.fill().map_err(create_io_error(&directory));
+        let config = create_cluster_with(&directory, &locations, 1, fill_disk).unwrap();
+        let saved = Config::load(directory.join(CONFIG_FILE_NAME)).unwrap();
+        assert_eq!(saved.cluster_id, config.cluster_id);
     }
 }
