@@ -105,6 +105,45 @@ fn primary_with_a_stray_object_writes_no_second_marker() {
     check_absence_of_second_marker(true);
 }
 
+#[test]
+fn no_second_marker_is_written_after_the_only_replica_with_the_mount_has_stopped() {
+    let store = TestStore::create_in_directory();
+    let cluster = TestCluster::create_with_archive(3, &store.url);
+    let start_replica = |command| {
+        let log_directory = tempfile::tempdir_in(cluster.get_directory()).unwrap().keep();
+        ReplicaProcesses::start_all(vec![command], &log_directory).unwrap()
+    };
+    let [mounted, second, third] = [0, 1, 2]
+        .map(|replica| start_replica(cluster.build_command(&format!("start --replica {replica}"))));
+    cluster.wait_until_ready(&mounted, 3);
+    cluster.append_history("a", 1);
+    cluster.wait_until_archived();
+    let mount_point = cluster.get_directory().join("mount-point");
+    fs::create_dir(&mount_point).unwrap();
+    let has_archive_error = |replica: usize| {
+        !cluster.get_status()["replicas"][replica]["status"]["history"]["archive_error"].is_null()
+    };
+    let unmounted = [(1, second), (2, third)].map(|(replica, process)| {
+        drop(process);
+        let arguments = format!("start --replica {replica}");
+        let process = start_replica(cluster.build_misconfigured_command(&arguments, |config| {
+            config.archive.as_mut().unwrap().url = mount_point.display().to_string();
+        }));
+        cluster.wait_until_ready(&process, 3);
+        wait_until("the status names the marker", || has_archive_error(replica).then_some(()));
+        process
+    });
+
+    drop(mounted);
+    cluster.wait_until_ready(&unmounted[0], 2);
+    cluster.append_lines("b", 10);
+
+    wait_until("both replicas name the marker", || {
+        assert_eq!(mount_point.read_dir().unwrap().count(), 0);
+        (1..3).all(has_archive_error).then_some(())
+    });
+}
+
 fn check_absence_of_second_marker(has_stray_object: bool) {
     let store = TestStore::create_in_directory();
     let cluster = TestCluster::create_with_archive(3, &store.url);

@@ -440,11 +440,16 @@ fn archive_without_the_old_objects_does_not_get_the_only_copy_of_a_restored_hist
     for is_archive_lost in [false, true] {
         fs::rename(&archive, &volume).unwrap();
         fs::create_dir(&archive).unwrap();
+        let stray_prefix = archive.join(cluster.config.cluster_id.to_string());
+        if !is_archive_lost {
+            fs::create_dir(&stray_prefix).unwrap();
+            fs::write(stray_prefix.join("stray"), "stray").unwrap();
+        }
         let mut restore = build_url_command("restore", backup.to_str().unwrap());
         let restored = TestCluster::create_with(1, &mut restore);
         let _processes = restored.start_replicas();
         wait_until("the status names the marker", || {
-            assert_eq!(archive.read_dir().unwrap().count(), 0);
+            assert_eq!(archive.read_dir().unwrap().count(), usize::from(!is_archive_lost));
             restored.run_client("status").contains("not the cluster's archive").then_some(())
         });
         restored.check_records(&expected);
@@ -454,6 +459,7 @@ fn archive_without_the_old_objects_does_not_get_the_only_copy_of_a_restored_hist
             fs::create_dir(&prefix).unwrap();
             fs::write(prefix.join("marker"), "").unwrap();
         } else {
+            fs::remove_dir_all(&stray_prefix).unwrap();
             fs::rename(&volume, &archive).unwrap();
         }
         restored.wait_until_archived();

@@ -105,25 +105,28 @@ impl HistoryWorker {
             holdings.archive.archived_end.number.max(hint.archived_end) <= start
                 && (holdings.is_local(start) || start >= step.command.root.count_segments())
         };
-        match step.command.is_primary && !step.command.has_peer_seen_marker {
-            true => self.get_archive().create_marker(may_be_empty)?,
+        let has_peer_seen_marker = step.command.has_peer_seen_marker;
+        let result = match step.command.is_primary && !has_peer_seen_marker {
+            true => self.get_archive().create_marker(may_be_empty),
             false => match self.get_archive().check_marker() {
                 // The primary may not have written it yet.
-                Err(_)
-                    if step.command.archive_hint.archived_end == 0
-                        && !step.command.has_peer_seen_marker =>
-                {
+                Err(_) if step.command.archive_hint.archived_end == 0 && !has_peer_seen_marker => {
                     return Ok(StepOutcome::Idle);
                 }
-                result => result?,
+                result => result,
             },
+        };
+        // A peer's report is recorded even if this store lacks the marker, because that peer may stop.
+        if !has_peer_seen_marker {
+            result.clone()?;
         }
-        step.has_reached_archive = true;
         self.store.lock_state().holdings.archive.is_marked = true;
         // The local lane, which saves the holdings, runs only once there is a segment.
         if step.command.root.count_segments() == 0 {
             self.store.save_holdings()?;
         }
+        result?;
+        step.has_reached_archive = true;
         Ok(StepOutcome::Idle)
     }
 
@@ -364,7 +367,8 @@ impl HistoryWorker {
                 false => self.get_archive().put_incomplete_segment(id, object.into())?,
             }
             let invalid = whole.find_invalid_parts(&self.read_object(step, id, &whole)?);
-            if !invalid.is_empty() && invalid != missing {
+            // The archive keeps its intact blocks, so it may have more than were uploaded.
+            if !invalid.iter().all(|part| part.is_within(&missing)) {
                 let location = self.get_archive().get_location();
                 let message = format!("object {id} in {location} differs from what was uploaded");
                 return Err(ArchiveError::new(message).into());

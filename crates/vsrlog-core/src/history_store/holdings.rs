@@ -52,7 +52,7 @@ pub(super) struct ArchiveHoldings {
     /// The hash of the archive's local address, or zero if the file predates this field.
     #[serde(skip)]
     pub(super) local_fingerprint: u64,
-    /// Whether this replica has seen the archive's marker. It then never writes one.
+    /// Whether this replica has seen the archive's marker, or a peer has reported one. It then never writes one.
     #[serde(skip)]
     pub(super) is_marked: bool,
     /// Some replica has read the segments before this position back from the archive.

@@ -75,6 +75,11 @@ impl Piece {
         self.find_parts(bytes, false)
     }
 
+    /// Returns whether each block is in one of `parts` of the same segment.
+    pub(super) fn is_within(&self, parts: &[Self]) -> bool {
+        self.blocks.clone().all(|index| parts.iter().any(|part| part.blocks.contains(&index)))
+    }
+
     pub(super) fn find_valid_parts(&self, bytes: &[u8]) -> Vec<Self> {
         self.find_parts(bytes, true)
     }
@@ -164,5 +169,18 @@ impl PieceCache {
     pub(super) fn remove_segment(&mut self, number: u64) {
         self.pieces.retain(|(piece, _)| piece.get_number() != number);
         self.total_bytes = self.pieces.iter().map(|(_, bytes)| bytes.len()).sum();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn piece_is_within_the_parts_that_have_all_of_its_blocks() {
+        let create_piece = |blocks| Piece::new(SegmentId::default(), blocks);
+        let parts = [1..4, 6..7].map(create_piece);
+        let results = [1..4, 2..3, 6..7, 0..2, 3..7].map(|it| create_piece(it).is_within(&parts));
+        assert_eq!(results, [true, true, true, false, false]);
     }
 }

@@ -29,7 +29,7 @@ pub struct HistorySummary {
     pub is_complete: bool,
     /// Whether the sender's log is intact and its disk has space, so that it can compute later segments.
     pub can_compute_segments: bool,
-    /// Whether the sender has seen the marker of its archive.
+    /// Whether the sender has seen the marker of its archive, or a peer's report of one.
     pub has_seen_marker: bool,
 }
 

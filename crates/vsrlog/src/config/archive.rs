@@ -16,8 +16,8 @@ pub struct ArchiveConfig {
     pub url: String,
     /// The size of the history above which a replica frees its copies of archived parts.
     pub local_budget_mib: u64,
-    /// The clusters from which a restore inherited `url` without finding their objects. If there are any, an
-    /// empty store gets no marker until it has an object of one of them.
+    /// The clusters from which a restore inherited `url` without finding their markers. If there are any, an
+    /// empty store gets no marker until it has the marker of one of them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) previous_cluster_ids: Vec<HexadecimalClusterId>,
 }

@@ -47,11 +47,11 @@ impl SegmentObjects {
         Ok(Some(Arc::new(Self { previous_prefixes: archive.list_previous_prefixes(), ..objects })))
     }
 
-    /// Returns whether there are previous clusters, and the store has no object of any. It may then be an empty
+    /// Returns whether there are previous clusters, and the store has the marker of none. It may then be a
     /// mount point, so it must not get the only copy of a segment.
     pub(crate) fn may_be_unmounted(&self) -> Result<bool, ObjectError> {
         for prefix in &self.previous_prefixes {
-            if !self.storage.list_children(prefix)?.is_empty() {
+            if self.storage.read_object(&format!("{prefix}/{MARKER_NAME}"))?.is_some() {
                 return Ok(false);
             }
         }
@@ -182,7 +182,7 @@ impl Archive for SegmentObjects {
 
     fn put_segment(&self, id: SegmentId, object: Bytes) -> Result<(), ArchiveError> {
         self.check_marker()?;
-        Ok(self.storage.write_object(&self.get_name(id), object)?)
+        Ok(self.storage.write_below_prefix(&self.prefix, &self.get_name(id), object)?)
     }
 
     fn put_incomplete_segment(&self, id: SegmentId, object: Bytes) -> Result<(), ArchiveError> {
@@ -190,7 +190,7 @@ impl Archive for SegmentObjects {
         let name = self.get_name(id);
         if matches!(self.storage.get_location(), Location::Directory(_)) {
             let ranges = list_intact_ranges(id, &object);
-            return Ok(self.storage.write_file_ranges(&name, object, ranges)?);
+            return Ok(self.storage.write_file_ranges(&self.prefix, &name, object, ranges)?);
         }
         let (stored, version) = self.storage.read_versioned(&name)?.unzip();
         let (stored, mut merged) = (stored.unwrap_or_default(), Vec::from(object));
@@ -207,7 +207,13 @@ impl Archive for SegmentObjects {
     }
 
     fn sync_segment(&self, id: SegmentId) -> Result<(), ArchiveError> {
-        Ok(self.storage.sync_object(&self.get_name(id))?)
+        let block_count = id.get_object_size() as usize / BLOCK_SIZE;
+        let is_intact = move |object: &[u8]| {
+            let blocks = &object[..object.len().min(block_count * BLOCK_SIZE)];
+            list_intact_ranges(id, blocks).len() == block_count
+        };
+        let name = self.get_name(id);
+        Ok(self.storage.sync_marked_file(&self.prefix, MARKER_NAME, &name, is_intact)?)
     }
 
     fn read_segment(

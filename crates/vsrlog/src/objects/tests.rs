@@ -160,3 +160,42 @@ fn incomplete_upload_keeps_the_intact_blocks_of_the_stored_object() {
         }
     }
 }
+
+#[test]
+fn upload_does_not_recreate_an_archive_that_is_renamed_meanwhile() {
+    let directory = tempfile::tempdir().unwrap();
+    let [path, renamed_path] = ["archive", "renamed"].map(|name| directory.path().join(name));
+    let segments = SegmentObjects::new(&Arc::new(open_directory(&path)), "cluster");
+    segments.storage.create_directory().unwrap();
+    segments.create_marker(true).unwrap();
+    let uploads = [SegmentObjects::put_segment, SegmentObjects::put_incomplete_segment];
+    for delay_us in (0..2_000).step_by(10) {
+        std::thread::scope(|scope| {
+            for (number, upload) in (0..8).zip(uploads.iter().cycle()) {
+                let (segments, id) = (&segments, SegmentId { number, ..SegmentId::default() });
+                scope.spawn(move || upload(segments, id, Bytes::new()));
+            }
+            std::thread::sleep(Duration::from_micros(delay_us));
+            std::fs::rename(&path, &renamed_path).unwrap();
+        });
+        assert!(!path.exists(), "an upload recreated the archive at delay_us = {delay_us}");
+        std::fs::rename(&renamed_path, &path).unwrap();
+    }
+}
+
+#[test]
+fn sync_of_a_segment_needs_its_intact_object_beside_the_marker() {
+    let directory = tempfile::tempdir().unwrap();
+    let segments = SegmentObjects::new(&Arc::new(open_directory(directory.path())), "cluster");
+    let id = SegmentId { size: 3, ..SegmentId::default() };
+    let (name, object) = (segments.get_name(id), Bytes::from(id.encode_object(b"abc")));
+    segments.storage.write_object(&name, object.clone()).unwrap();
+    let error = segments.sync_segment(id).unwrap_err().to_string();
+    assert!(error.contains("marker of the cluster's archive"), "{error}");
+
+    segments.write_marker().unwrap();
+    segments.put_segment(id, vec![0; object.len()].into()).unwrap();
+    assert!(segments.sync_segment(id).unwrap_err().to_string().contains("it differs"));
+    segments.put_segment(id, object).unwrap();
+    segments.sync_segment(id).unwrap();
+}
