@@ -6,3 +6,4 @@
 - **Fix:** `backup create` fails, after it has stored the backup, if a member has or may have earlier required ops.
 - **Test:** `pending_import::backup_fails_while_another_member_may_have_unimported_ops`.
 - **Cost:** Before the import, a stopped member fails the command unless the backup starts at op 1. `--offline` cannot compare.
+- **Later:** `--offline` [compares or fails](unread-member-has-required-log.md).

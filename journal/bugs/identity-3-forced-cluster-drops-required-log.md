@@ -7,3 +7,4 @@
 - **Test:** `pending_import::force_new_cluster_refuses_a_damaged_log_before_the_import`.
 - **Cost:** A program whose state machine writes its own chunks must call `Survivors::with_state_machine`, or its whole log counts as required.
 - **Remaining limit:** The new cluster has one contiguous log. With the option, it also loses the intact ops before the gap or the damage. The old directories keep them.
+- **Later:** It now [keeps one run of those ops](forced-cluster-drops-log-before-gap.md).

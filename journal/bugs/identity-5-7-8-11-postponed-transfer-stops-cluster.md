@@ -10,3 +10,4 @@
   `trimming::required_log_survives_a_power_loss_at_each_step_of_a_reset`.
 - **Cost:** One reserved byte of the heartbeat, and one new file until the import. The disk must hold the old log and the transferred checkpoint; no entry is copied. Entries that
   the replica did not know to be committed are still not imported.
+- **Later:** A peer's log [no longer frees them](preserved-log-freed-for-peer-log.md), and the [commit number is recorded first](import-omits-unrecorded-commits.md).

@@ -178,7 +178,8 @@ pub trait StateMachine {
     /// Returns the last op of the write-ahead log that has data which the last finished or restored checkpoint
     /// lacks, or 0. A replica whose log contains an op up to this one trims nothing, even if its disk fills.
     ///
-    /// It is called at the start, and after each `finish_checkpoint` and `restore`.
+    /// It is called at the start, and after each `finish_checkpoint` and `restore`. At the start no checkpoint is
+    /// restored yet, so return `OpNumber(u64::MAX)` if the stored one may require ops.
     fn get_last_required_op(&self) -> OpNumber {
         OpNumber(0)
     }

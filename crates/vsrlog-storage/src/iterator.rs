@@ -63,8 +63,18 @@ impl LogIterator {
 
     /// Returns the [preserved ops](crate::LogWriter::find_preserved_ops) of the directory, which it does not yield.
     pub fn read_preserved_ops(&self) -> Result<Option<RangeInclusive<OpNumber>>, StorageError> {
-        let log = PreservedLog::read_file(&*self.reader.disk)?;
+        let log = PreservedLog::read_file(&*self.reader.disk, self.stored_state.trimmed_op)?;
         Ok(log.filter(|it| it.is_reset_saved(self.stored_state.trimmed_op)).map(|it| it.get_ops()))
+    }
+
+    /// Like [`Self::create_reader`], but the reader also returns the preserved ops.
+    pub fn create_reader_with_preserved_log(&self) -> Result<LogReader, StorageError> {
+        let trimmed_op = self.stored_state.trimmed_op;
+        let log = PreservedLog::read_file(&*self.reader.disk, trimmed_op)?;
+        let mut reader = self.create_reader();
+        reader.preserved_log = Default::default();
+        reader.preserved_log.set_log(log.filter(|it| it.is_reset_saved(trimmed_op)));
+        Ok(reader)
     }
 
     /// Returns a reader for random access to the same log.

@@ -170,7 +170,9 @@ impl Storage {
         let chunks = Arc::new(DiskChunkStore::open(&space, options, &stored_state)?);
         let segments = file_names.iter().filter_map(|name| parse_segment_name(name));
         let pool = Arc::new(SegmentPool::open(&space, options, segments.clone(), segment)?);
-        let preserved_log = SharedPreservedLog::open(&*disk, stored_state.trimmed_op)?;
+        let used_segments = segments.clone().filter(|&other| other <= segment);
+        let preserved_log =
+            SharedPreservedLog::open(&*disk, stored_state.trimmed_op, used_segments)?;
         pool.release_segments(segments.filter(|&other| {
             !(first_segment..=segment).contains(&other) && !preserved_log.contains_segment(other)
         }));

@@ -172,7 +172,7 @@ impl LogWriter {
         PreservedLog::delete_file(&*self.reader.disk)?;
         self.reader.preserved_log.set_log(None);
         let first_segment = self.saved_first_segment;
-        self.pool.release_segments(log.get_segments().filter(|&segment| segment < first_segment));
+        self.pool.release_segments(log.segments.range(..first_segment).copied());
         Ok(())
     }
 

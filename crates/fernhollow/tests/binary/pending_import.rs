@@ -150,8 +150,15 @@ fn force_new_cluster_refuses_a_damaged_log_before_the_import() {
         command
     };
     let directory = cluster.get_directory().join("refused");
-    expect_error(build_command().arg(&directory), "op 1 awaits an import");
+    expect_error(build_command().arg(&directory), &format!("op {op} awaits an import"));
     assert!(!directory.exists());
 
-    TestCluster::create_with(1, build_command().arg("--allow-history-loss"));
+    let forced = TestCluster::create_with(1, build_command().arg("--allow-history-loss"));
+    let _processes = forced.start_replicas();
+    expect_success(&mut forced.build_command("import-log"));
+    let run_export = |range: String| parse_lines(&forced.run_client(&format!("export {range}")));
+    assert_eq!(run_export(format!("--to-op {}", op - 1)), expected[..ROUND_SIZE]);
+    let last_op = get_op(expected.last().unwrap());
+    let later = run_export(format!("--from-op {} --to-op {last_op}", op + 1));
+    assert_eq!(later, expected[ROUND_SIZE + 1..]);
 }

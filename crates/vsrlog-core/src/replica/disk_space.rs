@@ -211,9 +211,8 @@ impl Replica {
         }
         let can_free_space =
             head_op > self.log.get_checkpoint().head.op || self.has_missed_deletion();
-        // A reset would preserve the only required log, and so free nothing.
-        (can_free_space && !self.has_disk_room() && !self.may_have_only_required_log())
-            .then_some(head_op + 1)
+        // A reset would preserve a required log, and so free nothing.
+        (can_free_space && !self.has_disk_room() && !self.has_required_log()).then_some(head_op + 1)
     }
 
     /// Returns whether the primary has deleted segments that this replica has not.

@@ -86,6 +86,8 @@ pub(super) struct LocalReads {
     pub(super) op_gaps: Option<OpGaps>,
     /// The committed ops before the log that storage can still read.
     pub(super) preserved_ops: Option<RangeInclusive<OpNumber>>,
+    /// Whether storage has not yet confirmed `preserved_ops`.
+    pub(super) is_preservation_pending: bool,
 }
 
 impl Replica {

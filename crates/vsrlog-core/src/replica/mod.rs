@@ -500,6 +500,7 @@ impl Replica {
         self.has_new_events = true;
         self.log.complete_writes(id);
         self.complete_boot_record_writes(id);
+        self.resolve_pending_preservation();
     }
 
     /// Handles the result of a read.

@@ -1,4 +1,4 @@
-//! Keeps the last copy of the ops that the state machine
+//! Keeps the ops that the state machine
 //! [requires](crate::state_machine::StateMachine::get_last_required_op).
 //!
 //! When a state transfer resets a log with such ops, storage preserves its committed entries. They take no part in
@@ -10,35 +10,53 @@ use super::Replica;
 use crate::types::OpNumber;
 
 impl Replica {
-    /// Records the trimmed `ops` that storage can still read. Call it at the start, and for a reset before the
-    /// completion of any later write.
+    /// Records the trimmed `ops` that storage can still read. Call it at the start, and for a reset before
+    /// reporting its completion.
     pub fn handle_log_preserved(&mut self, ops: Option<RangeInclusive<OpNumber>>) {
         self.has_new_events = true;
         self.local_reads.preserved_ops = ops;
+        self.local_reads.is_preservation_pending = false;
     }
 
-    /// Returns the last op of the preserved log if a peer retains that log, or a checkpoint no longer requires it. A
-    /// peer's checkpoint counts, because the state transfer may need the space.
+    /// Precedes a reset. Until storage has completed that, it has the required ops whether or not it preserves them.
+    pub(super) fn expect_preserved_log(&mut self) {
+        if self.local_reads.preserved_ops.is_none() && self.has_required_log() {
+            self.local_reads.preserved_ops = Some(self.get_committed_ops());
+            self.local_reads.is_preservation_pending = true;
+        }
+    }
+
+    /// Forgets the expected log if storage has completed the reset without reporting it.
+    pub(super) fn resolve_pending_preservation(&mut self) {
+        if self.local_reads.is_preservation_pending
+            && self.log.get_synced_op() >= self.log.get_trimmed_op()
+        {
+            self.handle_log_preserved(None);
+        }
+    }
+
+    fn get_committed_ops(&self) -> RangeInclusive<OpNumber> {
+        self.log.get_trimmed_op() + 1..=self.log.get_commit()
+    }
+
+    /// Returns the last op of the preserved log if a checkpoint no longer requires it. A peer's checkpoint counts,
+    /// because the state transfer may need the space. A peer's log does not, because it may be damaged.
     pub fn find_discardable_op(&self) -> Option<OpNumber> {
         let ops = self.local_reads.preserved_ops.as_ref()?;
-        (!self.may_have_only_copy(ops, *ops.end())).then_some(*ops.end())
+        (!self.contains_required_op(ops)).then_some(*ops.end())
     }
 
-    pub(super) fn may_have_only_required_log(&self) -> bool {
-        let ops = self.log.get_trimmed_op() + 1..=self.log.get_commit();
-        self.may_have_only_copy(&ops, self.log.get_head().op)
+    pub(super) fn has_required_log(&self) -> bool {
+        self.contains_required_op(&self.get_committed_ops())
     }
 
-    /// Returns whether `ops` include required ones that no linked peer with a checkpoint after `head_op` retains.
-    fn may_have_only_copy(&self, ops: &RangeInclusive<OpNumber>, head_op: OpNumber) -> bool {
-        let iter_heartbeats = || self.peers.iter_linked().map(|(_, heartbeat)| heartbeat);
+    fn contains_required_op(&self, ops: &RangeInclusive<OpNumber>) -> bool {
+        let heartbeats = self.peers.iter_linked().map(|(_, heartbeat)| heartbeat);
         // A later checkpoint never requires more ops than an earlier one.
-        let last_op = (iter_heartbeats().filter(|it| it.checkpoint.head.op > *ops.end()))
+        let last_op = (heartbeats.filter(|it| it.checkpoint.head.op > *ops.end()))
             .map(|it| it.last_required_op)
             .fold(self.disk_space.last_required_op.min(*ops.end()), OpNumber::min);
         *ops.start() <= last_op
-            && !iter_heartbeats()
-                .any(|it| it.trimmed_op < *ops.start() && it.checkpoint.head.op > head_op)
     }
 
     /// Returns the op before the first one that a subscriber can read here.

@@ -243,6 +243,7 @@ impl Replica {
             self.log.advance_commit(op);
         } else if self.phase.find_target().is_some() {
             self.trace_event(TraceEvent::ResetLog);
+            self.expect_preserved_log();
             self.log.reset_to(checkpoint, &mut self.actions);
             self.checkpoints.await_transfer();
             self.reject_reads();

@@ -300,3 +300,25 @@ fn member_is_not_removed_with_the_last_log_that_has_required_ops() {
         assert_eq!(try_change(&mut cluster, removal), last_required_op == 1);
     }
 }
+
+#[test]
+fn replica_reports_its_required_log_until_storage_has_reset_it() {
+    let mut options = ClusterOptions { zones: vec![0, 1, 2], ..create_options(false) };
+    options.storage.log_retention = 0;
+    options.history.as_mut().unwrap().last_required_op = u64::MAX;
+    let (mut cluster, client) = start_with_options(options);
+    cluster.commit_requests(client, 3);
+    cluster.wait_for_convergence();
+    let (trimmed_op, head_op) = (cluster.get_status(C).trimmed_op, cluster.get_status(C).head.op);
+    assert!(trimmed_op < head_op);
+    cluster.crash_replica(C);
+    commit_checkpoints(&mut cluster, client, &[A, B], 30);
+    cluster.restart_replica(C);
+
+    cluster.wait_until(|it| it.find_status(C).is_some_and(|status| status.commit > head_op + 10));
+    assert_eq!(cluster.get_status(C).trimmed_op, trimmed_op);
+
+    // The simulated storage preserves no log.
+    cluster.wait_for_convergence();
+    assert!(cluster.get_status(C).trimmed_op > head_op);
+}

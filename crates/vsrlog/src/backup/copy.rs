@@ -47,7 +47,8 @@ pub struct BackupOptions {
     /// then fails if any damage remains. Otherwise the cost follows only what is new.
     pub repairs: bool,
     /// The `trimmed_op` of each member's status, or `None` if it did not answer. The call fails with
-    /// [`BackupError::RequiredLogMissing`] if a member may have required ops that the backup lacks.
+    /// [`BackupError::RequiredLogMissing`] if a member may have required ops that the backup lacks. If this is
+    /// empty and the state machine is named, the call reads the members' data directories that are on this machine.
     pub trimmed_ops: Vec<(ReplicaId, Option<OpNumber>)>,
     pub(super) required_op_reader: Option<RequiredOpReader>,
 }
@@ -137,6 +138,26 @@ impl Source<'_> {
             metadata.identity.as_ref().ok_or_else(|| to_error(StorageError::NotFormatted))?;
         check_cluster(self.data_directory, identity.cluster, self.config.cluster_id)?;
         Ok(metadata)
+    }
+
+    /// Returns [`BackupOptions::trimmed_ops`], or what the data directories of the other members show.
+    fn list_trimmed_ops(&self) -> Result<Vec<(ReplicaId, Option<OpNumber>)>, BackupError> {
+        if !self.options.trimmed_ops.is_empty() || self.options.required_op_reader.is_none() {
+            return Ok(self.options.trimmed_ops.clone());
+        }
+        let identity = self.read_metadata()?.identity.expect("read_metadata requires it");
+        let peers = identity.membership.iter_replicas().filter(|&id| id != identity.replica);
+        Ok(peers.map(|id| (id, self.read_lowest_trimmed_op(id))).collect())
+    }
+
+    /// Returns the op before the first one that `replica` retains or preserves, if its directory is readable here.
+    fn read_lowest_trimmed_op(&self, replica: ReplicaId) -> Option<OpNumber> {
+        let data_directory = &self.config.replicas.get(replica.to_index())?.data_directory;
+        let peer = Source { data_directory, archive: None, ..*self };
+        peer.read_metadata().ok()?.identity.filter(|it| it.replica == replica)?;
+        let log = LogIterator::open_live(peer.open_disk().ok()?).ok()?;
+        let preserved_ops = log.read_preserved_ops().ok()?;
+        Some(preserved_ops.map_or(log.get_stored_state().trimmed_op, |ops| *ops.start() - 1))
     }
 
     pub(super) fn open_chunks(
@@ -233,11 +254,12 @@ impl Backup<'_> {
         if self.source.options.repairs {
             self.repair_contents()?;
         }
-        self.repository.check_member_logs(&self.source.options.trimmed_ops)?;
+        self.repository.check_member_logs(|| self.source.list_trimmed_ops())?;
         if let Some(ops) = log.read_preserved_ops().map_err(|e| self.source.convert_error(e))?
             && let Some(identity) = self.source.read_metadata()?.identity
         {
-            self.repository.check_member_logs(&[(identity.replica, Some(*ops.start() - 1))])?;
+            self.repository
+                .check_member_logs(|| Ok(vec![(identity.replica, Some(*ops.start() - 1))]))?;
         }
         self.summary.head = self.repository.catalog.find_head().unwrap_or_default();
         self.summary.copied_bytes = self.progress.get_copied_bytes();

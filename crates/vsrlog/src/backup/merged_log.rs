@@ -13,7 +13,7 @@ use vsrlog_storage::{LogIterator, StorageError};
 
 use super::{BackupError, create_storage_error};
 
-const APPEND_BYTES: usize = 4 << 20;
+pub(super) const APPEND_BYTES: usize = 4 << 20;
 
 /// The log of one data directory.
 pub(super) struct SourceLog<'a> {
@@ -112,24 +112,6 @@ impl MergedLog {
     /// Returns the op before the first entry.
     pub(super) fn get_trimmed_op(&self) -> OpNumber {
         self.extents.first().map_or(self.head.op, |(ops, _)| *ops.start() - 1)
-    }
-
-    /// Returns the first op before this chain that a source retains or preserves, intact or not, and that source's path.
-    pub(super) fn find_first_omitted_op<'a>(
-        &self,
-        sources: &[SourceLog<'a>],
-    ) -> Result<Option<(OpNumber, &'a Path)>, BackupError> {
-        let mut first_ops = Vec::new();
-        for source in sources {
-            let state = source.entries.get_stored_state();
-            let preserved_ops =
-                source.entries.read_preserved_ops().map_err(create_storage_error(source.path))?;
-            let ranges = preserved_ops.into_iter().chain([state.trimmed_op + 1..=state.head.op]);
-            first_ops.extend(
-                ranges.filter(|ops| !ops.is_empty()).map(|ops| (*ops.start(), source.path)),
-            );
-        }
-        Ok(first_ops.into_iter().min().filter(|&(op, _)| op <= self.get_trimmed_op()))
     }
 
     /// Reads the chain after `trimmed_op` from the `sources` in which it was found.

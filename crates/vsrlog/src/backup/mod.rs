@@ -12,6 +12,7 @@ mod catalog;
 mod catalog_copies;
 mod contents;
 mod copy;
+mod earlier_log;
 mod layout;
 mod merged_log;
 mod parallel;
@@ -106,6 +107,11 @@ pub enum BackupError {
         data_directory.display()
     )]
     RequiredOpOmitted { data_directory: PathBuf, op: OpNumber },
+    #[error(
+        "the new cluster would lack the log up to op {last_op}, which awaits an import and which replica {replica} \
+         may have; add its data directory, or pass --allow-history-loss"
+    )]
+    RequiredLogUnknown { replica: ReplicaId, last_op: OpNumber },
     #[error("op {0} does not continue the log before it")]
     BrokenChain(OpNumber),
     #[error(

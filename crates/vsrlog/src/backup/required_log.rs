@@ -56,11 +56,15 @@ impl Repository {
     /// Fails if a member may have required ops that the last backup lacks.
     pub(super) fn check_member_logs(
         &self,
-        trimmed_ops: &[(ReplicaId, Option<OpNumber>)],
+        list_trimmed_ops: impl FnOnce() -> Result<Vec<(ReplicaId, Option<OpNumber>)>, BackupError>,
     ) -> Result<(), BackupError> {
         let checkpoint = self.catalog.checkpoints.last().copied().unwrap_or_default();
         let start_op = self.catalog.find_log_start(checkpoint.head.op);
-        let logs = trimmed_ops.iter().map(|&(replica, op)| (op.unwrap_or_default(), replica));
+        if start_op == OpNumber(0) || !self.requires_log(&checkpoint, OpNumber(0))? {
+            return Ok(());
+        }
+        let lowest_op = self.load_op_gaps()?.to_stored_op(OpNumber(1)) - 1;
+        let logs = list_trimmed_ops()?.into_iter().map(|(id, op)| (op.unwrap_or(lowest_op), id));
         match logs.min() {
             Some((op, replica)) if op < start_op && op < self.read_required_op(&checkpoint)? => {
                 Err(BackupError::RequiredLogMissing { replica, last_op: start_op })

@@ -17,6 +17,7 @@ use vsrlog_core::storage::{DurableState, WriteCommand, WriteOperation};
 use vsrlog_core::types::{Epoch, OpNumber, StateMachineName};
 use vsrlog_storage::{FileDisk, ReplicaIdentity, Storage, StorageError};
 
+use super::earlier_log::EarlierLog;
 use super::parallel::run_in_parallel;
 use super::sources::{find_segment_numbers, iter_segments_after, open_checkpoint};
 use super::{BackupError, Progress, Repository, RestoreRange, create_storage_error};
@@ -73,6 +74,7 @@ pub fn restore_backup_with_archive(
             state_machine,
             checkpoint,
             chunks: chunks.clone(),
+            earlier_log: None,
             log,
             common_op,
             inherits_archive,
@@ -188,6 +190,8 @@ pub(super) struct State<Log> {
     pub(super) state_machine: StateMachineName,
     pub(super) checkpoint: CheckpointDescriptor,
     pub(super) chunks: Arc<dyn ChunkStore>,
+    /// Required entries before `log`, which it need not continue.
+    pub(super) earlier_log: Option<EarlierLog>,
     /// The retained entries up to the checkpoint, and all entries after it.
     pub(super) log: Log,
     /// The last op that is certain to be in the previous cluster's history. Later entries get new ops.
@@ -237,27 +241,14 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<Log> {
         let mut targets = Targets::open(config, state_machine)?;
         let progress = Progress::new();
         targets.copy_checkpoint(&chunks, &checkpoint, archive, allows_history_loss, &progress)?;
-        let mut rebase = Rebase::new(chunks, checkpoint, common_op, rand::random())?;
-        let mut log = log.peekable();
-        let first = log.peek().and_then(|entries| Some(*entries.as_ref().ok()?[0].get_header()));
-        targets.perform_write(&WriteOperation::ResetLog(rebase.start_log(first.as_ref())))?;
-        let mut head = checkpoint.head;
-        if let Some(first) = first.filter(|first| first.op <= head.op) {
-            (head.op, head.checksum) = (first.op - 1, first.parent_checksum);
+        let random = rand::random();
+        if let Some(log) = self.earlier_log {
+            // Storage preserves it at the next reset.
+            let mut rebase = Rebase::new(Arc::clone(&chunks), checkpoint, common_op, random)?;
+            targets.write_log(log, checkpoint.head, &mut rebase, &progress)?;
         }
-        for entries in log {
-            let entries = entries?;
-            if entries.get_first_op() != head.op + 1
-                || entries[0].get_header().parent_checksum != head.checksum
-            {
-                return Err(BackupError::BrokenChain(entries.get_first_op()));
-            }
-            head = entries.get_head();
-            progress.record_bytes(entries.compute_encoded_size() as u64);
-            let entries = rebase.convert_entries(&entries);
-            let commit = entries.get_last_op();
-            targets.perform_write(&WriteOperation::Append { entries, commit })?;
-        }
+        let mut rebase = Rebase::new(chunks, checkpoint, common_op, random)?;
+        let head = targets.write_log(log, checkpoint.head, &mut rebase, &progress)?;
         let mut rebased = CheckpointDescriptor::default();
         for (storage, _) in &targets.0 {
             rebased = rebase.write_checkpoint(storage.chunks.clone())?;
@@ -281,7 +272,7 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<Log> {
 }
 
 /// Gives `config` the archive of `previous`. Returns it, unless it is an inherited directory that may be unmounted.
-/// `config` then names the clusters whose objects the replicas must find there before they use it.
+/// `config` then names the clusters whose marker the replicas must find there before they use it.
 fn configure_archive(
     config: &mut Config,
     previous: &Config,
@@ -298,8 +289,8 @@ fn configure_archive(
     archive.storage.create_directory()?;
     if archive.may_be_unmounted()? {
         tracing::warn!(
-            "the archive {} has no object of the old cluster, so it counts as down; mount it, or create the \
-             empty file {} in it if the archive is lost",
+            "the archive {} has no marker of the old cluster, so it counts as down; mount it, or create the \
+             empty file {} in it if the archive is lost or older than markers",
             settings.url,
             archive.get_marker_name()
         );
@@ -379,6 +370,37 @@ impl<'a> Targets<'a> {
         Ok(stores
             .iter()
             .try_for_each(|store| store.record_restore(&history, first_local_number))?)
+    }
+
+    /// Resets the logs, and writes `log`, which starts at most one op after `checkpoint_head`. Returns its head.
+    fn write_log(
+        &mut self,
+        log: impl Iterator<Item = Result<EntryRange, BackupError>>,
+        checkpoint_head: LogHead,
+        rebase: &mut Rebase,
+        progress: &Progress,
+    ) -> Result<LogHead, BackupError> {
+        let mut log = log.peekable();
+        let first = log.peek().and_then(|entries| Some(*entries.as_ref().ok()?[0].get_header()));
+        self.perform_write(&WriteOperation::ResetLog(rebase.start_log(first.as_ref())))?;
+        let mut head = checkpoint_head;
+        if let Some(first) = first.filter(|first| first.op <= head.op) {
+            (head.op, head.checksum) = (first.op - 1, first.parent_checksum);
+        }
+        for entries in log {
+            let entries = entries?;
+            if entries.get_first_op() != head.op + 1
+                || entries[0].get_header().parent_checksum != head.checksum
+            {
+                return Err(BackupError::BrokenChain(entries.get_first_op()));
+            }
+            head = entries.get_head();
+            progress.record_bytes(entries.compute_encoded_size() as u64);
+            let entries = rebase.convert_entries(&entries);
+            let commit = entries.get_last_op();
+            self.perform_write(&WriteOperation::Append { entries, commit })?;
+        }
+        Ok(head)
     }
 
     fn run_on_each(

@@ -14,9 +14,10 @@ use vsrlog_core::entry::LogHead;
 use vsrlog_core::op_gaps::OpGaps;
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::state_machine::StateMachine;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_core::types::{OpNumber, ReplicaId};
 use vsrlog_storage::StorageError;
 
+use super::earlier_log::{EarlierLog, find_first_omitted_op};
 use super::layout::{Layout, find_location};
 use super::merged_log::{MergedLog, SourceLog};
 use super::required_log::{RequiredOpReader, assume_required_op, is_log_required};
@@ -189,23 +190,46 @@ impl Survivors {
         let chunks = read_directories(directories, SegmentObjects::open_archive(&self.config)?)?;
         let mut sources = list_sources(&self.survivors, &mut self.readers);
         let roles = Layout::new(&self.config, Some(&self.membership)).select_roles(locations);
+        let absent_member = (self.membership.iter_replicas())
+            .find(|&id| self.survivors.iter().all(|it| it.replica != id));
         let mut result = Err(BackupError::NoUsableSurvivor);
         // An earlier checkpoint may name deleted segments, but does not need the latest ones.
         for &checkpoint in self.log.checkpoints.iter().rev() {
             let reader = self.required_op_reader.unwrap_or(assume_required_op);
-            if let Some((op, path)) = self.log.find_first_omitted_op(&sources)?
+            let trimmed_op = self.log.get_trimmed_op();
+            let earlier_log = match find_first_omitted_op(&sources, trimmed_op, None)? {
+                Some((op, _)) if is_log_required(reader, chunks.clone(), &checkpoint, op - 1)? => {
+                    EarlierLog::find_longest(&sources, trimmed_op)?
+                }
+                _ => None,
+            };
+            if let Some((op, path)) =
+                find_first_omitted_op(&sources, trimmed_op, earlier_log.as_ref())?
                 && !self.allows_history_loss
                 && is_log_required(reader, chunks.clone(), &checkpoint, op - 1)?
             {
                 let op = OpGaps::load_from(chunks, &checkpoint)?.to_original_op(op);
                 return Err(BackupError::RequiredOpOmitted { data_directory: path.to_owned(), op });
             }
-            let mut create_cluster = |trimmed_op| {
+            if let (Some(replica), Some(reader)) = (absent_member, self.required_op_reader)
+                && !self.allows_history_loss
+                && trimmed_op > OpNumber(0)
+                && is_log_required(reader, chunks.clone(), &checkpoint, OpNumber(0))?
+            {
+                let gaps = OpGaps::load_from(chunks.clone(), &checkpoint)?;
+                // The log of a restored cluster starts at the stored op of its original op 1.
+                if trimmed_op > gaps.to_stored_op(OpNumber(1)) - 1 {
+                    let last_op = gaps.to_original_op(trimmed_op);
+                    return Err(BackupError::RequiredLogUnknown { replica, last_op });
+                }
+            }
+            let mut create_cluster = |earlier_log, trimmed_op| {
                 let log = self.log.read_entries(&mut sources, trimmed_op);
                 let state = State {
                     state_machine,
                     checkpoint,
                     chunks: chunks.clone(),
+                    earlier_log,
                     log,
                     common_op,
                     inherits_archive: true,
@@ -213,18 +237,26 @@ impl Survivors {
                 };
                 state.create_cluster(&self.config, directory.as_ref(), locations, &roles)
             };
-            let trimmed_op = self.log.get_trimmed_op();
-            result = create_cluster(trimmed_op);
+            let has_earlier_log = earlier_log.is_some();
+            result = create_cluster(earlier_log, trimmed_op);
+            if let Err(BackupError::Storage { cause: StorageError::NoSpace { .. }, .. }) = result
+                && self.allows_history_loss
+                && has_earlier_log
+            {
+                tracing::warn!("the disk is full, so the new log starts after op {trimmed_op}");
+                result = create_cluster(None, trimmed_op);
+            }
             if let Err(BackupError::Storage { cause: StorageError::NoSpace { .. }, .. }) = result
                 && let Some(reader) = self.required_op_reader
                 && trimmed_op < checkpoint.head.op
+                && (self.allows_history_loss || !has_earlier_log)
                 && !is_log_required(reader, chunks.clone(), &checkpoint, trimmed_op)?
             {
                 tracing::warn!(
                     "the disk is full, so the new log starts after op {}",
                     checkpoint.head.op
                 );
-                result = create_cluster(checkpoint.head.op);
+                result = create_cluster(None, checkpoint.head.op);
             }
             if !matches!(result, Err(BackupError::DamagedSegment { .. })) {
                 break;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use vsrlog_core::checkpoint::{CheckpointerEvent, ChunkCommand, ChunkEvent};
 use vsrlog_core::history_store::{HistoryCommand, HistoryEvent};
 use vsrlog_core::message::{Message, Payload};
-use vsrlog_core::storage::{ReadCommand, ReadOutcome, WriteCommand};
+use vsrlog_core::storage::{ReadCommand, ReadOutcome, WriteCommand, WriteOperation};
 use vsrlog_core::types::{ClientAddress, ConnectionId, Instant, OpNumber};
 use vsrlog_core::{
     Action, ExecutorCommand, ExecutorEvent, FatalError, ReplicaStatus, TraceEvent, ViewChangeReport,
@@ -199,7 +199,13 @@ impl ProtocolHost {
                 }
                 Action::Trace(event) => drop(self.trace_events.try_send(event)),
                 Action::ReportViewChange(report) => drop(self.view_changes.try_send(report)),
-                Action::Write(command) => drop(self.writes.send(command)),
+                Action::Write(command) => {
+                    if matches!(command.operation, WriteOperation::ResetLog(_)) {
+                        // The writer needs the last commit number of the log that it may preserve.
+                        self.disk_load.record_status(&self.replica.get_status());
+                    }
+                    drop(self.writes.send(command));
+                }
                 Action::SaveRestartRecord => {
                     if let Some(file) = &mut self.record_file {
                         file.save_record(self.replica.get_restart_record());

@@ -52,10 +52,6 @@ pub(super) fn run_writer(
                 _ => {}
             }
         }
-        if preserved_ops != writer.find_preserved_ops() {
-            preserved_ops = writer.find_preserved_ops();
-            protocol.send_event(Event::LogPreserved(preserved_ops.clone()));
-        }
         if trimmed_op != writer.get_trimmed_op() {
             trimmed_op = writer.get_trimmed_op();
             protocol.send_event(Event::LogTrimmed(trimmed_op));
@@ -92,8 +88,16 @@ pub(super) fn run_writer(
             writer.record_commit(disk_load.get_synced_commit());
             writer.run_idle_step().inspect(|has_written| is_sealed = !has_written).map(|_| None)
         } else {
+            // A reset preserves only the entries that are recorded as committed.
+            if matches!(queue[0].operation, WriteOperation::ResetLog(_)) {
+                writer.record_commit(disk_load.get_synced_commit());
+            }
             writer.write_batch(&mut queue)
         };
+        if preserved_ops != writer.find_preserved_ops() {
+            preserved_ops = writer.find_preserved_ops();
+            protocol.send_event(Event::LogPreserved(preserved_ops.clone()));
+        }
         match result {
             Ok(Some(id)) => protocol.send_event(Event::WriteCompleted(id)),
             Ok(None) => {}

@@ -6,9 +6,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use vsrlog::backup::{BackupError, BackupOptions, Survivors, create_backup};
 use vsrlog::testing::TestCluster;
 use vsrlog::{
-    ApplyContext, CallError, Checkpoint, CheckpointError, ClientError, OpNumber, ReplicaId,
-    Snapshot, StateMachine,
+    ApplyContext, CallError, Checkpoint, CheckpointError, Client, ClientError, Config, OpNumber,
+    Replica, ReplicaId, Snapshot, StateMachine,
 };
+use vsrlog_core::entry::{Entry, EntryRange};
+use vsrlog_core::storage::{WriteCommand, WriteOperation};
+use vsrlog_storage::{DirectoryMetadata, FileDisk, LogIterator, Storage};
 
 use crate::fixture::{RequestCounter, wait_until};
 use crate::survivors::{submit_requests, take_checkpoint};
@@ -48,29 +51,252 @@ impl StateMachine for LogImporter {
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn lagging_replica_commits_and_serves_the_only_required_log_after_its_state_transfer() {
-    let (mut cluster, lagging) =
-        (TestCluster::create(3, RequestCounter::default).unwrap(), ReplicaId(2));
+const LAGGING: ReplicaId = ReplicaId(2);
+
+/// Returns a stopped cluster in which only `LAGGING` and `retaining` have the first op, that op, and an op that
+/// `LAGGING` has missed.
+async fn create_lagging_cluster(
+    retaining: Option<ReplicaId>,
+) -> (TestCluster<RequestCounter>, OpNumber, OpNumber) {
+    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    if let Some(id) = retaining {
+        // The other two replicas must restart without it.
+        cluster.get_config_mut().protocol.rollback_tolerance = 0;
+        cluster.start_replica(id).unwrap();
+    }
     cluster.get_config_mut().storage.log_retention_mib = 0;
     cluster.start_stopped_replicas().unwrap();
     let client = cluster.connect_client().await.unwrap();
     let first_op = submit_requests(&cluster, &client).await[0].0;
-    cluster.stop_replica(lagging).unwrap();
+    cluster.stop_replica(LAGGING).unwrap();
     let missed_op = submit_requests(&cluster, &client).await[2].0;
+    while (cluster.iter_replicas())
+        .any(|(id, it)| Some(id) != retaining && it.get_status().trimmed_op < missed_op)
+    {
+        take_checkpoint(&cluster, client.submit(vec![0; 256 << 10]).await.unwrap().op).await;
+    }
+    cluster.stop_all_replicas().unwrap();
+    (cluster, first_op, missed_op)
+}
+
+fn start_importer(config: &Config, id: ReplicaId, last_required_op: &Arc<AtomicU64>) -> Replica {
+    let importer = LogImporter {
+        counter: RequestCounter::default(),
+        last_required_op: Arc::clone(last_required_op),
+    };
+    Replica::start(config, id, Default::default(), importer).unwrap()
+}
+
+/// Commits a request, and waits until each of `replicas` is verified and has a checkpoint with it.
+async fn commit_checkpoint(client: &Client, replicas: &[Replica]) {
+    let op = client.submit(vec![0; 256 << 10]).await.unwrap().op;
+    client.request_checkpoint().await.unwrap();
+    wait_until("all replicas have the checkpoint", || {
+        replicas.iter().map(|it| it.get_status()).all(|it| {
+            it.applied_op.min(it.checkpoint.head.op) >= op
+                && it.standing == vsrlog::Standing::Verified
+        })
+    })
+    .await;
+}
+
+async fn check_first_record(client: &Client, replica: ReplicaId, first_op: OpNumber) {
+    let record = client.subscribe(first_op).with_replica(replica).next_record().await.unwrap();
+    assert_eq!((record.position.op, &record.body[..]), (first_op, &b"a"[..]));
+}
+
+/// Returns a stopped cluster whose first op is only in the preserved log of `LAGGING`, and that op.
+async fn create_preserved_log() -> (TestCluster<RequestCounter>, OpNumber, Arc<AtomicU64>) {
+    let (cluster, first_op, missed_op) = create_lagging_cluster(None).await;
+    let last_required_op = Arc::new(AtomicU64::new(missed_op.0));
+    let replicas =
+        [0, 1, 2].map(|id| start_importer(cluster.get_config(), ReplicaId(id), &last_required_op));
+    commit_checkpoint(&cluster.connect_operator().await.unwrap(), &replicas).await;
+    (cluster, first_op, last_required_op)
+}
+
+fn force_new_cluster(
+    cluster: &TestCluster<RequestCounter>,
+    ids: &[u8],
+    allows_history_loss: bool,
+) -> Result<Config, BackupError> {
+    let paths =
+        Vec::from_iter(ids.iter().map(|&id| cluster.get_data_directory(ReplicaId(id)).into()));
+    let mut survivors = Survivors::read_directories(cluster.get_config(), &paths)?
+        .with_state_machine::<LogImporter>();
+    if allows_history_loss {
+        survivors = survivors.with_history_loss_allowed();
+    }
+    let locations = survivors.list_locations();
+    survivors.create_cluster(cluster.get_directory().join(format!("forced-{ids:?}")), &locations)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn preserved_log_is_kept_although_a_peer_reports_the_same_ops() {
+    let (cluster, first_op, missed_op) = create_lagging_cluster(Some(ReplicaId(1))).await;
+    let last_required_op = Arc::new(AtomicU64::new(missed_op.0));
+    let start_replica = |id| start_importer(cluster.get_config(), ReplicaId(id), &last_required_op);
+    let mut replicas = Vec::from([0, 2].map(start_replica));
+    let client = cluster.connect_operator().await.unwrap();
+    commit_checkpoint(&client, &replicas).await;
+    check_first_record(&client, LAGGING, first_op).await;
+
+    replicas.push(start_replica(1));
+    for _ in 0..3 {
+        commit_checkpoint(&client, &replicas).await;
+        check_first_record(&client, LAGGING, first_op).await;
+    }
+}
+
+/// Appends `entries` to the log of the stopped replica `LAGGING`, without recording them as committed.
+fn append_uncommitted_entries(config: &Config, entries: Vec<Entry>) {
+    let disk = FileDisk::open(&config.replicas[LAGGING.to_index()].data_directory).unwrap();
+    let disk = Arc::new(disk);
+    let identity = DirectoryMetadata::read_from(disk.clone()).unwrap().identity.unwrap();
+    let mut storage = Storage::open(disk, &identity, &Default::default()).unwrap();
+    let (entries, commit) = (EntryRange::new(entries).unwrap(), OpNumber(0));
+    let operation = WriteOperation::Append { entries, commit };
+    storage.writer.write_batch(&mut [WriteCommand { id: 1, operation }].into()).unwrap();
+    while storage.writer.run_idle_step().unwrap() {}
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn preserved_log_has_the_entries_that_were_not_recorded_as_committed() {
+    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    cluster.get_config_mut().protocol.rollback_tolerance = 0;
+    cluster.get_config_mut().storage.log_retention_mib = 0;
+    cluster.start_stopped_replicas().unwrap();
+    submit_requests(&cluster, &cluster.connect_client().await.unwrap()).await;
+    cluster.stop_replica(LAGGING).unwrap();
+    let last_op = submit_requests(&cluster, &cluster.connect_client().await.unwrap()).await[2].0;
+    cluster.stop_all_replicas().unwrap();
+    let read_log = |id| vsrlog::read_log(cluster.get_data_directory(id)).unwrap();
+    let ops = read_log(LAGGING).get_head().op + 1..=last_op;
+    let log = LogIterator::open(Arc::new(
+        FileDisk::open(cluster.get_data_directory(ReplicaId(0))).unwrap(),
+    ));
+    let entries = log.unwrap().map(Result::unwrap).filter(|it| ops.contains(&it.get_header().op));
+    append_uncommitted_entries(cluster.get_config(), entries.collect());
+    cluster.start_replica(ReplicaId(0)).unwrap();
+    cluster.start_replica(ReplicaId(1)).unwrap();
+    let client = cluster.connect_client().await.unwrap();
+    let missed_op = client.submit("missed").await.unwrap().op;
     while cluster.iter_replicas().any(|(_, it)| it.get_status().trimmed_op < missed_op) {
         take_checkpoint(&cluster, client.submit(vec![0; 256 << 10]).await.unwrap().op).await;
     }
     cluster.stop_all_replicas().unwrap();
 
     let last_required_op = Arc::new(AtomicU64::new(missed_op.0));
-    let create_importer = |_| LogImporter {
-        counter: RequestCounter::default(),
-        last_required_op: Arc::clone(&last_required_op),
+    let replicas =
+        [0, 1, 2].map(|id| start_importer(cluster.get_config(), ReplicaId(id), &last_required_op));
+    let client = cluster.connect_operator().await.unwrap();
+    commit_checkpoint(&client, &replicas).await;
+    let record = client.subscribe(last_op).with_replica(LAGGING).next_record().await.unwrap();
+    assert_eq!((record.position.op, &record.body[..]), (last_op, &b"c"[..]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replica_with_a_damaged_preserved_log_file_starts_and_keeps_that_log() {
+    let (cluster, first_op, last_required_op) = create_preserved_log().await;
+    let path = cluster.get_data_directory(LAGGING).join("preserved-log");
+    let content = std::fs::read(&path).unwrap();
+    let start_replicas = || {
+        [0, 1, 2].map(|id| start_importer(cluster.get_config(), ReplicaId(id), &last_required_op))
     };
+    for size in [content.len(), 0] {
+        std::fs::write(&path, vec![1; size]).unwrap();
+        let replicas = start_replicas();
+        let client = cluster.connect_operator().await.unwrap();
+        for _ in 0..8 {
+            commit_checkpoint(&client, &replicas).await;
+        }
+        assert!(replicas[2].get_status().trimmed_op < first_op);
+        let mut subscription = client.subscribe(first_op).with_replica(LAGGING);
+        let timeout = std::time::Duration::from_millis(300);
+        let result = tokio::time::timeout(timeout, subscription.next_record()).await;
+        assert!(!matches!(result, Ok(Err(ClientError::Call(CallError::Trimmed { .. })))));
+        std::fs::write(&path, &content).unwrap();
+        check_first_record(&client, LAGGING, first_op).await;
+    }
+
+    std::fs::write(&path, vec![1; content.len()]).unwrap();
+    let result = force_new_cluster(&cluster, &[0, 1, 2], false);
+    assert!(matches!(result, Err(BackupError::RequiredOpOmitted { .. })), "{result:?}");
+    force_new_cluster(&cluster, &[0, 1, 2], true).unwrap();
+
+    last_required_op.store(0, Ordering::SeqCst);
+    let replicas = start_replicas();
+    let client = cluster.connect_operator().await.unwrap();
+    wait_until("the preserved log is freed", || !path.exists()).await;
+    for _ in 0..8 {
+        commit_checkpoint(&client, &replicas).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_cluster_is_refused_if_an_absent_member_may_have_required_ops() {
+    let (cluster, ..) = create_lagging_cluster(Some(ReplicaId(1))).await;
+    let error = force_new_cluster(&cluster, &[0], false).unwrap_err().to_string();
+    assert!(error.contains("replica 1 may have"), "{error}");
+    force_new_cluster(&cluster, &[0], true).unwrap();
+    force_new_cluster(&cluster, &[1], false).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_cluster_gets_the_required_log_before_a_gap() {
+    let (preserving_cluster, preserved_op, _) = create_preserved_log().await;
+    let last_required_op = Arc::new(AtomicU64::new(u64::MAX));
+    let (lagging_cluster, lagging_op, _) = create_lagging_cluster(None).await;
+    // The last entries of a lagging replica may not be recorded as committed.
+    for (cluster, first_op, allows_history_loss) in
+        [(preserving_cluster, preserved_op, false), (lagging_cluster, lagging_op, true)]
+    {
+        let config = force_new_cluster(&cluster, &[0, 1, 2], allows_history_loss).unwrap();
+        for _ in 0..2 {
+            let replicas =
+                [0, 1, 2].map(|id| start_importer(&config, ReplicaId(id), &last_required_op));
+            let client = Client::connect(&config.to_operator_config()).await.unwrap();
+            commit_checkpoint(&client, &replicas).await;
+            for id in config.iter_replica_ids() {
+                check_first_record(&client, id, first_op).await;
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn offline_backup_fails_if_a_member_may_have_earlier_required_ops() {
+    for retaining in [None, Some(ReplicaId(1))] {
+        let (mut cluster, ..) = create_lagging_cluster(retaining).await;
+        if retaining.is_none() {
+            // `RequestCounter` requires no op, so the state transfer discards the only longer log.
+            cluster.start_stopped_replicas().unwrap();
+            submit_requests(&cluster, &cluster.connect_client().await.unwrap()).await;
+            cluster.stop_all_replicas().unwrap();
+        }
+        let options = BackupOptions::default().with_state_machine::<LogImporter>();
+        let is_complete = |config: &Config, id, name| {
+            let directory = cluster.get_data_directory(ReplicaId(id));
+            match create_backup(config, directory, cluster.get_directory().join(name), &options) {
+                Err(BackupError::RequiredLogMissing { .. }) => false,
+                result => result.map(|_| true).unwrap(),
+            }
+        };
+        assert_eq!(is_complete(cluster.get_config(), 0, "local"), retaining.is_none());
+
+        let mut config = cluster.get_config().clone();
+        config.replicas.iter_mut().for_each(|it| it.data_directory.push("on-another-machine"));
+        assert!(!is_complete(&config, 0, "remote"));
+        assert_eq!(is_complete(&config, 1, "remote"), retaining.is_some());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lagging_replica_commits_and_serves_the_only_required_log_after_its_state_transfer() {
+    let (cluster, first_op, missed_op) = create_lagging_cluster(None).await;
+    let last_required_op = Arc::new(AtomicU64::new(missed_op.0));
     let config = cluster.get_config();
-    let start_replica =
-        |id| vsrlog::Replica::start(config, id, Default::default(), create_importer(id)).unwrap();
+    let start_replica = |id| start_importer(config, id, &last_required_op);
     let mut replicas = Vec::from([0, 1, 2].map(ReplicaId).map(start_replica));
     let client = cluster.connect_operator().await.unwrap();
     // Each restart needs both other replicas.
@@ -82,31 +308,28 @@ async fn lagging_replica_commits_and_serves_the_only_required_log_after_its_stat
             statuses.all(|it| it.applied_op >= op && it.standing == vsrlog::Standing::Verified)
         })
         .await;
-        let record = client.subscribe(first_op).with_replica(lagging).next_record().await.unwrap();
+        let record = client.subscribe(first_op).with_replica(LAGGING).next_record().await.unwrap();
         assert_eq!(record.body, "a");
-        let result = client.subscribe(missed_op).with_replica(lagging).next_record().await;
+        let result = client.subscribe(missed_op).with_replica(LAGGING).next_record().await;
         assert!(matches!(result, Err(ClientError::Call(CallError::Trimmed { .. }))), "{result:?}");
         drop(replicas.remove(id.to_index()));
         replicas.insert(id.to_index(), start_replica(id));
     }
 
-    let (directory, backup) = (cluster.get_data_directory(lagging), tempfile::tempdir().unwrap());
+    let (directory, backup) = (cluster.get_data_directory(LAGGING), tempfile::tempdir().unwrap());
     let options = BackupOptions::default().with_state_machine::<LogImporter>();
     let result = create_backup(config, directory, backup.path(), &options);
     assert!(matches!(result, Err(BackupError::RequiredLogMissing { .. })), "{result:?}");
 
     replicas.pop();
-    let survivors = Survivors::read_directories(config, &[directory.to_owned()]).unwrap();
-    let locations = survivors.list_locations();
-    let result = survivors
-        .with_state_machine::<LogImporter>()
-        .create_cluster(backup.path().join("forced"), &locations);
-    assert!(matches!(result, Err(BackupError::RequiredOpOmitted { .. })), "{result:?}");
-    replicas.push(start_replica(lagging));
+    let error = force_new_cluster(&cluster, &[2], false).unwrap_err().to_string();
+    assert!(error.contains("awaits an import"), "{error}");
+    replicas.push(start_replica(LAGGING));
 
     last_required_op.store(0, Ordering::SeqCst);
-    client.submit("import").await.unwrap();
+    let op = client.submit("import").await.unwrap().op;
     client.request_checkpoint().await.unwrap();
+    wait_until("the replica has caught up", || replicas[2].get_status().applied_op >= op).await;
     wait_until("the preserved log is freed", || {
         replicas[2].get_status().trimmed_op >= missed_op
             && !directory.join("preserved-log").exists()

@@ -229,10 +229,11 @@ async fn new_cluster_is_refused_if_a_gap_follows_the_required_log_of_a_lagging_r
 
     let result = read_directories().create_cluster(&path, &locations);
 
-    let Err(BackupError::RequiredOpOmitted { data_directory, op }) = result else {
-        panic!("expected RequiredOpOmitted, got {result:?}");
+    let Err(BackupError::RequiredLogUnknown { replica, last_op }) = result else {
+        panic!("expected RequiredLogUnknown, got {result:?}");
     };
-    assert_eq!((&*data_directory, op), (cluster.get_data_directory(ReplicaId(2)), OpNumber(1)));
+    assert_eq!(replica, ReplicaId(1));
+    assert!(last_op >= missed_op);
     read_directories().with_history_loss_allowed().create_cluster(&path, &locations).unwrap();
 }
 

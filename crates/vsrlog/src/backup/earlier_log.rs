@@ -1,0 +1,105 @@
+//! The ops of surviving directories that a gap or damage separates from the selected log. A new cluster can keep one
+//! run of them, as the preserved log of each replica.
+
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+
+use vsrlog_core::entry::EntryRange;
+use vsrlog_core::storage::{ReadCommand, ReadOutcome};
+use vsrlog_core::types::OpNumber;
+use vsrlog_storage::{LogReader, StorageError};
+
+use super::merged_log::{APPEND_BYTES, SourceLog};
+use super::{BackupError, create_storage_error};
+
+/// Consecutive committed entries of one directory.
+#[derive(Clone)]
+pub(super) struct EarlierLog {
+    path: PathBuf,
+    reader: LogReader,
+    pub(super) ops: RangeInclusive<OpNumber>,
+}
+
+impl EarlierLog {
+    /// Returns the longest intact one that ends at or before `last_op`.
+    pub(super) fn find_longest(
+        sources: &[SourceLog],
+        last_op: OpNumber,
+    ) -> Result<Option<Self>, BackupError> {
+        let mut logs = Vec::new();
+        for source in sources {
+            let reader = source.entries.create_reader_with_preserved_log();
+            let reader = reader.map_err(create_storage_error(source.path))?;
+            let commit = source.entries.get_stored_state().commit;
+            for ops in list_retained_ops(source, last_op.min(commit))? {
+                let log = Self { path: source.path.to_owned(), reader: reader.clone(), ops };
+                logs.extend(log.split_at_damage()?);
+            }
+        }
+        Ok(logs.into_iter().max_by_key(|log| log.ops.end().count_since(*log.ops.start())))
+    }
+
+    fn split_at_damage(self) -> Result<Vec<Self>, BackupError> {
+        let (mut logs, mut first_op) = (Vec::new(), *self.ops.start());
+        for result in self.clone() {
+            match result {
+                Err(BackupError::Storage { cause: StorageError::DamagedEntries(ops), .. }) => {
+                    logs.push(Self { ops: first_op..=*ops.start() - 1, ..self.clone() });
+                    first_op = *ops.end() + 1;
+                }
+                result => drop(result?),
+            }
+        }
+        logs.push(Self { ops: first_op..=*self.ops.end(), ..self });
+        logs.retain(|log| !log.ops.is_empty());
+        Ok(logs)
+    }
+}
+
+impl Iterator for EarlierLog {
+    type Item = Result<EntryRange, BackupError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let (first_op, last_op) = Some(self.ops.clone()).filter(|it| !it.is_empty())?.into_inner();
+        let command = ReadCommand { id: 0, first_op, last_op, max_bytes: APPEND_BYTES };
+        let report_damage = |op| (op, Err(StorageError::DamagedEntries(first_op..=op)));
+        let (read_op, result) = match self.reader.read_entries(&command) {
+            Ok(ReadOutcome::Entries(entries)) => (entries.get_last_op(), Ok(entries)),
+            Ok(ReadOutcome::Damaged(ops)) => report_damage(*ops.end()),
+            Ok(ReadOutcome::Truncated) => report_damage(last_op),
+            Err(error) => (last_op, Err(error)),
+        };
+        self.ops = read_op + 1..=last_op;
+        Some(result.map_err(create_storage_error(&self.path)))
+    }
+}
+
+/// Returns the first op up to `last_op` that a source retains or preserves, intact or not, and that `kept_log` lacks,
+/// with that source's path.
+pub(super) fn find_first_omitted_op<'a>(
+    sources: &[SourceLog<'a>],
+    last_op: OpNumber,
+    kept_log: Option<&EarlierLog>,
+) -> Result<Option<(OpNumber, &'a Path)>, BackupError> {
+    let mut first_ops = Vec::new();
+    for source in sources {
+        for ops in list_retained_ops(source, last_op)? {
+            let kept_log = kept_log.filter(|log| log.ops.contains(ops.start()));
+            let op = kept_log.map_or(*ops.start(), |log| *log.ops.end() + 1);
+            first_ops.extend(ops.contains(&op).then_some((op, source.path)));
+        }
+    }
+    Ok(first_ops.into_iter().min())
+}
+
+/// Returns the ops up to `last_op` of the preserved log and of the current one. A range may be empty.
+fn list_retained_ops(
+    source: &SourceLog,
+    last_op: OpNumber,
+) -> Result<Vec<RangeInclusive<OpNumber>>, BackupError> {
+    let state = source.entries.get_stored_state();
+    let preserved_ops =
+        source.entries.read_preserved_ops().map_err(create_storage_error(source.path))?;
+    let ranges = preserved_ops.into_iter().chain([state.trimmed_op + 1..=state.head.op]);
+    Ok(ranges.map(|ops| *ops.start()..=last_op.min(*ops.end())).collect())
+}
