@@ -46,8 +46,10 @@ struct SampledLog {
 impl SampledLog {
     /// Returns at least the lines that were written from `start` to `end`.
     fn read_lines(&self, start: Instant, end: Instant) -> Result<Vec<String>> {
-        let get_size = |time| self.sizes.iter().rfind(|it| it.0 <= time).map_or(0, |it| it.1);
-        let (start_size, end_size) = (get_size(start), get_size(end + TRAIL_TIME));
+        let start_size = self.sizes.iter().rfind(|it| it.0 <= start).map_or(0, |it| it.1);
+        // The sample that first includes a line can be arbitrarily late.
+        let end_sample = self.sizes.iter().find(|it| it.0 >= end).or(self.sizes.last());
+        let end_size = end_sample.map_or(0, |it| it.1);
         let mut bytes = vec![0; (end_size - start_size) as usize];
         if !bytes.is_empty() {
             let result =

@@ -1,7 +1,7 @@
 //! What the recorder and the faults share: the channel to the checker's thread, and the end of a run.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -44,6 +44,8 @@ pub(crate) struct Run {
     pub(crate) max_id_delay_ms: AtomicU64,
     /// No write starts while this is locked for writing.
     pub(crate) writer_gate: RwLock<()>,
+    /// The longest gap despite a quorum that the checker has seen since this was reset.
+    pub(crate) longest_gap_ms: Arc<AtomicU64>,
 }
 
 impl Run {
@@ -58,7 +60,10 @@ impl Run {
         let is_aborted = watch::Sender::new(false);
         let checker = Checker::new(account_count, id_budget, options.limits);
         let abort_sender = is_aborted.clone();
-        let thread = std::thread::spawn(move || check_events(checker, receiver, &abort_sender));
+        let longest_gap_ms = Arc::new(AtomicU64::new(0));
+        let gap_ms = Arc::clone(&longest_gap_ms);
+        let thread =
+            std::thread::spawn(move || check_events(checker, receiver, &abort_sender, &gap_ms));
         Arc::new(Self {
             seed,
             recovery_timeout: Duration::from_secs(options.recovery_timeout_s),
@@ -69,6 +74,7 @@ impl Run {
             evidence: Evidence::default(),
             max_id_delay_ms: AtomicU64::new(0),
             writer_gate: RwLock::new(()),
+            longest_gap_ms,
         })
     }
 
@@ -149,11 +155,13 @@ fn check_events(
     mut checker: Checker,
     mut events: mpsc::Receiver<Option<Event>>,
     is_aborted: &watch::Sender<bool>,
+    longest_gap_ms: &AtomicU64,
 ) -> Report {
     let mut progress_time = Instant::now();
     while let Some(Some(event)) = events.blocking_recv() {
         let is_barrier = matches!(event, Event::Barrier { .. });
         checker.handle_event(event);
+        longest_gap_ms.fetch_max(checker.get_current_gap().as_millis() as u64, Ordering::Relaxed);
         if checker.get_report().has_fatal_violation() {
             is_aborted.send_replace(true);
         }

@@ -38,7 +38,7 @@ fn planted_gap_is_found_and_its_logs_outlive_a_run_that_passes() {
     let output = run_audit_in(
         &directory,
         "--seed 1 --duration-s 1 --transfers-per-s 5000 --accounts 5000 --faults planted-gap \
-         --checkpoint-interval-mib 1 --heartbeat-scale 5 --max-gap-ms 120000",
+         --checkpoint-interval-mib 1 --heartbeat-scale 5 --max-gap-ms 120000 --recovery-timeout-s 600",
     );
     let report = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success(), "{}\n{report}", String::from_utf8_lossy(&output.stderr));

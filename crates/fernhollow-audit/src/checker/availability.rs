@@ -43,6 +43,11 @@ impl Availability {
         self.gap_start = self.gap_start.max(time);
     }
 
+    /// Returns the time from the start of the current gap to its last sample.
+    pub(super) fn get_current_gap(&self) -> Duration {
+        self.quorum_time.saturating_sub(self.gap_start)
+    }
+
     pub(super) fn record_end(&mut self, report: &mut Report) {
         self.end_gap(self.quorum_time, report);
     }

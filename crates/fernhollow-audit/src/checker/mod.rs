@@ -71,6 +71,10 @@ impl Checker {
         &self.report
     }
 
+    pub(crate) fn get_current_gap(&self) -> Duration {
+        self.availability.get_current_gap()
+    }
+
     pub(crate) fn into_report(mut self) -> Report {
         self.availability.record_end(&mut self.report);
         self.report
