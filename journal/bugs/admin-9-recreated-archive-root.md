@@ -10,4 +10,5 @@ new, empty one.
 **Fix.** The marker of backup-1 is also checked after an object has been read back. Backups record that they have seen
 it, so a later primary does not adopt the stray object.
 
-**Test.** `empty_mount_point_is_an_outage_also_after_a_restart` covers the marker. No test forces the race itself.
+**Test.** `empty_mount_point_is_an_outage_also_after_a_restart` covers the marker.
+`object_that_is_read_back_from_a_store_without_the_marker_frees_no_segment` covers the state after the race, in the simulator. It fails without the second check.

@@ -14,7 +14,7 @@ A complete checkpoint from the live state was rejected. It needs a new method in
 that is blocked on a merge of the damaged chunk, because all replicas must write the same bytes.
 
 **Tests.** `chunk_that_is_damaged_on_every_replica_is_rewritten_from_memory`, in the simulator and on real replicas, and
-`snapshot_and_restore_pin_every_chunk_except_the_id_index`.
+`snapshot_and_restore_pin_every_chunk_except_the_id_index`. For limits-7b, `transfer_gets_a_chunk_that_is_damaged_on_the_disks_of_both_sources`.
 
 **Cost.** Memory: the encoded value, the ledger's packed totals, and up to 128 MiB. Full chunks of fields share the ledger's memory. No format changes.
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use vsrlog_core::TraceEvent;
 use vsrlog_core::history_store::{HistoryStatus, SegmentId};
 use vsrlog_core::message::Payload;
 use vsrlog_core::types::ReplicaId;
@@ -242,6 +243,23 @@ fn transfer_waits_for_the_unreachable_last_holders_of_a_segment() {
     cluster.remove_rule(rule);
     cluster.wait_for_convergence();
     assert_eq!(count_stored_segments(&cluster, C), cluster.list_segments(A).len());
+}
+
+#[test]
+fn segment_that_two_holders_lack_is_not_lost_while_the_others_do_not_answer() {
+    let (mut cluster, _) = start_with_history(create_options(false));
+    lose_block(&mut cluster, &[A, B]);
+    let rule = cluster.drop_packets(match_packets!(Payload::Chunk(..), |it| {
+        it.source != A && it.source != B
+    }));
+    assert!(!cluster.read_whole_history(A));
+
+    let has_loss = |cluster: &Cluster| get_history(cluster, A).lost_segment_count > 0;
+    assert!(!cluster.run_until(Duration::from_secs(20), has_loss));
+
+    assert!(cluster.count_event(TraceEvent::AbandonedHistoryFetch) > 0);
+    cluster.remove_rule(rule);
+    assert_history_is_readable(&mut cluster, A);
 }
 
 #[test]
