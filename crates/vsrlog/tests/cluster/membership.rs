@@ -13,6 +13,7 @@ use vsrlog::{
 use vsrlog_core::quorum::{MemberRole, MembershipRecord};
 use vsrlog_storage::{FileDisk, format_directory};
 
+use crate::fatal_errors::{Fault, FaultSwitch, create_faulty_options};
 use crate::fixture::*;
 
 /// One client that submits batches of requests, and checks that each executes once and in order.
@@ -327,6 +328,35 @@ async fn assert_heads_in_epoch(
     for (id, _) in cluster.iter_replicas() {
         assert!(client.get_status(id).await.unwrap().head.epoch >= epoch, "replica {id}");
     }
+}
+
+/// The primary has links to both backups, as it has right after they stop, so it may accept the change.
+#[tokio::test(flavor = "multi_thread")]
+async fn rollback_tolerance_that_two_hung_disks_do_not_store_is_not_reported_as_raised() {
+    let mut cluster = TestCluster::create(5, RequestCounter::default).unwrap();
+    cluster.get_config_mut().protocol.demotion_timeout_ms = 0;
+    let faults = [(); 5].map(|()| FaultSwitch::default());
+    for (id, fault) in (0..).map(ReplicaId).zip(&faults) {
+        let options = create_faulty_options(cluster.get_data_directory(id), fault);
+        cluster.start_replica_with(id, options, RequestCounter::default()).unwrap();
+    }
+    let operator = cluster.connect_operator().await.unwrap();
+    let primary = cluster.wait_until_ready().unwrap();
+    let set_faults = |fault| {
+        for offset in [1, 2] {
+            *faults[(primary.to_index() + offset) % 5].lock().unwrap() = fault;
+        }
+    };
+
+    set_faults(Some(Fault::Hang));
+    let short_timeout_operator = operator.with_timeout(std::time::Duration::from_secs(2));
+    let result = short_timeout_operator.set_rollback_tolerance(2).await;
+    set_faults(None);
+
+    let error = result.unwrap_err();
+    let tolerance = operator.get_membership().await.unwrap().find_rollback_tolerance();
+    println!("the stored tolerance is {tolerance:?} after the error: {error}");
+    assert!(tolerance.is_none() || error.get_execution() == vsrlog::Execution::Unknown);
 }
 
 /// A rollback can reach the epoch in which the stopped standbys were voters.
