@@ -104,6 +104,10 @@ impl Fixture {
     }
 }
 
+fn get_scenario_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"))
+}
+
 /// Runs a file of `scenarios/`, checks that it passes with `fault_count` faults, and returns its report.
 fn run_scaled_scenario(name: &str, duration_s: u32, fault_count: usize) -> Value {
     run_with_arguments(name, duration_s, fault_count, &["--max-backlog-ops=1000"])
@@ -124,7 +128,7 @@ fn run_with_arguments(
     arguments: &[&str],
 ) -> Value {
     let fixture = Fixture::new();
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
+    let path = get_scenario_path(name);
     let mut command = fixture.create_bench_command(&path);
     command.args(["--answers-only", "--max-accounts=5000"]);
     if !arguments.iter().any(|argument| argument.starts_with("--max-transfers-per-s")) {
@@ -253,6 +257,20 @@ fn answers_survive_a_failover_under_single_transfers() {
 #[test]
 fn answers_survive_a_restart_of_the_primary_during_the_loss_of_a_zone() {
     run_scaled_scenario("restart_during_zone_loss", 6, 2);
+}
+
+/// Without `storage.uses_restart_record`, which is off by default, no view starts until the zone returns.
+/// That is 14 s after the kill of the primary in this run.
+#[test]
+#[should_panic(expected = "commit_gap_ms exceeds the scenario's limit")]
+fn replies_resume_after_a_restart_of_the_primary_during_the_loss_of_a_zone() {
+    let report = run_scaled_scenario("restart_during_zone_loss", 30, 2);
+    let scenario = Scenario::load(&get_scenario_path("restart_during_zone_loss")).unwrap();
+    let gap_ms = report["commit_gap_ms"].as_f64().unwrap();
+    assert!(
+        gap_ms <= scenario.expect["commit_gap_ms"].max.unwrap(),
+        "commit_gap_ms exceeds the scenario's limit: {gap_ms}"
+    );
 }
 
 #[test]

@@ -1,11 +1,14 @@
 //! A commit gap is an interval without any reply, during all of which some request was waiting.
+//!
+//! Entry points can commit and answer what a killed primary had prepared, while no new request can
+//! commit. So a `kill_with_backlog` also starts a gap that only a reply with an op after the backlog ends.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use super::RequestTiming;
 
-/// The commit gaps of a run, in ascending order.
+/// The commit gaps of a run. They may overlap.
 pub(crate) struct CommitGaps(Vec<Range<Duration>>);
 
 impl CommitGaps {
@@ -35,12 +38,23 @@ impl CommitGaps {
         Self(gaps)
     }
 
+    /// Adds the time from `kill_time` to the first reply with an op after `head_op`, the end of the backlog.
+    pub(crate) fn add_gap_after_backlog(
+        &mut self,
+        timings: &[RequestTiming],
+        kill_time: Duration,
+        head_op: u64,
+    ) {
+        let first_reply = timings.iter().find(|timing| timing.op > Some(head_op));
+        let gap = first_reply.or(timings.last()).map(|timing| kill_time..timing.completed);
+        self.0.extend(gap.filter(|gap| !gap.is_empty()));
+    }
+
     /// Returns the length of the longest gap that overlaps `window`. It includes any part before the
     /// window, and none after it: the gap that a fault causes starts at the last reply before that
     /// fault, and must not count for the previous one.
     pub(crate) fn get_longest(&self, window: Range<Duration>) -> Duration {
-        let first_index = self.0.partition_point(|gap| gap.end <= window.start);
-        let gaps = self.0[first_index..].iter().take_while(|gap| gap.start < window.end);
+        let gaps = self.0.iter().filter(|gap| gap.end > window.start && gap.start < window.end);
         gaps.map(|gap| gap.end.min(window.end) - gap.start).max().unwrap_or_default()
     }
 

@@ -11,21 +11,25 @@ use crate::driver::Driver;
 use crate::load::{
     BatchDescription, RecordedClient, Recorder, list_preload_batches, submit_batches,
 };
-use crate::scenario::{MAX_BATCH_SIZE, Phase, ZONE_COUNT};
+use crate::scenario::{FaultKind, MAX_BATCH_SIZE, Phase, ZONE_COUNT};
 
 /// Bounds the concurrent TLS handshakes, whose cost could otherwise delay heartbeats.
 const MAX_CONNECTING_CLIENT_COUNT: usize = 16;
 
-pub(super) fn create_connector(config: &Config) -> anyhow::Result<Connector> {
-    let mut options = ClientOptions {
+/// The clients' window of requests grows only with replies, and a `kill_with_backlog` withholds those.
+const BACKLOG_INITIAL_REQUEST_COUNT: usize = 1024;
+
+fn create_client_options() -> ClientOptions {
+    ClientOptions {
         timeout: REQUEST_TIMEOUT,
         connect_timeout: REQUEST_TIMEOUT,
         socket_count: 1,
         ..ClientOptions::default()
-    };
-    // The replies are small, and `kill_with_backlog` needs many requests while none is answered.
-    options.limits.initial_request_count = 1024;
-    Ok(Connector::new(config, options)?)
+    }
+}
+
+pub(super) fn create_connector(config: &Config) -> anyhow::Result<Connector> {
+    Ok(Connector::new(config, create_client_options())?)
 }
 
 impl<D: Driver> Run<D> {
@@ -36,7 +40,12 @@ impl<D: Driver> Run<D> {
 
     /// Returns a connector for each client thread and zone. Each opens a socket when first used.
     pub(super) fn create_connectors(&self) -> anyhow::Result<Vec<Vec<Connector>>> {
-        let create_for_zone = |zone| create_connector(self.get_client_config(zone));
+        let mut options = create_client_options();
+        if self.scenario.has_fault(FaultKind::KillWithBacklog) {
+            options.limits.initial_request_count = BACKLOG_INITIAL_REQUEST_COUNT;
+        }
+        let create_for_zone =
+            |zone| Ok(Connector::new(self.get_client_config(zone), options.clone())?);
         (0..self.client_threads.count_threads())
             .map(|_| (0..ZONE_COUNT).map(create_for_zone).collect())
             .collect()

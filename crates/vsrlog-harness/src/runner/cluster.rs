@@ -129,7 +129,7 @@ impl Cluster {
         let (config, _) =
             restore_backup(&Repository::open(&backup_directory)?, None, directory, &locations)?;
         if let Some(archive) = &config.archive
-            && Path::new(&archive.url).is_dir()
+            && Path::new(&archive.url).starts_with(root.get_path())
         {
             // The operator's step for a lost directory archive, which looks like an unmounted one.
             let prefix = Path::new(&archive.url).join(config.cluster_id.to_string());

@@ -49,7 +49,10 @@ pub(super) fn fill_report(
     figures.lag_ops_at_restart = faults.iter().filter_map(|fault| fault.lag_ops).min();
 
     let stalls = faults.iter().filter_map(|fault| Some(fault.backlog?.stall_start..fault.start));
-    let gaps = CommitGaps::find(&timings, &stalls.collect::<Vec<_>>());
+    let mut gaps = CommitGaps::find(&timings, &stalls.collect::<Vec<_>>());
+    for (start, backlog) in faults.iter().filter_map(|fault| Some((fault.start, fault.backlog?))) {
+        gaps.add_gap_after_backlog(&timings, start, backlog.head.op.0);
+    }
     figures.commit_gap_ms = to_milliseconds(gaps.get_longest(window.start..Duration::MAX));
     let intervals: Vec<_> = faults.iter().map(|fault| fault.start..fault.end).collect();
     let fault_gaps = gaps.get_longest_per_fault(&intervals);
@@ -118,4 +121,41 @@ fn fill_checkpoint_figures(
     let intervals = [window];
     figures.checkpoints =
         survivors.map(|replica| count_checkpoints(&samples[replica], &intervals)).min();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::faults::Backlog;
+
+    #[test]
+    fn replies_to_the_backlog_do_not_end_the_gap_of_a_failover() {
+        let scenario = Scenario { warmup_s: 0.0, duration_s: 1.0, ..Scenario::default() };
+        let create_timing = |intended_ms, completed_ms| RequestTiming {
+            intended: Duration::from_millis(intended_ms),
+            completed: Duration::from_millis(completed_ms),
+            op: Some(completed_ms),
+            transfer_count: 1,
+            is_duplicate: false,
+        };
+        // A reply arrives every 10 ms, but the first request after the kill at 100 ms waits for 300 ms.
+        let mut timings: Vec<_> = (1..40).map(|index| create_timing(index, 10 * index)).collect();
+        timings.push(create_timing(100, 400));
+        let mut kill =
+            FaultRecord::new(FaultKind::KillWithBacklog, vec![0], Duration::from_millis(100));
+        let mut backlog = Backlog {
+            stall_start: Duration::ZERO,
+            uncommitted_ops: 39,
+            cut_backups: [1, 2],
+            head: Default::default(),
+        };
+        backlog.head.op.0 = 390;
+        kill.backlog = Some(backlog);
+        let mut report = Report::default();
+
+        fill_report(&mut report, &scenario, timings, &[], &[kill], Duration::ZERO);
+
+        assert_eq!(report.figures.commit_gap_ms, 300.0);
+        assert_eq!(report.faults[0].commit_gap_ms, 300.0);
+    }
 }
