@@ -11,8 +11,9 @@ use std::path::Path;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
+use futures_util::future::try_join_all;
 use vsrlog::certificates::{Certificate, CertificateAuthority, Identity};
-use vsrlog::{Config, ReplicaId};
+use vsrlog::{Config, Connector, ReplicaId};
 
 use super::{CERTIFICATE_MODE, KEY_MODE, find_certificate_files, load_authority, replace_file};
 use crate::arguments::{ClientArguments, create_connector};
@@ -101,12 +102,10 @@ pub(super) fn check_authority_is_trusted(
     arguments: &ProbeArguments,
 ) -> anyhow::Result<Option<MemberAddresses>> {
     let path = &config.authority_certificate;
-    let authorities = Certificate::load_all(path)?;
-    if authorities.len() == 1 {
+    if Certificate::load_all(path)?.len() == 1 {
         return Ok(None);
     }
-    let trusted_pem: String = authorities.iter().map(Certificate::to_pem).collect();
-    probe_replicas(config, authority, &trusted_pem, arguments)
+    probe_replicas(config, authority, &load_trusted_pem(config)?, arguments)
         .with_context(|| format!("copy {} to every replica first, or pass --force", path.display()))
 }
 
@@ -127,7 +126,7 @@ pub(super) fn remove_old_authority(arguments: &ProbeArguments) -> anyhow::Result
     let probe_result =
         probe_replicas(&config, &authority, authority.get_certificate_pem(), arguments);
     let fetched_members =
-        probe_result.is_err().then(|| fetch_members(&config, arguments)).flatten();
+        if probe_result.is_err() { fetch_members(&config, &authority, arguments)? } else { None };
     let members = probe_result.as_ref().unwrap_or(&fetched_members);
     for (certificate_path, _) in find_certificate_files(&config)? {
         if let Some(members) = members
@@ -151,13 +150,55 @@ pub(super) fn remove_old_authority(arguments: &ProbeArguments) -> anyhow::Result
     )?)
 }
 
-/// Returns the members if the cluster serves and accepts the client certificate of `config`.
-fn fetch_members(config: &Config, arguments: &ProbeArguments) -> Option<MemberAddresses> {
-    let connector = create_connector(config, arguments.client.get_timeout()).ok()?;
-    let status = run_async(async {
-        Ok(ClusterStatus::fetch_statuses(&connector.connect_in_background()?, config).await)
-    });
-    status.ok().filter(|it| it.is_serving).map(MemberAddresses::from)
+/// Returns the members if the cluster serves, and accepts the client's or the operator's certificate of
+/// `config` or one from `authority`.
+fn fetch_members(
+    config: &Config,
+    authority: &CertificateAuthority,
+    arguments: &ProbeArguments,
+) -> anyhow::Result<Option<MemberAddresses>> {
+    let timeout = arguments.client.get_timeout();
+    let mut operator_config = config.clone();
+    operator_config.client_certificate.clone_from(&config.operator_certificate);
+    operator_config.client_key.clone_from(&config.operator_key);
+    let trusted_pem = load_trusted_pem(config)?;
+    let probe_connector = create_probe_connector(config, authority, &trusted_pem, timeout);
+    let connectors = [config, &operator_config].map(|it| create_connector(it, timeout));
+    let statuses = run_async(async {
+        let fetch_status = async |connector: Connector| {
+            anyhow::Ok(
+                ClusterStatus::fetch_statuses(&connector.connect_in_background()?, config).await,
+            )
+        };
+        try_join_all(connectors.into_iter().chain([probe_connector]).flatten().map(fetch_status))
+            .await
+    })?;
+    Ok(statuses.into_iter().find(|it| it.is_serving).map(MemberAddresses::from))
+}
+
+fn load_trusted_pem(config: &Config) -> anyhow::Result<String> {
+    Ok(Certificate::load_all(&config.authority_certificate)?
+        .iter()
+        .map(Certificate::to_pem)
+        .collect())
+}
+
+/// Returns a connector with a new certificate from `authority`, which trusts only `trusted_pem`.
+fn create_probe_connector(
+    config: &Config,
+    authority: &CertificateAuthority,
+    trusted_pem: &str,
+    timeout: Duration,
+) -> anyhow::Result<Connector> {
+    // The directory is deleted before any wait, because Ctrl-C must not leave a valid key behind.
+    let directory = tempfile::tempdir().context("cannot create a temporary directory")?;
+    let mut config = config.clone();
+    [config.authority_certificate, config.client_certificate, config.client_key] =
+        ["authority.pem", "probe.pem", "probe.key"].map(|name| directory.path().join(name));
+    replace_file(&config.authority_certificate, trusted_pem, CERTIFICATE_MODE)?;
+    let issued = authority.issue_certificate(&Identity::Client("rotation-probe".to_owned()))?;
+    issued.save(&config.client_certificate, &config.client_key)?;
+    create_connector(&config, timeout)
 }
 
 /// Connects to every replica with a certificate from `authority`, and trusts only `trusted_pem`.
@@ -168,24 +209,21 @@ fn probe_replicas(
     arguments: &ProbeArguments,
 ) -> anyhow::Result<Option<MemberAddresses>> {
     if arguments.force {
-        return Ok(fetch_members(config, arguments));
+        let members = fetch_members(config, authority, arguments)?;
+        if members.is_none() {
+            eprintln!(
+                "warning: no serving cluster reported its members, so only is_removed excludes a replica"
+            );
+        }
+        return Ok(members);
     }
-    let directory = tempfile::tempdir().context("cannot create a temporary directory")?;
-    let mut config = config.clone();
-    [config.authority_certificate, config.client_certificate, config.client_key] =
-        ["authority.pem", "probe.pem", "probe.key"].map(|name| directory.path().join(name));
-    replace_file(&config.authority_certificate, trusted_pem, CERTIFICATE_MODE)?;
-    let issued = authority.issue_certificate(&Identity::Client("rotation-probe".to_owned()))?;
-    issued.save(&config.client_certificate, &config.client_key)?;
     let timeout = arguments.client.get_timeout();
-    let connector = create_connector(&config, timeout)?;
-    // Ctrl-C must not leave a valid key behind.
-    drop(directory);
+    let connector = create_probe_connector(config, authority, trusted_pem, timeout)?;
     run_async(async {
         let (client, start_time) = (connector.connect_in_background()?, Instant::now());
         // A replica may not have reloaded a file that was copied a moment ago.
         loop {
-            let status = ClusterStatus::fetch_statuses(&client, &config).await;
+            let status = ClusterStatus::fetch_statuses(&client, config).await;
             match status.replicas.iter().find_map(|it| Some((it.id, it.error.as_ref()?))) {
                 None => return Ok(Some(status.into())),
                 Some((id, error)) if start_time.elapsed() >= timeout => {

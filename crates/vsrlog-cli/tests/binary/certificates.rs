@@ -247,7 +247,7 @@ fn interrupted_rotation_never_removes_the_new_authority() {
 
 #[test]
 fn rotation_locks_out_a_replica_that_was_removed_through_another_file() {
-    for options in ["", " --force"] {
+    for (options, has_client_certificate) in [("", true), (" --force", true), (" --force", false)] {
         let mut cluster = TestCluster::create(1);
         let _processes = cluster.start_replicas();
         drop(crate::member::add_replica(&mut cluster, "member add --standby", 1));
@@ -258,6 +258,9 @@ fn rotation_locks_out_a_replica_that_was_removed_through_another_file() {
         let removed_certificate = fs::read(&cluster.config.replicas[1].certificate).unwrap();
 
         run_command(&cluster, "certificate add-authority");
+        if !has_client_certificate {
+            fs::remove_file(&cluster.config.client_certificate).unwrap();
+        }
         cluster.run_client(&format!("certificate renew{options}"));
         cluster.run_client("certificate remove-old-authority");
 
