@@ -291,9 +291,12 @@ impl Client {
         }
     }
 
-    /// Returns whether a request of `size` bytes would fit within `max_pending_bytes`.
+    /// Returns whether a request of `size` bytes would fit within `max_pending_bytes`, and polls leave room
+    /// for that size or for half of that limit. The polls of idle subscriptions never all end.
     pub fn has_capacity(&self, size: usize) -> bool {
+        let poll_size = size.min(self.context.config.max_pending_bytes / 2);
         self.context.has_capacity(Budget::OtherCalls, size)
+            && self.context.has_capacity(Budget::Polls, poll_size)
     }
 
     /// Returns the size limit of a request in the last session, if one has been registered.

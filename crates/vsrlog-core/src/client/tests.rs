@@ -727,6 +727,15 @@ fn polls_and_requests_do_not_take_capacity_from_each_other() {
 }
 
 #[test]
+fn client_has_no_capacity_while_polls_fill_their_budget() {
+    let mut fixture =
+        Fixture::new(ClientConfig { max_pending_bytes: 1000, ..Default::default() }, 1);
+    let target = (ReplicaId(1), OpNumber(1));
+    while fixture.client.read_entries(fixture.now, target, Instant(u64::MAX)).is_ok() {}
+    assert!(!fixture.client.has_capacity(0));
+}
+
+#[test]
 fn read_window_is_per_target() {
     let mut fixture =
         Fixture::new(ClientConfig { max_reads_in_flight: 1, ..Default::default() }, 1);

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use std::fmt;
 use std::future::poll_fn;
 use std::pin::Pin;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -18,6 +19,7 @@ use tokio::time::Sleep;
 use vsrlog_core::client::{CallError, Execution, Reply};
 use vsrlog_core::types::OpNumber;
 
+use super::driver::Driver;
 use super::process::OwnerProcess;
 use super::{Call, Client, ClientError};
 
@@ -89,6 +91,24 @@ struct OpenBatch {
     send_timer: Option<Pin<Box<Sleep>>>,
     timeout: Duration,
     completer: Completer,
+    _guard: OpenBatchGuard,
+}
+
+/// Counts an open batch in its driver until the batch is submitted or discarded.
+struct OpenBatchGuard(Arc<Driver>);
+
+impl OpenBatchGuard {
+    fn new(driver: &Arc<Driver>) -> Self {
+        driver.open_batch_count.fetch_add(1, Ordering::SeqCst);
+        Self(Arc::clone(driver))
+    }
+}
+
+impl Drop for OpenBatchGuard {
+    fn drop(&mut self) {
+        self.0.open_batch_count.fetch_sub(1, Ordering::SeqCst);
+        self.0.completion_signal.notify_waiters();
+    }
 }
 
 struct SentBatch {
@@ -222,6 +242,7 @@ impl Coalescer {
                 send_timer: None,
                 timeout: self.timeout,
                 completer: Completer::default(),
+                _guard: OpenBatchGuard::new(&shared.client.owner.driver),
             }
         });
         let (completion, first_index) = (Arc::clone(&batch.completer.0), batch.item_count);

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use vsrlog_core::client::{
     Reply,
 };
 use vsrlog_core::entry::Body;
-use vsrlog_core::message::{CLIENT, Message, Payload, RejectionReason, StatusQuery};
+use vsrlog_core::message::{CLIENT, HEADER_SIZE, Message, Payload, RejectionReason, StatusQuery};
 use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Membership};
 use vsrlog_core::types::{Instant, OpNumber, ReplicaId, ReplicaSet, StateMachineName};
 use vsrlog_transport::{ClientEvent, ClientTransport, ConnectionError};
@@ -107,6 +108,9 @@ pub(super) struct Driver {
     close_delivered_signal: Notify,
     stopped_signal: SetOnce<()>,
     pub(super) completion_signal: Notify,
+    max_pending_bytes: usize,
+    /// The batches that coalescers have accepted calls into, and have not submitted yet.
+    pub(super) open_batch_count: AtomicUsize,
     pub(super) enqueue_lock: tokio::sync::Mutex<()>,
 }
 
@@ -156,6 +160,8 @@ impl Driver {
             close_delivered_signal: Notify::new(),
             stopped_signal: SetOnce::new(),
             completion_signal: Notify::new(),
+            max_pending_bytes: options.limits.max_pending_bytes,
+            open_batch_count: AtomicUsize::new(0),
             enqueue_lock: tokio::sync::Mutex::new(()),
         });
         let _guard = runtime.handle.enter();
@@ -234,7 +240,11 @@ impl Driver {
     }
 
     pub(super) fn has_capacity(&self, size: usize) -> bool {
-        self.process.is_inherited() || self.lock_state().core.has_capacity(size)
+        // If `size` exceeds the limit, only an idle client has capacity, and an open batch would take it.
+        let must_wait_for_batch = size + HEADER_SIZE > self.max_pending_bytes
+            && self.open_batch_count.load(Ordering::SeqCst) > 0;
+        self.process.is_inherited()
+            || !must_wait_for_batch && self.lock_state().core.has_capacity(size)
     }
 
     pub(super) fn find_max_request_bytes(&self) -> Option<usize> {

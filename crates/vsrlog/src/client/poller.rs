@@ -258,6 +258,11 @@ impl Poller {
                 wait.trimmed.insert(replica, (first_op, now));
                 Duration::ZERO
             }
+            // Each attempt takes capacity again, so a refusal would end a call that has started.
+            Err(ClientError::Call(CallError::QueueFull { .. })) => {
+                *backoff = (*backoff * 2).clamp(MIN_BACKOFF, MIN_ATTEMPT_TIMEOUT);
+                *backoff
+            }
             Err(ref error) if can_repeat_after(error, self.pinned_replica.is_some()) => {
                 driver.poll_router.record_failure(replica, Duration::ZERO);
                 *backoff = (*backoff * 2).clamp(MIN_BACKOFF, MIN_ATTEMPT_TIMEOUT);

@@ -92,6 +92,42 @@ fn producer_that_waits_for_capacity_is_never_refused() {
     assert!(positions.is_sorted());
 }
 
+fn create_small_connector(cluster: &TestCluster<RequestCounter>) -> Connector {
+    let mut options = create_client_options();
+    options.limits.max_pending_bytes = 10_000;
+    Connector::new(cluster.get_config(), options).unwrap()
+}
+
+#[tokio::test]
+async fn idle_client_has_no_capacity_while_a_batch_is_open() {
+    let cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let client = create_small_connector(&cluster).connect().await.unwrap();
+    let encode_request = |header: &[u8], items: &[u8]| match header {
+        b"oversized" => vec![0; 16 << 20].into(),
+        _ => items.to_vec().into(),
+    };
+    let coalescer = Coalescer::with_encoder(client.clone(), 100, encode_request);
+    // The refused batch counts as in flight until the coalescer's task runs, so the next stays open.
+    drop(coalescer.submit(b"oversized", 1, b"a"));
+    let first_call = coalescer.submit(b"first", 1, &[0; 8000]);
+
+    client.wait_for_capacity().await;
+    let second_call = coalescer.submit(b"second", 1, &[0; 8000]);
+
+    first_call.await.unwrap();
+    second_call.await.unwrap();
+}
+
+#[tokio::test]
+async fn reads_at_an_op_wait_for_capacity() {
+    let cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let client = create_small_connector(&cluster).connect().await.unwrap();
+    let op = client.submit("").await.unwrap().op;
+    let read_state = || client.read_at(None, op, vec![0; 8000]);
+
+    tokio::try_join!(read_state(), read_state(), read_state()).unwrap();
+}
+
 /// Returns a coalescer of a stopped cluster that has the maximum number of batches in flight.
 fn create_saturated_coalescer(cluster: &TestCluster<RequestCounter>) -> Coalescer {
     let connector = Connector::new(cluster.get_config(), create_client_options()).unwrap();
