@@ -67,6 +67,29 @@ impl LogIterator {
         Ok(log.filter(|it| it.is_reset_saved(self.stored_state.trimmed_op)).map(|it| it.get_ops()))
     }
 
+    /// Reads the preserved ops, and returns those that are damaged.
+    pub fn list_damaged_preserved_ops(
+        &self,
+    ) -> Result<Vec<RangeInclusive<OpNumber>>, StorageError> {
+        let Some(ops) = self.read_preserved_ops()? else { return Ok(Vec::new()) };
+        let (mut first_op, last_op) = ops.into_inner();
+        let (mut reader, mut damaged_ops) = (self.create_reader_with_preserved_log()?, Vec::new());
+        while first_op <= last_op {
+            let command = ReadCommand { id: 0, first_op, last_op, max_bytes: usize::MAX };
+            let end_op = match reader.read_entries(&command)? {
+                ReadOutcome::Entries(entries) => {
+                    first_op = entries.get_last_op() + 1;
+                    continue;
+                }
+                ReadOutcome::Damaged(ops) => last_op.min(*ops.end()),
+                ReadOutcome::Truncated => last_op,
+            };
+            damaged_ops.push(first_op..=end_op);
+            first_op = end_op + 1;
+        }
+        Ok(damaged_ops)
+    }
+
     /// Like [`Self::create_reader`], but the reader also returns the preserved ops.
     pub fn create_reader_with_preserved_log(&self) -> Result<LogReader, StorageError> {
         let trimmed_op = self.stored_state.trimmed_op;

@@ -115,7 +115,8 @@ impl LogReader {
     /// Reads every entry, every chunk of the checkpoint and the local history, checks their checksums and the chain of the
     /// entries, and leaves the iteration at its end. Damage is a result, not an error.
     pub fn verify_data(&mut self) -> Result<Verification, CheckpointError> {
-        let (result, history) = (self.verify_live_data()?, verify_history(&self.metadata)?);
+        let (mut result, history) = (self.verify_live_data()?, verify_history(&self.metadata)?);
+        result.damaged_ops.splice(..0, self.entries.list_damaged_preserved_ops()?);
         let is_whole = history.damaged_segments.is_empty() && history.uncopied_segment_count == 0;
         let restorable_head = result.restorable_head.filter(|_| is_whole);
         Ok(Verification { history, restorable_head, ..result })

@@ -88,6 +88,8 @@ pub(super) struct LocalReads {
     pub(super) preserved_ops: Option<RangeInclusive<OpNumber>>,
     /// Whether storage has not yet confirmed `preserved_ops`.
     pub(super) is_preservation_pending: bool,
+    /// The first op of the last read of the preserved log, until that read returns entries.
+    unanswered_op: Option<OpNumber>,
 }
 
 impl Replica {
@@ -178,6 +180,14 @@ impl Replica {
             self.send_cached_entries(self.log.get_trimmed_op());
             self.start_subscriber_read();
         }
+        // The reset may wait for that space too.
+        if let Some(last_missed_op) = self.find_end_of_missed_ops() {
+            self.send_cached_entries(self.log.get_commit());
+            self.start_subscriber_read();
+            for poll in self.local_reads.entry_requests.take_ready(last_missed_op) {
+                self.report_first_op(&poll, last_missed_op + 1);
+            }
+        }
         let now = self.get_now();
         while let Some(poll) = (self.local_reads.stale_reads.pop_expired(now))
             .or_else(|| self.local_reads.entry_requests.pop_expired(now))
@@ -190,6 +200,7 @@ impl Replica {
     /// Answers the requests that start within `entries`, which were read from disk.
     pub(super) fn send_stored_entries(&mut self, entries: &EntryRange) {
         let commit = self.log.get_commit();
+        self.local_reads.unanswered_op = None;
         for poll in std::mem::take(&mut self.local_reads.stored_entry_requests.polls) {
             match entries.slice_ops(poll.op, commit).filter(|it| it.get_first_op() == poll.op) {
                 Some(entries) => self.answer_entry_request(&poll, entries),
@@ -258,7 +269,11 @@ impl Replica {
         {
             let Poll { connection, op, .. } = queue.polls[index];
             *last_reading_connection = connection;
-            if let Some(last_op) = self.find_last_preserved_op(op) {
+            let last_preserved_op = self.find_last_preserved_op(op);
+            if let Some(last_op) = last_preserved_op
+                && self.local_reads.unanswered_op.take() != Some(op)
+            {
+                self.local_reads.unanswered_op = Some(op);
                 return self.log.issue_read(Reader::Subscriber, op, last_op, &mut self.actions);
             }
             if self.log.start_read(Reader::Subscriber, op, self.log.get_commit(), &mut self.actions)
@@ -267,7 +282,7 @@ impl Replica {
             }
             let queue = &mut self.local_reads.stored_entry_requests;
             let poll = queue.polls.remove(index).expect("the index was just found");
-            if op <= self.log.get_trimmed_op() {
+            if op <= self.log.get_trimmed_op() && last_preserved_op.is_none() {
                 self.report_trimmed(&poll);
             } else {
                 // The entry is damaged.
@@ -298,7 +313,10 @@ impl Replica {
 
     fn report_trimmed(&mut self, poll: &Poll) {
         let lowest_op = Some(self.get_lowest_trimmed_op()).filter(|&op| poll.op <= op);
-        let stored_op = lowest_op.unwrap_or(self.log.get_trimmed_op()) + 1;
+        self.report_first_op(poll, lowest_op.unwrap_or(self.log.get_trimmed_op()) + 1);
+    }
+
+    fn report_first_op(&mut self, poll: &Poll, stored_op: OpNumber) {
         let first_op = self
             .local_reads
             .op_gaps

@@ -35,6 +35,18 @@ impl Replica {
         }
     }
 
+    /// If this log is required and cannot be continued, returns the op after which the first log of a peer starts.
+    pub(super) fn find_end_of_missed_ops(&self) -> Option<OpNumber> {
+        let is_stalled = self.is_awaiting_reset() || self.repair.find_stalled_extension().is_some();
+        if !is_stalled || !self.log.is_complete() || !self.has_required_log() {
+            return None;
+        }
+        (self.peers.iter_linked())
+            .filter(|(_, it)| it.checkpoint.head.op > self.log.get_head().op)
+            .map(|(_, it)| it.trimmed_op)
+            .min()
+    }
+
     fn get_committed_ops(&self) -> RangeInclusive<OpNumber> {
         self.log.get_trimmed_op() + 1..=self.log.get_commit()
     }

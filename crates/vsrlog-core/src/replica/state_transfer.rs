@@ -178,12 +178,17 @@ impl Replica {
         self.peers.get_timeout() * STALL_TIMEOUTS
     }
 
+    /// Returns whether the checkpoint that is being transferred will replace the log.
+    pub(super) fn is_awaiting_reset(&self) -> bool {
+        (self.state_transfer.transfer.as_ref())
+            .is_some_and(|transfer| !self.log.contains_entry(&transfer.checkpoint.head))
+    }
+
     /// Returns the lowest op of a checkpoint that would get this replica past what it cannot fetch.
     fn find_required_op(&self) -> Option<OpNumber> {
         // Before the reset, the gap is the one for which the current checkpoint was pinned.
-        let awaits_reset = (self.state_transfer.transfer.as_ref())
-            .is_some_and(|transfer| !self.log.contains_entry(&transfer.checkpoint.head));
-        if let Some(op) = self.repair.find_stalled_extension().filter(|_| !awaits_reset) {
+        if let Some(op) = self.repair.find_stalled_extension().filter(|_| !self.is_awaiting_reset())
+        {
             return Some(op);
         }
         if self.state_transfer.is_active() || self.log.is_saving_checkpoint() {

@@ -196,6 +196,46 @@ async fn preserved_log_has_the_entries_that_were_not_recorded_as_committed() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn verification_reports_the_damage_of_a_preserved_log() {
+    let (cluster, first_op, _) = create_preserved_log().await;
+    let directory = cluster.get_data_directory(LAGGING);
+    let list_damaged_ops =
+        || vsrlog::read_log(directory).unwrap().verify_data().unwrap().damaged_ops;
+    assert_eq!(list_damaged_ops(), []);
+    let path = directory.join("wal-0000000001");
+    std::fs::write(&path, vec![1; path.metadata().unwrap().len() as usize]).unwrap();
+    assert!(list_damaged_ops().iter().any(|ops| ops.contains(&first_op)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replica_serves_its_required_log_while_its_state_transfer_lacks_space() {
+    let (cluster, first_op, missed_op) = create_lagging_cluster(None).await;
+    let disk = vsrlog_harness::SmallFileSystem::mount(256).unwrap();
+    let (mut config, directory) = (cluster.get_config().clone(), disk.get_path().join("data"));
+    std::fs::create_dir(&directory).unwrap();
+    for entry in cluster.get_data_directory(LAGGING).read_dir().unwrap().map(Result::unwrap) {
+        let name = entry.file_name().into_string().unwrap();
+        if name.starts_with("superblock") || name == "wal-0000000001" {
+            std::fs::copy(entry.path(), directory.join(name)).unwrap();
+        }
+    }
+    disk.fill().unwrap();
+    config.replicas[LAGGING.to_index()].data_directory = directory;
+    config.protocol.rollback_tolerance = 0;
+    let last_required_op = Arc::new(AtomicU64::new(missed_op.0));
+    let replicas = [0, 1, 2].map(|id| start_importer(&config, ReplicaId(id), &last_required_op));
+    let client = cluster.connect_operator().await.unwrap();
+
+    let read_log = async {
+        check_first_record(&client, LAGGING, first_op).await;
+        client.subscribe(missed_op).with_replica(LAGGING).next_record().await
+    };
+    let result = tokio::time::timeout(std::time::Duration::from_secs(30), read_log).await.unwrap();
+    assert!(matches!(result, Err(ClientError::Call(CallError::Trimmed { .. }))), "{result:?}");
+    assert!(replicas[2].get_status().checkpoint.head.op < missed_op);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn replica_with_a_damaged_preserved_log_file_starts_and_keeps_that_log() {
     let (cluster, first_op, last_required_op) = create_preserved_log().await;
     let path = cluster.get_data_directory(LAGGING).join("preserved-log");
