@@ -1,0 +1,73 @@
+# Review of loosened checks
+
+An independent reviewer (a model) examined each check that was loosened after a failure. "Justified" means that the old check
+demanded something that nothing promises. All runs were on 32 cores with a load average of 200 to 570, so none measures speed.
+
+## Recent changes to fault tests
+
+| Change | Verdict |
+|---|---|
+| `be4a58a`: the harness creates the marker of a deleted archive | Justified: it is the documented step, and the export is still compared. It also marked an archive of `--archive`, which is not deleted, and could hide a restore that fails to mark one. It no longer does. |
+| `ec189d4`: the tests of the rollback tolerance wait for lost links | Justified, but it removed the case in which the primary accepts the change. `rollback_tolerance_that_two_hung_disks_do_not_store_is_not_reported_as_raised` has that case. |
+| Every scenario had an `initial_request_count` of 1,024 | Restored to the default. Only a scenario with `kill_with_backlog` has 1,024, because that fault withholds the replies by which the window grows. |
+| The ledger's fixture moved from format 2 to 4 | Restored. `other_tests_pass_in_the_second_format` repeats the tests in format 2, except for the simulator and `space::`, which tests format 4. |
+
+## Earlier changes
+
+| Id | Change | Verdict |
+|---|---|---|
+| J44 | The planted bug `history-unreachable-holder-counts-as-loss` was deleted | Restored. It survived all 38 scripts with `history` in their name. `segment_that_two_holders_lack_is_not_lost_while_the_others_do_not_answer` catches it. |
+| J44 | So was `epoch-accepts-earlier-messages`, in `ca8eaca`, without a reason | Restored, with `message_of_an_earlier_epoch_does_not_change_the_view`. |
+| J45 | A test that hung turns demotion off | Justified: it expects the quorums of six voters. `cluster_with_a_rollback_tolerance_of_two_restarts_after_a_staggered_shutdown` covers demotion, with 25 intervals. The original hang remains unobserved. |
+| J46 | Idling starts after 1 s, because four scripts failed | No check changed. The cause is still unknown: with idling right after the last action, all four pass today, and three other scripts fail. Two time out in a step of their setup, and one sees no `ApplyStalled` in time. None reports a violation of safety. |
+| J47 | Damage was repeated after 15 s | Tightened, because that could hide an accepted message. It is repeated only if the relay saw the damaged connection close. No run of the review took that path. |
+| J48 | Commits through a demotion excuse changed voters and an earlier handover | Justified. The check selects its intact quorum from the configured voters, and a handover needs more disks than a commit. A unit test shows that no other view change is excused. |
+| J49 | Progress is not required once the last copy is evicted or trimmed | Justified for progress, which is impossible then. Not changed: the expectation is derived from the replicas' disks, so only the safety checkers and scripts can catch a bug that destroys a copy. |
+| J50 | A lost synced membership counts as a rollback | Justified. Both of two disks were old copies, and one had `--trust-disk`. Without an injected fault, a lost epoch still fails the run. |
+| J51 | Each handover allows two more views under loss | Justified. At most two handovers count, and the planted bug `heartbeats-stay-rare-under-loss` tests the bound. |
+| J52 | The model of real replicas misses a boot in the head's view | That is now the planted bug `boot-in-view-of-head`, which a script catches. The model's reductions, and the three rules that random walks miss, were not examined. |
+| J53 | Two planted bugs were left to scripts | Restored as `history-holdings-of-another-history` and `session-outlives-next-registration`. Each script fails with its bug. |
+| J54 | Either refusal of a trim passed | Tightened: the order of the two ops selects the expected message. |
+| J54 | Jumbo frames are asserted at ten times the rate | Justified: the limit is unchanged, and the first large message of a path precedes its probe. |
+| J54 | The restart test waits for transfers | Justified: it inspects a log that a transfer empties. |
+| J54 | Size bounds exempt one control entry; unreadable blocks of a freed segment are ignored | Justified: one entry cannot be split, and an unreadable block is no copy. |
+| J55 | The short audit has five times the heartbeat and suspicion times | Not restored, and not shown to be justified. Two runs with the default times passed, but the earlier failures on saturated cores have no fix. Longer audits use the defaults. |
+| J55 | Its demotion waits for five replicas | Justified: overlapping faults need never leave all six up. |
+| J56 | A stricter check of the superblock was withdrawn | Justified: recovery writes the state that it rejected. |
+| J56 | No misdirected write during `open` | Added `misdirected_writes_of_open_never_yield_a_wrong_entry_or_a_failed_open`. It found nothing. |
+| J57 | A missing sync would pass the audits | `files_are_written_through_descriptors_with_o_dsync` checks the flag. A drive's cache, a suspended machine, the old kernel's `EINVAL` and the resend rule on real links remain untested here. |
+
+The planted bugs were checked in one build with a switch for each, not with `run.sh`.
+
+## Scenarios
+
+**`backlog_view_change` reported a gap of 10 ms beside a p99 of 200 ms.** Any reply ended a gap, and entry points answer the backlog without a primary, so those
+replies can hide the whole failover. That is inferred from the protocol, and the 10 ms were not reproduced. The gap now also runs from the kill to the first reply with an
+op after the backlog, so it includes the backlog's commit. Test: `replies_to_the_backlog_do_not_end_the_gap_of_a_failover`.
+
+**`far_behind` has no checkpoint during its transfer.** In `one_transfer_suffices_while_checkpoints_replace_every_chunk`, the test releases the receiver's writes step by
+step, while the peers replace every chunk and trim their logs four times. It fails if the peers do not retain the pinned chunks.
+
+**`restart_during_zone_loss`** is the expected failure `replies_resume_after_a_restart_of_the_primary_during_the_loss_of_a_zone`.
+
+**`zone_after_zone` misses its gap** if the returned zone has not yet synced the log that it missed. Two voters remain, so a commit needs both demoted ones. One run at
+50,000 transfers/s had a gap of 2,123 ms:
+
+| Seconds after the second kill, about | Event |
+|--:|---|
+| -5.7 | Replicas 2 and 3 start, 2,500 ops behind |
+| 0.1 | All four enter view 8 |
+| 0.2 | View 8 starts |
+| 1.5 | Replica 3 has the log, and is verified |
+| 2.2 | Replica 2 too. Replies resume, and both are promoted |
+
+So the view change is not the cause, and a shorter gap needs a faster repair or fewer copies. With the second kill 19 s later, after the catch-up, the gap was 114 ms.
+The run with 281 ms left no logs, so its cause is inferred.
+
+## Tests that failed now and then
+
+**`planted_gap_is_found_and_its_logs_outlive_a_run_that_passes`** stopped the writers for a fixed 3 s, but a gap counts only while status samples show a quorum. With three runs on one busy
+core, none did, and 8 of 8 runs failed. The fault now lasts until the checker has seen 2 s of it; 3 of 3 such runs and 11 others passed. An excerpt
+could also lack its last lines if the sizes of the logs were sampled late.
+
+**`member_with_a_full_disk_is_replaced`** passed 67 runs, 21 of them with three or four on one core. No output of its failure was kept, so the cause is unknown, and the test is unchanged.
