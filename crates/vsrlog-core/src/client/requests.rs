@@ -14,8 +14,9 @@
 //!
 //! While the transport makes progress with a large request or reply, a timeout neither resends nor counts
 //! against the entry point, because copies would only compete for the link. It stops new requests instead,
-//! so that their transfers cannot hide a loss for ever. This ends after `MAX_RETRY_POSTPONEMENT` without an
-//! answer, because another entry point may have a faster link.
+//! so that their transfers cannot hide a loss for ever. This ends after `INITIAL_RETRY_POSTPONEMENT` without an
+//! answer, because another entry point may have a faster link. The slow link may also be the client's own, so
+//! each further entry point gets a longer time, until one transfer can finish.
 //!
 //! An answer counts only if it names the checksum of this client's request. Otherwise a clone of the
 //! client has used that number, and the session is given up.
@@ -35,8 +36,10 @@ use crate::message::{
 use crate::session::RequestChain;
 use crate::types::{ClientRole, Instant, RegistrationNonce, RequestNumber, SessionId};
 
-/// How long transfers in progress may postpone the retry timeout of one request.
-const MAX_RETRY_POSTPONEMENT: Duration = Duration::from_secs(8);
+/// How long transfers in progress may postpone the retry timeout of one request at its first entry point.
+const INITIAL_RETRY_POSTPONEMENT: Duration = Duration::from_secs(8);
+/// Multiplies that limit after each entry point that has exceeded it.
+const POSTPONEMENT_GROWTH_FACTOR: u32 = 4;
 
 #[derive(Clone, Debug, Default)]
 enum Session {
@@ -113,8 +116,10 @@ pub(super) struct RequestPipeline {
     transfer_time: Option<Instant>,
     /// Whether such progress has postponed the last timeout.
     is_retry_postponed: bool,
-    /// When it first did so since the last answer. A change of the entry point does not reset it.
+    /// When it first did so since the last answer, or since the last entry point that exceeded the limit.
     first_postponement_time: Option<Instant>,
+    /// The number of those entry points since the last answer.
+    slow_entry_point_count: u32,
     partial_retry: Option<PartialRetry>,
     /// After a rejection, nothing is transmitted before this time.
     resume_time: Option<Instant>,
@@ -232,11 +237,16 @@ impl RequestPipeline {
         self.is_retry_postponed = !self.numbered.is_empty()
             && self.transfer_time.is_some_and(is_recent)
             && context.now - *self.first_postponement_time.get_or_insert(context.now)
-                < MAX_RETRY_POSTPONEMENT;
+                < self.get_max_postponement();
         if self.is_retry_postponed {
             self.window.record_timeout(context.now);
         }
         self.is_retry_postponed
+    }
+
+    fn get_max_postponement(&self) -> Duration {
+        let factor = POSTPONEMENT_GROWTH_FACTOR.saturating_pow(self.slow_entry_point_count);
+        INITIAL_RETRY_POSTPONEMENT.saturating_mul(factor)
     }
 
     pub(super) fn find_max_request_bytes(&self) -> Option<usize> {
@@ -394,6 +404,10 @@ impl RequestPipeline {
     pub(super) fn resend_all(&mut self, context: &mut Context) {
         (self.retry_time, self.resume_time, self.partial_retry) = (None, None, None);
         (self.transfer_time, self.is_retry_postponed) = (None, false);
+        let limit = self.get_max_postponement();
+        if self.first_postponement_time.take_if(|time| context.now - *time >= limit).is_some() {
+            self.slow_entry_point_count += 1;
+        }
         self.window.record_new_path();
         self.rewind_to(0);
         self.send_registration(context);
@@ -420,7 +434,7 @@ impl RequestPipeline {
 
     fn record_progress(&mut self) {
         (self.retry_time, self.retry_count, self.first_postponement_time) = (None, 0, None);
-        (self.last_rejection, self.rejection_count) = (None, 0);
+        (self.last_rejection, self.rejection_count, self.slow_entry_point_count) = (None, 0, 0);
         (self.transfer_time, self.is_retry_postponed) = (None, false);
     }
 

@@ -858,6 +858,26 @@ fn client_leaves_an_entry_point_whose_transfer_progresses_too_slowly() {
 }
 
 #[test]
+fn transfer_that_is_slow_at_every_entry_point_gets_enough_time_to_finish() {
+    const TRANSFER_DURATION: Duration = Duration::from_secs(100);
+    let (mut fixture, _) = Fixture::with_requests(1, 10);
+    let (mut start_time, mut change_count) = (fixture.now, 0);
+    while fixture.now - start_time < TRANSFER_DURATION {
+        let entry_point = fixture.client.get_entry_point();
+        fixture.client.handle_request_in_transit(fixture.now, entry_point);
+        fixture.advance_to_deadline();
+        // A probe waits behind a transfer, and replica 0 never finishes the first.
+        for replica in [1, 2].into_iter().filter(|&replica| replica != entry_point.0) {
+            fixture.deliver_notice(replica, 1, 0b111);
+        }
+        if fixture.client.get_entry_point() != entry_point {
+            (start_time, change_count) = (fixture.now, change_count + 1);
+            assert!(change_count <= 2, "the transfer restarted {change_count} times");
+        }
+    }
+}
+
+#[test]
 fn transfer_in_progress_postpones_retries_and_new_requests_until_it_stops() {
     let (mut fixture, _) = Fixture::with_requests(1, 10);
     fixture.take_requests();
