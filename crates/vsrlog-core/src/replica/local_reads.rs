@@ -329,9 +329,12 @@ impl Replica {
 
     fn reject_poll(&mut self, poll: &Poll) {
         self.read_budget.release_read(Some(poll.connection), poll.query.len());
-        // A subscriber takes `OpNotReached` for an idle log, and then waits without a limit.
-        let is_idle =
-            self.can_answer_polls() && poll.op > self.log.get_commit() && poll.op != UNREACHABLE_OP;
+        // A subscriber takes `OpNotReached` for an idle log, and then waits without a limit. A replica without
+        // a quorum cannot know whether the others commit.
+        let is_idle = self.can_answer_polls()
+            && poll.op > self.log.get_commit()
+            && poll.op != UNREACHABLE_OP
+            && self.find_quorum_wait().is_none();
         let reason =
             if is_idle { RejectionReason::OpNotReached } else { RejectionReason::ReadUnavailable };
         self.send_rejection(poll.connection, reason, SessionId(0), poll.read_id);

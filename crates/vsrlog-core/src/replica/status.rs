@@ -325,7 +325,7 @@ impl Replica {
         }
     }
 
-    fn find_quorum_wait(&self) -> Option<WaitReason> {
+    pub(super) fn find_quorum_wait(&self) -> Option<WaitReason> {
         let has_working_primary =
             self.find_view_start().is_some() && !self.election.is_complaining();
         if has_working_primary {

@@ -86,31 +86,60 @@ async fn read_of_an_unreached_op_does_not_report_the_answers_of_other_reads() {
     }
 }
 
+/// Waits until a subscription from `op` at `replica` times out with `reason`.
+async fn wait_for_subscription_timeout(
+    client: &Client,
+    replica: ReplicaId,
+    op: OpNumber,
+    reason: RejectionReason,
+) {
+    let short_client = client.with_timeout(Duration::from_secs(1));
+    let mut subscription = short_client.subscribe(op).with_replica(replica);
+    let receive_rejection = async {
+        while !matches!(
+            subscription.next_record().await.unwrap_err(),
+            ClientError::Call(CallError::Timeout { last_rejection, .. })
+                if last_rejection == Some(reason)
+        ) {}
+    };
+    timeout(TEST_TIMEOUT, receive_rejection).await.expect("the subscription fails");
+}
+
 #[tokio::test]
 async fn subscription_times_out_at_a_replica_that_lacks_a_committed_op() {
     let (cluster, mut emulator, client) = start_cluster().await;
     let backup = ReplicaId((cluster.wait_until_ready().unwrap().0 + 1) % 3);
     client.read_from(backup, "").await.unwrap();
+    // The backup receives heartbeats, but needs minutes for the entries, which enter at another replica.
+    let (mut rules, node) = (Rules::default(), Node::Replica(backup.to_index()));
+    let limit = BandwidthLimit { bytes_per_second: 300_000, queue_bytes: 15_000 };
+    rules.set_ingress_limit(node, Some(limit));
+    rules.get_link_mut(CLIENT_NODE, node).is_cut = true;
+    emulator.set_rules(&rules).unwrap();
+    for _ in 0..50 {
+        client.submit(vec![7; 1_000_000]).await.unwrap();
+    }
+    let op = client.submit("").await.unwrap().op;
+    rules.get_link_mut(CLIENT_NODE, node).is_cut = false;
+    emulator.set_rules(&rules).unwrap();
+
+    wait_for_subscription_timeout(&client, backup, op, RejectionReason::OpNotReached).await;
+}
+
+#[tokio::test]
+async fn isolated_replica_does_not_report_an_idle_log() {
+    let (cluster, mut emulator, client) = start_cluster().await;
+    let primary = cluster.wait_until_ready().unwrap();
+    let op = client.submit("").await.unwrap().op + 1_000_000;
     let mut rules = Rules::default();
-    for other in (0..3).filter(|&id| id != backup.to_index()).map(Node::Replica) {
-        rules.get_link_mut(other, Node::Replica(backup.to_index())).is_cut = true;
-        rules.get_link_mut(Node::Replica(backup.to_index()), other).is_cut = true;
+    for (sender, receiver) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        rules.get_link_mut(Node::Replica(sender), Node::Replica(receiver)).is_cut = true;
     }
     emulator.set_rules(&rules).unwrap();
-    let op = client.submit("").await.unwrap().op;
 
-    let short_client = client.with_timeout(Duration::from_secs(1));
-    let mut subscription = short_client.subscribe(op).with_replica(backup);
-    let receive_rejection = async {
-        while !matches!(
-            subscription.next_record().await.unwrap_err(),
-            ClientError::Call(CallError::Timeout {
-                last_rejection: Some(RejectionReason::OpNotReached),
-                ..
-            })
-        ) {}
-    };
-    timeout(TEST_TIMEOUT, receive_rejection).await.expect("the subscription fails");
+    for replica in [primary, ReplicaId((primary.0 + 1) % 3)] {
+        wait_for_subscription_timeout(&client, replica, op, RejectionReason::ReadUnavailable).await;
+    }
 }
 
 #[tokio::test]
