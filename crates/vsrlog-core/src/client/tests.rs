@@ -864,8 +864,10 @@ fn transfer_that_is_slow_at_every_entry_point_gets_enough_time_to_finish() {
     let (mut start_time, mut change_count) = (fixture.now, 0);
     while fixture.now - start_time < TRANSFER_DURATION {
         let entry_point = fixture.client.get_entry_point();
+        // The transport reports progress every 50 ms.
+        fixture.now = fixture.now + Duration::from_millis(50);
         fixture.client.handle_request_in_transit(fixture.now, entry_point);
-        fixture.advance_to_deadline();
+        fixture.client.handle_time(fixture.now);
         // A probe waits behind a transfer, and replica 0 never finishes the first.
         for replica in [1, 2].into_iter().filter(|&replica| replica != entry_point.0) {
             fixture.deliver_notice(replica, 1, 0b111);
