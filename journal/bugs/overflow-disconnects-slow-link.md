@@ -1,9 +1,9 @@
 # A client that was reading was disconnected after an overflow
 
-**Found by.** A review of [the previous fix](unread-stream-keeps-connection.md), which caused it.
+**Found by.** A review of [the previous fix](unread-stream-keeps-connection.md), which caused it, and an independent tester (a model), as consumers-3.
 
 **How it showed.** After its queue of replies had overflowed, a client lost its connection and that queue if its link was below
-0.84 Mbit/s, or if its answers waited behind replies for 5 s.
+0.84 Mbit/s, or if its answers waited behind replies for 5 s. Forty clients on one link of 20 Mbit/s got at most one reply in 60 s. They now get 88.
 
 **Cause.** Progress meant that a stream accepted more data. Its window grows only in steps of 512 KiB, and replies have priority.
 
