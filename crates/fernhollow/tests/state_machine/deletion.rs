@@ -263,11 +263,13 @@ fn deletion_of_a_whole_chunk_finds_its_transfer_without_the_archive() {
     ledger.history_budget_bytes = Some(1 << 30);
     let transfer_ops = [0, 2, 4, 6, 8].map(|day| {
         let op = ledger.commit_at(START_MS + day * DAY_MS);
+        ledger.create_account_at(ledger.now_ms);
         ledger.restart_from_checkpoint();
         op
     });
     ledger.store.take_counters();
-    let ops = DeletedRange { first_op: 1, end_op: transfer_ops[0] + 1 };
+    // A search of the records would read the second chunk for the op of the account.
+    let ops = DeletedRange { first_op: 1, end_op: transfer_ops[1] };
     assert_eq!(find_deleted_transfer(&mut ledger, ops), 1);
     assert_eq!(ledger.store.take_counters().released_read_count, 0);
     assert_eq!(
