@@ -446,6 +446,10 @@ fn archive_without_the_old_objects_does_not_get_the_only_copy_of_a_restored_hist
             fs::write(stray_prefix.join("stray"), "stray").unwrap();
         }
         let mut restore = build_url_command("restore", backup.to_str().unwrap());
+        let output = restore.arg(tempfile::tempdir().unwrap().path()).output().unwrap();
+        let warning = String::from_utf8(output.stderr).unwrap();
+        assert!(warning.contains(&format!("{}/marker", cluster.config.cluster_id)), "{warning}");
+        let mut restore = build_url_command("restore", backup.to_str().unwrap());
         let restored = TestCluster::create_with(1, &mut restore);
         let _processes = restored.start_replicas();
         wait_until("the status names the marker", || {

@@ -289,10 +289,10 @@ fn configure_archive(
     archive.storage.create_directory()?;
     if archive.may_be_unmounted()? {
         tracing::warn!(
-            "the archive {} has no marker of the old cluster, so it counts as down; mount it, or create the \
-             empty file {} in it if the archive is lost or older than markers",
+            "the archive {} has no marker of the old cluster, so it counts as down; mount it, or if it is lost or \
+             older than markers, create the empty file {} in it; then repeat the command if it has failed",
             settings.url,
-            archive.get_marker_name()
+            SegmentObjects::new(&archive.storage, previous.cluster_id).get_marker_name()
         );
         return Ok(None);
     }
