@@ -1,5 +1,6 @@
 //! Runs the simulator's random driver.
 
+use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
 use std::sync::Mutex;
@@ -66,14 +67,16 @@ fn run_single_seed(seed: u64, arguments: &Arguments) -> bool {
 }
 
 fn run_seed_range(arguments: &Arguments) -> bool {
-    // Each failure is printed once, with its seed. Its replay prints the location and a backtrace.
+    // Each failure is printed with its seed. Its replay prints the location and a backtrace.
     std::panic::set_hook(Box::new(|_| {}));
     let thread_count = arguments.threads.or(std::thread::available_parallelism().ok());
     let thread_count = thread_count.map_or(1, NonZeroUsize::get);
     let seeds = arguments.first_seed..arguments.first_seed.saturating_add(arguments.seed_count);
     let start_time = Instant::now();
     let next_report_time = Mutex::new(start_time + PROGRESS_INTERVAL);
+    let printed_seeds = Mutex::new(BTreeSet::new());
     let summary = check_seeds(seeds, thread_count, arguments.max_failures, |summary| {
+        print_new_failures(summary, &mut printed_seeds.lock().expect("printing does not panic"));
         let mut next_report_time = next_report_time.lock().expect("printing does not panic");
         if Instant::now() >= *next_report_time {
             *next_report_time += PROGRESS_INTERVAL;
@@ -82,6 +85,14 @@ fn run_seed_range(arguments: &Arguments) -> bool {
     });
     print_summary(&summary, start_time.elapsed());
     summary.failures.is_empty()
+}
+
+/// Prints the failures that are not in `printed_seeds`, because a range may be interrupted before its summary.
+fn print_new_failures(summary: &Summary, printed_seeds: &mut BTreeSet<u64>) {
+    for failure in summary.failures.iter().filter(|it| printed_seeds.insert(it.seed)) {
+        let first_line = failure.message.lines().next().unwrap_or_default();
+        eprintln!("failure in seed {}: {first_line}", failure.seed);
+    }
 }
 
 fn print_progress(summary: &Summary, seed_count: u64, elapsed: Duration) {
