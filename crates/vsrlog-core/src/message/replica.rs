@@ -300,8 +300,10 @@ define_wire_struct! {
         has_fast_vote_quorum: bool,
         /// Whether the sender keeps required ops from before a state transfer.
         has_preserved_log: bool,
+        /// Whether the sender knows of a handover for stalled replication that does not count as resolved.
+        is_view_held: bool,
         /// Zero.
-        reserved: [u8; 2],
+        reserved: [u8; 1],
     }
 }
 

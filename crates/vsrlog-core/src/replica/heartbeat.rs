@@ -101,7 +101,8 @@ impl Replica {
             is_backlogged: self.is_backlogged(),
             has_fast_vote_quorum: self.has_fast_vote_quorum(),
             has_preserved_log: self.local_reads.preserved_ops.is_some(),
-            reserved: [0; 2],
+            is_view_held: self.is_view_held(),
+            reserved: [0; 1],
         }
     }
 
@@ -189,7 +190,7 @@ impl Replica {
         self.compare_results(sender, heartbeat);
         self.detect_false_suspicion(sender, heartbeat.boot_id);
         if view == self.view {
-            self.learn_view_reason(heartbeat.view_reason);
+            self.learn_view_reason(heartbeat.view_reason, heartbeat.is_view_held);
             self.handle_prepare_ok(sender, heartbeat.acknowledged_op);
             if heartbeat.role == Role::Primary {
                 self.record_primary_heard(sender);

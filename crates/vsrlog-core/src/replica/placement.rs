@@ -26,6 +26,9 @@ const LOAD_DISTANCE_US: u32 = 6_000;
 const UTILIZATION_TIMEOUTS: u32 = 4;
 /// Stalled replication counts as resolved after this many health timeouts without a repetition.
 const STALL_HOLD_TIMEOUTS: u32 = 30;
+/// A handover has ended a stall if the successor has none for this many health timeouts. The number doubles
+/// with each such handover while the view is held.
+const STALL_CHECK_TIMEOUTS: u32 = 2;
 
 /// Each interruption adds to a score, which decreases by one per `handover_interval_ms`. A short
 /// interruption is one that ends before the suspicion timeout.
@@ -51,6 +54,10 @@ pub(super) struct Placement {
     stable_at: Instant,
     /// When the last handover for stalled replication counts as resolved. Later views do not reset it.
     stall_hold_deadline: Instant,
+    /// The successor attributes a stall within this time after the start of its view to the previous cause.
+    stall_check_duration: Duration,
+    /// Whether this replica has had such a stall since the last such handover.
+    has_stall_continued: bool,
 }
 
 /// The reasons against a primary, in descending order of weight. Lower is better.
@@ -95,7 +102,7 @@ impl Replica {
         self.update_lag();
         self.update_utilization();
         if self.is_view_held() && self.is_replication_stalled() {
-            self.restart_stall_hold();
+            self.record_repeated_stall();
         }
         let peer_count = self.membership.get_replication_quorum() - 1;
         let silence = self.peers.compute_silence(self.get_now(), peer_count);
@@ -249,14 +256,41 @@ impl Replica {
             || self.are_commits_idle() && self.is_forwarding_stalled()
     }
 
-    pub(super) fn restart_stall_hold(&mut self) {
+    /// Records that the current view follows a handover for stalled replication.
+    pub(super) fn record_stall_handover(&mut self) {
+        let timeout = self.config.get_health_timeout();
+        self.placement.stall_check_duration = if self.is_view_held() {
+            (self.placement.stall_check_duration * 2).min(timeout * STALL_HOLD_TIMEOUTS)
+        } else {
+            timeout * STALL_CHECK_TIMEOUTS
+        };
+        self.placement.has_stall_continued = false;
+        self.restart_stall_hold();
+    }
+
+    fn record_repeated_stall(&mut self) {
+        if let Phase::Primary(primary) = &self.phase
+            && self.get_now() - primary.started_at < self.placement.stall_check_duration
+        {
+            self.placement.has_stall_continued = true;
+        }
+        self.restart_stall_hold();
+    }
+
+    /// Returns whether the handover that began this view ended its stall, so that a later stall has another cause.
+    fn has_handover_ended_stall(&self) -> bool {
+        self.view_reason.get_reason() == ViewChangeReason::ReplicationStalled
+            && !self.placement.has_stall_continued
+    }
+
+    fn restart_stall_hold(&mut self) {
         self.placement.stall_hold_deadline =
             self.get_now() + self.config.get_health_timeout() * STALL_HOLD_TIMEOUTS;
     }
 
     /// Returns whether an earlier view ended with stalled replication, and that may not be resolved. If all
     /// links are slow, each further handover would discard the entries in transit, and none would commit.
-    fn is_view_held(&self) -> bool {
+    pub(super) fn is_view_held(&self) -> bool {
         self.get_now() < self.placement.stall_hold_deadline
     }
 
@@ -276,7 +310,9 @@ impl Replica {
                     && (!is_overloaded || it.load == Load::Light)
             };
             (self.find_best_successor(is_better), ViewChangeReason::PrimaryImpaired)
-        } else if self.is_replication_stalled() && !self.is_view_held() {
+        } else if self.is_replication_stalled()
+            && (!self.is_view_held() || self.has_handover_ended_stall())
+        {
             let is_unimpaired = |it: &Heartbeat| rate(it).get_impairments() == Penalty::default();
             (self.find_best_successor(is_unimpaired), ViewChangeReason::ReplicationStalled)
         } else if self.exceeds_score(FLAPPING_SCORE) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use vsrlog_core::TraceEvent;
-use vsrlog_core::message::Payload;
+use vsrlog_core::message::{Payload, ViewChangeReason};
 use vsrlog_core::operator::OperatorCommand;
 use vsrlog_core::types::{ReplicaId, View};
 use vsrlog_sim::{A, B, Bottleneck, C, CallId, CallOptions, ClientId, Cluster, ClusterOptions};
@@ -42,14 +42,14 @@ fn cut_both_directions(cluster: &mut Cluster, first: &[ReplicaId], second: &[Rep
 }
 
 fn slow_links(cluster: &mut Cluster, replica: ReplicaId) {
-    limit_links(cluster, replica, SLOW_LINK_BYTES_PER_S);
+    limit_links(cluster, replica, Some(SLOW_LINK_BYTES_PER_S));
 }
 
-fn limit_links(cluster: &mut Cluster, replica: ReplicaId, bytes_per_s: u64) {
+fn limit_links(cluster: &mut Cluster, replica: ReplicaId, bytes_per_s: Option<u64>) {
     for peer in cluster.iter_replicas().filter(|&peer| peer != replica) {
         for (source, destination) in [(replica, peer), (peer, replica)] {
             let link = Bottleneck::Link(source.into(), destination.into());
-            cluster.set_bandwidth(link, Some(bytes_per_s));
+            cluster.set_bandwidth(link, bytes_per_s);
         }
     }
 }
@@ -189,15 +189,102 @@ fn view_with_another_reason_allows_no_second_handover_for_slow_links() {
     };
     commit_large_requests(&mut cluster);
     assert_eq!(cluster.count_started_views(), 2, "{cluster}");
-    let primary = cluster.find_primary().unwrap();
-    let view = cluster.get_status(primary).view;
-    let command = OperatorCommand::Handover { view, successor: Some(A) };
-    cluster.send_operator_command(client, primary, &command);
-    cluster.wait_until(|cluster| cluster.count_started_views() == 3);
+    hand_over_to(&mut cluster, client, A);
 
     commit_large_requests(&mut cluster);
 
     assert_eq!(cluster.count_started_views(), 3, "{cluster}");
+}
+
+fn hand_over_to(cluster: &mut Cluster, client: ClientId, successor: ReplicaId) {
+    let (primary, view_count) = (cluster.find_primary().unwrap(), cluster.count_started_views());
+    let view = cluster.get_status(primary).view;
+    let command = OperatorCommand::Handover { view, successor: Some(successor) };
+    cluster.send_operator_command(client, primary, &command);
+    cluster.wait_until(|cluster| cluster.count_started_views() == view_count + 1);
+}
+
+/// Slows the links of the primary for one large request, and asserts that one handover commits it.
+#[track_caller]
+fn assert_handover_for_slow_links(cluster: &mut Cluster, client: ClientId) {
+    let (primary, view_count) = (cluster.find_primary().unwrap(), cluster.count_started_views());
+    limit_links(cluster, primary, Some(50_000));
+    let call = submit_large_request(cluster, client);
+    cluster.wait_for_answer(call);
+    assert_eq!(
+        cluster.count_started_views(),
+        view_count + 1,
+        "replica {primary} did not hand over"
+    );
+    let status = cluster.get_status(cluster.find_primary().unwrap());
+    assert_eq!(status.view_reason, ViewChangeReason::ReplicationStalled);
+    limit_links(cluster, primary, None);
+}
+
+#[test]
+fn successor_hands_over_if_its_links_become_slow_later() {
+    for entry_point in [D, F] {
+        let (mut cluster, client) = start_with_entry_point(entry_point);
+        assert_handover_for_slow_links(&mut cluster, client);
+        cluster.run_for(Duration::from_secs(4));
+
+        assert_handover_for_slow_links(&mut cluster, client);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the primary has slow links")]
+fn successor_hands_over_if_its_links_are_slow_from_the_start() {
+    let (mut cluster, client) = start_with_entry_point(E);
+    let slow_replicas = [A, B, C];
+    slow_replicas.into_iter().for_each(|it| limit_links(&mut cluster, it, Some(50_000)));
+
+    submit_large_request(&mut cluster, client);
+    cluster.run_for(cluster.get_options().protocol.get_health_timeout() * 9);
+
+    let primary = cluster.find_primary().unwrap();
+    assert!(!slow_replicas.contains(&primary), "the primary has slow links");
+}
+
+#[test]
+fn replica_that_learns_of_an_old_stall_hands_over_for_a_new_one() {
+    for is_erased in [false, true] {
+        let (mut cluster, client) = start_with_entry_point(F);
+        assert_handover_for_slow_links(&mut cluster, client);
+        cluster.run_for(Duration::from_secs(70));
+        if is_erased {
+            cluster.erase_disk(B)
+        } else {
+            cluster.crash_replica(B)
+        }
+        cluster.heal_cluster();
+        cluster.run_for_timeouts(8);
+        assert_eq!(cluster.get_status(B).view_reason, ViewChangeReason::ReplicationStalled);
+        hand_over_to(&mut cluster, client, B);
+
+        assert_handover_for_slow_links(&mut cluster, client);
+    }
+}
+
+/// A successor may receive the first request in time, and then takes the next stall for a new one.
+#[test]
+fn handovers_end_if_all_links_are_slow_and_large_requests_are_rare() {
+    for bytes_per_s in [200_000, 250_000, 300_000] {
+        let (mut cluster, client) = start_with_zones(&[0, 1, 2]);
+        [A, B, C].into_iter().for_each(|it| limit_links(&mut cluster, it, Some(bytes_per_s)));
+        let mut commit_large_requests = || {
+            for _ in 0..4 {
+                let call = submit_large_request(&mut cluster, client);
+                cluster.wait_for_answer(call);
+                cluster.run_for(Duration::from_secs(8));
+            }
+            cluster.count_started_views()
+        };
+
+        let view_count = commit_large_requests();
+
+        assert_eq!(commit_large_requests(), view_count, "{bytes_per_s} bytes/s");
+    }
 }
 
 /// A client surveys the other replicas only if none of its connections recommends an entry point.
@@ -266,7 +353,7 @@ fn primary_with_slow_links_hands_over_although_small_requests_commit() {
         let (mut cluster, client) = start_with_entry_point(E);
         let other_client = cluster.add_client();
         cluster.commit_request(other_client);
-        limit_links(&mut cluster, A, 50_000);
+        limit_links(&mut cluster, A, Some(50_000));
         let timeout = cluster.get_options().protocol.get_health_timeout() * 8;
         let options = CallOptions { request_size: 1_000_000, timeout, ..Default::default() };
 
