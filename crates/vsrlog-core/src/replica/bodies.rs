@@ -177,6 +177,7 @@ impl Replica {
                 let fields = PrepareHeader { prepare, entry_point, reserved: [0; 7] };
                 let body = Body::new(header.as_bytes().to_vec());
                 self.send_to_replica(backup, Payload::PrepareHeader(fields, body));
+                self.record_header_sent();
                 next_op = header.op + 1;
             }
             if let Some(remaining) = entries.slice_ops(next_op, entries.get_last_op()) {

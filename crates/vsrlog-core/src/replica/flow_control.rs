@@ -35,6 +35,9 @@ const MAX_LAG_TIMEOUTS: u32 = 8;
 pub(super) struct FlowControl {
     /// The entries that a replication quorum has not received.
     window: DrainWindow,
+    /// Whether an entry was sent without its body. Its confirmation overestimates the rate of the links, so
+    /// the window then grows only to twice the unconfirmed bytes.
+    has_sent_headers: bool,
     /// The entries that it has received after `horizon_op`, tagged with the time of that.
     recent: ByteWindow<Instant>,
     /// A backup is skipped until this op, or a fence after it, has reached it.
@@ -83,6 +86,12 @@ impl Replica {
         window.record_sent(now, entries.get_last_op(), entries.compute_encoded_size());
     }
 
+    pub(super) fn record_header_sent(&mut self) {
+        if let Phase::Primary(primary) = &mut self.phase {
+            primary.flow_control.has_sent_headers = true;
+        }
+    }
+
     /// Returns the op up to which `replica` is known to have received the entries of this view.
     fn get_received_op(&self, replica: ReplicaId) -> OpNumber {
         if replica == self.id {
@@ -110,11 +119,15 @@ impl Replica {
     fn confirm_entries(&mut self, quorum_op: OpNumber) {
         let (now, config) = (self.get_now(), &self.config);
         let Phase::Primary(primary) = &mut self.phase else { return };
-        let FlowControl { window, recent, horizon_op, .. } = &mut primary.flow_control;
+        let FlowControl { window, recent, horizon_op, has_sent_headers, .. } =
+            &mut primary.flow_control;
         let target_latency = self.peers.get_resend_interval() + TARGET_QUEUE_DELAY;
-        let allowed_bytes =
-            MIN_WINDOW_RANGE_COUNT * config.max_range_bytes..=config.max_queue_bytes / 4;
         let previous_bytes = window.get_unconfirmed_bytes();
+        let mut max_bytes = config.max_queue_bytes / 4;
+        if *has_sent_headers {
+            max_bytes = max_bytes.min(window.get_limit_bytes().max(2 * previous_bytes));
+        }
+        let allowed_bytes = MIN_WINDOW_RANGE_COUNT * config.max_range_bytes..=max_bytes;
         window.confirm_through(now, quorum_op, target_latency, allowed_bytes);
         if window.get_unconfirmed_bytes() < previous_bytes {
             let confirmed_bytes = previous_bytes - window.get_unconfirmed_bytes();

@@ -7,7 +7,8 @@ use vsrlog_core::entry::{Body, EntryKind};
 use vsrlog_core::message::Payload;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_sim::{
-    A, Bottleneck, C, CallId, CallOptions, ClientId, ClientLocation, Cluster, Packet, RuleId,
+    A, B, Bottleneck, C, CallId, CallOptions, ClientId, ClientLocation, Cluster, ClusterOptions,
+    Packet, RuleId,
 };
 
 use crate::script::{ALL, Script, is_sent_to, match_packets, start_cluster};
@@ -238,4 +239,35 @@ fn entry_point_with_slow_links_rarely_delays_the_clients_of_another() {
             "at {bytes_per_s} B/s, others waited for {delayed_time:?} during {large_count} requests"
         );
     }
+}
+
+/// A backup that has the body acknowledges a header at once, which says nothing about the primary's link.
+#[test]
+fn acknowledged_headers_do_not_let_the_primary_queue_a_burst_of_its_own_clients() {
+    const BYTES_PER_S: u64 = 500_000;
+    let mut options = ClusterOptions { zones: vec![0, 1, 2], ..Default::default() };
+    (options.protocol.max_range_bytes, options.protocol.large_request_bytes) = (16 << 10, 1024);
+    options.storage.segment_size = 4 << 20;
+    let mut cluster = Cluster::start(options);
+    let [backup_client, primary_client] =
+        [C, A].map(|replica| cluster.add_client_at(ClientLocation::At(replica)));
+    [backup_client, primary_client].into_iter().for_each(|it| _ = cluster.commit_requests(it, 2));
+    for backup in [B, C] {
+        cluster.set_bandwidth(Bottleneck::Link(A.into(), backup.into()), Some(BYTES_PER_S));
+    }
+    let submit_request = |cluster: &mut Cluster, client| {
+        let options = CallOptions { request_size: 16 << 10, ..Default::default() };
+        cluster.submit_request_with(client, options)
+    };
+    let call = submit_request(&mut cluster, backup_client);
+    cluster.wait_for_answer(call);
+    assert!(cluster.get_coverage().count_event(TraceEvent::JoinedBody) > 0);
+
+    let calls: Vec<_> = (0..16).map(|_| submit_request(&mut cluster, primary_client)).collect();
+
+    cluster.wait_until(|cluster| {
+        let queued_bytes = cluster.get_max_queued_bytes(A);
+        assert!(queued_bytes < BYTES_PER_S / 4, "the primary has queued {queued_bytes} bytes");
+        calls.iter().all(|&call| matches!(cluster.get_result(call), Some(Ok(_))))
+    });
 }
