@@ -1,72 +1,43 @@
-# The failing seeds after the new data path
+# The failing seeds
 
-Seeds 0 to 999,999 at commit `190fa81`: 53 fail. No replica applied different entries at one op, and no checker reported a lost committed entry, but a run ends at its first violation.
-Any change of the schedules moves the seeds, so reproduce them at that commit.
+Seeds 0 to 999,999 last ran in full at commit `a31b98e`, where 52 failed. No replica applied different entries at one op, and no checker reported a lost
+committed entry, but a run ends at its first violation. Any change of the schedules moves the seeds, so each cause has a script.
 
-An earlier, partial run had twelve clients that never got an answer. Lost successors of a lost request kept the entry point backlogged, and a backlog suppressed the resend. That is fixed.
+## Later runs
 
-| Seed | Diagnosis |
-|---|---|
-| 606955 | The checker read a whole file with an unreadable block. Fixed. |
-| 207566 | The only voter declared a segment lost while an unreachable standby had it, and uploaded the intact blocks. Whether the rule or the checker must change is open. |
-| 725196 | A reset kept the future timestamp, because of a threshold. [Fixed](bugs/seed-725196-reset-keeps-lead.md). |
-| 642681 | A delayed `Recovery` of an earlier boot revoked a token. Not fixed. |
-| 47699 | The drain window grew tenfold in one step, apparently because a header counts as a whole body in its rate. Not fixed. |
+| Code | Seeds | Failures |
+|---|---|---|
+| `be4a58ad` | 0 to 66,999 | 50449 |
+| `be4a58ad` | The 52 earlier failures, most of which have other schedules now | 50449, 303049, 598949 |
+| With the fix of seed 47699 | 2,000,000 to 2,019,999 | None |
 
-The others are not diagnosed. `resumption-default.md` has the consequence of five of them.
+## Fixed
 
-```text
-47699 failed: overload: replica 0 has queued 566209 bytes for a link, over 564281
-50449 failed: overload: replica 0 has queued 331302 bytes for a link, over 330540
-105609 failed: B is resumed with Position { epoch: Epoch(1), view: View(15), head: (View(9), OpNumber(17)
-109853 failed: no progress: [ReplicaId(1), ReplicaId(5)] are not resumed
-140799 failed: overload: replica 0 has queued 469950 bytes for a link, over 442005
-146028 failed: the timestamp of entry 7.142 is 2.082365393s ahead of the correct clocks
-168768 failed: no progress: the healed replicas [ReplicaId(0), ReplicaId(1), ReplicaId(2), ReplicaId(3), 
-182799 failed: overload: the goodput is 1468 of 1476 requests in 11s
-185455 failed: the executor of B lacks chunk c22f379f0ee9d87c, without a disk fault
-199799 failed: overload: replica 0 has queued 636776 bytes for a link, over 631500
-207566 failed: segment 000000000003-7857185790548340477390ebaa571858 is uploaded with wrong content
-217931 failed: no progress: the healed replicas [ReplicaId(1), ReplicaId(3), ReplicaId(2)] never reached 
-232349 failed: overload: the goodput is 616 of 624 requests in 11s
-303049 failed: overload: replica 0 has queued 281454 bytes for a link, over 281190
-304032 failed: no progress: [ReplicaId(4), ReplicaId(1), ReplicaId(5)] are not resumed
-310599 failed: overload: the latency is 649.057983ms afterwards, and was 426.649214ms
-318325 failed: full disks block a read
-328449 failed: overload: replica 0 has queued 806544 bytes for a link, over 693270
-421087 failed: A is resumed with Position { epoch: Epoch(1), view: View(1), head: (View(1), OpNumber(41))
-421347 failed: the executor of E lacks chunk f85ffdc1998513f3, without a disk fault
-425307 failed: no progress: [ReplicaId(3), ReplicaId(0)] are not resumed
-451009 failed: no progress: [ReplicaId(5)] are not resumed
-498125 failed: full disks block a read
-508570 failed: C is resumed with Position { epoch: Epoch(1), view: View(3), head: (View(3), OpNumber(31))
-510465 failed: no progress: [ReplicaId(2)] are not resumed
-533649 failed: overload: the goodput is 308 of 324 requests in 11s
-534785 failed: no progress: the healed replicas [ReplicaId(0), ReplicaId(1), ReplicaId(2), ReplicaId(3), 
-553889 failed: no progress: the healed replicas [ReplicaId(0), ReplicaId(1), ReplicaId(2), ReplicaId(3), 
-559249 failed: overload: the goodput is 2174 of 2208 requests in 11s
-575299 failed: overload: replica 0 has queued 426831 bytes for a link, over 426167
-586949 failed: overload: the goodput is 571 of 576 requests in 11s
-598949 failed: overload: replica 0 has queued 314028 bytes for a link, over 313348
-606955 failed: B frees segment 0, which it has not read from the archive
-618844 failed: segment 000000000009-960b65d0789068a9cbb1862135cadf59 is uploaded with wrong content
-631897 failed: D is resumed with Position { epoch: Epoch(1), view: View(3), head: (View(3), OpNumber(28))
-635179 failed: no progress: the healed replicas [ReplicaId(0), ReplicaId(1), ReplicaId(2), ReplicaId(3)] 
-642681 failed: no progress: [ReplicaId(5)] are not resumed
-693466 failed: no progress: the healed replicas [ReplicaId(0), ReplicaId(1), ReplicaId(2), ReplicaId(3)] 
-716398 failed: no progress: [ReplicaId(2), ReplicaId(3)] are not resumed
-725196 failed: the timestamp of entry 10.79 is 725.662417ms ahead of the correct clocks
-735708 failed: segment 000000000003-e5b9ca0b5acadae1d2f4bc7bf416df99 is uploaded with wrong content
-741554 failed: no progress: [ReplicaId(2), ReplicaId(6)] are not resumed
-753359 failed: segment 000000000002-d8cb98ab99579fc1530861c1359aa01c is uploaded with wrong content
-753800 failed: no progress: [ReplicaId(1), ReplicaId(4)] are not resumed
-760199 failed: overload: replica 2 has queued 505850 bytes for a link, over 503318
-791540 failed: no progress: the healed replicas [ReplicaId(0), ReplicaId(1), ReplicaId(2), ReplicaId(3), 
-866831 failed: no progress: [ReplicaId(2)] are not resumed
-893175 failed: the executor of C lacks chunk 5df435eaa549a48a, without a disk fault
-897406 failed: no progress: [ReplicaId(1), ReplicaId(0)] are not resumed
-954546 failed: segment 000000000000-56088b36eb60270ad0f1597a8390840b is uploaded with wrong content
-970051 failed: no progress: [ReplicaId(1)] are not resumed
-990265 failed: no progress: [ReplicaId(5), ReplicaId(0), ReplicaId(2)] of view 20 stopped committing, wit
-999476 failed: A is resumed with Position { epoch: Epoch(3), view: View(5), head: (View(5), OpNumber(60))
-```
+| Seeds | Cause | Script |
+|---|---|---|
+| 421087, 508570, 631897, 999476 | [Rolled-back witnesses resumed an old disk](bugs/A2-restart-record-witnesses.md) | `rolled_back_witness_among_four_voters`, `witnesses_that_are_rolled_back_in_turn` |
+| 304032, 425307, 451009, 642681, 716398, 741554, 753800, 866831, 897406, 970051 | A delayed probe revoked a token | `delayed_probe_of_an_earlier_boot` |
+| 109853, 510465 | A delayed heartbeat hid a witness | `delayed_heartbeat_of_an_earlier_boot_of_a_witness` |
+| 105609 | The checker kept a promise after `ResetLog` | `log_reset_to_another_branch_ends_a_promise` |
+| 185455, 421347, 893175 | [A transfer overwrote saved segments](bugs/J4-transfer-overwrites-saved-segments.md) | `transfer_of_a_diverged_checkpoint_keeps` |
+| 207566, 618844, 735708, 753359, 954546 | [The checker refused the upload of a lost segment](bugs/seeds-upload-of-lost-segment.md) | `standby_repairs_the_segment_and_the_object` |
+| 146028 | [A fast primary extrapolated a clock](bugs/seed-146028-fast-primary-extrapolates-clock.md) | `fast_primary_does_not_advance_log_time` |
+| 725196 | [A reset kept a lead](bugs/seed-725196-reset-keeps-lead.md) | `reset_removes_a_lead_of_any_size` |
+| 217931 | [A transfer's only source did not repair its manifest](bugs/seed-217931-source-does-not-repair-chunk.md) | `only_source_of_a_transfer_repairs` |
+| 534785 | [A transfer forgot a lost segment](bugs/seed-534785-transfer-forgets-lost-segment.md) | `transfer_omits_a_lost_segment` |
+| 318325, 498125 | [A full disk blocked reads](bugs/full-disk-blocks-transfer.md) | `backup_whose_checkpoint_does_not_fit` |
+| 168768, 553889, 693466, 791540 | [Files below the saved bound stayed](bugs/segment-files-below-saved-bound.md) | `file_below_the_deleted_segments_is_recorded`, in `vsrlog-core` |
+| 47699, 140799, 199799, 328449 | [Headers inflated the primary's window](bugs/seed-47699-headers-inflate-window.md) | `acknowledged_headers_do_not_let_the_primary_queue` |
+
+## Open
+
+The scripts are expected to fail, except that of 990265.
+
+| Seeds | Cause | Script |
+|---|---|---|
+| 635179 | The disk lost the write that lowers `unlinked_end`, and no boot looks for a segment file below that bound. The file of a deleted segment stays. The script restores such a file instead of losing the write. | `file_of_a_deleted_segment_below_the_saved_bound_is_freed` |
+| 182799, 232349, 533649, 559249, 586949 | The clients' first windows of 512 KiB fill the links into their entry points, and goodput drops for seconds. | `first_windows_of_the_clients_do_not_lower_the_goodput` |
+| 760199 | Inferred: an entry point keeps sending bodies to a backup that trails, and queues 1.15 s of them. | None. Its parameters pass with 100 other schedules. |
+| 50449, 303049, 575299, 598949 | The check: the queue for a slow backup includes the headers of small entries, and its bound does not. The excess is about 1%. | `queue_of_small_requests_for_a_slow_backup_is_within_its_bound` |
+| 310599 | The check: a client's survey shares its link of 21 KB/s with a sample of the latency. | `latency_on_the_narrow_link_of_a_client_returns_to_normal` |
+| 990265 | The check: the driver stops every replica with an intact copy of a chunk, and still requires answers. The others correctly wait. | `quorum_waits_for_a_chunk_whose_only_intact_copy_is_on_a_stopped_replica` |

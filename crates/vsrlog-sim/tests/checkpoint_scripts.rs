@@ -1,6 +1,6 @@
 //! Scripts that exercise the simulator's interface for checkpoints, and show how to write one.
 
-use vsrlog_core::{Divergence, FatalError, TraceEvent};
+use vsrlog_core::{Divergence, FatalError, TraceEvent, WaitReason};
 use vsrlog_sim::{A, B, C, Cluster, ClusterOptions, Nondeterminism, Stage};
 
 fn start_three_replicas() -> Cluster {
@@ -114,4 +114,27 @@ fn chunk_that_is_damaged_on_every_replica_is_rewritten_from_memory() {
         cluster.wait_for_convergence();
         assert_eq!(cluster.list_damaged_chunks(replica), []);
     }
+}
+
+#[test]
+fn quorum_waits_for_a_chunk_whose_only_intact_copy_is_on_a_stopped_replica() {
+    let mut cluster = start_three_replicas();
+    let client = cluster.add_client();
+    (0..8).for_each(|_| _ = cluster.commit_checkpoint(client, &[A, B, C]));
+    cluster.wait_for_convergence();
+    cluster.crash_replica(B);
+    for id in cluster.list_checkpoint_chunks(&cluster.get_status(A).checkpoint) {
+        assert!([A, C].into_iter().all(|replica| cluster.corrupt_chunk(replica, id)));
+    }
+    let timeout = cluster.get_options().protocol.get_health_timeout();
+    let blocked_call = (0..256).find_map(|_| {
+        let call = cluster.submit_request(client);
+        (!cluster.run_until(timeout, |it| it.get_result(call).is_some())).then_some(call)
+    });
+    let wait_reason = &cluster.get_status(A).wait_reason;
+    assert!(matches!(wait_reason, Some(WaitReason::DamagedChunk)), "{cluster}");
+
+    cluster.restart_replica(B);
+
+    cluster.wait_for_answer(blocked_call.unwrap());
 }

@@ -99,19 +99,12 @@ pub(super) fn run_overload(rng: &mut Rng, verbosity: Verbosity) -> Cluster {
     };
     // A range takes 8 to 60 ms, which is less or more than the timeout of its request.
     let max_range_bytes = rng.draw_scaled(capacity / 128, capacity / 16) as usize;
-    let protocol = ProtocolConfig {
-        max_range_bytes,
-        repair_window_bytes: 4 * max_range_bytes,
-        ..ProtocolConfig::default()
-    };
-    let mut options = ClusterOptions { seed: rng.u64(..), protocol, ..Default::default() };
-    options.zones = rng.draw_element::<&[u8]>(&[&[0, 1, 2], &[0, 0, 1, 1, 2, 2]]).to_vec();
-    options.network.set_zone_round_trips(&options.zones, |_, _| Duration::from_millis(2));
+    let seed = rng.u64(..);
+    let zones = rng.draw_element::<&[u8]>(&[&[0, 1, 2], &[0, 0, 1, 1, 2, 2]]);
     if overload.topology == Topology::EntryPoints {
-        (overload.client_count, options.protocol.large_request_bytes) = (12, 1024);
+        overload.client_count = 12;
     }
-    options.network.encode_probability = 0.0;
-    options.storage.segment_size = 4 << 20;
+    let mut options = overload.create_options(max_range_bytes, zones, seed);
     options.is_tracing = verbosity != Verbosity::Silent;
     options.is_tracing_heartbeats = verbosity == Verbosity::Heartbeats;
     let mut cluster = Cluster::start(options);
@@ -122,7 +115,25 @@ pub(super) fn run_overload(rng: &mut Rng, verbosity: Verbosity) -> Cluster {
 }
 
 impl Overload {
-    fn check_cluster(self, cluster: &mut Cluster) {
+    fn create_options(self, max_range_bytes: usize, zones: &[u8], seed: u64) -> ClusterOptions {
+        let protocol = ProtocolConfig {
+            max_range_bytes,
+            repair_window_bytes: 4 * max_range_bytes,
+            ..ProtocolConfig::default()
+        };
+        let mut options =
+            ClusterOptions { seed, protocol, zones: zones.to_vec(), ..Default::default() };
+        options.network.set_zone_round_trips(zones, |_, _| Duration::from_millis(2));
+        if self.topology == Topology::EntryPoints {
+            options.protocol.large_request_bytes = 1024;
+        }
+        options.network.encode_probability = 0.0;
+        options.storage.segment_size = 4 << 20;
+        options
+    }
+
+    /// Adds the clients, and commits one request of each.
+    fn add_clients(self, cluster: &mut Cluster) -> Vec<ClientId> {
         let replicas: Vec<ReplicaId> = cluster.iter_replicas().collect();
         let add_client = |&replica: &ReplicaId| match self.topology {
             Topology::EntryPoints => cluster.add_client_at(ClientLocation::At(replica)),
@@ -131,6 +142,11 @@ impl Overload {
         let clients: Vec<ClientId> =
             replicas.iter().cycle().take(self.client_count).map(add_client).collect();
         clients.iter().for_each(|&client| _ = cluster.commit_request(client));
+        clients
+    }
+
+    fn check_cluster(self, cluster: &mut Cluster) {
+        let clients = self.add_clients(cluster);
         self.limit_bandwidth(cluster);
         let normal_latency = self.measure_latency(cluster);
         let traffic = count_traffic(cluster);
@@ -318,4 +334,80 @@ fn count_traffic(cluster: &mut Cluster) -> Rc<RefCell<Traffic>> {
         false
     });
     traffic
+}
+
+/// The parameters of seeds that have failed. See `journal/failing-seeds.md`.
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const THREE_ZONES: &[u8] = &[0, 1, 2];
+    const SIX_REPLICAS: &[u8] = &[0, 0, 1, 1, 2, 2];
+    const ENTRY_POINTS: Overload = Overload {
+        topology: Topology::EntryPoints,
+        capacity: 900_000,
+        factor: 20,
+        request_bytes: 40_000,
+        client_count: 12,
+    };
+
+    /// Checks `overload` with each network seed below `seed_count`.
+    fn check_schedules(overload: Overload, max_range_bytes: usize, zones: &[u8], seed_count: u64) {
+        for seed in 0..seed_count {
+            let options = overload.create_options(max_range_bytes, zones, seed);
+            overload.check_cluster(&mut Cluster::start(options));
+        }
+    }
+
+    #[test]
+    fn primary_queues_no_burst_beside_other_entry_points() {
+        check_schedules(ENTRY_POINTS, 8_000, THREE_ZONES, 20);
+    }
+
+    #[test]
+    #[should_panic(expected = "overload: the goodput is")]
+    fn first_windows_of_the_clients_do_not_lower_the_goodput() {
+        let mut cluster = Cluster::start(ENTRY_POINTS.create_options(8_000, THREE_ZONES, 0));
+        let clients = ENTRY_POINTS.add_clients(&mut cluster);
+        ENTRY_POINTS.limit_bandwidth(&mut cluster);
+        let submit_request =
+            |&client| cluster.submit_request_with(client, ENTRY_POINTS.get_call_options());
+        let calls: Vec<_> =
+            clients.iter().cycle().take(16 * clients.len()).map(submit_request).collect();
+
+        let [first_count, second_count] = [GOODPUT_INTERVAL / 2, GOODPUT_INTERVAL].map(|time| {
+            cluster.run_for(time);
+            calls.iter().filter(|&&call| cluster.get_result(call).is_some()).count()
+        });
+
+        ENTRY_POINTS.check_goodput(&cluster, second_count - first_count);
+    }
+
+    /// The queue includes the headers of the entries, and its bound does not.
+    #[test]
+    #[should_panic(expected = "overload: replica 0 has queued")]
+    fn queue_of_small_requests_for_a_slow_backup_is_within_its_bound() {
+        let overload = Overload {
+            topology: Topology::SlowBackup,
+            capacity: 309_576,
+            factor: 20,
+            request_bytes: 1_238,
+            client_count: 14,
+        };
+        check_schedules(overload, 3_494, THREE_ZONES, 8);
+    }
+
+    /// A survey of the client delays one sample of the final measurement.
+    #[test]
+    #[should_panic(expected = "overload: the latency is")]
+    fn latency_on_the_narrow_link_of_a_client_returns_to_normal() {
+        let overload = Overload {
+            topology: Topology::ClientEgress,
+            capacity: 277_568,
+            factor: 100,
+            request_bytes: 7_711,
+            client_count: 14,
+        };
+        check_schedules(overload, 16_748, SIX_REPLICAS, 100);
+    }
 }

@@ -633,6 +633,43 @@ fn wrong_clocks_of_the_only_restarted_half_do_not_advance_log_time() {
     assert_log_time(&mut cluster, client, 0);
 }
 
+/// A known issue: the replicas see the same as if three of the six clocks were ahead.
+#[test]
+#[should_panic(expected = "log time lags")]
+fn one_clock_that_is_behind_among_a_restarted_majority_does_not_hide_an_outage() {
+    let (mut cluster, client) = start_with_demotion(&[E, F]);
+    [A, B, C, D].into_iter().for_each(|replica| cluster.crash_replica(replica));
+    cluster.run_for(SECOND * 70);
+    set_offsets(&mut cluster, &[B], -DAY_MS);
+    [A, B, C, D].into_iter().for_each(|replica| cluster.restart_replica(replica));
+
+    let op = cluster.commit_request(client).op;
+
+    let timestamp = cluster.get_committed_entry(op).timestamp;
+    let lag_ns = get_true_wall_time(cluster.get_time()).0.saturating_sub(timestamp.0);
+    assert!(Duration::from_nanos(lag_ns) < SECOND * 60, "log time lags by {lag_ns} ns");
+}
+
+/// A known issue: a reading counts only if its round trip is within the suspicion timeout.
+#[test]
+#[should_panic(expected = "the reset fails with round_trip_ms = 100")]
+fn correct_clocks_of_a_distant_zone_count_for_a_reset() {
+    for round_trip_ms in [2, 100] {
+        let mut options = create_options(6);
+        options.network.set_zone_round_trips(&options.zones, |_, zone| {
+            Duration::from_millis(if zone == 2 { round_trip_ms } else { 2 })
+        });
+        let (mut cluster, client) = start_with_options(options);
+        cluster.run_for(SECOND);
+        cluster.crash_replica(D);
+        cluster.run_for(SECOND * 2);
+
+        let is_reset = reset_log_time(&mut cluster, client, 0);
+
+        assert!(is_reset, "the reset fails with round_trip_ms = {round_trip_ms}");
+    }
+}
+
 #[test]
 fn reset_removes_a_lead_of_any_size() {
     for lead_ms in [300, 700, 1_100, 3_000] {

@@ -1,6 +1,6 @@
-//! Segments of the history that every voter has lost.
+//! Segments of the history that every voter has lost, and files that a replica has forgotten.
 
-use vsrlog_sim::{A, ArchiveFaults, B, C, ClusterOptions, HistoryOptions, Stage};
+use vsrlog_sim::{A, ArchiveFaults, B, C, Cluster, ClusterOptions, HistoryOptions, Stage};
 use vsrlog_storage::format_history_file_name;
 
 use crate::history::{commit_checkpoints, create_options, get_history};
@@ -55,4 +55,31 @@ fn standby_repairs_the_segment_and_the_object_that_the_only_voter_has_declared_l
 
     assert!(cluster.list_objects().contains(&(segment, true)));
     assert_eq!(get_history(&cluster, A).lost_segment_count, 0);
+}
+
+/// A replayed checkpoint leaves such a file if the disk loses the write that lowers `unlinked_end`.
+#[test]
+#[should_panic(expected = "the file of segment 0 stays")]
+fn file_of_a_deleted_segment_below_the_saved_bound_is_freed() {
+    let history = Some(HistoryOptions { deletion_period: 512, ..Default::default() });
+    let options = ClusterOptions { zones: vec![0, 1, 2], history, ..Default::default() };
+    let (mut cluster, client) = start_with_options(options.with_checkpoints());
+    let has_first_file = |cluster: &Cluster| cluster.list_segment_files(C).contains(&0);
+    while !has_first_file(&cluster) {
+        cluster.commit_checkpoint(client, &[A, B, C]);
+    }
+    let image = cluster.get_disk(C).copy_image();
+    while has_first_file(&cluster) {
+        cluster.commit_checkpoint(client, &[A, B, C]);
+        cluster.run_for_timeouts(1);
+    }
+    cluster.run_for_timeouts(64);
+    cluster.crash_replica(C);
+    cluster.get_disk(C).restore_file(&format_history_file_name(0), &image);
+
+    cluster.restart_replica(C);
+    cluster.wait_for_convergence();
+    cluster.run_for_timeouts(64);
+
+    assert!(!has_first_file(&cluster), "the file of segment 0 stays");
 }
