@@ -74,7 +74,7 @@ pub enum ChangeRefusal {
          verified, with a working disk", voters.iter().map(|replica| replica.0).collect::<Vec<_>>()
     )]
     NoLiveQuorum { voters: Vec<ReplicaId>, live_count: usize, required_count: usize },
-    #[error("one zone would hold a majority of the voters, so its loss would stop the cluster")]
+    #[error("one zone would hold at least half of the voters, so its loss would stop the cluster")]
     ZoneMajority,
     #[error(
         "the voters would be only {:?}, so the failure of one replica would stop the cluster",
@@ -113,6 +113,11 @@ pub enum ChangeRefusal {
          replicas {:?}, or remove and erase them", replicas.iter().map(|replica| replica.0).collect::<Vec<_>>()
     )]
     ToleranceNeedsMembers { replicas: Vec<ReplicaId> },
+    #[error(
+        "the rollback tolerance can be at most {max_tolerance}, because more rolled-back disks could be a \
+         quorum of an earlier membership"
+    )]
+    ToleranceTooHigh { max_tolerance: usize },
 }
 
 /// The result of an accepted [`OperatorCommand`].

@@ -160,8 +160,8 @@ pub struct ReplicaOptions {
     pub membership: Membership,
     /// The replica's configured address. A member with its id and another address is not this one.
     pub address: Option<String>,
-    /// The replicas in the configuration file, except those known to be removed. An only voter hears all of them
-    /// before it starts a view.
+    /// The replicas in the configuration file, except those known to be removed. One or two restarted voters
+    /// hear all of them before they start a view.
     pub configured_replicas: ReplicaSet,
     /// The result of [`StateMachine::get_version`](crate::state_machine::StateMachine::get_version).
     pub state_machine_version: u32,

@@ -10,6 +10,9 @@ use crate::operator::{ChangeRefusal, OperatorReply, OperatorResult};
 use crate::quorum::{MemberRole, Membership, MembershipRecord};
 use crate::types::{Epoch, ReplicaSet};
 
+/// Three rolled-back disks are a quorum of any earlier epoch with three voters. See `sole_voter` for fewer.
+const MAX_TOLERANCE_WITH_UNKNOWN_EPOCHS: usize = 2;
+
 impl Replica {
     pub(super) fn get_rollback_tolerance(&self) -> usize {
         self.combine_rollback_tolerances(usize::max)
@@ -30,6 +33,7 @@ impl Replica {
     ) -> OperatorResult {
         self.check_can_change(epoch)?;
         let next = self.create_membership_with_tolerance(tolerance)?;
+        next.check_tolerance_limit()?;
         self.queue_membership(next);
         Ok(OperatorReply::ChangeMembership)
     }
@@ -60,6 +64,20 @@ impl Replica {
 }
 
 impl Membership {
+    /// Fails if the rollbacks that this membership tolerates can by themselves be a view-change quorum of an
+    /// earlier epoch. The voters of all earlier epochs are known only if there is one such epoch.
+    pub fn check_tolerance_limit(&self) -> Result<(), ChangeRefusal> {
+        let mut max_tolerance = MAX_TOLERANCE_WITH_UNKNOWN_EPOCHS;
+        if self.get_epoch() == Epoch(1) {
+            let quorum = self.get_vote_quorum(self.get_voter_count(), DEFAULT_ROLLBACK_TOLERANCE);
+            max_tolerance = max_tolerance.max(quorum - 1);
+        }
+        if self.find_rollback_tolerance().map_or(0, usize::from) > max_tolerance {
+            return Err(ChangeRefusal::ToleranceTooHigh { max_tolerance });
+        }
+        Ok(())
+    }
+
     /// Fails if the rollbacks that this membership tolerates can undo its tolerance although `holders` have
     /// synced it. That happens if the rolled-back replicas and those outside `holders` are a view-change quorum
     /// of any earlier epoch, under `previous_tolerance` or the default.
@@ -68,13 +86,34 @@ impl Membership {
         previous_tolerance: usize,
         holders: ReplicaSet,
     ) -> Result<(), ChangeRefusal> {
+        let tolerance = self.find_rollback_tolerance().map_or(0, usize::from);
+        self.check_copies_in_epoch(self.get_epoch(), tolerance, previous_tolerance, holders)
+    }
+
+    /// Like [`Self::check_tolerance_copies`] for the next epoch, if that only sets `tolerance`.
+    pub fn check_next_tolerance_copies(
+        &self,
+        tolerance: usize,
+        previous_tolerance: usize,
+        holders: ReplicaSet,
+    ) -> Result<(), ChangeRefusal> {
+        let epoch = Epoch(self.get_epoch().0 + 1);
+        self.check_copies_in_epoch(epoch, tolerance, previous_tolerance, holders)
+    }
+
+    fn check_copies_in_epoch(
+        &self,
+        epoch: Epoch,
+        tolerance: usize,
+        previous_tolerance: usize,
+        holders: ReplicaSet,
+    ) -> Result<(), ChangeRefusal> {
         // A higher previous value may never have had enough copies.
         let previous_tolerance = previous_tolerance.min(DEFAULT_ROLLBACK_TOLERANCE);
-        let tolerance = self.find_rollback_tolerance().map_or(0, usize::from);
         let replicas: Vec<_> = self.iter_replicas().filter(|&id| !holders.contains(id)).collect();
         // The voters of all earlier epochs are known only if there is one such epoch. Otherwise any member
         // may have been a voter.
-        let has_quorum = self.get_epoch() == Epoch(1)
+        let has_quorum = epoch == Epoch(1)
             && self.compute_weight(holders.iter())
                 + self.get_vote_quorum(tolerance, previous_tolerance)
                 > self.get_total_weight() + tolerance;

@@ -4,6 +4,8 @@
 //! votes only once the other replicas in its configuration file have shown no later epoch. Any
 //! of them may have missed the growth, so it waits for all. That includes those that it knows as removed: they may
 //! have been added again.
+//!
+//! One of two voters waits likewise while both are unverified: a later epoch may tolerate the rollback of both disks.
 
 use super::{Replica, ReplicaOptions};
 use crate::message::{Message, Standing};
@@ -25,12 +27,26 @@ impl SoleVoterCheck {
 impl Replica {
     /// Iterates over the replicas that this one must hear before it votes.
     pub(super) fn iter_unchecked_replicas(&self) -> impl Iterator<Item = ReplicaId> + use<> {
-        let own_set: ReplicaSet = [self.id].into_iter().collect();
-        let is_required = matches!(self.standing, Standing::Unverified | Standing::Resumed)
-            && self.membership.get_voters() == own_set;
         let SoleVoterCheck { configured_replicas, responders } = self.sole_voter_check;
-        ReplicaSet(if is_required { configured_replicas.0 & !responders.0 & !own_set.0 } else { 0 })
-            .iter()
+        let unchecked = configured_replicas.0 & !responders.0 & !self.membership.get_voters().0;
+        ReplicaSet(if self.may_have_outdated_quorum() { unchecked } else { 0 }).iter()
+    }
+
+    /// Returns whether this replica is a voter, and tolerated rollbacks may have hit all voters.
+    fn may_have_outdated_quorum(&self) -> bool {
+        let has_current_disk = |voter| {
+            let heartbeat = self.peers.find_heartbeat(voter);
+            heartbeat
+                .is_some_and(|it| matches!(it.standing, Standing::Verified | Standing::Resumed))
+        };
+        self.is_voter()
+            && match (self.membership.get_voter_count(), self.standing) {
+                (1, Standing::Unverified | Standing::Resumed) => true,
+                (2, Standing::Unverified) => {
+                    !self.membership.get_voters().iter().any(has_current_disk)
+                }
+                _ => false,
+            }
     }
 
     pub(super) fn is_membership_checked(&self) -> bool {

@@ -199,7 +199,7 @@ pub enum WaitReason {
     #[error("the replica's protocol thread does not respond, so its status is outdated")]
     Unresponsive,
     #[error(
-        "the data directory has no other voter, and may be from before the cluster grew: start or \
+        "the data directory has at most two voters, and may be from before the cluster grew: start or \
          reconnect replica {replica}, set its is_removed in the configuration file if it is no \
          member, or restart with --trust-disk if the directory is certainly current"
     )]

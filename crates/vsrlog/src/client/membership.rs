@@ -70,7 +70,7 @@ impl Client {
     /// It is refused if a promoted replica has not synced the log, if the old or the new voters lack a live
     /// quorum, or if fewer than a replication quorum of the new voters have copied the history by the timeout.
     /// Unless it `allows_single_point_of_failure`, it is also refused if the voters would become fewer than
-    /// three, those of one zone a majority, or all of them necessary, or if a reply would prove fewer copies
+    /// three, those of one zone half or a majority, or all of them necessary, or if a reply would prove fewer copies
     /// or zones.
     pub async fn change_voters(
         &self,
@@ -125,15 +125,23 @@ impl Client {
 
     /// Stores the number of disks that may be silently rolled back at the same time, which replaces
     /// [`ProtocolConfig::rollback_tolerance`](crate::ProtocolConfig) on every replica. A higher value needs so many
-    /// members that `tolerance` rollbacks cannot undo it.
+    /// members that `tolerance` rollbacks cannot undo it, and is not proposed until they answer this client.
     pub async fn set_rollback_tolerance(&self, tolerance: u8) -> Result<Membership, ClientError> {
         let deadline = Instant::now() + self.timeout;
-        let previous = match self.get_membership().await?.find_rollback_tolerance() {
+        let current = self.get_membership().await?;
+        let previous = match current.find_rollback_tolerance() {
             None => crate::ProtocolConfig::default().rollback_tolerance,
             // An equal value may be from a change that too few members have synced.
             Some(stored) if stored == tolerance => tolerance.saturating_sub(1).into(),
             Some(stored) => stored.into(),
         };
+        if current.find_rollback_tolerance() != Some(tolerance) {
+            // The primary notices a stopped member only after a timeout, and may reach one that this client cannot.
+            let check = |it| current.check_next_tolerance_copies(tolerance.into(), previous, it);
+            self.wait_for_members(&current, deadline, |_, _| true, check).await?;
+        } else {
+            current.check_tolerance_limit().map_err(|it| ClientError::Operator(it.into()))?;
+        }
         let membership = self
             .repeat_command(|membership| {
                 let command = OperatorCommand::SetRollbackTolerance {
@@ -143,36 +151,42 @@ impl Client {
                 Ok((membership.find_rollback_tolerance() != Some(tolerance)).then_some(command))
             })
             .await?;
-        self.wait_until_tolerance_synced(&membership, previous, deadline).await?;
+        // The first head in the new epoch that each member has reported.
+        let mut epoch_ops = BTreeMap::new();
+        let has_synced_epoch = |id, status: &ReplicaStatus| {
+            status.head.epoch >= membership.get_epoch()
+                && status.synced_op >= *epoch_ops.entry(id).or_insert(status.head.op)
+        };
+        let check = |synced| membership.check_tolerance_copies(previous, synced);
+        (self.wait_for_members(&membership, deadline, has_synced_epoch, check).await)
+            .map_err(ClientError::into_unknown_outcome)?;
         Ok(membership)
     }
 
-    /// Waits until enough members have synced an entry of the epoch of `membership`.
-    async fn wait_until_tolerance_synced(
+    /// Waits until `check_members` accepts the members that have reported a status that satisfies `predicate`.
+    async fn wait_for_members(
         &self,
         membership: &Membership,
-        previous_tolerance: usize,
         deadline: Instant,
+        mut predicate: impl FnMut(ReplicaId, &ReplicaStatus) -> bool,
+        check_members: impl Fn(ReplicaSet) -> Result<(), ChangeRefusal>,
     ) -> Result<(), ClientError> {
-        let client = self.with_timeout(STATUS_TIMEOUT);
-        // The first head in that epoch that each voter has reported.
-        let (mut epoch_ops, mut synced) = (BTreeMap::new(), ReplicaSet::default());
+        let (client, mut members) = (self.with_timeout(STATUS_TIMEOUT), ReplicaSet::default());
         loop {
             for id in membership.iter_replicas() {
-                if !synced.contains(id)
-                    && membership.check_tolerance_copies(previous_tolerance, synced).is_err()
+                if !members.contains(id)
+                    && check_members(members).is_err()
                     && let Ok(status) = client.get_status(id).await
-                    && status.head.epoch >= membership.get_epoch()
-                    && status.synced_op >= *epoch_ops.entry(id).or_insert(status.head.op)
+                    && predicate(id, &status)
                 {
-                    synced.insert(id);
+                    members.insert(id);
                 }
             }
-            let Err(refusal) = membership.check_tolerance_copies(previous_tolerance, synced) else {
+            let Err(refusal) = check_members(members) else {
                 return Ok(());
             };
             if Instant::now() >= deadline {
-                return Err(ClientError::Operator(refusal.into()).into_unknown_outcome());
+                return Err(ClientError::Operator(refusal.into()));
             }
             self.sleep_for(RETRY_INTERVAL).await;
         }

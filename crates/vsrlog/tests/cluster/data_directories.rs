@@ -339,6 +339,52 @@ async fn directory_from_before_the_cluster_grew_starts_no_view_alone() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn directories_of_two_voters_from_before_the_cluster_grew_start_no_view() {
+    let mut cluster = TestCluster::start(2, RequestCounter::default).unwrap();
+    let (old_voters, copies) = ([FIRST, ReplicaId(1)], create_directory());
+    let get_copy_path = |id: ReplicaId| copies.path().join(id.to_string());
+    cluster.stop_all_replicas().unwrap();
+    for id in old_voters {
+        copy_directory(cluster.get_data_directory(id), &get_copy_path(id));
+    }
+    cluster.start_stopped_replicas().unwrap();
+    let (operator, mut added) = (cluster.connect_operator().await.unwrap(), Vec::new());
+    for zone in [2, 3, 4] {
+        let id = cluster.add_standby(zone).await.unwrap();
+        operator.wait_until_caught_up(id, |_| {}).await.unwrap();
+        added.push(id);
+    }
+    operator.change_voters(&added, &[], false).await.unwrap();
+    let error = operator.set_rollback_tolerance(3).await.unwrap_err();
+    assert!(error.to_string().contains("can be at most 2"), "{error}");
+    operator.set_rollback_tolerance(2).await.unwrap();
+    let client = cluster.connect_client().await.unwrap();
+    commit_requests(&client, 0, 3).await;
+
+    cluster.stop_all_replicas().unwrap();
+    for id in old_voters {
+        fs::remove_dir_all(cluster.get_data_directory(id)).unwrap();
+        copy_directory(&get_copy_path(id), cluster.get_data_directory(id));
+        cluster.start_replica(id).unwrap();
+    }
+    wait_until("both replicas are linked, and wait for replica 2", || {
+        old_voters.into_iter().all(|id| {
+            let status = cluster.get_replica(id).get_status();
+            assert!(!status.is_serving, "the old directory of replica {id} serves");
+            !status.linked_replicas.is_empty()
+                && status
+                    .wait_reason
+                    .is_some_and(|it| it.to_string().contains("reconnect replica 2"))
+        })
+    })
+    .await;
+
+    cluster.start_stopped_replicas().unwrap();
+    commit_requests(&client, 3, 1).await;
+    assert_count(&cluster, &client, 4).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn only_voter_restarts_beside_a_configured_replica_that_is_no_member() {
     let mut cluster = TestCluster::start(1, RequestCounter::default).unwrap();
     let membership = cluster.get_replica(FIRST).get_status().membership;

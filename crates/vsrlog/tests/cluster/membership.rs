@@ -395,6 +395,25 @@ async fn rollback_tolerance_is_raised_only_if_that_many_rollbacks_cannot_undo_it
     operator.set_rollback_tolerance(1).await.unwrap();
 }
 
+/// The suspicion timeout keeps the stopped backups linked, so only the client can notice them.
+#[tokio::test(flavor = "multi_thread")]
+async fn rollback_tolerance_is_not_stored_before_the_primary_notices_stopped_members() {
+    let mut cluster = TestCluster::create(5, RequestCounter::default).unwrap();
+    cluster.get_config_mut().protocol.suspicion_timeout_ms = 3_000;
+    cluster.start_stopped_replicas().unwrap();
+    let primary = cluster.wait_until_ready().unwrap();
+    let operator = cluster.connect_operator().await.unwrap();
+    operator.get_membership().await.unwrap();
+    let stopped = [1, 2].map(|offset| ReplicaId((primary.0 + offset) % 5));
+    stopped.into_iter().for_each(|id| cluster.stop_replica(id).unwrap());
+
+    let short_timeout_operator = operator.with_timeout(std::time::Duration::from_secs(2));
+    let error = short_timeout_operator.set_rollback_tolerance(2).await.unwrap_err();
+
+    assert_eq!(operator.get_membership().await.unwrap().find_rollback_tolerance(), None);
+    assert_eq!(error.get_execution(), vsrlog::Execution::NotExecuted, "{error}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn voter_that_missed_a_replacement_connects_to_the_new_member() {
     let mut cluster = create_cluster(3);
