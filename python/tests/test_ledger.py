@@ -134,6 +134,16 @@ def test_buffers_of_an_export_continue_from_its_position(ledger):
             assert np.frombuffer(item.data, TRANSFER_STATE_DTYPE)["amount"].tolist() == amounts
 
 
+def test_export_continues_after_a_deletion_of_the_consumed_ops(ledger_cluster, ledger):
+    ops = [ledger.create_transfers([create_transfer(amount)]).op for amount in (1, 2, 3)]
+    ledger.lookup_accounts([1], at_op=ops[-1])
+    export = ledger.export_transfers(1)
+    assert next(export).op == ops[0]
+    with ledger_cluster.connect_client(LedgerClient, operator=True) as operator:
+        assert operator.delete_history(ops[0] + 1)
+    assert next(ledger.export_transfers(export.position)).op == ops[1]
+
+
 def test_history_is_found_by_time_and_deleted_only_by_an_operator(ledger_cluster, ledger):
     transfers = [create_transfer(1), create_transfer(2)]
     first, second = (ledger.create_transfers([transfer]) for transfer in transfers)

@@ -110,7 +110,8 @@ class AsyncSubscription(Generic[T]):
     def _take_item(self) -> T:
         item = self._buffer[0]
         # A batch ends with the last item of an op.
-        self._position = (item[0], item[1] + 1) if len(self._buffer) > 1 else (item[0] + 1, 0)
+        is_last_of_op = len(self._buffer) == 1 or self._buffer[1][0] != item[0]
+        self._position = (item[0] + 1, 0) if is_last_of_op else (item[0], item[1] + 1)
         del self._buffer[0]
         return item
 

@@ -57,9 +57,10 @@ class WriteReply(BatchReply[T]):
 
     @property
     def failures(self) -> dict[int, T]:
-        """The results of the items that are not in effect, by index in the batch.
+        """The results of the items that this call did not execute, by index in the batch.
 
-        `EXISTS` is no failure: the item took effect in an earlier call.
+        `EXISTS` is no failure: the item took effect in an earlier call. After `ID_HISTORY_DELETED`,
+        it is unknown whether one did.
         """
         if self.data.count(0) == len(self.data):
             return {}

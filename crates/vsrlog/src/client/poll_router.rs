@@ -42,6 +42,8 @@ struct State {
     /// When a replica was last avoided for a slow transfer.
     transfer_switch_time: Option<Instant>,
     attempt_timeout: Duration,
+    /// When each replica last reported an idle log, and the op that it had not reached.
+    idle_reports: BTreeMap<ReplicaId, (Instant, OpNumber)>,
 }
 
 #[derive(Default)]
@@ -92,6 +94,23 @@ impl PollRouter {
         state.failure_times.insert(replica, now);
         let end_time = state.avoidance_end_times.entry(replica).or_insert(now);
         *end_time = (now + duration).max(*end_time);
+    }
+
+    pub(super) fn record_idle_log(&self, replica: ReplicaId, op: OpNumber) {
+        self.lock_state().idle_reports.insert(replica, (Instant::now(), op));
+    }
+
+    /// Returns the time of the last report from `replica`, or from any for `None`, which shows that
+    /// `op` was not reached.
+    pub(super) fn find_idle_time(
+        &self,
+        replica: Option<ReplicaId>,
+        op: OpNumber,
+    ) -> Option<Instant> {
+        (self.lock_state().idle_reports.iter())
+            .filter(|&(&sender, report)| replica.is_none_or(|it| it == sender) && report.1 <= op)
+            .map(|(_, report)| report.0)
+            .max()
     }
 
     pub(super) fn record_slow_transfer(&self, replica: ReplicaId) {

@@ -249,6 +249,7 @@ impl Poller {
                     driver.poll_router.record_failure(replica, POLL_DURATION);
                 } else if self.time_limit == TimeLimit::Silence && wait.trimmed.is_empty() {
                     *wait = WaitState { start_time: Some(now), ..WaitState::default() };
+                    driver.poll_router.record_idle_log(replica, question.get_op());
                 }
                 Duration::ZERO
             }
@@ -283,6 +284,12 @@ impl Poller {
             return Err(error);
         }
         let (cluster, now) = (self.get_driver().get_cluster_state(), Instant::now());
+        // The attempts may wait in the client's queue behind those of other idle subscriptions.
+        if self.may_be_idle(&cluster, question) {
+            let router = &self.get_driver().poll_router;
+            let idle_time = router.find_idle_time(self.pinned_replica, question.get_op());
+            self.exchange.wait.start_time = self.exchange.wait.start_time.max(idle_time);
+        }
         let remaining_time = self.get_remaining_time(&cluster, question);
         let (progress, is_reply_expected) = self.check_progress();
         let mut wake_time = now + remaining_time.min(CHECK_INTERVAL);
@@ -386,12 +393,16 @@ impl Poller {
         self.exchange.wait.start_time.map_or(Duration::ZERO, |time| time.elapsed())
     }
 
+    fn may_be_idle(&self, cluster: &ClusterState, question: &Question) -> bool {
+        self.time_limit == TimeLimit::Silence
+            && question.get_op() > cluster.committed_op
+            && self.exchange.wait.trimmed.is_empty()
+    }
+
     fn get_remaining_time(&self, cluster: &ClusterState, question: &Question) -> Duration {
         // However short the timeout is, a replica must have the time to report an idle log.
-        let may_be_idle = self.time_limit == TimeLimit::Silence
-            && question.get_op() > cluster.committed_op
-            && self.exchange.wait.trimmed.is_empty();
-        let extension = if may_be_idle { POLL_DURATION } else { Duration::ZERO };
+        let extension =
+            if self.may_be_idle(cluster, question) { POLL_DURATION } else { Duration::ZERO };
         self.client.timeout.saturating_add(extension).saturating_sub(self.get_wait_duration())
     }
 }

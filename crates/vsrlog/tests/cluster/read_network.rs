@@ -178,3 +178,23 @@ async fn idle_cluster_commits_over_slow_links_with_deep_queues() {
 
     assert!(result.is_ok(), "the request times out behind the queued heartbeats");
 }
+
+#[tokio::test]
+async fn idle_subscriptions_wait_in_the_queue_of_their_client_without_a_timeout() {
+    const TIMEOUT: Duration = Duration::from_secs(8);
+    let cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let mut options = create_client_options();
+    options.limits.max_reads_in_flight = 1;
+    let client = Connector::new(cluster.get_config(), options).unwrap().connect().await.unwrap();
+    let op = client.submit("").await.unwrap().op;
+    // A replica holds each poll for 200 ms, so the last of these waits for twice the timeout.
+    let mut tasks = tokio::task::JoinSet::new();
+    for _ in 0..80 {
+        let mut subscription = client.with_timeout(TIMEOUT).subscribe(op + 1_000_000);
+        tasks.spawn(async move { subscription.next_record().await.map(drop) });
+    }
+
+    let result = timeout(TIMEOUT + TIMEOUT / 4, tasks.join_next()).await;
+
+    assert!(result.is_err(), "a subscription ended with {result:?}");
+}
