@@ -1,9 +1,13 @@
 //! The ledger with the default configuration on disks that its history fills.
 
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use fernhollow::{Transfer, generate_transfer_id};
-use vsrlog::{ArchiveConfig, Client};
+use fernhollow::{Ledger, Transfer, generate_transfer_id};
+use vsrlog::{
+    ApplyContext, ArchiveConfig, Checkpoint, CheckpointError, Client, Replica, ReplicaId, Snapshot,
+    StateMachine,
+};
 use vsrlog_harness::SmallFileSystem;
 
 use crate::disk_fixture::DISK_FULL_ERROR;
@@ -113,4 +117,80 @@ async fn reserve_holds_the_checkpoint_of_invalid_transfers() {
     operator.request_checkpoint().await.unwrap();
 
     cluster.wait_for_checkpoint(last_op.0);
+}
+
+/// A ledger that applies no request until `start_signal` is set.
+struct DelayedLedger {
+    ledger: Ledger,
+    start_signal: Arc<OnceLock<()>>,
+}
+
+impl StateMachine for DelayedLedger {
+    fn get_name() -> &'static str {
+        Ledger::get_name()
+    }
+
+    fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
+        wait_until("start_signal is set", || self.start_signal.get());
+        self.ledger.apply(context, request)
+    }
+
+    fn finish_request(&mut self) {
+        self.ledger.finish_request();
+    }
+
+    fn get_excess_checkpoint_bytes(&self) -> u64 {
+        self.ledger.get_excess_checkpoint_bytes()
+    }
+
+    fn read(&self, query: &[u8]) -> Vec<u8> {
+        self.ledger.read(query)
+    }
+
+    fn capture(&mut self) -> Box<dyn Snapshot> {
+        unreachable!("the requests are smaller than the checkpoint interval")
+    }
+
+    fn restore(&mut self, _: &Checkpoint) -> Result<(), CheckpointError> {
+        unreachable!("the replica has no checkpoint")
+    }
+}
+
+/// Known issue: the state machine reports the excess of a request only after applying it.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the reserve is smaller than the checkpoint")]
+async fn reserve_holds_the_checkpoint_of_invalid_transfers_that_are_logged_and_not_applied() {
+    const BATCH_COUNT: u64 = 120;
+    let (cluster, _disks) = TestCluster::create_on_small_disks(&[256]);
+    let start_signal = Arc::new(OnceLock::new());
+    let ledger =
+        DelayedLedger { ledger: Ledger::new().unwrap(), start_signal: start_signal.clone() };
+    let replica =
+        Replica::start(&cluster.config, ReplicaId(0), Default::default(), ledger).unwrap();
+    let first_id = generate_transfer_id() >> 32 << 32;
+    let mut calls = Vec::new();
+    // A client without replies sends only its first window, so each batch has its own client.
+    let mut clients = Vec::new();
+    for _ in 0..BATCH_COUNT {
+        clients.push(cluster.connect_ledger().await);
+    }
+    let first_op = replica.get_status().commit;
+    for (batch_index, client) in (0..).zip(&clients) {
+        let build_invalid =
+            |index| Transfer { id: first_id + batch_index * 8_000 + index, ..Default::default() };
+        calls.push(client.create_transfers(&(0..8_000).map(build_invalid).collect::<Vec<_>>()));
+    }
+    let reserve_bytes = wait_until("the batches are committed", || {
+        let status = replica.get_status();
+        (status.commit >= first_op + BATCH_COUNT).then_some(status.disk?.reserve_bytes)
+    });
+    start_signal.set(()).unwrap();
+    replica.shutdown_async().await.unwrap();
+
+    // The raw fields of an invalid transfer take 38 bytes.
+    let checkpoint_bytes = BATCH_COUNT * 8_000 * 38;
+    assert!(
+        reserve_bytes >= checkpoint_bytes,
+        "the reserve is smaller than the checkpoint: {reserve_bytes} < {checkpoint_bytes} bytes"
+    );
 }

@@ -286,3 +286,21 @@ fn full_logs_of_the_backups_force_a_checkpoint() {
     cluster.run_for(RECOVERY_TIMEOUT);
     assert!(cluster.iter_replicas().all(|it| cluster.get_status(it).is_ready()), "{cluster}");
 }
+
+/// Known issue: a session keeps its order, and the refused request is repeated until its timeout.
+#[test]
+#[should_panic(expected = "the deletion fails")]
+fn deletion_succeeds_after_a_refused_request_of_its_session() {
+    let (mut cluster, client) = start_with_zones(&[0]);
+    let deadline = cluster.get_time() + RECOVERY_TIMEOUT;
+    while try_request(&mut cluster, client) {
+        assert!(cluster.get_time() < deadline, "the disk does not fill\n{cluster}");
+        take_free_space(&cluster, A);
+    }
+    assert_eq!(cluster.get_status(A).wait_reason, Some(WaitReason::DiskFull));
+    let operator = get_operator(&cluster);
+    let options = CallOptions { timeout: 4 * RECOVERY_TIMEOUT, ..Default::default() };
+    cluster.submit_request_with(operator, options);
+
+    delete_history(&mut cluster);
+}

@@ -162,3 +162,23 @@ fn retention_by_age_is_precise_at_a_low_rate() {
 fn retention_by_age_of_an_earlier_format_replays_in_whole_blocks() {
     assert_eq!(count_kept_ops(3, 1), 5_000);
 }
+
+/// Known issue: only a request applies the retention, and full disks admit no append.
+#[test]
+#[should_panic(expected = "the expired record is kept")]
+fn checkpoint_applies_the_retention_by_age() {
+    let create_context =
+        |op, time_s: u64| ApplyContext::new(OpNumber(op), Timestamp(time_s * 1_000_000_000));
+    let mut log = PlainLog::default();
+    let retention = Retention { max_bytes: None, max_age: Some(Duration::from_secs(100)) };
+    log.apply(&create_context(1, 0), &encode_message(&Request::SetRetention(retention), &[]));
+    log.apply(&create_context(2, 10), &encode_append(&vec![2; 600_000]));
+
+    log.prepare_capture(&create_context(3, 1_000));
+
+    let answer = log.read(&encode_message(&Query::GetBounds, &[]));
+    let Some((Response::Bounds(bounds), _)) = decode_message(&answer) else {
+        panic!("expected the bounds")
+    };
+    assert!(bounds.first_op > OpNumber(2), "the expired record is kept");
+}
