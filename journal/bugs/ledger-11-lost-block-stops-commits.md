@@ -1,4 +1,4 @@
-# A repetition stops all replies if its history block is lost everywhere (open)
+# A repetition stops all replies if its history block is lost everywhere
 
 **Found by.** An independent tester (a model).
 
@@ -7,9 +7,26 @@ transfer got a reply.
 
 **Cause.** The result of the committed entry depends on that block, so every executor waits for it.
 
-**Fix.** None, and none was attempted. A replica cannot answer with an error by itself, because another member may have
-read the block and applied the entry. A fix needs either a read before the entry is ordered, or an agreement of all
-members to skip it.
+**Fix.** The primary reads before it orders. After each checkpoint the ledger supplies a selector of the batches that have
+an id no later than a stored one. Those take the path of large typed requests: they wait in the admission queue while the
+executor calls `check_request_data`. If a block is lost, or not repaired within 4 s, the log gets a `RefusedRequest` entry,
+and the ledger answers `data_damaged`. The decision is in the log, so replicas agree, and a refused batch executes nothing.
+The records stay in memory for the `apply`, so the primary does not read them twice.
 
-**Test.** `known-issues/ledger/lost_history_block_stops_commits.py` and
-`request_that_needs_a_lost_segment_gets_a_result` are expected to fail.
+**Tests.** `repetition_that_needs_a_lost_block_is_refused_and_other_transfers_commit`,
+`unreadable_request_is_refused_after_the_repair_timeout_and_is_checked_again_later`.
+
+**Cost.** A selected batch, and those behind it, wait for one more turn of the apply thread, and the backups read after the
+primary instead of beside it. This was not measured. Each refusal delays all writes by the 1 s that a read waits for a
+repair, or by 4 s if the loss is not proven. The whole request is refused, with the calls that were coalesced into it.
+
+## Open: an entry that is already in the log (ledger-11b)
+
+If the block is lost after the primary's read, or the primary had the record in memory, the entry is ordered. A replica that
+must read the block for it, as in the replay after a restart, still waits. So does a state machine without a selector.
+
+No replica can skip that entry or answer it with an error. Before the restart, a replica may have applied it and confirmed its
+transfers, and no disk records that. The filter has only fingerprints, so without the block a repetition cannot be told from a
+new id: to execute it may pay twice, and to refuse it may undo a confirmed payment. A fix needs the results of the primary's reads in the entry.
+
+`known-issues/ledger/lost_history_block_stops_replay.py` and `request_that_needs_a_lost_segment_gets_a_result` are expected to fail.

@@ -1,7 +1,7 @@
 //! Converts the Rust clients' errors to the exceptions of `vsrlog.errors`.
 
-use fernhollow::LedgerError;
 use fernhollow::wire::ReplyError;
+use fernhollow::{LedgerError, Refusal};
 use pyo3::prelude::*;
 use vsrlog::{CallError, ClientError, Execution, OpNumber};
 
@@ -82,6 +82,9 @@ impl From<LedgerError> for Failure {
         let execution = error.get_execution();
         match error {
             LedgerError::Client(error) => error.into(),
+            LedgerError::Reply(ReplyError::Refused(Refusal::DataDamaged)) => {
+                Self::new("Error", error.to_string(), execution)
+            }
             LedgerError::BatchSize { .. }
             | LedgerError::FutureTime { .. }
             | LedgerError::Reply(ReplyError::Refused(_)) => {

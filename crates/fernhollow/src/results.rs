@@ -61,6 +61,8 @@ define_codes! {
         OperatorRequired = 7, "operator_required", "only an operator may delete or import history";
         OpOutOfRange = 8, "op_out_of_range", "the request names an op that the history has not reached";
         FutureTime = 9, "future_time", "the requested timestamp of the deletion is after log time";
+        DataDamaged = 10, "data_damaged",
+            "the stored history of an id is unreadable, and an earlier attempt with that id may have executed";
     }
 }
 

@@ -1,7 +1,9 @@
 //! The interface that an application implements.
 
 use std::any::Any;
-use std::panic::catch_unwind;
+use std::fmt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -35,6 +37,9 @@ pub struct ApplyContext {
     /// The owner of the certificate that submitted the request. It depends only on the certificate's role
     /// and name, so it survives a renewal. `certificates::Identity::to_client_identity` computes it.
     pub caller: ClientIdentity,
+    /// Whether the primary has replaced the client's request with the empty one, because the
+    /// [validator](StateMachine::get_request_validator) or [`StateMachine::check_request_data`] failed.
+    pub is_refused: bool,
     pub(crate) time_steps: TimeSteps,
     pub(crate) op_gaps: &'static OpGaps,
     /// The address of the validator that has accepted the request, if the request is not empty.
@@ -64,6 +69,7 @@ impl ApplyContext {
             version: INITIAL_VERSION,
             format: CURRENT_FORMAT,
             caller,
+            is_refused: false,
             history_budget_bytes: None,
             time_steps: TimeSteps::default(),
             op_gaps: &NO_GAPS,
@@ -100,6 +106,41 @@ impl ApplyContext {
 /// Takes a request and the active version, and returns the reason why the request is invalid. See
 /// [`StateMachine::get_request_validator`].
 pub type RequestValidator = fn(request: &[u8], version: u32) -> Result<(), String>;
+
+/// Selects the requests that may read a checkpoint. See [`StateMachine::get_request_selector`].
+///
+/// Only clones are equal.
+#[derive(Clone)]
+pub struct RequestSelector(Arc<RequestPredicate>);
+
+type RequestPredicate = dyn Fn(&[u8]) -> bool + Send + Sync;
+
+impl RequestSelector {
+    /// Creates a selector of the requests for which `predicate` returns true. It runs in a protocol step, so it
+    /// must be fast, and it gets whatever a client sent.
+    pub fn new(predicate: impl Fn(&[u8]) -> bool + Send + Sync + 'static) -> Self {
+        Self(Arc::new(predicate))
+    }
+
+    /// Returns the result of the predicate for `request`, or false if it panics.
+    pub fn selects_request(&self, request: &[u8]) -> bool {
+        catch_unwind(AssertUnwindSafe(|| self.0(request))).unwrap_or(false)
+    }
+}
+
+impl fmt::Debug for RequestSelector {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("RequestSelector")
+    }
+}
+
+impl PartialEq for RequestSelector {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl Eq for RequestSelector {}
 
 /// Computes the answer to a query on a background thread. See [`StateMachine::defer_read`].
 pub type ReadJob = Box<dyn FnOnce() -> Result<Vec<u8>, CheckpointError> + Send>;
@@ -303,6 +344,27 @@ pub trait StateMachine {
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
         let _ = (query, checkpoint);
+        Ok(())
+    }
+
+    /// Returns a selector of the requests that the primary passes to [`StateMachine::check_request_data`].
+    /// It is called after each `finish_checkpoint` and `restore`.
+    fn get_request_selector(&self) -> Option<RequestSelector> {
+        None
+    }
+
+    /// Reads from the latest `checkpoint` what a later [`StateMachine::prefetch_request`] of `request` would.
+    /// It may change only caches, and `request` may never be applied.
+    ///
+    /// A committed request that needs lost data stops all replies, so the primary calls this before it admits a
+    /// [selected](StateMachine::get_request_selector) request. If the data is lost, or stays
+    /// [unavailable](CheckpointError::Unavailable) for 4 s, the request is [refused](ApplyContext::is_refused).
+    fn check_request_data(
+        &mut self,
+        request: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Result<(), CheckpointError> {
+        let _ = (request, checkpoint);
         Ok(())
     }
 

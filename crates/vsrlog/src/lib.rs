@@ -46,7 +46,8 @@ pub use vsrlog_core::message::{RejectionReason, Role, Standing, ViewChangeReason
 pub use vsrlog_core::operator::{ChangeRefusal, OperatorError};
 pub use vsrlog_core::quorum::{Durability, InvalidMembership, Member, MemberRole, Membership};
 pub use vsrlog_core::state_machine::{
-    ApplyContext, Prepared, ReadJob, RequestValidator, StateMachine, StoredData, UnsupportedVersion,
+    ApplyContext, Prepared, ReadJob, RequestSelector, RequestValidator, StateMachine, StoredData,
+    UnsupportedVersion,
 };
 pub use vsrlog_core::typed::{
     EncodingError, TypedStateMachine, decode_input, decode_output, encode_input,

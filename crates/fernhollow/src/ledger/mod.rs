@@ -27,8 +27,8 @@ use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
 use vsrlog::{
-    ApplyContext, Bytes, Checkpoint, CheckpointError, OpNumber, Prepared, ReadJob, Snapshot,
-    StateMachine,
+    ApplyContext, Bytes, Checkpoint, CheckpointError, OpNumber, Prepared, ReadJob, RequestSelector,
+    Snapshot, StateMachine,
 };
 
 use self::accounts::AccountTable;
@@ -41,6 +41,8 @@ use self::journal::{HistoryEdits, JournalState, WriteTimes, compute_max_copied_c
 use self::preparation::{PreparedBatch, Preparer};
 use self::small_batches::MAX_SMALL_REQUEST_BYTES;
 use self::totals::{Posting, TotalTable};
+use crate::records::get_id_time_ms;
+use crate::results::Refusal;
 use crate::table::IdHasher;
 use crate::wire::history::{HistoryWrite, Import};
 use crate::wire::{LedgerTime, Query, Write, begin_reply, encode_refusal};
@@ -279,6 +281,10 @@ impl StateMachine for Ledger {
 
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         self.assert_finished();
+        // The ledger has no validator, so only `check_request_data` refuses a request.
+        if context.is_refused {
+            return encode_refusal(self.get_time(), Refusal::DataDamaged);
+        }
         let decoded = Write::decode_supported(request, context.format);
         let write = match &decoded {
             Ok(write) => write,
@@ -386,9 +392,34 @@ impl StateMachine for Ledger {
                     checkpoint,
                 )
             }
+            Ok(Write::PrefetchTransfers(_)) => self.check_request_data(request, checkpoint),
+            _ => Ok(()),
+        }
+    }
+
+    /// An id that is later than all stored ones needs no read.
+    fn get_request_selector(&self) -> Option<RequestSelector> {
+        let end_time_ms = self.history.get_filter().get_end_time_ms();
+        Some(RequestSelector::new(move |request| match Write::decode(request) {
+            Ok(Write::CreateTransfers(transfers)) => {
+                transfers.iter_ids().any(|id| get_id_time_ms(id) < end_time_ms)
+            }
+            write => matches!(write, Ok(Write::PrefetchTransfers(_))),
+        }))
+    }
+
+    fn check_request_data(
+        &mut self,
+        request: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Result<(), CheckpointError> {
+        let Self { history, hasher, journal, .. } = self;
+        match Write::decode(request) {
+            Ok(Write::CreateTransfers(transfers)) => {
+                history.warm_records(transfers.iter_ids(), hasher, journal, checkpoint)
+            }
             Ok(Write::PrefetchTransfers(ids)) => {
-                let ids = ids.iter().map(|id| id.get());
-                self.history.warm_records(ids, &self.hasher, &self.journal, checkpoint)
+                history.warm_records(ids.iter().map(|id| id.get()), hasher, journal, checkpoint)
             }
             _ => Ok(()),
         }

@@ -17,6 +17,7 @@ mod fixture;
 mod full_disk;
 mod history;
 mod ledger_fixture;
+mod lost_history;
 mod pending_import;
 mod positions;
 mod restarts;

@@ -6,13 +6,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::DeferredRead;
-use crate::checkpoint::{CheckpointDescriptor, CheckpointError, CheckpointJob, Manifest};
+use crate::checkpoint::{CheckpointDescriptor, CheckpointError, CheckpointJob, ChunkId, Manifest};
 use crate::entry::{Body, Entry, EntryRange};
 use crate::history_store::HistoryRoot;
 use crate::message::{Message, ReplyMark};
 use crate::op_gaps::OpGaps;
 use crate::quorum::Membership;
 use crate::session::SessionSummary;
+use crate::state_machine::RequestSelector;
 use crate::types::{
     Checksum, ClientAddress, ConnectionId, OpNumber, RequestNumber, SessionId, View,
 };
@@ -68,8 +69,16 @@ pub enum ExecutorEvent {
     Applied { latest: ReplyMark, periodic: ReplyMark },
     /// The answer to [`ExecutorCommand::LoadSessions`], with the state machine's active `version`.
     SessionsLoaded { view: View, version: u32, sessions: Vec<SessionSummary> },
-    /// The answer to [`ExecutorCommand::Validate`]: whether each request is valid in `version`.
-    Validated { version: u32, results: BTreeMap<Checksum, bool> },
+    /// The answer to [`ExecutorCommand::Validate`]: whether each request is valid in `version`, and needs no lost
+    /// data. The results end with a request that needs lost data, or before the one whose read of the
+    /// `unavailable` chunk has failed.
+    Validated {
+        version: u32,
+        results: BTreeMap<Checksum, bool>,
+        unavailable: Option<(Checksum, ChunkId)>,
+    },
+    /// The state machine has returned another selector for a finished or restored checkpoint.
+    RequestSelectorChanged(Option<RequestSelector>),
     /// Precedes `SessionsLoaded` if a restart would read data without field names, which a checkpoint replaces.
     FirstFormatFound,
     /// The sessions are loaded after a request that frees space, and no capture has followed that request.

@@ -29,13 +29,13 @@ use crate::checkpoint::{
     Checkpoint, CheckpointDescriptor, CheckpointError, CheckpointJob, CheckpointWriter,
 };
 use crate::checkpoint::{ChunkId, ChunkStore, Manifest};
-use crate::entry::{Entry, EntryBody, EntryHeader, LogHead, MAX_PAYLOAD_SIZE};
+use crate::entry::{Entry, EntryBody, EntryHeader, EntryKind, LogHead, MAX_PAYLOAD_SIZE};
 use crate::format::FIRST_FORMAT;
 use crate::message::RejectionReason;
 use crate::op_gaps::{NO_GAPS, OpGaps};
 use crate::quorum::{INITIAL_VERSION, Membership};
 use crate::state_machine::{
-    ApplyContext, StateMachine, UnsupportedVersion, apply_request, is_deletion,
+    ApplyContext, RequestSelector, StateMachine, UnsupportedVersion, apply_request, is_deletion,
 };
 use crate::types::{Checksum, ClientAddress, ClientIdentity, OpNumber, ReplicaId, SessionId};
 
@@ -80,6 +80,8 @@ pub struct Executor<S> {
     has_uncaptured_deletion: bool,
     /// The last value of [`StateMachine::get_last_required_op`], once a command has read it.
     last_required_op: Option<OpNumber>,
+    /// The last value of [`StateMachine::get_request_selector`].
+    request_selector: Option<RequestSelector>,
     /// What remains of the last [`ExecutorCommand::RouteReplies`].
     routes: VecDeque<(OpNumber, ClientAddress)>,
     prepared: PreparedRequests,
@@ -100,6 +102,7 @@ impl<S: StateMachine> Executor<S> {
             has_first_format_data: false,
             has_uncaptured_deletion: false,
             last_required_op: None,
+            request_selector: None,
             routes: VecDeque::new(),
             prepared: PreparedRequests::default(),
             pending_jobs: Arc::default(),
@@ -244,6 +247,10 @@ impl<S: StateMachine> Executor<S> {
 
     fn report_adopted(&mut self, emit: &mut impl FnMut(ExecutorOutput)) {
         self.report_required_op(emit);
+        let selector = self.state_machine.get_request_selector();
+        if std::mem::replace(&mut self.request_selector, selector.clone()) != selector {
+            emit(ExecutorOutput::Event(ExecutorEvent::RequestSelectorChanged(selector)));
+        }
         let history = Arc::clone(&self.checkpoint.manifest.history);
         emit(ExecutorOutput::Event(ExecutorEvent::CheckpointAdopted(history)));
     }
@@ -346,6 +353,7 @@ impl<S: StateMachine> Executor<S> {
         let caller = self.state.sessions.check_request(header);
         Ok(ApplyContext {
             caller: caller.map_err(|error| refuse_entry(header, &error))?,
+            is_refused: header.kind == EntryKind::RefusedRequest,
             op: original_op,
             timestamp: header.timestamp,
             time_steps,
@@ -358,6 +366,7 @@ impl<S: StateMachine> Executor<S> {
     fn get_applied_context(&self) -> ApplyContext {
         ApplyContext {
             caller: ClientIdentity::default(),
+            is_refused: false,
             op: self.state.op_gaps.to_original_op(self.state.applied.op),
             timestamp: self.state.applied.timestamp,
             version: self.state.version.max(INITIAL_VERSION),

@@ -1,9 +1,10 @@
 //! Keeps what [`StateMachine::prepare`] and the validator have computed for a request until its `apply`.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::hint::black_box;
 
-use super::{Executor, ExecutorEvent, Failure};
+use super::{Executor, ExecutorCommand, ExecutorEvent, Failure};
+use crate::checkpoint::{CheckpointError, ChunkId};
 use crate::entry::{Body, Entry, EntryHeader, EntryKind};
 use crate::quorum::INITIAL_VERSION;
 use crate::state_machine::{Prepared, StateMachine, validate_request};
@@ -94,11 +95,38 @@ impl<S: StateMachine> Executor<S> {
         self.validate_body(request, version).map_err(|cause| Failure::Incompatible { op, cause })
     }
 
-    pub(super) fn validate_new_requests(&self, bodies: &[Body], version: u32) -> ExecutorEvent {
+    /// Ends after a failed read, which has waited for a repair, so that other commands run before the next one.
+    pub(super) fn validate_new_requests(&mut self, bodies: &[Body], version: u32) -> ExecutorEvent {
         let validator = self.state_machine.get_request_validator();
-        let is_valid = |body: &Body| validate_request(validator, body.get_bytes(), version).is_ok();
-        let results = bodies.iter().map(|body| (body.get_checksum(), is_valid(body))).collect();
-        ExecutorEvent::Validated { version, results }
+        let (mut results, mut unavailable) = (BTreeMap::new(), None);
+        for body in bodies {
+            let is_valid = validate_request(validator, body.get_bytes(), version).is_ok();
+            let Some(id) = is_valid.then(|| self.find_unavailable_chunk(body)).flatten() else {
+                results.insert(body.get_checksum(), is_valid);
+                continue;
+            };
+            if self.checkpoint.store.is_lost(id) {
+                results.insert(body.get_checksum(), false);
+            } else {
+                unavailable = Some((body.get_checksum(), id));
+            }
+            break;
+        }
+        ExecutorEvent::Validated { version, results, unavailable }
+    }
+
+    /// Returns a chunk that `request` needs and that cannot be read. Any other error is left to its `Apply`.
+    fn find_unavailable_chunk(&mut self, request: &Body) -> Option<ChunkId> {
+        // After a failed restore, the next call to the state machine must be another restore.
+        let is_restoring =
+            self.blocked_commands.iter().any(|it| matches!(it, ExecutorCommand::Restore(_)));
+        if is_restoring || !self.request_selector.as_ref()?.selects_request(request.get_bytes()) {
+            return None;
+        }
+        match self.state_machine.check_request_data(request.get_bytes(), &self.checkpoint) {
+            Err(CheckpointError::Unavailable(id)) => Some(id),
+            _ => None,
+        }
     }
 
     fn validate_body(&self, request: &[u8], version: u32) -> Result<(), String> {
@@ -115,7 +143,7 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
-    use crate::checkpoint::{Checkpoint, CheckpointError, MemoryChunkStore, Snapshot};
+    use crate::checkpoint::{Checkpoint, MemoryChunkStore, Snapshot};
     use crate::entry::{EntryContent, LogHead};
     use crate::state_machine::{ApplyContext, RequestValidator};
     use crate::types::ReplicaId;

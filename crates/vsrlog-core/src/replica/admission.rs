@@ -304,7 +304,9 @@ impl Replica {
                 Some(sessions.create_tick(elapsed_time, self.get_now(), op))
             } else if let Some((entry_point, item)) = queue.pop_front() {
                 let version = sessions.active_version;
-                let validate = |body| validation.find_result(self.request_validator, body, version);
+                let selector = self.apply_feed.get_request_selector();
+                let validate =
+                    |body| validation.find_result(self.request_validator, selector, body, version);
                 let Some(is_valid) = item.find_body().map_or(Some(true), validate) else {
                     queue.push_front((entry_point, item));
                     let bodies = queue.iter().filter_map(|(_, item)| item.find_body());
@@ -332,6 +334,9 @@ impl Replica {
                 self.push_entry(&mut batch, content, pipeline);
             }
             waiter.inspect(|&entry_point| batch.entry_points.insert(entry_point));
+        }
+        if queue.is_empty() && self.apply_feed.get_request_selector().is_some() {
+            validation.clear_results();
         }
         if batch.head.op > head.op {
             *batch_timer = BatchTimer::start(&self.clock, ADMISSION_INTERVAL);

@@ -9,6 +9,7 @@ use super::{Phase, Replica};
 use crate::checkpoint::CheckpointDescriptor;
 use crate::entry::{EntryKind, EntryRange};
 use crate::executor::{ExecutorCommand, ExecutorEvent};
+use crate::state_machine::RequestSelector;
 use crate::types::{Instant, OpNumber};
 
 /// The large requests that the executor prepares before they are committed.
@@ -31,6 +32,8 @@ pub(super) struct ApplyFeed {
     /// When the executor last reported a `SessionTick` entry, or else the time of the boot or the restore.
     /// Every such entry up to `applied_op` was created earlier.
     session_tick_at: Instant,
+    /// The one that the executor has last reported.
+    request_selector: Option<RequestSelector>,
 }
 
 impl ApplyFeed {
@@ -51,6 +54,10 @@ impl ApplyFeed {
         self.session_tick_at
     }
 
+    pub(super) fn get_request_selector(&self) -> Option<&RequestSelector> {
+        self.request_selector.as_ref()
+    }
+
     /// Returns whether the next entry is a `Checkpoint` that waits for the previous one.
     pub(super) fn is_waiting_for_checkpoint(&self) -> bool {
         self.held_entries
@@ -67,10 +74,15 @@ impl Replica {
             ExecutorEvent::SessionsLoaded { view, version, sessions } => {
                 self.handle_sessions_loaded(view, version, sessions)
             }
-            ExecutorEvent::Validated { version, results } => {
+            ExecutorEvent::Validated { version, results, unavailable } => {
+                let (now, (checksum, chunk)) = (self.get_now(), unavailable.unzip());
                 if let Phase::Primary(primary) = &mut self.phase {
-                    primary.admission.validation.record_results(version, results);
+                    primary.admission.validation.record_results(version, results, checksum, now);
                 }
+                chunk.into_iter().for_each(|id| self.demand_chunk(id));
+            }
+            ExecutorEvent::RequestSelectorChanged(selector) => {
+                self.apply_feed.request_selector = selector
             }
             ExecutorEvent::LastRequiredOpChanged(op) => self.disk_space.last_required_op = op,
             // If this replica is no longer the primary, its successor gets the same reports.
@@ -116,6 +128,7 @@ impl Replica {
             sent_op: checkpoint.head.op,
             unseen_restore_count: self.apply_feed.unseen_restore_count + 1,
             session_tick_at: self.get_now(),
+            request_selector: self.apply_feed.request_selector.take(),
             ..ApplyFeed::default()
         };
         if let Phase::Primary(primary) = &mut self.phase {

@@ -9,7 +9,8 @@ use std::sync::mpsc::{Receiver, Sender};
 use bytes::Bytes;
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, Snapshot};
 use vsrlog_core::state_machine::{
-    ApplyContext, Prepared, ReadJob, RequestValidator, StateMachine, describe_panic,
+    ApplyContext, Prepared, ReadJob, RequestSelector, RequestValidator, StateMachine,
+    describe_panic,
 };
 use vsrlog_core::types::OpNumber;
 use vsrlog_core::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
@@ -155,6 +156,19 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
     ) -> Result<(), CheckpointError> {
         let call = || self.inner.prefetch_query(query, checkpoint);
         self.tracker.track_call("StateMachine::prefetch_query", None, call)
+    }
+
+    fn get_request_selector(&self) -> Option<RequestSelector> {
+        self.inner.get_request_selector()
+    }
+
+    fn check_request_data(
+        &mut self,
+        request: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Result<(), CheckpointError> {
+        let call = || self.inner.check_request_data(request, checkpoint);
+        self.tracker.track_call("StateMachine::check_request_data", None, call)
     }
 
     fn defer_read(

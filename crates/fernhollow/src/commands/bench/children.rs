@@ -115,6 +115,18 @@ impl StateMachine for NextVersion {
         self.0.apply_prepared(context, request, prepared)
     }
 
+    fn get_request_selector(&self) -> Option<vsrlog::RequestSelector> {
+        self.0.get_request_selector()
+    }
+
+    fn check_request_data(
+        &mut self,
+        request: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Result<(), CheckpointError> {
+        self.0.check_request_data(request, checkpoint)
+    }
+
     fn prefetch_request(
         &mut self,
         context: &ApplyContext,

@@ -134,7 +134,11 @@ impl IdHistory {
         journal: &JournalState,
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
-        let missing_ids = self.list_stored_ids(ids, hasher);
+        let mut missing_ids = self.list_stored_ids(ids, hasher);
+        missing_ids.retain(|id| !self.fetched.warmed_records.contains_key(id));
+        if missing_ids.is_empty() {
+            return Ok(());
+        }
         let records = self.fetched.read_records(
             &missing_ids,
             self.window.is_resident(),

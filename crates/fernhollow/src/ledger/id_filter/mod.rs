@@ -34,6 +34,10 @@ pub(super) struct IdFilter {
 }
 
 impl IdFilter {
+    pub(super) fn get_end_time_ms(&self) -> u64 {
+        self.end_time_ms
+    }
+
     #[inline(always)]
     fn is_unknown(&self, id_time_ms: u64) -> bool {
         let index = self.unknown_times_ms.partition_point(|times_ms| times_ms.end <= id_time_ms);

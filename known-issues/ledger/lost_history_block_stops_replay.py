@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""Commits must continue if a block of the history is lost on every replica.
+"""Commits must continue if the replay of the log needs a block of the history that is lost on every replica.
 
 1. A payment commits, and a checkpoint stores it.
-2. The same block of its history segment is damaged on each replica, and the replicas restart.
-3. An unrelated transfer commits. The client of the payment then repeats it, which may fail.
-4. Further unrelated transfers are sent for 40 s.
+2. Its client repeats it, and the repetition stays in the log after that checkpoint.
+3. The same block of its history segment is damaged on each replica, and the replicas restart.
+4. Unrelated transfers are sent for 40 s.
 
 Expected: one of them commits. CONTROL=1 leaves out the repetition. HAS_ARCHIVE=1 adds an archive with an intact copy.
 """
@@ -29,16 +29,16 @@ def main():
     payment_id = compose_id(cluster.get_time_ms(), 7)
     cluster.commit_transfer(payment_id, 1000)
     cluster.write_checkpoint()
+    if not IS_CONTROL:
+        print(cluster.submit_transfer(payment_id, 1000))
     time.sleep(2)
     cluster.kill_replicas()
     for path in glob.glob(f"{cluster.directory}/replica-*/history/*/000000000000"):
         with open(path, "r+b") as file:
             file.seek(-4000, os.SEEK_END)
             file.write(b"\xff" * 64)
-    cluster.start_replicas()
-    cluster.commit_transfer(compose_id(cluster.get_time_ms(), 8), 1)
-    if not IS_CONTROL:
-        print(cluster.submit_transfer(payment_id, 1000))
+    for replica in range(cluster.replica_count):
+        cluster.start_replica(replica)
     for _ in range(4):
         if "committed at op" in (
             output := cluster.submit_transfer(compose_id(cluster.get_time_ms(), 9), 1)

@@ -1,0 +1,81 @@
+//! Transfers whose ids are in a block of the history that is damaged on every replica.
+
+use std::fs;
+use std::path::PathBuf;
+
+use fernhollow::wire::ReplyError;
+use fernhollow::{LedgerError, Refusal, Transfer, TransferResult, generate_transfer_id};
+use vsrlog::Client;
+
+use crate::fixture::{TestCluster, wait_until};
+
+fn build_transfer() -> Transfer {
+    Transfer {
+        id: generate_transfer_id(),
+        debit_account_id: 1,
+        credit_account_id: 2,
+        amount: 1,
+        ledger: 1,
+        ..Transfer::default()
+    }
+}
+
+/// Commits a transfer, and returns it once the checkpoint of every replica has it.
+async fn store_transfer(cluster: &TestCluster) -> Transfer {
+    cluster.create_initial_balance();
+    let transfer = build_transfer();
+    let op = cluster.connect_ledger().await.create_transfers(&[transfer]).await.unwrap().op;
+    let operator = Client::connect(&cluster.config.to_operator_config()).await.unwrap();
+    operator.request_checkpoint().await.unwrap();
+    cluster.wait_for_checkpoint(op.0);
+    transfer
+}
+
+/// Damages the last block of the first segment on each replica, and returns the paths and the intact contents.
+fn damage_segments(cluster: &TestCluster) -> Vec<(PathBuf, Vec<u8>)> {
+    let damage_segment = |replica| {
+        let history_directory = cluster.get_directory().join(format!("replica-{replica}/history"));
+        let paths = fs::read_dir(history_directory).unwrap();
+        let mut paths = paths.map(|entry| entry.unwrap().path().join("000000000000"));
+        let path = paths.find(|path| path.exists()).unwrap();
+        let intact_bytes = fs::read(&path).unwrap();
+        let mut bytes = intact_bytes.clone();
+        bytes[intact_bytes.len() - 4_000..][..64].fill(0xff);
+        fs::write(&path, bytes).unwrap();
+        (path, intact_bytes)
+    };
+    (0..cluster.config.replicas.len()).map(damage_segment).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repetition_that_needs_a_lost_block_is_refused_and_other_transfers_commit() {
+    let cluster = TestCluster::create(3);
+    let processes = cluster.start_replicas();
+    let stored_transfer = store_transfer(&cluster).await;
+    drop(processes);
+    let segments = damage_segments(&cluster);
+    let _processes = cluster.launch_replicas();
+    let (ledger, new_transfer) = (cluster.connect_ledger().await, build_transfer());
+
+    let error = ledger.create_transfers(&[new_transfer, stored_transfer]).await.unwrap_err();
+
+    assert!(
+        matches!(error, LedgerError::Reply(ReplyError::Refused(Refusal::DataDamaged))),
+        "{error}"
+    );
+    let reply = ledger.create_transfers(&[new_transfer]).await.unwrap();
+    assert_eq!(reply.results, [TransferResult::Ok]);
+    for replica in 0..3 {
+        assert_eq!(cluster.get_balance(&format!("2 --replica {replica}")), 102);
+    }
+
+    // One intact copy ends the refusals.
+    fs::write(&segments[0].0, &segments[0].1).unwrap();
+    let repetition = format!("transfer --from 1 --to 2 --amount 1 --id {}", stored_transfer.id);
+    let output = wait_until("the repetition succeeds", || {
+        let output = cluster.build_client_command(&repetition).output().unwrap();
+        output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
+    });
+    assert!(output.contains("committed earlier"), "{output}");
+    assert_eq!(cluster.get_balance("2"), 102);
+}
