@@ -561,3 +561,28 @@ async fn lookup_in_several_steps_shows_the_state_at_one_op() {
     let expected = if reply.op <= summary_op { &found[..] } else { &[TransferState::Deleted; 200] };
     assert!(reply.results == expected, "the reply at op {} has a part of a deletion", reply.op);
 }
+
+/// Each write can move the id window past an unused id, which then counts as deleted, so repetitions would not end.
+#[tokio::test]
+async fn lookup_in_several_steps_is_not_repeated_without_a_concurrent_deletion() {
+    let (cluster, reader) = start_cluster(LedgerLimits::default()).await;
+    let operator = LedgerClient::new(cluster.connect_operator().await.unwrap());
+    let transfers: Vec<_> =
+        (0..200).map(|index| build_old_transfer(HOUR_MS + 1000 * index, [1, 2])).collect();
+    let ids: Vec<_> = transfers.iter().map(|transfer| transfer.id).collect();
+    let op = operator.create_transfers(&transfers).await.unwrap().op;
+    operator.delete_history(op + 1).await.unwrap();
+
+    // A repetition always selects an op after the write. The first read does only if it was delayed.
+    for _ in 0..20 {
+        let lookup = reader.lookup_transfers(&ids);
+        reader.get_summary().await.unwrap();
+        let write = operator.create_transfers(&[build_transfer([1, 2], 1)]).await.unwrap();
+        let reply = lookup.await.unwrap();
+        assert_eq!(reply.results, [TransferState::Deleted; 200]);
+        if reply.op < write.op {
+            return;
+        }
+    }
+    panic!("each lookup selected a second op");
+}

@@ -1,6 +1,6 @@
 //! Lookups of transfers, which take several reads if their ids are old and scattered, or exceed one query.
 
-use vsrlog::OpNumber;
+use vsrlog::{OpNumber, Reply};
 
 use super::old_ids::split_old_ids;
 use super::{BatchReply, LedgerClient, LedgerError, check_batch_size, start_call};
@@ -46,27 +46,39 @@ impl LedgerClient {
         Ok(states)
     }
 
+    /// Returns the reply to an empty export, and the first retained op at the op of that reply.
+    async fn select_lookup_op(&self) -> Result<(Reply, u64), LedgerError> {
+        let query = encode_request(Operation::ExportTransfers, &[ExportRange::default()]);
+        let reply = self.start_read(query, None).await?;
+        let first_retained_op = ExportPage::decode(&reply.body)?.progress.first_retained_op;
+        Ok((reply, first_retained_op))
+    }
+
     /// Selects the reply's op in a first read, and derives the states at that op from later reads.
     ///
-    /// `Deleted` does not say when the deletion executed. After that state, it therefore selects a new op, and reads
-    /// the remaining `NotFound` ids again. Each repetition has fewer ids.
+    /// `Deleted` does not say when the deletion executed. If one has executed since the first read, it therefore
+    /// selects a new op, and reads the remaining `NotFound` ids again. Each repetition has fewer ids.
+    ///
+    /// Without such a deletion, only an unused id can have become `Deleted`, by leaving the id window.
     async fn read_transfers_at_one_op(
         &self,
         ids: &[u128],
     ) -> Result<BatchReply<TransferState>, LedgerError> {
         let mut results = vec![TransferState::NotFound; ids.len()];
+        let (mut reply, mut first_retained_op) = self.select_lookup_op().await?;
         loop {
-            let query = encode_request(Operation::ExportTransfers, &[ExportRange::default()]);
-            let reply = self.start_read(query, None).await?;
             let (missing_results, missing_ids): (Vec<_>, Vec<u128>) = (results.iter_mut().zip(ids))
                 .filter(|(state, _)| **state == TransferState::NotFound)
                 .unzip();
             let states = self.read_transfers(&missing_ids, None).await?;
             missing_results.into_iter().zip(&states).for_each(|(result, state)| *result = *state);
             if states.contains(&TransferState::Deleted) {
-                continue;
+                let (later_reply, later_retained_op) = self.select_lookup_op().await?;
+                if later_retained_op != first_retained_op {
+                    (reply, first_retained_op) = (later_reply, later_retained_op);
+                    continue;
+                }
             }
-            let first_retained_op = ExportPage::decode(&reply.body)?.progress.first_retained_op;
             for result in &mut results {
                 *result = match *result {
                     TransferState::Found { op, .. } if op > reply.op => TransferState::NotFound,
