@@ -15,7 +15,9 @@ use crate::types::{Instant, RegistrationNonce, ReplicaId};
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Budget {
     /// A subscription always has a poll pending, so no producer may have to wait until all of them end.
-    Polls,
+    Subscriptions,
+    /// The attempts of reads at an op.
+    StaleReads,
     OtherCalls,
 }
 
@@ -46,7 +48,7 @@ pub(super) struct Context {
     pub(super) transit_report_times: [Option<Instant>; MAX_REPLICA_COUNT],
     pub(super) silence: SilenceTracker,
     /// By [`Budget`].
-    pending_bytes: [usize; 2],
+    pending_bytes: [usize; 3],
     random: RandomSource,
 }
 
@@ -67,7 +69,7 @@ impl Context {
             pending_count: 0,
             transit_report_times: [None; MAX_REPLICA_COUNT],
             silence: SilenceTracker::default(),
-            pending_bytes: [0; 2],
+            pending_bytes: [0; 3],
             random,
         }
     }

@@ -43,7 +43,7 @@ use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet, SessionId};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ClientConfig {
     /// The bytes of all incomplete calls, above which a call fails with [`CallError::QueueFull`].
-    /// Stale reads and subscriptions count separately from the other calls.
+    /// Stale reads, subscriptions and the other calls each count separately.
     pub max_pending_bytes: usize,
     /// The unanswered bytes of requests, and separately of the reads for each target, above which
     /// calls wait in the client. One call is always allowed.
@@ -204,7 +204,20 @@ impl Client {
         query: Body,
         deadline: Instant,
     ) -> Result<CallId, CallError> {
-        let kind = QueryKind::StaleRead { min_op };
+        let kind = QueryKind::StaleRead { min_op, is_subscription: false };
+        self.start_query(now, ReadTarget::Replica(replica), kind, query, deadline)
+    }
+
+    /// Like [`Client::read_stale`], for a caller that repeats the read while the log is idle. It does not
+    /// affect [`Client::has_capacity`].
+    pub fn poll_state(
+        &mut self,
+        now: Instant,
+        (replica, min_op): (ReplicaId, OpNumber),
+        query: Body,
+        deadline: Instant,
+    ) -> Result<CallId, CallError> {
+        let kind = QueryKind::StaleRead { min_op, is_subscription: true };
         self.start_query(now, ReadTarget::Replica(replica), kind, query, deadline)
     }
 
@@ -291,12 +304,12 @@ impl Client {
         }
     }
 
-    /// Returns whether a request of `size` bytes would fit within `max_pending_bytes`, and polls leave room
-    /// for that size or for half of that limit. The polls of idle subscriptions never all end.
+    /// Returns whether a request of `size` bytes would fit within `max_pending_bytes`, and reads at an op leave
+    /// room for that size or for half of that limit.
     pub fn has_capacity(&self, size: usize) -> bool {
-        let poll_size = size.min(self.context.config.max_pending_bytes / 2);
+        let read_size = size.min(self.context.config.max_pending_bytes / 2);
         self.context.has_capacity(Budget::OtherCalls, size)
-            && self.context.has_capacity(Budget::Polls, poll_size)
+            && self.context.has_capacity(Budget::StaleReads, read_size)
     }
 
     /// Returns the size limit of a request in the last session, if one has been registered.
@@ -559,7 +572,11 @@ impl Client {
                 });
             }
         };
-        let budget = if kind.is_poll() { Budget::Polls } else { Budget::OtherCalls };
+        let budget = match kind {
+            QueryKind::StaleRead { is_subscription: false, .. } => Budget::StaleReads,
+            _ if kind.is_poll() => Budget::Subscriptions,
+            _ => Budget::OtherCalls,
+        };
         let call = self.accept_call(now, budget, body, deadline)?;
         let id = call.id;
         self.queries[index].push_call(&mut self.context, kind, call);

@@ -38,7 +38,7 @@ const POLL_RETRY_DELAY: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug)]
 pub(super) enum QueryKind {
     Read,
-    StaleRead { min_op: OpNumber },
+    StaleRead { min_op: OpNumber, is_subscription: bool },
     Entries { first_op: OpNumber },
     CheckOp { op: OpNumber },
     Status,
@@ -102,7 +102,7 @@ impl Query {
             QueryKind::Operator => {
                 Payload::OperatorRequest(StatusQuery { query_id: id }, self.call.body.clone())
             }
-            QueryKind::StaleRead { min_op } => {
+            QueryKind::StaleRead { min_op, .. } => {
                 Payload::StaleRead(StaleRead { read_id: id, min_op }, self.call.body.clone())
             }
             QueryKind::Entries { first_op } => {

@@ -727,11 +727,14 @@ fn polls_and_requests_do_not_take_capacity_from_each_other() {
 }
 
 #[test]
-fn client_has_no_capacity_while_polls_fill_their_budget() {
+fn stale_reads_take_capacity_and_subscriptions_do_not() {
     let mut fixture =
         Fixture::new(ClientConfig { max_pending_bytes: 1000, ..Default::default() }, 1);
     let target = (ReplicaId(1), OpNumber(1));
-    while fixture.client.read_entries(fixture.now, target, Instant(u64::MAX)).is_ok() {}
+    let (now, query, deadline) = (fixture.now, Body::new(Vec::new()), Instant(u64::MAX));
+    while fixture.client.poll_state(now, target, query.clone(), deadline).is_ok() {}
+    assert!(fixture.client.has_capacity(2000));
+    while fixture.client.read_stale(now, target, query.clone(), deadline).is_ok() {}
     assert!(!fixture.client.has_capacity(0));
 }
 

@@ -332,7 +332,7 @@ impl Replica {
         // A subscriber takes `OpNotReached` for an idle log, and then waits without a limit. A replica without
         // a quorum cannot know whether the others commit.
         let is_idle = self.can_answer_polls()
-            && poll.op > self.log.get_commit()
+            && poll.op > self.log.get_commit().max(self.known_commit)
             && poll.op != UNREACHABLE_OP
             && self.find_quorum_wait().is_none();
         let reason =

@@ -53,6 +53,7 @@ pub(super) enum CallKind {
     Reservation,
     Read(ReadTarget),
     StaleRead(ReplicaId, OpNumber),
+    StatePoll(ReplicaId, OpNumber),
     Entries(ReplicaId, OpNumber),
     CheckOp(ReplicaId, OpNumber),
     Status(ReplicaId),
@@ -205,6 +206,9 @@ impl Driver {
                 CallKind::Read(target) => state.core.read(now, target, body, deadline),
                 CallKind::StaleRead(replica, op) => {
                     state.core.read_stale(now, (replica, op), body, deadline)
+                }
+                CallKind::StatePoll(replica, op) => {
+                    state.core.poll_state(now, (replica, op), body, deadline)
                 }
                 CallKind::Entries(replica, op) => {
                     state.core.read_entries(now, (replica, op), deadline)
@@ -556,6 +560,7 @@ impl State {
         match kind {
             CallKind::Read(ReadTarget::Replica(replica))
             | CallKind::StaleRead(replica, _)
+            | CallKind::StatePoll(replica, _)
             | CallKind::Entries(replica, _)
             | CallKind::CheckOp(replica, _)
             | CallKind::Status(replica) => self.to_error(replica),

@@ -46,8 +46,11 @@ impl Question {
         *op
     }
 
-    fn start_call(&self, client: &Client, replica: ReplicaId) -> Call {
+    fn start_call(&self, client: &Client, replica: ReplicaId, time_limit: TimeLimit) -> Call {
         let (kind, bytes) = match self.clone() {
+            Self::StaleRead { min_op, query } if time_limit == TimeLimit::Silence => {
+                (CallKind::StatePoll(replica, min_op), query)
+            }
             Self::StaleRead { min_op, query } => (CallKind::StaleRead(replica, min_op), query),
             Self::CheckOp { op } => (CallKind::CheckOp(replica, op), Bytes::new()),
             Self::Entries { first_op } => (CallKind::Entries(replica, first_op), Bytes::new()),
@@ -215,7 +218,7 @@ impl Poller {
             .saturating_mul(1 + self.exchange.attempts.len() as u32)
             .min(MIN_ATTEMPT_TIMEOUT.max(timeout / 4));
         let job_timeout = timeout.saturating_sub(self.get_wait_duration()) / 2;
-        let call = question.start_call(&self.client, replica);
+        let call = question.start_call(&self.client, replica, self.time_limit);
         self.exchange.attempts.insert(replica, Attempt { call, start_time, job_timeout });
         self.exchange.next_attempt_time = Some(start_time + attempt_timeout);
         self.last_replica = Some(replica);
@@ -260,7 +263,9 @@ impl Poller {
                 Duration::ZERO
             }
             // Each attempt takes capacity again, so a refusal would end a call that has started.
-            Err(ClientError::Call(CallError::QueueFull { .. })) => {
+            Err(ClientError::Call(CallError::QueueFull { .. }))
+                if self.time_limit == TimeLimit::Reply =>
+            {
                 *backoff = (*backoff * 2).clamp(MIN_BACKOFF, MIN_ATTEMPT_TIMEOUT);
                 *backoff
             }
@@ -333,7 +338,10 @@ impl Poller {
             // The answers in transit may be those of other reads. They did not cause a timeout if a pinned
             // replica has lacked the op for most of the wait.
             let is_waiting_for_op = self.pinned_replica.is_some()
-                && wait.last_rejection == Some(RejectionReason::OpNotReached)
+                && matches!(
+                    wait.last_rejection,
+                    Some(RejectionReason::OpNotReached | RejectionReason::ReadUnavailable)
+                )
                 && duration < self.get_wait_duration() / 2;
             progress = progress.or(report.filter(|_| !is_waiting_for_op));
             if report.is_some() && self.get_driver().is_silent(replica) {

@@ -123,7 +123,7 @@ async fn subscription_times_out_at_a_replica_that_lacks_a_committed_op() {
     rules.get_link_mut(CLIENT_NODE, node).is_cut = false;
     emulator.set_rules(&rules).unwrap();
 
-    wait_for_subscription_timeout(&client, backup, op, RejectionReason::OpNotReached).await;
+    wait_for_subscription_timeout(&client, backup, op, RejectionReason::ReadUnavailable).await;
 }
 
 #[tokio::test]
