@@ -19,8 +19,9 @@ const GROUP_SIZE: usize = 128;
 const MAX_SAFE_TOTAL_AMOUNT: u128 = u128::MAX - MAX_BATCH_SIZE as u128 * u64::MAX as u128;
 
 impl Ledger {
-    /// Decides the transfers in `self.batch`.
-    pub(super) fn create_transfers(&mut self, context: &ApplyContext) -> Vec<u8> {
+    /// Decides the transfers in `self.batch`, which are those of `request`.
+    pub(super) fn create_transfers(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
+        self.size_estimate.add_request(request);
         let item_count = self.batch.items.len();
         let window_move = self.plan_window_move(context, item_count);
         self.history.move_window(&window_move);
@@ -78,14 +79,18 @@ impl Ledger {
             is_linked: items[index].is_linked(),
         };
         let new_indexes = (0..items.len()).filter(|&index| results[index].is_remembered());
+        let new_indexes =
+            new_indexes.inspect(|&index| self.size_estimate.add_record(&items[index]));
+        let mut invalid_count = 0;
         let get_raw_fields = |record: &TransferRecord| {
-            self.invalid_count += 1;
+            invalid_count += 1;
             let Transfer { debit_account_id, credit_account_id, ledger, flags, .. } =
                 self.batch.get_transfer(record.item_index.into());
             RawFields { account_ids: [debit_account_id, credit_account_id], ledger, flags }
         };
         let records = new_indexes.map(|index| (build_record(index), id_hashes[index]));
         self.history.insert_records(records, get_raw_fields);
+        self.size_estimate.add_invalid_count(invalid_count);
         self.post_transfers();
     }
 

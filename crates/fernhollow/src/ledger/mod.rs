@@ -7,6 +7,7 @@ mod account_fields;
 mod accounts;
 mod batch;
 mod checkpoint;
+mod checkpoint_size;
 mod create_accounts;
 mod create_transfers;
 mod digest;
@@ -34,8 +35,9 @@ use vsrlog::{
 use self::accounts::AccountTable;
 use self::batch::TransferBatch;
 use self::checkpoint::{CaptureMark, TotalWriter, WrittenJournal};
+use self::checkpoint_size::CheckpointSizeEstimate;
 use self::first_format::SharedCatalog;
-use self::history::{IdHistory, RawFields, WindowMove};
+use self::history::{IdHistory, WindowMove};
 pub(crate) use self::history::{MAX_LEAD_MS, WINDOW_MS};
 use self::journal::{HistoryEdits, JournalState, WriteTimes, compute_max_copied_count};
 use self::preparation::{PreparedBatch, Preparer};
@@ -115,10 +117,9 @@ pub struct Ledger {
     captured_write_times: Arc<WriteTimes>,
     /// The writes since the latest capture.
     write_times: WriteTimes,
-    /// The number of invalid transfers in the captured checkpoint, until it is finished.
-    captured_invalid_count: u64,
-    /// The number of invalid transfers since the latest capture.
-    invalid_count: u64,
+    /// By how much the captured checkpoint can exceed its requests, until it is finished.
+    captured_excess_bytes: u64,
+    size_estimate: CheckpointSizeEstimate,
     edits: Arc<HistoryEdits>,
     catalog: SharedCatalog,
     import_hook: Option<Box<dyn Fn() + Send>>,
@@ -161,8 +162,8 @@ impl Ledger {
             written_journal: None,
             captured_write_times: Arc::default(),
             write_times: WriteTimes::default(),
-            captured_invalid_count: 0,
-            invalid_count: 0,
+            captured_excess_bytes: 0,
+            size_estimate: CheckpointSizeEstimate::default(),
             edits: Arc::default(),
             catalog: SharedCatalog::default(),
             import_hook: None,
@@ -260,9 +261,9 @@ impl StateMachine for Ledger {
         OpNumber(self.journal.get_last_required_op())
     }
 
-    /// A request can list an account once for all of its transfers, but each invalid record has its own fields.
     fn get_excess_checkpoint_bytes(&self) -> u64 {
-        (self.captured_invalid_count + self.invalid_count) * size_of::<RawFields>() as u64
+        self.captured_excess_bytes
+            + self.size_estimate.compute_excess_bytes(self.accounts.count_accounts())
     }
 
     fn read_last_required_op(checkpoint: &Checkpoint) -> Result<OpNumber, CheckpointError> {
@@ -301,7 +302,7 @@ impl StateMachine for Ledger {
             Write::CreateTransfers(transfers) => {
                 self.prefetch_small_batches();
                 self.preparer.prepare_batch(transfers, &self.accounts, &mut self.batch);
-                self.create_transfers(context)
+                self.create_transfers(context, request)
             }
             Write::PrefetchTransfers(_) => begin_reply::<u8>(self.get_time(), 0),
             Write::History(write) => self.edit_history(context, write),
@@ -371,7 +372,7 @@ impl StateMachine for Ledger {
             return self.apply(context, request);
         }
         self.begin_write(context);
-        self.create_transfers(context)
+        self.create_transfers(context, request)
     }
 
     fn prefetch_request(

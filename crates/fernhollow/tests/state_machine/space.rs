@@ -222,6 +222,80 @@ fn checkpoint_of_invalid_transfers_is_no_larger_than_their_requests_and_the_repo
     let max_size = request_size + excess_size as usize + SMALL_SIZE;
     assert!(size < max_size, "the checkpoint has {size} bytes, and the reserve {max_size}");
 
-    ledger.commit_batch(100);
     assert_eq!(ledger.ledger.get_excess_checkpoint_bytes(), 0);
+}
+
+/// A request stores what its ids and amounts share once, but a page of the history mixes requests.
+#[test]
+fn checkpoint_of_monotonic_ids_is_no_larger_than_their_requests_and_the_reported_excess() {
+    for max_amount in [1, u64::MAX] {
+        let (mut ledger, mut request_size) = (TestLedger::new(), 0);
+        let mut rng = vsrlog::testing::Rng::with_seed(1);
+        for _ in 0..2_000 {
+            ledger.now_ms += rng.u64(1..1_000);
+            let (first_id, amount) = (rng.u128(..1 << 79), rng.u64(1..=max_amount));
+            let create_transfer =
+                |index| Transfer { amount, ..build_transfer(ledger.now_ms, first_id + index) };
+            let transfers = Vec::from_iter((0..100).map(create_transfer));
+            request_size += fernhollow::wire::encode_transfers(&transfers).len();
+            ledger.assert_results(&transfers, Ok);
+        }
+        let max_size = request_size + ledger.ledger.get_excess_checkpoint_bytes() as usize;
+        ledger.take_checkpoint();
+        let size = ledger.store.count_stored_bytes();
+        assert!(size < max_size, "the checkpoint has {size} bytes, and the reserve {max_size}");
+    }
+}
+
+/// Decides 26,000 transfers to `credit_account_id` 10 days ahead, resets log time, and writes twice the budget.
+fn check_budget_after_future_transfers(credit_account_id: u128) {
+    const BUDGET_BYTES: usize = 8 << 20;
+    let (mut ledger, mut rng) = (TestLedger::new(), vsrlog::testing::Rng::with_seed(1));
+    ledger.history_budget_bytes = Some(BUDGET_BYTES as u64);
+    ledger.now_ms += 10 * DAY_MS;
+    for _ in 0..4 {
+        let create_transfer =
+            |_| Transfer { credit_account_id, ..build_transfer(ledger.now_ms, rng.u64(..).into()) };
+        let transfers = Vec::from_iter((0..6_500).map(create_transfer));
+        ledger.create_transfers(&transfers);
+    }
+    ledger.take_checkpoint();
+    for step in 0..16 {
+        ledger.now_ms = START_MS + step * DAY_MS / 2;
+        ledger.commit_batches(10);
+        ledger.take_checkpoint();
+    }
+    let size = ledger.store.count_resident_bytes();
+    assert!(size < BUDGET_BYTES, "the resident history exceeds the budget: {size} bytes");
+}
+
+#[test]
+fn local_history_keeps_its_budget_after_valid_future_transfers() {
+    check_budget_after_future_transfers(2);
+}
+
+/// Known issue: the copy of these records is above 1 MiB, so it waits until it releases 64 times its size.
+#[test]
+#[should_panic(expected = "the resident history exceeds the budget")]
+fn local_history_keeps_its_budget_after_invalid_future_transfers() {
+    check_budget_after_future_transfers(3);
+}
+
+/// A commit must not depend on the archive.
+#[test]
+fn repetition_of_an_archived_id_reads_no_released_segment() {
+    let mut ledger = TestLedger::new().with_id_cache_size(0);
+    ledger.history_budget_bytes = Some(1 << 20);
+    let transfers = ledger.commit_batch(5_000);
+    for _ in 0..4 {
+        ledger.take_checkpoint();
+        ledger.now_ms += DAY_MS;
+        ledger.commit_batches(2);
+    }
+    assert!(ledger.store.count_resident_bytes() < ledger.store.count_stored_bytes());
+    ledger.store.take_counters();
+
+    assert_ne!(ledger.create_transfer(transfers[0]), Ok);
+
+    assert_eq!(ledger.store.take_counters().released_read_count, 0);
 }

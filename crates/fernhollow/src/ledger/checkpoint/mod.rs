@@ -230,7 +230,8 @@ impl Ledger {
         let Self { limits, counters, .. } = *self;
         let (window, records) = self.history.capture_changes();
         assert!(self.written_journal.is_none(), "the previous checkpoint is not finished");
-        self.captured_invalid_count = std::mem::take(&mut self.invalid_count);
+        self.captured_excess_bytes =
+            std::mem::take(&mut self.size_estimate).compute_excess_bytes(mark.account_count);
         self.captured_write_times = Arc::new(std::mem::take(&mut self.write_times));
         Box::new(LedgerSnapshot {
             header: Header { format_version: FORMAT_VERSION, limits, counters, mark },
@@ -254,7 +255,7 @@ impl Ledger {
         let written_journal = self.written_journal.take().expect("a snapshot was captured");
         let (journal, filter) = written_journal.get().expect("the snapshot was written").clone();
         (self.journal, self.captured_write_times) = (journal, Arc::default());
-        self.captured_invalid_count = 0;
+        self.captured_excess_bytes = 0;
         if !self.edits.unsaved_imports.is_empty() {
             let imports = &mut Arc::make_mut(&mut self.edits).unsaved_imports;
             imports.retain(|import| import.write_op > self.journal.get_last_op());

@@ -1,0 +1,51 @@
+//! Estimates by how much a checkpoint exceeds its requests, for the reserve of a full disk.
+//!
+//! A request omits what its transfers share. A page of the journal mixes requests, so its columns can be as wide as
+//! their values.
+
+use super::history::RawFields;
+use crate::wire::TransferItem;
+
+/// The 10 bytes of an id below its time, 5 of its index entry, and 9 for id time, op, timestamp, item index and result.
+const BASE_RECORD_BYTES: u64 = 24;
+
+/// Describes the batches since the latest capture.
+#[derive(Default)]
+pub(super) struct CheckpointSizeEstimate {
+    request_bytes: u64,
+    record_count: u64,
+    invalid_count: u64,
+    /// The bitwise OR of all amounts.
+    amount_bits: u64,
+    /// The bitwise OR of all codes.
+    code_bits: u16,
+}
+
+impl CheckpointSizeEstimate {
+    pub(super) fn add_request(&mut self, request: &[u8]) {
+        self.request_bytes += request.len() as u64;
+    }
+
+    #[inline(always)]
+    pub(super) fn add_record(&mut self, item: &TransferItem) {
+        self.record_count += 1;
+        self.amount_bits |= item.amount;
+        self.code_bits |= item.code;
+    }
+
+    /// Counts `count` of the added records as invalid. Each of those has its own [`RawFields`].
+    pub(super) fn add_invalid_count(&mut self, count: u64) {
+        self.invalid_count += count;
+    }
+
+    /// Returns the excess in a ledger with `account_count` accounts.
+    pub(super) fn compute_excess_bytes(&self, account_count: usize) -> u64 {
+        let count_bits = |value: u64| u64::from(u64::BITS - value.leading_zeros());
+        let field_bits = count_bits(self.amount_bits)
+            + count_bits(self.code_bits.into())
+            + 2 * count_bits(account_count as u64);
+        let record_bytes = self.record_count * (8 * BASE_RECORD_BYTES + field_bits) / 8;
+        record_bytes.saturating_sub(self.request_bytes)
+            + self.invalid_count * size_of::<RawFields>() as u64
+    }
+}
