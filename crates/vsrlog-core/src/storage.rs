@@ -1,7 +1,8 @@
 //! The contract between a replica and its storage.
 //!
 //! Writes are performed in the order of their ids, and a write is complete only when it and all
-//! earlier writes are synced. Reads may complete in any order and at any later time.
+//! earlier writes are synced. Reads may complete in any order and at any later time. Only the state that a vote
+//! needs can be synced before an earlier write: see [`LogSpace::promised_write_id`].
 
 use std::ops::RangeInclusive;
 
@@ -81,6 +82,11 @@ pub struct LogSpace {
     pub max_checkpoint_interval_bytes: u64,
     /// The size of the entries that the reserve can still log and checkpoint if the disk fills now; at least 1.
     pub max_in_flight_bytes: u64,
+    /// Whether the last write found no space, and is being retried.
+    pub is_write_blocked: bool,
+    /// The id of the last [`WriteOperation::SaveState`] whose `view`, `record_id` and `boot_records` were synced
+    /// while an earlier write had no space, or 0. That does not complete it. No incomplete `SaveMembership` precedes it.
+    pub promised_write_id: u64,
 }
 
 impl Default for LogSpace {
@@ -90,6 +96,8 @@ impl Default for LogSpace {
             disk: DiskState::Available,
             max_checkpoint_interval_bytes: u64::MAX,
             max_in_flight_bytes: u64::MAX,
+            is_write_blocked: false,
+            promised_write_id: 0,
         }
     }
 }

@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering;
 
 use vsrlog_core::checkpoint::CheckpointDescriptor;
 use vsrlog_core::entry::{Entry, EntryRange, LogHead};
-use vsrlog_core::storage::{DiskState, LogSpace, WriteCommand, WriteOperation};
+use vsrlog_core::storage::{DiskState, DurableState, LogSpace, WriteCommand, WriteOperation};
 use vsrlog_core::types::OpNumber;
 use zerocopy::FromZeros;
 
@@ -55,6 +55,10 @@ pub struct LogWriter {
     saved_trimmed_op: OpNumber,
     saved_first_segment: u32,
     has_unsaved_commit: bool,
+    /// The id and the state of the last `SaveState` that has overtaken a write without space.
+    overtaking_state: Option<(u64, DurableState)>,
+    /// [`LogSpace::promised_write_id`].
+    promised_write_id: u64,
     is_disk_full: bool,
     has_failed: bool,
     buffer: Vec<Block>,
@@ -86,6 +90,8 @@ impl LogWriter {
             is_superblock_dirty: false,
             is_sealed: true,
             has_unsaved_commit: false,
+            overtaking_state: None,
+            promised_write_id: 0,
             is_disk_full: false,
             has_failed: false,
             buffer: Vec::new(),
@@ -103,7 +109,8 @@ impl LogWriter {
     /// that are not in the log, and stored ones while all reads fail. The log is trimmed whenever that is due, even if `queue` is empty.
     ///
     /// After an error that [is retryable](StorageError::is_retryable), `queue` is unchanged and
-    /// must be passed again. After any other error, every call fails.
+    /// must be passed again, and [`LogSpace::promised_write_id`] may have advanced. After any other error,
+    /// every call fails.
     pub fn write_batch(
         &mut self,
         queue: &mut VecDeque<WriteCommand>,
@@ -112,13 +119,49 @@ impl LogWriter {
             writer.trim_log()?;
             writer.perform_rewrites()?;
             writer.pool.catch_up_reserve()?;
-            let completed_id = writer.write_group(queue)?;
+            let completed_id = match writer.write_group(queue) {
+                Err(error) if error.is_retryable() => {
+                    return writer.write_promises(queue).and(Err(error));
+                }
+                result => result?,
+            };
             // Trimming at once keeps `has_space` true. If it cannot, the next call repeats it.
             match writer.trim_log() {
                 Err(error) if !error.is_retryable() => Err(error),
                 _ => Ok(completed_id),
             }
         })
+    }
+
+    /// Syncs what a vote needs of the last `SaveState` in `queue`, whose first command has no space: `view`,
+    /// `record_id` and `boot_records`. They are valid with any log, but not with an earlier membership. The
+    /// superblock is overwritten, so it needs no space.
+    fn write_promises(&mut self, queue: &VecDeque<WriteCommand>) -> Result<(), StorageError> {
+        let last_state = (queue.iter())
+            .take_while(|it| !matches!(it.operation, WriteOperation::SaveMembership(..)))
+            .filter_map(|it| match it.operation {
+                WriteOperation::SaveState(state) => Some((it.id, state)),
+                _ => None,
+            })
+            .last();
+        if let Some((id, _)) = last_state.filter(|&(id, _)| id > self.promised_write_id) {
+            self.overtaking_state = last_state;
+            self.set_state(0, self.superblock.state);
+            self.start_generation();
+            self.flush_superblock()?;
+            self.promised_write_id = id;
+        }
+        Ok(())
+    }
+
+    /// Sets the `state` of the command with `write_id`, but keeps the promises of a later one that has overtaken it.
+    fn set_state(&mut self, write_id: u64, state: DurableState) {
+        self.superblock.state = match self.overtaking_state {
+            Some((id, DurableState { view, record_id, boot_records, .. })) if id > write_id => {
+                DurableState { view: view.max(state.view), record_id, boot_records, ..state }
+            }
+            _ => state,
+        };
     }
 
     /// Makes the end of the log independent of its last sync marker, and returns whether it
@@ -201,6 +244,8 @@ impl LogWriter {
             disk: if self.is_disk_full { DiskState::Exhausted } else { self.pool.get_disk_state() },
             max_checkpoint_interval_bytes: self.pool.space.get_max_checkpoint_interval(self.tail),
             max_in_flight_bytes: self.pool.space.get_max_in_flight_size(),
+            is_write_blocked: self.is_disk_full,
+            promised_write_id: self.promised_write_id,
         }
     }
 
@@ -275,7 +320,7 @@ impl LogWriter {
         let Some(command) = queue.front() else { return Ok(None) };
         let entry_count = match &command.operation {
             WriteOperation::SaveState(state) => {
-                self.superblock.state = *state;
+                self.set_state(command.id, *state);
                 return self.complete_superblock_command(queue);
             }
             WriteOperation::SaveMembership(membership, state) => {

@@ -280,7 +280,7 @@ define_wire_struct! {
         view_reason: ViewChangeReason,
         /// Whether the sender's disk has completed no pending write for `lag_timeout_ms`.
         is_disk_slow: bool,
-        /// Whether that has lasted for the health timeout.
+        /// Whether that has lasted for the health timeout, and delays the sender's votes too.
         is_disk_stalled: bool,
         /// Whether the sender has synced what the primary had committed `lag_timeout_ms` ago.
         is_log_synced: bool,

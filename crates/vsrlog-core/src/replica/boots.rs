@@ -123,7 +123,7 @@ impl Replica {
         self.boots.deferred_messages.insert(sender, message);
     }
 
-    /// Records that every write up to `last_id` is synced.
+    /// Records that the admissions of every write up to `last_id` are synced.
     pub(super) fn complete_boot_record_writes(&mut self, last_id: u64) {
         if self.boots.pending_write_id.take_if(|id| *id <= last_id).is_some() {
             self.record_view_change_progress();

@@ -7,6 +7,7 @@
 //! - The primary refuses ordinary requests if its own disk is full, if it cannot commit without a full backup, or if
 //!   more voters are full than may be down. Full backups then follow its log again.
 //! - The primary keeps no more entries in flight than the reserve of each voter can log and checkpoint.
+//! - A replica whose append has no space still syncs views and boot records, so it votes and answers recoveries.
 //! - Checkpoints come as often as the smallest disk needs them.
 
 use std::time::Duration;
@@ -94,9 +95,20 @@ impl Replica {
         let (now, is_full) = (self.get_now(), space.disk != DiskState::Available);
         self.is_heartbeat_due |= is_full != self.disk_space.is_full();
         self.has_space = space.has_space();
-        self.disk_space.own = space;
+        let previous = std::mem::replace(&mut self.disk_space.own, space);
         self.disk_space.full_since = self.disk_space.full_since.or(Some(now)).filter(|_| is_full);
         self.update_disk_space();
+        if space.promised_write_id > previous.promised_write_id {
+            self.log.record_promised_write(space.promised_write_id);
+            self.complete_boot_record_writes(space.promised_write_id);
+        }
+    }
+
+    /// Returns whether the disk syncs no view number. One can overtake a write without space, but no membership.
+    pub(super) fn is_vote_stalled(&self) -> bool {
+        let can_overtake = self.disk_space.own.is_write_blocked
+            && self.log.get_synced_epoch() == self.membership.get_epoch();
+        self.is_disk_stalled() && !can_overtake
     }
 
     pub(super) fn advance_disk_space(&mut self) {
@@ -156,7 +168,7 @@ impl Replica {
     }
 
     /// Returns whether the disk of this backup allows more entries. With an exhausted reserve it takes only those
-    /// that cannot commit without it: an append that finds no space blocks all later writes, votes included.
+    /// that cannot commit without it: an append that finds no space blocks the writes that free the log.
     pub(super) fn has_disk_room(&self) -> bool {
         match self.disk_space.own.disk {
             DiskState::Available => true,

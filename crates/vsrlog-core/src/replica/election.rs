@@ -13,7 +13,7 @@ use super::action::TraceEvent;
 use super::{Phase, Replica};
 use crate::message::{Heartbeat, Role, Standing, StartView, ViewChangeReason};
 use crate::quorum::VoteSummary;
-use crate::types::{BootId, Instant, OpNumber, ReplicaId};
+use crate::types::{BootId, Instant, OpNumber, ReplicaId, ReplicaSet};
 
 /// A view change times out after at most `2.pow(MAX_BACKOFF_EXPONENT)` suspicion timeouts, plus the time
 /// for [`AWAITED_WRITE_COUNT`] writes.
@@ -135,7 +135,7 @@ impl Replica {
                 }
                 // A commit proves the support, however late the heartbeats are.
                 let lacks_support = now - started_at.max(self.election.last_commit.1) >= timeout
-                    && !self.has_support(&start);
+                    && (!self.has_support(&start) || self.is_recovery_blocked_by_full_disk(&start));
                 let is_unconfirmed = self.is_confirmation_overdue();
                 (self.update_damage(started_at).then_some(ViewChangeReason::PrimaryDamaged))
                     .or(lacks_support.then_some(ViewChangeReason::PrimaryLostQuorum))
@@ -246,12 +246,33 @@ impl Replica {
             >= self.membership.get_replication_quorum()
     }
 
+    /// Returns whether commits need a full supporter, which may never catch up, while too few replicas are verified
+    /// for the recovery of a restarted voter. A view change verifies that voter.
+    fn is_recovery_blocked_by_full_disk(&self, start: &StartView) -> bool {
+        let supporters: ReplicaSet = self.iter_supporters(start).collect();
+        let count_voters = |is_counted: fn(&Heartbeat) -> bool| {
+            let peers = self.peers.iter_linked();
+            let peers = peers.filter(|&(id, it)| supporters.contains(id) && is_counted(it));
+            self.count_voters_with_self(peers.map(|(id, _)| id))
+        };
+        let has_restarted_voter = self.peers.iter_linked().any(|(id, it)| {
+            self.membership.is_voter(id)
+                && !supporters.contains(id)
+                && it.standing != Standing::Empty
+                && !it.is_disk_slow
+        });
+        has_restarted_voter
+            && count_voters(|it| !it.is_disk_full()) < self.membership.get_replication_quorum()
+            && count_voters(|it| it.standing == Standing::Verified)
+                < self.membership.get_recovery_quorum()
+    }
+
     /// Returns the number of votes within reach, and the number that a view change needs with them.
     ///
     /// A vote needs a write. A view change that counted on a hung disk would end a view that may still
     /// commit, and start none.
     pub(super) fn count_reachable_votes(&self) -> (usize, usize) {
-        self.count_linked_votes(!self.is_disk_stalled(), |it| !it.is_disk_stalled)
+        self.count_linked_votes(!self.is_vote_stalled(), |it| !it.is_disk_stalled)
     }
 
     /// Returns whether a view change needs no slow disk. Otherwise no primary hands over to this replica.

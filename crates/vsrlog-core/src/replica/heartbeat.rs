@@ -92,7 +92,7 @@ impl Replica {
                 .unwrap_or(self.election.find_complaint().unwrap_or_default()),
             view_reason: self.view_reason.get_reason(),
             is_disk_slow: self.is_disk_slow(),
-            is_disk_stalled: self.is_disk_stalled(),
+            is_disk_stalled: self.is_vote_stalled(),
             is_log_synced: self.is_log_synced(),
             is_serving: self.is_serving(),
             is_checkpoint_captured: self.checkpoints.captured == Some(*self.log.get_checkpoint()),

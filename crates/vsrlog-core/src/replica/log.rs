@@ -384,12 +384,20 @@ impl Log {
         actions.push_back(Action::Write(WriteCommand { id: self.write_count, operation }));
     }
 
+    /// Records that the view of the incomplete [`Log::save_state`] with `write_id` is synced.
+    pub(super) fn record_promised_write(&mut self, write_id: u64) {
+        let write = self.pending_writes.iter().find(|(id, _)| *id == write_id);
+        if let Some(&(_, PendingWrite::State { view, .. })) = write {
+            self.synced_view = self.synced_view.max(view);
+        }
+    }
+
     pub(super) fn complete_writes(&mut self, last_id: u64) {
         while let Some((_, write)) = self.pending_writes.pop_front_if(|(id, _)| *id <= last_id) {
             match write {
                 PendingWrite::State { view, epoch } => {
                     (self.synced_view, self.synced_epoch) =
-                        (view, epoch.unwrap_or(self.synced_epoch));
+                        (self.synced_view.max(view), epoch.unwrap_or(self.synced_epoch));
                 }
                 PendingWrite::Append { last_op, bytes } => {
                     self.synced_op = self.synced_op.max(last_op);

@@ -212,6 +212,15 @@ impl ProtocolChecker {
         }
     }
 
+    /// Records that the view of `command` is synced, although an earlier write has no space.
+    pub(crate) fn record_promised_write(&mut self, replica: ReplicaId, command: &WriteCommand) {
+        let WriteOperation::SaveState(state) = command.operation else {
+            panic!("{} has promised {command:?}", Node::from(replica));
+        };
+        let synced_state = &mut self.replicas[replica.to_index()].synced_state;
+        synced_state.view = synced_state.view.max(state.view);
+    }
+
     /// Records that a group commit has completed the `completed` commands and appended up to
     /// `last_entry`.
     pub(crate) fn record_write_end<'a>(
@@ -230,7 +239,8 @@ impl ProtocolChecker {
             }
             match command.operation {
                 WriteOperation::SaveState(state) | WriteOperation::SaveMembership(_, state) => {
-                    record.synced_state = state
+                    let view = record.synced_state.view.max(state.view);
+                    record.synced_state = DurableState { view, ..state }
                 }
                 WriteOperation::SaveCheckpoint(checkpoint) => record.saved_checkpoint = checkpoint,
                 WriteOperation::ResetLog(checkpoint) => new_head = Some(checkpoint.head),

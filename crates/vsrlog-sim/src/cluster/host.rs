@@ -498,7 +498,12 @@ impl Cluster {
         let process = host.process.as_mut().expect("the replica is running");
         let commands = process.writes.clone();
         self.protocol.record_write_start(replica, &commands[0]);
-        let completed_id = process.storage.writer.write_batch(&mut process.writes)?;
+        let result = process.storage.writer.write_batch(&mut process.writes);
+        let promised_id = process.storage.writer.get_space().promised_write_id;
+        if let Some(command) = commands.iter().find(|it| it.id == promised_id) {
+            self.protocol.record_promised_write(replica, command);
+        }
+        let completed_id = result?;
         let written_count = iter_appends(&commands).count() - iter_appends(&process.writes).count();
         let iter_written = || iter_appends(&commands).take(written_count);
         host.disk.check_written_entries(iter_written());

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use vsrlog_core::WaitReason;
 use vsrlog_core::history_store::HistoryLimits;
+use vsrlog_core::message::Standing;
 use vsrlog_core::operator::OperatorCommand;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_sim::{A, B, C, CallOptions, ClientId, ClientLocation, Cluster, ClusterOptions, D, E};
@@ -103,6 +104,79 @@ fn assert_requests_resume(cluster: &mut Cluster) {
     while !try_request(cluster, client) {
         assert!(cluster.get_time() < deadline, "requests are still refused\n{cluster}");
     }
+}
+
+fn commit_large_request(cluster: &mut Cluster, client: ClientId, request_size: usize) {
+    let call =
+        cluster.submit_request_with(client, CallOptions { request_size, ..Default::default() });
+    assert!(cluster.wait_for_result(call).is_ok(), "{cluster}");
+}
+
+/// Starts three replicas, of which C is verified and has an append that exceeds its free space and its reserve.
+fn start_with_blocked_append() -> Cluster {
+    let (mut cluster, client) = start_with_zones(&[0, 1, 2]);
+    take_free_space(&cluster, C);
+    commit_large_request(&mut cluster, client, 1_000_000);
+    cluster.run_for(RECOVERY_TIMEOUT);
+    let status = cluster.get_status(C);
+    assert!(status.synced_op < status.head.op, "{cluster}");
+    cluster
+}
+
+#[test]
+fn backup_whose_append_has_no_space_answers_a_recovery() {
+    let mut cluster = start_with_blocked_append();
+    let view = cluster.get_status(A).view;
+
+    cluster.restart_replica(B);
+
+    assert_requests_resume(&mut cluster);
+    assert_eq!(cluster.get_status(A).view, view);
+}
+
+#[test]
+fn backup_whose_append_has_no_space_votes_and_keeps_its_view_in_a_crash() {
+    let mut cluster = start_with_blocked_append();
+
+    cluster.restart_replica(A);
+
+    assert_requests_resume(&mut cluster);
+    let view = cluster.get_status(C).view;
+    cluster.isolate_replicas(&[C]);
+    cluster.restart_replica(C);
+    assert_eq!(cluster.get_status(C).view, view);
+}
+
+#[test]
+fn backup_that_has_voted_before_its_append_catches_up_when_it_has_space() {
+    let mut cluster = start_with_blocked_append();
+    cluster.restart_replica(A);
+    assert_requests_resume(&mut cluster);
+
+    cluster.get_disk(C).get_memory().set_capacity(CAPACITY_BYTES);
+
+    assert!(cluster.run_until(RECOVERY_TIMEOUT, |it| it.get_status(C).is_ready()), "{cluster}");
+}
+
+#[test]
+fn view_change_verifies_a_restarted_backup_while_a_full_voter_cannot_catch_up() {
+    let (mut cluster, client) = start_with_zones(&[0, 1, 2]);
+    fill_backup(&mut cluster, client, C);
+    (0..300).for_each(|_| commit_large_request(&mut cluster, client, 10_000));
+    cluster.restart_replica(C);
+    cluster.restart_replica(A);
+    assert_requests_resume(&mut cluster);
+    cluster.run_for_timeouts(16);
+    assert_eq!(cluster.get_status(C).standing, Standing::Unverified);
+    let backup = if cluster.find_primary() == Some(A) { B } else { A };
+
+    cluster.restart_replica(backup);
+
+    assert_requests_resume(&mut cluster);
+    let view = cluster.get_status(backup).view;
+    cluster.run_for(RECOVERY_TIMEOUT);
+    assert_eq!(cluster.get_status(backup).view, view);
+    assert_eq!(cluster.get_status(C).standing, Standing::Unverified);
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! Size limits and full disks.
 
-use vsrlog_core::storage::{DiskState, WriteOperation};
-use vsrlog_core::types::OpNumber;
+use std::collections::VecDeque;
+
+use vsrlog_core::storage::{DiskState, DurableState, WriteCommand, WriteOperation};
+use vsrlog_core::types::{BootId, OpNumber, View};
 use vsrlog_storage::StorageOptions;
 use vsrlog_storage::memory_disk::WriteFault;
 
@@ -63,6 +65,55 @@ fn reserve_holds_the_checkpoint_of_the_largest_request_that_fills_the_disk() {
     while fixture.storage.preparer.run_step().unwrap().is_some() {}
     assert_eq!(fixture.storage.writer.get_space().disk, DiskState::Full);
     assert!(fixture.storage.preparer.get_disk_status().reserve_bytes > REQUEST_SIZE as u64);
+}
+
+fn create_state(view: u32) -> DurableState {
+    let mut state = DurableState { view: View(view), shared_op: OpNumber(1), ..Default::default() };
+    (state.record_id, state.boot_records[0].boot_id) = (BootId(7), BootId(view.into()));
+    state
+}
+
+/// Returns a full disk and a queue whose first command, an append, has failed. `operations` follow it.
+fn create_blocked_queue(operations: [WriteOperation; 2]) -> (Fixture, VecDeque<WriteCommand>) {
+    let mut fixture = Fixture::new(create_options());
+    fixture.append_entries(1, &[10]);
+    fixture.disk.set_capacity(fixture.disk.count_used_bytes());
+    let entries = create_entries(get_head(&fixture.log), 1, &[1 << 20]);
+    let append = WriteOperation::Append { entries, commit: OpNumber(0) };
+    let mut queue = create_queue([append].into_iter().chain(operations));
+    assert!(fixture.storage.writer.write_batch(&mut queue).unwrap_err().is_retryable());
+    assert_eq!(queue.len(), 3);
+    (fixture, queue)
+}
+
+#[test]
+fn view_and_boot_records_overtake_an_append_without_space_and_never_regress() {
+    for completed_count in 0..=3 {
+        let (mut fixture, mut queue) =
+            create_blocked_queue([2, 3].map(|view| WriteOperation::SaveState(create_state(view))));
+        assert_eq!(fixture.storage.writer.get_space().promised_write_id, 3);
+
+        fixture.disk.set_capacity(u64::MAX);
+        for id in 1..=completed_count {
+            assert_eq!(fixture.storage.writer.write_batch(&mut queue).unwrap(), Some(id));
+        }
+
+        let stored = fixture.restart_storage();
+        let shared_op = OpNumber((completed_count >= 2).into());
+        assert_eq!(stored.durable_state, DurableState { shared_op, ..create_state(3) });
+        assert_eq!(stored.head.op.0, 1 + completed_count.min(1));
+    }
+}
+
+#[test]
+fn view_does_not_overtake_a_membership() {
+    let (mut fixture, _) = create_blocked_queue([
+        WriteOperation::SaveMembership(create_identity().membership, create_state(2)),
+        WriteOperation::SaveState(create_state(3)),
+    ]);
+
+    assert_eq!(fixture.storage.writer.get_space().promised_write_id, 0);
+    assert_eq!(fixture.restart_storage().durable_state.view, View(1));
 }
 
 #[test]

@@ -7,9 +7,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
-use vsrlog_core::storage::{
-    DiskState, LogSpace, ReadCommand, ReadOutcome, WriteCommand, WriteOperation,
-};
+use vsrlog_core::storage::{LogSpace, ReadCommand, ReadOutcome, WriteCommand, WriteOperation};
 use vsrlog_core::types::OpNumber;
 use vsrlog_storage::{Disk, LogReader, LogWriter, Scrubber, SegmentPreparer, StorageError};
 
@@ -70,8 +68,14 @@ pub(super) fn run_writer(
             }
         }
         let counted_command_count = queue.len();
-        if queue.is_empty() {
-            match commands.recv_timeout(if is_sealed { SEALED_POLL_INTERVAL } else { IDLE_DELAY }) {
+        // A new command ends the wait for space, because a vote can overtake the blocked write.
+        if queue.is_empty() || space.is_write_blocked {
+            let timeout = match (space.is_write_blocked, is_sealed) {
+                (true, _) => DISK_FULL_RETRY_INTERVAL,
+                (false, true) => SEALED_POLL_INTERVAL,
+                (false, false) => IDLE_DELAY,
+            };
+            match commands.recv_timeout(timeout) {
                 Ok(command) => queue.push_back(command),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => break,
@@ -101,10 +105,7 @@ pub(super) fn run_writer(
         match result {
             Ok(Some(id)) => protocol.send_event(Event::WriteCompleted(id)),
             Ok(None) => {}
-            Err(error) if error.is_retryable() && space.disk != DiskState::Exhausted => {}
-            Err(error) if error.is_retryable() => {
-                lifecycle.sleep_while_running(DISK_FULL_RETRY_INTERVAL);
-            }
+            Err(error) if error.is_retryable() => {}
             Err(error) => return Err(error),
         }
     }
