@@ -9,3 +9,6 @@
 - **Cost:** Such a transfer begins later, by the time that applying the old log takes.
 - **Not covered:** Damage to all R copies that none of their holders has found yet, and entries that the replica does not know to be
   committed, or has while it is still restoring its own checkpoint.
+  `transfer_keeps_the_log_of_a_segment_whose_damage_is_undetected` is expected to fail.
+- **Why that stays:** A replica can act only on a verification that precedes its discard, and all copies can be damaged between the two.
+  Verifying before each trim, transfer and removal would shorten that interval. Only keeping the whole log would remove it.

@@ -9,3 +9,4 @@
   `pending_import::force_new_cluster_refuses_a_damaged_log_before_the_import`.
 - **Cost:** Those entries are read twice.
 - **Not covered:** A replica has one preserved log, so further runs still need the option and are dropped. The old directories keep them.
+  `force_new_cluster_keeps_all_three_intact_parts_of_a_damaged_log` is expected to fail.

@@ -9,3 +9,4 @@
 - **Cost:** None.
 - **Not covered:** If the primary's view history no longer has the view of those entries, after 128 views or its own state transfer, nothing shows
   whether a view change discarded them. They adjoin a gap that the import declares, so an export reports them as missing.
+  `preserved_log_has_unrecorded_commits_of_a_view_that_the_primary_has_forgotten` is expected to fail.

@@ -6,4 +6,4 @@
 - **Fix:** `verify` lists the damaged preserved ops. A request whose read of that log has failed waits for its timeout, as for any damaged entry.
 - **Test:** `required_log::verification_reports_the_damage_of_a_preserved_log`. No test covers the pause.
 - **Cost:** None.
-- **Not covered:** `status` does not show that damage, and no peer repairs it.
+- **Not covered:** No peer repairs that damage. `status` shows it once a read has found it (`status_reports_the_damage_that_a_read_finds_in_a_preserved_log`).

@@ -7,3 +7,4 @@
 - **Test:** `no_second_marker_is_written_after_the_only_replica_with_the_mount_has_stopped`.
 - **Cost:** After a rolling change of the URL to an empty store, the operator must create the marker, as the status says.
 - **Not covered:** A primary that has never heard of a marker cannot tell an empty mount point from a new archive.
+  `archive_that_is_unmounted_before_the_first_start_gets_no_marker` is expected to fail.

@@ -234,7 +234,14 @@ fn format_ranges(repository: &Repository) -> String {
         rows.push(vec![format_head(&range.checkpoint.head), format_head(&range.head)]);
     }
     let (cluster_id, gaps) = (repository.get_cluster_id(), format_gaps(&repository.list_gaps()));
-    format!("Backups of cluster {cluster_id}\n{}{gaps}", format_table(&rows))
+    let mut text = format!("Backups of cluster {cluster_id}\n{}{gaps}", format_table(&rows));
+    if let numbers @ [first_number, ..] = &repository.list_missing_segments()[..] {
+        text += &format!(
+            "The backups lack {} of the history's segments, from {first_number:012x} on; `backup verify` names the affected ops\n",
+            numbers.len()
+        );
+    }
+    text
 }
 
 /// Returns one line, or nothing if there is no gap.

@@ -43,9 +43,10 @@ pub fn format_timestamp(timestamp: Timestamp) -> String {
 
 /// Formats the op of an entry and its time.
 pub(crate) fn format_head(head: &LogHead) -> String {
-    match head.op.0 {
-        0 => "op 0".to_owned(),
-        op => format!("op {op} ({})", format_timestamp(head.timestamp)),
+    // The initial state has no time, also after a restore has raised its op.
+    match head.timestamp == LogHead::default().timestamp {
+        true => format!("op {}", head.op),
+        false => format!("op {} ({})", head.op, format_timestamp(head.timestamp)),
     }
 }
 

@@ -139,6 +139,28 @@ fn backup_functions_keep_the_log_without_a_state_machine_and_restore_refuses_its
     expect_success(restore.arg("--allow-history-loss"));
 }
 
+/// A known issue: a replica has only its current log and one preserved log.
+#[test]
+#[should_panic(expected = "the new cluster lacks the intact op")]
+fn force_new_cluster_keeps_all_three_intact_parts_of_a_damaged_log() {
+    let (cluster, expected) = open_history_fixture("whole");
+    let mut ops = Vec::from_iter(expected.iter().map(get_op));
+    ops.dedup();
+    damage_entry(&cluster, ops[1]);
+    damage_entry(&cluster, ops[3]);
+    let mut command = cluster.build_command("force-new-cluster --allow-history-loss");
+    command.arg("--data-directory").arg(&cluster.config.replicas[0].data_directory);
+    let forced = TestCluster::create_with(1, &mut command);
+    let _processes = forced.start_replicas();
+    expect_success(&mut forced.build_command("import-log"));
+    for op in [ops[0], ops[2]] {
+        let output =
+            forced.build_command(&format!("export --from-op {op} --to-op {op}")).output().unwrap();
+        let is_exported = output.status.success() && !output.stdout.is_empty();
+        assert!(is_exported, "the new cluster lacks the intact op {op}");
+    }
+}
+
 #[test]
 fn force_new_cluster_refuses_a_damaged_log_before_the_import() {
     let (cluster, expected) = open_history_fixture("whole");

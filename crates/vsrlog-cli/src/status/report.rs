@@ -193,6 +193,9 @@ pub(crate) fn list_storage_notes(status: &ReplicaStatus) -> impl Iterator<Item =
             .then(|| "the next checkpoint waits until the previous one is written".to_owned()),
         (damaged_op_count > 0)
             .then(|| format!("damaged ops that await repair: {damaged_op_count}")),
+        status.damaged_preserved_op.map(|op| {
+            format!("op {op} awaits an import and is damaged here; `verify` lists all such ops")
+        }),
         (damaged_chunk_count > 0)
             .then(|| format!("damaged chunks that await repair: {damaged_chunk_count}")),
         status.divergence.map(|divergence| format!("warning: {divergence}")),

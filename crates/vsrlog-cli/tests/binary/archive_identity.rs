@@ -95,6 +95,22 @@ fn every_replica_records_the_marker_before_the_first_segment() {
     assert_eq!(names, [format!("{}/marker", cluster.config.cluster_id)]);
 }
 
+/// A known issue: before the first marker, an empty mount point looks like a new archive.
+#[test]
+#[should_panic(expected = "the mount point has a marker")]
+fn archive_that_is_unmounted_before_the_first_start_gets_no_marker() {
+    let store = TestStore::create_in_directory();
+    let cluster = TestCluster::create_with_archive(1, &store.url);
+    let mount_point = Path::new(store.url.strip_prefix("file://").unwrap());
+    fs::rename(mount_point, mount_point.with_extension("volume")).unwrap();
+    fs::create_dir(mount_point).unwrap();
+    let _processes = cluster.start_replicas();
+    wait_until("the status names the marker", || {
+        assert_eq!(mount_point.read_dir().unwrap().count(), 0, "the mount point has a marker");
+        cluster.run_client("status").contains("not the cluster's archive").then_some(())
+    });
+}
+
 #[test]
 fn primary_with_an_empty_store_writes_no_second_marker() {
     check_absence_of_second_marker(false);

@@ -392,18 +392,80 @@ fn prune_deletes_the_objects_of_a_lost_catalog() {
     });
 }
 
-/// A known issue: the state, the log and the other segments are intact, and get no backup.
 #[test]
-#[should_panic(expected = "segment 000000000000 of the history is missing or damaged")]
 fn backup_continues_after_a_lost_segment() {
     let store = TestStore::create_in_directory();
     let fixture = BackupFixture::start_cluster(&store);
-    fixture.cluster.append_lines("a", 10_000);
+    let expected = fixture.cluster.append_lines("a", 10_000) + "last\n";
     fixture.trim_records(1);
+    let last_op = fixture.cluster.append_record("last");
     terminate_replica(&fixture.processes, 0);
     let data_directory = &fixture.cluster.config.replicas[0].data_directory;
-    fs::remove_file(data_directory.join(vsrlog_storage::format_history_file_name(0))).unwrap();
+    let path = data_directory.join(vsrlog_storage::format_history_file_name(0));
+    let content = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    for _ in 0..2 {
+        let error = "the backup is stored, but segment 000000000000 of the history is missing";
+        expect_error(fixture.build_create().arg("--offline"), error);
+    }
+    let list_backups = || expect_success(&mut fixture.build_command("backup list"));
+    assert!(list_backups().contains("lack 1 of the history's segments"));
+    expect_error(&mut fixture.build_command("backup verify"), "1 of ");
+    expect_error(&mut fixture.build_command("backup prune --keep 1"), "nothing was pruned");
+    let restored =
+        TestCluster::create_with(1, fixture.build_command("restore").arg("--allow-history-loss"));
+    let _processes = restored.start_replicas();
+    assert_eq!(restored.run_client(&format!("tail --from {last_op}")), "last\n");
+
+    fs::write(&path, content).unwrap();
     expect_success(fixture.build_create().arg("--offline"));
+    assert!(!list_backups().contains("lack"));
+    assert!(fixture.restore_records("") == expected);
+}
+
+#[test]
+fn backup_succeeds_again_after_the_deletion_of_an_omitted_segment() {
+    let store = TestStore::create_in_directory();
+    let fixture = BackupFixture::start_cluster(&store);
+    let first_op = fixture.back_up_record("first");
+    fixture.cluster.append_lines("a", 10_000);
+    fixture.trim_records(1);
+    let data_directory = &fixture.cluster.config.replicas[0].data_directory;
+    terminate_replica(&fixture.processes, 0);
+    fs::remove_file(data_directory.join(vsrlog_storage::format_history_file_name(0))).unwrap();
+    expect_error(fixture.build_create().arg("--offline"), "the backup is stored");
+    assert_eq!(fixture.restore_records(&format!(" --to-op {first_op}")), "first\n");
+
+    let _processes = fixture.cluster.start_replicas();
+    fixture.trim_records(fixture.cluster.append_record("last"));
+    expect_success(&mut fixture.build_create());
+    expect_success(&mut fixture.build_command("backup prune --keep 1"));
+    assert!(!expect_success(&mut fixture.build_command("backup list")).contains("lack"));
+    assert_eq!(fixture.restore_records(""), "last\n");
+}
+
+#[test]
+fn restore_with_allowed_loss_recomputes_a_segment_from_an_earlier_checkpoint() {
+    let store = TestStore::create_in_directory();
+    let fixture = BackupFixture::start_cluster(&store);
+    fixture.back_up_record("first");
+    let expected = "first\n".to_owned() + &fixture.cluster.append_lines("a", 10_000);
+    fixture.trim_records(1);
+    expect_success(&mut fixture.build_create());
+    store.delete_object(store.list_objects("history").first_key_value().unwrap().0);
+    assert!(fixture.restore_records(" --allow-history-loss") == expected);
+}
+
+#[test]
+fn list_shows_no_time_for_a_restored_initial_state() {
+    let store = TestStore::create_in_directory();
+    let fixture = BackupFixture::start_cluster(&store);
+    fixture.back_up_record("first");
+    let restored = TestCluster::create_with(1, &mut fixture.build_command("restore"));
+    let backup = restored.get_directory().join("backup");
+    expect_success(restored.build_backup_command(0, &backup).arg("--offline"));
+    let output = expect_success(&mut build_url_command("backup list", backup.to_str().unwrap()));
+    assert!(!output.contains("(1970-"), "{output}");
 }
 
 #[test]

@@ -1,5 +1,9 @@
 //! The history in backups, in restored clusters and after a lost quorum.
 
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
 use vsrlog_storage::format_history_file_name;
 
 use crate::archive_fixture::BUDGET_MIB;
@@ -184,4 +188,62 @@ fn new_cluster_takes_the_best_log_and_each_segment_from_any_survivor() {
     delete_segment(1, 0);
     let directory = cluster.get_directory().join("new");
     expect_error(build_command().arg(&directory), "segment 000000000000 of the history is missing");
+}
+
+fn build_force_command(cluster: &TestCluster) -> Command {
+    let mut command = cluster.build_command("force-new-cluster --timeout-ms=50");
+    command.arg("--data-directory").arg(&cluster.config.replicas[0].data_directory);
+    // `expect_error` accepts only one line, and an unmounted archive also causes a warning.
+    command.env("RUST_LOG", "error");
+    command
+}
+
+#[test]
+fn new_cluster_does_not_take_the_segments_of_an_unmounted_archive_as_lost() {
+    let store = TestStore::create_in_directory();
+    let cluster = TestCluster::create_with_archive(1, &store.url);
+    let processes = cluster.start_replicas();
+    let expected = cluster.append_history("a", 2 * BUDGET_MIB as usize);
+    cluster.wait_until_archived();
+    terminate_replica(&processes, 0);
+    let mount_point = Path::new(store.url.strip_prefix("file://").unwrap());
+    let volume = mount_point.with_extension("volume");
+    fs::rename(mount_point, &volume).unwrap();
+    fs::create_dir(mount_point).unwrap();
+    let directory = cluster.get_directory().join("new");
+    for options in [&["--allow-history-loss"][..], &[]] {
+        let mut command = build_force_command(&cluster);
+        expect_error(command.args(options).arg(&directory), "not the cluster's archive");
+        assert!(!directory.exists());
+    }
+    let backup = cluster.get_directory().join("backup");
+    expect_error(cluster.build_backup_command(0, &backup).arg("--offline"), "cannot back up");
+
+    let marker_name = format!("{}/marker", cluster.config.cluster_id);
+    store.write_object(&marker_name, b"");
+    expect_error(build_force_command(&cluster).arg(&directory), "--allow-history-loss omits it");
+    expect_success(build_force_command(&cluster).arg("--allow-history-loss").arg(&directory));
+
+    fs::remove_dir_all(mount_point).unwrap();
+    fs::rename(volume, mount_point).unwrap();
+    assert!(read_new_cluster(1, &mut build_force_command(&cluster)) == expected);
+}
+
+#[test]
+fn new_cluster_combines_the_blocks_of_a_directory_and_of_the_archive() {
+    let store = TestStore::create_in_directory();
+    let cluster = TestCluster::create_with_archive(1, &store.url);
+    let processes = cluster.start_replicas();
+    let expected = cluster.append_history("a", 1);
+    cluster.wait_until_archived();
+    terminate_replica(&processes, 0);
+    let name = cluster.list_archived_objects(&store).into_keys().next().unwrap();
+    let mut object = store.read_object(&name).unwrap();
+    *object.last_mut().unwrap() ^= 1;
+    store.write_object(&name, &object);
+    let path = cluster.config.replicas[0].data_directory.join(format_history_file_name(0));
+    let mut content = fs::read(&path).unwrap();
+    content[100] ^= 1;
+    fs::write(&path, content).unwrap();
+    assert!(read_new_cluster(1, &mut build_force_command(&cluster)) == expected);
 }

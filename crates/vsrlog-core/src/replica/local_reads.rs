@@ -90,6 +90,8 @@ pub(super) struct LocalReads {
     pub(super) is_preservation_pending: bool,
     /// The first op of the last read of the preserved log, until that read returns entries.
     unanswered_op: Option<OpNumber>,
+    /// The op of the last read of the preserved log that found damage, until a read returns it.
+    pub(super) damaged_preserved_op: Option<OpNumber>,
 }
 
 impl Replica {

@@ -506,6 +506,7 @@ impl Replica {
     /// Handles the result of a read.
     pub fn handle_read_completed(&mut self, id: u64, outcome: ReadOutcome) {
         self.has_new_events = true;
+        self.record_preserved_damage(&outcome);
         match self.log.complete_read(id, outcome, &mut self.actions) {
             Some((Reader::Executor, entries)) => self.hold_entries(entries),
             Some((Reader::Scrubber, entries)) => self.record_scrubbed(&entries),

@@ -7,6 +7,7 @@
 use std::ops::RangeInclusive;
 
 use super::Replica;
+use crate::storage::ReadOutcome;
 use crate::types::OpNumber;
 
 impl Replica {
@@ -14,8 +15,26 @@ impl Replica {
     /// reporting its completion.
     pub fn handle_log_preserved(&mut self, ops: Option<RangeInclusive<OpNumber>>) {
         self.has_new_events = true;
+        let is_preserved = |op| ops.as_ref().is_some_and(|ops| ops.contains(&op));
+        self.local_reads.damaged_preserved_op.take_if(|op| !is_preserved(*op));
         self.local_reads.preserved_ops = ops;
         self.local_reads.is_preservation_pending = false;
+    }
+
+    /// Records for the status what a read shows about the preserved log.
+    pub(super) fn record_preserved_damage(&mut self, outcome: &ReadOutcome) {
+        let Some(preserved_ops) = &self.local_reads.preserved_ops else { return };
+        let damaged_op = &mut self.local_reads.damaged_preserved_op;
+        match outcome {
+            ReadOutcome::Damaged(ops) if preserved_ops.contains(ops.start()) => {
+                *damaged_op = Some(*ops.start());
+            }
+            ReadOutcome::Entries(entries) => {
+                damaged_op
+                    .take_if(|op| (entries.get_first_op()..=entries.get_last_op()).contains(op));
+            }
+            _ => {}
+        }
     }
 
     /// Precedes a reset. Until storage has completed that, it has the required ops whether or not it preserves them.

@@ -45,6 +45,8 @@ pub struct ReplicaStatus {
     pub applied_op: OpNumber,
     /// The number of its entries that are damaged and not yet repaired.
     pub damaged_op_count: u64,
+    /// An op before the gap in its log that a read has found damaged. No peer repairs it.
+    pub damaged_preserved_op: Option<OpNumber>,
     /// The number of chunks of its checkpoint that are known to be damaged and not yet repaired.
     pub damaged_chunk_count: usize,
     /// Its log holds the ops after this one. While the state machine requires them, a state transfer can leave a gap.
@@ -224,6 +226,7 @@ impl Replica {
             commit: self.log.get_commit(),
             applied_op: self.apply_feed.get_applied_op(),
             damaged_op_count: self.log.count_damaged_ops(),
+            damaged_preserved_op: self.local_reads.damaged_preserved_op,
             damaged_chunk_count: self.chunk_repair.count_missing(),
             trimmed_op: self.get_lowest_trimmed_op(),
             checkpoint: *self.log.get_checkpoint(),

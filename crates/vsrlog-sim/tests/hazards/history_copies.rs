@@ -220,6 +220,31 @@ fn replica_computes_a_segment_that_is_damaged_everywhere_before_it_discards_its_
     cluster.wait_until(|cluster| cluster.select_stored_segments(A, &[id]) == [id]);
 }
 
+/// A known issue: no replica knows of the damage when the transfer replaces the entries.
+#[test]
+#[should_panic(expected = "the segment is not recomputed")]
+fn transfer_keeps_the_log_of_a_segment_whose_damage_is_undetected() {
+    let options = ClusterOptions { zones: vec![0], spare_zones: vec![0], ..create_options(false) };
+    let (mut cluster, client) = start_with_history(options);
+    cluster.commit_membership(&[A], &[B]);
+    cluster.wait_until(|cluster| get_history(cluster, A).copy_count == 2);
+    cluster.stall_stage(B, Stage::Apply);
+    commit_checkpoints(&mut cluster, client, &[A], 2);
+    cluster.run_for_timeouts(1);
+    let id = *cluster.list_segments(A).last().unwrap();
+    cluster.isolate_replicas(&[B]);
+    commit_checkpoints(&mut cluster, client, &[A], 20);
+    cluster.get_disk(A).flip_bit(&format_history_file_name(id.number), 99);
+
+    cluster.heal_links();
+    cluster.run_for_timeouts(128);
+    cluster.resume_stage(B, Stage::Apply);
+    cluster.run_for_timeouts(256);
+
+    assert!(cluster.get_status(B).transfer_count > 0);
+    assert_eq!(cluster.select_stored_segments(A, &[id]), [id], "the segment is not recomputed");
+}
+
 #[test]
 fn last_holder_of_the_history_stays_a_voter_until_its_successor_has_a_copy() {
     let mut cluster = start_with_incomplete_standby();

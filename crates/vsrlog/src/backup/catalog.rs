@@ -4,6 +4,7 @@
 //! checkpoint always reaches the last piece. There is a gap wherever the replica trimmed entries between
 //! two backups.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
@@ -52,6 +53,8 @@ pub(super) struct Catalog {
     /// The pieces from this op on hold a log's suffix that was not known to be committed. It may have
     /// been acknowledged, or a later view may replace it.
     pub(super) first_unconfirmed_op: Option<OpNumber>,
+    /// The segments of the checkpoints that no source of a backup has had.
+    pub(super) missing_segments: BTreeSet<ChunkId>,
 }
 
 /// Consecutive entries, stored like a chunk.

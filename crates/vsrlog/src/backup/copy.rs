@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,7 +23,9 @@ use zerocopy::IntoBytes;
 use super::catalog::{Catalog, LogPiece};
 use super::parallel::run_in_parallel;
 use super::required_log::RequiredOpReader;
-use super::sources::{iter_segments_after, open_checkpoint, read_directories};
+use super::sources::{
+    find_segment_numbers, iter_segments_after, open_checkpoint, read_directories,
+};
 use super::{BackupError, Progress, Repository, check_cluster, create_storage_error};
 use crate::Config;
 use crate::objects::SegmentObjects;
@@ -108,7 +110,7 @@ pub fn create_backup(
     let mut backup = Backup { source, repository, last_segment, summary, progress };
     let mut attempt_number = 1;
     loop {
-        match backup.run_attempt() {
+        match backup.run_attempt(attempt_number == MAX_ATTEMPT_COUNT) {
             Err(BackupError::SourceUnavailable { .. }) if attempt_number < MAX_ATTEMPT_COUNT => {}
             result => return result.map(|()| backup.summary),
         }
@@ -212,9 +214,10 @@ pub(super) struct Backup<'a> {
 }
 
 impl Backup<'_> {
-    fn run_attempt(&mut self) -> Result<(), BackupError> {
+    fn run_attempt(&mut self, is_last_attempt: bool) -> Result<(), BackupError> {
         // The log comes last. If it is gone after a long history, the next attempt has little to copy.
-        let checkpoint = self.copy_checkpoint()?;
+        self.copy_missing_segments()?;
+        let checkpoint = self.copy_checkpoint(is_last_attempt)?;
         let (mut log, commit) = self.source.open_log()?;
         let trimmed_op = log.get_stored_state().trimmed_op;
         let mut catalog = self.repository.catalog.clone();
@@ -245,7 +248,7 @@ impl Backup<'_> {
                 committed.op
             )));
         }
-        self.copy_required_log(&mut log, &mut catalog, checkpoint.head.op)?;
+        self.copy_required_log(&mut log, &mut catalog, commit.max(checkpoint.head.op))?;
         let suffix = self.select_suffix(&mut log, committed, previous_suffix)?;
         catalog.first_unconfirmed_op = suffix.first().map(|piece| piece.first_op);
         catalog.log_pieces.extend(suffix);
@@ -255,12 +258,15 @@ impl Backup<'_> {
             self.repair_contents()?;
         }
         self.repository.check_member_logs(|| self.source.list_trimmed_ops())?;
-        if let Some(ops) = log.read_preserved_ops().map_err(|e| self.source.convert_error(e))?
+        let preserved_ops = log.read_preserved_ops().map_err(|e| self.source.convert_error(e))?;
+        let ops = preserved_ops.unwrap_or(trimmed_op + 1..=log.get_stored_state().head.op);
+        if !ops.is_empty()
             && let Some(identity) = self.source.read_metadata()?.identity
         {
             self.repository
                 .check_member_logs(|| Ok(vec![(identity.replica, Some(*ops.start() - 1))]))?;
         }
+        self.check_missing_segments()?;
         self.summary.head = self.repository.catalog.find_head().unwrap_or_default();
         self.summary.copied_bytes = self.progress.get_copied_bytes();
         self.summary.gaps = self.repository.list_gaps();
@@ -276,7 +282,7 @@ impl Backup<'_> {
     ) -> Result<(), BackupError> {
         let trimmed_op = log.get_stored_state().trimmed_op;
         let checkpoint = catalog.checkpoints.last().copied().unwrap_or_default();
-        let mut missing_op = catalog.find_log_start(last_op);
+        let mut missing_op = catalog.find_log_start(last_op.min(checkpoint.head.op));
         while missing_op > trimmed_op && self.repository.requires_log(&checkpoint, trimmed_op)? {
             let index = catalog.log_pieces.partition_point(|piece| piece.head.op < missing_op);
             let previous = catalog.log_pieces[..index].last();
@@ -329,7 +335,40 @@ impl Backup<'_> {
         Ok(previous)
     }
 
-    fn copy_checkpoint(&mut self) -> Result<CheckpointDescriptor, BackupError> {
+    /// Copies those segments that earlier backups omitted and that this source has.
+    fn copy_missing_segments(&mut self) -> Result<(), BackupError> {
+        if self.repository.catalog.missing_segments.is_empty() {
+            return Ok(());
+        }
+        let store = self.source.open_chunks(&self.source.read_metadata()?)?;
+        for id in self.repository.catalog.missing_segments.clone() {
+            if !self.repository.contents.reuse_object(id)? {
+                match store.read_chunk(id) {
+                    Err(CheckpointError::Unavailable(_)) => continue,
+                    content => self.write_content(id, content?)?,
+                }
+            }
+            self.repository.catalog.missing_segments.remove(&id);
+        }
+        Ok(())
+    }
+
+    /// Fails if the repository lacks a segment of its last checkpoint.
+    fn check_missing_segments(&self) -> Result<(), BackupError> {
+        let numbers = self.repository.list_missing_segments();
+        let last = self.repository.catalog.checkpoints.last();
+        let Some(last) = last.filter(|_| !numbers.is_empty()) else { return Ok(()) };
+        let needed = find_segment_numbers(&self.repository.open_checkpoint(last)?.get_history())?;
+        let number = numbers.into_iter().find(|number| needed.contains(number));
+        number.map_or(Ok(()), |number| Err(BackupError::SegmentOmitted { number }))
+    }
+
+    /// If `is_last_attempt`, omits the unavailable segments that a replica does not need to start, unless the
+    /// archive is down.
+    fn copy_checkpoint(
+        &mut self,
+        is_last_attempt: bool,
+    ) -> Result<CheckpointDescriptor, BackupError> {
         let metadata = self.source.read_metadata()?;
         let descriptor = metadata.checkpoint;
         let last = self.repository.catalog.checkpoints.last();
@@ -347,13 +386,29 @@ impl Backup<'_> {
         let total_bytes = chunk_bytes + history.find_size_bytes().map_err(to_error)?;
         let ids = chunks.into_iter().map(Ok).chain(segments).map(|id| id.map_err(to_error));
         let previous_bytes = self.progress.get_copied_bytes();
+        let resident_numbers =
+            find_segment_numbers(&checkpoint.get_resident_history()).map_err(to_error)?;
+        let may_omit = |id| {
+            is_last_attempt
+                && SegmentId::from_chunk_id(id).is_some_and(|it| it.number < resident_numbers.start)
+                && self.source.archive.iter().all(|archive| archive.require_marker().is_ok())
+        };
+        let omitted_ids = Mutex::new(Vec::new());
         run_in_parallel(ids, |id| {
             if contents.reuse_object(id)? {
-                Ok(())
-            } else {
-                self.write_content(id, store.read_chunk(id).map_err(to_error)?)
+                return Ok(());
+            }
+            match store.read_chunk(id) {
+                Err(CheckpointError::Unavailable(_)) if may_omit(id) => {
+                    omitted_ids.lock().expect("no holder panics").push(id);
+                    Ok(())
+                }
+                content => self.write_content(id, content.map_err(to_error)?),
             }
         })?;
+        let omitted_ids = omitted_ids.into_inner().expect("no holder panics");
+        let total_bytes = total_bytes.saturating_sub(omitted_ids.iter().map(|id| id.size).sum());
+        self.repository.catalog.missing_segments.extend(omitted_ids);
         let copied_bytes = self.progress.get_copied_bytes() - previous_bytes;
         self.summary.reused_bytes = total_bytes.saturating_sub(copied_bytes);
         self.last_segment = history.get_last_segment();

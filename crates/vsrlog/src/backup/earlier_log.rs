@@ -4,7 +4,7 @@
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
-use vsrlog_core::entry::EntryRange;
+use vsrlog_core::entry::{EntryRange, LogHead};
 use vsrlog_core::storage::{ReadCommand, ReadOutcome};
 use vsrlog_core::types::OpNumber;
 use vsrlog_storage::{LogReader, StorageError};
@@ -12,12 +12,18 @@ use vsrlog_storage::{LogReader, StorageError};
 use super::merged_log::{APPEND_BYTES, SourceLog};
 use super::{BackupError, create_storage_error};
 
+/// Consecutive committed entries, from any directories.
+pub(super) struct EarlierLog {
+    parts: Vec<LogPart>,
+    ops: RangeInclusive<OpNumber>,
+}
+
 /// Consecutive committed entries of one directory.
 #[derive(Clone)]
-pub(super) struct EarlierLog {
+struct LogPart {
     path: PathBuf,
     reader: LogReader,
-    pub(super) ops: RangeInclusive<OpNumber>,
+    ops: RangeInclusive<OpNumber>,
 }
 
 impl EarlierLog {
@@ -26,19 +32,66 @@ impl EarlierLog {
         sources: &[SourceLog],
         last_op: OpNumber,
     ) -> Result<Option<Self>, BackupError> {
-        let mut logs = Vec::new();
+        let (mut logs, mut committed_heads) = (Vec::new(), Vec::new());
+        for source in sources {
+            committed_heads.push(find_first_committed_head(source)?);
+        }
         for source in sources {
             let reader = source.entries.create_reader_with_preserved_log();
             let reader = reader.map_err(create_storage_error(source.path))?;
-            let commit = source.entries.get_stored_state().commit;
+            let state = source.entries.get_stored_state();
+            // A committed entry follows all earlier entries of its view.
+            let is_head_committed = (committed_heads.iter())
+                .any(|it| it.view == state.head.view && it.op >= state.head.op);
+            let commit = if is_head_committed { state.head.op } else { state.commit };
             for ops in list_retained_ops(source, last_op.min(commit))? {
-                let log = Self { path: source.path.to_owned(), reader: reader.clone(), ops };
+                let log = LogPart { path: source.path.to_owned(), reader: reader.clone(), ops };
                 logs.extend(log.split_at_damage()?);
             }
         }
-        Ok(logs.into_iter().max_by_key(|log| log.ops.end().count_since(*log.ops.start())))
+        let run = find_longest_run(logs.iter().map(|log| log.ops.clone()));
+        let Some(((_, first), (_, last))) = run.first().zip(run.last()) else { return Ok(None) };
+        let ops = *first.start()..=*last.end();
+        let parts = run.into_iter().map(|(index, ops)| LogPart { ops, ..logs[index].clone() });
+        Ok(Some(Self { parts: parts.collect(), ops }))
     }
 
+    pub(super) fn into_entries(self) -> impl Iterator<Item = Result<EntryRange, BackupError>> {
+        self.parts.into_iter().flatten()
+    }
+}
+
+/// Returns the first entry of the current log of `source` if that is intact and committed, or else its checkpoint's.
+fn find_first_committed_head(source: &SourceLog) -> Result<LogHead, BackupError> {
+    let state = source.entries.get_stored_state();
+    let reader = source.entries.create_reader_with_preserved_log();
+    let reader = reader.map_err(create_storage_error(source.path))?;
+    let ops = state.trimmed_op + 1..=state.commit.min(state.trimmed_op + 1);
+    Ok(match (LogPart { path: source.path.to_owned(), reader, ops }).next() {
+        Some(Ok(entries)) => entries.get_head(),
+        _ => state.checkpoint.head,
+    })
+}
+
+/// Returns the longest run of consecutive ops in `ranges`, as ascending disjoint parts, each with the index of a range
+/// that contains it.
+fn find_longest_run(
+    ranges: impl Iterator<Item = RangeInclusive<OpNumber>>,
+) -> Vec<(usize, RangeInclusive<OpNumber>)> {
+    let mut ranges: Vec<_> = ranges.enumerate().collect();
+    ranges.sort_by_key(|(_, ops)| *ops.start());
+    let mut next_op = OpNumber(0);
+    ranges.retain_mut(|(_, ops)| {
+        *ops = next_op.max(*ops.start())..=*ops.end();
+        next_op = next_op.max(*ops.end() + 1);
+        ops.start() <= ops.end()
+    });
+    let runs = ranges.chunk_by(|(_, first), (_, second)| *first.end() + 1 == *second.start());
+    let longest = runs.max_by_key(|run| run[run.len() - 1].1.end().count_since(*run[0].1.start()));
+    longest.unwrap_or_default().to_vec()
+}
+
+impl LogPart {
     fn split_at_damage(self) -> Result<Vec<Self>, BackupError> {
         let (mut logs, mut first_op) = (Vec::new(), *self.ops.start());
         for result in self.clone() {
@@ -56,7 +109,7 @@ impl EarlierLog {
     }
 }
 
-impl Iterator for EarlierLog {
+impl Iterator for LogPart {
     type Item = Result<EntryRange, BackupError>;
 
     fn next(&mut self) -> Option<Self::Item> {
@@ -102,4 +155,21 @@ fn list_retained_ops(
         source.entries.read_preserved_ops().map_err(create_storage_error(source.path))?;
     let ranges = preserved_ops.into_iter().chain([state.trimmed_op + 1..=state.head.op]);
     Ok(ranges.map(|ops| *ops.start()..=last_op.min(*ops.end())).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn longest_run_joins_overlapping_and_adjacent_ranges() {
+        let to_ops = |(first, last)| OpNumber(first)..=OpNumber(last);
+        let ranges = [(95, 394), (500, 895), (1, 137), (100, 120), (395, 400)].map(to_ops);
+        let expected = [(2, (1, 137)), (0, (138, 394)), (4, (395, 400))];
+        assert_eq!(
+            find_longest_run(ranges.into_iter()),
+            expected.map(|(index, it)| (index, to_ops(it)))
+        );
+        assert_eq!(find_longest_run(std::iter::empty()), []);
+    }
 }

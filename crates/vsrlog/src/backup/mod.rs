@@ -97,10 +97,20 @@ pub enum BackupError {
     )]
     RequiredLogMissing { replica: ReplicaId, last_op: OpNumber },
     #[error(
+        "the backup is stored, but segment {number:012x} of the history is missing or damaged in this replica, so \
+         a restore may need --allow-history-loss; add a backup of another replica, or delete that history"
+    )]
+    SegmentOmitted { number: u64 },
+    #[error(
         "the log in the backup awaits an import, and is damaged at or before op {last_op}; run `backup create \
          --repair`, or pass --allow-history-loss to restore without the log up to that op"
     )]
     RequiredLogDamaged { last_op: OpNumber },
+    #[error(
+        "the backup has a log from op {first_op} on that awaits an import, and a gap separates it from the log to \
+         restore; add a backup of a replica that has the gap's ops, or pass --allow-history-loss to restore without it"
+    )]
+    RequiredLogDetached { first_op: OpNumber },
     #[error(
         "op {op} awaits an import, and the new cluster would lack it, because the log in {} is damaged or does not \
          reach the selected log; add further data directories, or pass --allow-history-loss",

@@ -48,6 +48,7 @@ fn prune_repository(
     if let Some(&id) = damaged.first() {
         return Err(BackupError::PruneRefused(Box::new(CheckpointError::Unavailable(id).into())));
     }
+    repository.catalog.missing_segments.clear();
     if !has_required_log && let Some(piece) = trim_first_piece(&repository)? {
         retained.remove(&repository.catalog.log_pieces[0].id);
         retained.insert(piece.id);

@@ -195,6 +195,16 @@ impl Repository {
         Ok(repository)
     }
 
+    /// Returns the numbers of the segments that backups had to omit, in ascending order. A restore of a checkpoint
+    /// that has one needs [`Self::with_history_loss_allowed`], unless an earlier checkpoint recomputes it.
+    pub fn list_missing_segments(&self) -> Vec<u64> {
+        let ids = self.catalog.missing_segments.iter();
+        let mut numbers: Vec<_> =
+            ids.filter_map(|&id| Some(SegmentId::from_chunk_id(id)?.number)).collect();
+        numbers.sort_unstable();
+        numbers
+    }
+
     /// Opens a repository that holds a backup, and excludes other writers.
     pub(super) fn open_locked(location: &Path) -> Result<Self, BackupError> {
         let Self { storage, .. } = Self::open(location)?;

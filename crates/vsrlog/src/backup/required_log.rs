@@ -89,7 +89,9 @@ impl Repository {
         let mut catalog = self.catalog.clone();
         catalog.keep_checkpoints(count);
         let first = catalog.checkpoints[0];
-        let trimmed_op = self.catalog.find_log_start(first.head.op);
+        // A gap may follow the required ops.
+        let trimmed_op =
+            self.catalog.log_pieces.first().map_or(first.head.op, |it| it.first_op - 1);
         let is_required = self.requires_log(&first, trimmed_op)?;
         if is_required {
             catalog.log_pieces = self.catalog.get_pieces_after(trimmed_op).to_vec();

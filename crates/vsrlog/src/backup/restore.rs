@@ -66,7 +66,7 @@ pub fn restore_backup_with_archive(
     let roles = repository.load_layout()?.select_roles(locations);
     let mut usable = ranges.clone();
     usable.retain(|it| (it.checkpoint.head.op..=it.head.op).contains(&op));
-    let create_cluster = |checkpoint, trimmed_op: OpNumber| {
+    let create_cluster = |checkpoint, trimmed_op: OpNumber, omits_damaged_segments| {
         let pieces = repository.catalog.get_pieces_after(trimmed_op).iter();
         let ops = trimmed_op + 1..=op;
         let log = pieces.filter_map(|it| repository.read_entries(it, ops.clone()).transpose());
@@ -78,13 +78,24 @@ pub fn restore_backup_with_archive(
             log,
             common_op,
             inherits_archive,
-            allows_history_loss: repository.allows_history_loss,
+            omits_damaged_segments,
         };
         state.create_cluster(&previous, directory.as_ref(), locations, &roles)
     };
-    let result = use_last_intact(repository, &usable, |&checkpoint| {
+    let restore_checkpoint = |checkpoint: CheckpointDescriptor, omits_damaged_segments| {
+        let create_cluster =
+            |checkpoint, op| create_cluster(checkpoint, op, omits_damaged_segments);
         let select_log = |size| find_trimmed_op(repository, checkpoint.head, size);
         let start_op = repository.catalog.find_log_start(checkpoint.head.op);
+        if let Some(first) = repository.catalog.log_pieces.first()
+            && first.first_op <= start_op
+            && repository.required_op_reader.is_some()
+            && !repository.allows_history_loss
+            && first.first_op <= repository.read_required_op(&checkpoint)?
+        {
+            let first_op = gaps.to_original_op(first.first_op);
+            return Err(BackupError::RequiredLogDetached { first_op });
+        }
         if repository.requires_log(&checkpoint, start_op)? {
             let trimmed_op = select_log(u64::MAX)?;
             if trimmed_op > start_op
@@ -116,7 +127,12 @@ pub fn restore_backup_with_archive(
             }
         }
         result
-    });
+    };
+    // An earlier checkpoint may recompute a damaged segment, so the first attempt omits none.
+    let mut result = use_last_intact(repository, &usable, |&it| restore_checkpoint(it, false));
+    if repository.allows_history_loss && matches!(result, Some(Err(_))) {
+        result = use_last_intact(repository, &usable, |&it| restore_checkpoint(it, true));
+    }
     if let Some(Err(BackupError::Checkpoint(CheckpointError::Unavailable(_)))) = result
         && let Some(current) = repository.reopen_if_pruned()?
         && usable.iter().any(|it| current.catalog.checkpoints.contains(&it.checkpoint))
@@ -199,7 +215,7 @@ pub(super) struct State<Log> {
     /// Whether the archive's URL is that of the previous cluster.
     pub(super) inherits_archive: bool,
     /// Whether to omit the segments without an intact copy, unless a replica needs them to start.
-    pub(super) allows_history_loss: bool,
+    pub(super) omits_damaged_segments: bool,
 }
 
 impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<Log> {
@@ -236,16 +252,23 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<Log> {
         roles: &[MemberRole],
         archive: Option<&Arc<SegmentObjects>>,
     ) -> Result<LogHead, BackupError> {
-        let Self { state_machine, checkpoint, chunks, log, common_op, allows_history_loss, .. } =
-            self;
+        let Self {
+            state_machine, checkpoint, chunks, log, common_op, omits_damaged_segments, ..
+        } = self;
         let mut targets = Targets::open(config, state_machine)?;
         let progress = Progress::new();
-        targets.copy_checkpoint(&chunks, &checkpoint, archive, allows_history_loss, &progress)?;
+        targets.copy_checkpoint(
+            &chunks,
+            &checkpoint,
+            archive,
+            omits_damaged_segments,
+            &progress,
+        )?;
         let random = rand::random();
         if let Some(log) = self.earlier_log {
             // Storage preserves it at the next reset.
             let mut rebase = Rebase::new(Arc::clone(&chunks), checkpoint, common_op, random)?;
-            targets.write_log(log, checkpoint.head, &mut rebase, &progress)?;
+            targets.write_log(log.into_entries(), checkpoint.head, &mut rebase, &progress)?;
         }
         let mut rebase = Rebase::new(chunks, checkpoint, common_op, random)?;
         let head = targets.write_log(log, checkpoint.head, &mut rebase, &progress)?;
@@ -286,7 +309,7 @@ fn configure_archive(
     }
     config.archive = Some(settings.clone());
     let archive = SegmentObjects::open_archive(config)?.expect("config.archive is set");
-    archive.storage.create_directory()?;
+    archive.storage.create_pinned_directory()?;
     if archive.may_be_unmounted()? {
         tracing::warn!(
             "the archive {} has no marker of the old cluster, so it counts as down; mount it, or if it is lost or \
@@ -329,7 +352,7 @@ impl<'a> Targets<'a> {
         source: &Arc<dyn ChunkStore>,
         descriptor: &CheckpointDescriptor,
         archive: Option<&Arc<SegmentObjects>>,
-        allows_history_loss: bool,
+        omits_damaged_segments: bool,
         progress: &Progress,
     ) -> Result<(), BackupError> {
         let open_store = |(it, _): &(Storage, _)| {
@@ -349,7 +372,7 @@ impl<'a> Targets<'a> {
         run_in_parallel(ids, |id| {
             let content = match source.read_chunk(id).map_err(BackupError::from) {
                 Err(BackupError::DamagedSegment { number })
-                    if allows_history_loss && number < first_resident_number =>
+                    if omits_damaged_segments && number < first_resident_number =>
                 {
                     tracing::warn!(
                         "segment {number:012x} has no intact copy, so the new cluster lacks it"
@@ -418,5 +441,47 @@ impl<'a> Targets<'a> {
             }
             Ok(())
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::super::sources::create_reader;
+    use super::*;
+
+    #[test]
+    fn unmount_during_a_restore_fails_it_and_leaves_the_mount_point_empty() {
+        let directory = tempfile::tempdir().unwrap();
+        let join_path = |name| directory.path().join(name);
+        let locations = [ReplicaLocation::new("127.0.0.1:7400", 0)];
+        let mut previous = crate::create_cluster(join_path("old"), &locations).unwrap();
+        let mount_point = join_path("archive");
+        fs::create_dir(&mount_point).unwrap();
+        previous.archive = Some(ArchiveConfig::new(mount_point.to_str().unwrap(), 64));
+        SegmentObjects::open_archive(&previous).unwrap().unwrap().write_marker().unwrap();
+        let unmount_archive = || {
+            fs::rename(&mount_point, join_path("volume")).unwrap();
+            fs::create_dir(&mount_point).unwrap();
+            None
+        };
+        let state = State {
+            state_machine: StateMachineName::default(),
+            checkpoint: CheckpointDescriptor::default(),
+            chunks: create_reader(|_| Ok(None)),
+            earlier_log: None,
+            log: std::iter::from_fn(unmount_archive).fuse(),
+            common_op: OpNumber(0),
+            inherits_archive: true,
+            omits_damaged_segments: false,
+        };
+
+        let result =
+            state.create_cluster(&previous, &join_path("new"), &locations, &[MemberRole::Voter]);
+
+        let error = result.map(drop).unwrap_err().to_string();
+        assert!(error.contains("unmounted or replaced"), "{error}");
+        assert_eq!(mount_point.read_dir().unwrap().count(), 0);
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use vsrlog_core::checkpoint::block::PAYLOAD_SIZE;
+use vsrlog_core::checkpoint::block::{PAYLOAD_SIZE, decode_block};
 use vsrlog_core::checkpoint::{
     Checkpoint, CheckpointDescriptor, CheckpointError, ChunkId, ChunkStore,
 };
@@ -24,7 +24,7 @@ pub(super) fn create_reader(
     Arc::new(Reader(Box::new(read_content)))
 }
 
-/// Returns a store that reads the intact blocks of `directories`, or else from `archive`.
+/// Returns a store that reads the intact blocks of `directories` and `archive`.
 pub(super) fn read_directories<'a>(
     directories: impl IntoIterator<Item = &'a DirectoryMetadata>,
     archive: Option<Arc<SegmentObjects>>,
@@ -45,21 +45,52 @@ pub(super) fn read_directories<'a>(
                 Err(error) => return Err(error),
             }
         }
-        if stores.len() > 1
-            && let Some(content) = combine_blocks(&stores, id)?.filter(|it| is_intact(it))
-        {
-            return Ok(Some(content));
+        let mut object = Bytes::new();
+        if let (Some(segment), Some(archive)) = (segment, &archive) {
+            let result = archive.storage.read_object(&archive.get_name(segment));
+            // The directories may have every block, so an error of the archive is reported last.
+            object = match result {
+                Ok(object) => object.unwrap_or_default(),
+                Err(error) => {
+                    let content = combine_blocks(&stores, &[], id)?.filter(|it| is_intact(it));
+                    return content.map(Some).ok_or_else(|| CheckpointError::from_cause(error));
+                }
+            };
         }
-        let (Some(segment), Some(archive)) = (segment, &archive) else { return Ok(None) };
-        archive.read_content(segment).map_err(CheckpointError::from_cause)
+        Ok(combine_blocks(&stores, &object, id)?.filter(|it| is_intact(it)))
     }))
 }
 
-/// Reads each block of `id` from the first of `stores` in which it is intact.
-fn combine_blocks(stores: &[TieredStore], id: ChunkId) -> Result<Option<Bytes>, CheckpointError> {
+/// Returns a store that reads `store`, and reports a segment as unavailable only if `archive` has its marker.
+pub(super) fn require_archive_marker(
+    store: Arc<dyn ChunkStore>,
+    archive: Option<Arc<SegmentObjects>>,
+) -> Arc<dyn ChunkStore> {
+    create_reader(move |id| match (store.read_chunk(id), &archive) {
+        (Err(CheckpointError::Unavailable(_)), Some(archive)) if id.is_segment() => {
+            archive.require_marker().map_err(CheckpointError::from_cause)?;
+            // The archive may have been mounted after the first read.
+            store.read_chunk(id).map(Some)
+        }
+        (result, _) => result.map(Some),
+    })
+}
+
+/// Reads each block of `id` from the archived `object`, or else from the first of `stores` in which it is intact.
+fn combine_blocks(
+    stores: &[TieredStore],
+    object: &[u8],
+    id: ChunkId,
+) -> Result<Option<Bytes>, CheckpointError> {
     let (size, mut content) = (id.size as usize, Vec::new());
-    for start in (0..size).step_by(PAYLOAD_SIZE) {
-        let ranges = [(id, start..size.min(start + PAYLOAD_SIZE))];
+    for (index, start) in (0..size).step_by(PAYLOAD_SIZE).enumerate() {
+        let range = start..size.min(start + PAYLOAD_SIZE);
+        let block = object.as_chunks().0.get(index);
+        if let Some(payload) = block.and_then(|block| decode_block(id, index, block)) {
+            content.extend_from_slice(&payload[..range.len()]);
+            continue;
+        }
+        let ranges = [(id, range)];
         let mut results = stores.iter().map(|store| store.read_ranges(&ranges));
         match results.find(|result| !matches!(result, Err(CheckpointError::Unavailable(_)))) {
             Some(blocks) => content.extend_from_slice(&blocks?[0]),

@@ -9,7 +9,9 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use vsrlog_core::checkpoint::ChunkStore;
 use vsrlog_core::entry::LogHead;
 use vsrlog_core::op_gaps::OpGaps;
 use vsrlog_core::quorum::Membership;
@@ -22,7 +24,7 @@ use super::layout::{Layout, find_location};
 use super::merged_log::{MergedLog, SourceLog};
 use super::required_log::{RequiredOpReader, assume_required_op, is_log_required};
 use super::restore::State;
-use super::sources::read_directories;
+use super::sources::{read_directories, require_archive_marker};
 use super::{BackupError, check_cluster, create_storage_error};
 use crate::log_reader::verify_checkpoint;
 use crate::objects::SegmentObjects;
@@ -183,11 +185,35 @@ impl Survivors {
         directory: impl AsRef<Path>,
         locations: &[ReplicaLocation],
     ) -> Result<Config, BackupError> {
-        let common_op = if self.may_lose_requests() { self.log.commit } else { self.log.head.op };
+        let (directory, archive) =
+            (directory.as_ref(), SegmentObjects::open_archive(&self.config)?);
         let directories = self.readers.iter().map(|reader| &reader.metadata);
-        let mut names = directories.clone().map(|metadata| metadata.state_machine);
+        let chunks = read_directories(directories, archive.clone())?;
+        // An earlier checkpoint may recompute a damaged segment, so the first attempt omits none.
+        match (self.create_from_chunks(directory, locations, chunks.clone(), false), &archive) {
+            (Err(_), _) if self.allows_history_loss => {
+                let chunks = require_archive_marker(chunks, archive);
+                self.create_from_chunks(directory, locations, chunks, true)
+            }
+            (Err(error @ BackupError::DamagedSegment { .. }), Some(archive)) => {
+                archive.require_marker()?;
+                Err(error)
+            }
+            (result, _) => result,
+        }
+    }
+
+    /// Uses the latest checkpoint for which `chunks` has the necessary segments.
+    fn create_from_chunks(
+        &mut self,
+        directory: &Path,
+        locations: &[ReplicaLocation],
+        chunks: Arc<dyn ChunkStore>,
+        omits_damaged_segments: bool,
+    ) -> Result<Config, BackupError> {
+        let common_op = if self.may_lose_requests() { self.log.commit } else { self.log.head.op };
+        let mut names = self.readers.iter().map(|reader| reader.metadata.state_machine);
         let state_machine = names.find(|name| !name.is_empty()).unwrap_or_default();
-        let chunks = read_directories(directories, SegmentObjects::open_archive(&self.config)?)?;
         let mut sources = list_sources(&self.survivors, &mut self.readers);
         let roles = Layout::new(&self.config, Some(&self.membership)).select_roles(locations);
         let absent_member = (self.membership.iter_replicas())
@@ -233,9 +259,9 @@ impl Survivors {
                     log,
                     common_op,
                     inherits_archive: true,
-                    allows_history_loss: self.allows_history_loss,
+                    omits_damaged_segments,
                 };
-                state.create_cluster(&self.config, directory.as_ref(), locations, &roles)
+                state.create_cluster(&self.config, directory, locations, &roles)
             };
             let has_earlier_log = earlier_log.is_some();
             result = create_cluster(earlier_log, trimmed_op);

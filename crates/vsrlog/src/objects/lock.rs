@@ -31,8 +31,7 @@ impl WriterLock {
     pub(crate) fn acquire(storage: &Arc<ObjectStorage>) -> Result<Option<Self>, ObjectError> {
         let to_error = |error| storage.create_error("lock", Self::NAME, error);
         if let Location::Directory(path) = storage.get_location() {
-            let root = super::RootIdentity::read_from(path).map_err(to_error)?;
-            storage.locked_root.get_or_init(|| root);
+            storage.pin_directory().map_err(to_error)?;
             let file = File::create(path.join(Self::NAME)).map_err(to_error)?;
             return match file.try_lock() {
                 Ok(()) => Ok(Some(Self::File(file))),

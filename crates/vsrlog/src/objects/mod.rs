@@ -67,7 +67,7 @@ impl ObjectError {
 pub(crate) struct ObjectStorage {
     location: Location,
     backend: Backend,
-    /// The directory that a writer has locked. Every later call must act on that one.
+    /// The directory that a writer has locked or pinned. Every later call must act on that one.
     locked_root: OnceLock<RootIdentity>,
     handle: Handle,
     call_permits: Arc<Semaphore>,
@@ -134,6 +134,21 @@ impl ObjectStorage {
 
     pub(crate) fn get_location(&self) -> &Location {
         &self.location
+    }
+
+    /// Makes each later call fail unless the path still names the current directory. A bucket needs no such check.
+    fn pin_directory(&self) -> std::io::Result<()> {
+        if let Location::Directory(path) = &self.location {
+            let root = RootIdentity::read_from(path)?;
+            self.locked_root.get_or_init(|| root);
+        }
+        Ok(())
+    }
+
+    /// Creates a missing directory, and makes each later call fail if it is unmounted or replaced.
+    pub(crate) fn create_pinned_directory(&self) -> Result<(), ObjectError> {
+        self.create_directory()?;
+        self.pin_directory().map_err(|error| self.create_error("open", "", error))
     }
 
     /// Creates a missing directory, which only its owner can read. A bucket must exist.

@@ -58,6 +58,15 @@ impl SegmentObjects {
         Ok(!self.previous_prefixes.is_empty())
     }
 
+    /// Fails unless the store has this cluster's marker.
+    pub(crate) fn require_marker(&self) -> Result<(), ObjectError> {
+        let name = self.get_marker_name();
+        let reason = "it is missing, so this is not the cluster's archive; mount the archive or correct its \
+                      URL, or create that object if the archive is lost and this store replaces it";
+        let marker = self.storage.read_object(&name)?;
+        marker.map(drop).ok_or_else(|| self.storage.create_error("read", &name, reason))
+    }
+
     pub(crate) fn write_marker(&self) -> Result<(), ObjectError> {
         self.storage.write_object(&self.get_marker_name(), Bytes::new())
     }
@@ -161,11 +170,7 @@ impl Archive for SegmentObjects {
     }
 
     fn check_marker(&self) -> Result<(), ArchiveError> {
-        let name = self.get_marker_name();
-        let reason = "it is missing, so this is not the cluster's archive; mount the archive or correct its \
-                      URL, or create that object if the archive is lost and this store replaces it";
-        let marker = self.storage.read_object(&name)?;
-        Ok(marker.map(drop).ok_or_else(|| self.storage.create_error("read", &name, reason))?)
+        Ok(self.require_marker()?)
     }
 
     fn create_marker(&self, may_be_empty: bool) -> Result<(), ArchiveError> {

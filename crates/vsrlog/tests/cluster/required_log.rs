@@ -3,7 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use vsrlog::backup::{BackupError, BackupOptions, Survivors, create_backup};
+use vsrlog::backup::{
+    BackupError, BackupOptions, Repository, Survivors, create_backup, prune_backups_for,
+    restore_backup,
+};
 use vsrlog::testing::TestCluster;
 use vsrlog::{
     ApplyContext, CallError, Checkpoint, CheckpointError, Client, ClientError, Config, OpNumber,
@@ -148,13 +151,23 @@ async fn preserved_log_is_kept_although_a_peer_reports_the_same_ops() {
     }
 }
 
-/// Appends `entries` to the log of the stopped replica `LAGGING`, without recording them as committed.
-fn append_uncommitted_entries(config: &Config, entries: Vec<Entry>) {
-    let disk = FileDisk::open(&config.replicas[LAGGING.to_index()].data_directory).unwrap();
+/// Extends the log of the stopped replica `LAGGING` up to `last_op` from that of `source`, and records `commit`.
+fn extend_lagging_log(
+    cluster: &TestCluster<RequestCounter>,
+    source: ReplicaId,
+    last_op: OpNumber,
+    commit: OpNumber,
+) {
+    let ops =
+        vsrlog::read_log(cluster.get_data_directory(LAGGING)).unwrap().get_head().op + 1..=last_op;
+    let log =
+        LogIterator::open(Arc::new(FileDisk::open(cluster.get_data_directory(source)).unwrap()));
+    let entries = log.unwrap().map(Result::unwrap).filter(|it| ops.contains(&it.get_header().op));
+    let entries = EntryRange::new(Vec::<Entry>::from_iter(entries)).unwrap();
+    let disk = FileDisk::open(cluster.get_data_directory(LAGGING)).unwrap();
     let disk = Arc::new(disk);
     let identity = DirectoryMetadata::read_from(disk.clone()).unwrap().identity.unwrap();
     let mut storage = Storage::open(disk, &identity, &Default::default()).unwrap();
-    let (entries, commit) = (EntryRange::new(entries).unwrap(), OpNumber(0));
     let operation = WriteOperation::Append { entries, commit };
     storage.writer.write_batch(&mut [WriteCommand { id: 1, operation }].into()).unwrap();
     while storage.writer.run_idle_step().unwrap() {}
@@ -162,6 +175,17 @@ fn append_uncommitted_entries(config: &Config, entries: Vec<Entry>) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn preserved_log_has_the_entries_that_were_not_recorded_as_committed() {
+    check_unrecorded_commits(0).await;
+}
+
+/// A known issue: nothing shows whether a view change discarded those entries.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the preserved log lacks the committed op")]
+async fn preserved_log_has_unrecorded_commits_of_a_view_that_the_primary_has_forgotten() {
+    check_unrecorded_commits(600).await;
+}
+
+async fn check_unrecorded_commits(min_view: u32) {
     let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
     cluster.get_config_mut().protocol.rollback_tolerance = 0;
     cluster.get_config_mut().storage.log_retention_mib = 0;
@@ -170,17 +194,17 @@ async fn preserved_log_has_the_entries_that_were_not_recorded_as_committed() {
     cluster.stop_replica(LAGGING).unwrap();
     let last_op = submit_requests(&cluster, &cluster.connect_client().await.unwrap()).await[2].0;
     cluster.stop_all_replicas().unwrap();
-    let read_log = |id| vsrlog::read_log(cluster.get_data_directory(id)).unwrap();
-    let ops = read_log(LAGGING).get_head().op + 1..=last_op;
-    let log = LogIterator::open(Arc::new(
-        FileDisk::open(cluster.get_data_directory(ReplicaId(0))).unwrap(),
-    ));
-    let entries = log.unwrap().map(Result::unwrap).filter(|it| ops.contains(&it.get_header().op));
-    append_uncommitted_entries(cluster.get_config(), entries.collect());
+    extend_lagging_log(&cluster, ReplicaId(0), last_op, OpNumber(0));
     cluster.start_replica(ReplicaId(0)).unwrap();
     cluster.start_replica(ReplicaId(1)).unwrap();
     let client = cluster.connect_client().await.unwrap();
     let missed_op = client.submit("missed").await.unwrap().op;
+    let operator = cluster.connect_operator().await.unwrap();
+    while cluster.iter_replicas().any(|(_, it)| it.get_status().view.0 < min_view) {
+        // A failed handover is repeated.
+        let _ = operator.hand_over_primary(None).await;
+        client.submit("view").await.unwrap();
+    }
     while cluster.iter_replicas().any(|(_, it)| it.get_status().trimmed_op < missed_op) {
         take_checkpoint(&cluster, client.submit(vec![0; 256 << 10]).await.unwrap().op).await;
     }
@@ -191,7 +215,10 @@ async fn preserved_log_has_the_entries_that_were_not_recorded_as_committed() {
         [0, 1, 2].map(|id| start_importer(cluster.get_config(), ReplicaId(id), &last_required_op));
     let client = cluster.connect_operator().await.unwrap();
     commit_checkpoint(&client, &replicas).await;
-    let record = client.subscribe(last_op).with_replica(LAGGING).next_record().await.unwrap();
+    let result = client.subscribe(last_op).with_replica(LAGGING).next_record().await;
+    let is_trimmed = matches!(result, Err(ClientError::Call(CallError::Trimmed { .. })));
+    assert!(!is_trimmed, "the preserved log lacks the committed op {last_op}");
+    let record = result.unwrap();
     assert_eq!((record.position.op, &record.body[..]), (last_op, &b"c"[..]));
 }
 
@@ -205,6 +232,60 @@ async fn verification_reports_the_damage_of_a_preserved_log() {
     let path = directory.join("wal-0000000001");
     std::fs::write(&path, vec![1; path.metadata().unwrap().len() as usize]).unwrap();
     assert!(list_damaged_ops().iter().any(|ops| ops.contains(&first_op)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn status_reports_the_damage_that_a_read_finds_in_a_preserved_log() {
+    let (cluster, first_op, last_required_op) = create_preserved_log().await;
+    let path = cluster.get_data_directory(LAGGING).join("wal-0000000001");
+    std::fs::write(&path, vec![1; path.metadata().unwrap().len() as usize]).unwrap();
+    let replicas =
+        [0, 1, 2].map(|id| start_importer(cluster.get_config(), ReplicaId(id), &last_required_op));
+    let client = cluster.connect_operator().await.unwrap();
+    commit_checkpoint(&client, &replicas).await;
+    let get_damaged_op = || replicas[2].get_status().damaged_preserved_op;
+    let mut subscription = client.subscribe(first_op).with_replica(LAGGING);
+    tokio::select! {
+        record = subscription.next_record() => panic!("the damaged op was answered: {record:?}"),
+        _ = wait_until("the status has the damaged op", || get_damaged_op().is_some_and(|op| op <= first_op)) => {}
+    }
+
+    last_required_op.store(0, Ordering::SeqCst);
+    commit_checkpoint(&client, &replicas).await;
+    wait_until("the status has no damaged op", || get_damaged_op().is_none()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn offline_backup_of_a_lagging_replica_adds_its_required_log_or_fails() {
+    let (cluster, first_op, _) = create_lagging_cluster(Some(ReplicaId(1))).await;
+    let (config, backup) = (cluster.get_config(), cluster.get_directory().join("backup"));
+    let options = BackupOptions::default().with_state_machine::<LogImporter>();
+    let find_required_replica =
+        |id| match create_backup(config, cluster.get_data_directory(id), &backup, &options) {
+            Err(BackupError::RequiredLogMissing { replica, .. }) => Some(replica),
+            result => result.map(|_| None).unwrap(),
+        };
+    let log = LogIterator::open(Arc::new(
+        FileDisk::open(cluster.get_data_directory(ReplicaId(0))).unwrap(),
+    ))
+    .unwrap();
+    let trimmed_op = log.get_stored_state().trimmed_op;
+    drop(log);
+    assert!(find_required_replica(ReplicaId(0)).is_some());
+    extend_lagging_log(&cluster, ReplicaId(1), trimmed_op - 1, trimmed_op - 1);
+    assert!(find_required_replica(LAGGING).is_some());
+    let repository = prune_backups_for::<LogImporter>(&backup, 1.try_into().unwrap()).unwrap();
+    let (directory, locations) = (backup.with_extension("refused"), repository.list_locations());
+    let result = restore_backup(&repository, None, directory, &locations.unwrap()).map(drop);
+    assert!(matches!(result, Err(BackupError::RequiredLogDetached { .. })), "{result:?}");
+    extend_lagging_log(&cluster, ReplicaId(1), trimmed_op, trimmed_op);
+    assert_eq!(find_required_replica(LAGGING), None);
+
+    let repository = Repository::open(&backup).unwrap().with_state_machine::<LogImporter>();
+    let (directory, locations) = (backup.with_extension("restored"), repository.list_locations());
+    let (restored, _) = restore_backup(&repository, None, directory, &locations.unwrap()).unwrap();
+    let mut log = vsrlog::read_log(&restored.replicas[0].data_directory).unwrap();
+    assert!(log.any(|entry| entry.unwrap().get_header().op == first_op));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -302,6 +383,65 @@ async fn new_cluster_gets_the_required_log_before_a_gap() {
             }
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_cluster_gets_the_unrecorded_commits_of_a_lagging_replica() {
+    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    cluster.start_replica(ReplicaId(1)).unwrap();
+    cluster.get_config_mut().storage.log_retention_mib = 0;
+    cluster.start_stopped_replicas().unwrap();
+    let client = cluster.connect_client().await.unwrap();
+    submit_requests(&cluster, &client).await;
+    cluster.stop_replica(LAGGING).unwrap();
+    let last_op = submit_requests(&cluster, &client).await[2].0;
+    let missed_op = client.submit("missed").await.unwrap().op;
+    while cluster.iter_replicas().all(|(_, it)| it.get_status().trimmed_op < missed_op) {
+        take_checkpoint(&cluster, client.submit(vec![0; 256 << 10]).await.unwrap().op).await;
+    }
+    cluster.stop_all_replicas().unwrap();
+    extend_lagging_log(&cluster, ReplicaId(1), last_op, OpNumber(0));
+    // A view change since `last_op` leaves no proof that it is committed.
+    let read_log = |id| vsrlog::read_log(cluster.get_data_directory(id)).unwrap();
+    let has_one_view = read_log(LAGGING).get_head().view == read_log(ReplicaId(0)).get_head().view;
+
+    let result = force_new_cluster(&cluster, &[0, 2], false);
+
+    // The second check of the command fails, because replica 1 is not passed.
+    let is_log_kept = matches!(result, Err(BackupError::RequiredLogUnknown { .. }));
+    assert!(is_log_kept || !has_one_view, "{result:?}");
+}
+
+/// A known issue: a replica preserves only one log, and a forced cluster may start with one.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the transfer has discarded the required op")]
+async fn replica_with_a_preserved_log_keeps_its_current_log_through_a_state_transfer() {
+    let (cluster, ..) = create_preserved_log().await;
+    let config = force_new_cluster(&cluster, &[0, 1, 2], false).unwrap();
+    let last_required_op = Arc::new(AtomicU64::new(u64::MAX));
+    let start_replicas =
+        || Vec::from([0, 1, 2].map(|id| start_importer(&config, ReplicaId(id), &last_required_op)));
+    let mut replicas = start_replicas();
+    let client = Client::connect(&config.to_operator_config()).await.unwrap();
+    let op = client.submit("a").await.unwrap().op;
+    commit_checkpoint(&client, &replicas).await;
+    replicas.pop();
+    // The peers lose their logs, as they do with new disks.
+    last_required_op.store(0, Ordering::SeqCst);
+    let missed_op = client.submit("missed").await.unwrap().op;
+    while replicas.iter().any(|it| it.get_status().trimmed_op < missed_op) {
+        commit_checkpoint(&client, &replicas).await;
+    }
+    drop(replicas);
+
+    last_required_op.store(u64::MAX, Ordering::SeqCst);
+    let replicas = start_replicas();
+    commit_checkpoint(&client, &replicas).await;
+
+    let result = client.subscribe(op).with_replica(LAGGING).next_record().await;
+    let is_trimmed = matches!(result, Err(ClientError::Call(CallError::Trimmed { .. })));
+    assert!(!is_trimmed, "the transfer has discarded the required op {op}");
+    assert_eq!(result.unwrap().body, "a");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
