@@ -358,3 +358,20 @@ fn lookup_finds_a_discarded_id_in_any_import() {
         }
     });
 }
+
+#[test]
+fn imported_op_has_its_write_time() {
+    let (mut ledger, transfers) = create_old_ledger(1_000, 10);
+    ledger.create_transfer(build_transfer(START_MS, 1));
+    import_transfers(&mut ledger, [10, 20], &transfers);
+    import_transfers(&mut ledger, [21, 41], &transfers);
+    check_in_each_state(&mut ledger, |ledger| {
+        for transfer in transfers.iter().filter(|it| it.op.0 >= 10) {
+            assert_eq!(
+                ledger.find_write_time(transfer.op.0),
+                [transfer.op.0, transfer.timestamp_ns]
+            );
+        }
+        assert!(ledger.find_write_time(9)[0] > 9, "the time of an unimported op is unknown");
+    });
+}

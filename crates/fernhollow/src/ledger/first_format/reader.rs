@@ -64,6 +64,15 @@ impl JournalView {
         Ok(Import::decode_item(&body).ok_or_else(|| build_format_error(key))?.transfers)
     }
 
+    /// Returns the timestamp of `op`, if one of its transfers is imported.
+    pub(in crate::ledger) fn find_imported_timestamp_ns(
+        &self,
+        op: u64,
+    ) -> Result<Option<u64>, CheckpointError> {
+        let Some(key) = self.iter_import_keys(op).next() else { return Ok(None) };
+        Ok(self.read_import(key)?.iter().find(|it| it.op.0 == op).map(|it| it.timestamp_ns))
+    }
+
     /// Adds the imported fields to `transfers`, and reorders them.
     pub(in crate::ledger) fn complete_lookups(
         &self,

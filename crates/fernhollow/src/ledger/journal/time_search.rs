@@ -110,7 +110,7 @@ impl TimeSearch<'_> {
     }
 
     /// Returns the latest write up to `op`, given that the unsaved write times begin after `op`. Before the fifth
-    /// format, only an op with a record has a stored time.
+    /// format, only an op with a record or an imported transfer has a stored time.
     pub(in crate::ledger) fn find_write_time(
         &self,
         op: u64,
@@ -121,6 +121,9 @@ impl TimeSearch<'_> {
         }
         if let Some(write) = WriteTimes::read_chunk(source, op)?.find_write(op) {
             return Ok(Some(write));
+        }
+        if let Some(timestamp_ns) = self.view.find_imported_timestamp_ns(op)? {
+            return Ok(Some([op, timestamp_ns]));
         }
         let record = self.find_first_record(op..op.saturating_add(1), 0)?;
         Ok(record.map(|record| [record.op, record.timestamp_ns]))
