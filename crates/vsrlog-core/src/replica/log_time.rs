@@ -229,7 +229,7 @@ impl Replica {
 
     /// Without a quorum of clocks, log time stands still. Requests wait meanwhile, which costs nothing
     /// because they could not commit. A reading from before a pause of this replica does not count: it
-    /// lacks the time of that pause.
+    /// lacks the time of that pause. It would also hold log time back, so requests wait until it is replaced or has expired.
     pub(super) fn has_clock_quorum(&self) -> bool {
         let max_age = self.clock.find_time_since_pause();
         let is_current = |&peer: &ReplicaId| {
@@ -241,7 +241,11 @@ impl Replica {
         };
         let heard = self.peers.get_heard();
         let is_counted = |id: &ReplicaId| *id == self.id || heard.contains(*id) && is_current(id);
-        self.iter_clock_voters().filter(is_counted).count() >= self.get_clock_quorum()
+        // A peer that does not hear this replica never proves that its reading is current.
+        let has_outdated_reading = max_age.is_some_and(|age| age < self.peers.get_timeout() * 2)
+            && self.iter_clock_voters().any(|id| heard.contains(id) && !is_counted(&id));
+        !has_outdated_reading
+            && self.iter_clock_voters().filter(is_counted).count() >= self.get_clock_quorum()
     }
 
     /// Compares the steady clock with the other clocks. Call it at every tick.
