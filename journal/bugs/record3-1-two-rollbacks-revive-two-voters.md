@@ -8,5 +8,5 @@
   cluster has had only one epoch and that many disks are no quorum of it.
 - **Test:** `directories_of_two_voters_from_before_the_cluster_grew_start_no_view`.
 - **Cost:** after both of two voters have restarted, they wait for a configured replica that is down, for its `is_removed`, or for `--trust-disk`.
-- **Not covered:** as in [limits-4](limits-4-directory-from-before-growth.md), configuration files that are as old as the directories. A higher value from
-  a configuration file is still stored, since it protects the later epochs. An earlier epoch with a tolerance of 0 has smaller quorums than the check assumes.
+- **Not covered:** as in [limits-4](limits-4-directory-from-before-growth.md), configuration files that are as old as the directories.
+  [epochs-1](epochs-1-tolerance-covers-all-copies.md) has since lowered the limit. An earlier epoch with a tolerance of 0 has smaller quorums than the check assumes.

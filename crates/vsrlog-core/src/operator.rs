@@ -114,8 +114,8 @@ pub enum ChangeRefusal {
     )]
     ToleranceNeedsMembers { replicas: Vec<ReplicaId> },
     #[error(
-        "the rollback tolerance can be at most {max_tolerance}, because more rolled-back disks could be a \
-         quorum of an earlier membership"
+        "the rollback tolerance can be at most {max_tolerance} with these voters, because more rollbacks \
+         could lose a commit: set a lower value with `member set-rollback-tolerance`"
     )]
     ToleranceTooHigh { max_tolerance: usize },
 }

@@ -44,6 +44,11 @@ impl Replica {
         // `LowerDurability` comes last, so that `allows_fewer_copies` waives nothing else.
         if matches!(result, Ok(_) | Err(ChangeRefusal::LowerDurability { .. })) {
             let next = check(true)?;
+            if let Some(tolerance) = next.find_rollback_tolerance() {
+                // An earlier release may have stored a value with which rollbacks can undo this change.
+                self.membership.check_tolerance_limit(tolerance.into())?;
+                next.check_tolerance_limit(tolerance.into())?;
+            }
             self.check_history_copies(&next, &change)?;
             if change.allows_fewer_copies {
                 result = Ok(next);

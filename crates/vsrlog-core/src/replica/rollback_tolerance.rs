@@ -2,7 +2,7 @@
 //!
 //! The next primary judges the votes, so a value that only some replicas have protects nothing. The
 //! membership therefore stores it. Until it does, each replica uses the highest configured value that it
-//! hears of, and the primary stores that value unless it is the default.
+//! hears of, and the primary stores that value unless it is the default or cannot hold.
 
 use super::Replica;
 use crate::config::DEFAULT_ROLLBACK_TOLERANCE;
@@ -11,7 +11,7 @@ use crate::quorum::{MemberRole, Membership, MembershipRecord};
 use crate::types::{Epoch, ReplicaSet};
 
 /// Three rolled-back disks are a quorum of any earlier epoch with three voters. See `sole_voter` for fewer.
-const MAX_TOLERANCE_WITH_UNKNOWN_EPOCHS: usize = 2;
+const MAX_ROLLBACK_TOLERANCE: usize = 2;
 
 impl Replica {
     pub(super) fn get_rollback_tolerance(&self) -> usize {
@@ -33,7 +33,6 @@ impl Replica {
     ) -> OperatorResult {
         self.check_can_change(epoch)?;
         let next = self.create_membership_with_tolerance(tolerance)?;
-        next.check_tolerance_limit()?;
         self.queue_membership(next);
         Ok(OperatorReply::ChangeMembership)
     }
@@ -53,6 +52,7 @@ impl Replica {
     }
 
     fn create_membership_with_tolerance(&self, tolerance: u8) -> Result<Membership, ChangeRefusal> {
+        self.membership.check_tolerance_limit(tolerance.into())?;
         let members = self.membership.get_members().to_vec();
         let next = self.check_change(members, self.membership.get_version(), false)?;
         let next: Membership =
@@ -64,15 +64,13 @@ impl Replica {
 }
 
 impl Membership {
-    /// Fails if the rollbacks that this membership tolerates can by themselves be a view-change quorum of an
-    /// earlier epoch. The voters of all earlier epochs are known only if there is one such epoch.
-    pub fn check_tolerance_limit(&self) -> Result<(), ChangeRefusal> {
-        let mut max_tolerance = MAX_TOLERANCE_WITH_UNKNOWN_EPOCHS;
-        if self.get_epoch() == Epoch(1) {
-            let quorum = self.get_vote_quorum(self.get_voter_count(), DEFAULT_ROLLBACK_TOLERANCE);
-            max_tolerance = max_tolerance.max(quorum - 1);
-        }
-        if self.find_rollback_tolerance().map_or(0, usize::from) > max_tolerance {
+    /// Fails if `tolerance` rollbacks can erase every copy of a commit, or every confirmation of the end of
+    /// this epoch. The default is accepted also for one voter, where it covers no rollback.
+    pub fn check_tolerance_limit(&self, tolerance: usize) -> Result<(), ChangeRefusal> {
+        // The confirmation quorum is at most R.
+        let max_tolerance = (self.get_confirmation_quorum() - 1)
+            .clamp(DEFAULT_ROLLBACK_TOLERANCE, MAX_ROLLBACK_TOLERANCE);
+        if tolerance > max_tolerance {
             return Err(ChangeRefusal::ToleranceTooHigh { max_tolerance });
         }
         Ok(())

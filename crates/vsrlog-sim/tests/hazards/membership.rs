@@ -641,3 +641,36 @@ fn configured_rollback_tolerance_is_stored_only_if_that_many_rollbacks_cannot_un
     cluster.heal_links();
     cluster.wait_until(|cluster| cluster.get_membership().find_rollback_tolerance() == Some(2));
 }
+
+#[test]
+fn configured_rollback_tolerance_is_not_stored_until_the_voters_can_provide_it() {
+    let protocol = ProtocolConfig { rollback_tolerance: 2, ..Default::default() };
+    let (zones, spare_zones) = (vec![0, 1, 2], vec![0, 1]);
+    let (mut cluster, client) =
+        start_with_options(ClusterOptions { zones, spare_zones, protocol, ..Default::default() });
+    cluster.run_for_timeouts(20);
+    cluster.commit_request(client);
+    assert_eq!(cluster.get_membership().find_rollback_tolerance(), None);
+
+    cluster.commit_membership(&[A, B, C], &[D, E]);
+    cluster.wait_for_convergence();
+    cluster.run_for_timeouts(1);
+    cluster.commit_membership(&[A, B, C, D, E], &[]);
+
+    cluster.wait_until(|cluster| cluster.get_membership().find_rollback_tolerance() == Some(2));
+}
+
+#[test]
+fn change_after_which_the_rollback_tolerance_covers_every_copy_is_refused() {
+    let protocol = ProtocolConfig { rollback_tolerance: 2, ..Default::default() };
+    let options = ClusterOptions { zones: vec![0, 1, 2, 3, 4], protocol, ..Default::default() };
+    let (mut cluster, client) = start_with_options(options);
+    cluster.wait_until(|cluster| cluster.get_membership().find_rollback_tolerance() == Some(2));
+    cluster.wait_for_convergence();
+    cluster.run_for_timeouts(2);
+
+    let change = cluster.create_change(&[A, B, C], &[D, E]);
+
+    let expected = ChangeRefusal::ToleranceTooHigh { max_tolerance: 1 };
+    assert_eq!(get_refusal(&mut cluster, client, change), expected.into());
+}

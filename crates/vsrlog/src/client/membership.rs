@@ -126,9 +126,12 @@ impl Client {
     /// Stores the number of disks that may be silently rolled back at the same time, which replaces
     /// [`ProtocolConfig::rollback_tolerance`](crate::ProtocolConfig) on every replica. A higher value needs so many
     /// members that `tolerance` rollbacks cannot undo it, and is not proposed until they answer this client.
+    /// The maximum is 2, which needs at least four voters and three copies of each commit.
     pub async fn set_rollback_tolerance(&self, tolerance: u8) -> Result<Membership, ClientError> {
         let deadline = Instant::now() + self.timeout;
         let current = self.get_membership().await?;
+        (current.check_tolerance_limit(tolerance.into()))
+            .map_err(|refusal| ClientError::Operator(refusal.into()))?;
         let previous = match current.find_rollback_tolerance() {
             None => crate::ProtocolConfig::default().rollback_tolerance,
             // An equal value may be from a change that too few members have synced.
@@ -139,8 +142,6 @@ impl Client {
             // The primary notices a stopped member only after a timeout, and may reach one that this client cannot.
             let check = |it| current.check_next_tolerance_copies(tolerance.into(), previous, it);
             self.wait_for_members(&current, deadline, |_, _| true, check).await?;
-        } else {
-            current.check_tolerance_limit().map_err(|it| ClientError::Operator(it.into()))?;
         }
         let membership = self
             .repeat_command(|membership| {

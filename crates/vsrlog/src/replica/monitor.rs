@@ -46,6 +46,14 @@ pub(super) fn log_ignored_tolerance(
         let message = "protocol.rollback_tolerance is ignored; use `member set-rollback-tolerance`";
         tracing::warn!(replica = id.0, configured, stored, "{message}");
     }
+    let tolerance = membership.find_rollback_tolerance().map_or(configured, usize::from);
+    if let Err(refusal) = membership.check_tolerance_limit(tolerance) {
+        tracing::error!(
+            replica = id.0,
+            tolerance,
+            "the rollback tolerance does not hold: {refusal}"
+        );
+    }
 }
 
 pub(super) fn log_link_event(id: ReplicaId, event: &ReplicaEvent) {

@@ -303,13 +303,13 @@ async fn rollback_tolerance_of_one_configuration_file_binds_all_replicas_until_i
     cluster.connect_client().await.unwrap().submit("five suffice").await.unwrap();
 }
 
-/// Starts five voters, and stops two backups, whose ids it returns.
-async fn start_five_and_stop_two() -> (TestCluster<RequestCounter>, [ReplicaId; 2]) {
-    let mut cluster = TestCluster::create(5, RequestCounter::default).unwrap();
+/// Starts `voter_count` voters, and stops two backups, whose ids it returns.
+async fn start_and_stop_two(voter_count: u8) -> (TestCluster<RequestCounter>, [ReplicaId; 2]) {
+    let mut cluster = TestCluster::create(voter_count, RequestCounter::default).unwrap();
     cluster.get_config_mut().protocol.demotion_timeout_ms = 0;
     cluster.start_stopped_replicas().unwrap();
     let primary = cluster.wait_until_ready().unwrap();
-    let stopped = [1, 2].map(|offset| ReplicaId((primary.0 + offset) % 5));
+    let stopped = [1, 2].map(|offset| ReplicaId((primary.0 + offset) % voter_count));
     stopped.into_iter().for_each(|id| cluster.stop_replica(id).unwrap());
     wait_until("the primary has no link to a stopped backup", || {
         let linked_replicas = cluster.get_replica(primary).get_status().linked_replicas;
@@ -362,7 +362,7 @@ async fn rollback_tolerance_that_two_hung_disks_do_not_store_is_not_reported_as_
 /// A rollback can reach the epoch in which the stopped standbys were voters.
 #[tokio::test(flavor = "multi_thread")]
 async fn rollback_tolerance_is_not_raised_without_former_voters() {
-    let (mut cluster, stopped) = start_five_and_stop_two().await;
+    let (mut cluster, stopped) = start_and_stop_two(7).await;
     let operator = cluster.connect_operator().await.unwrap().with_fewer_copies_allowed();
     operator.change_voters(&[], &stopped, true).await.unwrap();
 
@@ -378,7 +378,7 @@ async fn rollback_tolerance_is_not_raised_without_former_voters() {
 /// Two stopped voters of five, and two that return to earlier snapshots, are a quorum under a tolerance of 1.
 #[tokio::test(flavor = "multi_thread")]
 async fn rollback_tolerance_is_raised_only_if_that_many_rollbacks_cannot_undo_it() {
-    let (mut cluster, stopped) = start_five_and_stop_two().await;
+    let (mut cluster, stopped) = start_and_stop_two(5).await;
     let operator = cluster.connect_operator().await.unwrap();
     let short_timeout_operator = operator.with_timeout(std::time::Duration::from_secs(2));
 
@@ -471,4 +471,18 @@ async fn removed_replica_with_the_highest_id_stops_when_it_returns() {
     let stop = cluster.get_replica(removed).wait_async();
     let result = tokio::time::timeout(vsrlog::testing::TEST_TIMEOUT, stop).await;
     assert!(result.expect("the removed replica still runs").is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rollback_tolerance_that_covers_every_copy_of_a_commit_is_refused() {
+    for (voter_count, tolerance) in [(1, 2), (2, 2), (3, 2), (6, 3)] {
+        let cluster = TestCluster::start(voter_count, RequestCounter::default).unwrap();
+        let operator = cluster.connect_operator().await.unwrap();
+
+        let error = operator.set_rollback_tolerance(tolerance).await.unwrap_err();
+
+        assert!(error.to_string().contains(&format!("at most {}", tolerance - 1)), "{error}");
+        assert_eq!(operator.get_membership().await.unwrap().find_rollback_tolerance(), None);
+        operator.set_rollback_tolerance(tolerance - 1).await.unwrap();
+    }
 }
