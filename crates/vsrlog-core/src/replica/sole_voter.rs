@@ -36,8 +36,7 @@ impl Replica {
     fn may_have_outdated_quorum(&self) -> bool {
         let has_current_disk = |voter| {
             let heartbeat = self.peers.find_heartbeat(voter);
-            heartbeat
-                .is_some_and(|it| matches!(it.standing, Standing::Verified | Standing::Resumed))
+            heartbeat.is_some_and(|it| it.standing.is_proven() || it.standing == Standing::Trusted)
         };
         self.is_voter()
             && match (self.membership.get_voter_count(), self.standing) {

@@ -506,6 +506,29 @@ fn resumed_primary_does_not_use_the_readings_of_backups_that_are_still_paused() 
 }
 
 #[test]
+#[should_panic(expected = "ms behind")]
+fn primary_that_stalls_again_after_a_pause_does_not_use_outdated_readings() {
+    for running_ms in [1, 5, 10, 20, 40] {
+        let (mut cluster, client) = start_replicas(6);
+        assert_log_time(&mut cluster, client, 0);
+        [A, B, C, D].into_iter().for_each(|replica| cluster.pause_replica(replica));
+        cluster.run_for(SECOND * 20);
+        let call = cluster.submit_request(client);
+
+        cluster.resume_replica(A);
+        cluster.run_for(SECOND * running_ms / 1000);
+        cluster.pause_replica(A);
+        cluster.run_for_timeouts(3);
+        cluster.resume_replica(A);
+
+        let op = cluster.wait_for_answer(call).op;
+        let timestamp_ns = cluster.get_committed_entry(op).timestamp.0;
+        let lag_ms = (get_true_wall_time(cluster.get_time()).0 - timestamp_ns) / 1_000_000;
+        assert!(lag_ms < 2_000, "log time is {lag_ms} ms behind\n{cluster}");
+    }
+}
+
+#[test]
 fn rolling_restarts_do_not_move_log_time_back() {
     let mut options = create_options(3);
     options.protocol.clock_jump_delay_ms = ProtocolConfig::default().clock_jump_delay_ms;
