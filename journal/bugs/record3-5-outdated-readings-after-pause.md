@@ -7,6 +7,5 @@
   instead would have let three fast machines of six decide the time.
 - **Test:** `resumed_primary_does_not_use_the_readings_of_backups_that_are_still_paused`.
 - **Cost:** that wait.
-- **Still open (epochs-6):** the wait ends in monotonic time, but the readings expire in running time. A second stall of less than a second, directly
-  after the pause, ends the wait and keeps them. The wait should be measured in running time; that was not attempted.
-  `primary_that_stalls_again_after_a_pause_does_not_use_outdated_readings` is expected to fail.
+- **epochs-6:** a tester found that the first version ended the wait in machine time, while the readings expire in running time. A second stall of less than
+  a second ended the wait and kept them. It now uses running time. Test: `primary_that_stalls_again_after_a_pause_does_not_use_outdated_readings`.

@@ -28,8 +28,8 @@ pub(super) struct Clock {
     /// The wall clock at the boot or the last `accept_wall_time`, plus the elapsed time since then.
     continued_wall: Timestamp,
     max_step: Duration,
-    /// The machine time at the end of the last pause that both clocks have measured.
-    resumed_at: Option<Instant>,
+    /// The machine time and the running time at the end of the last pause that both clocks have measured.
+    resumed_at: Option<(Instant, Instant)>,
 }
 
 impl Clock {
@@ -56,14 +56,19 @@ impl Clock {
         self.elapsed_time = self.elapsed_time + elapsed;
         self.continued_wall.0 = self.continued_wall.0.saturating_add(elapsed.as_nanos() as u64);
         if elapsed > self.max_step + MIN_PAUSE {
-            self.resumed_at = Some(self.monotonic_time);
+            self.resumed_at = Some((self.monotonic_time, self.running_time));
         }
         step
     }
 
     /// Returns the machine time since the last pause, if there was one.
     pub(super) fn find_time_since_pause(&self) -> Option<Duration> {
-        self.resumed_at.map(|time| self.monotonic_time - time)
+        self.resumed_at.map(|(time, _)| self.monotonic_time - time)
+    }
+
+    /// Returns the running time since the last pause, if there was one.
+    pub(super) fn find_running_time_since_pause(&self) -> Option<Duration> {
+        self.resumed_at.map(|(_, time)| self.running_time - time)
     }
 
     /// Returns the time for which this replica has been running. Timeouts use it: a replica that

@@ -242,7 +242,11 @@ impl Replica {
         let heard = self.peers.get_heard();
         let is_counted = |id: &ReplicaId| *id == self.id || heard.contains(*id) && is_current(id);
         // A peer that does not hear this replica never proves that its reading is current.
-        let has_outdated_reading = max_age.is_some_and(|age| age < self.peers.get_timeout() * 2)
+        // Readings expire in running time, so this wait does too.
+        let has_outdated_reading = self
+            .clock
+            .find_running_time_since_pause()
+            .is_some_and(|age| age < self.peers.get_timeout() * 2)
             && self.iter_clock_voters().any(|id| heard.contains(id) && !is_counted(&id));
         !has_outdated_reading
             && self.iter_clock_voters().filter(is_counted).count() >= self.get_clock_quorum()

@@ -506,7 +506,6 @@ fn resumed_primary_does_not_use_the_readings_of_backups_that_are_still_paused() 
 }
 
 #[test]
-#[should_panic(expected = "ms behind")]
 fn primary_that_stalls_again_after_a_pause_does_not_use_outdated_readings() {
     for running_ms in [1, 5, 10, 20, 40] {
         let (mut cluster, client) = start_replicas(6);
