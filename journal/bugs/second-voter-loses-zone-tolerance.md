@@ -1,9 +1,10 @@
-# A second voter in one of three zones made that zone necessary
+# A second voter in one of three zones makes that zone necessary
 
 - **Found by:** a model, during the work on other bugs.
-- **Symptom:** the change from 1 + 1 + 1 to 1 + 1 + 2 voters needed no flag, and the loss of the third zone then stopped
+- **Symptom:** the change from 1 + 1 + 1 to 1 + 1 + 2 voters needs no flag, and the loss of the third zone then stops
   commits.
-- **Cause:** `check_fault_tolerance` refused a zone with a majority, but not one with half of the voters.
-- **Fix:** a change of the voters is refused if it gives a zone half of the configured voters, and none had that before.
-- **Tests:** `second_voter_in_one_of_three_zones_keeps_the_tolerance_of_a_zone_loss`, `demoted_zone_is_removed_without_a_waiver`.
-- **Cost:** a growth from three to five voters in three zones promotes two standbys together, or needs the flag. So does the reverse.
+- **Cause:** `check_fault_tolerance` refuses a zone with a majority, but not one with half of the voters.
+- **Open:** a refusal of such a change was implemented and undone. It made the released, documented `member add` fail on every default cluster of
+  three, although each growth in single steps passes through that membership. It also stopped the reproduction of recovery-6 in its setup.
+  Two standbys that are promoted together avoid the bug. A quorum rule that uses the two zones of each commit was not attempted.
+- **Test:** `second_voter_in_one_of_three_zones_keeps_the_tolerance_of_a_zone_loss` is expected to fail.

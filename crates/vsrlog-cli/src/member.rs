@@ -80,7 +80,7 @@ pub struct IdArguments {
 
 #[derive(clap::Args)]
 pub struct CommonArguments {
-    /// Continue although fewer than three voters remain, one zone gets half of them or a commit
+    /// Continue although fewer than three voters remain, one zone gets a majority of them or a commit
     /// needs all of them, so that one failure would stop the cluster. It implies --allow-fewer-copies.
     #[arg(long, alias = "allow-zone-majority")]
     allow_single_point_of_failure: bool,
@@ -321,13 +321,11 @@ fn check_replacement(
 fn add_remedy(error: anyhow::Error) -> anyhow::Error {
     let remedy = match error.downcast_ref().and_then(find_refusal) {
         Some(ChangeRefusal::LowerDurability { .. }) => "pass --allow-fewer-copies to accept that",
-        Some(ChangeRefusal::ZoneMajority) => {
-            "promote or demote replicas of several zones in one command, or pass \
-             --allow-single-point-of-failure to accept that"
-        }
-        Some(ChangeRefusal::TooFewVoters { .. } | ChangeRefusal::AllVotersRequired { .. }) => {
-            "pass --allow-single-point-of-failure to accept that"
-        }
+        Some(
+            ChangeRefusal::ZoneMajority
+            | ChangeRefusal::TooFewVoters { .. }
+            | ChangeRefusal::AllVotersRequired { .. },
+        ) => "pass --allow-single-point-of-failure to accept that",
         Some(ChangeRefusal::HistoryNotCopied { .. } | ChangeRefusal::LogNotImported { .. }) => {
             "if its disk is gone or its copy is permanently damaged, pass --allow-history-loss"
         }

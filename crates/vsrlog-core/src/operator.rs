@@ -74,7 +74,7 @@ pub enum ChangeRefusal {
          verified, with a working disk", voters.iter().map(|replica| replica.0).collect::<Vec<_>>()
     )]
     NoLiveQuorum { voters: Vec<ReplicaId>, live_count: usize, required_count: usize },
-    #[error("one zone would hold at least half of the voters, so its loss would stop the cluster")]
+    #[error("one zone would hold a majority of the voters, so its loss would stop the cluster")]
     ZoneMajority,
     #[error(
         "the voters would be only {:?}, so the failure of one replica would stop the cluster",

@@ -303,9 +303,6 @@ fn check_fault_tolerance(current: &Membership, next: &Membership) -> Result<(), 
         Err(ChangeRefusal::TooFewVoters { voters: next.get_voters().iter().collect() })
     } else if next.has_zone_majority() && !current.has_zone_majority()
         || can_reach_zone_majority(next) && !can_reach_zone_majority(current)
-        || next.get_voters() != current.get_voters()
-            && has_required_zone(next)
-            && !has_required_zone(current)
     {
         Err(ChangeRefusal::ZoneMajority)
     } else if requires_all_voters(next) && !requires_all_voters(current) {
@@ -323,15 +320,6 @@ fn can_reach_zone_majority(membership: &Membership) -> bool {
         let inside = members.clone().filter(|it| it.zone == zone && it.role != MemberRole::Standby);
         let outside = members.clone().filter(|it| it.zone != zone && it.role == MemberRole::Voter);
         inside.count() > outside.count()
-    })
-}
-
-/// Returns whether a zone has at least half of the voters, demoted ones included. The others are then no
-/// replication quorum.
-fn has_required_zone(membership: &Membership) -> bool {
-    let voters = membership.get_members().iter().filter(|it| it.role != MemberRole::Standby);
-    voters.clone().any(|&Member { zone, .. }| {
-        2 * voters.clone().filter(|it| it.zone == zone).count() >= voters.clone().count()
     })
 }
 
