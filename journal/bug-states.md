@@ -62,7 +62,7 @@ The README also lists the bugs that were only found by reading.
 | ledger-8 | hang | `old_id_retry_times_out_with_archive_latency` | [Fixed](bugs/ledger-8-old-id-lookup-times-out.md) |
 | ledger-9 | wrong | `interrupted_transfer_prints_no_id` | [Fixed](bugs/ledger-9-interrupted-transfer.md) |
 | ledger-10 | other | `shortened_window_frees_nothing` | [Fixed](bugs/ledger-10-shortened-window-frees-nothing.md) |
-| ledger-11 | hang | `lost_history_block_stops_commits` | [Open, not attempted](bugs/ledger-11-lost-block-stops-commits.md) |
+| ledger-11 | hang | `lost_history_block_stops_commits` | [Partly fixed](bugs/ledger-11-lost-block-stops-commits.md) |
 | limits-1 | loss | `read_errors_at_boot_truncate_log` | [Fixed](bugs/limits-1-read-errors-truncate-log.md) |
 | limits-2 | loss | `read_errors_at_boot_erase_directory` | [Fixed](bugs/limits-2-read-errors-erase-directory.md) |
 | limits-3 | security | `slow_subscribers_exhaust_replica_memory` | [Fixed](bugs/limits-3-subscriber-memory.md) |
@@ -105,7 +105,7 @@ The README also lists the bugs that were only found by reading.
 | recovery-10 | loss | `damaged_catalog_loses_all_backups` | [Fixed](bugs/recovery-10-damaged-catalog.md) |
 | recovery-11 | other | `deletion_times_out_while_archive_is_down` | [Fixed](bugs/recovery-11-deletion-needs-archive.md) |
 | recovery-12 | other | `archive_object_with_extra_bytes_stops_backups` | [Fixed](bugs/recovery-12-object-with-further-bytes.md) |
-| recovery-13 | other | `hung_archive_blocks_exit` | [Open, not attempted](bugs/recovery-13-hung-archive-blocks-exit.md) |
+| recovery-13 | other | `hung_archive_blocks_exit` | [Open, no fix within the process](bugs/recovery-13-hung-archive-blocks-exit.md) |
 | recovery-14 | loss | `paused_writer_overwrites_later_backup` | [Fixed](bugs/recovery-14-paused-writer.md) |
 | recovery-15 | wrong | `forced_cluster_ignores_added_members` | [Fixed](bugs/recovery-15-added-members-not-asked.md) |
 | reports-1 | hang | `stale_nat_entry_stops_cluster` | [Fixed](bugs/reports-1-stale-nat-entry.md) |
@@ -179,7 +179,7 @@ The README also lists the bugs that were only found by reading.
 | callers-14 | hang | `tail_of_isolated_replica_ignores_timeout` | [Fixed](bugs/callers-14-tail-ignores-timeout.md) |
 | callers-15 | wrong | `python_append_stores_utf32_and_pointers` | [Fixed](bugs/callers-15-text-buffers.md) |
 | callers-16 | other | `ledger_reads_exceed_request_limit` | [Fixed](bugs/callers-16-queries-exceed-request-limit.md) |
-| callers-17 | wrong | `python_past_balance_has_current_timestamp` | [Partly fixed](bugs/callers-17-past-balance-timestamp.md) |
+| callers-17 | wrong | `python_past_balance_has_current_timestamp` | [Fixed](bugs/callers-17-past-balance-timestamp.md) |
 | callers-18 | other | `window_is_not_shortened_after_reset` | [Fixed](bugs/ledger-10-shortened-window-frees-nothing.md) |
 | callers-19 | wrong | `python_read_is_not_retried_until_awaited` | [Fixed](bugs/callers-19-unpolled-read.md) |
 | capacity-1 | hang | `large_requests_exceed_reserve` | [Fixed](bugs/capacity-1-large-requests-exceed-reserve.md) |
@@ -224,7 +224,7 @@ The README also lists the bugs that were only found by reading.
 | identity-11 | hang | `two_lagging_replicas_block_import` | [Fixed](bugs/identity-5-7-8-11-postponed-transfer-stops-cluster.md) |
 | links-1 | hang | `slow_zone_links_repeat_handovers` | [Fixed](bugs/links-1-slow-links-repeat-handovers.md) |
 | links-2 | hang | `client_stays_on_slow_link` | [Fixed](bugs/links-2-client-stays-on-slow-link.md) |
-| links-3 | hang | `successor_with_slow_links_stays` | [Open, not attempted](bugs/links-3-successor-with-slow-links.md) |
+| links-3 | hang | `successor_with_slow_links_stays` | [Partly fixed](bugs/links-3-successor-with-slow-links.md) |
 | record2-1 | loss | `unsynced_archive_object_is_only_copy` | [Fixed](bugs/record2-1-unsynced-archive-object.md) |
 | record2-2 | loss | `read_errors_evict_unarchived_segment` | [Fixed](bugs/record2-2-read-errors-evict-unarchived-segment.md) |
 | record2-3 | loss | `rollback_undoes_rollback_tolerance` | [Fixed](bugs/record2-3-rollbacks-undo-tolerance.md) |
@@ -259,7 +259,49 @@ The README also lists the bugs that were only found by reading.
 | values-5 | hang | `reordered_fields_in_set_stop_replicas` | [Fixed](bugs/values-5-reordered-fields-in-set.md) |
 | values-6 | other | `borrowed_cow_is_refused` | [Fixed](bugs/values-6-borrowed-cow-is-refused.md) |
 | values-7 | other | `fixed_hasher_is_refused` | [Fixed](bugs/values-7-fixed-hasher-is-refused.md) |
-| datapath-1b | other | `subscription_collapses_on_narrow_link` | [Open, not attempted](bugs/datapath-1b-low-goodput-on-narrowest-links.md) |
+| datapath-1b | other | `subscription_collapses_on_narrow_link` | [Open after a failed attempt](bugs/datapath-1b-low-goodput-on-narrowest-links.md) |
+| consumers-1 | wrong | `python_second_task_returns_none` | [Fixed](bugs/consumers-1-second-task-returns-none.md) |
+| consumers-2 | wrong | `lookup_returns_partial_chain` | [Fixed](bugs/consumers-2-lookup-mixes-ops.md) |
+| consumers-3 | hang | `shared_link_clients_get_no_reply` | [Fixed](bugs/overflow-disconnects-slow-link.md) |
+| consumers-4 | hang | `isolated_subscription_reports_idle_log` | [Fixed](bugs/consumers-4-isolated-replica-reports-idle-log.md) |
+| consumers-5 | other | `past_balance_ignores_capacity` | [Fixed](bugs/consumers-5-queue-full-after-wait.md) |
+| consumers-6 | hang | `restart_beside_full_replica` | [Fixed](bugs/consumers-6-restart-beside-full-replica.md) |
+| consumers-7 | wrong | `complete_export_gets_trimmed` | [Fixed](bugs/consumers-7-complete-export-gets-trimmed.md) |
+| consumers-8 | other | `many_idle_subscriptions_time_out` | [Fixed](bugs/consumers-8-many-idle-subscriptions-time-out.md) |
+| mounts-1 | loss | `remounts_lose_segment` | [Fixed](bugs/mounts-1-file-below-mount-point-counts.md) |
+| mounts-2 | loss | `restore_trusts_stray_object` | [Fixed](bugs/mounts-2-restore-trusts-stray-object.md) |
+| mounts-3 | security | `forced_renewal_signs_removed_replica` | [Fixed](bugs/mounts-3-forced-renewal-without-client-certificate.md) |
+| mounts-4 | loss | `removal_during_reset_drops_required_log` | [Fixed](bugs/mounts-4-removal-during-reset.md) |
+| mounts-5 | hang | `full_lagging_replica_blocks_import` | [Fixed](bugs/mounts-5-full-replica-blocks-import.md) |
+| mounts-6 | wrong | `verify_ignores_preserved_log` | [Fixed](bugs/mounts-6-verify-ignores-preserved-log.md) |
+| mounts-7 | hang | `old_archive_restore_fills_disk` | [Fixed](bugs/mounts-7-warning-names-wrong-marker.md) |
+| record3-1 | loss | `two_rollbacks_revive_two_voter_epoch` | [Fixed](bugs/record3-1-two-rollbacks-revive-two-voters.md) |
+| record3-2 | hang | `one_slow_clock_stops_ledger_after_demotion` | [Open, no fix is possible](bugs/record3-2-one-slow-clock-after-outage.md) |
+| record3-3 | hang | `large_append_on_slow_uplink` | [Fixed](bugs/record3-3-slow-uplink-repeats-request.md) |
+| record3-4 | other | `distant_zone_prevents_steady_clock` | [Open, not attempted](bugs/record3-4-distant-clocks-do-not-count.md) |
+| record3-5 | wrong | `resumed_primary_uses_stale_clocks` | [Fixed](bugs/record3-5-outdated-readings-after-pause.md) |
+| polls-1 | hang | `idle_polls_block_producer` | [Fixed](bugs/polls-1-idle-subscriptions-block-capacity.md) |
+| polls-2 | hang | `full_replica_reports_idle_log` | [Fixed](bugs/polls-2-lagging-replica-reports-idle-log.md) |
+| polls-3 | other | `subscription_probe` | [Fixed](bugs/polls-1-idle-subscriptions-block-capacity.md) |
+| balances-1 | hang | `lookup_at_window_edge` | [Fixed](bugs/balances-1-lookup-repeats.md) |
+| balances-2 | hang | `valid_transfers_outgrow_reserve` | [Fixed](bugs/balances-2-valid-transfers-outgrow-reserve.md) |
+| balances-3 | other | `future_ids` | [Open, not attempted](bugs/balances-3-future-ids-exceed-local-budget.md) |
+| balances-4 | other | `upgrade_export` | [Partly fixed](bugs/balances-4-imported-op-has-no-time.md) |
+| markers-1 | loss | `offline_backup_of_lagging_log` | [Fixed](bugs/markers-1-backup-omits-lagging-log.md) |
+| markers-2 | loss | `unmount_during_restore` | [Fixed](bugs/markers-2-unmount-during-restore.md) |
+| markers-3 | loss | `force_with_overlapping_logs` | [Fixed](bugs/markers-3-overlapping-logs-not-joined.md) |
+| markers-4 | loss | `restore_drops_earlier_log` | [Partly fixed](bugs/markers-4-restore-drops-log-before-gap.md) |
+| markers-5 | loss | `forced_cluster_resets_required_log` | [Open, not attempted](bugs/markers-5-second-required-log-discarded.md) |
+| markers-6 | loss | `force_drops_unrecorded_commit` | [Fixed](bugs/markers-6-forced-cluster-drops-unrecorded-commit.md) |
+| markers-7 | hang | `restore_fills_disk` | [Open, not attempted](bugs/markers-7-8-9-limits-of-new-clusters.md) |
+| markers-8 | wrong | `verify_names_stored_ops` | [Open, not attempted](bugs/markers-7-8-9-limits-of-new-clusters.md) |
+| markers-9 | hang | `force_on_small_disk` | [Open, not attempted](bugs/markers-7-8-9-limits-of-new-clusters.md) |
+| epochs-1 | loss | `accepted_tolerance_covers_all_copies` | [Partly fixed](bugs/epochs-1-tolerance-covers-all-copies.md) |
+| epochs-2 | loss | `two_rollbacks_revive_three_voter_epoch` | [Fixed](bugs/epochs-1-tolerance-covers-all-copies.md) |
+| epochs-3 | loss | `empty_replica_confirms_old_epoch` | [Open after a failed attempt](bugs/epochs-3-empty-replica-confirms-epoch.md) |
+| epochs-4 | other | `two_voters_single_restart` | [Fixed](bugs/epochs-4-one-trusted-disk-of-two.md) |
+| epochs-5 | hang | `successive_slow_primaries` | [Open, not attempted](bugs/epochs-5-third-slow-primary-stays.md) |
+| epochs-6 | wrong | `pause_timestamps` | [Fixed](bugs/record3-5-outdated-readings-after-pause.md) |
 
 ## The cost of the fixes
 

@@ -233,6 +233,23 @@ fn successor_hands_over_if_its_links_become_slow_later() {
 }
 
 #[test]
+#[should_panic(expected = "the third primary has not handed over")]
+fn third_primary_hands_over_if_its_links_become_slow_soon() {
+    let (mut cluster, client) = start_with_entry_point(F);
+    for _ in 0..2 {
+        assert_handover_for_slow_links(&mut cluster, client);
+        cluster.run_for(Duration::from_secs(4));
+    }
+    let primary = cluster.find_primary().unwrap();
+    limit_links(&mut cluster, primary, Some(50_000));
+
+    submit_large_request(&mut cluster, client);
+    cluster.run_for(cluster.get_options().protocol.get_health_timeout() * 6);
+
+    assert_ne!(cluster.find_primary(), Some(primary), "the third primary has not handed over");
+}
+
+#[test]
 #[should_panic(expected = "the primary has slow links")]
 fn successor_hands_over_if_its_links_are_slow_from_the_start() {
     let (mut cluster, client) = start_with_entry_point(E);
