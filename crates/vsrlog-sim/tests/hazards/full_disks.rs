@@ -147,6 +147,23 @@ fn backup_whose_append_has_no_space_votes_and_keeps_its_view_in_a_crash() {
     assert_eq!(cluster.get_status(C).view, view);
 }
 
+/// The new epoch is written after the blocked append, and no view number may precede it.
+#[test]
+#[should_panic(expected = "requests are still refused")]
+fn backup_whose_append_has_no_space_answers_a_recovery_after_a_membership_change() {
+    let mut cluster = start_with_blocked_append();
+    let (operator, epoch) = (get_operator(&cluster), cluster.get_membership().get_epoch());
+    let command = OperatorCommand::SetRollbackTolerance { epoch, tolerance: 1 };
+    cluster.send_operator_command(operator, A, &command);
+    cluster.wait_until(|cluster| cluster.get_status(C).membership.get_epoch() > epoch);
+    let client = cluster.add_client();
+    cluster.commit_request(client);
+
+    cluster.restart_replica(B);
+
+    assert_requests_resume(&mut cluster);
+}
+
 #[test]
 fn backup_that_has_voted_before_its_append_catches_up_when_it_has_space() {
     let mut cluster = start_with_blocked_append();
