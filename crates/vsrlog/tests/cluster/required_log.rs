@@ -502,8 +502,8 @@ async fn lagging_replica_commits_and_serves_the_only_required_log_after_its_stat
     assert!(matches!(result, Err(BackupError::RequiredLogMissing { .. })), "{result:?}");
 
     replicas.pop();
-    let error = force_new_cluster(&cluster, &[2], false).unwrap_err().to_string();
-    assert!(error.contains("awaits an import"), "{error}");
+    let result = force_new_cluster(&cluster, &[2], false);
+    assert!(matches!(result, Err(BackupError::RequiredLogUnknown { .. })), "{result:?}");
     replicas.push(start_replica(LAGGING));
 
     last_required_op.store(0, Ordering::SeqCst);
