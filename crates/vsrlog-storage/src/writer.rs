@@ -185,6 +185,15 @@ impl LogWriter {
         })
     }
 
+    /// Allocates a segment unless the current one has `min_block_count` free blocks, so that the next records
+    /// need no free space on the disk.
+    pub fn preallocate_blocks(&mut self, min_block_count: u32) -> Result<(), StorageError> {
+        self.run_guarded(|writer| {
+            writer.ensure_free_blocks(min_block_count)?;
+            writer.flush_superblock().map(drop)
+        })
+    }
+
     /// Makes the next idle steps record that the log, as it is synced, is committed up to `op`. An append
     /// records only what was committed before it.
     pub fn record_commit(&mut self, op: OpNumber) {
@@ -524,7 +533,13 @@ impl LogWriter {
 
     /// Moves to a new segment unless `entry` fits, and returns the bytes available for entries.
     fn reserve_space(&mut self, entry: &Entry) -> Result<usize, StorageError> {
-        let min_block_count = count_record_blocks(entry.get_encoded_size());
+        self.ensure_free_blocks(count_record_blocks(entry.get_encoded_size()))?;
+        let free_size = self.count_free_blocks() as usize * BLOCK_SIZE - RECORD_HEADER_SIZE;
+        Ok(free_size.min(MAX_GROUP_SIZE))
+    }
+
+    /// Moves to a new segment unless the current one has `min_block_count` free blocks.
+    fn ensure_free_blocks(&mut self, min_block_count: u32) -> Result<(), StorageError> {
         if self.count_free_blocks() < min_block_count {
             let finished_block_count = self.count_segment_blocks()?;
             let (segment, block_count) = self.pool.take_segment(min_block_count)?;
@@ -538,8 +553,7 @@ impl LogWriter {
             // The superblock names the last segment, so that its loss is detected.
             self.start_generation();
         }
-        let free_size = self.count_free_blocks() as usize * BLOCK_SIZE - RECORD_HEADER_SIZE;
-        Ok(free_size.min(MAX_GROUP_SIZE))
+        Ok(())
     }
 
     /// Returns the size of the current segment. After a boot that lost the superblock or the end of

@@ -4,9 +4,10 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use fernhollow::{Ledger, Transfer, generate_transfer_id};
+use vsrlog::backup::{BackupOptions, Repository, create_backup, restore_backup};
 use vsrlog::{
     ApplyContext, ArchiveConfig, Checkpoint, CheckpointError, Client, Replica, ReplicaId, Snapshot,
-    StateMachine,
+    StateMachine, Wait, read_log,
 };
 use vsrlog_harness::SmallFileSystem;
 
@@ -193,4 +194,43 @@ async fn reserve_holds_the_checkpoint_of_invalid_transfers_that_are_logged_and_n
         reserve_bytes >= checkpoint_bytes,
         "the reserve is smaller than the checkpoint: {reserve_bytes} < {checkpoint_bytes} bytes"
     );
+}
+
+#[test]
+fn cluster_that_is_restored_with_an_empty_log_to_the_smallest_disk_serves_reads() {
+    let mut cluster = TestCluster::create(1);
+    cluster.trim_log_early();
+    let processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    let operator = Client::connect(&cluster.config.to_operator_config()).wait().unwrap();
+    operator.request_checkpoint().wait().unwrap();
+    cluster.wait_for_checkpoint(3);
+    drop(processes);
+    let (source, backup) =
+        (&cluster.config.replicas[0].data_directory, cluster.get_directory().join("backup"));
+    let options = BackupOptions::default().with_state_machine::<Ledger>();
+    create_backup(&cluster.config, source, &backup, &options).unwrap();
+    let last_op = Some(read_log(source).unwrap().get_checkpoint().head.op);
+    let repository = Repository::open(&backup).unwrap().with_state_machine::<Ledger>();
+    let locations = repository.list_locations().unwrap();
+
+    let disk = SmallFileSystem::mount(16).unwrap();
+    let padding_path = disk.get_path().join("padding");
+    let mut padding_size = (16 << 20) - (128 << 10);
+    std::fs::write(&padding_path, vec![1; padding_size]).unwrap();
+    let padding = std::fs::File::options().write(true).open(padding_path).unwrap();
+    let config = loop {
+        match restore_backup(&repository, last_op, disk.get_path().join("new"), &locations) {
+            Ok((config, _)) => break config,
+            Err(error) => assert!(padding_size > 8 << 20, "{error}"),
+        }
+        padding_size -= 32 << 10;
+        padding.set_len(padding_size as u64).unwrap();
+    };
+    assert_eq!(read_log(&config.replicas[0].data_directory).unwrap().count(), 0);
+    disk.fill().unwrap();
+    cluster.edit_config(|it| *it = config);
+    let _processes = cluster.launch_replicas();
+
+    assert_eq!(cluster.get_balance("2"), 100);
 }

@@ -25,6 +25,10 @@ use crate::create::create_cluster_with;
 use crate::objects::{Location, SegmentObjects};
 use crate::{ArchiveConfig, Config, ReplicaLocation};
 
+/// The free blocks of a new log. A new directory has no reserve, and the entries that start a view, open a session
+/// and delete history must fit even if the disk is full.
+const MIN_FREE_LOG_BLOCK_COUNT: u32 = 32;
+
 /// Creates a cluster in `directory`, like [`create_cluster`](crate::create_cluster), with the state and the
 /// history that `repository` has at `last_op`, or else at its last op. Returns its configuration, which has
 /// the old one's `[protocol]`, `[storage]`, `[network]` and `[archive]`, and its last entry.
@@ -285,8 +289,10 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<Log> {
         let membership = Membership::from_members(epoch, members).expect("the members were valid");
         let state = DurableState { view: head.view, ..Default::default() };
         targets.perform_write(&WriteOperation::SaveMembership(membership, state))?;
-        // Until the log is sealed, damage to its last record would pass as a torn write.
         targets.run_on_each(|storage, path| {
+            (storage.writer.preallocate_blocks(MIN_FREE_LOG_BLOCK_COUNT))
+                .map_err(create_storage_error(path))?;
+            // Until the log is sealed, damage to its last record would pass as a torn write.
             while storage.writer.run_idle_step().map_err(create_storage_error(path))? {}
             Ok(())
         })?;
