@@ -146,12 +146,30 @@ pub(crate) fn run_verify(arguments: &DirectoryArguments) -> anyhow::Result<()> {
     }
     std::io::stdout().write_all(report.as_bytes())?;
     let problems = list_problems(&verification, &log);
-    ensure!(
-        problems.is_empty(),
-        "{}; start the replica, which then fetches this from its peers",
-        problems.join("; ")
-    );
+    let advice = format_advice(&verification, log.get_trimmed_op(), problems.len());
+    ensure!(problems.is_empty(), "{}; {advice}", problems.join("; "));
     Ok(())
+}
+
+/// Peers repair everything except a preserved log, which has only ops up to `trimmed_op`.
+fn format_advice(
+    verification: &Verification,
+    trimmed_op: OpNumber,
+    problem_count: usize,
+) -> String {
+    let damaged_ops = &verification.damaged_ops;
+    let preserved_count = damaged_ops.iter().filter(|ops| *ops.end() <= trimmed_op).count();
+    if preserved_count == 0 {
+        return "start the replica, which then fetches this from its peers".to_owned();
+    }
+    let mut advice = format!(
+        "the damaged ops up to op {trimmed_op} are in a preserved log, which peers do not repair: if no member \
+         has an intact copy, pass them to `import-log --skip-ops`"
+    );
+    if preserved_count < damaged_ops.len() || problem_count > 1 {
+        advice += "; start the replica, which then fetches the rest from its peers";
+    }
+    advice
 }
 
 fn list_problems(verification: &Verification, log: &LogReader) -> Vec<String> {

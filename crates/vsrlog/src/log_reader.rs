@@ -52,7 +52,8 @@ pub struct Verification {
     pub entry_count: u64,
     /// The number of intact chunks of the checkpoint.
     pub chunk_count: u64,
-    /// The ops that cannot be read.
+    /// The ops that cannot be read, numbered like [`LogReader::get_trimmed_op`]. Those up to that op are in a
+    /// preserved log.
     pub damaged_ops: Vec<RangeInclusive<OpNumber>>,
     /// The chunks that cannot be read. A damaged chunk of the manifest hides all others.
     pub damaged_chunks: Vec<ChunkId>,
@@ -117,12 +118,15 @@ impl LogReader {
     pub fn verify_data(&mut self) -> Result<Verification, CheckpointError> {
         let (mut result, history) = (self.verify_live_data()?, verify_history(&self.metadata)?);
         result.damaged_ops.splice(..0, self.entries.list_damaged_preserved_ops()?);
+        if let Some(gaps) = &self.op_gaps {
+            result.damaged_ops.iter_mut().for_each(|ops| *ops = to_original_ops(gaps, ops));
+        }
         let is_whole = history.damaged_segments.is_empty() && history.uncopied_segment_count == 0;
         let restorable_head = result.restorable_head.filter(|_| is_whole);
         Ok(Verification { history, restorable_head, ..result })
     }
 
-    /// Does the same, but takes the history as intact.
+    /// Does the same, but takes the history as intact, omits a preserved log, and returns stored ops.
     pub(crate) fn verify_live_data(&mut self) -> Result<Verification, CheckpointError> {
         let (checkpoint, state) = (self.get_checkpoint(), self.entries.get_stored_state());
         let metadata = &self.metadata;
@@ -160,6 +164,13 @@ impl LogReader {
         }
         Ok(result)
     }
+}
+
+fn to_original_ops(
+    gaps: &OpGaps,
+    stored_ops: &RangeInclusive<OpNumber>,
+) -> RangeInclusive<OpNumber> {
+    gaps.to_original_op(*stored_ops.start())..=gaps.to_original_op(*stored_ops.end())
 }
 
 /// Returns the chunks of `checkpoint`, those of its manifest included.
@@ -211,6 +222,12 @@ impl Iterator for LogReader {
             self.entries.seek_to_op(self.get_head().op + 1);
             return Some(Err(StorageError::UnknownOriginalOps));
         };
-        Some(entry.map(|entry| op_gaps.to_original_entries(EntryRange::from(entry))[0].clone()))
+        Some(match entry {
+            Ok(entry) => Ok(op_gaps.to_original_entries(EntryRange::from(entry))[0].clone()),
+            Err(StorageError::DamagedEntries(ops)) => {
+                Err(StorageError::DamagedEntries(to_original_ops(op_gaps, &ops)))
+            }
+            Err(error) => Err(error),
+        })
     }
 }

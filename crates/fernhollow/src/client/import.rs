@@ -8,7 +8,7 @@ use std::future::poll_fn;
 use std::io;
 use std::ops::RangeInclusive;
 use std::task::Poll;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use foldhash::HashSet;
 use vsrlog::{
@@ -397,15 +397,20 @@ impl LedgerClient {
         Ok((reply.op, decode_reply(&reply.body, 1, Some)?.1[0]))
     }
 
-    /// Requests checkpoints until the status satisfies `predicate`.
+    /// Requests checkpoints until the status satisfies `predicate`. A large checkpoint may take longer than the
+    /// client's timeout, so that ends the wait only while the disks are full.
     async fn wait_for_checkpoint(
         &self,
         predicate: fn(&ImportStatus) -> bool,
     ) -> Result<(), LedgerError> {
+        let start_time = Instant::now();
         loop {
             let (_, status) = self.read_import_status().await?;
             if predicate(&status) {
                 return Ok(());
+            }
+            if start_time.elapsed() >= self.client.get_timeout() && self.are_disks_full().await {
+                return Err(LedgerError::NoImportSpace { op: OpNumber(status.next_op.max(1)) });
             }
             if status.is_writing_checkpoint == 0 {
                 self.client.request_checkpoint().await?;

@@ -1,15 +1,16 @@
 //! Backups, damage and full disks while the log of release 0.1.0 awaits its import.
 
 use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fernhollow::{LedgerClient, Transfer, generate_transfer_id};
+use fernhollow::{LedgerClient, LedgerError, Transfer, generate_transfer_id};
 use serde_json::Value;
 use vsrlog::backup::{BackupOptions, create_backup, prune_backups, restore_backup};
 use vsrlog::{OpNumber, ReplicaId, ReplicaLocation, Wait, read_log};
 use vsrlog_harness::SmallFileSystem;
-use vsrlog_storage::{FileDisk, LogIterator};
+use vsrlog_storage::{FileDisk, LogIterator, RESERVE_DIRECTORY_NAME};
 
 use crate::disk_format::{ROUND_SIZE, open_history_fixture, parse_lines, remove_operator_key};
 use crate::fixture::{TestCluster, create_command, expect_error, expect_success, wait_until};
@@ -24,11 +25,39 @@ fn flip_bit(path: &Path, offset: usize) {
     std::fs::write(path, bytes).unwrap();
 }
 
+/// Damages the first copy of `body` in each file below `directory`.
+fn damage_copies(directory: &Path, body: &[u8]) {
+    for path in crate::fixture::compute_checksums(directory).keys() {
+        if let Some(offset) =
+            std::fs::read(path).unwrap().windows(body.len()).position(|it| it == body)
+        {
+            flip_bit(path, offset);
+        }
+    }
+}
+
 fn damage_entry(cluster: &TestCluster, op: u64) {
     let directory = &cluster.config.replicas[0].data_directory;
     let log = LogIterator::open(Arc::new(FileDisk::open_read_only(directory).unwrap())).unwrap();
     let location = log.create_reader().locate_entry(OpNumber(op)).unwrap().unwrap();
     flip_bit(&directory.join(location.file_name), location.byte_range.end - 1);
+}
+
+/// Makes replica 0 use a copy of its data directory on the returned file system.
+fn move_to_small_disk(cluster: &mut TestCluster) -> SmallFileSystem {
+    let disk = SmallFileSystem::mount(64).unwrap();
+    let directory = disk.get_path().join("data");
+    let source = &cluster.config.replicas[0].data_directory;
+    expect_success(Command::new("cp").args(["-R", "--sparse=never"]).arg(source).arg(&directory));
+    cluster.edit_config(|config| config.replicas[0].data_directory = directory);
+    disk
+}
+
+/// Returns the stopped cluster that `force-new-cluster` with `options` creates from replica 0 of `cluster`.
+fn force_new_cluster(cluster: &TestCluster, options: &str) -> TestCluster {
+    let mut command = cluster.build_command(format!("force-new-cluster {options}").trim_end());
+    command.arg("--data-directory").arg(&cluster.config.replicas[0].data_directory);
+    TestCluster::create_with(1, &mut command)
 }
 
 #[test]
@@ -73,13 +102,7 @@ fn deletion_by_time_uses_the_timestamps_of_the_log_if_the_import_is_blocked() {
 fn export_works_on_a_full_disk_before_the_import() {
     let (mut cluster, expected) = open_history_fixture("whole");
     remove_operator_key(&mut cluster);
-    let disk = SmallFileSystem::mount(64).unwrap();
-    let directory = disk.get_path().join("data");
-    std::fs::create_dir(&directory).unwrap();
-    for entry in cluster.config.replicas[0].data_directory.read_dir().unwrap().map(Result::unwrap) {
-        std::fs::copy(entry.path(), directory.join(entry.file_name())).unwrap();
-    }
-    cluster.edit_config(|config| config.replicas[0].data_directory = directory);
+    let disk = move_to_small_disk(&mut cluster);
     let _processes = cluster.start_replicas();
     let ledger =
         LedgerClient::connect(&cluster.config).wait().unwrap().with_timeout(Duration::from_secs(3));
@@ -125,14 +148,7 @@ fn backup_functions_keep_the_log_without_a_state_machine_and_restore_refuses_its
     let entry =
         log.find(|it| it.get_header().op.0 == get_op(&expected[0])).expect("the op is restored");
 
-    let body: &[u8] = entry.get_body();
-    for path in crate::fixture::compute_checksums(&backup).keys() {
-        if let Some(offset) =
-            std::fs::read(path).unwrap().windows(body.len()).position(|it| it == body)
-        {
-            flip_bit(path, offset);
-        }
-    }
+    damage_copies(&backup, entry.get_body());
     let mut restore = create_command();
     restore.arg("restore").arg(&backup).arg(join_path("damaged"));
     expect_error(&mut restore, "awaits an import, and is damaged");
@@ -148,9 +164,7 @@ fn force_new_cluster_keeps_all_three_intact_parts_of_a_damaged_log() {
     ops.dedup();
     damage_entry(&cluster, ops[1]);
     damage_entry(&cluster, ops[3]);
-    let mut command = cluster.build_command("force-new-cluster --allow-history-loss");
-    command.arg("--data-directory").arg(&cluster.config.replicas[0].data_directory);
-    let forced = TestCluster::create_with(1, &mut command);
+    let forced = force_new_cluster(&cluster, "--allow-history-loss");
     let _processes = forced.start_replicas();
     expect_success(&mut forced.build_command("import-log"));
     for op in [ops[0], ops[2]] {
@@ -183,4 +197,56 @@ fn force_new_cluster_refuses_a_damaged_log_before_the_import() {
     let last_op = get_op(expected.last().unwrap());
     let later = run_export(format!("--from-op {} --to-op {last_op}", op + 1));
     assert_eq!(later, expected[ROUND_SIZE + 1..]);
+}
+
+#[test]
+fn verify_names_the_original_ops_of_a_forced_cluster() {
+    let (cluster, expected) = open_history_fixture("whole");
+    let (preserved_op, current_op) = (get_op(&expected[0]), get_op(expected.last().unwrap()));
+    // The log before this entry becomes the preserved log of the new cluster.
+    damage_entry(&cluster, get_op(&expected[ROUND_SIZE]));
+    let source_directory = &cluster.config.replicas[0].data_directory;
+    for (op, advice) in [(preserved_op, "--skip-ops"), (current_op, "fetches this from its peers")]
+    {
+        let forced = force_new_cluster(&cluster, "--allow-history-loss");
+        let mut entries = read_log(source_directory).unwrap().filter_map(Result::ok);
+        let entry = entries.find(|it| it.get_header().op.0 == op).unwrap();
+        damage_copies(&forced.config.replicas[0].data_directory, entry.get_body());
+
+        let output = forced.build_command("verify --replica 0").output().unwrap();
+
+        let error = String::from_utf8(output.stderr).unwrap();
+        assert!(error.contains(&format!("damaged ops: {op} to {op};")), "{error}");
+        assert!(error.contains(advice), "{error}");
+        assert_eq!(error.contains("start the replica"), op == current_op, "{error}");
+        let entries = expect_success(&mut forced.build_command("inspect --replica 0 --entries"));
+        let damaged = parse_lines(&entries).into_iter().find(|it| it["kind"] == "Damaged");
+        assert_eq!(damaged.as_ref().map(get_op), (op == current_op).then_some(op));
+    }
+}
+
+#[test]
+fn import_fails_after_its_timeout_if_the_disk_has_no_space_for_a_checkpoint() {
+    let mut forced = force_new_cluster(&open_history_fixture("whole").0, "");
+    let operator_config = remove_operator_key(&mut forced);
+    let disk = move_to_small_disk(&mut forced);
+    // On a disk that is just large enough, the directory has no reserve and no unused blocks for chunks.
+    let directory = &forced.config.replicas[0].data_directory;
+    std::fs::remove_dir_all(directory.join(RESERVE_DIRECTORY_NAME)).unwrap();
+    expect_success(Command::new("fallocate").arg("--dig-holes").arg(directory.join("chunks")));
+    disk.fill().unwrap();
+    let _processes = forced.launch_replicas();
+    wait_until("the replica reports its full disk", || forced.find_full_replica());
+    let operator = LedgerClient::connect(&operator_config.to_operator_config()).wait().unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+
+    let result = runtime.block_on(async {
+        let operator = operator.with_timeout(Duration::from_secs(4));
+        tokio::time::timeout(Duration::from_secs(40), operator.import_log()).await
+    });
+
+    assert!(matches!(result, Ok(Err(LedgerError::NoImportSpace { .. }))), "{result:?}");
+    disk.remove_filler().unwrap();
+    wait_until("the disk has space", || forced.find_full_replica().is_none().then_some(()));
+    assert!(operator.import_log().wait().unwrap());
 }
