@@ -293,15 +293,16 @@ The README also lists the bugs that were only found by reading.
 | markers-4 | loss | `restore_drops_earlier_log` | [Partly fixed](bugs/markers-4-restore-drops-log-before-gap.md) |
 | markers-5 | loss | `forced_cluster_resets_required_log` | [Open, not attempted](bugs/markers-5-second-required-log-discarded.md) |
 | markers-6 | loss | `force_drops_unrecorded_commit` | [Fixed](bugs/markers-6-forced-cluster-drops-unrecorded-commit.md) |
-| markers-7 | hang | `restore_fills_disk` | [Open, not attempted](bugs/markers-7-8-9-limits-of-new-clusters.md) |
-| markers-8 | wrong | `verify_names_stored_ops` | [Open, not attempted](bugs/markers-7-8-9-limits-of-new-clusters.md) |
-| markers-9 | hang | `force_on_small_disk` | [Open, not attempted](bugs/markers-7-8-9-limits-of-new-clusters.md) |
+| markers-7 | hang | `restore_fills_disk` | [Fixed](bugs/markers-7-restore-without-log-space.md) |
+| markers-8 | wrong | `verify_names_stored_ops` | [Fixed](bugs/markers-8-verify-reports-stored-ops.md) |
+| markers-9 | hang | `force_on_small_disk` | [Fixed](bugs/markers-9-import-waits-for-checkpoint-space.md) |
 | epochs-1 | loss | `accepted_tolerance_covers_all_copies` | [Partly fixed](bugs/epochs-1-tolerance-covers-all-copies.md) |
 | epochs-2 | loss | `two_rollbacks_revive_three_voter_epoch` | [Fixed](bugs/epochs-1-tolerance-covers-all-copies.md) |
 | epochs-3 | loss | `empty_replica_confirms_old_epoch` | [Open after a failed attempt](bugs/epochs-3-empty-replica-confirms-epoch.md) |
 | epochs-4 | other | `two_voters_single_restart` | [Fixed](bugs/epochs-4-one-trusted-disk-of-two.md) |
 | epochs-5 | hang | `successive_slow_primaries` | [Open, not attempted](bugs/epochs-5-third-slow-primary-stays.md) |
 | epochs-6 | wrong | `pause_timestamps` | [Fixed](bugs/record3-5-outdated-readings-after-pause.md) |
+| votes-1 | hang | `membership_change_beside_blocked_append` | [Open, not attempted](bugs/votes-1-membership-change-beside-blocked-append.md) |
 
 ## The cost of the fixes
 
