@@ -1,6 +1,6 @@
 # The state of each reproduced bug
 
-Independent testers (models) reproduced these on real processes. Each open one has a script in `known-issues/` or a `#[should_panic]` test.
+Independent testers (models) reproduced these on real processes. Each open one but votes-2 and votes-3 has a script in `known-issues/` or a `#[should_panic]` test.
 The README also lists the bugs that were only found by reading.
 
 | Id | Class | Reproduction | State |
@@ -303,6 +303,10 @@ The README also lists the bugs that were only found by reading.
 | epochs-5 | hang | `successive_slow_primaries` | [Open, not attempted](bugs/epochs-5-third-slow-primary-stays.md) |
 | epochs-6 | wrong | `pause_timestamps` | [Fixed](bugs/record3-5-outdated-readings-after-pause.md) |
 | votes-1 | hang | `membership_change_beside_blocked_append` | [Open, not attempted](bugs/votes-1-membership-change-beside-blocked-append.md) |
+| votes-2 | other | `late_voter_repeats_view_changes` | [Open, not attempted](bugs/votes-2-late-vote-repeats-view-changes.md) |
+| votes-3 | hang | `restart_beside_full_unverified_primary` | [Open, not attempted](bugs/votes-3-full-primary-blocks-recovery.md) |
+| blocks-1 | other | `consecutive_refusals_replace_primary` | [Open, not attempted](bugs/blocks-1-consecutive-refusals-replace-primary.md) |
+| blocks-2 | hang | `window_move_skips_history_check` | [Open, not attempted](bugs/blocks-2-window-move-skips-history-check.md) |
 
 ## The cost of the fixes
 

@@ -11,6 +11,6 @@ Independent testers and reviewers (models) noted these by reading, or saw them o
 | Forced clusters | One with two voters waited for its standby at the first boot. On a full disk, `--allow-history-loss` drops a required log before an optional one. `find_longest` counts all ops, not only the required ones. |
 | Offline backups | A `trim` or `delete-history` in the unconfirmed suffix keeps its old bound, while its records get new ops. |
 | Archive | A trace twice showed the unlink of a local segment while a rename in the archive was unsynced, probably that of another segment. |
-| Ledger | `DeletionResults::results` is never pruned. |
+| Ledger | `DeletionResults::results` is never pruned. A refused result stays in `Validation::results` while the queue is not empty, so an equal request may be refused after a repair. |
 | Clients | datapath-5 had no reply for 43 s in one of six runs. 400 clients took 16 s to reconnect after a pause. A subscription with a backlog timed out beside 4,000 idle ones. |
 | Links | Replicas never linked at a round trip of 1.4 s. |

@@ -8,3 +8,5 @@
 - **Test:** `checkpoint_of_monotonic_ids_is_no_larger_than_their_requests_and_the_reported_excess`.
 - **Cost:** With few accounts or sequential ids the reserve is larger, so a small disk refuses requests earlier.
   The 9 bytes for times, op and index are an estimate: the bound is about 13, for pages that span hours.
+
+Valid transfers can now have an excess, so the test of invalid ones no longer asserts that a valid batch has none. It bounds that excess by 40 bytes per transfer.

@@ -223,6 +223,11 @@ fn checkpoint_of_invalid_transfers_is_no_larger_than_their_requests_and_the_repo
     assert!(size < max_size, "the checkpoint has {size} bytes, and the reserve {max_size}");
 
     assert_eq!(ledger.ledger.get_excess_checkpoint_bytes(), 0);
+
+    // The estimate for a valid transfer, of which its request covers a part.
+    ledger.commit_batch(100);
+    let excess_size = ledger.ledger.get_excess_checkpoint_bytes();
+    assert!(excess_size < 100 * 40, "100 valid transfers have an excess of {excess_size} bytes");
 }
 
 /// A request stores what its ids and amounts share once, but a page of the history mixes requests.
