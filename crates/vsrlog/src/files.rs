@@ -1,14 +1,17 @@
 //! Durable replacement of ordinary files.
 
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 
 use atomic_write_file::AtomicWriteFile;
 
 /// Creates or replaces the file at `path`. After a crash it has its old or its new content.
-pub(crate) fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
-    let mut file = AtomicWriteFile::open(path)?;
+/// `mode` applies if the file is new.
+pub fn replace_file(path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
+    // `AtomicWriteFile` would replace a symbolic link with a file that has the link's mode, 0777.
+    let path = if path.is_symlink() { path.canonicalize()? } else { path.into() };
+    let mut file = AtomicWriteFile::options().mode(mode).open(path)?;
     file.write_all(content)?;
     file.commit()
 }

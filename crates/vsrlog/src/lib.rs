@@ -22,7 +22,8 @@ mod client;
 mod clock;
 mod config;
 mod create;
-mod files;
+#[doc(hidden)]
+pub mod files;
 mod log_reader;
 mod objects;
 mod peer_addresses;

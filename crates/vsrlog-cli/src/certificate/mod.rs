@@ -6,12 +6,10 @@
 mod rotation;
 
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
-use atomic_write_file::AtomicWriteFile;
 use vsrlog::certificates::{Certificate, CertificateAuthority, Credentials, Identity};
 use vsrlog::{Config, ReplicaId};
 
@@ -163,7 +161,15 @@ fn renew_certificates(arguments: RenewArguments) -> anyhow::Result<()> {
         paths.extend(find_certificate_files(&config)?.into_iter().map(|(path, _)| path));
     }
     ensure!(!paths.is_empty(), "none of the configured certificates is on this machine");
-    let renew = |path| authority.renew_certificate(path);
+    let renew = |path: &PathBuf| {
+        ensure!(
+            *path != config.authority_certificate,
+            "{} is also authority_certificate; move the authority to a file of its own",
+            path.display()
+        );
+        // A certificate and its key can be in one file.
+        Ok(authority.renew_certificate(path)? + &Certificate::load_other_sections(path)?)
+    };
     let contents = paths.iter().map(renew).collect::<Result<Vec<_>, _>>()?;
     let members = rotation::check_authority_is_trusted(&config, &authority, &arguments.probe)?;
     let mut lines = Vec::new();
@@ -231,10 +237,6 @@ const KEY_MODE: u32 = 0o600;
 /// Replaces `path` atomically, because running processes read it at any time. `mode` applies if the
 /// file is new.
 fn replace_file(path: &Path, content: impl AsRef<[u8]>, mode: u32) -> anyhow::Result<()> {
-    let write_file = || {
-        let mut file = AtomicWriteFile::options().mode(mode).open(path)?;
-        file.write_all(content.as_ref())?;
-        file.commit()
-    };
-    write_file().with_context(|| format!("cannot write {}", path.display()))
+    vsrlog::files::replace_file(path, content.as_ref(), mode)
+        .with_context(|| format!("cannot write {}", path.display()))
 }

@@ -58,6 +58,7 @@ impl From<ClusterStatus> for MemberAddresses {
 
 pub(super) fn add_authority(config: &Config) -> anyhow::Result<()> {
     let (path, key_path) = (&config.authority_certificate, &config.authority_key);
+    check_file_has_no_key(path)?;
     let authorities = Certificate::load_all(path)?;
     // The new key is stored before its certificate, so that a repetition can finish the command.
     let new_key_path = key_path.with_added_extension("new");
@@ -88,6 +89,16 @@ pub(super) fn add_authority(config: &Config) -> anyhow::Result<()> {
     )?)
 }
 
+/// A rotation rewrites the file of the authorities, and the operator copies it to every machine.
+fn check_file_has_no_key(path: &Path) -> anyhow::Result<()> {
+    ensure!(
+        !Certificate::load_other_sections(path)?.contains("PRIVATE KEY-----"),
+        "authority_certificate {} contains a private key; move the key to a file of its own",
+        path.display()
+    );
+    Ok(())
+}
+
 fn copy_key(source_path: &Path, target_path: &Path) -> anyhow::Result<()> {
     let key = std::fs::read(source_path)
         .with_context(|| format!("cannot read {}", source_path.display()))?;
@@ -112,6 +123,7 @@ pub(super) fn check_authority_is_trusted(
 pub(super) fn remove_old_authority(arguments: &ProbeArguments) -> anyhow::Result<()> {
     let config = arguments.client.config.load_config()?;
     let (path, authority) = (&config.authority_certificate, load_authority(&config)?);
+    check_file_has_no_key(path)?;
     let [_, .., newest] = &Certificate::load_all(path)?[..] else {
         bail!("{} has only one authority", path.display());
     };

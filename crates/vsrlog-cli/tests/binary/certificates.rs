@@ -1,11 +1,15 @@
 //! `certificate`: expiry, renewal, and the rotation of the authority under a running cluster.
 
 use std::fs;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use rcgen::{BasicConstraints, CertificateParams, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair};
-use vsrlog::certificates::Certificate;
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+};
+use vsrlog::Config;
+use vsrlog::certificates::{Certificate, Credentials};
 use vsrlog_harness::launcher::ReplicaProcesses;
 
 use crate::fixture::{TestCluster, build_command_for, expect_error, expect_success, wait_until};
@@ -115,6 +119,97 @@ fn pem_files_may_be_indented_or_saved_on_windows() {
     assert_eq!(run_command(&cluster, "certificate list"), expected);
     fs::write(&config.client_key, "-----BEGIN ENCRYPTED PRIVATE KEY-----\n").unwrap();
     expect_error(&mut cluster.build_command("certificate list"), "remove the passphrase");
+}
+
+#[test]
+fn renewal_keeps_a_key_in_the_file_of_its_certificate() {
+    let cluster = TestCluster::create(1);
+    let Config { authority_certificate, client_certificate, client_key, .. } = &cluster.config;
+    let old_certificates = Certificate::load_all(client_certificate).unwrap();
+    let text = [client_key, client_certificate].map(|it| fs::read_to_string(it).unwrap()).concat();
+    fs::write(client_certificate, format!("\u{feff}{text}").replace('\n', "\r\n  ")).unwrap();
+
+    run_command(&cluster, "certificate renew");
+
+    Credentials::load(authority_certificate, client_certificate, client_certificate).unwrap();
+    let certificates = Certificate::load_all(client_certificate).unwrap();
+    assert!(certificates.len() == 1 && certificates != old_certificates);
+}
+
+#[test]
+fn renewal_refuses_an_authority_that_would_reject_the_result() {
+    let cluster = TestCluster::create(1);
+    let Config { authority_certificate, authority_key, client_certificate, .. } = &cluster.config;
+    let (mut parameters, key) = (CertificateParams::default(), KeyPair::generate().unwrap());
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    // Both are the attribute type OU.
+    parameters.distinguished_name.push(DnType::OrganizationalUnitName, "payments");
+    parameters.distinguished_name.push(DnType::CustomDnType(vec![2, 5, 4, 11]), "clearing");
+    fs::write(authority_certificate, parameters.self_signed(&key).unwrap().pem()).unwrap();
+    fs::write(authority_key, key.serialize_pem()).unwrap();
+    let expected = fs::read(client_certificate).unwrap();
+
+    for command in ["certificate renew", "certificate issue --client billing"] {
+        expect_error(&mut cluster.build_command(command), "repeats an attribute type");
+    }
+
+    assert_eq!(fs::read(client_certificate).unwrap(), expected);
+}
+
+#[test]
+fn certificate_that_is_appended_without_a_newline_is_read() {
+    let cluster = TestCluster::create(1);
+    let path = &cluster.config.authority_certificate;
+    let text = fs::read_to_string(path).unwrap();
+    for separator in ["", "\u{feff}"] {
+        fs::write(path, format!("{}{separator}{text}", text.trim_end())).unwrap();
+        assert_eq!(Certificate::load_all(path).unwrap().len(), 2);
+    }
+}
+
+#[test]
+fn rotation_refuses_a_key_in_the_file_of_the_authorities() {
+    let cluster = TestCluster::create(1);
+    let Config { authority_certificate, authority_key, .. } = &cluster.config;
+    for step in ["add-authority", "remove-old-authority --force"] {
+        let [certificates, key] =
+            [authority_certificate, authority_key].map(|it| fs::read_to_string(it).unwrap());
+        let text = format!("{certificates}{key}");
+        fs::write(authority_certificate, &text).unwrap();
+        let command = format!("certificate {step}");
+
+        expect_error(&mut cluster.build_command(&command), "contains a private key");
+
+        assert_eq!(fs::read_to_string(authority_certificate).unwrap(), text);
+        fs::write(authority_certificate, certificates).unwrap();
+        run_command(&cluster, &command);
+        run_command(&cluster, "certificate renew --force");
+    }
+}
+
+#[test]
+fn replaced_files_keep_their_symbolic_links_and_modes() {
+    let cluster = TestCluster::create(1);
+    let config = &cluster.config;
+    let config_path = config.authority_key.with_file_name("copy.toml");
+    config.save(&config_path).unwrap();
+    let paths = [&config.authority_key, &config.client_certificate, &config_path];
+    for path in paths {
+        let target_path = path.with_added_extension("target");
+        fs::rename(path, &target_path).unwrap();
+        fs::set_permissions(&target_path, fs::Permissions::from_mode(0o640)).unwrap();
+        symlink(target_path, path).unwrap();
+    }
+
+    for step in ["add-authority", "renew --force", "remove-old-authority --force", "list"] {
+        run_command(&cluster, &format!("certificate {step}"));
+    }
+    config.save(&config_path).unwrap();
+
+    for path in paths {
+        let mode = fs::metadata(path).unwrap().permissions().mode() & 0o777;
+        assert_eq!((path.is_symlink(), mode), (true, 0o640), "{}", path.display());
+    }
 }
 
 #[test]

@@ -4,16 +4,17 @@ use std::fs::{self, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData, SubjectPublicKeyInfo,
 };
+use rustls::pki_types::{CertificateDer, UnixTime};
 use vsrlog_core::types::Checksum;
 
 use super::pem_file::WARNING_PERIOD;
-use super::validation::CredentialFiles;
+use super::validation::{CredentialFiles, build_provider};
 use super::{ANY_REPLICA_NAME, Certificate, CertificateError, Credentials, Identity, PemFile};
 use crate::random::draw_bytes;
 
@@ -177,7 +178,27 @@ impl CertificateAuthority {
         if self.validity < 4 * WARNING_PERIOD {
             parameters.not_before = (now - self.validity).into();
         }
-        Ok(parameters.signed_by(public_key, &self.issuer)?.pem())
+        let certificate = parameters.signed_by(public_key, &self.issuer)?;
+        // rcgen keeps one value per attribute type of the issuer's name, and ignores name constraints.
+        self.verify_certificate(certificate.der(), now).map_err(|error| {
+            let (subject, reason) = (self.certificate.subject.clone(), error.to_string());
+            CertificateError::UnsupportedAuthority { subject, reason }
+        })?;
+        Ok(certificate.pem())
+    }
+
+    fn verify_certificate(
+        &self,
+        certificate: &CertificateDer<'_>,
+        time: SystemTime,
+    ) -> Result<(), webpki::Error> {
+        let anchors = [webpki::anchor_from_trusted_cert(&self.certificate.der)?];
+        let algorithms = build_provider().signature_verification_algorithms.all;
+        let time = UnixTime::since_unix_epoch(time.duration_since(UNIX_EPOCH).unwrap_or_default());
+        let usage = webpki::KeyUsage::client_auth();
+        webpki::EndEntityCert::try_from(certificate)?
+            .verify_for_usage(algorithms, &anchors, &[], time, usage, None, None)
+            .map(drop)
     }
 }
 

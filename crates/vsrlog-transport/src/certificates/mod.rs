@@ -62,6 +62,11 @@ pub enum CertificateError {
         limit = vsrlog_core::quorum::MAX_REPLICA_COUNT
     )]
     InvalidIdentity(Identity),
+    #[error(
+        "the authority \"{subject}\" would not accept the certificate that vsrlog signs for it ({reason}), \
+         as when its subject repeats an attribute type; sign with the authority's own tools"
+    )]
+    UnsupportedAuthority { subject: String, reason: String },
     #[error("cannot generate a certificate: {0}")]
     Generation(#[from] rcgen::Error),
 }

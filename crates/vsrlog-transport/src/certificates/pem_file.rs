@@ -12,6 +12,7 @@ use super::{CertificateError, Identity};
 
 /// How long before the expiry of a long-lived certificate the warnings start.
 pub(super) const WARNING_PERIOD: Duration = Duration::from_secs(90 * 86_400);
+const CERTIFICATE_TAG: &str = "CERTIFICATE";
 
 /// PEM text, and the path by which errors refer to it.
 #[derive(Clone, PartialEq, Eq)]
@@ -26,7 +27,9 @@ impl PemFile {
             .map_err(|source| CertificateError::Read { path: path.into(), source })?;
         // Text that was pasted from YAML or a terminal is indented or padded.
         let text = encoding_rs::UTF_8.decode(&bytes).0;
-        let lines = text.split(['\n', '\r']).map(|line| line.trim_matches(is_padding));
+        // Concatenation joins two lines if the first file has no final newline, and leaves byte order marks.
+        let text = text.replace("----------BEGIN", "-----\n-----BEGIN");
+        let lines = text.split(['\n', '\r', '\u{feff}']).map(str::trim).filter(|it| !it.is_empty());
         Ok(Self { path: path.into(), text: lines.flat_map(|line| [line, "\n"]).collect() })
     }
 
@@ -67,9 +70,8 @@ impl PemFile {
     }
 }
 
-/// Concatenating files leaves byte order marks in the middle.
-fn is_padding(character: char) -> bool {
-    character.is_whitespace() || character == '\u{feff}'
+fn encode_section(section: &pem::Pem) -> String {
+    pem::encode_config(section, pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF))
 }
 
 /// A parsed X.509 certificate, whose signature has not been verified.
@@ -96,13 +98,20 @@ impl Certificate {
         PemFile::read(path.as_ref())?.parse_certificates()
     }
 
-    /// Encodes the certificate as PEM.
-    pub fn to_pem(&self) -> String {
-        let config = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
-        pem::encode_config(&pem::Pem::new("CERTIFICATE", self.der.to_vec()), config)
+    /// Returns, as PEM, the sections of a file that are not certificates, such as a private key.
+    pub fn load_other_sections(path: impl AsRef<Path>) -> Result<String, CertificateError> {
+        let file = PemFile::read(path.as_ref())?;
+        let sections =
+            pem::parse_many(&file.text).map_err(|error| file.report_malformed("section", error))?;
+        Ok(sections.iter().filter(|it| it.tag() != CERTIFICATE_TAG).map(encode_section).collect())
     }
 
-    fn parse(der: CertificateDer<'static>) -> Result<Self, String> {
+    /// Encodes the certificate as PEM.
+    pub fn to_pem(&self) -> String {
+        encode_section(&pem::Pem::new(CERTIFICATE_TAG, self.der.to_vec()))
+    }
+
+    pub(crate) fn parse(der: CertificateDer<'static>) -> Result<Self, String> {
         let (_, fields) =
             x509_parser::parse_x509_certificate(&der).map_err(|error| error.to_string())?;
         let to_system_time = |time: ASN1Time| SystemTime::from(time.to_datetime());

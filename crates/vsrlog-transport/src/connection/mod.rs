@@ -19,7 +19,7 @@ mod receiver;
 use std::cell::Cell;
 use std::mem;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use ack_delay::{AckDelay, MAX_BURST_DELAY};
 pub(crate) use answers::ANSWER_BYTES_PER_TURN;
@@ -38,7 +38,7 @@ use vsrlog_core::message::{Lane, Message, Payload};
 use vsrlog_core::types::ClientIdentity;
 
 use crate::body_pool::BodyPool;
-use crate::certificates::Identity;
+use crate::certificates::{Certificate, Identity};
 use crate::congestion::{get_path_signals, has_open_window};
 use crate::error::ConnectionError;
 use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner, ReplicaProcess};
@@ -131,6 +131,8 @@ pub(crate) struct Connection {
     /// Present while answers wait for the client's flow control.
     answer_stall_deadline: Option<Instant>,
     overflow_timer: Option<OverflowTimer>,
+    /// The expiry of a client's certificate. It is monotonic, so a step of the wall clock ends no connection.
+    expiry_deadline: Option<Instant>,
 }
 
 impl Connection {
@@ -166,6 +168,7 @@ impl Connection {
             ack_delay: AckDelay::default(),
             answer_stall_deadline: None,
             overflow_timer: None,
+            expiry_deadline: None,
         }
     }
 
@@ -254,7 +257,7 @@ impl Connection {
     ) -> Option<Transition> {
         self.prober.awaiting_connection_count = context.awaiting_connection_count;
         self.quic.handle_timeout(now);
-        match self.handle_events().and_then(|()| self.advance_phase(now, context)) {
+        match self.handle_events(context).and_then(|()| self.advance_phase(now, context)) {
             Ok(peer) => peer.map(Transition::Authenticated),
             Err(_) if matches!(self.phase, Phase::Closed) => None,
             Err(error) => Some(Transition::Failed(error)),
@@ -380,7 +383,10 @@ impl Connection {
         let own_deadline = match self.phase {
             Phase::Opening { ping_at, .. } if self.target.is_some() => Some(ping_at),
             Phase::Opening { .. } => Some(self.started_at + HANDSHAKE_TIMEOUT),
-            Phase::Established { .. } => self.prober.get_deadline(self.quic.rtt()),
+            Phase::Established { .. } => {
+                let probe_deadline = self.prober.get_deadline(self.quic.rtt());
+                probe_deadline.into_iter().chain(self.expiry_deadline).min()
+            }
             Phase::Closed => None,
         };
         let stalled_at = self.receiver.get_stall_deadline();
@@ -390,10 +396,10 @@ impl Connection {
         deadlines.into_iter().chain([self.answer_stall_deadline, overflow_deadline]).flatten().min()
     }
 
-    fn handle_events(&mut self) -> Result<(), ConnectionError> {
+    fn handle_events(&mut self, context: &Context) -> Result<(), ConnectionError> {
         while let Some(event) = self.quic.poll() {
             match event {
-                Event::Connected => self.handle_tls_completed()?,
+                Event::Connected => self.handle_tls_completed(context)?,
                 Event::ConnectionLost { reason } => {
                     return Err(greeting::decode_close(reason, &self.quic, &self.owner));
                 }
@@ -412,12 +418,19 @@ impl Connection {
         Ok(())
     }
 
-    fn handle_tls_completed(&mut self) -> Result<(), ConnectionError> {
+    fn handle_tls_completed(&mut self, context: &Context) -> Result<(), ConnectionError> {
         let Phase::Opening { peer, .. } = &mut self.phase else { return Ok(()) };
-        let identity = (self.quic.crypto_session().peer_identity())
+        let certificate = (self.quic.crypto_session().peer_identity())
             .and_then(|chain| chain.downcast::<Vec<CertificateDer<'static>>>().ok())
-            .and_then(|chain| Identity::from_certificate(chain.first()?))
+            .and_then(|chain| Certificate::parse(chain.into_iter().next()?).ok())
             .ok_or(ConnectionError::RoleNotPermitted)?;
+        let identity = certificate.identity.ok_or(ConnectionError::RoleNotPermitted)?;
+        if context.profile == Profile::ClientAcceptor {
+            // X.509 includes the whole last second in the validity.
+            let end_time = certificate.expiry_time + Duration::from_secs(1);
+            let validity = end_time.duration_since(SystemTime::now()).unwrap_or_default();
+            self.expiry_deadline = Instant::now().checked_add(validity);
+        }
         if let Some(DialTarget { replica, address, .. }) = self.target {
             if identity != Identity::Replica(replica) {
                 let (expected, actual) = (replica, identity);
@@ -464,6 +477,10 @@ impl Connection {
                 }
             }
             &mut Phase::Established { link, .. } => {
+                // The client dials again, and that handshake checks its current certificate.
+                if self.expiry_deadline.is_some_and(|deadline| deadline <= now) {
+                    return Err(ConnectionError::Closed);
+                }
                 if self.answer_stall_deadline.is_some_and(|deadline| deadline <= now)
                     || self.poll_overflow_timer(now)
                 {

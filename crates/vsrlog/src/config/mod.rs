@@ -142,7 +142,7 @@ impl Config {
         let path = path.as_ref();
         let directory = get_parent_directory(path).map_err(create_io_error("write", path))?;
         let text = self.encode_file(&directory)?;
-        replace_file(path, text.as_bytes()).map_err(create_io_error("write", path))
+        replace_file(path, text.as_bytes(), 0o666).map_err(create_io_error("write", path))
     }
 
     /// Checks every value, without reading files or resolving host names.
