@@ -3,6 +3,6 @@
 - **Found by:** An independent tester (a model).
 - **Symptom:** It refused, and with `--allow-history-loss` dropped ops of one intact chain.
 - **Cause:** The earlier log came from one directory.
-- **Fix:** It is the longest run of committed entries in all directories together.
-- **Test:** `longest_run_joins_overlapping_and_adjacent_ranges`, which covers only the selection.
+- **Fix:** The runs of committed entries come from all directories together.
+- **Test:** `required_log::new_cluster_gets_each_required_op_that_is_intact_in_any_directory` and `runs_join_overlapping_and_adjacent_ranges`.
 - **Cost:** None.

@@ -88,7 +88,7 @@ pub struct RestoreArguments {
     /// Put the whole history in the data directories, although the old cluster had an archive.
     #[arg(long, conflicts_with = "archive")]
     no_archive: bool,
-    /// Omit the damaged segments of the history, and a damaged log that awaits an import.
+    /// Omit the damaged segments of the history, and the ops that await an import and cannot be kept.
     #[arg(long)]
     allow_history_loss: bool,
 }

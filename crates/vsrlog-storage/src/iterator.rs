@@ -11,7 +11,7 @@ use vsrlog_core::types::OpNumber;
 use crate::disk::Disk;
 use crate::error::StorageError;
 use crate::open::list_storage_files;
-use crate::preserved_log::PreservedLog;
+use crate::preserved_log::PreservedLogs;
 use crate::reader::LogReader;
 use crate::recovery::{RecoveredLog, recover_log};
 use crate::superblock::SuperblockFiles;
@@ -61,42 +61,40 @@ impl LogIterator {
         &self.stored_state
     }
 
-    /// Returns the [preserved ops](crate::LogWriter::find_preserved_ops) of the directory, which it does not yield.
-    pub fn read_preserved_ops(&self) -> Result<Option<RangeInclusive<OpNumber>>, StorageError> {
-        let log = PreservedLog::read_file(&*self.reader.disk, self.stored_state.trimmed_op)?;
-        Ok(log.filter(|it| it.is_reset_saved(self.stored_state.trimmed_op)).map(|it| it.get_ops()))
+    /// Returns the [preserved ops](crate::LogWriter::list_preserved_ops) of the directory, which it does not yield.
+    pub fn read_preserved_ops(&self) -> Result<Vec<RangeInclusive<OpNumber>>, StorageError> {
+        Ok(self.create_reader_with_preserved_log()?.preserved_logs.list_ops())
     }
 
     /// Reads the preserved ops, and returns those that are damaged.
     pub fn list_damaged_preserved_ops(
         &self,
     ) -> Result<Vec<RangeInclusive<OpNumber>>, StorageError> {
-        let Some(ops) = self.read_preserved_ops()? else { return Ok(Vec::new()) };
-        let (mut first_op, last_op) = ops.into_inner();
         let (mut reader, mut damaged_ops) = (self.create_reader_with_preserved_log()?, Vec::new());
-        while first_op <= last_op {
-            let command = ReadCommand { id: 0, first_op, last_op, max_bytes: usize::MAX };
-            let end_op = match reader.read_entries(&command)? {
-                ReadOutcome::Entries(entries) => {
-                    first_op = entries.get_last_op() + 1;
-                    continue;
-                }
-                ReadOutcome::Damaged(ops) => last_op.min(*ops.end()),
-                ReadOutcome::Truncated => last_op,
-            };
-            damaged_ops.push(first_op..=end_op);
-            first_op = end_op + 1;
+        for ops in reader.preserved_logs.list_ops() {
+            let (mut first_op, last_op) = ops.into_inner();
+            while first_op <= last_op {
+                let command = ReadCommand { id: 0, first_op, last_op, max_bytes: usize::MAX };
+                let end_op = match reader.read_entries(&command)? {
+                    ReadOutcome::Entries(entries) => {
+                        first_op = entries.get_last_op() + 1;
+                        continue;
+                    }
+                    ReadOutcome::Damaged(ops) => last_op.min(*ops.end()),
+                    ReadOutcome::Truncated => last_op,
+                };
+                damaged_ops.push(first_op..=end_op);
+                first_op = end_op + 1;
+            }
         }
         Ok(damaged_ops)
     }
 
     /// Like [`Self::create_reader`], but the reader also returns the preserved ops.
     pub fn create_reader_with_preserved_log(&self) -> Result<LogReader, StorageError> {
-        let trimmed_op = self.stored_state.trimmed_op;
-        let log = PreservedLog::read_file(&*self.reader.disk, trimmed_op)?;
         let mut reader = self.create_reader();
-        reader.preserved_log = Default::default();
-        reader.preserved_log.set_log(log.filter(|it| it.is_reset_saved(trimmed_op)));
+        reader.preserved_logs =
+            PreservedLogs::open_read_only(&*self.reader.disk, self.stored_state.trimmed_op)?;
         Ok(reader)
     }
 

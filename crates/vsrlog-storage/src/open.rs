@@ -16,7 +16,7 @@ use crate::error::StorageError;
 use crate::history_files::HistoryFiles;
 use crate::options::{ReplicaIdentity, StorageOptions};
 use crate::preparer::{SegmentPool, SegmentPreparer};
-use crate::preserved_log::SharedPreservedLog;
+use crate::preserved_log::PreservedLogs;
 use crate::reader::LogReader;
 use crate::recovery::recover_log;
 use crate::rescan::{BootLog, Rescan};
@@ -170,16 +170,15 @@ impl Storage {
         let chunks = Arc::new(DiskChunkStore::open(&space, options, &stored_state)?);
         let segments = file_names.iter().filter_map(|name| parse_segment_name(name));
         let pool = Arc::new(SegmentPool::open(&space, options, segments.clone(), segment)?);
-        let used_segments = segments.clone().filter(|&other| other <= segment);
-        let preserved_log =
-            SharedPreservedLog::open(&*disk, stored_state.trimmed_op, used_segments)?;
+        let used_segments = segments.clone().filter(|&other| other <= segment).collect();
+        let preserved_logs = PreservedLogs::open(&*disk, stored_state.trimmed_op, &used_segments)?;
         pool.release_segments(segments.filter(|&other| {
-            !(first_segment..=segment).contains(&other) && !preserved_log.contains_segment(other)
+            !(first_segment..=segment).contains(&other) && !preserved_logs.contains_segment(other)
         }));
         let segments = Arc::new(HistoryFiles { disk: Arc::clone(&disk), plain_disk });
         let boot_log = Arc::new(BootLog::new(salt, superblock.anchor.clone(), stored_anchor));
         let mut reader = LogReader::new(disk, log.index).with_boot_log(Arc::clone(&boot_log));
-        reader.preserved_log = preserved_log;
+        reader.preserved_logs = preserved_logs;
         let rescan = Rescan::new(boot_log, log.unreadable_blocks);
         let scrubber = Scrubber::new(reader.clone(), salt, rescan, Arc::clone(&chunks));
         let writer = LogWriter::new(

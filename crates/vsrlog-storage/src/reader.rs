@@ -15,7 +15,7 @@ use zerocopy::IntoBytes;
 use crate::disk::{BLOCK_SIZE, Block, Disk, read_surviving_blocks, reserve_blocks};
 use crate::error::StorageError;
 use crate::index::{Extent, Lookup, SharedIndex};
-use crate::preserved_log::SharedPreservedLog;
+use crate::preserved_log::PreservedLogs;
 use crate::record::{StoredEntry, decode_entries, get_entry_size};
 use crate::rescan::BootLog;
 use crate::segment::format_segment_name;
@@ -38,7 +38,7 @@ pub struct LogReader {
     pub(crate) index: SharedIndex,
     /// Exists if `index` can have unscanned ops.
     pub(crate) boot_log: Option<Arc<BootLog>>,
-    pub(crate) preserved_log: SharedPreservedLog,
+    pub(crate) preserved_logs: PreservedLogs,
     buffer: Vec<Block>,
 }
 
@@ -46,7 +46,7 @@ impl Clone for LogReader {
     fn clone(&self) -> Self {
         Self {
             boot_log: self.boot_log.clone(),
-            preserved_log: self.preserved_log.clone(),
+            preserved_logs: self.preserved_logs.clone(),
             ..Self::new(Arc::clone(&self.disk), self.index.clone())
         }
     }
@@ -54,7 +54,7 @@ impl Clone for LogReader {
 
 impl LogReader {
     pub(crate) fn new(disk: Arc<dyn Disk>, index: SharedIndex) -> Self {
-        Self { disk, index, boot_log: None, preserved_log: Default::default(), buffer: Vec::new() }
+        Self { disk, index, boot_log: None, preserved_logs: Default::default(), buffer: Vec::new() }
     }
 
     pub(crate) fn with_boot_log(self, boot_log: Arc<BootLog>) -> Self {
@@ -64,7 +64,7 @@ impl LogReader {
     /// Reads and verifies synced entries. Damage and medium errors are outcomes; an error means
     /// that the disk cannot be used at all.
     pub fn read_entries(&mut self, command: &ReadCommand) -> Result<ReadOutcome, StorageError> {
-        if let Some(outcome) = self.preserved_log.read_entries(&self.disk, command)? {
+        if let Some(outcome) = self.preserved_logs.read_entries(&self.disk, command)? {
             return Ok(outcome);
         }
         if self.needs_scan(command.first_op) {

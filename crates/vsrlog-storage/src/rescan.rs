@@ -77,7 +77,7 @@ pub(crate) fn scan_log_before(
 impl LogReader {
     /// Returns whether a read from `op` on may first [finish the scan](Self::finish_scan), or scan a preserved log.
     pub fn needs_scan(&self, op: OpNumber) -> bool {
-        self.preserved_log.contains_op(op)
+        self.preserved_logs.contains_op(op)
             || matches!(self.index.lock_shared().find_op(op), Lookup::Unscanned)
     }
 

@@ -21,7 +21,6 @@ use crate::disk::{BLOCK_SIZE, Block, count_blocks, reserve_blocks};
 use crate::error::StorageError;
 use crate::options::StorageOptions;
 use crate::preparer::SegmentPool;
-use crate::preserved_log::PreservedLog;
 use crate::reader::LogReader;
 use crate::record::{RECORD_HEADER_SIZE, RECORD_MAGIC, RecordHeader, count_record_blocks};
 use crate::scrubber::RewriteRequests;
@@ -213,31 +212,24 @@ impl LogWriter {
         self.superblock.anchor.start.trimmed_op < self.last_required_op
     }
 
-    /// Returns the committed ops that remain readable after a reset, because some of them were required.
-    pub fn find_preserved_ops(&self) -> Option<RangeInclusive<OpNumber>> {
-        self.reader.preserved_log.find_log().map(|log| log.get_ops())
+    /// Returns the committed ops that remain readable after a reset, because some of them were required. Each such
+    /// reset adds one range, in ascending order.
+    pub fn list_preserved_ops(&self) -> Vec<RangeInclusive<OpNumber>> {
+        self.reader.preserved_logs.list_ops()
     }
 
-    /// Frees the [preserved ops](Self::find_preserved_ops), if any.
-    pub fn discard_preserved_log(&mut self) -> Result<(), StorageError> {
-        let Some(log) = self.reader.preserved_log.find_log() else { return Ok(()) };
-        PreservedLog::delete_file(&*self.reader.disk)?;
-        self.reader.preserved_log.set_log(None);
-        let first_segment = self.saved_first_segment;
-        self.pool.release_segments(log.segments.range(..first_segment).copied());
+    /// Frees the range of [preserved ops](Self::list_preserved_ops) that starts at `first_op`, if any.
+    pub fn discard_preserved_log(&mut self, first_op: OpNumber) -> Result<(), StorageError> {
+        let segments = self.reader.preserved_logs.remove_log(&*self.reader.disk, first_op)?;
+        self.pool.release_segments(segments.range(..self.saved_first_segment).copied());
         Ok(())
     }
 
-    /// Preserves a log with required ops before its reset. The log after an earlier such reset is not preserved,
-    /// because it is a copy from peers, which keep theirs.
+    /// Preserves a log with required ops before its reset.
     fn preserve_required_log(&mut self) -> Result<(), StorageError> {
         let Anchor { start, commit, .. } = self.superblock.anchor;
-        if self.has_required_ops()
-            && start.trimmed_op < commit
-            && self.find_preserved_ops().is_none()
-        {
-            let log = PreservedLog::write_file(&*self.reader.disk, self.superblock.clone())?;
-            self.reader.preserved_log.set_log(Some(log));
+        if self.has_required_ops() && start.trimmed_op < commit {
+            self.reader.preserved_logs.add_log(&*self.reader.disk, self.superblock.clone())?;
         }
         Ok(())
     }
@@ -584,7 +576,7 @@ impl LogWriter {
             (self.saved_position, self.saved_trimmed_op) = (position, start.trimmed_op);
             let index = &self.reader.index;
             let mut trimmed = index.lock_exclusive().remove_segments_before(start.first_segment);
-            trimmed.retain(|&segment| !self.reader.preserved_log.contains_segment(segment));
+            trimmed.retain(|&segment| !self.reader.preserved_logs.contains_segment(segment));
             self.saved_first_segment = start.first_segment;
             self.pool.release_segments(trimmed);
         }

@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use fernhollow::{LedgerClient, LedgerError, Transfer, generate_transfer_id};
 use serde_json::Value;
-use vsrlog::backup::{BackupOptions, create_backup, prune_backups, restore_backup};
-use vsrlog::{OpNumber, ReplicaId, ReplicaLocation, Wait, read_log};
+use vsrlog::backup::{
+    BackupOptions, create_backup, prune_backups, prune_backups_for, restore_backup,
+};
+use vsrlog::{OpNumber, PlainLog, ReplicaId, ReplicaLocation, Wait, read_log};
 use vsrlog_harness::SmallFileSystem;
 use vsrlog_storage::{FileDisk, LogIterator, RESERVE_DIRECTORY_NAME};
 
@@ -155,9 +157,24 @@ fn backup_functions_keep_the_log_without_a_state_machine_and_restore_refuses_its
     expect_success(restore.arg("--allow-history-loss"));
 }
 
-/// A known issue: a replica has only its current log and one preserved log.
 #[test]
-#[should_panic(expected = "the new cluster lacks the intact op")]
+fn plain_log_prunes_and_restores_a_ledger_of_the_first_release_with_its_required_log() {
+    let (mut cluster, expected) = open_history_fixture("whole");
+    cluster.edit_config(|config| config.storage.log_retention_mib = 0);
+    let (config, join_path) = (&cluster.config, |name| cluster.get_directory().join(name));
+    let (source, backup) = (&config.replicas[0].data_directory, join_path("backup"));
+    create_backup(config, source, &backup, &BackupOptions::default()).unwrap();
+
+    let repository = prune_backups_for::<PlainLog>(&backup, 1.try_into().unwrap()).unwrap();
+
+    let locations = [ReplicaLocation::new(&config.replicas[0].address, 0)];
+    let (restored, _) =
+        restore_backup(&repository, None, join_path("restored"), &locations).unwrap();
+    let mut log = read_log(&restored.replicas[0].data_directory).unwrap();
+    assert!(log.any(|entry| entry.unwrap().get_header().op.0 == get_op(&expected[0])));
+}
+
+#[test]
 fn force_new_cluster_keeps_all_three_intact_parts_of_a_damaged_log() {
     let (cluster, expected) = open_history_fixture("whole");
     let mut ops = Vec::from_iter(expected.iter().map(get_op));

@@ -100,7 +100,7 @@ impl Replica {
             configured_rollback_tolerance: self.config.rollback_tolerance as u8,
             is_backlogged: self.is_backlogged(),
             has_fast_vote_quorum: self.has_fast_vote_quorum(),
-            has_preserved_log: self.local_reads.preserved_ops.is_some(),
+            has_preserved_log: self.has_preserved_log(),
             is_view_held: self.is_view_held(),
             reserved: [0; 1],
         }

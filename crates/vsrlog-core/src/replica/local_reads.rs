@@ -85,9 +85,9 @@ pub(super) struct LocalReads {
     pub(super) has_restored: bool,
     pub(super) op_gaps: Option<OpGaps>,
     /// The committed ops before the log that storage can still read.
-    pub(super) preserved_ops: Option<RangeInclusive<OpNumber>>,
-    /// Whether storage has not yet confirmed `preserved_ops`.
-    pub(super) is_preservation_pending: bool,
+    pub(super) preserved_ops: Vec<RangeInclusive<OpNumber>>,
+    /// The required ops that storage has until it completes its resets, and may then add to `preserved_ops`.
+    pub(super) pending_preserved_ops: Vec<RangeInclusive<OpNumber>>,
     /// The first op of the last read of the preserved log, until that read returns entries.
     unanswered_op: Option<OpNumber>,
     /// The op of the last read of the preserved log that found damage, until a read returns it.
@@ -177,7 +177,7 @@ impl Replica {
             self.execute_stale_reads();
             self.send_cached_entries(self.log.get_commit());
             self.start_subscriber_read();
-        } else if self.local_reads.preserved_ops.is_some() {
+        } else if self.has_preserved_log() {
             // The state transfer may need the space that only the end of the import frees.
             self.send_cached_entries(self.log.get_trimmed_op());
             self.start_subscriber_read();
@@ -304,18 +304,8 @@ impl Replica {
         self.send_to_client(poll.connection, Payload::Entries(reply, entries));
     }
 
-    /// Returns the last op of the preserved log, if that contains `op`.
-    fn find_last_preserved_op(&self, op: OpNumber) -> Option<OpNumber> {
-        self.local_reads
-            .preserved_ops
-            .as_ref()
-            .filter(|ops| ops.contains(&op))
-            .map(|ops| *ops.end())
-    }
-
     fn report_trimmed(&mut self, poll: &Poll) {
-        let lowest_op = Some(self.get_lowest_trimmed_op()).filter(|&op| poll.op <= op);
-        self.report_first_op(poll, lowest_op.unwrap_or(self.log.get_trimmed_op()) + 1);
+        self.report_first_op(poll, self.find_next_log_start(poll.op));
     }
 
     fn report_first_op(&mut self, poll: &Poll, stored_op: OpNumber) {

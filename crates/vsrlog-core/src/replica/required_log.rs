@@ -2,31 +2,48 @@
 //! [requires](crate::state_machine::StateMachine::get_last_required_op).
 //!
 //! When a state transfer resets a log with such ops, storage preserves its committed entries. They take no part in
-//! the protocol. The replica serves them to subscribers, until a checkpoint no longer requires them.
+//! the protocol. The replica serves them to subscribers, until a checkpoint no longer requires them. Each reset may
+//! add one such range of ops.
 
 use std::ops::RangeInclusive;
 
 use super::Replica;
+use super::local_reads::LocalReads;
 use crate::storage::ReadOutcome;
 use crate::types::OpNumber;
 
 impl Replica {
-    /// Records the trimmed `ops` that storage can still read. Call it at the start, and for a reset before
+    /// Records the `ranges` of trimmed ops that storage can still read. Call it at the start, and for a reset before
     /// reporting its completion.
-    pub fn handle_log_preserved(&mut self, ops: Option<RangeInclusive<OpNumber>>) {
+    pub fn handle_log_preserved(&mut self, ranges: Vec<RangeInclusive<OpNumber>>) {
         self.has_new_events = true;
-        let is_preserved = |op| ops.as_ref().is_some_and(|ops| ops.contains(&op));
+        let is_preserved = |op| ranges.iter().any(|ops| ops.contains(&op));
         self.local_reads.damaged_preserved_op.take_if(|op| !is_preserved(*op));
-        self.local_reads.preserved_ops = ops;
-        self.local_reads.is_preservation_pending = false;
+        self.local_reads.preserved_ops = ranges;
     }
 
-    /// Records for the status what a read shows about the preserved log.
+    /// Returns the ranges that storage has preserved, and those that its incomplete resets may preserve.
+    fn iter_preserved_ops(&self) -> impl Iterator<Item = &RangeInclusive<OpNumber>> {
+        self.local_reads.preserved_ops.iter().chain(&self.local_reads.pending_preserved_ops)
+    }
+
+    pub(super) fn has_preserved_log(&self) -> bool {
+        self.iter_preserved_ops().next().is_some()
+    }
+
+    /// Returns the last op of the preserved log that contains `op`.
+    pub(super) fn find_last_preserved_op(&self, op: OpNumber) -> Option<OpNumber> {
+        self.iter_preserved_ops().find(|ops| ops.contains(&op)).map(|ops| *ops.end())
+    }
+
+    /// Records for the status what a read shows about the preserved logs.
     pub(super) fn record_preserved_damage(&mut self, outcome: &ReadOutcome) {
-        let Some(preserved_ops) = &self.local_reads.preserved_ops else { return };
-        let damaged_op = &mut self.local_reads.damaged_preserved_op;
+        let LocalReads { preserved_ops, damaged_preserved_op: damaged_op, .. } =
+            &mut self.local_reads;
         match outcome {
-            ReadOutcome::Damaged(ops) if preserved_ops.contains(ops.start()) => {
+            ReadOutcome::Damaged(ops)
+                if preserved_ops.iter().any(|it| it.contains(ops.start())) =>
+            {
                 *damaged_op = Some(*ops.start());
             }
             ReadOutcome::Entries(entries) => {
@@ -39,18 +56,15 @@ impl Replica {
 
     /// Precedes a reset. Until storage has completed that, it has the required ops whether or not it preserves them.
     pub(super) fn expect_preserved_log(&mut self) {
-        if self.local_reads.preserved_ops.is_none() && self.has_required_log() {
-            self.local_reads.preserved_ops = Some(self.get_committed_ops());
-            self.local_reads.is_preservation_pending = true;
+        if self.has_required_log() {
+            self.local_reads.pending_preserved_ops.push(self.get_committed_ops());
         }
     }
 
-    /// Forgets the expected log if storage has completed the reset without reporting it.
+    /// Forgets the expected logs once storage has completed all resets, and so has reported what it preserves.
     pub(super) fn resolve_pending_preservation(&mut self) {
-        if self.local_reads.is_preservation_pending
-            && self.log.get_synced_op() >= self.log.get_trimmed_op()
-        {
-            self.handle_log_preserved(None);
+        if self.log.get_synced_op() >= self.log.get_trimmed_op() {
+            self.local_reads.pending_preserved_ops.clear();
         }
     }
 
@@ -70,11 +84,11 @@ impl Replica {
         self.log.get_trimmed_op() + 1..=self.log.get_commit()
     }
 
-    /// Returns the last op of the preserved log if a checkpoint no longer requires it. A peer's checkpoint counts,
+    /// Returns the first op of a preserved log that a checkpoint no longer requires. A peer's checkpoint counts,
     /// because the state transfer may need the space. A peer's log does not, because it may be damaged.
     pub fn find_discardable_op(&self) -> Option<OpNumber> {
-        let ops = self.local_reads.preserved_ops.as_ref()?;
-        (!self.contains_required_op(ops)).then_some(*ops.end())
+        let mut ranges = self.local_reads.preserved_ops.iter();
+        ranges.find(|ops| !self.contains_required_op(ops)).map(|ops| *ops.start())
     }
 
     pub(super) fn has_required_log(&self) -> bool {
@@ -90,9 +104,14 @@ impl Replica {
         *ops.start() <= last_op
     }
 
+    /// Returns the first op after `op` at which a preserved log or the current one starts.
+    pub(super) fn find_next_log_start(&self, op: OpNumber) -> OpNumber {
+        let first_ops = self.iter_preserved_ops().map(|ops| *ops.start());
+        first_ops.filter(|&it| it > op).fold(self.log.get_trimmed_op() + 1, OpNumber::min)
+    }
+
     /// Returns the op before the first one that a subscriber can read here.
     pub(super) fn get_lowest_trimmed_op(&self) -> OpNumber {
-        let preserved_ops = self.local_reads.preserved_ops.as_ref();
-        preserved_ops.map_or(self.log.get_trimmed_op(), |ops| *ops.start() - 1)
+        self.find_next_log_start(OpNumber(0)) - 1
     }
 }

@@ -5,7 +5,9 @@ use std::collections::VecDeque;
 use vsrlog_core::storage::{ReadOutcome, WriteOperation};
 use vsrlog_core::types::{OpNumber, View};
 use vsrlog_storage::memory_disk::{MemoryDisk, WriteFault};
-use vsrlog_storage::{Disk, LogIterator, SUPERBLOCK_FILE_NAMES, StorageError, StorageOptions};
+use vsrlog_storage::{
+    Block, Disk, LogIterator, SUPERBLOCK_FILE_NAMES, StorageError, StorageOptions,
+};
 
 use crate::fixture::*;
 
@@ -392,18 +394,102 @@ fn required_log_survives_a_power_loss_at_each_step_of_a_reset() {
             fixture.save_checkpoint(reset_op + 20).unwrap();
             append_records(&mut fixture, 40);
             compare_required_log(&mut fixture);
-            assert_eq!(fixture.storage.writer.find_preserved_ops(), Some(to_op_range(1..=9)));
+            assert_eq!(fixture.storage.writer.list_preserved_ops(), [to_op_range(1..=9)]);
             assert_eq!(read_from(&mut fixture.storage.reader, 10), ReadOutcome::Truncated);
         }
 
-        fixture.storage.writer.discard_preserved_log().unwrap();
+        fixture.storage.writer.discard_preserved_log(OpNumber(1)).unwrap();
         append_records(&mut fixture, 20);
         assert_eq!(read_from(&mut fixture.storage.reader, 1), ReadOutcome::Truncated);
         assert!(!fixture.disk.list_files().unwrap().contains(&"wal-0000000001".to_owned()));
         fixture.restart_and_compare();
-        assert_eq!(fixture.storage.writer.find_preserved_ops(), None);
+        assert_eq!(fixture.storage.writer.list_preserved_ops(), []);
         if result.is_ok() {
             break;
         }
     }
+}
+
+/// Appends 10 records, records them as committed, and resets the log to 10 ops after them while all ops are required.
+fn append_and_reset(
+    fixture: &mut Fixture,
+    power_loss_step: Option<u64>,
+) -> Result<(), StorageError> {
+    fixture.storage.writer.set_last_required_op(OpNumber(u64::MAX));
+    append_records(fixture, 10);
+    let op = fixture.log.len();
+    fixture.storage.writer.record_commit(OpNumber(op as u64));
+    fixture.run_idle_steps();
+    if let Some(step) = power_loss_step {
+        fixture.disk.schedule_power_loss(step);
+    }
+    fixture.reset_log(op, 2, op + 10)
+}
+
+/// Recycles the segments that no preserved log has, and returns the ops up to 60 that still have their entries.
+fn list_readable_ops(fixture: &mut Fixture) -> Vec<u64> {
+    fixture.storage.writer.set_last_required_op(OpNumber(0));
+    for _ in 0..3 {
+        append_records(fixture, 40);
+        fixture.save_checkpoint(fixture.log.len()).unwrap();
+    }
+    let is_readable = |&op: &u64| {
+        let outcome = read_from(&mut fixture.storage.reader, op);
+        matches!(outcome, ReadOutcome::Entries(it) if it[0] == fixture.log[op as usize - 1])
+    };
+    (1..=60).filter(is_readable).collect()
+}
+
+#[test]
+fn each_reset_preserves_its_required_log_through_a_power_loss_at_each_step() {
+    for step in 0.. {
+        let mut fixture = create_fixture(0);
+        append_and_reset(&mut fixture, None).unwrap();
+        let result = append_and_reset(&mut fixture, Some(step));
+        fixture.restart_storage();
+        if fixture.storage.writer.get_trimmed_op() < OpNumber(40) {
+            assert_eq!(fixture.storage.writer.list_preserved_ops(), [to_op_range(1..=10)]);
+            fixture.storage.writer.set_last_required_op(OpNumber(u64::MAX));
+            fixture.reset_log(30, 2, 40).unwrap();
+        }
+        append_and_reset(&mut fixture, None).unwrap();
+        fixture.restart_storage();
+
+        let mut expected = vec![1..=10, 21..=30, 41..=50];
+        for index in [1, 0, 0] {
+            let ranges = Vec::from_iter(expected.iter().cloned().map(to_op_range));
+            assert_eq!(fixture.storage.writer.list_preserved_ops(), ranges);
+            assert_eq!(
+                list_readable_ops(&mut fixture),
+                expected.iter().cloned().flatten().collect::<Vec<_>>()
+            );
+            let first_op = OpNumber(*expected.remove(index).start());
+            fixture.storage.writer.discard_preserved_log(first_op).unwrap();
+        }
+        assert_eq!(list_readable_ops(&mut fixture), []);
+        fixture.restart_and_compare();
+        assert_eq!(fixture.storage.writer.list_preserved_ops(), []);
+        if result.is_ok() {
+            break;
+        }
+    }
+}
+
+#[test]
+fn damaged_file_of_a_preserved_log_affects_only_the_ops_between_its_neighbors() {
+    let mut fixture = create_fixture(0);
+    (0..3).for_each(|_| append_and_reset(&mut fixture, None).unwrap());
+    let (name, mut blocks) = ("preserved-log-1", Block::allocate_zeroed(2));
+    fixture.disk.read_blocks(name, 0, &mut blocks).unwrap();
+    fixture.disk.write_blocks(name, 0, &Block::allocate_zeroed(2)).unwrap();
+    fixture.restart_storage();
+
+    assert_eq!(list_readable_ops(&mut fixture), Vec::from_iter((1..=10).chain(41..=50)));
+    let outcome = read_from(&mut fixture.storage.reader, 21);
+    assert_eq!(outcome, ReadOutcome::Damaged(to_op_range(11..=40)));
+    fixture.storage.writer.discard_preserved_log(OpNumber(1)).unwrap();
+    fixture.storage.writer.discard_preserved_log(OpNumber(41)).unwrap();
+    assert_eq!(list_readable_ops(&mut fixture), []);
+    fixture.disk.write_blocks(name, 0, &blocks).unwrap();
+    assert_eq!(list_readable_ops(&mut fixture), Vec::from_iter(21..=30));
 }

@@ -159,7 +159,9 @@ impl Source<'_> {
         peer.read_metadata().ok()?.identity.filter(|it| it.replica == replica)?;
         let log = LogIterator::open_live(peer.open_disk().ok()?).ok()?;
         let preserved_ops = log.read_preserved_ops().ok()?;
-        Some(preserved_ops.map_or(log.get_stored_state().trimmed_op, |ops| *ops.start() - 1))
+        Some(
+            preserved_ops.first().map_or(log.get_stored_state().trimmed_op, |ops| *ops.start() - 1),
+        )
     }
 
     pub(super) fn open_chunks(
@@ -259,7 +261,10 @@ impl Backup<'_> {
         }
         self.repository.check_member_logs(|| self.source.list_trimmed_ops())?;
         let preserved_ops = log.read_preserved_ops().map_err(|e| self.source.convert_error(e))?;
-        let ops = preserved_ops.unwrap_or(trimmed_op + 1..=log.get_stored_state().head.op);
+        let ops = preserved_ops
+            .into_iter()
+            .next()
+            .unwrap_or(trimmed_op + 1..=log.get_stored_state().head.op);
         if !ops.is_empty()
             && let Some(identity) = self.source.read_metadata()?.identity
         {

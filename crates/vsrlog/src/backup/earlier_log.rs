@@ -1,5 +1,5 @@
-//! The ops of surviving directories that a gap or damage separates from the selected log. A new cluster can keep one
-//! run of them, as the preserved log of each replica.
+//! The ops of surviving directories that a gap or damage separates from the selected log. Each run of them that a new
+//! cluster keeps becomes a preserved log of its replicas.
 
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -10,6 +10,7 @@ use vsrlog_core::types::OpNumber;
 use vsrlog_storage::{LogReader, StorageError};
 
 use super::merged_log::{APPEND_BYTES, SourceLog};
+use super::restore::BoxedLog;
 use super::{BackupError, create_storage_error};
 
 /// Consecutive committed entries, from any directories.
@@ -27,11 +28,11 @@ struct LogPart {
 }
 
 impl EarlierLog {
-    /// Returns the longest intact one that ends at or before `last_op`.
-    pub(super) fn find_longest(
+    /// Returns all intact ones up to `last_op`, ascending.
+    pub(super) fn list_intact(
         sources: &[SourceLog],
         last_op: OpNumber,
-    ) -> Result<Option<Self>, BackupError> {
+    ) -> Result<Vec<Self>, BackupError> {
         let (mut logs, mut committed_heads) = (Vec::new(), Vec::new());
         for source in sources {
             committed_heads.push(find_first_committed_head(source)?);
@@ -49,15 +50,20 @@ impl EarlierLog {
                 logs.extend(log.split_at_damage()?);
             }
         }
-        let run = find_longest_run(logs.iter().map(|log| log.ops.clone()));
-        let Some(((_, first), (_, last))) = run.first().zip(run.last()) else { return Ok(None) };
-        let ops = *first.start()..=*last.end();
-        let parts = run.into_iter().map(|(index, ops)| LogPart { ops, ..logs[index].clone() });
-        Ok(Some(Self { parts: parts.collect(), ops }))
+        let join_parts = |run: Vec<(usize, RangeInclusive<OpNumber>)>| {
+            let ops = *run[0].1.start()..=*run[run.len() - 1].1.end();
+            let parts = run.into_iter().map(|(index, ops)| LogPart { ops, ..logs[index].clone() });
+            Self { parts: parts.collect(), ops }
+        };
+        Ok(list_runs(logs.iter().map(|log| log.ops.clone())).into_iter().map(join_parts).collect())
     }
 
-    pub(super) fn into_entries(self) -> impl Iterator<Item = Result<EntryRange, BackupError>> {
-        self.parts.into_iter().flatten()
+    pub(super) fn get_first_op(&self) -> OpNumber {
+        *self.ops.start()
+    }
+
+    pub(super) fn to_entries(&self) -> BoxedLog<'static> {
+        Box::new(self.parts.clone().into_iter().flatten())
     }
 }
 
@@ -73,11 +79,11 @@ fn find_first_committed_head(source: &SourceLog) -> Result<LogHead, BackupError>
     })
 }
 
-/// Returns the longest run of consecutive ops in `ranges`, as ascending disjoint parts, each with the index of a range
-/// that contains it.
-fn find_longest_run(
+/// Returns the runs of consecutive ops in `ranges`, as ascending disjoint parts, each with the index of a range that
+/// contains it.
+fn list_runs(
     ranges: impl Iterator<Item = RangeInclusive<OpNumber>>,
-) -> Vec<(usize, RangeInclusive<OpNumber>)> {
+) -> Vec<Vec<(usize, RangeInclusive<OpNumber>)>> {
     let mut ranges: Vec<_> = ranges.enumerate().collect();
     ranges.sort_by_key(|(_, ops)| *ops.start());
     let mut next_op = OpNumber(0);
@@ -87,8 +93,7 @@ fn find_longest_run(
         ops.start() <= ops.end()
     });
     let runs = ranges.chunk_by(|(_, first), (_, second)| *first.end() + 1 == *second.start());
-    let longest = runs.max_by_key(|run| run[run.len() - 1].1.end().count_since(*run[0].1.start()));
-    longest.unwrap_or_default().to_vec()
+    runs.map(<[_]>::to_vec).collect()
 }
 
 impl LogPart {
@@ -127,17 +132,17 @@ impl Iterator for LogPart {
     }
 }
 
-/// Returns the first op up to `last_op` that a source retains or preserves, intact or not, and that `kept_log` lacks,
+/// Returns the first op up to `last_op` that a source retains or preserves, intact or not, and that `kept_logs` lack,
 /// with that source's path.
 pub(super) fn find_first_omitted_op<'a>(
     sources: &[SourceLog<'a>],
     last_op: OpNumber,
-    kept_log: Option<&EarlierLog>,
+    kept_logs: &[EarlierLog],
 ) -> Result<Option<(OpNumber, &'a Path)>, BackupError> {
     let mut first_ops = Vec::new();
     for source in sources {
         for ops in list_retained_ops(source, last_op)? {
-            let kept_log = kept_log.filter(|log| log.ops.contains(ops.start()));
+            let kept_log = kept_logs.iter().find(|log| log.ops.contains(ops.start()));
             let op = kept_log.map_or(*ops.start(), |log| *log.ops.end() + 1);
             first_ops.extend(ops.contains(&op).then_some((op, source.path)));
         }
@@ -145,7 +150,7 @@ pub(super) fn find_first_omitted_op<'a>(
     Ok(first_ops.into_iter().min())
 }
 
-/// Returns the ops up to `last_op` of the preserved log and of the current one. A range may be empty.
+/// Returns the ops up to `last_op` of the preserved logs and of the current one. A range may be empty.
 fn list_retained_ops(
     source: &SourceLog,
     last_op: OpNumber,
@@ -162,14 +167,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn longest_run_joins_overlapping_and_adjacent_ranges() {
+    fn runs_join_overlapping_and_adjacent_ranges() {
         let to_ops = |(first, last)| OpNumber(first)..=OpNumber(last);
         let ranges = [(95, 394), (500, 895), (1, 137), (100, 120), (395, 400)].map(to_ops);
-        let expected = [(2, (1, 137)), (0, (138, 394)), (4, (395, 400))];
-        assert_eq!(
-            find_longest_run(ranges.into_iter()),
-            expected.map(|(index, it)| (index, to_ops(it)))
-        );
-        assert_eq!(find_longest_run(std::iter::empty()), []);
+        let expected =
+            [vec![(2, (1, 137)), (0, (138, 394)), (4, (395, 400))], vec![(1, (500, 895))]];
+        let to_run =
+            |run: Vec<_>| Vec::from_iter(run.into_iter().map(|(index, it)| (index, to_ops(it))));
+        assert_eq!(list_runs(ranges.into_iter()), expected.map(to_run));
+        assert!(list_runs(std::iter::empty()).is_empty());
     }
 }

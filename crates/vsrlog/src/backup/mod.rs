@@ -103,17 +103,12 @@ pub enum BackupError {
     SegmentOmitted { number: u64 },
     #[error(
         "the log in the backup awaits an import, and is damaged at or before op {last_op}; run `backup create \
-         --repair`, or pass --allow-history-loss to restore without the log up to that op"
+         --repair`, or pass --allow-history-loss to restore without the damaged pieces"
     )]
     RequiredLogDamaged { last_op: OpNumber },
     #[error(
-        "the backup has a log from op {first_op} on that awaits an import, and a gap separates it from the log to \
-         restore; add a backup of a replica that has the gap's ops, or pass --allow-history-loss to restore without it"
-    )]
-    RequiredLogDetached { first_op: OpNumber },
-    #[error(
-        "op {op} awaits an import, and the new cluster would lack it, because the log in {} is damaged or does not \
-         reach the selected log; add further data directories, or pass --allow-history-loss",
+        "op {op} awaits an import, and the new cluster would lack it, because the log in {} has no intact copy \
+         of it that is known to be committed; add further data directories, or pass --allow-history-loss",
         data_directory.display()
     )]
     RequiredOpOmitted { data_directory: PathBuf, op: OpNumber },

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointDescriptor, CheckpointError, ChunkStore};
 use vsrlog_core::op_gaps::OpGaps;
-use vsrlog_core::state_machine::{StateMachine, StoredData};
+use vsrlog_core::state_machine::StateMachine;
 use vsrlog_core::types::{OpNumber, ReplicaId};
 
 use super::sources::open_checkpoint;
@@ -14,16 +14,9 @@ use crate::PlainLog;
 /// [`StateMachine::read_last_required_op`].
 pub(super) type RequiredOpReader = fn(&Checkpoint) -> Result<OpNumber, CheckpointError>;
 
-/// The [`RequiredOpReader`] of a caller that names no state machine. A single value and a plain log hold their whole
-/// state. Any other checkpoint may be that of a ledger before its import.
+/// The [`RequiredOpReader`] of a caller that names no state machine.
 pub(super) fn assume_required_op(checkpoint: &Checkpoint) -> Result<OpNumber, CheckpointError> {
-    if checkpoint.iter_chunks(0..=u128::MAX).next().is_none() {
-        return Ok(OpNumber(0));
-    }
-    match PlainLog::default().check_data(StoredData::Checkpoint(checkpoint)) {
-        Err(CheckpointError::Fatal(_)) => Ok(OpNumber(u64::MAX)),
-        result => result.map(|()| OpNumber(0)),
-    }
+    PlainLog::read_last_required_op(checkpoint)
 }
 
 impl BackupOptions {

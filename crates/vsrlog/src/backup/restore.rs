@@ -5,6 +5,7 @@
 //! that were restored to different ops would each take their own log as committed.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -17,7 +18,6 @@ use vsrlog_core::storage::{DurableState, WriteCommand, WriteOperation};
 use vsrlog_core::types::{Epoch, OpNumber, StateMachineName};
 use vsrlog_storage::{FileDisk, ReplicaIdentity, Storage, StorageError};
 
-use super::earlier_log::EarlierLog;
 use super::parallel::run_in_parallel;
 use super::sources::{find_segment_numbers, iter_segments_after, open_checkpoint};
 use super::{BackupError, Progress, Repository, RestoreRange, create_storage_error};
@@ -70,65 +70,53 @@ pub fn restore_backup_with_archive(
     let roles = repository.load_layout()?.select_roles(locations);
     let mut usable = ranges.clone();
     usable.retain(|it| (it.checkpoint.head.op..=it.head.op).contains(&op));
-    let create_cluster = |checkpoint, trimmed_op: OpNumber, omits_damaged_segments| {
-        let pieces = repository.catalog.get_pieces_after(trimmed_op).iter();
-        let ops = trimmed_op + 1..=op;
-        let log = pieces.filter_map(|it| repository.read_entries(it, ops.clone()).transpose());
-        let state = State {
-            state_machine,
-            checkpoint,
-            chunks: chunks.clone(),
-            earlier_log: None,
-            log,
-            common_op,
-            inherits_archive,
-            omits_damaged_segments,
-        };
-        state.create_cluster(&previous, directory.as_ref(), locations, &roles)
+    let read_log = |ops: RangeInclusive<OpNumber>| -> BoxedLog {
+        let pieces = repository.catalog.get_pieces_after(*ops.start() - 1).iter();
+        Box::new(pieces.filter_map(move |it| repository.read_entries(it, ops.clone()).transpose()))
     };
     let restore_checkpoint = |checkpoint: CheckpointDescriptor, omits_damaged_segments| {
-        let create_cluster =
-            |checkpoint, op| create_cluster(checkpoint, op, omits_damaged_segments);
+        let create_cluster = |earlier_ops: &[RangeInclusive<OpNumber>], trimmed_op: OpNumber| {
+            let state = State {
+                state_machine,
+                checkpoint,
+                chunks: chunks.clone(),
+                earlier_logs: earlier_ops.iter().cloned().map(read_log).collect(),
+                log: read_log(trimmed_op + 1..=op),
+                common_op,
+                inherits_archive,
+                omits_damaged_segments,
+            };
+            state.create_cluster(&previous, directory.as_ref(), locations, &roles)
+        };
         let select_log = |size| find_trimmed_op(repository, checkpoint.head, size);
         let start_op = repository.catalog.find_log_start(checkpoint.head.op);
-        if let Some(first) = repository.catalog.log_pieces.first()
-            && first.first_op <= start_op
-            && repository.required_op_reader.is_some()
-            && !repository.allows_history_loss
-            && first.first_op <= repository.read_required_op(&checkpoint)?
-        {
-            let first_op = gaps.to_original_op(first.first_op);
-            return Err(BackupError::RequiredLogDetached { first_op });
-        }
-        if repository.requires_log(&checkpoint, start_op)? {
-            let trimmed_op = select_log(u64::MAX)?;
-            if trimmed_op > start_op
-                && !repository.allows_history_loss
-                && start_op < repository.read_required_op(&checkpoint)?
-            {
-                return Err(BackupError::RequiredLogDamaged {
-                    last_op: gaps.to_original_op(trimmed_op),
-                });
+        let is_required = repository.requires_log(&checkpoint, start_op)?;
+        let mut trimmed_op = select_log(if is_required { u64::MAX } else { retained_bytes })?;
+        let (earlier_ops, damaged_op) = list_earlier_ops(repository, &checkpoint, trimmed_op)?;
+        if let Some(last_op) = damaged_op.map(|op| gaps.to_original_op(op)) {
+            if !repository.allows_history_loss {
+                return Err(BackupError::RequiredLogDamaged { last_op });
             }
-            if trimmed_op > start_op {
-                tracing::warn!("the new cluster lacks the required log up to op {trimmed_op}");
-            }
-            return create_cluster(checkpoint, trimmed_op);
+            tracing::warn!(
+                "the new cluster lacks the damaged pieces of the required log up to op {last_op}"
+            );
         }
-        let mut trimmed_op = select_log(retained_bytes)?;
-        let mut result = create_cluster(checkpoint, trimmed_op);
+        let mut result = create_cluster(&earlier_ops, trimmed_op);
         // Like a replica, a restore retains less of the optional log if space is short.
         for size in [retained_bytes / 8, 0] {
-            if matches!(
-                result,
-                Err(BackupError::Storage { cause: StorageError::NoSpace { .. }, .. })
-            ) {
+            if lacks_space(&result) && !is_required {
                 let previous_op = std::mem::replace(&mut trimmed_op, select_log(size)?);
                 if trimmed_op != previous_op {
                     tracing::warn!("the disk is full, so the new log starts after op {trimmed_op}");
-                    result = create_cluster(checkpoint, trimmed_op);
+                    result = create_cluster(&earlier_ops, trimmed_op);
                 }
             }
+        }
+        if lacks_space(&result) && repository.allows_history_loss && !earlier_ops.is_empty() {
+            tracing::warn!(
+                "the disk is full, so the new cluster lacks the required log up to op {trimmed_op}"
+            );
+            result = create_cluster(&[], trimmed_op);
         }
         result
     };
@@ -177,6 +165,41 @@ fn find_trimmed_op(
     Ok(op)
 }
 
+/// Returns the ascending runs of intact pieces up to `trimmed_op` that `checkpoint` requires, and the last op of the
+/// last damaged piece that it requires.
+fn list_earlier_ops(
+    repository: &Repository,
+    checkpoint: &CheckpointDescriptor,
+    trimmed_op: OpNumber,
+) -> Result<(Vec<RangeInclusive<OpNumber>>, Option<OpNumber>), BackupError> {
+    let pieces = &repository.catalog.log_pieces;
+    if pieces.first().is_none_or(|first| first.first_op > trimmed_op) {
+        return Ok((Vec::new(), None));
+    }
+    let last_required_op = repository.read_required_op(checkpoint)?;
+    let (mut runs, mut damaged_op, mut end_op) = (Vec::new(), None, trimmed_op);
+    for piece in pieces.iter().rev().filter(|piece| piece.first_op <= last_required_op) {
+        if piece.first_op > end_op {
+            continue;
+        }
+        // A required piece that contains `end_op` has ended the following run by its damage.
+        if piece.head.op < end_op {
+            end_op = find_trimmed_op(repository, piece.head, u64::MAX)?;
+        }
+        if end_op < piece.first_op {
+            runs.push(end_op + 1..=piece.head.op);
+        } else {
+            damaged_op.get_or_insert(end_op);
+        }
+    }
+    runs.reverse();
+    Ok((runs, damaged_op))
+}
+
+pub(super) fn lacks_space<T>(result: &Result<T, BackupError>) -> bool {
+    matches!(result, Err(BackupError::Storage { cause: StorageError::NoSpace { .. }, .. }))
+}
+
 /// Calls `action` with the checkpoints of `ranges`, last first, until one is not damaged. Returns the
 /// result of the last call.
 fn use_last_intact<T>(
@@ -205,13 +228,16 @@ fn use_last_intact<T>(
     Some(result)
 }
 
+/// Consecutive entries.
+pub(super) type BoxedLog<'a> = Box<dyn Iterator<Item = Result<EntryRange, BackupError>> + 'a>;
+
 /// The initial state of a new cluster.
-pub(super) struct State<Log> {
+pub(super) struct State<'a, Log> {
     pub(super) state_machine: StateMachineName,
     pub(super) checkpoint: CheckpointDescriptor,
     pub(super) chunks: Arc<dyn ChunkStore>,
-    /// Required entries before `log`, which it need not continue.
-    pub(super) earlier_log: Option<EarlierLog>,
+    /// Ascending runs of required entries before `log`.
+    pub(super) earlier_logs: Vec<BoxedLog<'a>>,
     /// The retained entries up to the checkpoint, and all entries after it.
     pub(super) log: Log,
     /// The last op that is certain to be in the previous cluster's history. Later entries get new ops.
@@ -222,7 +248,7 @@ pub(super) struct State<Log> {
     pub(super) omits_damaged_segments: bool,
 }
 
-impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<Log> {
+impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
     pub(super) fn create_cluster(
         self,
         previous: &Config,
@@ -269,10 +295,10 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<Log> {
             &progress,
         )?;
         let random = rand::random();
-        if let Some(log) = self.earlier_log {
+        for log in self.earlier_logs {
             // Storage preserves it at the next reset.
             let mut rebase = Rebase::new(Arc::clone(&chunks), checkpoint, common_op, random)?;
-            targets.write_log(log.into_entries(), checkpoint.head, &mut rebase, &progress)?;
+            targets.write_log(log, checkpoint.head, &mut rebase, &progress)?;
         }
         let mut rebase = Rebase::new(chunks, checkpoint, common_op, random)?;
         let head = targets.write_log(log, checkpoint.head, &mut rebase, &progress)?;
@@ -476,7 +502,7 @@ mod tests {
             state_machine: StateMachineName::default(),
             checkpoint: CheckpointDescriptor::default(),
             chunks: create_reader(|_| Ok(None)),
-            earlier_log: None,
+            earlier_logs: Vec::new(),
             log: std::iter::from_fn(unmount_archive).fuse(),
             common_op: OpNumber(0),
             inherits_archive: true,

@@ -23,7 +23,7 @@ use super::earlier_log::{EarlierLog, find_first_omitted_op};
 use super::layout::{Layout, find_location};
 use super::merged_log::{MergedLog, SourceLog};
 use super::required_log::{RequiredOpReader, assume_required_op, is_log_required};
-use super::restore::State;
+use super::restore::{State, lacks_space};
 use super::sources::{read_directories, require_archive_marker};
 use super::{BackupError, check_cluster, create_storage_error};
 use crate::log_reader::verify_checkpoint;
@@ -223,16 +223,21 @@ impl Survivors {
         for &checkpoint in self.log.checkpoints.iter().rev() {
             let reader = self.required_op_reader.unwrap_or(assume_required_op);
             let trimmed_op = self.log.get_trimmed_op();
-            let earlier_log = match find_first_omitted_op(&sources, trimmed_op, None)? {
-                Some((op, _)) if is_log_required(reader, chunks.clone(), &checkpoint, op - 1)? => {
-                    EarlierLog::find_longest(&sources, trimmed_op)?
+            let is_required =
+                |op: OpNumber| is_log_required(reader, chunks.clone(), &checkpoint, op - 1);
+            let mut earlier_logs = Vec::new();
+            if let Some((op, _)) = find_first_omitted_op(&sources, trimmed_op, &[])?
+                && is_required(op)?
+            {
+                for log in EarlierLog::list_intact(&sources, trimmed_op)? {
+                    if is_required(log.get_first_op())? {
+                        earlier_logs.push(log);
+                    }
                 }
-                _ => None,
-            };
-            if let Some((op, path)) =
-                find_first_omitted_op(&sources, trimmed_op, earlier_log.as_ref())?
+            }
+            if let Some((op, path)) = find_first_omitted_op(&sources, trimmed_op, &earlier_logs)?
                 && !self.allows_history_loss
-                && is_log_required(reader, chunks.clone(), &checkpoint, op - 1)?
+                && is_required(op)?
             {
                 let op = OpGaps::load_from(chunks, &checkpoint)?.to_original_op(op);
                 return Err(BackupError::RequiredOpOmitted { data_directory: path.to_owned(), op });
@@ -249,13 +254,13 @@ impl Survivors {
                     return Err(BackupError::RequiredLogUnknown { replica, last_op });
                 }
             }
-            let mut create_cluster = |earlier_log, trimmed_op| {
+            let mut create_cluster = |earlier_logs: &[EarlierLog], trimmed_op| {
                 let log = self.log.read_entries(&mut sources, trimmed_op);
                 let state = State {
                     state_machine,
                     checkpoint,
                     chunks: chunks.clone(),
-                    earlier_log,
+                    earlier_logs: earlier_logs.iter().map(EarlierLog::to_entries).collect(),
                     log,
                     common_op,
                     inherits_archive: true,
@@ -263,26 +268,22 @@ impl Survivors {
                 };
                 state.create_cluster(&self.config, directory, locations, &roles)
             };
-            let has_earlier_log = earlier_log.is_some();
-            result = create_cluster(earlier_log, trimmed_op);
-            if let Err(BackupError::Storage { cause: StorageError::NoSpace { .. }, .. }) = result
-                && self.allows_history_loss
-                && has_earlier_log
-            {
-                tracing::warn!("the disk is full, so the new log starts after op {trimmed_op}");
-                result = create_cluster(None, trimmed_op);
-            }
-            if let Err(BackupError::Storage { cause: StorageError::NoSpace { .. }, .. }) = result
-                && let Some(reader) = self.required_op_reader
+            let mut trimmed_op = trimmed_op;
+            result = create_cluster(&earlier_logs, trimmed_op);
+            if lacks_space(&result)
+                && self.required_op_reader.is_some()
                 && trimmed_op < checkpoint.head.op
-                && (self.allows_history_loss || !has_earlier_log)
-                && !is_log_required(reader, chunks.clone(), &checkpoint, trimmed_op)?
+                && !is_required(trimmed_op + 1)?
             {
+                trimmed_op = checkpoint.head.op;
+                tracing::warn!("the disk is full, so the new log starts after op {trimmed_op}");
+                result = create_cluster(&earlier_logs, trimmed_op);
+            }
+            if lacks_space(&result) && self.allows_history_loss && !earlier_logs.is_empty() {
                 tracing::warn!(
-                    "the disk is full, so the new log starts after op {}",
-                    checkpoint.head.op
+                    "the disk is full, so the new cluster lacks the required log up to op {trimmed_op}"
                 );
-                result = create_cluster(None, checkpoint.head.op);
+                result = create_cluster(&[], trimmed_op);
             }
             if !matches!(result, Err(BackupError::DamagedSegment { .. })) {
                 break;

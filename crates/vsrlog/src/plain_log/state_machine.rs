@@ -245,6 +245,18 @@ impl StateMachine for PlainLog {
         }
     }
 
+    /// A backup or a directory of an earlier release names no state machine, so `checkpoint` may be that of a ledger
+    /// before its import. A single value holds its whole state.
+    fn read_last_required_op(checkpoint: &Checkpoint) -> Result<OpNumber, CheckpointError> {
+        if checkpoint.iter_chunks(0..=u128::MAX).next().is_none() {
+            return Ok(OpNumber(0));
+        }
+        match Self::default().restore(checkpoint) {
+            Err(CheckpointError::Fatal(_)) => Ok(OpNumber(u64::MAX)),
+            result => result.map(|()| OpNumber(0)),
+        }
+    }
+
     fn frees_space(request: &[u8]) -> bool {
         matches!(
             decode_message(request),

@@ -42,7 +42,7 @@ pub(super) enum Event {
     ReadCompleted(u64, ReadOutcome),
     LogSpace(vsrlog_core::storage::LogSpace),
     LogTrimmed(OpNumber),
-    LogPreserved(Option<std::ops::RangeInclusive<OpNumber>>),
+    LogPreserved(Vec<std::ops::RangeInclusive<OpNumber>>),
     LogDamaged(std::ops::RangeInclusive<OpNumber>),
     Executor(ExecutorEvent),
     Checkpointer(CheckpointerEvent),

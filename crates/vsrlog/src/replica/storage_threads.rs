@@ -40,15 +40,13 @@ pub(super) fn run_writer(
     let mut queue = VecDeque::new();
     let (mut space, mut is_sealed) = (LogSpace::default(), false);
     let mut trimmed_op = writer.get_trimmed_op();
-    let mut preserved_ops = writer.find_preserved_ops();
+    let mut preserved_ops = writer.list_preserved_ops();
     let mut rate_meter = RateMeter::new(Instant::now());
     while !lifecycle.is_stopping() {
         writer.set_last_required_op(disk_load.get_last_required_op());
-        if preserved_ops.as_ref().is_some_and(|ops| *ops.end() == disk_load.get_discardable_op()) {
-            match writer.discard_preserved_log() {
-                Err(error) if !error.is_retryable() => return Err(error),
-                _ => {}
-            }
+        match writer.discard_preserved_log(disk_load.get_discardable_op()) {
+            Err(error) if !error.is_retryable() => return Err(error),
+            _ => {}
         }
         if trimmed_op != writer.get_trimmed_op() {
             trimmed_op = writer.get_trimmed_op();
@@ -98,8 +96,8 @@ pub(super) fn run_writer(
             }
             writer.write_batch(&mut queue)
         };
-        if preserved_ops != writer.find_preserved_ops() {
-            preserved_ops = writer.find_preserved_ops();
+        if preserved_ops != writer.list_preserved_ops() {
+            preserved_ops = writer.list_preserved_ops();
             protocol.send_event(Event::LogPreserved(preserved_ops.clone()));
         }
         match result {

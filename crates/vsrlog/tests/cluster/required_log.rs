@@ -1,5 +1,6 @@
 //! A lagging replica with the only copy of ops that the state machine requires.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -17,14 +18,15 @@ use vsrlog_core::storage::{WriteCommand, WriteOperation};
 use vsrlog_storage::{DirectoryMetadata, FileDisk, LogIterator, Storage};
 
 use crate::fixture::{RequestCounter, wait_until};
-use crate::survivors::{submit_requests, take_checkpoint};
+use crate::survivors::{damage_entry, submit_requests, take_checkpoint};
 
-struct LogImporter {
+/// Its checkpoints require the ops up to `LAST_OP`.
+struct LogImporter<const LAST_OP: u64 = { u64::MAX }> {
     counter: RequestCounter,
     last_required_op: Arc<AtomicU64>,
 }
 
-impl StateMachine for LogImporter {
+impl<const LAST_OP: u64> StateMachine for LogImporter<LAST_OP> {
     fn get_name() -> &'static str {
         RequestCounter::get_name()
     }
@@ -50,7 +52,7 @@ impl StateMachine for LogImporter {
     }
 
     fn read_last_required_op(_: &Checkpoint) -> Result<OpNumber, CheckpointError> {
-        Ok(OpNumber(u64::MAX))
+        Ok(OpNumber(LAST_OP))
     }
 }
 
@@ -83,7 +85,7 @@ async fn create_lagging_cluster(
 }
 
 fn start_importer(config: &Config, id: ReplicaId, last_required_op: &Arc<AtomicU64>) -> Replica {
-    let importer = LogImporter {
+    let importer: LogImporter = LogImporter {
         counter: RequestCounter::default(),
         last_required_op: Arc::clone(last_required_op),
     };
@@ -275,9 +277,16 @@ async fn offline_backup_of_a_lagging_replica_adds_its_required_log_or_fails() {
     extend_lagging_log(&cluster, ReplicaId(1), trimmed_op - 1, trimmed_op - 1);
     assert!(find_required_replica(LAGGING).is_some());
     let repository = prune_backups_for::<LogImporter>(&backup, 1.try_into().unwrap()).unwrap();
-    let (directory, locations) = (backup.with_extension("refused"), repository.list_locations());
-    let result = restore_backup(&repository, None, directory, &locations.unwrap()).map(drop);
-    assert!(matches!(result, Err(BackupError::RequiredLogDetached { .. })), "{result:?}");
+    let (directory, locations) = (backup.with_extension("gap"), repository.list_locations());
+    let (restored, _) = restore_backup(&repository, None, directory, &locations.unwrap()).unwrap();
+    let last_required_op = Arc::new(AtomicU64::new(u64::MAX));
+    let replicas = [0, 1, 2].map(|id| start_importer(&restored, ReplicaId(id), &last_required_op));
+    let client = Client::connect(&restored.to_operator_config()).await.unwrap();
+    commit_checkpoint(&client, &replicas).await;
+    for id in restored.iter_replica_ids() {
+        check_first_record(&client, id, first_op).await;
+    }
+    drop((client, replicas));
     extend_lagging_log(&cluster, ReplicaId(1), trimmed_op, trimmed_op);
     assert_eq!(find_required_replica(LAGGING), None);
 
@@ -385,6 +394,131 @@ async fn new_cluster_gets_the_required_log_before_a_gap() {
     }
 }
 
+/// Returns the ops of the preserved logs and of the current log of the first replica of `config`.
+fn list_log_ranges(config: &Config) -> Vec<RangeInclusive<OpNumber>> {
+    let directory = &config.replicas[0].data_directory;
+    let log = LogIterator::open(Arc::new(FileDisk::open_read_only(directory).unwrap())).unwrap();
+    assert_eq!(log.list_damaged_preserved_ops().unwrap(), []);
+    let state = log.get_stored_state();
+    let ranges =
+        log.read_preserved_ops().unwrap().into_iter().chain([state.trimmed_op + 1..=state.head.op]);
+    // Each tested cluster keeps op 1, and stores all ops with one offset.
+    let (mut ranges, mut offset) = (Vec::from_iter(ranges), None);
+    for ops in &mut ranges {
+        let offset = *offset.get_or_insert(ops.start().0 - 1);
+        *ops = *ops.start() - offset..=*ops.end() - offset;
+    }
+    ranges
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_cluster_gets_each_required_op_that_is_intact_in_any_directory() {
+    let mut cluster = TestCluster::start(3, RequestCounter::default).unwrap();
+    let (client, mut ops) = (cluster.connect_client().await.unwrap(), Vec::new());
+    for _ in 0..3 {
+        ops.extend(submit_requests(&cluster, &client).await.into_iter().map(|(op, _)| op));
+    }
+    take_checkpoint(&cluster, ops[8]).await;
+    cluster.stop_all_replicas().unwrap();
+    for id in [0, 1] {
+        for index in [usize::from(id), 3, 6] {
+            damage_entry(cluster.get_data_directory(ReplicaId(id)), ops[index]);
+        }
+    }
+
+    let result = force_new_cluster(&cluster, &[0, 1], false).map(drop);
+    let ranges = list_log_ranges(&force_new_cluster(&cluster, &[0, 1], true).unwrap());
+
+    assert!(
+        matches!(result, Err(BackupError::RequiredOpOmitted { op, .. }) if op == ops[3]),
+        "{result:?}"
+    );
+    assert_eq!(ranges[..2], [OpNumber(1)..=ops[3] - 1, ops[3] + 1..=ops[6] - 1]);
+    assert_eq!(*ranges[2].start(), ops[6] + 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_omits_only_the_damaged_pieces_of_a_required_log() {
+    let mut cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let backup = cluster.get_directory().join("backup");
+    let options = BackupOptions::default().with_state_machine::<LogImporter>();
+    let mut head_ops = Vec::new();
+    for index in 0..5 {
+        // A checkpoint has the last reply of each session, which repeats its request.
+        let client = cluster.connect_client().await.unwrap();
+        client.submit(format!("request of piece {index}")).await.unwrap();
+        take_checkpoint(&cluster, client.submit("acknowledgement").await.unwrap().op).await;
+        cluster.stop_all_replicas().unwrap();
+        let directory = cluster.get_data_directory(ReplicaId(0));
+        head_ops.push(
+            create_backup(cluster.get_config(), directory, &backup, &options).unwrap().head.op,
+        );
+        cluster.start_stopped_replicas().unwrap();
+    }
+    for marker in ["request of piece 1", "request of piece 3"] {
+        assert_eq!(damage_files(&backup, marker.as_bytes()), 1);
+    }
+    let repository = Repository::open(&backup).unwrap().with_state_machine::<LogImporter>();
+    let (directory, locations) =
+        (backup.with_extension("restored"), repository.list_locations().unwrap());
+
+    let result = restore_backup(&repository, None, &directory, &locations).map(drop);
+    let repository = repository.with_history_loss_allowed();
+    let ranges =
+        list_log_ranges(&restore_backup(&repository, None, &directory, &locations).unwrap().0);
+
+    assert!(
+        matches!(result, Err(BackupError::RequiredLogDamaged { last_op }) if last_op == head_ops[3]),
+        "{result:?}"
+    );
+    assert_eq!(ranges[..2], [OpNumber(1)..=head_ops[0], head_ops[1] + 1..=head_ops[2]]);
+    assert_eq!(*ranges[2].start(), head_ops[3] + 1);
+}
+
+/// Damages each file below `path` that contains `marker`, and returns their number.
+fn damage_files(path: &std::path::Path, marker: &[u8]) -> usize {
+    if path.is_dir() {
+        return path.read_dir().unwrap().map(|it| damage_files(&it.unwrap().path(), marker)).sum();
+    }
+    let mut bytes = std::fs::read(path).unwrap();
+    let Some(offset) = bytes.windows(marker.len()).position(|it| it == marker) else { return 0 };
+    bytes[offset] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+    1
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_cluster_on_a_small_disk_omits_the_optional_log_before_a_required_one() {
+    let mut cluster = TestCluster::create(1, RequestCounter::default).unwrap();
+    cluster.get_config_mut().storage.segment_size_mib = 1;
+    cluster.get_config_mut().storage.log_retention_mib = 256;
+    cluster.start_stopped_replicas().unwrap();
+    let client = cluster.connect_client().await.unwrap();
+    let damaged_op = submit_requests(&cluster, &client).await[2].0;
+    let mut op = damaged_op;
+    for _ in 0..192 {
+        op = client.submit(vec![0; 256 << 10]).await.unwrap().op;
+    }
+    take_checkpoint(&cluster, op).await;
+    cluster.stop_all_replicas().unwrap();
+    let paths = [cluster.get_data_directory(ReplicaId(0)).to_owned()];
+    damage_entry(&paths[0], damaged_op);
+    let disk = vsrlog_harness::SmallFileSystem::mount(32).unwrap();
+
+    for allows_history_loss in [false, true] {
+        let survivors = Survivors::read_directories(cluster.get_config(), &paths).unwrap();
+        let mut survivors = survivors.with_state_machine::<LogImporter<2>>();
+        if allows_history_loss {
+            survivors = survivors.with_history_loss_allowed();
+        }
+        let (directory, locations) = (disk.get_path().join("forced"), survivors.list_locations());
+        let ranges = list_log_ranges(&survivors.create_cluster(&directory, &locations).unwrap());
+        assert_eq!(ranges[0], OpNumber(1)..=damaged_op - 1);
+        assert!(*ranges[1].start() > op, "{ranges:?}");
+        std::fs::remove_dir_all(directory).unwrap();
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn new_cluster_gets_the_unrecorded_commits_of_a_lagging_replica() {
     let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
@@ -412,11 +546,9 @@ async fn new_cluster_gets_the_unrecorded_commits_of_a_lagging_replica() {
     assert!(is_log_kept || !has_one_view, "{result:?}");
 }
 
-/// A known issue: a replica preserves only one log, and a forced cluster may start with one.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the transfer has discarded the required op")]
 async fn replica_with_a_preserved_log_keeps_its_current_log_through_a_state_transfer() {
-    let (cluster, ..) = create_preserved_log().await;
+    let (cluster, first_op, _) = create_preserved_log().await;
     let config = force_new_cluster(&cluster, &[0, 1, 2], false).unwrap();
     let last_required_op = Arc::new(AtomicU64::new(u64::MAX));
     let start_replicas =
@@ -442,6 +574,14 @@ async fn replica_with_a_preserved_log_keeps_its_current_log_through_a_state_tran
     let is_trimmed = matches!(result, Err(ClientError::Call(CallError::Trimmed { .. })));
     assert!(!is_trimmed, "the transfer has discarded the required op {op}");
     assert_eq!(result.unwrap().body, "a");
+    check_first_record(&client, LAGGING, first_op).await;
+
+    last_required_op.store(0, Ordering::SeqCst);
+    commit_checkpoint(&client, &replicas).await;
+    wait_until("both preserved logs are freed", || {
+        replicas[2].get_status().trimmed_op >= missed_op
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

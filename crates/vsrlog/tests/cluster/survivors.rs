@@ -34,7 +34,7 @@ fn flip_bit(path: &Path, offset: u64) {
     file.sync_all().unwrap();
 }
 
-fn damage_entry(directory: &Path, op: OpNumber) {
+pub(crate) fn damage_entry(directory: &Path, op: OpNumber) {
     let log = LogIterator::open(Arc::new(FileDisk::open_read_only(directory).unwrap())).unwrap();
     let location = log.create_reader().locate_entry(op).unwrap().unwrap();
     flip_bit(&directory.join(location.file_name), location.byte_range.end as u64 - 1);

@@ -34,7 +34,7 @@ pub(in crate::replica) struct DiskLoad {
     synced_commit: AtomicU64,
     last_required_op: AtomicU64,
     excess_checkpoint_bytes: AtomicU64,
-    /// The last op of a preserved log that may be discarded, or 0.
+    /// The first op of a preserved log that may be discarded, or 0.
     discardable_op: AtomicU64,
     disk_status: Mutex<Option<DiskStatus>>,
 }
