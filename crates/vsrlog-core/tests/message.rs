@@ -119,7 +119,7 @@ fn create_samples() -> Vec<Message> {
         has_fast_vote_quorum: true,
         has_preserved_log: true,
         is_view_held: true,
-        reserved: [0; 1],
+        is_disk_admitted: true,
         history: Default::default(),
         max_checkpoint_interval_bytes: 1 << 20,
         max_in_flight_bytes: 1 << 19,

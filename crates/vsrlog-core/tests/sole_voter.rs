@@ -1,13 +1,15 @@
 //! One or two restarted voters check that their membership is current. The simulator has no configuration
 //! files. The disks here sync at once, and nothing is executed.
 
-use vsrlog_core::message::Role;
+use vsrlog_core::message::{Payload, Role, Standing};
 use vsrlog_core::quorum::{INITIAL_VERSION, Member, MemberRole, Membership};
-use vsrlog_core::storage::StoredState;
+use vsrlog_core::storage::{DurableState, StoredState, WriteOperation};
 use vsrlog_core::types::{BootId, Epoch, Instant, ReplicaId, Timestamp};
 use vsrlog_core::{Action, Now, Replica, ReplicaOptions, WaitReason};
 
 use MemberRole::{Standby, Voter};
+
+const RUN_DURATION_MS: u64 = 2000;
 
 fn create_now(time_ms: u64) -> Now {
     Now { monotonic: Instant(time_ms * 1_000_000), wall: Timestamp(time_ms * 1_000_000) }
@@ -33,27 +35,46 @@ fn create_options(id: u8, roles: &[MemberRole], configured_count: u8) -> Replica
 }
 
 fn start_replica(options: ReplicaOptions, is_empty: bool) -> Replica {
-    let mut stored = StoredState::default();
-    stored.durable_state.is_empty = is_empty;
-    Replica::new(options, stored, create_now(0))
+    restart_replica(options, DurableState { is_empty, ..Default::default() }, 0)
 }
 
-/// Runs the replicas 0 and 1 for two seconds.
-fn run_replicas(replicas: &mut [Replica; 2]) {
-    for time_ms in 1..=2000 {
+fn restart_replica(options: ReplicaOptions, durable_state: DurableState, time_ms: u64) -> Replica {
+    let boot_id = BootId(options.boot_id.0 + time_ms);
+    let stored = StoredState { durable_state, ..Default::default() };
+    Replica::new(ReplicaOptions { boot_id, ..options }, stored, create_now(time_ms))
+}
+
+/// Runs the replicas 0 and 1 from `start_ms` on, and returns their last saved states. No entry reaches an empty
+/// replica, so it stays empty.
+fn run_replicas(replicas: &mut [Replica; 2], start_ms: u64) -> [DurableState; 2] {
+    let mut saved_states = [DurableState::default(); 2];
+    for time_ms in start_ms + 1..=start_ms + RUN_DURATION_MS {
         for index in 0..replicas.len() {
             replicas[index].handle_time(create_now(time_ms));
             while let Some(action) = replicas[index].poll_action() {
                 match action {
                     Action::SendToReplica(id, message) if id.to_index() < replicas.len() => {
-                        replicas[id.to_index()].handle_replica_message(message);
+                        let receiver = &mut replicas[id.to_index()];
+                        if !matches!(message.payload, Payload::Prepare(..))
+                            || receiver.get_status().standing != Standing::Empty
+                        {
+                            receiver.handle_replica_message(message);
+                        }
                     }
-                    Action::Write(command) => replicas[index].handle_write_completed(command.id),
+                    Action::Write(command) => {
+                        if let WriteOperation::SaveState(state)
+                        | WriteOperation::SaveMembership(_, state) = command.operation
+                        {
+                            saved_states[index] = state;
+                        }
+                        replicas[index].handle_write_completed(command.id);
+                    }
                     _ => {}
                 }
             }
         }
     }
+    saved_states
 }
 
 /// Replica 0 stores members with `roles`. Replica 1 may have become a voter since, and has an empty directory.
@@ -63,23 +84,78 @@ fn assert_wait_for_empty_replica(roles: &[MemberRole]) {
         start_replica(create_options(1, &[Voter, Voter], 2), true),
     ];
 
-    run_replicas(&mut replicas);
+    run_replicas(&mut replicas, 0);
 
+    assert_wait_for_second_replica(&replicas[0]);
+}
+
+fn assert_wait_for_second_replica(voter: &Replica) {
     let expected = WaitReason::MembershipCheck { replica: ReplicaId(1) };
-    let wait_reason = replicas[0].get_status().wait_reason;
+    let wait_reason = voter.get_status().wait_reason;
     assert_eq!(wait_reason, Some(expected), "an empty replica confirmed the epoch");
 }
 
+/// Both directories store epoch 1, with one voter and one standby.
+fn create_options_with_standby(id: u8) -> ReplicaOptions {
+    let options = create_options(id, &[Voter, Standby], 2);
+    let members = options.membership.get_members().to_vec();
+    ReplicaOptions { membership: Membership::from_members(Epoch(1), members).unwrap(), ..options }
+}
+
+/// Returns a primary, a standby that it has admitted and that is still empty, and their saved states.
+fn start_copy_to_standby() -> ([Replica; 2], [DurableState; 2]) {
+    let mut replicas = [
+        start_replica(ReplicaOptions { trust_disk: true, ..create_options_with_standby(0) }, false),
+        start_replica(create_options(1, &[Voter, Voter], 2), true),
+    ];
+    let saved_states = run_replicas(&mut replicas, 0);
+    assert_eq!(replicas[0].get_status().role, Role::Primary);
+    assert_eq!(replicas[1].get_status().standing, Standing::Empty);
+    (replicas, saved_states)
+}
+
 #[test]
-#[should_panic(expected = "an empty replica confirmed the epoch")]
 fn empty_replica_that_is_no_member_confirms_no_epoch() {
     assert_wait_for_empty_replica(&[Voter]);
 }
 
 #[test]
-#[should_panic(expected = "an empty replica confirmed the epoch")]
 fn empty_standby_confirms_no_epoch() {
     assert_wait_for_empty_replica(&[Voter, Standby]);
+}
+
+#[test]
+fn standby_that_is_copying_the_log_confirms_the_epoch() {
+    for restarted_count in [1, 2] {
+        let (mut replicas, saved_states) = start_copy_to_standby();
+        for index in 0..restarted_count {
+            let options = create_options_with_standby(index as u8);
+            replicas[index] = restart_replica(options, saved_states[index], RUN_DURATION_MS);
+        }
+
+        run_replicas(&mut replicas, RUN_DURATION_MS);
+
+        assert_eq!(replicas[0].get_status().role, Role::Primary, "{restarted_count} restarts");
+    }
+}
+
+/// The new directory gets the membership, and the admission of the old directory's boot, from the voter.
+#[test]
+fn erased_standby_confirms_no_epoch_after_a_further_restart() {
+    let (_, [voter_state, _]) = start_copy_to_standby();
+    let empty_state = DurableState { is_empty: true, ..Default::default() };
+    let mut replicas = [
+        restart_replica(create_options_with_standby(0), voter_state, RUN_DURATION_MS),
+        restart_replica(create_options(1, &[Voter, Voter], 2), empty_state, RUN_DURATION_MS),
+    ];
+    let [_, standby_state] = run_replicas(&mut replicas, RUN_DURATION_MS);
+    assert_eq!(standby_state.boot_records, voter_state.boot_records);
+
+    let time_ms = 2 * RUN_DURATION_MS;
+    replicas[1] = restart_replica(create_options_with_standby(1), standby_state, time_ms);
+    run_replicas(&mut replicas, time_ms);
+
+    assert_wait_for_second_replica(&replicas[0]);
 }
 
 #[test]
@@ -89,7 +165,7 @@ fn one_trusted_disk_of_two_voters_waives_the_check_for_both() {
         start_replica(ReplicaOptions { trust_disk: id == 0, ..options }, false)
     });
 
-    run_replicas(&mut replicas);
+    run_replicas(&mut replicas, 0);
 
     assert!(replicas.iter().any(|it| it.get_status().role == Role::Primary), "no view started");
 }

@@ -302,8 +302,8 @@ define_wire_struct! {
         has_preserved_log: bool,
         /// Whether the sender knows of a handover for stalled replication that does not count as resolved.
         is_view_held: bool,
-        /// Zero.
-        reserved: [u8; 1],
+        /// Whether the latest admitted boot of the sender ran on the sender's current disk.
+        is_disk_admitted: bool,
     }
 }
 

@@ -102,7 +102,7 @@ impl Replica {
             has_fast_vote_quorum: self.has_fast_vote_quorum(),
             has_preserved_log: self.has_preserved_log(),
             is_view_held: self.is_view_held(),
-            reserved: [0; 1],
+            is_disk_admitted: self.is_disk_admitted(),
         }
     }
 

@@ -260,7 +260,7 @@ impl Replica {
     /// Boots a replica from what its storage holds. It starts unverified or empty.
     pub fn new(options: ReplicaOptions, stored: StoredState, now: Now) -> Self {
         let epochs = Epochs::new(&options, &stored);
-        let sole_voter_check = SoleVoterCheck::new(&options);
+        let sole_voter_check = SoleVoterCheck::new(&options, &stored);
         let ReplicaOptions { id, membership, config, boot_id, trust_disk, .. } = options;
         assert!(id.to_index() < MAX_REPLICA_COUNT && boot_id != BootId(0));
         config.validate().expect("the configuration is valid");

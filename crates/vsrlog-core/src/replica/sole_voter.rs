@@ -5,29 +5,39 @@
 //! of them may have missed the growth, so it waits for all. That includes those that it knows as removed: they may
 //! have been added again.
 //!
+//! An empty replica may have lost a disk that has a later epoch. It counts only if a primary has admitted it on its
+//! current disk: no later epoch existed then, and the disk has every later one in which it has voted or acknowledged.
+//!
 //! One of two voters waits likewise while both are unverified: a later epoch may tolerate the rollback of both disks.
 
 use super::{Replica, ReplicaOptions};
-use crate::message::{Message, Standing};
-use crate::types::{ReplicaId, ReplicaSet};
+use crate::message::{Message, Payload, Standing};
+use crate::storage::StoredState;
+use crate::types::{BootId, ReplicaId, ReplicaSet};
 
 #[derive(Clone, Debug)]
 pub(super) struct SoleVoterCheck {
     configured_replicas: ReplicaSet,
     /// The replicas that this boot has heard without a later epoch.
     responders: ReplicaSet,
+    /// An earlier boot that wrote this disk, or zero.
+    previous_boot_id: BootId,
 }
 
 impl SoleVoterCheck {
-    pub(super) fn new(options: &ReplicaOptions) -> Self {
-        Self { configured_replicas: options.configured_replicas, responders: ReplicaSet::default() }
+    pub(super) fn new(options: &ReplicaOptions, stored: &StoredState) -> Self {
+        Self {
+            configured_replicas: options.configured_replicas,
+            responders: ReplicaSet::default(),
+            previous_boot_id: stored.durable_state.record_id,
+        }
     }
 }
 
 impl Replica {
     /// Iterates over the replicas that this one must hear before it votes.
     pub(super) fn iter_unchecked_replicas(&self) -> impl Iterator<Item = ReplicaId> + use<> {
-        let SoleVoterCheck { configured_replicas, responders } = self.sole_voter_check;
+        let SoleVoterCheck { configured_replicas, responders, .. } = self.sole_voter_check;
         let unchecked = configured_replicas.0 & !responders.0 & !self.membership.get_voters().0;
         ReplicaSet(if self.may_have_outdated_quorum() { unchecked } else { 0 }).iter()
     }
@@ -52,8 +62,20 @@ impl Replica {
         self.iter_unchecked_replicas().next().is_none()
     }
 
+    /// Returns whether the latest admitted boot of this replica ran on this disk.
+    pub(super) fn is_disk_admitted(&self) -> bool {
+        let boot_id = self.boots.get_record(self.id).boot_id;
+        boot_id != BootId(0)
+            && [self.boot_id, self.sole_voter_check.previous_boot_id].contains(&boot_id)
+    }
+
+    /// Only heartbeats count, because a replica whose membership is a placeholder sends none.
     pub(super) fn record_sender_epoch(&mut self, message: &Message) {
-        if !self.is_membership_checked() && message.epoch <= self.membership.get_epoch() {
+        if let Payload::Heartbeat(heartbeat) = &message.payload
+            && (heartbeat.standing != Standing::Empty || heartbeat.is_disk_admitted)
+            && !self.is_membership_checked()
+            && message.epoch <= self.membership.get_epoch()
+        {
             self.sole_voter_check.responders.insert(message.sender);
         }
     }

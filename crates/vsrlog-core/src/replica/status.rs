@@ -202,8 +202,9 @@ pub enum WaitReason {
     Unresponsive,
     #[error(
         "the data directory has at most two voters, and may be from before the cluster grew: start or \
-         reconnect replica {replica}, set its is_removed in the configuration file if it is no \
-         member, or restart with --trust-disk if the directory is certainly current"
+         reconnect replica {replica} with its data (a new or erased directory does not count), set its \
+         is_removed in the configuration file if it is no member, or restart this replica with \
+         --trust-disk if its directory is certainly current"
     )]
     MembershipCheck { replica: ReplicaId },
 }

@@ -384,6 +384,56 @@ async fn directories_of_two_voters_from_before_the_cluster_grew_start_no_view() 
     assert_count(&cluster, &client, 4).await;
 }
 
+/// Asserts that replica 0 does not serve, and still waits for replica 1 after a second.
+async fn assert_wait_for_empty_replica(cluster: &TestCluster<RequestCounter>) {
+    let mut waiting_since = None;
+    wait_until("replica 0 waits for replica 1", || {
+        let status = cluster.get_replica(FIRST).get_status();
+        assert!(!status.is_serving, "an empty replica confirmed the epoch");
+        let expected = vsrlog::WaitReason::MembershipCheck { replica: ReplicaId(1) };
+        status.wait_reason == Some(expected)
+            && waiting_since.get_or_insert_with(std::time::Instant::now).elapsed().as_secs() >= 1
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn directory_from_before_the_cluster_grew_starts_no_view_beside_an_empty_replica() {
+    for copy_name in ["initial", "with-standby"] {
+        let mut cluster = TestCluster::create(1, RequestCounter::default).unwrap();
+        let (directory, copies) =
+            (cluster.get_data_directory(FIRST).to_owned(), create_directory());
+        copy_directory(&directory, &copies.path().join("initial"));
+        cluster.start_replica(FIRST).unwrap();
+        let operator = cluster.connect_operator().await.unwrap();
+        let added = cluster.add_standby(0).await.unwrap();
+        operator.wait_until_caught_up(added, |_| {}).await.unwrap();
+        cluster.stop_replica(FIRST).unwrap();
+        copy_directory(&directory, &copies.path().join("with-standby"));
+        cluster.start_replica(FIRST).unwrap();
+        cluster.wait_until_ready().unwrap();
+        operator.change_voters(&[added], &[], true).await.unwrap();
+        let client = cluster.connect_client().await.unwrap();
+        commit_requests(&client, 0, 3).await;
+
+        cluster.stop_all_replicas().unwrap();
+        fs::remove_dir_all(&directory).unwrap();
+        copy_directory(&copies.path().join(copy_name), &directory);
+        let added_directory = cluster.get_data_directory(added).to_owned();
+        copy_directory(&added_directory, &copies.path().join("detached"));
+        fs::remove_dir_all(&added_directory).unwrap();
+        cluster.start_stopped_replicas().unwrap();
+        assert_wait_for_empty_replica(&cluster).await;
+
+        cluster.stop_replica(added).unwrap();
+        fs::remove_dir_all(&added_directory).unwrap();
+        copy_directory(&copies.path().join("detached"), &added_directory);
+        cluster.start_replica(added).unwrap();
+        commit_requests(&client, 3, 1).await;
+        assert_count(&cluster, &client, 4).await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn only_voter_restarts_beside_a_configured_replica_that_is_no_member() {
     let mut cluster = TestCluster::start(1, RequestCounter::default).unwrap();
@@ -394,13 +444,13 @@ async fn only_voter_restarts_beside_a_configured_replica_that_is_no_member() {
 
     cluster.stop_all_replicas().unwrap();
     cluster.start_stopped_replicas().unwrap();
-    let client = cluster.connect_client().await.unwrap();
-    commit_requests(&client, 0, 1).await;
+    assert_wait_for_empty_replica(&cluster).await;
 
     cluster.stop_all_replicas().unwrap();
     let options = vsrlog::ReplicaOptions { trust_disk: true, ..Default::default() };
     cluster.start_replica_with(FIRST, options, RequestCounter::default()).unwrap();
-    commit_requests(&client, 1, 1).await;
+    let client = cluster.connect_client().await.unwrap();
+    commit_requests(&client, 0, 2).await;
 
     cluster.stop_all_replicas().unwrap();
     cluster.get_config_mut().replicas[other.to_index()].is_removed = true;
