@@ -11,5 +11,15 @@
 - **Tests:** `rollback_tolerance_that_covers_every_copy_of_a_commit_is_refused`, `change_after_which_the_rollback_tolerance_covers_every_copy_is_refused`,
   `configured_rollback_tolerance_is_not_stored_until_the_voters_can_provide_it`.
 - **Cost:** seven to nine voters can no longer have a tolerance above 2, which would hold for a cluster that never had fewer.
-- **Not covered:** a replica with a stored or configured value above the limit logs an error and starts, because existing directories and
-  configuration files must open.
+
+## Values from a configuration file or an earlier release
+
+At first these only logged an error, and the cluster reported a stored value that did not hold. With a dead voter, a stored 3 also blocked `member replace`.
+
+- **Fix:** a replica with data refuses a configured value above the limit, unless a valid stored one replaces it. A stored value must open, and no vote
+  can find a commit whose copies are all rolled back, so the primary commits the highest value that its quorums provide. That many unverified voters already need all votes.
+  `restore` and `force-new-cluster` lower the value for the new voters. A change that keeps the confirmation quorum, such as a replacement, needs no check.
+- **Tests:** `tolerance_limit::`.
+- **Cost:** such a configuration file needs an edit at the upgrade, and a cluster can no longer start small with a configured 2 and grow into it.
+- **Not covered:** seven to nine voters keep a stored 3 or 4, because a lower value would shrink their vote quorums. They log that only 2 holds: more rollbacks can
+  revive an earlier epoch with fewer voters.

@@ -44,7 +44,11 @@ impl Replica {
         // `LowerDurability` comes last, so that `allows_fewer_copies` waives nothing else.
         if matches!(result, Ok(_) | Err(ChangeRefusal::LowerDurability { .. })) {
             let next = check(true)?;
-            if let Some(tolerance) = next.find_rollback_tolerance() {
+            // With an equal limit, as in a replacement, the tolerance holds afterwards if it did before.
+            if let Some(tolerance) = next.find_rollback_tolerance()
+                && next.get_effective_tolerance_limit()
+                    != self.membership.get_effective_tolerance_limit()
+            {
                 // An earlier release may have stored a value with which rollbacks can undo this change.
                 self.membership.check_tolerance_limit(tolerance.into())?;
                 next.check_tolerance_limit(tolerance.into())?;

@@ -2,7 +2,8 @@
 //!
 //! The next primary judges the votes, so a value that only some replicas have protects nothing. The
 //! membership therefore stores it. Until it does, each replica uses the highest configured value that it
-//! hears of, and the primary stores that value unless it is the default or cannot hold.
+//! hears of, and the primary stores that value unless it is the default or cannot hold. It lowers a value of an
+//! earlier release that covers every copy of a commit.
 
 use super::Replica;
 use crate::config::DEFAULT_ROLLBACK_TOLERANCE;
@@ -40,6 +41,11 @@ impl Replica {
     /// A value below the default is stored only if no voter, heard or not, can have a higher one.
     pub(super) fn propose_rollback_tolerance(&self) -> Option<Membership> {
         let tolerance = self.get_rollback_tolerance();
+        let effective_limit = self.membership.get_effective_tolerance_limit();
+        if self.membership.find_rollback_tolerance().is_some() && tolerance > effective_limit {
+            // This removes no protection, so it waits for no member.
+            return self.check_tolerance_change(effective_limit as u8).ok();
+        }
         let are_all_heard = self.membership.get_members().iter().all(|it| {
             it.role == MemberRole::Standby
                 || it.id == self.id
@@ -53,23 +59,37 @@ impl Replica {
 
     fn create_membership_with_tolerance(&self, tolerance: u8) -> Result<Membership, ChangeRefusal> {
         self.membership.check_tolerance_limit(tolerance.into())?;
-        let members = self.membership.get_members().to_vec();
-        let next = self.check_change(members, self.membership.get_version(), false)?;
-        let next: Membership =
-            MembershipRecord { rollback_tolerance: Some(tolerance), ..next.into() }.try_into()?;
+        let next = self.check_tolerance_change(tolerance)?;
         let writable = self.select_verified(|it| it.is_log_synced && !it.is_disk_stalled);
         next.check_tolerance_copies(self.combine_rollback_tolerances(usize::min), writable)?;
         Ok(next)
     }
+
+    /// Returns the next membership with the same members and `tolerance`, unless the cluster could not enter it.
+    fn check_tolerance_change(&self, tolerance: u8) -> Result<Membership, ChangeRefusal> {
+        let members = self.membership.get_members().to_vec();
+        let next = self.check_change(members, self.membership.get_version(), false)?;
+        Ok(MembershipRecord { rollback_tolerance: Some(tolerance), ..next.into() }.try_into()?)
+    }
 }
 
 impl Membership {
+    /// Returns the tolerance at which that many unverified voters need the votes of all voters. More rollbacks
+    /// can erase every copy of a commit or every confirmation of the end of this epoch, whatever the tolerance.
+    pub(super) fn get_effective_tolerance_limit(&self) -> usize {
+        // The confirmation quorum is at most R.
+        (self.get_confirmation_quorum() - 1).max(DEFAULT_ROLLBACK_TOLERANCE)
+    }
+
+    /// Returns the highest rollback tolerance that can be set with these voters.
+    pub fn get_tolerance_limit(&self) -> usize {
+        self.get_effective_tolerance_limit().min(MAX_ROLLBACK_TOLERANCE)
+    }
+
     /// Fails if `tolerance` rollbacks can erase every copy of a commit, or every confirmation of the end of
     /// this epoch. The default is accepted also for one voter, where it covers no rollback.
     pub fn check_tolerance_limit(&self, tolerance: usize) -> Result<(), ChangeRefusal> {
-        // The confirmation quorum is at most R.
-        let max_tolerance = (self.get_confirmation_quorum() - 1)
-            .clamp(DEFAULT_ROLLBACK_TOLERANCE, MAX_ROLLBACK_TOLERANCE);
+        let max_tolerance = self.get_tolerance_limit();
         if tolerance > max_tolerance {
             return Err(ChangeRefusal::ToleranceTooHigh { max_tolerance });
         }

@@ -260,6 +260,7 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
         let mut head = LogHead::default();
         let config = create_cluster_with(directory, locations, voter_count, |config| {
             config.protocol = previous.protocol.clone();
+            limit_rollback_tolerance(config, roles)?;
             config.storage = previous.storage.clone();
             config.network = previous.network.clone();
             let archive = configure_archive(config, previous, self.inherits_archive)?;
@@ -309,10 +310,7 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
         targets.perform_write(&WriteOperation::SaveCheckpoint(rebased))?;
         // The log and the checkpoint hold memberships of the old cluster, up to this epoch. A replica
         // adopts only those above its own.
-        let (epoch, mut members) =
-            (Epoch(head.epoch.0 + 1), config.to_membership()?.get_members().to_vec());
-        members.iter_mut().zip(roles).for_each(|(member, role)| member.role = *role);
-        let membership = Membership::from_members(epoch, members).expect("the members were valid");
+        let membership = create_membership(config, roles, Epoch(head.epoch.0 + 1))?;
         let state = DurableState { view: head.view, ..Default::default() };
         targets.perform_write(&WriteOperation::SaveMembership(membership, state))?;
         targets.run_on_each(|storage, path| {
@@ -324,6 +322,27 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
         })?;
         Ok(head)
     }
+}
+
+fn create_membership(
+    config: &Config,
+    roles: &[MemberRole],
+    epoch: Epoch,
+) -> Result<Membership, BackupError> {
+    let mut members = config.to_membership()?.get_members().to_vec();
+    members.iter_mut().zip(roles).for_each(|(member, role)| member.role = *role);
+    Ok(Membership::from_members(epoch, members).expect("the members were valid"))
+}
+
+/// Lowers the previous cluster's `rollback_tolerance` in `config` to the limit of the new voters.
+fn limit_rollback_tolerance(config: &mut Config, roles: &[MemberRole]) -> Result<(), BackupError> {
+    let limit = create_membership(config, roles, Epoch(0))?.get_tolerance_limit();
+    let previous = config.protocol.rollback_tolerance;
+    if previous > limit {
+        tracing::warn!("the new voters provide a rollback_tolerance of {limit}, not of {previous}");
+        config.protocol.rollback_tolerance = limit;
+    }
+    Ok(())
 }
 
 /// Gives `config` the archive of `previous`. Returns it, unless it is an inherited directory that may be unmounted.

@@ -198,6 +198,24 @@ impl Config {
         self.create_membership().map_err(ConfigError::InvalidValue)
     }
 
+    /// Fails if the voters of `membership` cannot provide `protocol.rollback_tolerance`, unless a stored value that
+    /// they can provide replaces it.
+    pub(crate) fn check_rollback_tolerance(
+        &self,
+        membership: &Membership,
+    ) -> Result<(), ConfigError> {
+        let (tolerance, limit) =
+            (self.protocol.rollback_tolerance, membership.get_tolerance_limit());
+        let stored = membership.find_rollback_tolerance().map_or(tolerance, usize::from);
+        if tolerance.min(stored) <= limit {
+            return Ok(());
+        }
+        Err(ConfigError::InvalidValue(format!(
+            "protocol.rollback_tolerance = {tolerance}, but the voters in the data directory provide at most \
+             {limit}, because more rollbacks could lose a commit; set it to {limit} on every replica"
+        )))
+    }
+
     /// Resolves the address that `replica` binds. It may block on DNS.
     pub(crate) fn resolve_listen_address(
         &self,

@@ -195,6 +195,10 @@ impl Replica {
             segments,
         } = read_retry::retry_while_unreadable(read_retry::READ_RETRY_INTERVAL, open_storage)
             .map_err(to_error)?;
+        // The membership of an empty directory may be a placeholder.
+        if !stored_state.durable_state.is_empty {
+            config.check_rollback_tolerance(&membership)?;
+        }
         disk.stop_pacing();
         let chunks = chunks::mirror_chunks(replica, chunks);
         let store = TieredStore::open(chunks, segments, archive.clone().map(|it| it as _))

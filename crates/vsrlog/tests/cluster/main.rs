@@ -31,5 +31,6 @@ mod roles;
 mod snapshot_failures;
 mod startup;
 mod survivors;
+mod tolerance_limit;
 mod typed;
 mod typed_state;
