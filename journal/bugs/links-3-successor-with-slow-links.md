@@ -9,6 +9,6 @@
   with each such handover. Heartbeats say whether the hold still lasts.
 - **Tests:** `successor_hands_over_if_its_links_become_slow_later`, `replica_that_learns_of_an_old_stall_hands_over_for_a_new_one`;
   `handovers_end_if_all_links_are_slow_and_large_requests_are_rare` guards against repeated view changes.
-- **Cost:** one byte of the heartbeat. If all links are slow, up to four further handovers.
+- **Cost:** one byte of the heartbeat. If all links are slow, further handovers: see [epochs-5](epochs-5-third-slow-primary-stays.md), which changed this rule.
 - **Still open:** a successor whose links are slow from the start stays, because it sees the same as if all links were slow.
   `successor_hands_over_if_its_links_are_slow_from_the_start` is expected to fail.

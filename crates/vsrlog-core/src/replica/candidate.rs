@@ -196,7 +196,10 @@ impl Replica {
         let first_round = candidate.first_round.unwrap_or(*confirmed);
         confirmed_votes.retain(|&it, _| confirmed.contains(it) && first_round.contains(it));
         let unproven_replicas = self.select_unproven(votes);
-        if self.is_vote_quorum(&confirmed_votes) {
+        // A late vote restarts the confirmation, see below.
+        if self.is_vote_quorum(&confirmed_votes)
+            && !self.is_restarted_voter_awaited(confirmed_votes.keys().copied().collect())
+        {
             self.revoke_tokens(unproven_replicas);
             // The voters must know of a replaced boot before its successor counts, so they confirm again.
             let mut needs_second_round = false;

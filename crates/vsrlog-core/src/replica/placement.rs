@@ -26,8 +26,7 @@ const LOAD_DISTANCE_US: u32 = 6_000;
 const UTILIZATION_TIMEOUTS: u32 = 4;
 /// Stalled replication counts as resolved after this many health timeouts without a repetition.
 const STALL_HOLD_TIMEOUTS: u32 = 30;
-/// A handover has ended a stall if the successor has none for this many health timeouts. The number doubles
-/// with each such handover while the view is held.
+/// A stall has ended if the primary has none for this many health timeouts.
 const STALL_CHECK_TIMEOUTS: u32 = 2;
 
 /// Each interruption adds to a score, which decreases by one per `handover_interval_ms`. A short
@@ -54,10 +53,13 @@ pub(super) struct Placement {
     stable_at: Instant,
     /// When the last handover for stalled replication counts as resolved. Later views do not reset it.
     stall_hold_deadline: Instant,
-    /// The successor attributes a stall within this time after the start of its view to the previous cause.
-    stall_check_duration: Duration,
-    /// Whether this replica has had such a stall since the last such handover.
-    has_stall_continued: bool,
+    /// For a new stall, a primary yields no earlier than this long after `stall_ended_at`. It doubles with
+    /// each such handover while the view is held.
+    stall_backoff: Duration,
+    /// When this replica last had a stall while the view was held.
+    last_stall_at: Instant,
+    /// When the time without a stall began that preceded this replica's last new stall.
+    stall_ended_at: Option<Instant>,
 }
 
 /// The reasons against a primary, in descending order of weight. Lower is better.
@@ -258,29 +260,38 @@ impl Replica {
 
     /// Records that the current view follows a handover for stalled replication.
     pub(super) fn record_stall_handover(&mut self) {
-        let timeout = self.config.get_health_timeout();
-        self.placement.stall_check_duration = if self.is_view_held() {
-            (self.placement.stall_check_duration * 2).min(timeout * STALL_HOLD_TIMEOUTS)
+        self.placement.stall_backoff = if self.is_view_held() {
+            self.placement.stall_backoff.saturating_mul(2)
         } else {
-            timeout * STALL_CHECK_TIMEOUTS
+            self.get_stall_check_duration()
         };
-        self.placement.has_stall_continued = false;
         self.restart_stall_hold();
     }
 
+    fn get_stall_check_duration(&self) -> Duration {
+        self.config.get_health_timeout() * STALL_CHECK_TIMEOUTS
+    }
+
     fn record_repeated_stall(&mut self) {
-        if let Phase::Primary(primary) = &self.phase
-            && self.get_now() - primary.started_at < self.placement.stall_check_duration
-        {
-            self.placement.has_stall_continued = true;
+        if let Phase::Primary(primary) = &self.phase {
+            let (now, ended_at) =
+                (self.get_now(), self.placement.last_stall_at.max(primary.started_at));
+            if now - ended_at >= self.get_stall_check_duration() {
+                self.placement.stall_ended_at = Some(ended_at);
+            }
+            self.placement.last_stall_at = now;
         }
         self.restart_stall_hold();
     }
 
-    /// Returns whether the handover that began this view ended its stall, so that a later stall has another cause.
-    fn has_handover_ended_stall(&self) -> bool {
-        self.view_reason.get_reason() == ViewChangeReason::ReplicationStalled
-            && !self.placement.has_stall_continued
+    /// Returns whether this view has had a time without a stall, so that the current one may have another cause.
+    /// If all links are slow, the backoff outgrows the interval between two requests, which ends the handovers.
+    fn can_yield_for_new_stall(&self) -> bool {
+        let Placement { stall_ended_at, stall_backoff, .. } = self.placement;
+        let Phase::Primary(primary) = &self.phase else { return false };
+        stall_ended_at.is_some_and(|time| {
+            time >= primary.started_at && self.get_now() - time >= stall_backoff
+        })
     }
 
     fn restart_stall_hold(&mut self) {
@@ -311,7 +322,7 @@ impl Replica {
             };
             (self.find_best_successor(is_better), ViewChangeReason::PrimaryImpaired)
         } else if self.is_replication_stalled()
-            && (!self.is_view_held() || self.has_handover_ended_stall())
+            && (!self.is_view_held() || self.can_yield_for_new_stall())
         {
             let is_unimpaired = |it: &Heartbeat| rate(it).get_impairments() == Penalty::default();
             (self.find_best_successor(is_unimpaired), ViewChangeReason::ReplicationStalled)

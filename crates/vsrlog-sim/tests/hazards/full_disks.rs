@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use vsrlog_core::WaitReason;
 use vsrlog_core::history_store::HistoryLimits;
-use vsrlog_core::message::Standing;
+use vsrlog_core::message::{Payload, Standing};
 use vsrlog_core::operator::OperatorCommand;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_sim::{A, B, C, CallOptions, ClientId, ClientLocation, Cluster, ClusterOptions, D, E};
@@ -194,6 +194,84 @@ fn view_change_verifies_a_restarted_backup_while_a_full_voter_cannot_catch_up() 
     cluster.run_for(RECOVERY_TIMEOUT);
     assert_eq!(cluster.get_status(backup).view, view);
     assert_eq!(cluster.get_status(C).standing, Standing::Unverified);
+}
+
+#[test]
+fn full_unverified_primary_resigns_for_a_restarted_backup() {
+    let (mut cluster, client) = start_with_zones(&[0, 1, 2]);
+    cluster.crash_replica(C);
+    commit_large_request(&mut cluster, client, 1_000_000);
+    cluster.partition_replicas(&[]);
+    // A candidate takes no entry after one without space, so A must not append a `Checkpoint` entry.
+    cluster.restart_replica(A);
+    cluster.restart_replica(C);
+    take_free_space(&cluster, C);
+    cluster.elect_primary(C, &[A, B]);
+    cluster.run_for_timeouts(4);
+    assert_eq!(cluster.find_primary(), Some(C));
+    assert_eq!(cluster.get_status(C).standing, Standing::Unverified);
+
+    cluster.restart_replica(B);
+    cluster.heal_links();
+
+    assert_requests_resume(&mut cluster);
+    let view = cluster.get_status(B).view;
+    cluster.run_for(RECOVERY_TIMEOUT);
+    assert_eq!(cluster.get_status(B).view, view);
+    assert_eq!(cluster.get_status(C).standing, Standing::Unverified);
+}
+
+/// Starts five replicas, of which D and E are full and unverified, so that every commit needs A, B and C.
+/// Also returns a backup among those three.
+fn start_with_two_full_unverified_voters() -> (Cluster, ReplicaId) {
+    let (mut cluster, client) = start_with_zones(&[0, 1, 2, 3, 4]);
+    fill_backup(&mut cluster, client, D);
+    fill_backup(&mut cluster, client, E);
+    (0..300).for_each(|_| commit_large_request(&mut cluster, client, 10_000));
+    [D, E, A].into_iter().for_each(|replica| cluster.restart_replica(replica));
+    assert_requests_resume(&mut cluster);
+    cluster.run_for_timeouts(16);
+    assert_eq!([D, E].map(|it| cluster.get_status(it).standing), [Standing::Unverified; 2]);
+    let backup = if cluster.find_primary() == Some(B) { C } else { B };
+    (cluster, backup)
+}
+
+#[test]
+fn view_change_waits_for_the_late_vote_that_replaces_a_full_voter() {
+    for write_duration_ms in [20, 40, 150] {
+        let (mut cluster, backup) = start_with_two_full_unverified_voters();
+        let view_count = cluster.count_started_views();
+        let default_duration = *cluster.get_options().delays.write.end();
+        let factor = write_duration_ms * 1_000 / default_duration.as_micros() as u32;
+        cluster.slow_stage(backup, Stage::Write, factor);
+
+        cluster.restart_replica(backup);
+
+        assert_requests_resume(&mut cluster);
+        let added_count = cluster.count_started_views() - view_count;
+        // The wait doubles with each view, and the fifth is the longest.
+        assert!(added_count <= 5, "{added_count} views with writes of {write_duration_ms} ms");
+    }
+}
+
+#[test]
+fn view_starts_without_a_restarted_voter_whose_vote_or_confirmation_is_lost() {
+    for is_vote_lost in [false, true] {
+        let (mut cluster, backup) = start_with_two_full_unverified_voters();
+        let view_count = cluster.count_started_views();
+        let rule = cluster.drop_packets(move |packet| match packet.message.payload {
+            Payload::DoViewChange(..) => packet.source == backup && is_vote_lost,
+            Payload::ConfirmVoteOk(_) => packet.source == backup,
+            _ => false,
+        });
+
+        cluster.restart_replica(backup);
+
+        cluster.wait_until(|cluster| cluster.count_started_views() > view_count);
+        assert_eq!(cluster.list_senders(rule), [backup]);
+        cluster.remove_rule(rule);
+        assert_requests_resume(&mut cluster);
+    }
 }
 
 #[test]

@@ -233,7 +233,6 @@ fn successor_hands_over_if_its_links_become_slow_later() {
 }
 
 #[test]
-#[should_panic(expected = "the third primary has not handed over")]
 fn third_primary_hands_over_if_its_links_become_slow_soon() {
     let (mut cluster, client) = start_with_entry_point(F);
     for _ in 0..2 {
@@ -247,6 +246,28 @@ fn third_primary_hands_over_if_its_links_become_slow_soon() {
     cluster.run_for(cluster.get_options().protocol.get_health_timeout() * 6);
 
     assert_ne!(cluster.find_primary(), Some(primary), "the third primary has not handed over");
+}
+
+#[test]
+fn primary_hands_over_if_its_links_become_slow_after_a_congestion_of_all_links() {
+    for has_later_view in [false, true] {
+        let (mut cluster, client) = start_with_zones(&[0, 1, 2]);
+        [A, B, C].into_iter().for_each(|replica| slow_links(&mut cluster, replica));
+        for _ in 0..2 {
+            let call = submit_large_request(&mut cluster, client);
+            cluster.wait_for_answer(call);
+        }
+        assert_eq!(cluster.count_started_views(), 2, "{cluster}");
+        [A, B, C].into_iter().for_each(|replica| limit_links(&mut cluster, replica, None));
+        if has_later_view {
+            cluster.wait_for_convergence();
+            cluster.run_for_timeouts(16);
+            hand_over_to(&mut cluster, client, A);
+        }
+        cluster.run_for(Duration::from_secs(20));
+
+        assert_handover_for_slow_links(&mut cluster, client);
+    }
 }
 
 #[test]
