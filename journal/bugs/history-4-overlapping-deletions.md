@@ -9,4 +9,5 @@
 - **Limit:** An exact result without the records would need a bit for each op in every checkpoint. Ops of release 0.1.0 that are not imported count as a transfer.
 - **Tests:** `overlapping_deletions_report_their_own_results`, `deletion_reports_its_result_after_a_later_one_has_freed_its_records`,
   `unfinished_deletion_finds_its_transfer_after_a_later_one_has_freed_it`, `deletion_of_a_whole_chunk_finds_its_transfer_without_the_archive`, `archived_ops_are_deleted_while_the_archive_is_down`.
-- **Cost:** Three more reads per deletion, and a second write for one by time. The result of each overlapped or abandoned deletion stays in the state, at about 30 bytes. Entries of `a31b98e` keep their replies.
+- **Cost:** Three more reads per deletion, and a second write for one by time. The results of the latest 8,000 overlapped or abandoned deletions stay in the state, at about 30 bytes each
+  (`only_the_latest_deletion_results_are_kept`); an earlier one is unknown once its records are freed. Entries of `a31b98e` keep their replies.

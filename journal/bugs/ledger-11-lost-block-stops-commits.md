@@ -18,8 +18,7 @@ The records stay in memory for the `apply`, so the primary does not read them tw
 
 **Cost.** A selected batch, and those behind it, wait for one more turn of the apply thread, and the backups read after the
 primary instead of beside it. In one pair of runs on a saturated machine, with ids up to an hour late at 136,000 transfers/s, the p50 rose from 31 to 42 ms.
-Each refusal delays all writes by the 1 s that a read waits for a
-repair, or by 4 s if the loss is not proven. The whole request is refused, with the calls that were coalesced into it.
+The first refusal for a block delays all writes by 1 s, or by 4 s if the loss is not proven. The whole request is refused, with the calls that were coalesced into it.
 
 ## Open: an entry that is already in the log (ledger-11b)
 

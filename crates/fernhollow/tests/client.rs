@@ -586,3 +586,23 @@ async fn lookup_in_several_steps_is_not_repeated_without_a_concurrent_deletion()
     }
     panic!("each lookup selected a second op");
 }
+
+#[tokio::test]
+async fn export_of_many_pages_needs_the_capacity_of_only_one_call() {
+    const BATCH_COUNT: usize = 16;
+    let (cluster, client) = start_cluster(LedgerLimits::default()).await;
+    for _ in 0..BATCH_COUNT {
+        let transfers = Vec::from_iter((0..MAX_BATCH_SIZE).map(|_| build_transfer([1, 2], 1)));
+        client.create_transfers(&transfers).await.unwrap();
+    }
+    let mut options = vsrlog::ClientOptions::default();
+    options.limits.max_pending_bytes = 1;
+    let connector = vsrlog::Connector::new(cluster.get_config(), options).unwrap();
+    let client = connector.connect_in_background().unwrap().with_timeout(TEST_TIMEOUT);
+    let mut export = LedgerClient::new(client).export_transfers(OpNumber(1));
+
+    let transfers = collect_transfers(&mut export, BATCH_COUNT * MAX_BATCH_SIZE).await;
+
+    assert_eq!(transfers.len(), BATCH_COUNT * MAX_BATCH_SIZE);
+    assert!(transfers.is_sorted_by(|a, b| (a.op, a.item_index) < (b.op, b.item_index)));
+}

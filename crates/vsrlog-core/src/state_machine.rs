@@ -354,17 +354,19 @@ pub trait StateMachine {
     }
 
     /// Reads from the latest `checkpoint` what a later [`StateMachine::prefetch_request`] of `request` would.
-    /// It may change only caches, and `request` may never be applied.
+    /// It may change only caches, and `request` may never be applied. `context` is that of the last applied entry, without
+    /// a caller, and with the earliest timestamp that `request` can get. A read does not wait for a repair.
     ///
     /// A committed request that needs lost data stops all replies, so the primary calls this before it admits a
-    /// [selected](StateMachine::get_request_selector) request. If the data is lost, or stays
-    /// [unavailable](CheckpointError::Unavailable) for 4 s, the request is [refused](ApplyContext::is_refused).
+    /// [selected](StateMachine::get_request_selector) request. If the data stays [unavailable](CheckpointError::Unavailable)
+    /// for 4 s, or for 1 s if it is known to be lost, the request is [refused](ApplyContext::is_refused).
     fn check_request_data(
         &mut self,
+        context: &ApplyContext,
         request: &[u8],
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
-        let _ = (request, checkpoint);
+        let _ = (context, request, checkpoint);
         Ok(())
     }
 

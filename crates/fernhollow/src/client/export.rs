@@ -114,7 +114,13 @@ impl TransferExport {
         // The later pages stay pending only if this one is whole.
         let mut later_pages = std::mem::take(&mut self.pending_pages);
         let ops = later_pages.pop_front().expect("a page was pending").ops;
-        let reply = result?;
+        let reply = match result {
+            // The prefetched pages compete for `max_pending_bytes`. The next request is sent alone.
+            Err(ClientError::Call(CallError::QueueFull { .. })) if ops.last_op != u64::MAX => {
+                return Ok(());
+            }
+            result => result?,
+        };
         let ExportPage { progress, hints, mut transfers } = ExportPage::decode(&reply.body)?;
         if ops.first_op < progress.first_imported_op && !self.has_tried_import {
             self.client.try_import_log().await?;

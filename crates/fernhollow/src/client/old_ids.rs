@@ -61,7 +61,9 @@ pub(super) fn prefetch_stored_ids(
     if parts.len() > 1 {
         for part in parts {
             let coalescer = coalescer.with_timeout(get_remaining_time());
-            coalescer.submit_alone(encode_request(Operation::PrefetchTransfers, part)).wait()?;
+            let request = encode_request(Operation::PrefetchTransfers, part);
+            // After a refusal, the batch is refused too.
+            decode_reply(&coalescer.submit_alone(request).wait()?.body, 0, Some::<u8>)?;
         }
     }
     Ok(())

@@ -393,7 +393,9 @@ impl StateMachine for Ledger {
                     checkpoint,
                 )
             }
-            Ok(Write::PrefetchTransfers(_)) => self.check_request_data(request, checkpoint),
+            Ok(Write::PrefetchTransfers(_)) => {
+                self.check_request_data(context, request, checkpoint)
+            }
             _ => Ok(()),
         }
     }
@@ -411,16 +413,23 @@ impl StateMachine for Ledger {
 
     fn check_request_data(
         &mut self,
+        context: &ApplyContext,
         request: &[u8],
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
+        let window_move = self.plan_window_move(context, 0);
         let Self { history, hasher, journal, .. } = self;
         match Write::decode(request) {
-            Ok(Write::CreateTransfers(transfers)) => {
-                history.warm_records(transfers.iter_ids(), hasher, journal, checkpoint)
-            }
+            Ok(Write::CreateTransfers(transfers)) => history.warm_records(
+                transfers.iter_ids(),
+                &window_move,
+                hasher,
+                journal,
+                checkpoint,
+            ),
             Ok(Write::PrefetchTransfers(ids)) => {
-                history.warm_records(ids.iter().map(|id| id.get()), hasher, journal, checkpoint)
+                let ids = ids.iter().map(|id| id.get());
+                history.warm_records(ids, &window_move, hasher, journal, checkpoint)
             }
             _ => Ok(()),
         }

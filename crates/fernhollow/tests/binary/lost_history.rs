@@ -4,7 +4,10 @@ use std::fs;
 use std::path::PathBuf;
 
 use fernhollow::wire::ReplyError;
-use fernhollow::{LedgerError, Refusal, Transfer, TransferResult, generate_transfer_id};
+use fernhollow::{
+    LedgerError, Refusal, Transfer, TransferResult, compose_transfer_id, generate_transfer_id,
+    get_id_time_ms,
+};
 use vsrlog::Client;
 
 use crate::fixture::{TestCluster, wait_until};
@@ -20,15 +23,13 @@ fn build_transfer() -> Transfer {
     }
 }
 
-/// Commits a transfer, and returns it once the checkpoint of every replica has it.
-async fn store_transfer(cluster: &TestCluster) -> Transfer {
+/// Commits `transfers`, and waits until the checkpoint of every replica has them.
+async fn store_transfers(cluster: &TestCluster, transfers: &[Transfer]) {
     cluster.create_initial_balance();
-    let transfer = build_transfer();
-    let op = cluster.connect_ledger().await.create_transfers(&[transfer]).await.unwrap().op;
+    let op = cluster.connect_ledger().await.create_transfers(transfers).await.unwrap().op;
     let operator = Client::connect(&cluster.config.to_operator_config()).await.unwrap();
     operator.request_checkpoint().await.unwrap();
     cluster.wait_for_checkpoint(op.0);
-    transfer
 }
 
 /// Damages the last block of the first segment on each replica, and returns the paths and the intact contents.
@@ -51,7 +52,8 @@ fn damage_segments(cluster: &TestCluster) -> Vec<(PathBuf, Vec<u8>)> {
 async fn repetition_that_needs_a_lost_block_is_refused_and_other_transfers_commit() {
     let cluster = TestCluster::create(3);
     let processes = cluster.start_replicas();
-    let stored_transfer = store_transfer(&cluster).await;
+    let stored_transfer = build_transfer();
+    store_transfers(&cluster, &[stored_transfer]).await;
     drop(processes);
     let segments = damage_segments(&cluster);
     let _processes = cluster.launch_replicas();
@@ -59,10 +61,7 @@ async fn repetition_that_needs_a_lost_block_is_refused_and_other_transfers_commi
 
     let error = ledger.create_transfers(&[new_transfer, stored_transfer]).await.unwrap_err();
 
-    assert!(
-        matches!(error, LedgerError::Reply(ReplyError::Refused(Refusal::DataDamaged))),
-        "{error}"
-    );
+    assert_data_damaged(&error);
     let reply = ledger.create_transfers(&[new_transfer]).await.unwrap();
     assert_eq!(reply.results, [TransferResult::Ok]);
     for replica in 0..3 {
@@ -78,4 +77,61 @@ async fn repetition_that_needs_a_lost_block_is_refused_and_other_transfers_commi
     });
     assert!(output.contains("committed earlier"), "{output}");
     assert_eq!(cluster.get_balance("2"), 102);
+}
+
+#[track_caller]
+fn assert_data_damaged(error: &LedgerError) {
+    assert!(
+        matches!(error, LedgerError::Reply(ReplyError::Refused(Refusal::DataDamaged))),
+        "{error}"
+    );
+}
+
+/// One wait for a repair per request would exceed the timeout of the later calls.
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_repetitions_share_one_wait_for_a_lost_block() {
+    let cluster = TestCluster::create(3);
+    let processes = cluster.start_replicas();
+    let stored_transfer = build_transfer();
+    store_transfers(&cluster, &[stored_transfer]).await;
+    drop(processes);
+    damage_segments(&cluster);
+    let _processes = cluster.launch_replicas();
+    let ledger = cluster.connect_ledger().await;
+    // A batch that ends with a linked transfer is not coalesced.
+    let submit_repetition = |amount| {
+        ledger.create_transfers(&[Transfer { amount, flags: Transfer::LINKED, ..stored_transfer }])
+    };
+
+    let calls = Vec::from_iter((1..=100).map(submit_repetition));
+
+    for call in calls {
+        assert_data_damaged(&call.await.unwrap_err());
+    }
+    let reply = ledger.create_transfers(&[build_transfer()]).await.unwrap();
+    assert_eq!(reply.results, [TransferResult::Ok]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn prefetch_of_scattered_ids_ends_at_its_first_refusal() {
+    const STEP_COUNT: u64 = 8;
+    let cluster = TestCluster::create(3);
+    let processes = cluster.start_replicas();
+    let now_ms = get_id_time_ms(generate_transfer_id());
+    let build_old_transfer = |index| Transfer {
+        id: compose_transfer_id(now_ms - 120_000 - 64 * index, 0),
+        ..build_transfer()
+    };
+    let transfers = Vec::from_iter((0..64 * STEP_COUNT).map(build_old_transfer));
+    store_transfers(&cluster, &transfers).await;
+    drop(processes);
+    damage_segments(&cluster);
+    let _processes = cluster.launch_replicas();
+    let ledger = cluster.connect_ledger().await;
+    let first_op = ledger.create_transfers(&[build_transfer()]).await.unwrap().op;
+
+    assert_data_damaged(&ledger.create_transfers(&transfers).await.unwrap_err());
+
+    let op_count = ledger.create_transfers(&[build_transfer()]).await.unwrap().op.0 - first_op.0;
+    assert!(op_count < STEP_COUNT, "the refused batch took {op_count} ops");
 }

@@ -3,10 +3,10 @@
 use fernhollow::TransferResult::{Exists, IdOutOfWindow, Ok};
 use fernhollow::TransferState::{Deleted, NotFound};
 use fernhollow::wire::history::{
-    DeletedRange, DeletionRequest, FREED_RECORDS_FLAG, decode_deletion_results,
+    DeletedRange, DeletionRequest, DeletionResult, FREED_RECORDS_FLAG, decode_deletion_results,
 };
 use fernhollow::wire::{Operation, decode_reply, encode_request};
-use fernhollow::{LedgerLimits, Transfer, TransferResult};
+use fernhollow::{LedgerLimits, MAX_BATCH_SIZE, Transfer, TransferResult};
 
 use crate::fixture::{DAY_MS, START_MS, TestLedger, build_account, build_transfer};
 use crate::second_format::get_default_format;
@@ -312,4 +312,25 @@ fn search_for_a_deleted_time_returns_no_op_that_a_restore_has_skipped() {
     let next_op = ledger.commit_at(START_MS + HOUR_MS);
     ledger.delete_history(next_op, START_MS + HOUR_MS).unwrap();
     assert!(ledger.find_op_at_time(START_MS) <= restored_op);
+}
+
+#[test]
+fn only_the_latest_deletion_results_are_kept() {
+    let (mut ledger, mut deletions, mut first_op) = (TestLedger::new(), Vec::new(), 1);
+    for _ in 0..=MAX_BATCH_SIZE {
+        ledger.commit_at(START_MS);
+        let ops = start_deletion(&mut ledger, first_op);
+        let results = [DeletionResult { first_op, end_op: ops.end_op, has_transfers: 1 }];
+        ledger.apply_edit(&encode_request(Operation::StoreDeletionResults, &results)).unwrap();
+        deletions.push(ops);
+        first_op = ops.end_op;
+    }
+    ledger.restart_from_checkpoint();
+    ledger.commit_at(START_MS + 3 * DAY_MS);
+    ledger.delete_before_op(ledger.op.0 + 1);
+    ledger.restart_from_checkpoint();
+
+    let results = [0, 1].map(|index| find_deleted_transfer(&mut ledger, deletions[index]));
+
+    assert_eq!(results, [FREED_RECORDS_FLAG, 1]);
 }

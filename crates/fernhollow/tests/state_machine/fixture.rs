@@ -110,6 +110,12 @@ impl TestLedger {
         self.prepared.push((request, prepared));
     }
 
+    pub(crate) fn create_context(&self) -> ApplyContext {
+        let mut context = ApplyContext::new(self.op, Timestamp(self.now_ms * 1_000_000));
+        (context.format, context.history_budget_bytes) = (self.format, self.history_budget_bytes);
+        context
+    }
+
     pub(crate) fn apply_request(&mut self, request: &[u8]) -> Vec<u8> {
         self.op.0 += 1;
         let early_value = self.prepared.iter().position(|(other, _)| other == request);
@@ -118,8 +124,7 @@ impl TestLedger {
             None if self.op.0.is_multiple_of(3) => None,
             None => self.ledger.prepare(&request.to_vec().into()),
         };
-        let mut context = ApplyContext::new(self.op, Timestamp(self.now_ms * 1_000_000));
-        (context.format, context.history_budget_bytes) = (self.format, self.history_budget_bytes);
+        let context = self.create_context();
         retry_until_available(|| self.ledger.prefetch_request(&context, request, &self.checkpoint));
         let reply = vsrlog::testing::apply_request(&mut self.ledger, &context, request, prepared);
         self.ledger.finish_request();

@@ -13,6 +13,7 @@ mod history_reads;
 mod late_ids;
 mod linked;
 mod reference;
+mod request_check;
 mod rules;
 mod second_format;
 mod simulation;

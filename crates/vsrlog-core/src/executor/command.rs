@@ -15,8 +15,19 @@ use crate::quorum::Membership;
 use crate::session::SessionSummary;
 use crate::state_machine::RequestSelector;
 use crate::types::{
-    Checksum, ClientAddress, ConnectionId, OpNumber, RequestNumber, SessionId, View,
+    Checksum, ClientAddress, ConnectionId, OpNumber, RequestNumber, SessionId, Timestamp, View,
 };
+
+/// A chunk that a request needs, and that [`ExecutorCommand::Validate`] could not read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FailedRead {
+    /// The checksum of the request's body.
+    pub request: Checksum,
+    /// The unavailable chunk.
+    pub chunk: ChunkId,
+    /// The value of [`ChunkStore::is_lost`](crate::checkpoint::ChunkStore::is_lost) for `chunk`.
+    pub is_lost: bool,
+}
 
 /// A request that a client has sent again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,8 +53,9 @@ pub enum ExecutorCommand {
     RouteReplies(Vec<(OpNumber, ClientAddress)>),
     /// Repeats the replies to those requests that have been applied, and whose clients own their sessions.
     RepeatReplies(Vec<Retry>),
-    /// Validates requests that the primary has not admitted yet. Overtakes blocked commands.
-    Validate { version: u32, bodies: Vec<Body> },
+    /// Validates requests that the primary has not admitted yet. Overtakes blocked commands. The results
+    /// hold for entries with `timestamp` or a later one.
+    Validate { version: u32, timestamp: Timestamp, bodies: Vec<Body> },
     /// Prepares a request that is in the log, ahead of its `Apply`.
     Prepare(Entry),
     /// Answers `query` from the current state.
@@ -69,13 +81,13 @@ pub enum ExecutorEvent {
     Applied { latest: ReplyMark, periodic: ReplyMark },
     /// The answer to [`ExecutorCommand::LoadSessions`], with the state machine's active `version`.
     SessionsLoaded { view: View, version: u32, sessions: Vec<SessionSummary> },
-    /// The answer to [`ExecutorCommand::Validate`]: whether each request is valid in `version`, and needs no lost
-    /// data. The results end with a request that needs lost data, or before the one whose read of the
-    /// `unavailable` chunk has failed.
+    /// The answer to [`ExecutorCommand::Validate`]: whether each request is valid in `version`. A request
+    /// whose stored data could not be read is in `failed_reads` instead of `results`.
     Validated {
         version: u32,
+        timestamp: Timestamp,
         results: BTreeMap<Checksum, bool>,
-        unavailable: Option<(Checksum, ChunkId)>,
+        failed_reads: Vec<FailedRead>,
     },
     /// The state machine has returned another selector for a finished or restored checkpoint.
     RequestSelectorChanged(Option<RequestSelector>),

@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 use std::fmt::Display;
 use std::sync::{Arc, Mutex};
 
-pub use command::{ExecutorCommand, ExecutorEvent, ExecutorOutput, Retry};
+pub use command::{ExecutorCommand, ExecutorEvent, ExecutorOutput, FailedRead, Retry};
 pub use rebase::Rebase;
 
 use self::preparation::{PREPARATION_GROUP_SIZE, PreparedRequests};
@@ -134,8 +134,9 @@ impl<S: StateMachine> Executor<S> {
                 return emit(ExecutorOutput::Event(ExecutorEvent::ProbeAnswered));
             }
             ExecutorCommand::Resume => self.blocked_commands.push_front(command),
-            ExecutorCommand::Validate { version, bodies } => {
-                return emit(ExecutorOutput::Event(self.validate_new_requests(&bodies, version)));
+            ExecutorCommand::Validate { version, timestamp, bodies } => {
+                let event = self.validate_new_requests(&bodies, version, timestamp);
+                return emit(ExecutorOutput::Event(event));
             }
             // The damaged chunk may not be part of the new checkpoint, and peers may have freed it.
             ExecutorCommand::FinishCheckpoint(_) => self.blocked_commands.push_front(command),

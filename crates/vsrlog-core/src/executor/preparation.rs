@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::hint::black_box;
 
-use super::{Executor, ExecutorCommand, ExecutorEvent, Failure};
+use super::{Executor, ExecutorCommand, ExecutorEvent, FailedRead, Failure};
 use crate::checkpoint::{CheckpointError, ChunkId};
 use crate::entry::{Body, Entry, EntryHeader, EntryKind};
 use crate::quorum::INITIAL_VERSION;
-use crate::state_machine::{Prepared, StateMachine, validate_request};
-use crate::types::{Checksum, OpNumber};
+use crate::state_machine::{ApplyContext, Prepared, StateMachine, validate_request};
+use crate::types::{Checksum, OpNumber, Timestamp};
 
 /// The committed entries that are prepared before the first of them is applied.
 pub(super) const PREPARATION_GROUP_SIZE: usize = 64;
@@ -95,35 +95,44 @@ impl<S: StateMachine> Executor<S> {
         self.validate_body(request, version).map_err(|cause| Failure::Incompatible { op, cause })
     }
 
-    /// Ends after a failed read, which has waited for a repair, so that other commands run before the next one.
-    pub(super) fn validate_new_requests(&mut self, bodies: &[Body], version: u32) -> ExecutorEvent {
+    /// Continues after a failed read, so that the repair timeouts of all `bodies` run concurrently.
+    pub(super) fn validate_new_requests(
+        &mut self,
+        bodies: &[Body],
+        version: u32,
+        timestamp: Timestamp,
+    ) -> ExecutorEvent {
         let validator = self.state_machine.get_request_validator();
-        let (mut results, mut unavailable) = (BTreeMap::new(), None);
+        let context = ApplyContext { timestamp, ..self.get_applied_context() };
+        let (mut results, mut failed_reads) = (BTreeMap::new(), Vec::new());
         for body in bodies {
+            let request = body.get_checksum();
             let is_valid = validate_request(validator, body.get_bytes(), version).is_ok();
-            let Some(id) = is_valid.then(|| self.find_unavailable_chunk(body)).flatten() else {
-                results.insert(body.get_checksum(), is_valid);
-                continue;
-            };
-            if self.checkpoint.store.is_lost(id) {
-                results.insert(body.get_checksum(), false);
-            } else {
-                unavailable = Some((body.get_checksum(), id));
+            match is_valid.then(|| self.find_unavailable_chunk(&context, body)).flatten() {
+                Some(chunk) => {
+                    let is_lost = self.checkpoint.store.is_lost(chunk);
+                    failed_reads.push(FailedRead { request, chunk, is_lost });
+                }
+                None => _ = results.insert(request, is_valid),
             }
-            break;
         }
-        ExecutorEvent::Validated { version, results, unavailable }
+        ExecutorEvent::Validated { version, timestamp, results, failed_reads }
     }
 
     /// Returns a chunk that `request` needs and that cannot be read. Any other error is left to its `Apply`.
-    fn find_unavailable_chunk(&mut self, request: &Body) -> Option<ChunkId> {
+    fn find_unavailable_chunk(
+        &mut self,
+        context: &ApplyContext,
+        request: &Body,
+    ) -> Option<ChunkId> {
         // After a failed restore, the next call to the state machine must be another restore.
         let is_restoring =
             self.blocked_commands.iter().any(|it| matches!(it, ExecutorCommand::Restore(_)));
         if is_restoring || !self.request_selector.as_ref()?.selects_request(request.get_bytes()) {
             return None;
         }
-        match self.state_machine.check_request_data(request.get_bytes(), &self.checkpoint) {
+        match self.state_machine.check_request_data(context, request.get_bytes(), &self.checkpoint)
+        {
             Err(CheckpointError::Unavailable(id)) => Some(id),
             _ => None,
         }
@@ -145,7 +154,7 @@ mod tests {
     use super::*;
     use crate::checkpoint::{Checkpoint, MemoryChunkStore, Snapshot};
     use crate::entry::{EntryContent, LogHead};
-    use crate::state_machine::{ApplyContext, RequestValidator};
+    use crate::state_machine::RequestValidator;
     use crate::types::ReplicaId;
 
     thread_local!(static VALIDATION_COUNT: Cell<usize> = const { Cell::new(0) });

@@ -290,7 +290,7 @@ impl Replica {
         let max_pipeline_bytes = (pipeline.count_bytes_through(stored_op))
             .saturating_add(self.get_max_in_flight_bytes())
             .min(self.config.max_pipeline_bytes);
-        validation.begin_step();
+        validation.begin_step(batch.head.timestamp);
         while !*is_reconfiguring
             && batch.head.op < last_allowed_op
             && answers.len() < self.config.max_pipeline_ops
@@ -309,9 +309,11 @@ impl Replica {
                     |body| validation.find_result(self.request_validator, selector, body, version);
                 let Some(is_valid) = item.find_body().map_or(Some(true), validate) else {
                     queue.push_front((entry_point, item));
-                    let bodies = queue.iter().filter_map(|(_, item)| item.find_body());
-                    self.actions
-                        .extend(validation.create_command(bodies, version).map(Action::Execute));
+                    if self.poll_timer_due(validation.get_retry_timer()) {
+                        let bodies = queue.iter().filter_map(|(_, item)| item.find_body());
+                        let command = validation.create_command(bodies, version);
+                        self.actions.extend(command.map(Action::Execute));
+                    }
                     break;
                 };
                 if let QueueItem::Submission(item) = &item {

@@ -74,12 +74,16 @@ impl Replica {
             ExecutorEvent::SessionsLoaded { view, version, sessions } => {
                 self.handle_sessions_loaded(view, version, sessions)
             }
-            ExecutorEvent::Validated { version, results, unavailable } => {
-                let (now, (checksum, chunk)) = (self.get_now(), unavailable.unzip());
+            ExecutorEvent::Validated { version, timestamp, results, failed_reads } => {
+                let now = self.get_now();
                 if let Phase::Primary(primary) = &mut self.phase {
-                    primary.admission.validation.record_results(version, results, checksum, now);
+                    let validation = &mut primary.admission.validation;
+                    validation.record_results(version, timestamp, results);
+                    if validation.record_failed_reads(&failed_reads, now) {
+                        validation.delay_next_command(&self.clock);
+                    }
                 }
-                chunk.into_iter().for_each(|id| self.demand_chunk(id));
+                failed_reads.iter().for_each(|read| self.demand_chunk(read.chunk));
             }
             ExecutorEvent::RequestSelectorChanged(selector) => {
                 self.apply_feed.request_selector = selector

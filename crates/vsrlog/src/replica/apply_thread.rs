@@ -17,7 +17,7 @@ use vsrlog_core::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
 
 use super::ReplicaError;
 use super::checkpoint_threads::CheckpointerCommand;
-use super::chunks::{DiskLoad, JobStore, ManagedStore, StoreContext};
+use super::chunks::{DiskLoad, JobStore, ManagedStore, StoreContext, run_without_repair_wait};
 use super::client_output::ClientOutput;
 use super::command_queue::{CommandQueue, Task};
 use super::protocol_host::Event;
@@ -164,10 +164,13 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
 
     fn check_request_data(
         &mut self,
+        context: &ApplyContext,
         request: &[u8],
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
-        let call = || self.inner.check_request_data(request, checkpoint);
+        let call = || {
+            run_without_repair_wait(|| self.inner.check_request_data(context, request, checkpoint))
+        };
         self.tracker.track_call("StateMachine::check_request_data", None, call)
     }
 

@@ -121,10 +121,11 @@ impl StateMachine for NextVersion {
 
     fn check_request_data(
         &mut self,
+        context: &ApplyContext,
         request: &[u8],
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
-        self.0.check_request_data(request, checkpoint)
+        self.0.check_request_data(context, request, checkpoint)
     }
 
     fn prefetch_request(

@@ -47,7 +47,7 @@ impl FetchedRecords {
         self.warmed_records.extend(ids.into_iter().map(|id| (id, warmed_records[&id])));
     }
 
-    /// Reads the records of `ids`, which ascend and are in the window. If that `is_resident`, it does
+    /// Reads the records of `ids`, which ascend and can be in the window. If that `is_resident`, it does
     /// not read the archive.
     fn read_records(
         &mut self,
@@ -107,7 +107,7 @@ impl IdHistory {
         journal: &JournalState,
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
-        let (start_ms, max_time_ms) = self.window.predict_bounds_ms(window_move);
+        let (start_ms, _) = self.window.predict_bounds_ms(window_move);
         let times_ms = start_ms..=window_move.now_ms + MAX_LEAD_MS;
         let (mut missing_ids, has_cached_records) = self.list_missing_ids(ids, times_ms, hasher);
         let fetched = &mut self.fetched;
@@ -119,32 +119,35 @@ impl IdHistory {
             false
         });
         if !missing_ids.is_empty() {
-            let is_resident = window_move.excludes_closed_ids && max_time_ms.is_some();
+            let is_resident = self.window.is_resident_after(window_move);
             let records = fetched.read_records(&missing_ids, is_resident, journal, checkpoint)?;
             fetched.records.extend(records);
         }
         Ok(())
     }
 
-    /// Like [`IdHistory::fetch_records`], for some later batch.
+    /// Like [`IdHistory::fetch_records`], for a batch at the time of `window_move` or at any later time.
     pub(in crate::ledger) fn warm_records(
         &mut self,
         ids: impl Iterator<Item = u128>,
+        window_move: &WindowMove,
         hasher: &IdHasher,
         journal: &JournalState,
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
-        let mut missing_ids = self.list_stored_ids(ids, hasher);
+        let ids = ids.filter(|&id| self.window.can_reach_time(get_id_time_ms(id), window_move));
+        let (mut missing_ids, _) = self.list_missing_ids(ids, 0..=u64::MAX, hasher);
         missing_ids.retain(|id| !self.fetched.warmed_records.contains_key(id));
         if missing_ids.is_empty() {
             return Ok(());
         }
-        let records = self.fetched.read_records(
-            &missing_ids,
-            self.window.is_resident(),
-            journal,
-            checkpoint,
-        )?;
+        let is_resident = self.window.is_resident_after(window_move);
+        let records = self.fetched.read_records(&missing_ids, is_resident, journal, checkpoint)?;
+        // Outside the window, a checkpoint can free a record, and a request does not remove its warmed copy.
+        let times_ms = self.window.start_ms..=self.window.get_accepted_end_ms();
+        let is_in_window = |&id: &u128| times_ms.contains(&get_id_time_ms(id));
+        missing_ids.retain(is_in_window);
+        let records = records.filter(|(id, _)| is_in_window(id));
         let warmed_records = &mut self.fetched.warmed_records;
         if warmed_records.len() + missing_ids.len() > MAX_WARMED_ID_COUNT {
             warmed_records.clear();

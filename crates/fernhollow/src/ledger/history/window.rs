@@ -138,9 +138,21 @@ impl IdWindow {
         ids.filter_map(|it| it.max_time_ms).fold(self.end_ms, u64::min)
     }
 
-    /// Returns whether the local disk holds every decided id of the window.
-    pub(super) fn is_resident(&self) -> bool {
-        self.closed_ids.as_ref().is_some_and(|it| it.max_time_ms.is_some())
+    /// Returns the ids whose closed times `window_move` excludes.
+    fn get_excluded_ids(&self, window_move: &WindowMove) -> Option<&ClosedIds> {
+        if window_move.excludes_closed_ids { &self.closed_ids } else { &self.deleted_ids }.as_ref()
+    }
+
+    /// Returns whether the local disk holds every decided id that can be in the window after `window_move`.
+    pub(super) fn is_resident_after(&self, window_move: &WindowMove) -> bool {
+        window_move.excludes_closed_ids && self.closed_ids.is_some()
+    }
+
+    /// Returns whether the window can contain `id_time_ms` after `window_move`, or after a move to a later time.
+    pub(super) fn can_reach_time(&self, id_time_ms: u64, window_move: &WindowMove) -> bool {
+        id_time_ms >= window_move.now_ms.saturating_sub(WINDOW_MS)
+            && id_time_ms >= self.start_ms.min(window_move.floor_ms)
+            && !self.get_excluded_ids(window_move).is_some_and(|ids| ids.is_closed(id_time_ms))
     }
 
     /// Returns the start after `window_move`, unless a budget raises it further, and the last id time
@@ -152,7 +164,7 @@ impl IdWindow {
         } else {
             start_ms = self.start_ms.max(start_ms);
         }
-        match if window_move.excludes_closed_ids { &self.closed_ids } else { &self.deleted_ids } {
+        match self.get_excluded_ids(window_move) {
             Some(closed_ids) => {
                 let gap = closed_ids.find_gap(start_ms.max(window_move.now_ms));
                 (start_ms.max(gap.start), Some(gap.end - 1))

@@ -8,12 +8,14 @@ use crate::wire::MAX_BATCH_SIZE;
 use crate::wire::history::{DeletionRequest, DeletionResult};
 
 const MAX_SAMPLE_COUNT: usize = 512;
+/// No call reports that it has read its result, so only this bounds those of abandoned deletions.
+const MAX_RESULT_COUNT: usize = MAX_BATCH_SIZE;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(in crate::ledger) struct DeletionResults {
     /// The ops of each deletion that awaits a plan and has no stored result.
     pending_ops: Vec<Range<u64>>,
-    /// The ops of each deletion that another call has finished, and whether they had a transfer.
+    /// The ops of the latest deletions that another call has finished, and whether they had a transfer.
     results: Vec<(Range<u64>, bool)>,
 }
 
@@ -43,6 +45,7 @@ impl DeletionResults {
                 self.results.push((self.pending_ops.remove(index), has_transfers != 0));
             }
         }
+        self.results.drain(..self.results.len().saturating_sub(MAX_RESULT_COUNT));
     }
 
     /// Yields the ops of the pending deletions that end at or before `end_op`, up to one batch.

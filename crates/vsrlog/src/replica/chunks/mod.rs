@@ -9,6 +9,7 @@ mod job_store;
 mod pacer;
 mod read_pool;
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -39,6 +40,17 @@ const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MIN_PACED_BYTES: usize = 64 << 10;
 /// The memory for copies of chunks that the state machine has not pinned.
 const MAX_UNPINNED_COPY_BYTES: u64 = 128 << 20;
+
+// A field of the store would also affect the deferred reads, which share it with the apply thread.
+thread_local!(static THREAD_REPAIR_TIMEOUT: Cell<Duration> = const { Cell::new(REPAIR_TIMEOUT) });
+
+/// Runs `call`, whose reads on this thread fail at a damaged chunk without a wait for its repair.
+pub(super) fn run_without_repair_wait<T>(call: impl FnOnce() -> T) -> T {
+    THREAD_REPAIR_TIMEOUT.set(Duration::ZERO);
+    let result = call();
+    THREAD_REPAIR_TIMEOUT.set(REPAIR_TIMEOUT);
+    result
+}
 
 /// Returns a store that repairs the chunks of `disk` from copies in memory.
 pub(super) fn mirror_chunks(replica: ReplicaId, disk: Arc<dyn ChunkStore>) -> Arc<dyn ChunkStore> {
@@ -107,6 +119,7 @@ impl ManagedStore {
         &self,
         range: &(ChunkId, Range<usize>),
         permit: &OnceLock<Option<OwnedSemaphorePermit>>,
+        repair_timeout: Duration,
     ) -> Result<Bytes, CheckpointError> {
         let StoreContext { store, remote_read_permits, .. } = &*self.context;
         let acquire_permit = || Arc::clone(remote_read_permits).try_acquire_owned().ok();
@@ -121,13 +134,13 @@ impl ManagedStore {
         }
         let is_unavailable = |result: &_| matches!(result, Err(CheckpointError::Unavailable(_)));
         if !SegmentId::from_chunk_id(range.0).is_some_and(|id| store.prefers_archive(id.number)) {
-            let result = self.read_range(range, PEER_TIMEOUT);
+            let result = self.read_range(range, PEER_TIMEOUT.min(repair_timeout));
             if !is_unavailable(&result) {
                 return result;
             }
         }
         match store.read_cold_ranges(std::slice::from_ref(range)) {
-            Err(CheckpointError::Unavailable(_)) => self.read_range(range, REPAIR_TIMEOUT),
+            Err(CheckpointError::Unavailable(_)) => self.read_range(range, repair_timeout),
             result => Ok(result?.swap_remove(0)),
         }
     }
@@ -167,11 +180,11 @@ impl ManagedStore {
             protocol.send_event(Event::Chunk(ChunkEvent::Damaged(id)));
             let deadline = *repair_deadline.get_or_insert_with(|| Instant::now() + repair_timeout);
             loop {
-                lifecycle.sleep_while_running(REPAIR_POLL_INTERVAL);
-                self.check_active()?;
                 if Instant::now() >= deadline {
                     return Err(CheckpointError::Unavailable(id));
                 }
+                lifecycle.sleep_while_running(REPAIR_POLL_INTERVAL);
+                self.check_active()?;
                 // The background copy can supply the blocks of a piece under other names.
                 if store.contains_chunk(id) || id.is_piece() && store.read_chunk(id).is_ok() {
                     break;
@@ -199,10 +212,10 @@ impl ChunkStore for ManagedStore {
         &self,
         ranges: &[(ChunkId, Range<usize>)],
     ) -> Result<Vec<Bytes>, CheckpointError> {
-        let store = self.clone();
+        let (store, repair_timeout) = (self.clone(), THREAD_REPAIR_TIMEOUT.get());
         self.context
             .read_pool
-            .read_ranges(ranges, move |range| store.read_range(range, REPAIR_TIMEOUT))
+            .read_ranges(ranges, move |range| store.read_range(range, repair_timeout))
     }
 
     fn read_cold_ranges(
@@ -210,9 +223,10 @@ impl ChunkStore for ManagedStore {
         ranges: &[(ChunkId, Range<usize>)],
     ) -> Result<Vec<Bytes>, CheckpointError> {
         let (store, permit) = (self.clone(), OnceLock::new());
+        let repair_timeout = THREAD_REPAIR_TIMEOUT.get();
         self.context
             .cold_read_pool
-            .read_ranges(ranges, move |range| store.read_cold_range(range, &permit))
+            .read_ranges(ranges, move |range| store.read_cold_range(range, &permit, repair_timeout))
     }
 
     fn is_lost(&self, id: ChunkId) -> bool {

@@ -1,0 +1,70 @@
+//! The reads of the primary before it orders a batch.
+
+use fernhollow::Transfer;
+use fernhollow::TransferResult::{Exists, IdOutOfWindow, Ok};
+use fernhollow::wire::encode_transfers;
+use vsrlog::StateMachine;
+
+use crate::fixture::{DAY_MS, START_MS, TestLedger, build_transfer};
+
+impl TestLedger {
+    /// Returns whether the check of `transfer` fails while no chunk is readable.
+    fn check_reads_stored_data(&mut self, transfer: Transfer) -> bool {
+        let (context, request) = (self.create_context(), encode_transfers(&[transfer]));
+        self.store.set_failure_mask(u64::MAX);
+        let result = self.ledger.check_request_data(&context, &request, &self.checkpoint);
+        self.store.set_failure_mask(0);
+        result.is_err()
+    }
+
+    /// Commits a transfer at `now_ms`, and removes all records from memory.
+    fn store_transfer_at(&mut self, now_ms: u64) -> Transfer {
+        self.now_ms = now_ms;
+        let transfer = build_transfer(now_ms, 0);
+        assert_eq!(self.create_transfer(transfer), Ok);
+        self.take_checkpoint();
+        self.restore_checkpoint();
+        transfer
+    }
+}
+
+#[test]
+fn check_reads_an_id_to_which_a_reset_of_log_time_returns_the_window() {
+    let mut ledger = TestLedger::new();
+    let transfer = ledger.store_transfer_at(START_MS);
+    ledger.store_transfer_at(START_MS + 2 * DAY_MS);
+    assert!(!ledger.check_reads_stored_data(transfer));
+
+    ledger.now_ms = START_MS + 1_000;
+
+    assert!(ledger.check_reads_stored_data(transfer));
+    assert_eq!(ledger.create_transfer(transfer), Exists);
+}
+
+#[test]
+fn check_reads_an_id_that_the_window_reaches_before_its_batch_is_ordered() {
+    for history_budget_bytes in [None, Some(1 << 20)] {
+        let mut ledger = TestLedger::new();
+        ledger.history_budget_bytes = history_budget_bytes;
+        let transfer = ledger.store_transfer_at(START_MS + 64_000);
+        ledger.store_transfer_at(START_MS);
+
+        assert!(ledger.check_reads_stored_data(transfer));
+
+        ledger.now_ms += 4_000;
+        assert_eq!(ledger.create_transfer(transfer), Exists);
+    }
+}
+
+#[test]
+fn check_reads_no_archived_id_after_a_reset_of_log_time() {
+    let mut ledger = TestLedger::new();
+    ledger.history_budget_bytes = Some(1 << 20);
+    let transfer = ledger.store_transfer_at(START_MS);
+    ledger.store_transfer_at(START_MS + 2 * DAY_MS);
+
+    ledger.now_ms = START_MS + 10_000;
+
+    assert!(!ledger.check_reads_stored_data(transfer));
+    assert_eq!(ledger.create_transfer(transfer), IdOutOfWindow);
+}
