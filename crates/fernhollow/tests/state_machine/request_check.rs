@@ -68,3 +68,22 @@ fn check_reads_no_archived_id_after_a_reset_of_log_time() {
     assert!(!ledger.check_reads_stored_data(transfer));
     assert_eq!(ledger.create_transfer(transfer), IdOutOfWindow);
 }
+
+/// Every replica must be able to replay an entry that the primary has ordered without a read.
+#[test]
+fn replay_of_an_id_below_the_window_needs_no_stored_data() {
+    let mut ledger = TestLedger::new();
+    let transfer = build_transfer(START_MS, 0);
+    assert_eq!(ledger.create_transfer(transfer), Ok);
+    ledger.now_ms += 2 * DAY_MS;
+    assert_eq!(ledger.create_transfer(build_transfer(ledger.now_ms, 0)), Ok);
+    ledger.take_checkpoint();
+    assert!(!ledger.check_reads_stored_data(transfer));
+    ledger.restore_checkpoint();
+    ledger.store.set_failure_mask(u64::MAX);
+
+    let (context, request) = (ledger.create_context(), encode_transfers(&[transfer]));
+    let result = ledger.ledger.prefetch_request(&context, &request, &ledger.checkpoint);
+
+    assert!(result.is_ok(), "the replay waits for a chunk: {result:?}");
+}
