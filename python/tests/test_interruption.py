@@ -337,6 +337,16 @@ def test_exit_raises_no_error_in_daemon_threads(log_cluster):
     """)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the exit closes the session first")
+def test_exit_handler_from_before_connect_can_append(log_cluster):
+    log_cluster.run_script("""
+        import atexit
+
+        atexit.register(lambda: log.append(b"last"))
+        log = connect(vsrlog.LogClient)
+    """)
+
+
 def test_subscription_that_is_polled_with_cancellations_reports_its_timeout(log_cluster, log):
     async def poll_subscription(subscription):
         for _ in range(1000):

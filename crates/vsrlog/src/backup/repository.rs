@@ -174,7 +174,7 @@ impl Repository {
         let memberships = repository.find_membership().cloned().into_iter().chain(membership);
         let metadata = ClusterMetadata {
             membership: memberships.max_by_key(Membership::get_epoch),
-            config: config.encode_file(&get_config_directory(&storage))?,
+            config: config.encode_file(&get_config_directory(&storage), &[])?,
             state_machine: state_machine.to_text(),
         };
         let previous = repository.catalog.metadata.replace(metadata.clone());

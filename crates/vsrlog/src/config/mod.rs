@@ -137,11 +137,11 @@ impl Config {
     }
 
     /// Validates the configuration, and atomically creates or replaces the file at `path`. Paths
-    /// below the file's directory are written relative to it.
+    /// below the file's directory are written relative to it, unless the existing file has them as absolute paths.
     pub fn save(&self, path: impl AsRef<Path>) -> Result<(), ConfigError> {
         let path = path.as_ref();
         let directory = get_parent_directory(path).map_err(create_io_error("write", path))?;
-        let text = self.encode_file(&directory)?;
+        let text = self.encode_file(&directory, &Self::read_absolute_paths(path))?;
         replace_file(path, text.as_bytes(), 0o666).map_err(create_io_error("write", path))
     }
 
@@ -303,14 +303,29 @@ impl Config {
         });
     }
 
+    /// Returns the paths that are written as absolute in the file at `path`, if it is a configuration.
+    fn read_absolute_paths(path: &Path) -> Vec<PathBuf> {
+        let mut paths = Vec::new();
+        if let Ok(Ok(mut config)) = fs::read(path).map(|bytes| syntax::parse_toml::<Self>(&bytes)) {
+            config.visit_paths(|path, _| paths.extend(path.is_absolute().then(|| path.clone())));
+        }
+        paths
+    }
+
     /// Validates the configuration, and returns the content of a file in the absolute `directory`.
-    pub(crate) fn encode_file(&self, directory: &Path) -> Result<String, ConfigError> {
+    /// Paths other than `absolute_paths` become relative if they are below it.
+    pub(crate) fn encode_file(
+        &self,
+        directory: &Path,
+        absolute_paths: &[PathBuf],
+    ) -> Result<String, ConfigError> {
         self.validate()?;
         let working_directory = std::path::absolute(".").unwrap_or_default();
         let mut config = self.clone();
         config.visit_paths(|path, _| {
             let absolute_path = working_directory.join(&*path);
             *path = match absolute_path.strip_prefix(directory) {
+                _ if absolute_paths.contains(&absolute_path) => absolute_path,
                 // An empty path would be loaded as an omitted one.
                 Ok(relative_path) if relative_path.as_os_str().is_empty() => ".".into(),
                 Ok(relative_path) => relative_path.to_owned(),

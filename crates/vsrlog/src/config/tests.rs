@@ -75,6 +75,21 @@ fn saved_file_loads_equal_and_moves_with_its_directory() {
 }
 
 #[test]
+fn absolute_path_below_the_file_stays_absolute_after_a_save() {
+    let (directory, other_directory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let [path, copy_path] = [&directory, &other_directory].map(|it| it.path().join("cluster.toml"));
+    let data_directory = directory.path().join("data/first");
+    fs::write(&path, VALID_FILE.replace("data/first", data_directory.to_str().unwrap())).unwrap();
+
+    Config::load(&path).unwrap().save(&path).unwrap();
+
+    fs::copy(path, &copy_path).unwrap();
+    let replicas = Config::load(copy_path).unwrap().replicas;
+    assert_eq!(replicas[0].data_directory, data_directory);
+    assert_eq!(replicas[1].data_directory, other_directory.path().join("replica-1"));
+}
+
+#[test]
 fn errors_name_the_file_the_key_and_the_value() {
     let replace = |from: &str, to: &str| VALID_FILE.replacen(from, to, 1);
     let append = |text: &str| format!("{VALID_FILE}{text}");
