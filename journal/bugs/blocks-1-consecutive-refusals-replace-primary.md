@@ -11,5 +11,6 @@
 - **Same change:** A refusal stayed among the results until the queue was empty, and could refuse an equal request after a repair. It is now used once.
 - **Tests:** `concurrent_repetitions_share_one_wait_for_a_lost_block`, `prefetch_of_scattered_ids_ends_at_its_first_refusal`,
   `queued_requests_wait_concurrently_and_a_refused_chunk_is_not_awaited_again`, `unreadable_request_is_refused_after_the_repair_timeout_and_is_checked_again_later`.
-- **Cost:** Within that minute, a request is also refused if the copy of a peer that has just returned is still on its way. Requests keep their order, so the first
+- **Cost:** Within that minute, a request is also refused while a copy from a returned peer or a slow archive is on its way, so a client must pause between
+  its attempts: six without a pause all failed within 0.1 s, where the second one used to wait and succeed. Requests keep their order, so the first
   refusal for a block still delays all writes by 1 s, or by 4 s if the loss is not proven.
