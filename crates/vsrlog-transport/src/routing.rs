@@ -9,7 +9,6 @@
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -117,8 +116,11 @@ impl RoutingTable {
 /// Returns the route of a new client socket. Routes are consecutive within a process and start at
 /// random, so that the sockets of one process and those of many spread over a replica's threads.
 pub(crate) fn allocate_client_route() -> u8 {
-    static NEXT_INDEX: LazyLock<AtomicUsize> =
-        LazyLock::new(|| AtomicUsize::new(draw_bytes::<1>()[0].into()));
+    // A `LazyLock` would block for ever in a child that is forked during its initialization, and the
+    // first random number of a process takes milliseconds.
+    static NEXT_INDEX: AtomicUsize = AtomicUsize::new(0);
+    let first_index = usize::from(draw_bytes::<1>()[0]) + 1;
+    let _ = NEXT_INDEX.compare_exchange(0, first_index, Ordering::Relaxed, Ordering::Relaxed);
     let index = NEXT_INDEX.fetch_add(1, Ordering::Relaxed);
     FIRST_CLIENT_ROUTE + (index % usize::from(CLIENT_ROUTE_COUNT)) as u8
 }
