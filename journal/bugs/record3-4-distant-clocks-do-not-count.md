@@ -1,7 +1,9 @@
-# record3-4: the clocks of a distant zone do not count (open)
+# record3-4: the clocks of a distant zone did not count
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** with one near replica down and a zone whose round trip exceeds the suspicion timeout, `reset-time` failed and no steady clock started.
-- **Cause:** `sample_precise_clocks` drops readings whose round trip exceeds that timeout, which includes only the median round trip.
-- **Fix:** none was attempted. Each peer could be allowed its own minimum round trip, if the tolerance between clocks grows by as much.
-- **Test:** `correct_clocks_of_a_distant_zone_count_for_a_reset` is expected to fail.
+- **Cause:** `sample_precise_clocks` dropped readings whose round trip exceeds that timeout, which includes only the median round trip of the linked voters.
+- **Fix:** that limit, and the tolerance between clocks, use the round trip to the farthest voter of the nearest majority. With all voters linked, that is the median one.
+- **Test:** `correct_clocks_of_a_distant_zone_count_for_a_reset`.
+- **Cost:** while a majority needs a distant voter, clocks agree within a tolerance that is larger by its round trip.
+- **Not covered:** if a near clock is wrong and not down, a distant one does not replace it, so `reset-time` fails until that clock is corrected or its replica stopped.

@@ -94,6 +94,8 @@ pub(super) struct LogTime {
     /// The running time at which this replica created its last entry.
     stamped_at: Instant,
     reset: Option<(View, Reset)>,
+    /// The round trip to the farthest voter that a majority of the clocks needs, as of the last tick.
+    majority_round_trip: Duration,
 }
 
 /// The timestamp for new entries.
@@ -197,12 +199,27 @@ impl Replica {
 
     /// Returns the clocks that are precise enough to set another by.
     fn sample_precise_clocks(&self) -> ClockSample {
-        self.sample_clocks(self.peers.get_timeout())
+        self.sample_clocks(self.get_max_clock_lag())
+    }
+
+    /// The suspicion timeout includes the median round trip, and while voters are down a majority can be farther away.
+    fn get_max_clock_lag(&self) -> Duration {
+        self.peers.get_timeout_covering(self.log_time.majority_round_trip)
+    }
+
+    fn compute_majority_round_trip(&self) -> Duration {
+        let linked = self.peers.get_linked();
+        let mut round_trips: Vec<_> = (self.iter_clock_voters())
+            .filter(|&id| id == self.id || linked.contains(id))
+            .map(|id| self.peers.get_round_trip(id))
+            .collect();
+        round_trips.sort_unstable();
+        round_trips.into_iter().take(self.get_clock_majority()).next_back().unwrap_or_default()
     }
 
     fn get_clock_tolerance_ns(&self) -> u64 {
         let max_offset = Duration::from_millis(self.config.max_clock_offset_ms);
-        convert_to_ns(max_offset + self.peers.get_timeout())
+        convert_to_ns(max_offset + self.get_max_clock_lag())
     }
 
     /// A demoted voter counts, so that a demotion does not let fewer wrong clocks move log time.
@@ -256,6 +273,7 @@ impl Replica {
     pub(super) fn adjust_steady_clock(&mut self) {
         let step = self.get_now() - self.log_time.sampled_at;
         self.log_time.sampled_at = self.get_now();
+        self.log_time.majority_round_trip = self.compute_majority_round_trip();
         let (sample, now) = (self.sample_precise_clocks(), self.clock.get_elapsed_time());
         if self.log_time.steady_clock.follow_peers(now, &sample) {
             self.trace_event(TraceEvent::CorrectedSteadyClock);

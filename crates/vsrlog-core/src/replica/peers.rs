@@ -87,6 +87,11 @@ impl Peers {
         self.base_timeout + self.timeout_growth + self.round_trip
     }
 
+    /// Returns the suspicion timeout with `round_trip` in place of the median one, if that is longer.
+    pub(super) fn get_timeout_covering(&self, round_trip: Duration) -> Duration {
+        self.get_timeout() + round_trip.saturating_sub(self.round_trip)
+    }
+
     /// Returns the time after which a small unanswered message is sent again.
     pub(super) fn get_resend_interval(&self) -> Duration {
         self.base_timeout / 8 + self.round_trip * 2

@@ -688,9 +688,7 @@ fn one_clock_that_is_behind_among_a_restarted_majority_does_not_hide_an_outage()
     assert!(Duration::from_nanos(lag_ns) < SECOND * 60, "log time lags by {lag_ns} ns");
 }
 
-/// A known issue: a reading counts only if its round trip is within the suspicion timeout.
 #[test]
-#[should_panic(expected = "the reset fails with round_trip_ms = 100")]
 fn correct_clocks_of_a_distant_zone_count_for_a_reset() {
     for round_trip_ms in [2, 100] {
         let mut options = create_options(6);
