@@ -39,6 +39,11 @@ fn parse_time(text: &str) -> Result<u64, String> {
     /// The year 1973. A smaller number is surely in another unit.
     const MIN_TIMESTAMP_NS: u64 = 100_000_000_000_000_000;
     let parse_date = || {
+        // `parse_rfc3339` ignores an offset before a final `Z`.
+        let date_time = text.strip_suffix('Z').or_else(|| text.strip_suffix("+00:00"))?;
+        if date_time.contains(['+', 'Z']) {
+            return None;
+        }
         let duration = humantime::parse_rfc3339(text).ok()?.duration_since(UNIX_EPOCH).ok()?;
         Some(duration.as_nanos().try_into().unwrap_or(u64::MAX))
     };
@@ -54,10 +59,18 @@ mod tests {
     #[test]
     fn time_is_a_date_in_utc_or_nanoseconds() {
         assert_eq!(parse_time("2027-01-15T08:00:00.000000001Z"), Ok(1_800_000_000_000_000_001));
+        assert_eq!(parse_time("2027-01-15T08:00:00Z"), Ok(1_800_000_000_000_000_000));
+        assert_eq!(parse_time("2027-01-15T08:00:00.5+00:00"), Ok(1_800_000_000_500_000_000));
         assert_eq!(parse_time("1800000000000000001"), Ok(1_800_000_000_000_000_001));
-        for text in
-            ["", "1800000000", "1800000000000000", "2027-01-15", "2027-01-15T08:00:00+01:00"]
-        {
+        for text in [
+            "",
+            "1800000000",
+            "1800000000000000",
+            "2027-01-15",
+            "2027-01-15T08:00:00+01:00",
+            "2027-01-15T08:00:00.5+0900Z",
+            "2027-01-15T08:00:00Z-05Z",
+        ] {
             assert!(parse_time(text).is_err(), "{text:?} was accepted");
         }
     }
