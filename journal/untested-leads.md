@@ -7,10 +7,8 @@ Independent testers and reviewers (models) noted these by reading, or saw them o
 | Divergence | A state transfer can copy the checkpoint of a diverged minority. If `restore` loses state, a restarted majority could outvote the correct replica. |
 | Full disks | Heartbeats clear `is_disk_stalled` even if the superblock has no space, as on a copy-on-write file system, and the check of a rollback tolerance then counts that replica as writable. No model check has views that are synced ahead of an append. |
 | Full disks | `cluster_resumes_by_itself_when_another_program_frees_the_space` failed in one of 67 runs, because `status` succeeded just after the disk was full. Two of 28 runs of consumers-6 timed out after its fix. |
-| Rollback tolerance | With a stored value of 3 and a dead voter, `member replace` is refused until the value is lowered to 1. A directory of `a31b98e` with a value above the limit has not been opened. |
-| Forced clusters | One with two voters waited for its standby at the first boot. On a full disk, `--allow-history-loss` drops a required log before an optional one. `find_longest` counts all ops, not only the required ones. |
+| Forced clusters | One with two voters waited for its standby at the first boot. |
 | Offline backups | A `trim` or `delete-history` in the unconfirmed suffix keeps its old bound, while its records get new ops. |
 | Archive | A trace twice showed the unlink of a local segment while a rename in the archive was unsynced, probably that of another segment. |
-| Ledger | `DeletionResults::results` is never pruned. A refused result stays in `Validation::results` while the queue is not empty, so an equal request may be refused after a repair. |
 | Clients | datapath-5 had no reply for 43 s in one of six runs. 400 clients took 16 s to reconnect after a pause. A subscription with a backlog timed out beside 4,000 idle ones. |
 | Links | Replicas never linked at a round trip of 1.4 s. |
