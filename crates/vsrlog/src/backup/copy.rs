@@ -215,6 +215,18 @@ pub(super) struct Backup<'a> {
     progress: Progress,
 }
 
+/// Returns whether `committed` proves that `entry` is committed, because it follows all earlier entries of its view.
+pub(super) fn confirms_entry(committed: &LogHead, entry: &LogHead) -> bool {
+    committed.view == entry.view && committed.op >= entry.op
+}
+
+/// Returns whether an entry of `log` up to `commit` [confirms](confirms_entry) `entry`.
+fn is_confirmed_by_log(log: &mut LogIterator, commit: OpNumber, entry: &LogHead) -> bool {
+    log.seek_to_op(entry.op);
+    let next = log.find_map(Result::ok).map(|it| it.get_header().to_head());
+    next.is_some_and(|it| it.op <= commit && confirms_entry(&it, entry))
+}
+
 impl Backup<'_> {
     fn run_attempt(&mut self, is_last_attempt: bool) -> Result<(), BackupError> {
         // The log comes last. If it is gone after a long history, the next attempt has little to copy.
@@ -223,7 +235,15 @@ impl Backup<'_> {
         let (mut log, commit) = self.source.open_log()?;
         let trimmed_op = log.get_stored_state().trimmed_op;
         let mut catalog = self.repository.catalog.clone();
-        let previous_suffix = catalog.take_unconfirmed_pieces();
+        let mut previous_suffix = catalog.take_unconfirmed_pieces();
+        // The source has trimmed at least the start of that suffix, so it cannot replace it.
+        if let Some((first, last)) = previous_suffix.first().zip(previous_suffix.last())
+            && first.first_op <= trimmed_op
+            && (confirms_entry(&checkpoint.head, &last.head)
+                || is_confirmed_by_log(&mut log, commit, &last.head))
+        {
+            catalog.log_pieces.append(&mut previous_suffix);
+        }
         let previous_head = catalog.find_head();
         if catalog.checkpoints.last().is_none_or(|last| last.head.op < checkpoint.head.op) {
             catalog.checkpoints.push(checkpoint);
@@ -250,7 +270,12 @@ impl Backup<'_> {
                 committed.op
             )));
         }
-        self.copy_required_log(&mut log, &mut catalog, commit.max(checkpoint.head.op))?;
+        // A lagging replica may not have recorded its last entries as committed.
+        let head = log.get_stored_state().head;
+        let is_head_committed =
+            commit < head.op && self.is_confirmed_by_catalog(&catalog, &head)?;
+        let last_op = if is_head_committed { head.op } else { commit };
+        self.copy_required_log(&mut log, &mut catalog, last_op.max(checkpoint.head.op))?;
         let suffix = self.select_suffix(&mut log, committed, previous_suffix)?;
         catalog.first_unconfirmed_op = suffix.first().map(|piece| piece.first_op);
         catalog.log_pieces.extend(suffix);
@@ -276,6 +301,24 @@ impl Backup<'_> {
         self.summary.copied_bytes = self.progress.get_copied_bytes();
         self.summary.gaps = self.repository.list_gaps();
         Ok(())
+    }
+
+    /// Returns whether an entry of `catalog`, which has only committed ones, [confirms](confirms_entry) `entry`.
+    fn is_confirmed_by_catalog(
+        &self,
+        catalog: &Catalog,
+        entry: &LogHead,
+    ) -> Result<bool, BackupError> {
+        if catalog.checkpoints.iter().any(|it| confirms_entry(&it.head, entry)) {
+            return Ok(true);
+        }
+        let Some(piece) = catalog.get_pieces_after(entry.op - 1).first() else { return Ok(false) };
+        let op = piece.first_op.max(entry.op);
+        let committed = match self.repository.read_entries(piece, op..=op) {
+            Err(BackupError::Checkpoint(CheckpointError::Unavailable(_))) => piece.head,
+            entries => entries?.map_or(piece.head, |it| it.get_head()),
+        };
+        Ok(confirms_entry(&committed, entry))
     }
 
     /// If the last checkpoint of `catalog` requires `log`, adds the entries up to `last_op` that it lacks.

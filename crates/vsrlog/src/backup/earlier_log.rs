@@ -9,6 +9,7 @@ use vsrlog_core::storage::{ReadCommand, ReadOutcome};
 use vsrlog_core::types::OpNumber;
 use vsrlog_storage::{LogReader, StorageError};
 
+use super::copy::confirms_entry;
 use super::merged_log::{APPEND_BYTES, SourceLog};
 use super::restore::BoxedLog;
 use super::{BackupError, create_storage_error};
@@ -41,9 +42,8 @@ impl EarlierLog {
             let reader = source.entries.create_reader_with_preserved_log();
             let reader = reader.map_err(create_storage_error(source.path))?;
             let state = source.entries.get_stored_state();
-            // A committed entry follows all earlier entries of its view.
-            let is_head_committed = (committed_heads.iter())
-                .any(|it| it.view == state.head.view && it.op >= state.head.op);
+            let is_head_committed =
+                committed_heads.iter().any(|it| confirms_entry(it, &state.head));
             let commit = if is_head_committed { state.head.op } else { state.commit };
             for ops in list_retained_ops(source, last_op.min(commit))? {
                 let log = LogPart { path: source.path.to_owned(), reader: reader.clone(), ops };

@@ -18,6 +18,7 @@ use vsrlog_core::storage::{WriteCommand, WriteOperation};
 use vsrlog_storage::{DirectoryMetadata, FileDisk, LogIterator, Storage};
 
 use crate::fixture::{RequestCounter, wait_until};
+use crate::positions::append_unconfirmed_session;
 use crate::survivors::{damage_entry, submit_requests, take_checkpoint};
 
 /// Its checkpoints require the ops up to `LAST_OP`.
@@ -295,6 +296,81 @@ async fn offline_backup_of_a_lagging_replica_adds_its_required_log_or_fails() {
     let (restored, _) = restore_backup(&repository, None, directory, &locations.unwrap()).unwrap();
     let mut log = vsrlog::read_log(&restored.replicas[0].data_directory).unwrap();
     assert!(log.any(|entry| entry.unwrap().get_header().op == first_op));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn offline_backups_keep_the_unrecorded_commits_of_a_lagging_replica_in_either_order() {
+    let (cluster, _, missed_op) = create_lagging_cluster(Some(ReplicaId(1))).await;
+    let read_log = |id| vsrlog::read_log(cluster.get_data_directory(ReplicaId(id))).unwrap();
+    let last_op = missed_op - 1;
+    extend_lagging_log(&cluster, ReplicaId(1), last_op, OpNumber(0));
+    let options = BackupOptions::default().with_state_machine::<LogImporter>();
+    // A view change since `last_op` leaves no proof that it is committed.
+    let has_one_view = read_log(2).get_head().view == read_log(0).get_head().view;
+    for ids in [[2, 0], [0, 2]] {
+        let backup = cluster.get_directory().join(format!("backup-{ids:?}"));
+        for id in ids {
+            let directory = cluster.get_data_directory(ReplicaId(id));
+            match create_backup(cluster.get_config(), directory, &backup, &options) {
+                Err(BackupError::RequiredLogMissing { .. }) => {}
+                result => drop(result.unwrap()),
+            }
+        }
+
+        let repository = Repository::open(&backup).unwrap().with_state_machine::<LogImporter>();
+        let (directory, locations) =
+            (backup.with_extension("restored"), repository.list_locations());
+        let (restored, _) =
+            restore_backup(&repository, None, directory, &locations.unwrap()).unwrap();
+
+        let ranges = list_log_ranges(&restored);
+        assert!(
+            *ranges[0].end() == last_op || !has_one_view,
+            "{ids:?}: {ranges:?} lacks op {last_op}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backups_drop_an_unconfirmed_suffix_of_an_earlier_view_before_a_gap() {
+    let mut cluster = TestCluster::create(1, RequestCounter::default).unwrap();
+    cluster.get_config_mut().storage.log_retention_mib = 0;
+    cluster.start_stopped_replicas().unwrap();
+    submit_requests(&cluster, &cluster.connect_client().await.unwrap()).await;
+    cluster.stop_all_replicas().unwrap();
+    let directory = cluster.get_data_directory(ReplicaId(0)).to_owned();
+    let divergent_directory = directory.with_extension("divergent");
+    let mut copy = std::process::Command::new("cp");
+    assert!(copy.arg("-R").args([&directory, &divergent_directory]).status().unwrap().success());
+    let last_op = vsrlog::read_log(&directory).unwrap().get_head().op;
+    append_unconfirmed_session(&divergent_directory, 2);
+    cluster.start_stopped_replicas().unwrap();
+    let client = cluster.connect_client().await.unwrap();
+    while cluster.iter_replicas().any(|(_, it)| it.get_status().trimmed_op < last_op + 10) {
+        take_checkpoint(&cluster, client.submit("later").await.unwrap().op).await;
+    }
+    cluster.stop_all_replicas().unwrap();
+    let options = BackupOptions::default().with_state_machine::<LogImporter>();
+    for (name, sources) in [
+        ("first", [&divergent_directory, &directory]),
+        ("last", [&directory, &divergent_directory]),
+    ] {
+        let backup = cluster.get_directory().join(name);
+        for source in sources {
+            match create_backup(cluster.get_config(), source, &backup, &options) {
+                Err(BackupError::RequiredLogMissing { .. }) => {}
+                result => drop(result.unwrap()),
+            }
+        }
+
+        let repository = Repository::open(&backup).unwrap().with_state_machine::<LogImporter>();
+        let (directory, locations) =
+            (backup.with_extension("restored"), repository.list_locations());
+        let (restored, _) =
+            restore_backup(&repository, None, directory, &locations.unwrap()).unwrap();
+
+        assert_eq!(list_log_ranges(&restored)[0], OpNumber(1)..=last_op, "{name}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
