@@ -247,3 +247,33 @@ fn new_cluster_combines_the_blocks_of_a_directory_and_of_the_archive() {
     fs::write(&path, content).unwrap();
     assert!(read_new_cluster(1, &mut build_force_command(&cluster)) == expected);
 }
+
+#[test]
+fn prune_frees_a_disk_without_space_for_the_trimmed_piece_of_log() {
+    let mut cluster = TestCluster::create(1);
+    cluster.trim_log_early();
+    cluster.edit_config(|config| config.storage.log_retention_mib = 64);
+    let [backups, mount_point, pruned] =
+        ["backups", "disk", "pruned"].map(|it| cluster.get_directory().join(it));
+    let processes = cluster.start_replicas();
+    expect_success(&mut cluster.build_backup_command(0, &backups));
+    let mut expected = cluster.append_history("a", 1);
+    expect_success(&mut cluster.build_backup_command(0, &backups));
+    expected += &cluster.append_history("b", 1);
+    drop(processes);
+    cluster.edit_config(|config| config.storage.checkpoint_interval_mib = Some(64));
+    let _processes = cluster.start_replicas();
+    expected += &cluster.append_lines("c", 256);
+    expect_success(&mut cluster.build_backup_command(0, &backups));
+    // A backup location resolves symbolic links, so it cannot be on a `SmallFileSystem`.
+    let script = r#"set -e; mkdir "$2"; mount -t tmpfs -o size=64m tmpfs "$2"; cp -R "$1" "$2/backups"
+        fallocate --length 64K "$2/spare"; cat /dev/zero > "$2/filler" || rm "$2/spare"
+        "$0" backup prune --keep 1 "$2/backups"; cp -R "$2/backups" "$3""#;
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", script, env!("CARGO_BIN_EXE_vsrlog")]);
+
+    expect_success(command.args([&backups, &mount_point, &pruned]));
+
+    let mut restore = build_url_command("restore", pruned.to_str().unwrap());
+    assert!(read_new_cluster(1, &mut restore) == expected);
+}

@@ -2,8 +2,14 @@
 //! have checkpoints and a log after them.
 
 use std::process::Command;
+use std::sync::Arc;
 
-use vsrlog::{ArchiveConfig, PlainLog, Replica, ReplicaId, read_log};
+use vsrlog::backup::Survivors;
+use vsrlog::{
+    ArchiveConfig, PlainLog, Replica, ReplicaId, StateMachine, StateMachineName, read_log,
+};
+use vsrlog_harness::SmallFileSystem;
+use vsrlog_storage::{FileDisk, Storage, StorageOptions};
 
 use crate::backup::read_new_cluster;
 use crate::backup_store::build_url_command;
@@ -51,6 +57,34 @@ fn records_and_backups_of_the_first_release_open_and_move_to_the_archive() {
     assert!(restore(" --to-op 14") == expected[..1_500 << 10]);
     expect_success(&mut build_url_command("backup prune --keep 1", &backups));
     assert!(restore("") == expected);
+}
+
+#[test]
+fn forced_cluster_without_space_for_the_migration_is_refused_although_its_source_has_a_name() {
+    let (mut cluster, disk) = (TestCluster::create(1), SmallFileSystem::mount(256).unwrap());
+    let source = cluster.config.replicas[0].data_directory.clone();
+    std::fs::remove_dir_all(&source).unwrap();
+    let mut command = Command::new("tar");
+    command.args(["--extract", "--gzip", "--no-same-owner", "--file", FIXTURE_PATH]);
+    expect_success(command.arg("--directory").arg(cluster.get_directory()).arg("replica-0"));
+    let identity = read_log(&source).unwrap().get_identity().unwrap().clone();
+    cluster.edit_config(|config| config.cluster_id = identity.cluster);
+    // This is the first step of a start, which precedes the first checkpoint of the migration.
+    let state_machine = Some(StateMachineName::new(PlainLog::get_name()));
+    let options = StorageOptions { state_machine, ..Default::default() };
+    Storage::open(Arc::new(FileDisk::open(&source).unwrap()), &identity, &options).unwrap();
+    let survivors = Survivors::read_directories(&cluster.config, &[source]).unwrap();
+    let locations = survivors.list_locations();
+    let config = survivors.create_cluster(disk.get_path().join("forced"), &locations).unwrap();
+    disk.fill().unwrap();
+    let start_replica =
+        || Replica::start(&config, ReplicaId(0), Default::default(), PlainLog::default());
+
+    let error = start_replica().unwrap_err().to_string();
+
+    assert!(error.contains("the migration of the records of release 0.1.0 needs"), "{error}");
+    disk.remove_filler().unwrap();
+    start_replica().unwrap();
 }
 
 #[test]

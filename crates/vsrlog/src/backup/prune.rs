@@ -49,16 +49,36 @@ fn prune_repository(
         return Err(BackupError::PruneRefused(Box::new(CheckpointError::Unavailable(id).into())));
     }
     repository.catalog.missing_segments.clear();
-    if !has_required_log && let Some(piece) = trim_first_piece(&repository)? {
+    let piece = match if has_required_log { Ok(None) } else { trim_first_piece(&repository) } {
+        // The store may be full until the older backups are deleted.
+        Err(BackupError::Object(error)) => {
+            tracing::info!("{error}; repeating that after the deletion of the older backups");
+            delete_other_contents(&mut repository, &retained, first_segment_number)?;
+            trim_first_piece(&repository)?
+        }
+        result => result?,
+    };
+    if let Some(piece) = piece {
         retained.remove(&repository.catalog.log_pieces[0].id);
         retained.insert(piece.id);
         repository.catalog.log_pieces[0] = piece;
     }
-    let generation = repository.contents.lock_generations().start_generation(&retained);
+    delete_other_contents(&mut repository, &retained, first_segment_number)?;
+    Ok(Repository { lock: None, ..repository })
+}
+
+/// Saves the catalog, and then deletes the chunks that are not `retained` and the segments before
+/// `first_segment_number`.
+fn delete_other_contents(
+    repository: &mut Repository,
+    retained: &BTreeSet<ChunkId>,
+    first_segment_number: u64,
+) -> Result<(), BackupError> {
+    let generation = repository.contents.lock_generations().start_generation(retained);
     repository.save_catalog()?;
 
-    let Repository { storage, contents, .. } = &repository;
-    let retained: HashSet<_> = retained.into_iter().map(|id| contents.get_name(id)).collect();
+    let Repository { storage, contents, .. } = &*repository;
+    let retained: HashSet<_> = retained.iter().map(|&id| contents.get_name(id)).collect();
     let prefixes = storage.list_children(CHUNK_PREFIX)?;
     run_in_parallel(prefixes.into_iter().map(Ok::<_, BackupError>), |prefix| {
         storage.delete_staged_files(&prefix, |_| true)?;
@@ -70,7 +90,7 @@ fn prune_repository(
         Ok(storage.delete_objects(&names)?)
     })?;
     contents.segments.delete_before(first_segment_number, &|| repository.confirm_lock())?;
-    Ok(Repository { lock: None, ..repository })
+    Ok(())
 }
 
 /// If the first piece of log has entries up to the first checkpoint, which may hold deleted history,

@@ -23,7 +23,8 @@ use super::sources::{find_segment_numbers, iter_segments_after, open_checkpoint}
 use super::{BackupError, Progress, Repository, RestoreRange, create_storage_error};
 use crate::create::create_cluster_with;
 use crate::objects::{Location, SegmentObjects};
-use crate::{ArchiveConfig, Config, ReplicaLocation};
+use crate::plain_log::compute_migration_space;
+use crate::{ArchiveConfig, Config, PlainLog, ReplicaLocation, StateMachine};
 
 /// The free blocks of a new log. A new directory has no reserve, and the entries that start a view, open a session
 /// and delete history must fit even if the disk is full.
@@ -286,6 +287,13 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
         let Self {
             state_machine, checkpoint, chunks, log, common_op, omits_damaged_segments, ..
         } = self;
+        // Only the first start of a directory without a name checks the free space for this migration.
+        let opened = open_checkpoint(Arc::clone(&chunks), &checkpoint)?;
+        let needs_migration = state_machine == StateMachineName::new(PlainLog::get_name())
+            && opened.has_first_format_value()
+            && compute_migration_space(&opened) > 0;
+        let state_machine =
+            if needs_migration { StateMachineName::default() } else { state_machine };
         let mut targets = Targets::open(config, state_machine)?;
         let progress = Progress::new();
         targets.copy_checkpoint(
