@@ -425,3 +425,38 @@ fn can_repeat_after(error: &ClientError, is_pinned: bool) -> bool {
         _ => false,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::PlainLog;
+    use crate::testing::TestCluster;
+
+    /// Passes `OpNotReached` for `op` to the poller of a subscription, and returns whether its timeout restarted.
+    fn reject_attempt(client: &Client, replica: ReplicaId, op: OpNumber) -> bool {
+        let mut poller = Poller::new(client.clone(), None, TimeLimit::Silence);
+        let start_time = Some(Instant::now() - POLL_DURATION);
+        poller.exchange.wait.start_time = start_time;
+        let error = CallError::Timeout {
+            execution: Execution::NotExecuted,
+            last_rejection: Some(RejectionReason::OpNotReached),
+        };
+        let question = Question::Entries { first_op: op };
+        assert!(poller.handle_result(replica, Err(error.into()), &question).is_none());
+        poller.exchange.wait.start_time != start_time
+    }
+
+    #[tokio::test]
+    async fn op_not_reached_is_no_idle_log_if_the_client_has_seen_the_commit() {
+        let cluster = TestCluster::start(1, PlainLog::default).unwrap();
+        let client = cluster.connect_client().await.unwrap();
+        let op = crate::LogClient::new(client.clone()).append("").await.unwrap().op;
+        let (replica, router) = (ReplicaId(0), &client.owner.driver.poll_router);
+
+        assert!(!reject_attempt(&client, replica, op), "the timeout restarted for op {op}");
+        assert_eq!(router.find_idle_time(None, op + 1), None);
+
+        assert!(reject_attempt(&client, replica, op + 1), "the timeout continued after op {op}");
+        assert!(router.find_idle_time(None, op + 1).is_some());
+    }
+}

@@ -92,7 +92,7 @@ fn producer_that_waits_for_capacity_is_never_refused() {
     assert!(positions.is_sorted());
 }
 
-fn create_small_connector(cluster: &TestCluster<RequestCounter>) -> Connector {
+fn create_small_connector<S>(cluster: &TestCluster<S>) -> Connector {
     let mut options = create_client_options();
     options.limits.max_pending_bytes = 10_000;
     Connector::new(cluster.get_config(), options).unwrap()
@@ -126,6 +126,28 @@ async fn reads_at_an_op_wait_for_capacity() {
     let read_state = || client.read_at(None, op, vec![0; 8000]);
 
     tokio::try_join!(read_state(), read_state(), read_state()).unwrap();
+}
+
+#[tokio::test]
+async fn idle_subscriptions_beyond_the_limit_fail_and_delay_no_producer() {
+    let cluster = TestCluster::start(1, PlainLog::default).unwrap();
+    let client = create_small_connector(&cluster).connect().await.unwrap();
+    let log = LogClient::new(client.with_timeout(10 * TEST_TIMEOUT));
+    let op = log.append("").await.unwrap().op + 1_000_000;
+    let mut tasks = tokio::task::JoinSet::new();
+    for _ in 0..500 {
+        let mut subscription = log.subscribe(op);
+        tasks.spawn(async move { subscription.next_record().await });
+    }
+
+    let result = tokio::time::timeout(TEST_TIMEOUT, tasks.join_next()).await;
+    let error = result.expect("a subscription is refused").unwrap().unwrap().unwrap_err();
+    assert!(matches!(error, ClientError::Call(CallError::QueueFull { .. })), "{error}");
+
+    // A timeout of zero polls the future once.
+    let result = tokio::time::timeout(Duration::ZERO, log.wait_for_capacity()).await;
+    result.expect("wait_for_capacity returns without a pending request");
+    log.append("").await.unwrap();
 }
 
 /// Returns a coalescer of a stopped cluster that has the maximum number of batches in flight.
