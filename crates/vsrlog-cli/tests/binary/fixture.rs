@@ -2,8 +2,9 @@
 //! `fernhollow` include this file too.
 
 use std::collections::BTreeMap;
+use std::fmt::Debug;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -32,7 +33,12 @@ pub(crate) fn expect_success(command: &mut Command) -> String {
 /// Returns the error of a command that must exit with code 1 and one line that contains `expected`.
 #[track_caller]
 pub(crate) fn expect_error(command: &mut Command, expected: &str) -> String {
-    let output = command.output().unwrap();
+    check_error(command.output().unwrap(), expected, command)
+}
+
+/// Like [`expect_error`], for the `output` of a `command` that has ended.
+#[track_caller]
+pub(crate) fn check_error(output: Output, expected: &str, command: impl Debug) -> String {
     let error = String::from_utf8(output.stderr).unwrap();
     assert_eq!((output.status.code(), error.lines().count()), (Some(1), 1), "{command:?}: {error}");
     assert!(error.starts_with("error: ") && error.contains(expected), "{command:?}: {error}");

@@ -3,10 +3,11 @@
 use std::fs;
 
 use rustix::process::Signal;
+use serde_json::Value;
 
 use crate::disk_fixture::DISK_FULL_ERROR;
 use crate::fixture::{
-    TestCluster, create_command, expect_error, expect_success, send_signal, wait_until,
+    TestCluster, check_error, create_command, expect_success, send_signal, wait_until,
 };
 use crate::member::add_replica;
 
@@ -16,6 +17,20 @@ impl TestCluster {
     /// Waits until a replica reports a full disk, and returns the first that does.
     fn wait_until_any_full(&self) -> usize {
         wait_until("a replica is full", || self.find_full_replica())
+    }
+
+    /// Returns the disk status of replica 0 if it is still full after a checkpoint of its whole log.
+    fn find_full_disk_status(&self) -> Option<Value> {
+        wait_until("replica 0 has space or a checkpoint of its head", || {
+            let status = self.get_status()["replicas"][0]["status"].take();
+            let is_checkpointed =
+                status["checkpoint"]["head"]["op"] == status["head"]["op"].as_u64()?;
+            if status["wait_reason"]["kind"] != "disk_full" {
+                return Some(None);
+            }
+            (is_checkpointed && status["disk"]["remaining_bytes"] == 0)
+                .then(|| Some(status["disk"].clone()))
+        })
     }
 
     /// Appends more than the disks hold, and expects the error that says so.
@@ -116,11 +131,15 @@ fn cluster_resumes_by_itself_when_another_program_frees_the_space() {
     let processes = cluster.start_replicas();
     cluster.append_lines("a", 10 << 10);
     disks[0].fill().unwrap();
-    cluster.append_until_refused();
-    assert_eq!(cluster.wait_until_any_full(), 0);
-    expect_error(&mut cluster.build_command("status"), "the disk is full");
-    let disk = &cluster.get_status()["replicas"][0]["status"]["disk"];
-    assert_eq!((&disk["remaining_bytes"], &disk["time_until_full_s"]), (&0.into(), &0.into()));
+    // A checkpoint can free enough of the log to end a refusal, so the disk must be full before and after `status`.
+    let (output, disk) = wait_until("the disk stays full", || {
+        cluster.append_until_refused();
+        cluster.find_full_disk_status()?;
+        let output = cluster.build_client_command("status").output().unwrap();
+        Some((output, cluster.find_full_disk_status()?))
+    });
+    check_error(output, "the disk is full", "status");
+    assert_eq!(disk["time_until_full_s"], 0);
 
     disks[0].remove_filler().unwrap();
 
