@@ -148,7 +148,7 @@ impl Operator<'_> {
         match command {
             Command::Add { standby, location, .. } => {
                 let id = self.add_standby(location, None).await?;
-                if *standby { Ok(()) } else { self.promote_after_copy(id).await }
+                if *standby { Ok(()) } else { self.promote_after_copy(id, None).await }
             }
             Command::Replace { id, location, .. } => {
                 self.replace_member(ReplicaId(*id), location).await
@@ -220,24 +220,38 @@ impl Operator<'_> {
         Ok(id)
     }
 
-    /// Promotes the standby `id`. The timeout starts again while the promotion waits for its copy of the
-    /// history and that copy advances.
-    async fn promote_after_copy(&mut self, id: ReplicaId) -> anyhow::Result<()> {
+    /// Promotes the standby `id`, or gives it the role of `replaced`. The timeout starts again while the
+    /// promotion waits for its copy of the history and that copy advances.
+    async fn promote_after_copy(
+        &mut self,
+        id: ReplicaId,
+        replaced: Option<ReplicaId>,
+    ) -> anyhow::Result<()> {
+        let is_allowed = self.arguments.allow_single_point_of_failure;
         let mut last_missing_bytes = u64::MAX;
-        while let Err(error) = self.change_voters(&[id], &[]).await {
-            let refusal = error.downcast_ref().and_then(find_refusal);
-            if !matches!(refusal, Some(ChangeRefusal::VotersLackHistory { .. })) {
-                return Err(error);
+        loop {
+            let result = match replaced {
+                Some(old) => self.client.replace_voter(old, id, is_allowed).await,
+                None => self.client.change_voters(&[id], &[], is_allowed).await,
+            };
+            let error = match result {
+                Ok(membership) => {
+                    self.membership = membership;
+                    return Ok(());
+                }
+                Err(error) => error,
+            };
+            if !matches!(find_refusal(&error), Some(ChangeRefusal::VotersLackHistory { .. })) {
+                return Err(error.into());
             }
             let missing_bytes =
                 self.client.get_status(id).await?.history.unwrap_or_default().missing_bytes;
             if missing_bytes >= std::mem::replace(&mut last_missing_bytes, missing_bytes) {
-                return Err(error);
+                return Err(error.into());
             }
             let size = format_mib(missing_bytes);
-            print_line(&format!("Replica {id}: has yet to copy {size} of the history"))?;
+            print_line(&format!("Replica {id}: its promotion waits for {size} of the history"))?;
         }
-        Ok(())
     }
 
     async fn replace_member(
@@ -246,8 +260,7 @@ impl Operator<'_> {
         location: &LocationArguments,
     ) -> anyhow::Result<()> {
         let new = self.add_standby(location, Some(old)).await?;
-        let is_allowed = self.arguments.allow_single_point_of_failure;
-        self.membership = self.client.replace_voter(old, new, is_allowed).await?;
+        self.promote_after_copy(new, Some(old)).await?;
         // Another command may have promoted `new` meanwhile.
         check_replacement(&self.membership, old, new)?;
         self.remove_members(&[old]).await

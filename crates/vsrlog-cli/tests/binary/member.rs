@@ -166,6 +166,34 @@ fn voters_without_the_whole_history_allow_no_stop_and_no_removal() {
     );
 }
 
+#[test]
+fn replacement_waits_beyond_its_timeout_for_the_copy_of_the_history() {
+    let mut cluster = TestCluster::create(1);
+    cluster.trim_log_early();
+    let processes = cluster.start_replicas();
+    cluster.append_lines("a", 160 << 10);
+    drop(processes);
+    // The copy takes at least ten times the command's timeout.
+    cluster.edit_config(|config| config.storage.transfer_rate_mib_s = 16);
+    let _processes = cluster.start_replicas();
+    let arguments = format!("member replace 0 {}", find_free_address().unwrap());
+    let mut child = begin_addition(&cluster, &arguments, 1);
+    child.kill().unwrap();
+    child.wait().unwrap();
+    let _replacement = start_replica(&cluster, 1);
+
+    // On a loaded machine, any step can exceed this timeout.
+    let mut command = cluster.build_command(&format!("{arguments} --timeout-ms 1000"));
+    wait_until("the command restarts its timeout", || {
+        let output = command.output().unwrap();
+        let has_waited = String::from_utf8_lossy(&output.stdout).contains("its promotion waits");
+        assert!(has_waited || !output.status.success(), "no run has restarted its timeout");
+        has_waited.then_some(())
+    });
+
+    assert!(cluster.run_client(&arguments).contains("voters 1; standbys none"));
+}
+
 fn list_configured_ids(config: &Config) -> Vec<u8> {
     config.iter_replica_ids().map(|id| id.0).collect()
 }
