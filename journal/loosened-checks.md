@@ -19,19 +19,22 @@ demanded something that nothing promises. All runs were on 32 cores with a load 
 | J44 | The planted bug `history-unreachable-holder-counts-as-loss` was deleted | Restored. It survived all 38 scripts with `history` in their name. `segment_that_two_holders_lack_is_not_lost_while_the_others_do_not_answer` catches it. |
 | J44 | So was `epoch-accepts-earlier-messages`, in `ca8eaca`, without a reason | Restored, with `message_of_an_earlier_epoch_does_not_change_the_view`. |
 | J45 | A test that hung turns demotion off | Justified: it expects the quorums of six voters. `cluster_with_a_rollback_tolerance_of_two_restarts_after_a_staggered_shutdown` covers demotion, with 25 intervals. The original hang remains unobserved. |
-| J46 | Idling starts after 1 s, because four scripts failed | No check changed. The cause is still unknown: with idling right after the last action, all four pass today, and three other scripts fail. Two time out in a step of their setup, and one sees no `ApplyStalled` in time. None reports a violation of safety. |
+| J46 | Idling starts after 1 s, because four scripts failed | No check changed. All 372 hazard scripts pass today if idling starts one idle interval after the last news, like the first version, so the cause remains unknown. With idling right after the last action, the four pass and three others fail: two time out in their setup, and one sees no `ApplyStalled` in time. None reports a violation of safety. |
 | J47 | Damage was repeated after 15 s | Tightened, because that could hide an accepted message. It is repeated only if the relay saw the damaged connection close. No run of the review took that path. |
 | J48 | Commits through a demotion excuse changed voters and an earlier handover | Justified. The check selects its intact quorum from the configured voters, and a handover needs more disks than a commit. A unit test shows that no other view change is excused. |
 | J49 | Progress is not required once the last copy is evicted or trimmed | Justified for progress, which is impossible then. Not changed: the expectation is derived from the replicas' disks, so only the safety checkers and scripts can catch a bug that destroys a copy. |
 | J50 | A lost synced membership counts as a rollback | Justified. Both of two disks were old copies, and one had `--trust-disk`. Without an injected fault, a lost epoch still fails the run. |
 | J51 | Each handover allows two more views under loss | Justified. At most two handovers count, and the planted bug `heartbeats-stay-rare-under-loss` tests the bound. |
-| J52 | The model of real replicas misses a boot in the head's view | That is now the planted bug `boot-in-view-of-head`, which a script catches. The model's reductions, and the three rules that random walks miss, were not examined. |
+| J52 | The model of real replicas misses a boot in the head's view | That is now the planted bug `boot-in-view-of-head`, which a script catches. |
+| J52 | It merges states that differ only in timing | Justified for the four bounds of `real_replicas_are_safe`. A temporary check repeated each transition from up to four merged variants of its node. All 157,566 repetitions gave the same node and messages. |
+| J52 | It drops forwarded submissions | Not changed: each copy would be a new state, and a request can still enter at any primary. The model therefore says nothing about forwarding, which only the simulator tests. |
+| J52 | Random walks miss three removed rules | Justified. They are `one-boot`, `recovery-quorum` and `commit-in-own-view`, at six replicas. 20,000 walks find each at three replicas, and `removing_any_rule_violates_a_property` requires an exhaustive search to find each. |
 | J53 | Two planted bugs were left to scripts | Restored as `history-holdings-of-another-history` and `session-outlives-next-registration`. Each script fails with its bug. |
 | J54 | Either refusal of a trim passed | Tightened: the order of the two ops selects the expected message. |
 | J54 | Jumbo frames are asserted at ten times the rate | Justified: the limit is unchanged, and the first large message of a path precedes its probe. |
 | J54 | The restart test waits for transfers | Justified: it inspects a log that a transfer empties. |
 | J54 | Size bounds exempt one control entry; unreadable blocks of a freed segment are ignored | Justified: one entry cannot be split, and an unreadable block is no copy. |
-| J55 | The short audit has five times the heartbeat and suspicion times | Not restored, and not shown to be justified. Two runs with the default times passed, but the earlier failures on saturated cores have no fix. Longer audits use the defaults. |
+| J55 | The short audit had five times the heartbeat and suspicion times | Restored. 25 of 25 runs with the default times passed, 12 of them on two shared cores. The earlier failures resemble the expected failure `idle_cluster_commits_over_slow_links_with_deep_queues`, and predate the emulator's 12 threads. |
 | J55 | Its demotion waits for five replicas | Justified: overlapping faults need never leave all six up. |
 | J56 | A stricter check of the superblock was withdrawn | Justified: recovery writes the state that it rejected. |
 | J56 | No misdirected write during `open` | Added `misdirected_writes_of_open_never_yield_a_wrong_entry_or_a_failed_open`. It found nothing. |
@@ -70,4 +73,21 @@ The run with 281 ms left no logs, so its cause is inferred.
 core, none did, and 8 of 8 runs failed. The fault now lasts until the checker has seen 2 s of it; 3 of 3 such runs and 11 others passed. An excerpt
 could also lack its last lines if the sizes of the logs were sampled late.
 
-**`member_with_a_full_disk_is_replaced`** passed 67 runs, 21 of them with three or four on one core. No output of its failure was kept, so the cause is unknown, and the test is unchanged.
+**`member_with_a_full_disk_is_replaced`** failed in 19 of 30 runs, twelve at a time on one busy core. One exceeded the 120 s of its setup, and 18 met [a bug of `member replace`](bugs/replace-1-timeout-during-history-copy.md).
+No output of its first failure was kept. The test is unchanged.
+
+**`cluster_resumes_by_itself_when_another_program_frees_the_space`** took any refusal of 3 s as final. But a checkpoint frees the log, and a replica is full and has
+space again several times before it stays full. With ten runs on one busy core, checkpoints took longer than that, and 7 of 65 runs failed. The test now appends until
+the replica is full with a checkpoint of its head, both before and after the `status` command whose error it checks. 130 of 130 such runs passed.
+
+## Regression tests of the clients
+
+Each of these failed with its fix reverted.
+
+| Reverted | Test |
+|---|---|
+| consumers-4 | `isolated_replica_does_not_report_an_idle_log` |
+| polls-2 | `subscription_times_out_at_a_replica_that_lacks_a_committed_op` |
+| polls-1, in the core | `stale_reads_take_capacity_and_subscriptions_do_not` |
+| polls-1 or polls-3, in the poller | `idle_subscriptions_beyond_the_limit_fail_and_delay_no_producer`, which is new |
+| The poller's check of `OpNotReached` against the commits that it has seen | `op_not_reached_is_no_idle_log_if_the_client_has_seen_the_commit`, which is new |

@@ -20,8 +20,7 @@ fn run_audit_in(directory: &tempfile::TempDir, arguments: &str) -> Output {
 fn every_promise_holds_under_every_fault() {
     let output = run_audit(
         "--seed 1 --duration-s 10 --transfers-per-s 5000 --accounts 5000 --fault-duration-ms 300 \
-         --checkpoint-interval-mib 1 --heartbeat-scale 5 --max-gap-ms 120000 \
-         --recovery-timeout-s 600 --verbose",
+         --checkpoint-interval-mib 1 --max-gap-ms 120000 --recovery-timeout-s 600 --verbose",
     );
     let [report, events] =
         [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
