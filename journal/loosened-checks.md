@@ -74,7 +74,8 @@ core, none did, and 8 of 8 runs failed. The fault now lasts until the checker ha
 could also lack its last lines if the sizes of the logs were sampled late.
 
 **`member_with_a_full_disk_is_replaced`** failed in 19 of 30 runs, twelve at a time on one busy core. One exceeded the 120 s of its setup, and 18 met [a bug of `member replace`](bugs/replace-1-timeout-during-history-copy.md).
-No output of its first failure was kept. The test is unchanged.
+No output of its first failure was kept. The test is unchanged. With the fix, 11 of 12 such runs passed, in 7 minutes each. In the other, the standby was not ready at the
+instant of a timeout, and that refusal does not restart it.
 
 **`cluster_resumes_by_itself_when_another_program_frees_the_space`** took any refusal of 3 s as final. But a checkpoint frees the log, and a replica is full and has
 space again several times before it stays full. With ten runs on one busy core, checkpoints took longer than that, and 7 of 65 runs failed. The test now appends until
