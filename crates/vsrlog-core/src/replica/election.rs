@@ -136,9 +136,8 @@ impl Replica {
                 // A commit proves the support, however late the heartbeats are.
                 let lacks_support = now - started_at.max(self.election.last_commit.1) >= timeout
                     && (!self.has_support(&start)
-                        || self.is_recovery_blocked_by_full_disk(
-                            self.iter_supporters(&start).collect(),
-                        ));
+                        || self
+                            .is_recovery_blocked_by_disk(self.iter_supporters(&start).collect()));
                 let is_unconfirmed = self.is_confirmation_overdue();
                 (self.update_damage(started_at).then_some(ViewChangeReason::PrimaryDamaged))
                     .or(lacks_support.then_some(ViewChangeReason::PrimaryLostQuorum))
@@ -249,29 +248,34 @@ impl Replica {
             >= self.membership.get_replication_quorum()
     }
 
-    /// Returns whether commits need a full supporter, which may never catch up, while too few replicas are verified
-    /// for the recovery of a restarted voter, or the primary is not. A view change verifies that voter.
+    /// Returns whether commits need a supporter with a full or stalled disk, which may never catch up, while the
+    /// primary or too many others cannot answer the probe of a restarted voter. A view change verifies that voter.
     /// `supporters` are the peers that support this replica's view.
-    fn is_recovery_blocked_by_full_disk(&self, supporters: ReplicaSet) -> bool {
-        let iter_supporters =
-            || self.peers.iter_linked().filter(|&(id, _)| supporters.contains(id));
+    fn is_recovery_blocked_by_disk(&self, supporters: ReplicaSet) -> bool {
         let has_restarted_voter = self.peers.iter_linked().any(|(id, it)| {
-            self.membership.is_voter(id)
+            self.membership.has_weight(id)
                 && !supporters.contains(id)
                 && it.standing != Standing::Empty
                 && !it.is_disk_slow
         });
-        let is_full = self.disk_space.is_full();
-        let with_space = (iter_supporters().filter(|(_, it)| !it.is_disk_full()).map(|(id, _)| id))
-            .chain((!is_full).then_some(self.id));
-        let verified = iter_supporters().filter(|(_, it)| it.standing == Standing::Verified);
-        // With space, an unverified primary becomes verified by its next write.
-        let can_recover = (!is_full || self.standing == Standing::Verified)
-            && self.count_voters_with_self(verified.map(|(id, _)| id))
+        let count_voters = |is_self_counted: bool, is_counted: fn(&Heartbeat) -> bool| {
+            let peers = (self.peers.iter_linked()).filter(|&(id, it)| {
+                supporters.contains(id) && !it.is_disk_stalled && is_counted(it)
+            });
+            let own_id = is_self_counted.then_some(self.id);
+            self.membership.compute_weight(peers.map(|(id, _)| id).chain(own_id))
+        };
+        let can_append = !self.is_vote_stalled() && !self.disk_space.is_full();
+        // An unverified primary that can append becomes verified by its next write.
+        let can_answer =
+            can_append || !self.is_vote_stalled() && self.standing == Standing::Verified;
+        let can_recover = can_answer
+            && count_voters(true, |it| it.standing == Standing::Verified)
                 >= self.membership.get_recovery_quorum();
         has_restarted_voter
             && !can_recover
-            && self.membership.compute_weight(with_space) < self.membership.get_replication_quorum()
+            && count_voters(can_append, |it| !it.is_disk_full())
+                < self.membership.get_replication_quorum()
     }
 
     /// Returns whether this candidate defers its view although `voters` are a quorum, because it would resign
@@ -281,7 +285,7 @@ impl Replica {
         let supporters = (self.peers.iter_linked())
             .filter(|&(id, it)| it.standing == Standing::Verified || voters.contains(id));
         self.get_now() - self.election.entered_at < self.get_view_change_timeout() / 2
-            && self.is_recovery_blocked_by_full_disk(supporters.map(|(id, _)| id).collect())
+            && self.is_recovery_blocked_by_disk(supporters.map(|(id, _)| id).collect())
     }
 
     /// Returns the number of votes within reach, and the number that a view change needs with them.

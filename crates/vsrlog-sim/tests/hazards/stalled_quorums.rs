@@ -126,6 +126,40 @@ fn primary_with_a_hung_disk_hands_over_although_it_is_not_linked_to_the_votes() 
     }
 }
 
+#[test]
+fn view_change_verifies_restarted_voters_whose_recovery_needs_a_hung_disk() {
+    for (zones, restarted) in
+        [(&[0, 1, 2, 3, 4][..], &[D, E][..]), (&[0, 0, 1, 1, 2, 2], &[D, E, F])]
+    {
+        for hung_replica in [A, B] {
+            let (mut cluster, client) = start_with_zones(zones);
+            cluster.stall_stage(hung_replica, Stage::Write);
+
+            restarted.iter().for_each(|&replica| cluster.restart_replica(replica));
+
+            assert!(try_commit_request(&mut cluster, client), "{hung_replica} hangs\n{cluster}");
+            cluster.run_for(Duration::from_secs(10));
+            assert_eq!(cluster.count_started_views(), 2, "{cluster}");
+        }
+    }
+}
+
+#[test]
+fn view_change_verifies_a_demoted_zone_whose_recovery_needs_a_hung_disk() {
+    for hung_replica in [A, B] {
+        let (mut cluster, client) = start_cluster();
+        [E, F].into_iter().for_each(|replica| cluster.crash_replica(replica));
+        cluster.wait_until(|it| it.get_membership().get_tie_breakers().count_replicas() == 2);
+        cluster.commit_request(client);
+        cluster.crash_replica(D);
+        cluster.stall_stage(hung_replica, Stage::Write);
+
+        [E, F].into_iter().for_each(|replica| cluster.restart_replica(replica));
+
+        assert!(try_commit_request(&mut cluster, client), "{hung_replica} hangs\n{cluster}");
+    }
+}
+
 fn start_with_entry_point(entry_point: ReplicaId) -> (Cluster, ClientId) {
     let (mut cluster, client) = start_with_zones(&[0, 0, 1, 1, 2, 2]);
     for replica in ALL.into_iter().filter(|&it| it != entry_point) {
