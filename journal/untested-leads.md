@@ -6,7 +6,7 @@ Independent testers and reviewers (models) noted these by reading, or saw them o
 |---|---|
 | Divergence | A state transfer can copy the checkpoint of a diverged minority. If `restore` loses state, a restarted majority could outvote the correct replica. |
 | Full disks | Heartbeats clear `is_disk_stalled` even if the superblock has no space, as on a copy-on-write file system, and the check of a rollback tolerance then counts that replica as writable. No model check has views that are synced ahead of an append. |
-| Full disks | `cluster_resumes_by_itself_when_another_program_frees_the_space` failed in one of 67 runs, because `status` succeeded just after the disk was full. Two of 28 runs of consumers-6 timed out after its fix. |
+| Full disks | Two of 28 runs of consumers-6 timed out after its fix. |
 | Forced clusters | One with two voters waited for its standby at the first boot. |
 | Offline backups | A `trim` or `delete-history` in the unconfirmed suffix keeps its old bound, while its records get new ops. |
 | Archive | A trace twice showed the unlink of a local segment while a rename in the archive was unsynced, probably that of another segment. |

@@ -22,4 +22,4 @@ At first these only logged an error, and the cluster reported a stored value tha
 - **Tests:** `tolerance_limit::`.
 - **Cost:** such a configuration file needs an edit at the upgrade, and a cluster can no longer start small with a configured 2 and grow into it.
 - **Not covered:** seven to nine voters keep a stored 3 or 4, because a lower value would shrink their vote quorums. They log that only 2 holds: more rollbacks can
-  revive an earlier epoch with fewer voters.
+  revive an earlier epoch with fewer voters. `seven_voters_report_only_a_guaranteed_tolerance` is expected to fail; it checks the reported value, and rolls nothing back.

@@ -7,3 +7,4 @@
 - **Test:** `correct_clocks_of_a_distant_zone_count_for_a_reset`.
 - **Cost:** while a majority needs a distant voter, clocks agree within a tolerance that is larger by its round trip.
 - **Not covered:** if a near clock is wrong and not down, a distant one does not replace it, so `reset-time` fails until that clock is corrected or its replica stopped.
+  `correct_clocks_of_a_distant_zone_replace_a_wrong_near_clock` is expected to fail.

@@ -688,8 +688,7 @@ fn one_clock_that_is_behind_among_a_restarted_majority_does_not_hide_an_outage()
     assert!(Duration::from_nanos(lag_ns) < SECOND * 60, "log time lags by {lag_ns} ns");
 }
 
-#[test]
-fn correct_clocks_of_a_distant_zone_count_for_a_reset() {
+fn check_reset_with_a_distant_zone(fail_near_replica: fn(&mut Cluster)) {
     for round_trip_ms in [2, 100] {
         let mut options = create_options(6);
         options.network.set_zone_round_trips(&options.zones, |_, zone| {
@@ -697,13 +696,25 @@ fn correct_clocks_of_a_distant_zone_count_for_a_reset() {
         });
         let (mut cluster, client) = start_with_options(options);
         cluster.run_for(SECOND);
-        cluster.crash_replica(D);
+        fail_near_replica(&mut cluster);
         cluster.run_for(SECOND * 2);
 
         let is_reset = reset_log_time(&mut cluster, client, 0);
 
         assert!(is_reset, "the reset fails with round_trip_ms = {round_trip_ms}");
     }
+}
+
+#[test]
+fn correct_clocks_of_a_distant_zone_count_for_a_reset() {
+    check_reset_with_a_distant_zone(|cluster| cluster.crash_replica(D));
+}
+
+/// A known issue: only the readings of the nearest majority count.
+#[test]
+#[should_panic(expected = "the reset fails with round_trip_ms = 100")]
+fn correct_clocks_of_a_distant_zone_replace_a_wrong_near_clock() {
+    check_reset_with_a_distant_zone(|cluster| set_offsets(cluster, &[D], 3_600_000));
 }
 
 #[test]

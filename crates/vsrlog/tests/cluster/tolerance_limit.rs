@@ -82,6 +82,22 @@ async fn stored_tolerance_that_covers_every_copy_of_a_commit_is_lowered() {
     }
 }
 
+/// A known issue: three rollbacks can revive an earlier epoch with three voters.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the reported tolerance 3 is not guaranteed")]
+async fn seven_voters_report_only_a_guaranteed_tolerance() {
+    let mut cluster = create_with_stored_tolerance(7, 3);
+    cluster.start_stopped_replicas().unwrap();
+    cluster.wait_until_ready().unwrap();
+
+    let client = cluster.connect_client().await.unwrap();
+    let membership = client.get_membership().await.unwrap();
+
+    let tolerance = usize::from(membership.find_rollback_tolerance().unwrap());
+    let is_guaranteed = tolerance <= membership.get_tolerance_limit();
+    assert!(is_guaranteed, "the reported tolerance {tolerance} is not guaranteed");
+}
+
 /// Seven voters keep a stored 3, because it enlarges their vote quorums.
 #[tokio::test(flavor = "multi_thread")]
 async fn dead_voter_is_replaced_under_a_stored_tolerance_of_three() {
