@@ -163,7 +163,7 @@ fn renew_certificates(arguments: RenewArguments) -> anyhow::Result<()> {
     ensure!(!paths.is_empty(), "none of the configured certificates is on this machine");
     let renew = |path: &PathBuf| {
         ensure!(
-            *path != config.authority_certificate,
+            path.canonicalize().ok() != config.authority_certificate.canonicalize().ok(),
             "{} is also authority_certificate; move the authority to a file of its own",
             path.display()
         );

@@ -127,6 +127,8 @@ fn renewal_keeps_a_key_in_the_file_of_its_certificate() {
     let Config { authority_certificate, client_certificate, client_key, .. } = &cluster.config;
     let old_certificates = Certificate::load_all(client_certificate).unwrap();
     let text = [client_key, client_certificate].map(|it| fs::read_to_string(it).unwrap()).concat();
+    let comment: String = text.lines().map(|line| format!("# {line}\n")).collect();
+    let text = comment + &text;
     fs::write(client_certificate, format!("\u{feff}{text}").replace('\n', "\r\n  ")).unwrap();
 
     run_command(&cluster, "certificate renew");
@@ -134,6 +136,21 @@ fn renewal_keeps_a_key_in_the_file_of_its_certificate() {
     Credentials::load(authority_certificate, client_certificate, client_certificate).unwrap();
     let certificates = Certificate::load_all(client_certificate).unwrap();
     assert!(certificates.len() == 1 && certificates != old_certificates);
+}
+
+#[test]
+fn renewal_refuses_the_file_of_the_authorities_under_any_path() {
+    let cluster = TestCluster::create(1);
+    let Config { authority_certificate, client_certificate, .. } = &cluster.config;
+    let paths = [client_certificate, authority_certificate];
+    let text = paths.map(|it| fs::read_to_string(it).unwrap()).concat();
+    fs::write(authority_certificate, &text).unwrap();
+    let mut command = cluster.build_command("certificate renew authority.pem --force");
+
+    command.current_dir(authority_certificate.parent().unwrap());
+    expect_error(&mut command, "is also authority_certificate");
+
+    assert_eq!(fs::read_to_string(authority_certificate).unwrap(), text);
 }
 
 #[test]

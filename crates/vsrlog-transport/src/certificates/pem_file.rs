@@ -29,7 +29,8 @@ impl PemFile {
         let text = encoding_rs::UTF_8.decode(&bytes).0;
         // Concatenation joins two lines if the first file has no final newline, and leaves byte order marks.
         let text = text.replace("----------BEGIN", "-----\n-----BEGIN");
-        let lines = text.split(['\n', '\r', '\u{feff}']).map(str::trim).filter(|it| !it.is_empty());
+        let lines = text.split(['\n', '\r', '\u{feff}']).map(str::trim);
+        let lines = lines.filter(|line| !line.is_empty() && !line.starts_with('#'));
         Ok(Self { path: path.into(), text: lines.flat_map(|line| [line, "\n"]).collect() })
     }
 

@@ -212,7 +212,8 @@ impl Config {
         }
         Err(ConfigError::InvalidValue(format!(
             "protocol.rollback_tolerance = {tolerance}, but the voters in the data directory provide at most \
-             {limit}, because more rollbacks could lose a commit; set it to {limit} on every replica"
+             {limit}, because more rollbacks could lose a commit; set it to {limit} on every replica. If voters \
+             are demoted, run `member set-rollback-tolerance` after their promotion"
         )))
     }
 
