@@ -10,4 +10,4 @@
   `directory_from_before_the_cluster_grew_starts_no_view_beside_an_empty_replica`. `standby_that_is_copying_the_log_confirms_the_epoch` covers the unattended restart.
   The first step of `only_voter_restarts_beside_a_configured_replica_that_is_no_member` required the faulty start, and now requires the wait.
 - **Cost:** an only voter, or both of two, need `--trust-disk` if they restart before a new or erased standby has first reached them. They have the same files and receive the same
-  messages as after the rollback, so no rule tells the two apart. A standby that restarts twice without a primary can lose the evidence too. The heartbeat's last reserved byte is used.
+  messages as after the rollback, so no rule tells the two apart. A standby that restarts twice without a primary can lose the evidence too (admits-2). The heartbeat's last reserved byte is used.

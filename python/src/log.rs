@@ -1,5 +1,6 @@
 //! The calls of the plain log.
 
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use vsrlog::{LogBounds, OpNumber, Position, Retention};
@@ -47,6 +48,12 @@ pub(crate) fn set_retention(
     max_age: Option<f64>,
 ) -> PyResult<Operation> {
     let log = session.get_clients()?.log.clone();
+    // Elsewhere 0 often means no limit, and here it would remove every record.
+    if max_bytes == Some(0) {
+        return Err(PyValueError::new_err(
+            "max_bytes is 0, expected at least 1, or None for no limit",
+        ));
+    }
     let max_age = max_age.map(|seconds| convert_seconds("max_age", seconds)).transpose()?;
     let future = async move { log.set_retention(Retention { max_bytes, max_age }).await };
     Ok(Operation::new(future, |(), py| py.None()))

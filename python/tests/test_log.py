@@ -98,6 +98,11 @@ def test_trimmed_position_names_the_first_available_op(log_cluster):
     assert log.get_bounds()[3:] == (1 << 30, 3600.5)
 
 
+def test_retention_of_zero_bytes_is_refused(log):
+    with pytest.raises(ValueError, match="max_bytes is 0"):
+        log.set_retention(max_bytes=0, max_age=None)
+
+
 def test_threads_share_a_client(log):
     bodies = [b"%d" % number for number in range(400)]
     with ThreadPoolExecutor(8) as executor:

@@ -44,6 +44,17 @@ fn ignore_unreadable<T>(result: Result<T, LedgerError>) -> Result<Option<T>, Led
     }
 }
 
+/// Converts the `error` of a step that follows the deletion of the ops before `first_retained_op`.
+fn convert_later_error(error: LedgerError, first_retained_op: OpNumber) -> LedgerError {
+    // The message of a step must not say that the call had no effect.
+    let cause = Box::new(match error {
+        LedgerError::UnfinishedDeletion { .. } => return error,
+        LedgerError::Client(error) => error.into_unknown_outcome().into(),
+        error => error,
+    });
+    LedgerError::UnfinishedDeletion { first_retained_op, cause }
+}
+
 impl LedgerClient {
     /// Deletes the transfers of all ops before `op`, for ever, and returns `false` if there were none. It
     /// needs the operator's role, and `op` must not lie beyond the next op of the log.
@@ -115,14 +126,8 @@ impl LedgerClient {
         }
         let ops = result?;
         let first_retained_op = OpNumber(ops.end_op);
-        let has_transfers = self.finish_deletion(ops).await.map_err(|error| {
-            // The message of a step must not say that the call had no effect.
-            let cause = Box::new(match error {
-                LedgerError::Client(error) => error.into_unknown_outcome().into(),
-                error => error,
-            });
-            LedgerError::UnfinishedDeletion { first_retained_op, cause }
-        })?;
+        let result = self.finish_deletion(ops).await;
+        let has_transfers = result.map_err(|it| convert_later_error(it, first_retained_op))?;
         Ok(DeletionOutcome {
             first_retained_op,
             has_deleted_transfers: has_transfers.unwrap_or(true),
@@ -226,7 +231,8 @@ impl LedgerClient {
         let Some(op) = logged_op.filter(|&op| op > outcome.first_retained_op) else {
             return Ok(DeletionOutcome { earlier_op, ..outcome });
         };
-        let rest = self.delete_before_op(DeletionRequest::without_plan(op.0)).await?;
+        let rest = self.delete_before_op(DeletionRequest::without_plan(op.0)).await;
+        let rest = rest.map_err(|it| convert_later_error(it, outcome.first_retained_op))?;
         let first_retained_op = rest.first_retained_op;
         let outcome = if outcome.has_deleted_transfers { outcome } else { rest };
         Ok(DeletionOutcome { first_retained_op, earlier_op, ..outcome })
