@@ -258,17 +258,20 @@ impl Replica {
                 && it.standing != Standing::Empty
                 && !it.is_disk_slow
         });
+        // A stalled disk may be merely slow. If a view change needs it too, the recovery needs fewer of its writes.
+        let (vote_count, quorum) = self.count_reachable_votes();
+        let is_excluded = |is_stalled: bool| is_stalled && vote_count >= quorum;
         let count_voters = |is_self_counted: bool, is_counted: fn(&Heartbeat) -> bool| {
             let peers = (self.peers.iter_linked()).filter(|&(id, it)| {
-                supporters.contains(id) && !it.is_disk_stalled && is_counted(it)
+                supporters.contains(id) && !is_excluded(it.is_disk_stalled) && is_counted(it)
             });
             let own_id = is_self_counted.then_some(self.id);
             self.membership.compute_weight(peers.map(|(id, _)| id).chain(own_id))
         };
-        let can_append = !self.is_vote_stalled() && !self.disk_space.is_full();
+        let can_sync = !is_excluded(self.is_vote_stalled());
+        let can_append = can_sync && !self.disk_space.is_full();
         // An unverified primary that can append becomes verified by its next write.
-        let can_answer =
-            can_append || !self.is_vote_stalled() && self.standing == Standing::Verified;
+        let can_answer = can_append || can_sync && self.standing == Standing::Verified;
         let can_recover = can_answer
             && count_voters(true, |it| it.standing == Standing::Verified)
                 >= self.membership.get_recovery_quorum();

@@ -160,6 +160,24 @@ fn view_change_verifies_a_demoted_zone_whose_recovery_needs_a_hung_disk() {
     }
 }
 
+#[test]
+fn recovery_causes_no_view_change_that_needs_a_stalled_disk() {
+    for (zones, stalled, restarted) in
+        [(&[0, 1, 2][..], &[B][..], C), (&[0, 1, 2, 3, 4], &[B, C], D)]
+    {
+        let (mut cluster, client) = start_with_zones(zones);
+        let view = cluster.get_status(A).view;
+        slow_writes(&mut cluster, stalled, 5_000);
+        cluster.submit_request(client);
+
+        cluster.restart_replica(restarted);
+        cluster.run_for(Duration::from_secs(30));
+
+        assert_eq!(cluster.get_status(A).view, view, "{cluster}");
+        assert!(try_commit_request(&mut cluster, client), "{cluster}");
+    }
+}
+
 fn start_with_entry_point(entry_point: ReplicaId) -> (Cluster, ClientId) {
     let (mut cluster, client) = start_with_zones(&[0, 0, 1, 1, 2, 2]);
     for replica in ALL.into_iter().filter(|&it| it != entry_point) {
