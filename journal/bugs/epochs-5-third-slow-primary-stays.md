@@ -9,4 +9,6 @@
   It has no upper bound while the hold lasts, so it outgrows the interval between requests if all links are slow.
 - **Tests:** `third_primary_hands_over_if_its_links_become_slow_soon`, `primary_hands_over_if_its_links_become_slow_after_a_congestion_of_all_links`.
 - **Cost:** if all links are slow and stalls are over 4 s apart, a handover for each doubling. Each one discards the entries in transit.
+  An independent tester (a model) measured up to four more handovers in 110 s, and slower appends meanwhile, with appends of 1 MB on links of 0.8 to 2 Mbit/s (yields-2).
+  Timeouts did not clearly increase: with six replicas at 0.8 Mbit/s on a loaded machine, an append exceeded 90 s in 5 of 12 runs with the fix, and in 4 of 12 without it.
 - **Still open:** a successor whose links are slow from the start of its view (links-3).
