@@ -22,6 +22,8 @@ pub(super) struct SoleVoterCheck {
     responders: ReplicaSet,
     /// An earlier boot that wrote this disk, or zero.
     previous_boot_id: BootId,
+    /// A resumption replaces the standing `Trusted`, and must not undo its waiver of this check.
+    is_disk_trusted: bool,
 }
 
 impl SoleVoterCheck {
@@ -30,6 +32,7 @@ impl SoleVoterCheck {
             configured_replicas: options.configured_replicas,
             responders: ReplicaSet::default(),
             previous_boot_id: stored.durable_state.record_id,
+            is_disk_trusted: options.trust_disk,
         }
     }
 }
@@ -50,7 +53,8 @@ impl Replica {
         };
         self.is_voter()
             && match (self.membership.get_voter_count(), self.standing) {
-                (1, Standing::Unverified | Standing::Resumed) => true,
+                (1, Standing::Unverified) => true,
+                (1, Standing::Resumed) => !self.sole_voter_check.is_disk_trusted,
                 (2, Standing::Unverified) => {
                     !self.membership.get_voters().iter().any(has_current_disk)
                 }

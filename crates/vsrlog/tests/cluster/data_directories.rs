@@ -458,6 +458,35 @@ async fn only_voter_restarts_beside_a_configured_replica_that_is_no_member() {
     commit_requests(&client, 2, 1).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn trusted_disk_ends_the_wait_of_an_only_voter_with_a_restart_record() {
+    let mut cluster = TestCluster::create(1, RequestCounter::default).unwrap();
+    cluster.get_config_mut().storage.uses_restart_record = true;
+    cluster.start_stopped_replicas().unwrap();
+    cluster.add_standby(1).await.unwrap();
+    let second_standby = cluster.add_standby(2).await.unwrap();
+    cluster.wait_until_ready().unwrap();
+    cluster.stop_replica(second_standby).unwrap();
+    cluster.stop_replica(FIRST).unwrap();
+    cluster.start_replica(FIRST).unwrap();
+    wait_until("the voter has resumed", || {
+        cluster.get_replica(FIRST).get_status().standing == vsrlog::Standing::Resumed
+    })
+    .await;
+    cluster.stop_replica(FIRST).unwrap();
+
+    let options = vsrlog::ReplicaOptions { trust_disk: true, ..Default::default() };
+    cluster.start_replica_with(FIRST, options, RequestCounter::default()).unwrap();
+
+    wait_until("the voter serves", || {
+        let status = cluster.get_replica(FIRST).get_status();
+        let reason = status.wait_reason.map(|it| it.to_string()).unwrap_or_default();
+        assert!(!reason.contains("reconnect replica 2"), "the trusted voter waits");
+        status.is_serving
+    })
+    .await;
+}
+
 /// Restarts an only voter after the removal of its standby. The configuration never gets `is_removed`.
 async fn restart_after_removal_of_standby() -> TestCluster<RequestCounter> {
     let mut cluster = TestCluster::start(1, RequestCounter::default).unwrap();
