@@ -87,3 +87,30 @@ fn replay_of_an_id_below_the_window_needs_no_stored_data() {
 
     assert!(result.is_ok(), "the replay waits for a chunk: {result:?}");
 }
+
+#[test]
+fn repetition_with_intact_blocks_does_not_depend_on_a_lost_block_of_the_same_chunk() {
+    let mut ledger = TestLedger::new().with_id_cache_size(0);
+    let transfers: Vec<_> = (0..8_000).map(|suffix| build_transfer(START_MS, suffix)).collect();
+    ledger.create_transfers(&transfers);
+    ledger.take_checkpoint();
+    ledger.restore_checkpoint();
+    let segment = ledger.checkpoint.get_history().get_last_segment().unwrap().to_chunk_id();
+    ledger.store.set_lost_byte(segment, segment.size as usize * 2 / 5);
+    let context = ledger.create_context();
+    let prefetch_transfers = |ledger: &mut TestLedger, transfers: &[Transfer]| {
+        ledger.store.take_counters();
+        let request = encode_transfers(transfers);
+        let result = ledger.ledger.prefetch_request(&context, &request, &ledger.checkpoint);
+        result.map(|()| ledger.store.take_counters().read_call_count)
+    };
+
+    let read_counts: Result<Vec<_>, _> =
+        (0..20).map(|_| prefetch_transfers(&mut ledger, &transfers[..1])).collect();
+
+    let read_counts = read_counts.expect("transfers[0] does not need the lost block");
+    // The lost block is in the index, of which a lookup reads the directory and one page.
+    assert_eq!(read_counts.last(), Some(&2), "the failed load is repeated: {read_counts:?}");
+    assert_eq!(ledger.create_transfer(transfers[0]), Exists);
+    assert!(prefetch_transfers(&mut ledger, &transfers).is_err(), "no id needs the lost block");
+}

@@ -24,6 +24,8 @@ pub(crate) struct TestStore {
     released_segments: Mutex<BTreeSet<ChunkId>>,
     /// Bit `i` is set if the read or write after the next `i` fails.
     failure_mask: Mutex<u64>,
+    /// A chunk and an offset in it. Every read of a range that contains that offset fails.
+    lost_byte: Mutex<Option<(ChunkId, usize)>>,
 }
 
 impl TestStore {
@@ -34,6 +36,10 @@ impl TestStore {
 
     pub(crate) fn set_failure_mask(&self, mask: u64) {
         *self.failure_mask.lock().unwrap() = mask;
+    }
+
+    pub(crate) fn set_lost_byte(&self, id: ChunkId, offset: usize) {
+        *self.lost_byte.lock().unwrap() = Some((id, offset));
     }
 
     /// Frees all but the chunks and segments of `checkpoint`. That affects no counter and no failure.
@@ -92,6 +98,11 @@ impl ChunkStore for TestStore {
         self.inject_failure(CheckpointError::Unavailable(ranges[0].0))?;
         let mut counters = self.counters.lock().unwrap();
         counters.read_call_count += 1;
+        if let Some((lost_id, offset)) = *self.lost_byte.lock().unwrap()
+            && ranges.iter().any(|(id, range)| *id == lost_id && range.contains(&offset))
+        {
+            return Err(CheckpointError::Unavailable(lost_id));
+        }
         let released_segments = self.released_segments.lock().unwrap();
         counters.released_read_count +=
             ranges.iter().filter(|(id, _)| released_segments.contains(id)).count();

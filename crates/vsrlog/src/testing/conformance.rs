@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 use vsrlog_core::checkpoint::{
@@ -346,11 +346,16 @@ struct FailingStore {
     chunks: MemoryChunkStore,
     /// The access that reduces this from 1 to 0 fails.
     countdown: AtomicUsize,
+    /// After a failed read in the current attempt, its ranges that no later read has overlapped.
+    unread_ranges: Mutex<Option<Vec<ChunkRange>>>,
 }
+
+type ChunkRange = (ChunkId, Range<usize>);
 
 impl FailingStore {
     /// Calls `call`. Under [`Rule::StoreErrors`], its 1st, 2nd, 4th... access fails, until an attempt
-    /// ends before the failing access.
+    /// ends before the failing access. An attempt may succeed after a failed read only if it has read a
+    /// part of each of its ranges again, as after a failed read-ahead.
     fn repeat_call<T>(
         &self,
         rule: Rule,
@@ -362,14 +367,21 @@ impl FailingStore {
             self.countdown.store(countdown, Ordering::Relaxed);
             let result = call();
             let has_failed = self.countdown.swap(0, Ordering::Relaxed) == 0 && countdown > 0;
+            let is_reread = self.lock_unread_ranges().take().is_some_and(|it| it.is_empty());
             match result {
-                Ok(_) if has_failed => return Err(format!("{name} ignored an error of the store")),
+                Ok(_) if has_failed && !is_reread => {
+                    return Err(format!("{name} ignored an error of the store"));
+                }
                 Ok(value) => return Ok(value),
                 Err(CheckpointError::Unavailable(_) | CheckpointError::DiskFull) if has_failed => {}
                 Err(error) => return Err(format!("{name} failed fatally: {error}")),
             }
             countdown *= 2;
         }
+    }
+
+    fn lock_unread_ranges(&self) -> MutexGuard<'_, Option<Vec<ChunkRange>>> {
+        self.unread_ranges.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn is_failing(&self) -> bool {
@@ -394,10 +406,21 @@ impl ChunkStore for FailingStore {
         &self,
         ranges: &[(ChunkId, Range<usize>)],
     ) -> Result<Vec<Bytes>, CheckpointError> {
-        match ranges.first() {
-            Some(&(id, _)) if self.is_failing() => Err(CheckpointError::Unavailable(id)),
-            _ => self.chunks.read_ranges(ranges),
+        let mut unread_ranges = self.lock_unread_ranges();
+        if let Some(&(id, _)) = ranges.first()
+            && self.is_failing()
+        {
+            *unread_ranges = Some(ranges.to_vec());
+            return Err(CheckpointError::Unavailable(id));
         }
+        if let Some(unread_ranges) = unread_ranges.as_mut() {
+            for (id, range) in ranges {
+                unread_ranges.retain(|(unread_id, unread)| {
+                    unread_id != id || unread.end <= range.start || range.end <= unread.start
+                });
+            }
+        }
+        self.chunks.read_ranges(ranges)
     }
 
     fn sync_chunks(&self) -> Result<(), CheckpointError> {

@@ -31,10 +31,12 @@ pub(in crate::ledger) struct ChunkCache {
     cached_bytes: usize,
     /// For each chunk that is not cached, the recent calls that needed it.
     miss_counts: HashMap<u128, u8>,
+    /// The chunks of failed loads. They are not loaded again, because each attempt can wait for a repair.
+    unloadable_keys: HashSet<u128>,
 }
 
 impl ChunkCache {
-    /// Does what [`ChunkSource::read_ranges`] does, in at most one call to it.
+    /// Does what [`ChunkSource::read_ranges`] does, in at most one call to it unless a load fails.
     pub(in crate::ledger) fn read_ranges(
         &mut self,
         source: &ChunkSource,
@@ -46,10 +48,17 @@ impl ChunkCache {
         let cached: Vec<_> = ranges.iter().map(|range| find_range(self, range)).collect();
         let misses = ranges.iter().zip(&cached).filter(|(_, bytes)| bytes.is_none());
         let mut reads: Vec<_> = misses.map(|(range, _)| range.clone()).collect();
-        let loads = self.select_loads(&reads);
+        let mut loads = self.select_loads(&reads);
         let miss_count = reads.len();
         reads.extend(loads.iter().map(|&chunk| (chunk, 0..chunk.get_size())));
-        let mut results = source.read_ranges(&reads)?;
+        let mut results = match source.read_ranges(&reads) {
+            // A load includes blocks that `ranges` do not need, and one of those may be lost.
+            Err(CheckpointError::Unavailable(_)) if !loads.is_empty() => {
+                self.unloadable_keys.extend(loads.drain(..).map(StoredChunk::get_key));
+                source.read_ranges(&reads[..miss_count])?
+            }
+            result => result?,
+        };
         for (chunk, bytes) in loads.iter().zip(results.split_off(miss_count)) {
             self.insert_chunk(chunk.get_key(), bytes);
         }
@@ -66,7 +75,10 @@ impl ChunkCache {
             }
             let miss_count = self.miss_counts.entry(chunk.get_key()).or_default();
             *miss_count = miss_count.saturating_add(1);
-            if *miss_count >= LOAD_THRESHOLD && loads.len() < MAX_LOADS_PER_CALL {
+            if *miss_count >= LOAD_THRESHOLD
+                && loads.len() < MAX_LOADS_PER_CALL
+                && !self.unloadable_keys.contains(&chunk.get_key())
+            {
                 loads.push(chunk);
             }
         }
