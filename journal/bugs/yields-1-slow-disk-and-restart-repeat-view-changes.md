@@ -8,4 +8,4 @@
 - **Fix:** `is_recovery_blocked_by_disk` excludes stalled disks only if a view change has a quorum without them. The rule for full disks is unchanged.
 - **Test:** `recovery_causes_no_view_change_that_needs_a_stalled_disk`.
 - **Cost:** a primary that is not linked to such a quorum does not resign for this reason.
-- **Still open:** a view change with another cause can repeat for tens of seconds if it needs a disk whose writes exceed the health timeout.
+- **Still open:** [yields-4](yields-4-two-slow-disks-and-two-restarts.md) and [yields-5](yields-5-view-change-with-one-slow-disk.md).

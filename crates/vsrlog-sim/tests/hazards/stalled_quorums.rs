@@ -178,6 +178,33 @@ fn recovery_causes_no_view_change_that_needs_a_stalled_disk() {
     }
 }
 
+#[test]
+#[should_panic(expected = "a view change has interrupted the recovery")]
+fn recovery_causes_no_view_change_that_needs_a_second_slow_disk() {
+    let (mut cluster, client) = start_with_zones(&[0, 1, 2, 3, 4]);
+    let view = cluster.get_status(A).view;
+    slow_writes(&mut cluster, &[B], 5_000);
+    slow_writes(&mut cluster, &[E], 1_900);
+    cluster.submit_request(client);
+
+    [C, D].into_iter().for_each(|replica| cluster.restart_replica(replica));
+    cluster.run_for(Duration::from_secs(30));
+
+    assert_eq!(cluster.get_status(A).view, view, "a view change has interrupted the recovery");
+}
+
+#[test]
+#[should_panic(expected = "no request has committed")]
+fn view_change_finishes_if_it_needs_one_disk_with_writes_of_seconds() {
+    let (mut cluster, client) = start_with_zones(&[0, 1, 2]);
+    slow_writes(&mut cluster, &[B], 3_000);
+
+    cluster.restart_replica(A);
+
+    let has_committed = (0..3).any(|_| try_commit_request(&mut cluster, client));
+    assert!(has_committed, "no request has committed in 90 s");
+}
+
 fn start_with_entry_point(entry_point: ReplicaId) -> (Cluster, ClientId) {
     let (mut cluster, client) = start_with_zones(&[0, 0, 1, 1, 2, 2]);
     for replica in ALL.into_iter().filter(|&it| it != entry_point) {

@@ -1,0 +1,8 @@
+# yields-5: a view change that needs one slow disk repeats (open)
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** one disk of three took up to 3 s per write, and the primary restarted. Nothing committed in 80 s, while the view number rose by about 40.
+- **Cause (from reading the code):** the view change needs all three votes. `get_view_change_timeout` has an upper bound, and adds only the replica's own write time.
+  So the replicas with fast disks end the view change before the slow one has finished its writes.
+- **Fix:** none was attempted.
+- **Test:** `view_change_finishes_if_it_needs_one_disk_with_writes_of_seconds` is expected to fail.
