@@ -717,6 +717,35 @@ fn correct_clocks_of_a_distant_zone_replace_a_wrong_near_clock() {
     check_reset_with_a_distant_zone(|cluster| set_offsets(cluster, &[D], 3_600_000));
 }
 
+/// A known issue with the same cause.
+#[test]
+#[should_panic(expected = "log time lags with round_trip_ms = 200")]
+fn near_clock_that_is_behind_at_a_boot_does_not_delay_log_time() {
+    for round_trip_ms in [2, 200] {
+        let mut options = create_options(6);
+        options.protocol.suspicion_timeout_ms = 60;
+        let max_lag_ms = options.protocol.max_clock_offset_ms + round_trip_ms;
+        options.network.set_zone_round_trips(&options.zones, |_, zone| {
+            Duration::from_millis(if zone == 2 { round_trip_ms } else { 2 })
+        });
+        let (mut cluster, client) = start_with_options(options);
+        ALL.into_iter().for_each(|replica| cluster.crash_replica(replica));
+        cluster.run_for(SECOND * 20);
+        set_offsets(&mut cluster, &[C], -DAY_MS);
+        ALL.into_iter().for_each(|replica| cluster.restart_replica(replica));
+        cluster.run_for(SECOND * 5);
+
+        let op = cluster.commit_request(client).op;
+
+        let timestamp = cluster.get_committed_entry(op).timestamp;
+        let lag_ns = get_true_wall_time(cluster.get_time()).0.saturating_sub(timestamp.0);
+        assert!(
+            lag_ns / 1_000_000 <= max_lag_ms,
+            "log time lags with round_trip_ms = {round_trip_ms}"
+        );
+    }
+}
+
 #[test]
 fn reset_removes_a_lead_of_any_size() {
     for lead_ms in [300, 700, 1_100, 3_000] {
