@@ -6,5 +6,4 @@
 - **Fix:** that limit, and the tolerance between clocks, use the round trip to the farthest voter of the nearest majority. With all voters linked, that is the median one.
 - **Test:** `correct_clocks_of_a_distant_zone_count_for_a_reset`.
 - **Cost:** while a majority needs a distant voter, clocks agree within a tolerance that is larger by its round trip.
-- **Not covered:** if a near clock is wrong and not down, a distant one does not replace it, so `reset-time` fails until that clock is corrected or its replica stopped.
-  `correct_clocks_of_a_distant_zone_replace_a_wrong_near_clock` is expected to fail.
+- **Follow-up:** a distant clock did not replace a near one that was wrong and not down; see [yields-3](yields-3-log-time-lags-beside-distant-zone.md).

@@ -94,7 +94,7 @@ pub(super) struct LogTime {
     /// The running time at which this replica created its last entry.
     stamped_at: Instant,
     reset: Option<(View, Reset)>,
-    /// The round trip to the farthest voter that a majority of the clocks needs, as of the last tick.
+    /// The round trip to the farthest voter that a majority of the clocks may need, as of the last tick.
     majority_round_trip: Duration,
 }
 
@@ -214,7 +214,13 @@ impl Replica {
             .map(|id| self.peers.get_round_trip(id))
             .collect();
         round_trips.sort_unstable();
-        round_trips.into_iter().take(self.get_clock_majority()).next_back().unwrap_or_default()
+        // A majority needs the other voters if a near clock is wrong. One congested link must not raise
+        // the tolerance without bound.
+        let max_offset = Duration::from_millis(self.config.max_clock_offset_ms);
+        let is_counted = |&(index, round_trip): &(usize, Duration)| {
+            index < self.get_clock_majority() || round_trip <= max_offset
+        };
+        round_trips.into_iter().enumerate().rfind(is_counted).unwrap_or_default().1
     }
 
     fn get_clock_tolerance_ns(&self) -> u64 {

@@ -710,16 +710,12 @@ fn correct_clocks_of_a_distant_zone_count_for_a_reset() {
     check_reset_with_a_distant_zone(|cluster| cluster.crash_replica(D));
 }
 
-/// A known issue: only the readings of the nearest majority count.
 #[test]
-#[should_panic(expected = "the reset fails with round_trip_ms = 100")]
 fn correct_clocks_of_a_distant_zone_replace_a_wrong_near_clock() {
     check_reset_with_a_distant_zone(|cluster| set_offsets(cluster, &[D], 3_600_000));
 }
 
-/// A known issue with the same cause.
 #[test]
-#[should_panic(expected = "log time lags with round_trip_ms = 200")]
 fn near_clock_that_is_behind_at_a_boot_does_not_delay_log_time() {
     for round_trip_ms in [2, 200] {
         let mut options = create_options(6);
