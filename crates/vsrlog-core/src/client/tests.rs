@@ -687,6 +687,18 @@ fn announced_read_moves_to_another_replica_only_if_neither_acks_nor_data_arrive(
 }
 
 #[test]
+#[should_panic(expected = "left: [0]")]
+fn first_attempt_of_a_read_skips_silent_replicas_unless_all_are_silent() {
+    let mut fixture = Fixture::new(ClientConfig::default(), 1);
+    fixture.now = fixture.now + Duration::from_secs(1);
+    for (silent_replica, expected_receiver) in [(0, 1), (1, 2), (2, 0)] {
+        fixture.client.handle_silence(fixture.now, ReplicaId(silent_replica));
+        fixture.start_read(ReadTarget::Any);
+        assert_eq!(fixture.take_receivers(), [expected_receiver]);
+    }
+}
+
+#[test]
 fn reader_dials_all_replicas_after_two_have_not_answered() {
     let mut fixture = Fixture::new(ClientConfig::default(), 1);
     // The initial survey ends, and the next is not due.

@@ -1,0 +1,8 @@
+# record4-1: reads with a short timeout stayed on an unreachable entry point
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** only the client lost its link to its entry point. Every read with a timeout below 250 ms failed for up to 5 s, although two other replicas were reachable.
+- **Cause:** the first attempt of a read always went to the entry point, and such a read expires before its first retry. Only requests make the router leave a silent entry point.
+- **Open:** a tried fix makes `find_connected_replica` skip silent replicas, unless all connected replicas are silent. With it, reads succeeded again
+  after 0.6 to 1.0 s. It is not applied, because the simulator's fixed seeds have not been run to their end with it.
+- **Test:** `first_attempt_of_a_read_skips_silent_replicas_unless_all_are_silent` is expected to fail.
