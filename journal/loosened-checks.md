@@ -93,7 +93,8 @@ Each of these failed with its fix reverted.
 | polls-1 or polls-3, in the poller | `idle_subscriptions_beyond_the_limit_fail_and_delay_no_producer`, which is new |
 | The poller's check of `OpNotReached` against the commits that it has seen | `op_not_reached_is_no_idle_log_if_the_client_has_seen_the_commit`, which is new |
 
-## Not reviewed
+## The conformance check
 
 `check_conformance` failed every call that succeeded after an error of the store. It now accepts one that has read a part of each range of the failed read again.
 The fix of [refusals-4](bugs/refusals-4-cache-load-needs-lost-block.md) needs that, because an error that is passed on blocks the executor until the block is repaired.
+A reviewer (a model) who did not write the change judged it justified: a call that ignores the error still fails, and one that rereads too little gives another state, which the check compares.

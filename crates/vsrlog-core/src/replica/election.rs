@@ -184,10 +184,14 @@ impl Replica {
     }
 
     /// Assumes that the peers' disks are as slow as this replica's. So V replicas with fast disks do not
-    /// wait for a slow candidate, and fewer cannot end a view change that needs a slow disk.
+    /// wait for a slow candidate, and fewer cannot end a view change that needs a slow disk. If the
+    /// longest backoff has not sufficed, assumes the slowest disk that is not stalled.
     fn get_view_change_timeout(&self) -> Duration {
         let backoff = 1 << self.election.attempt_count.clamp(1, MAX_BACKOFF_EXPONENT);
-        let write_time = self.election.view_sync_time.min(self.config.get_health_timeout());
+        let mut write_time = self.config.get_health_timeout();
+        if self.election.attempt_count <= MAX_BACKOFF_EXPONENT {
+            write_time = write_time.min(self.election.view_sync_time);
+        }
         self.peers.get_timeout() * backoff + write_time * AWAITED_WRITE_COUNT
     }
 

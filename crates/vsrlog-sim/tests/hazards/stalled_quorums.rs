@@ -194,7 +194,6 @@ fn recovery_causes_no_view_change_that_needs_a_second_slow_disk() {
 }
 
 #[test]
-#[should_panic(expected = "no request has committed")]
 fn view_change_finishes_if_it_needs_one_disk_with_writes_of_seconds() {
     let (mut cluster, client) = start_with_zones(&[0, 1, 2]);
     slow_writes(&mut cluster, &[B], 3_000);
