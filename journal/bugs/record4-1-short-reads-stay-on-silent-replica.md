@@ -3,6 +3,7 @@
 - **Found by:** an independent tester (a model).
 - **Symptom:** only the client lost its link to its entry point. Every read with a timeout below 250 ms failed for up to 5 s, although two other replicas were reachable.
 - **Cause:** the first attempt of a read always went to the entry point, and such a read expires before its first retry. Only requests make the router leave a silent entry point.
-- **Open:** a tried fix makes `find_connected_replica` skip silent replicas, unless all connected replicas are silent. With it, reads succeeded again
-  after 0.6 to 1.0 s. It is not applied, because the simulator's fixed seeds have not been run to their end with it.
-- **Test:** `first_attempt_of_a_read_skips_silent_replicas_unless_all_are_silent` is expected to fail.
+- **Fix:** `find_connected_replica` skips the replicas that acknowledge no packet and send no data, unless all connected replicas are silent.
+  In the reproduction, reads succeed again after 0.6 to 1.0 s.
+- **Test:** `first_attempt_of_a_read_skips_silent_replicas_unless_all_are_silent`. The simulator reports no silence, so it does not cover this.
+- **Cost:** none measured.

@@ -113,6 +113,7 @@ impl Context {
     }
 
     /// Returns the connected member that is `skip_count` such members after `first`, cyclically.
+    /// Silent members count only if all connected members are silent.
     pub(super) fn find_connected_replica(
         &self,
         first: ReplicaId,
@@ -121,8 +122,11 @@ impl Context {
         let members = self.router.get_membership().get_members();
         let (before, after) = members.split_at(members.partition_point(|it| it.id < first));
         let ids = after.iter().chain(before).map(|member| member.id);
-        let mut connected = ids.filter(|&replica| self.router.is_connected(replica));
-        connected.nth(skip_count.checked_rem(connected.clone().count())?)
+        let connected = ids.filter(|&replica| self.router.is_connected(replica));
+        let is_silent = |replica| self.silence.is_silent(self.now, replica);
+        let are_all_silent = connected.clone().all(is_silent);
+        let mut candidates = connected.filter(|&replica| are_all_silent || !is_silent(replica));
+        candidates.nth(skip_count.checked_rem(candidates.clone().count())?)
     }
 
     pub(super) fn send(&mut self, receiver: ReplicaId, payload: Payload) {

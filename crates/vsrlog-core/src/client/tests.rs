@@ -687,7 +687,6 @@ fn announced_read_moves_to_another_replica_only_if_neither_acks_nor_data_arrive(
 }
 
 #[test]
-#[should_panic(expected = "left: [0]")]
 fn first_attempt_of_a_read_skips_silent_replicas_unless_all_are_silent() {
     let mut fixture = Fixture::new(ClientConfig::default(), 1);
     fixture.now = fixture.now + Duration::from_secs(1);
