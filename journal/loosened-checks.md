@@ -81,6 +81,12 @@ instant of a timeout, and that refusal does not restart it.
 space again several times before it stays full. With ten runs on one busy core, checkpoints took longer than that, and 7 of 65 runs failed. The test now appends until
 the replica is full with a checkpoint of its head, both before and after the `status` command whose error it checks. 130 of 130 such runs passed.
 
+**`damaged_object_is_replaced_before_the_last_local_copy_is_freed`** assumed that 4 MiB of requests make at least three segments, and damaged the first three objects.
+But a primary postpones a checkpoint while it saves the previous one. With two segments, the third object was the archive's marker, whose content no replica reads or repairs.
+The test failed once in CI. With each sync of a history file delayed by 400 ms, it failed in 3 of 3 runs on both stores, and only the marker differed.
+It now waits for a checkpoint after each MiB, and for three segments in the archive. The comparison is the same. `damage_to_the_only_copy_is_reported_and_never_read` and
+`backup_has_the_archived_history_and_neither_cluster_can_harm_the_other` also select objects by index, and now create those segments in the same way.
+
 ## Regression tests of the clients
 
 Each of these failed with its fix reverted.

@@ -81,8 +81,7 @@ fn damaged_object_is_replaced_before_the_last_local_copy_is_freed() {
     run_on_each_store(|store| {
         let cluster = TestCluster::create_with_archive(3, &store.url);
         let _processes = cluster.start_replicas();
-        let mut expected = cluster.append_history("a", 3);
-        cluster.wait_until_archived();
+        let mut expected = cluster.archive_segments(store, 3);
         let names: Vec<_> = cluster.list_archived_objects(store).into_keys().collect();
         let originals: Vec<_> = names.iter().map(|name| store.read_object(name)).collect();
         store.flip_bit(&names[0]);
@@ -90,7 +89,9 @@ fn damaged_object_is_replaced_before_the_last_local_copy_is_freed() {
         store.write_object(&names[2], b"truncated");
         expected += &cluster.append_history("b", 2 * BUDGET_MIB as usize);
         cluster.wait_until_archived();
-        assert!(names.iter().map(|name| store.read_object(name)).eq(originals));
+        for (name, original) in names.iter().zip(originals) {
+            assert!(store.read_object(name) == original, "object {name} differs from its original");
+        }
         cluster.check_records(&expected);
     });
 }
@@ -100,7 +101,8 @@ fn damage_to_the_only_copy_is_reported_and_never_read() {
     run_on_each_store(|store| {
         let cluster = TestCluster::create_with_archive(1, &store.url);
         let processes = cluster.start_replicas();
-        let expected = cluster.append_history("a", 2 * BUDGET_MIB as usize);
+        let mut expected = cluster.archive_segments(store, 3);
+        expected += &cluster.append_history("a", 2 * BUDGET_MIB as usize);
         cluster.wait_until_archived();
         let names: Vec<_> = cluster.list_archived_objects(store).into_keys().collect();
         let original = store.read_object(&names[2]).unwrap();

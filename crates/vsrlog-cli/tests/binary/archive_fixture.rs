@@ -12,7 +12,7 @@ pub(crate) const BUDGET_MIB: u64 = 6;
 const HOLDINGS_BYTES: u64 = 8 << 10;
 
 impl TestCluster {
-    /// Creates a cluster that writes a segment after each MiB of requests, and starts nothing.
+    /// Creates a cluster that writes a segment after at least one MiB of requests, and starts nothing.
     pub(crate) fn create_with_archive(replica_count: usize, url: &str) -> Self {
         let mut command = create_command();
         command.args(["init", "--archive", url, "--local-budget-mib", &BUDGET_MIB.to_string()]);
@@ -33,6 +33,20 @@ impl TestCluster {
         let op = self.append_record(prefix);
         lines += &format!("{prefix}\n{}", self.append_lines(prefix, 1_100));
         self.wait_for_checkpoint(op);
+        lines
+    }
+
+    /// Appends about `segment_count` MiB to an empty history, and waits until the archive has at least
+    /// `segment_count` segments. A primary postpones a checkpoint while it saves the previous one, so the
+    /// size of an append does not determine the number of its segments.
+    pub(crate) fn archive_segments(&self, store: &TestStore, segment_count: usize) -> String {
+        let lines =
+            (0..segment_count).map(|it| self.append_history(&format!("s{it}-"), 0)).collect();
+        wait_until("the archive has segment_count segments", || {
+            let names = self.list_archived_objects(store).into_keys();
+            (names.filter(|name| !name.ends_with("/marker")).count() >= segment_count).then_some(())
+        });
+        self.wait_until_archived();
         lines
     }
 

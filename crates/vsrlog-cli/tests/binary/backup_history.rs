@@ -19,7 +19,8 @@ fn backup_has_the_archived_history_and_neither_cluster_can_harm_the_other() {
         let cluster = TestCluster::create_with_archive(2, &store.url);
         let _processes = cluster.start_replicas();
         let url = store.join_url("backups");
-        let mut expected = cluster.append_history("a", 3 * BUDGET_MIB as usize);
+        let mut expected = cluster.archive_segments(store, 5);
+        expected += &cluster.append_history("a", 2 * BUDGET_MIB as usize);
         cluster.wait_until_archived();
         expect_success(&mut cluster.build_backup_command(0, url.as_ref()));
 
