@@ -86,6 +86,7 @@ But a primary postpones a checkpoint while it saves the previous one. With two s
 The test failed once in CI. With each sync of a history file delayed by 400 ms, it failed in 3 of 3 runs on both stores, and only the marker differed.
 It now waits for a checkpoint after each MiB, and for three segments in the archive. The comparison is the same. `damage_to_the_only_copy_is_reported_and_never_read` and
 `backup_has_the_archived_history_and_neither_cluster_can_harm_the_other` also select objects by index, and now create those segments in the same way.
+The three pass with the delayed syncs. The first fails on both stores if replicas free segment 2 without reading its object.
 
 ## Regression tests of the clients
 
