@@ -1,6 +1,6 @@
 # The state of each reproduced bug
 
-Independent testers (models) reproduced these on real processes. Each open one but votes-2 and votes-3 has a script in `known-issues/` or a `#[should_panic]` test.
+Independent testers (models) reproduced these on real processes. Each open one has a script in `known-issues/` or a test that is expected to fail.
 The README also lists the bugs that were only found by reading.
 
 | Id | Class | Reproduction | State |
@@ -278,7 +278,7 @@ The README also lists the bugs that were only found by reading.
 | record3-1 | loss | `two_rollbacks_revive_two_voter_epoch` | [Fixed](bugs/record3-1-two-rollbacks-revive-two-voters.md) |
 | record3-2 | hang | `one_slow_clock_stops_ledger_after_demotion` | [Open, no fix is possible](bugs/record3-2-one-slow-clock-after-outage.md) |
 | record3-3 | hang | `large_append_on_slow_uplink` | [Fixed](bugs/record3-3-slow-uplink-repeats-request.md) |
-| record3-4 | other | `distant_zone_prevents_steady_clock` | [Open, not attempted](bugs/record3-4-distant-clocks-do-not-count.md) |
+| record3-4 | other | `distant_zone_prevents_steady_clock` | [Fixed](bugs/record3-4-distant-clocks-do-not-count.md) |
 | record3-5 | wrong | `resumed_primary_uses_stale_clocks` | [Fixed](bugs/record3-5-outdated-readings-after-pause.md) |
 | polls-1 | hang | `idle_polls_block_producer` | [Fixed](bugs/polls-1-idle-subscriptions-block-capacity.md) |
 | polls-2 | hang | `full_replica_reports_idle_log` | [Fixed](bugs/polls-2-lagging-replica-reports-idle-log.md) |
@@ -290,23 +290,50 @@ The README also lists the bugs that were only found by reading.
 | markers-1 | loss | `offline_backup_of_lagging_log` | [Fixed](bugs/markers-1-backup-omits-lagging-log.md) |
 | markers-2 | loss | `unmount_during_restore` | [Fixed](bugs/markers-2-unmount-during-restore.md) |
 | markers-3 | loss | `force_with_overlapping_logs` | [Fixed](bugs/markers-3-overlapping-logs-not-joined.md) |
-| markers-4 | loss | `restore_drops_earlier_log` | [Partly fixed](bugs/markers-4-restore-drops-log-before-gap.md) |
-| markers-5 | loss | `forced_cluster_resets_required_log` | [Open, not attempted](bugs/markers-5-second-required-log-discarded.md) |
+| markers-4 | loss | `restore_drops_earlier_log` | [Fixed](bugs/markers-4-restore-drops-log-before-gap.md) |
+| markers-5 | loss | `forced_cluster_resets_required_log` | [Fixed](bugs/markers-5-second-required-log-discarded.md) |
 | markers-6 | loss | `force_drops_unrecorded_commit` | [Fixed](bugs/markers-6-forced-cluster-drops-unrecorded-commit.md) |
 | markers-7 | hang | `restore_fills_disk` | [Fixed](bugs/markers-7-restore-without-log-space.md) |
 | markers-8 | wrong | `verify_names_stored_ops` | [Fixed](bugs/markers-8-verify-reports-stored-ops.md) |
 | markers-9 | hang | `force_on_small_disk` | [Fixed](bugs/markers-9-import-waits-for-checkpoint-space.md) |
 | epochs-1 | loss | `accepted_tolerance_covers_all_copies` | [Partly fixed](bugs/epochs-1-tolerance-covers-all-copies.md) |
 | epochs-2 | loss | `two_rollbacks_revive_three_voter_epoch` | [Fixed](bugs/epochs-1-tolerance-covers-all-copies.md) |
-| epochs-3 | loss | `empty_replica_confirms_old_epoch` | [Open after a failed attempt](bugs/epochs-3-empty-replica-confirms-epoch.md) |
+| epochs-3 | loss | `empty_replica_confirms_old_epoch` | [Fixed](bugs/epochs-3-empty-replica-confirms-epoch.md) |
 | epochs-4 | other | `two_voters_single_restart` | [Fixed](bugs/epochs-4-one-trusted-disk-of-two.md) |
-| epochs-5 | hang | `successive_slow_primaries` | [Open, not attempted](bugs/epochs-5-third-slow-primary-stays.md) |
+| epochs-5 | hang | `successive_slow_primaries` | [Fixed](bugs/epochs-5-third-slow-primary-stays.md) |
 | epochs-6 | wrong | `pause_timestamps` | [Fixed](bugs/record3-5-outdated-readings-after-pause.md) |
-| votes-1 | hang | `membership_change_beside_blocked_append` | [Open, not attempted](bugs/votes-1-membership-change-beside-blocked-append.md) |
-| votes-2 | other | `late_voter_repeats_view_changes` | [Open, not attempted](bugs/votes-2-late-vote-repeats-view-changes.md) |
-| votes-3 | hang | `restart_beside_full_unverified_primary` | [Open, not attempted](bugs/votes-3-full-primary-blocks-recovery.md) |
-| blocks-1 | other | `consecutive_refusals_replace_primary` | [Open, not attempted](bugs/blocks-1-consecutive-refusals-replace-primary.md) |
-| blocks-2 | hang | `window_move_skips_history_check` | [Open, not attempted](bugs/blocks-2-window-move-skips-history-check.md) |
+| votes-1 | hang | `membership_change_beside_blocked_append` | [Open after an attempt that was not adopted](bugs/votes-1-membership-change-beside-blocked-append.md) |
+| votes-2 | other | `late_voter_repeats_view_changes` | [Fixed](bugs/votes-2-late-vote-repeats-view-changes.md) |
+| votes-3 | hang | `restart_beside_full_unverified_primary` | [Fixed](bugs/votes-3-full-primary-blocks-recovery.md) |
+| blocks-1 | other | `consecutive_refusals_replace_primary` | [Fixed](bugs/blocks-1-consecutive-refusals-replace-primary.md) |
+| blocks-2 | hang | `window_move_skips_history_check` | [Fixed](bugs/blocks-2-window-move-skips-history-check.md) |
+| operator4-1 | loss | `renewal_deletes_private_key` | [Fixed](bugs/operator4-1-renewal-deletes-key.md) |
+| operator4-2 | loss | `other_program_drops_required_log` | [Fixed](bugs/operator4-2-plain-log-prunes-required-log.md) |
+| operator4-3 | hang | `renewal_with_repeated_subject_attribute` | [Fixed](bugs/operator4-3-renewal-signs-invalid-certificates.md) |
+| operator4-4 | other | `appended_authority_is_ignored` | [Fixed](bugs/operator4-4-appended-certificate-is-ignored.md) |
+| operator4-5 | hang | `prune_on_full_disk` | [Fixed](bugs/operator4-5-prune-fails-on-full-disk.md) |
+| operator4-6 | hang | `restore_skips_migration_check` | [Fixed](bugs/operator4-6-restore-skips-migration-check.md) |
+| operator4-7 | other | `member_command_rewrites_data_directory` | [Fixed](bugs/operator4-7-absolute-path-becomes-relative.md) |
+| operator4-8 | hang | `demotion_refuses_valid_tolerance` | [Kept as the cost of a fix](bugs/epochs-1-tolerance-covers-all-copies.md) |
+| clients4-1 | other | `lone_export_gets_queue_full` | [Fixed](bugs/clients4-1-export-gets-queue-full.md) |
+| clients4-2 | other | `exit_handler_gets_closed_client` | [Open, not attempted](bugs/clients4-2-exit-handler-gets-closed-client.md) |
+| clients4-4 | hang | `fork_during_first_connect_hangs` | [Partly fixed](bugs/clients4-4-fork-during-first-connect.md) |
+| clients4-5 | wrong | `time_offset_is_ignored` | [Fixed](bugs/clients4-5-time-offset-is-ignored.md) |
+| clients4-6 | hang | `fork_after_connect_checker` | [Open, not attempted](bugs/clients4-4-fork-during-first-connect.md) |
+| record4-1 | hang | `short_reads_stay_on_unreachable_entry_point` | [Fixed](bugs/record4-1-short-reads-stay-on-silent-replica.md) |
+| record4-2 | other | `second_process_stops_member` | [Open, not attempted](bugs/record4-2-second-process-stops-member.md) |
+| record4-3 | hang | `hung_disk_blocks_recovery` | [Fixed](bugs/record4-3-hung-disk-blocks-recovery.md) |
+| refusals-1 | other | `many_repairable_blocks` | [Kept as the cost of a fix](bugs/refusals-1-refusal-during-repairs.md) |
+| refusals-2 | other | `renewal_regressions comment` | [Fixed](bugs/operator4-1-renewal-deletes-key.md) |
+| refusals-3 | other | `renewal_regressions bundle` | [Fixed](bugs/operator4-1-renewal-deletes-key.md) |
+| refusals-4 | hang | `intact_block_beside_lost_block` | [Fixed](bugs/refusals-4-cache-load-needs-lost-block.md) |
+| admits-2 | hang | `check_copy_restarts` | [Kept as the cost of a fix](bugs/epochs-3-empty-replica-confirms-epoch.md) |
+| admits-3 | hang | `check_trusted_resumption` | [Fixed](bugs/admits-3-resumption-undoes-trusted-disk.md) |
+| yields-1 | hang | `compare_faults` | [Fixed](bugs/yields-1-slow-disk-and-restart-repeat-view-changes.md) |
+| yields-2 | other | `all_links_slow` | [Kept as the cost of a fix](bugs/epochs-5-third-slow-primary-stays.md) |
+| yields-3 | wrong | `one_slow_clock_with_distant_voters` | [Fixed](bugs/yields-3-log-time-lags-beside-distant-zone.md) |
+| yields-4 | hang | `compare_faults` | [Partly fixed](bugs/yields-4-two-slow-disks-and-two-restarts.md) |
+| yields-5 | hang | `compare_faults` | [Fixed](bugs/yields-5-view-change-with-one-slow-disk.md) |
 
 ## The cost of the fixes
 
