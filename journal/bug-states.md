@@ -332,8 +332,8 @@ The README also lists the bugs that were only found by reading.
 | yields-1 | hang | `compare_faults` | [Fixed](bugs/yields-1-slow-disk-and-restart-repeat-view-changes.md) |
 | yields-2 | other | `all_links_slow` | [Kept as the cost of a fix](bugs/epochs-5-third-slow-primary-stays.md) |
 | yields-3 | wrong | `one_slow_clock_with_distant_voters` | [Fixed](bugs/yields-3-log-time-lags-beside-distant-zone.md) |
-| yields-4 | hang | `compare_faults` | [Partly fixed](bugs/yields-4-two-slow-disks-and-two-restarts.md) |
-| yields-5 | hang | `compare_faults` | [Fixed](bugs/yields-5-view-change-with-one-slow-disk.md) |
+| yields-4 | hang | `compare_faults` | [Open, not attempted](bugs/yields-4-two-slow-disks-and-two-restarts.md) |
+| yields-5 | hang | `compare_faults` | [Partly fixed](bugs/yields-5-view-change-with-one-slow-disk.md) |
 
 ## The cost of the fixes
 

@@ -88,6 +88,9 @@ It now waits for a checkpoint after each MiB, and for three segments in the arch
 `backup_has_the_archived_history_and_neither_cluster_can_harm_the_other` also select objects by index, and now create those segments in the same way.
 The three pass with the delayed syncs. The first fails on both stores if replicas free segment 2 without reading its object.
 
+**Two tests of `pending_import::`** failed once at a load average of 490, because a write exceeded the 4 s after which the command must give up a damaged entry.
+They now repeat the command after exactly that error, and expect the same results.
+
 ## Regression tests of the clients
 
 Each of these failed with its fix reverted.

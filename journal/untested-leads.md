@@ -18,4 +18,4 @@ Independent testers and reviewers (models) noted these by reading, or saw them o
 | Commands | A repeated `set-rollback-tolerance 1` fails while a member is down, although the value is stored. `append` fails on a nonblocking standard input. `force-new-cluster` once asked for `--allow-history-loss` just after a `trim`. |
 | Upgrades | A ledger of 0.1.0 on full disks of 14 MiB was once not freed by `delete-history`. |
 | Restores | Twice, an export after many restores lacked one transfer of an op inside a gap of the backups, probably an id at the edge of the window of 0.1.0. `restore_backup` without `with_state_machine` fails if a piece before a gap is damaged. |
-| Ledger | A primary that still lacks its history may refuse large batches until its copy ends. The message of `OldIdLookup` can end with "the call had no effect". |
+| Ledger | A primary that still lacks its history may refuse large batches until its copy ends. |

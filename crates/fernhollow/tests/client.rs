@@ -204,6 +204,20 @@ async fn every_replica_reports_the_balances_of_each_past_op() {
 }
 
 #[tokio::test]
+async fn failed_lookup_of_an_old_id_does_not_deny_the_effect_of_its_batch() {
+    let (_cluster, client) = start_cluster(LedgerLimits::default()).await;
+    let transfers = [build_transfer([1, 2], 1), build_old_transfer(100 * HOUR_MS, [1, 2])];
+    let batch = client.create_transfers(&transfers);
+    client.create_accounts(&[build_account(4, 0)]).await.unwrap();
+    client.get_log_client().close().await;
+
+    let error = batch.await.unwrap_err();
+
+    assert!(matches!(error, LedgerError::OldIdLookup { .. }), "{error}");
+    assert!(!error.to_string().contains("no effect"), "{error}");
+}
+
+#[tokio::test]
 async fn id_below_the_window_keeps_its_first_answer() {
     let (_cluster, client) =
         start_cluster(LedgerLimits { id_budget: 1, ..LedgerLimits::default() }).await;

@@ -46,13 +46,10 @@ fn ignore_unreadable<T>(result: Result<T, LedgerError>) -> Result<Option<T>, Led
 
 /// Converts the `error` of a step that follows the deletion of the ops before `first_retained_op`.
 fn convert_later_error(error: LedgerError, first_retained_op: OpNumber) -> LedgerError {
-    // The message of a step must not say that the call had no effect.
-    let cause = Box::new(match error {
-        LedgerError::UnfinishedDeletion { .. } => return error,
-        LedgerError::Client(error) => error.into_unknown_outcome().into(),
-        error => error,
-    });
-    LedgerError::UnfinishedDeletion { first_retained_op, cause }
+    match error {
+        LedgerError::UnfinishedDeletion { .. } => error,
+        _ => LedgerError::UnfinishedDeletion { first_retained_op, cause: error.into_later_cause() },
+    }
 }
 
 impl LedgerClient {

@@ -72,8 +72,8 @@ impl LedgerClient {
             items.filter(|(_, code)| **code == TransferResult::IdOutOfWindow as u8).collect();
         let ids: Vec<_> = items.iter().map(|(transfer, _)| transfer.id).collect();
         let result = self.with_read_replica(None).read_transfers(&ids, Some(op)).await;
-        let states =
-            result.map_err(|cause| LedgerError::OldIdLookup { op, cause: cause.into() })?;
+        let states = result
+            .map_err(|cause| LedgerError::OldIdLookup { op, cause: cause.into_later_cause() })?;
         for ((transfer, code), state) in items.into_iter().zip(states) {
             *code = resolve_result(transfer, op, state) as u8;
         }

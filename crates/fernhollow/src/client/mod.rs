@@ -19,7 +19,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use vsrlog::{Client, ClientError, Config, Execution, OpNumber, ReplicaId, Reply};
+use vsrlog::{CallError, Client, ClientError, Config, Execution, OpNumber, ReplicaId, Reply};
 use zerocopy::{FromBytes, Immutable};
 
 pub use self::deletion::DeletionOutcome;
@@ -119,6 +119,29 @@ pub enum LedgerError {
 }
 
 impl LedgerError {
+    /// Converts the error of a step that follows an executed one, so that it does not say that the call had no effect.
+    fn into_later_cause(self) -> Box<Self> {
+        Box::new(match self {
+            Self::Client(error) => match error.into_unknown_outcome() {
+                // Callers match these kinds, and their messages do not mention an effect.
+                ClientError::UnknownOutcome { cause }
+                    if matches!(
+                        *cause,
+                        ClientError::Call(
+                            CallError::DataDamaged
+                                | CallError::Trimmed { .. }
+                                | CallError::LostHistory { .. }
+                        )
+                    ) =>
+                {
+                    (*cause).into()
+                }
+                error => error.into(),
+            },
+            error => error,
+        })
+    }
+
     /// Returns whether the request took effect. If that is unknown, submitting the same accounts or
     /// transfers again is still safe, because an id takes effect at most once.
     pub fn get_execution(&self) -> Execution {

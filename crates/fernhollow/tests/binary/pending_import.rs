@@ -1,7 +1,7 @@
 //! Backups, damage and full disks while the log of release 0.1.0 awaits its import.
 
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Output};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +15,9 @@ use vsrlog_harness::SmallFileSystem;
 use vsrlog_storage::{FileDisk, LogIterator, RESERVE_DIRECTORY_NAME};
 
 use crate::disk_format::{ROUND_SIZE, open_history_fixture, parse_lines, remove_operator_key};
-use crate::fixture::{TestCluster, create_command, expect_error, expect_success, wait_until};
+use crate::fixture::{
+    TestCluster, check_error, create_command, expect_error, expect_success, wait_until,
+};
 
 fn get_op(transfer: &Value) -> u64 {
     transfer["op"].as_u64().unwrap()
@@ -62,6 +64,18 @@ fn force_new_cluster(cluster: &TestCluster, options: &str) -> TestCluster {
     TestCluster::create_with(1, &mut command)
 }
 
+/// Runs an idempotent command with a short timeout, which ends its wait for the damaged entry. On a
+/// loaded machine a write can exceed that timeout too, so only that error causes a repetition.
+fn run_beside_damaged_entry(cluster: &TestCluster, arguments: &str) -> Output {
+    let mut command = cluster.build_command(&format!("{arguments} --timeout-ms 4000"));
+    wait_until("no write of the command times out", || {
+        let output = command.output().unwrap();
+        let error = String::from_utf8_lossy(&output.stderr);
+        (!error.ends_with("no reply before the deadline; the request may have executed\n"))
+            .then_some(output)
+    })
+}
+
 #[test]
 fn import_stops_at_a_damaged_entry_until_it_is_skipped() {
     let (mut cluster, expected) = open_history_fixture("whole");
@@ -70,10 +84,11 @@ fn import_stops_at_a_damaged_entry_until_it_is_skipped() {
     let operator_config = remove_operator_key(&mut cluster);
     let _processes = cluster.start_replicas();
     cluster.edit_config(|config| *config = operator_config);
-    let import = "import-log --timeout-ms 4000";
-    expect_error(&mut cluster.build_command(import), &format!("may retain op {op} "));
+    let output = run_beside_damaged_entry(&cluster, "import-log");
+    check_error(output, &format!("may retain op {op} "), "import-log");
 
-    expect_success(&mut cluster.build_command(&format!("{import} --skip-ops {op}")));
+    let output = run_beside_damaged_entry(&cluster, &format!("import-log --skip-ops {op}"));
+    assert!(output.status.success(), "{output:?}");
     let run_export = |range: String| parse_lines(&cluster.run_client(&format!("export {range}")));
     assert_eq!(run_export(format!("--to-op {}", op - 1)), expected[..ROUND_SIZE]);
     assert_eq!(run_export(format!("--from-op {}", op + 1)), expected[ROUND_SIZE + 1..]);
@@ -89,9 +104,9 @@ fn deletion_by_time_uses_the_timestamps_of_the_log_if_the_import_is_blocked() {
     let operator_config = remove_operator_key(&mut cluster);
     let _processes = cluster.start_replicas();
     cluster.edit_config(|config| *config = operator_config);
-    let deletion =
-        format!("delete-history --timeout-ms 4000 --before-time {}", expected[1]["timestamp_ns"]);
-    expect_success(&mut cluster.build_command(&deletion));
+    let deletion = format!("delete-history --before-time {}", expected[1]["timestamp_ns"]);
+    let output = run_beside_damaged_entry(&cluster, &deletion);
+    assert!(output.status.success(), "{output:?}");
 
     remove_operator_key(&mut cluster);
     let export_from =

@@ -195,8 +195,19 @@ fn recovery_causes_no_view_change_that_needs_a_second_slow_disk() {
 
 #[test]
 fn view_change_finishes_if_it_needs_one_disk_with_writes_of_seconds() {
+    check_view_change_with_slow_disk(3_000);
+}
+
+/// A known issue: the timeout of a view change has an upper bound.
+#[test]
+#[should_panic(expected = "no request has committed")]
+fn view_change_finishes_if_it_needs_one_disk_that_stalls_at_each_write() {
+    check_view_change_with_slow_disk(10_000);
+}
+
+fn check_view_change_with_slow_disk(write_time_ms: u32) {
     let (mut cluster, client) = start_with_zones(&[0, 1, 2]);
-    slow_writes(&mut cluster, &[B], 3_000);
+    slow_writes(&mut cluster, &[B], write_time_ms);
 
     cluster.restart_replica(A);
 
