@@ -7,7 +7,7 @@
   The seventh read could be that of a committed entry, which the primary's check had passed.
 - **Fix:** after a failed load, only the requested ranges are read. That chunk is not loaded again until the next checkpoint.
 - **Test:** `repetition_with_intact_blocks_does_not_depend_on_a_lost_block_of_the_same_chunk`.
-  `check_conformance` [now accepts](../loosened-checks.md#not-reviewed) such a repeated read.
+  `check_conformance` [now accepts](../loosened-checks.md#the-conformance-check) such a repeated read.
 - **Cost:** a failed load in the apply of an entry waits 1 s for a repair, once per chunk and checkpoint. The other chunks of that call stay uncached too.
 - **Other optional reads:** the loader of the id filter and the client's prefetch already ignore a failure. The plain log and the history store have no read-ahead.
   Two remain, found by reading and not reproduced. A page of an export fails if a tree node that only its hints need is lost with its mirror.
