@@ -89,7 +89,7 @@ It now waits for a checkpoint after each MiB, and for three segments in the arch
 The three pass with the delayed syncs. The first fails on both stores if replicas free segment 2 without reading its object.
 
 **Two tests of `pending_import::`** failed once at a load average of 490, because a write exceeded the 4 s after which the command must give up a damaged entry.
-They now repeat the command after exactly that error, and expect the same results.
+They now repeat the command after exactly that error, and expect the same results. A reviewer (a model) showed that this also matched a later step of a deletion, which is now excluded.
 
 ## Regression tests of the clients
 

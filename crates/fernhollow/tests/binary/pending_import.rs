@@ -71,8 +71,10 @@ fn run_beside_damaged_entry(cluster: &TestCluster, arguments: &str) -> Output {
     wait_until("no write of the command times out", || {
         let output = command.output().unwrap();
         let error = String::from_utf8_lossy(&output.stderr);
-        (!error.ends_with("no reply before the deadline; the request may have executed\n"))
-            .then_some(output)
+        let is_timeout =
+            error.ends_with("no reply before the deadline; the request may have executed\n");
+        // A later step of a deletion must not fail at the damaged entry.
+        (!is_timeout || error.contains("are deleted")).then_some(output)
     })
 }
 
