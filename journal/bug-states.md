@@ -335,12 +335,4 @@ The README also lists the bugs that were only found by reading.
 | yields-4 | hang | `compare_faults` | [Open, not attempted](bugs/yields-4-two-slow-disks-and-two-restarts.md) |
 | yields-5 | hang | `compare_faults` | [Partly fixed](bugs/yields-5-view-change-with-one-slow-disk.md) |
 
-## The cost of the fixes
-
-`fernhollow bench scenarios/mission.toml --max-duration-s 30` ran alternately on an idle 32-core virtual machine. Every answer was verified.
-The median rose by about 0.5 ms. The likely cause is the sync marker of limits-5, a second synchronous write; it was not measured alone.
-
-| Commit | p50 (ms) | p99 (ms) |
-|---|---|---|
-| `a31b98e` | 7.7, 7.7, 7.3 | 13.4, 11.4, 10.7 |
-| `e64171d` | 8.1, 7.9, 8.2 | 11.7, 11.8, 12.2 |
+[Benchmarks](../docs/benchmarks.md#the-cost-since-a31b98e) has the cost of the fixes in latency.

@@ -10,6 +10,7 @@ committed entry, but a run ends at its first violation. Any change of the schedu
 | `be4a58ad` | 0 to 99,999 | 50449 |
 | `be4a58ad` | The 52 earlier failures, most of which have other schedules now | 50449, 303049, 598949 |
 | With the fix of seed 47699 | 2,000,000 to 2,019,999 | None |
+| `9fe35852` | 0 to 74,999 | 50449 |
 
 ## Fixed
 

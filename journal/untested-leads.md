@@ -20,3 +20,4 @@ Independent testers and reviewers (models) noted these by reading, or saw them o
 | Restores | Twice, an export after many restores lacked one transfer of an op inside a gap of the backups, probably an id at the edge of the window of 0.1.0. `restore_backup` without `with_state_machine` fails if a piece before a gap is damaged. |
 | Ledger | A primary that still lacks its history may refuse large batches until its copy ends. |
 | Tests | `clone_of_a_running_replica_stops_and_the_original_keeps_its_connections` timed out once at a load average of about 200, and then passed 160 runs. Probably the starved original was silent for long enough that the clone took over its links. |
+| Scenarios | In one run of `far_behind`, the primary changed within 5 s of the restart of the lagging backup, while the host withheld 2.4 cores. |
