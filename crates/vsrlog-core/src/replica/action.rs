@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 
-use super::determinism::Divergence;
-use super::view_reason::ViewChangeReport;
 use crate::checkpoint::ChunkCommand;
 use crate::executor::ExecutorCommand;
 use crate::history_store::HistoryCommand;
 use crate::message::Message;
+use crate::replica::liveness::view_reason::ViewChangeReport;
+use crate::replica::state::determinism::Divergence;
 use crate::state_machine::UnsupportedVersion;
 use crate::storage::{ReadCommand, WriteCommand};
 use crate::types::{ConnectionId, Epoch, ReplicaId};

@@ -8,14 +8,14 @@ use std::ops::RangeInclusive;
 
 use rangemap::RangeInclusiveSet;
 
-use super::action::{Action, Actions, TraceEvent, stop_inconsistent};
-use super::cache::EntryCache;
 use crate::checkpoint::CheckpointDescriptor;
 use crate::config::ProtocolConfig;
 use crate::entry::{Entry, EntryRange, LogHead};
 use crate::history::ViewHistory;
 use crate::load::LoadMeter;
 use crate::quorum::Membership;
+use crate::replica::action::{Action, Actions, TraceEvent, stop_inconsistent};
+use crate::replica::cache::EntryCache;
 use crate::storage::{DurableState, ReadCommand, ReadOutcome, StoredState};
 use crate::storage::{WriteCommand, WriteOperation};
 use crate::types::{Epoch, OpNumber, ReplicaId, View};

@@ -5,12 +5,12 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClockStatus, DiskStatus, Divergence, Phase, Replica, TransferProgress};
 use crate::checkpoint::CheckpointDescriptor;
 use crate::entry::LogHead;
 use crate::history_store::HistoryStatus;
 use crate::message::{Role, Standing, ViewChangeReason};
 use crate::quorum::Membership;
+use crate::replica::{ClockStatus, DiskStatus, Divergence, Phase, Replica, TransferProgress};
 use crate::types::{BootId, OpNumber, ReplicaId, View};
 
 /// The state of one replica.

@@ -1,0 +1,185 @@
+//! Which boot acts as each replica, so that a process that has been replaced counts in no quorum.
+//!
+//! Boot ids have no order, so the primary *admits* a boot before it is verified: as a voter of its view, or in
+//! answer to its probe. The [`BootRecord`] of the latest admission replaces all earlier ones. Heartbeats spread the
+//! records. Every other message that counts in a quorum has their checksum, and is ignored unless that equals
+//! the receiver's. A replaced boot stops instead of adopting its successor's record, so it and a replica that has
+//! that record ignore each other. The primary and a recovery quorum have synced it before the successor is verified.
+//! A replaced boot that is not yet verified adopts the record, and its vote then counts as an unverified one.
+
+use std::collections::BTreeMap;
+
+use zerocopy::IntoBytes;
+
+use crate::message::{BootRecord, Heartbeat, Message, Payload, Standing, StartView};
+use crate::quorum::MAX_REPLICA_COUNT;
+use crate::replica::Replica;
+use crate::replica::action::{Action, FatalError};
+use crate::types::{BootId, Checksum, ReplicaId, View};
+
+/// The latest known admission of each replica.
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct Boots {
+    records: [BootRecord; MAX_REPLICA_COUNT],
+    checksum: u64,
+    /// Whether `records` has an admission that no issued write contains.
+    is_save_due: bool,
+    /// The id of the last write with a new admission, until it completes.
+    pending_write_id: Option<u64>,
+    /// The last message of each peer whose answer waits until the admissions are synced.
+    deferred_messages: BTreeMap<ReplicaId, Message>,
+}
+
+impl Boots {
+    pub(in crate::replica) fn new(records: [BootRecord; MAX_REPLICA_COUNT]) -> Self {
+        let mut boots = Self { records, ..Self::default() };
+        boots.update_checksum();
+        boots
+    }
+
+    fn update_checksum(&mut self) {
+        if self.records != [BootRecord::default(); MAX_REPLICA_COUNT] {
+            self.checksum = Checksum::compute(self.records.as_bytes()).to_u64();
+        }
+    }
+
+    /// Records that the write with `write_id` contains the records.
+    pub(in crate::replica) fn record_write(&mut self, write_id: u64) {
+        if std::mem::take(&mut self.is_save_due) {
+            self.pending_write_id = Some(write_id);
+        }
+    }
+
+    /// Returns whether a restart would forget no admission.
+    pub(super) fn is_synced(&self) -> bool {
+        !self.is_save_due && self.pending_write_id.is_none()
+    }
+
+    pub(in crate::replica) fn get_records(&self) -> [BootRecord; MAX_REPLICA_COUNT] {
+        self.records
+    }
+
+    pub(super) fn get_record(&self, replica: ReplicaId) -> BootRecord {
+        self.records[replica.to_index()]
+    }
+}
+
+impl BootRecord {
+    pub(super) fn admits_boot(self, boot_id: BootId, view: View) -> bool {
+        self.boot_id == boot_id && self.view == view
+    }
+}
+
+impl Replica {
+    /// Returns the latest admission of each replica that this one knows.
+    pub fn get_boot_records(&self) -> [BootRecord; MAX_REPLICA_COUNT] {
+        self.boots.get_records()
+    }
+
+    /// Returns the checksum of this replica's [`BootRecord`]s, or zero if it has none.
+    pub fn get_boots_checksum(&self) -> u64 {
+        self.boots.checksum
+    }
+
+    /// Adopts `record` for `replica` if it is the later one. Returns false, and stops, if it replaces this boot.
+    pub(in crate::replica) fn merge_boot_record(
+        &mut self,
+        replica: ReplicaId,
+        record: BootRecord,
+    ) -> bool {
+        let previous = self.boots.get_record(replica);
+        if record <= previous {
+            return true;
+        }
+        if replica == self.id {
+            if self.standing == Standing::Verified && record.boot_id != self.boot_id {
+                self.actions.push_back(Action::Stop(FatalError::Replaced));
+                return false;
+            }
+            if ![self.boot_id, previous.boot_id].contains(&record.boot_id) {
+                self.handle_other_boot(record.boot_id);
+            }
+            self.recovery = Default::default();
+        } else if record.boot_id != previous.boot_id && self.get_primary() != self.id {
+            // The new boot syncs what the primary had assigned at the admission, and this may be later.
+            let op = &mut self.acknowledgements.ops[replica.to_index()];
+            *op = self.known_commit.min(*op);
+        }
+        self.boots.records[replica.to_index()] = record;
+        self.boots.update_checksum();
+        // A voter that was the latest boot already replaces none, so an ordinary view change needs no write.
+        self.boots.is_save_due |= record.number > 0 || record.boot_id != previous.boot_id;
+        self.discard_vote_confirmations();
+        // `StartView` spreads the records of voters. Others must spread at once, because commits wait for it.
+        self.is_heartbeat_due |= record.number > 0;
+        true
+    }
+
+    pub(in crate::replica) fn save_boot_records(&mut self) {
+        if self.boots.is_save_due {
+            self.save_state();
+        }
+    }
+
+    /// Handles `payload`, which `sender` sent in `view`, again when the admissions are synced.
+    pub(super) fn defer_message(&mut self, sender: ReplicaId, view: View, payload: Payload) {
+        let message = Message { sender, view, ..self.create_message(self.id, payload) };
+        self.boots.deferred_messages.insert(sender, message);
+    }
+
+    /// Records that the admissions of every write up to `last_id` are synced.
+    pub(in crate::replica) fn complete_boot_record_writes(&mut self, last_id: u64) {
+        if self.boots.pending_write_id.take_if(|id| *id <= last_id).is_some() {
+            self.record_view_change_progress();
+            for message in std::mem::take(&mut self.boots.deferred_messages).into_values() {
+                self.handle_replica_message(message);
+            }
+        }
+    }
+
+    /// Adopts the records of `heartbeat`. Returns false if the boot of `sender`, or this one, is replaced.
+    pub(in crate::replica) fn merge_heartbeat_boots(
+        &mut self,
+        sender: ReplicaId,
+        heartbeat: &Heartbeat,
+    ) -> bool {
+        (0..).zip(heartbeat.boots).all(|(id, record)| self.merge_boot_record(ReplicaId(id), record))
+            && (heartbeat.standing != Standing::Verified
+                || heartbeat.boot_id == self.boots.get_record(sender).boot_id)
+    }
+
+    /// Admits the voters of the current view. Returns false if one of them replaces this boot.
+    pub(super) fn admit_voter_boots(&mut self, start: &StartView) -> bool {
+        let view = self.view;
+        (0..).zip(start.voter_boot_ids).all(|(id, boot_id)| {
+            boot_id == BootId(0)
+                || self.merge_boot_record(ReplicaId(id), BootRecord { view, number: 0, boot_id })
+        })
+    }
+
+    /// At a candidate, admits the confirmed `boot_id` if it may replace another boot of `replica`, and returns whether it may.
+    pub(super) fn admit_replacing_boot(&mut self, replica: ReplicaId, boot_id: BootId) -> bool {
+        let latest = self.boots.get_record(replica);
+        // Without any record the voters are unverified, and those that miss `StartView` stay so.
+        let is_replacing = latest.boot_id != boot_id && self.boots.checksum != 0;
+        if is_replacing {
+            self.admit_boot(replica, boot_id, latest);
+        }
+        is_replacing
+    }
+
+    /// At the primary, admits `boot_id` as `replica` if `known_record` is the latest one. A boot that has ended
+    /// never knew the record of its successor, so its delayed probe replaces nothing.
+    pub(super) fn admit_boot(
+        &mut self,
+        replica: ReplicaId,
+        boot_id: BootId,
+        known_record: BootRecord,
+    ) {
+        let (latest, view) = (self.boots.get_record(replica), self.view);
+        if known_record == latest && !latest.admits_boot(boot_id, view) {
+            let number = latest.number.saturating_add(1);
+            self.merge_boot_record(replica, BootRecord { view, number, boot_id });
+        }
+    }
+}

@@ -1,0 +1,346 @@
+//! The new primary's part of a view change: collect a quorum of votes, confirm it, select the log
+//! with the highest head viewstamp, fetch what is missing of it, and start the view.
+//!
+//! A vote can outlive its sender's memory of it, if the sender loses its disk and recovers into an
+//! earlier view. The confirmation proves that there was a moment at which all voters were in the
+//! new view. From then on every recovery quorum contains one of them.
+
+use std::collections::BTreeMap;
+
+use crate::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
+use crate::format::{CURRENT_FORMAT, ViewParameters};
+use crate::history::ViewHistory;
+use crate::message::{DoViewChange, Payload, Standing, StartView, VoteConfirmation};
+use crate::quorum::VoteSummary;
+use crate::replica::action::TraceEvent;
+use crate::replica::consensus::normal::Primary;
+use crate::replica::consensus::target::{TargetLog, check_selected_log};
+use crate::replica::time::log_time::NextTimestamp;
+use crate::replica::{Phase, Replica, ResendTimer};
+use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Vote {
+    fields: DoViewChange,
+    history: ViewHistory,
+}
+
+type Votes = BTreeMap<ReplicaId, Vote>;
+
+#[derive(Clone, Debug, Default)]
+enum Stage {
+    #[default]
+    Collecting,
+    /// `votes` were all received before the nonce was first sent.
+    Confirming { votes: Votes, confirmed: ReplicaSet, resend_timer: ResendTimer },
+    /// `votes` is the confirmed quorum, and `head` is the highest of its heads.
+    Fetching { votes: Votes, head: LogHead, target: TargetLog },
+}
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct Candidate {
+    /// The latest vote of each replica, this one included.
+    votes: Votes,
+    /// Replicas whose log has an entry that could not be fetched.
+    excluded: ReplicaSet,
+    first_quorum_at: Option<Instant>,
+    nonce: u64,
+    /// If this nonce repeats a confirmed round, the voters that confirmed that one.
+    first_round: Option<ReplicaSet>,
+    stage: Stage,
+}
+
+impl Candidate {
+    pub(in crate::replica) fn find_target(&mut self) -> Option<&mut TargetLog> {
+        match &mut self.stage {
+            Stage::Fetching { target, .. } => Some(target),
+            Stage::Collecting | Stage::Confirming { .. } => None,
+        }
+    }
+
+    /// Returns the head of the selected log.
+    pub(in crate::replica) fn find_selected_op(&self) -> Option<OpNumber> {
+        match &self.stage {
+            Stage::Fetching { head, .. } => Some(head.op),
+            Stage::Collecting | Stage::Confirming { .. } => None,
+        }
+    }
+
+    fn copy_votes_except(&self, excluded: ReplicaSet) -> Votes {
+        let votes = self.votes.iter().filter(|&(&replica, _)| !excluded.contains(replica));
+        votes.map(|(&replica, vote)| (replica, vote.clone())).collect()
+    }
+
+    fn begin_confirmation(&mut self, votes: Votes) {
+        (self.nonce, self.first_round) = (self.nonce + 1, None);
+        let (confirmed, resend_timer) = Default::default();
+        self.stage = Stage::Confirming { votes, confirmed, resend_timer };
+    }
+}
+
+impl Replica {
+    fn find_candidate(&mut self) -> Option<&mut Candidate> {
+        match &mut self.phase {
+            Phase::Voter(voter) => voter.candidate.as_deref_mut(),
+            _ => None,
+        }
+    }
+
+    pub(in crate::replica) fn handle_do_view_change(
+        &mut self,
+        sender: ReplicaId,
+        fields: DoViewChange,
+        history: ViewHistory,
+    ) {
+        self.learn_commit(fields.commit);
+        if let Some(candidate) = self.find_candidate() {
+            candidate.votes.insert(sender, Vote { fields, history });
+        }
+    }
+
+    pub(in crate::replica) fn handle_confirm_vote_ok(
+        &mut self,
+        sender: ReplicaId,
+        confirmation: VoteConfirmation,
+    ) {
+        if confirmation.primary_boot_id == self.boot_id
+            && let Some(Candidate {
+                nonce, stage: Stage::Confirming { votes, confirmed, .. }, ..
+            }) = self.find_candidate()
+            && confirmation.nonce == *nonce
+            && votes
+                .get(&sender)
+                .is_some_and(|vote| vote.fields.boot_id == confirmation.voter_boot_id)
+        {
+            confirmed.insert(sender);
+        }
+    }
+
+    /// Repeats the confirmation, because all voters must give it with the same boot records.
+    pub(super) fn discard_vote_confirmations(&mut self) {
+        if let Some(Candidate {
+            stage: Stage::Confirming { confirmed, resend_timer, .. }, ..
+        }) = self.find_candidate()
+        {
+            (*confirmed, *resend_timer) = Default::default();
+        }
+    }
+
+    /// Takes `candidate` through as many stages as it can pass, and puts it back unless the view
+    /// started.
+    pub(super) fn advance_candidate(
+        &mut self,
+        mut candidate: Box<Candidate>,
+        own_vote: DoViewChange,
+    ) {
+        candidate
+            .votes
+            .insert(self.id, Vote { fields: own_vote, history: self.log.get_history().clone() });
+        self.collect_votes(&mut candidate);
+        self.exclude_unavailable_holders(&mut candidate);
+        self.confirm_votes(&mut candidate);
+        if let Stage::Fetching { votes, head, target } = &mut candidate.stage {
+            self.queue_held_entries(target);
+            self.log.advance_commit(self.known_commit.min(target.get_matched_op()));
+            if self.find_unavailable_op(target, head).is_none() {
+                return self.start_view(votes, head);
+            }
+        }
+        if let Phase::Voter(voter) = &mut self.phase {
+            voter.candidate = Some(candidate);
+        }
+    }
+
+    fn is_vote_quorum(&self, votes: &Votes) -> bool {
+        let summarize_vote = |(&replica, Vote { fields, .. }): (&ReplicaId, &Vote)| VoteSummary {
+            replica,
+            standing: fields.standing,
+            head_epoch: fields.head.epoch,
+        };
+        let votes = votes.iter().map(summarize_vote);
+        let (vote_count, quorum) =
+            self.membership.count_votes(votes, self.get_rollback_tolerance());
+        vote_count >= quorum
+    }
+
+    fn collect_votes(&mut self, candidate: &mut Candidate) {
+        if !matches!(candidate.stage, Stage::Collecting) || !self.is_vote_quorum(&candidate.votes) {
+            return;
+        }
+        // A discarded tail may have been a synced write that was damaged later. Such a voter counts
+        // as rolled back, so more votes add a margin when the others are merely slower.
+        if candidate.votes.len() < self.membership.get_electorate().count_replicas()
+            && candidate.votes.values().any(|vote| vote.fields.has_discarded_tail)
+        {
+            let now = self.get_now();
+            if candidate.first_quorum_at.is_none() {
+                self.trace_event(TraceEvent::WaitedForAllVotes);
+            }
+            if now - *candidate.first_quorum_at.get_or_insert(now) < self.peers.get_timeout() {
+                return;
+            }
+        }
+        candidate.begin_confirmation(candidate.votes.clone());
+    }
+
+    fn confirm_votes(&mut self, candidate: &mut Candidate) {
+        if !self.boots.is_synced() {
+            return;
+        }
+        let (now, interval) = (self.get_now(), self.peers.get_resend_interval());
+        let Stage::Confirming { votes, confirmed, resend_timer } = &mut candidate.stage else {
+            return;
+        };
+        confirmed.insert(self.id);
+        let mut confirmed_votes = votes.clone();
+        let first_round = candidate.first_round.unwrap_or(*confirmed);
+        confirmed_votes.retain(|&it, _| confirmed.contains(it) && first_round.contains(it));
+        let unproven_replicas = self.select_unproven(votes);
+        // A late vote restarts the confirmation, see below.
+        if self.is_vote_quorum(&confirmed_votes)
+            && !self.is_restarted_voter_awaited(confirmed_votes.keys().copied().collect())
+        {
+            self.revoke_tokens(unproven_replicas);
+            // The voters must know of a replaced boot before its successor counts, so they confirm again.
+            let mut needs_second_round = false;
+            for (&voter, vote) in &confirmed_votes {
+                needs_second_round |= self.admit_replacing_boot(voter, vote.fields.boot_id);
+            }
+            // A voter that revokes a token may return to an old record, and pass as resumed until its
+            // own tokens are revoked. A second round shows a moment at which all revocations held.
+            needs_second_round |= unproven_replicas.count_replicas() > 1;
+            if needs_second_round && candidate.first_round.is_none() {
+                let votes = std::mem::take(votes);
+                candidate.begin_confirmation(votes);
+                candidate.first_round = Some(first_round);
+                return self.confirm_votes(candidate);
+            }
+            return candidate.stage = self.select_log(confirmed_votes);
+        }
+        let is_resend = resend_timer.due_at > Instant(0);
+        if !resend_timer.poll_due(now, interval) {
+            return;
+        }
+        let is_current = |(replica, vote): (&ReplicaId, &Vote)| {
+            candidate.excluded.contains(*replica)
+                || votes
+                    .get(replica)
+                    .is_some_and(|known| known.fields.boot_id == vote.fields.boot_id)
+        };
+        if is_resend && !candidate.votes.iter().all(is_current) {
+            self.trace_event(TraceEvent::RestartedConfirmation);
+            candidate.begin_confirmation(candidate.copy_votes_except(candidate.excluded));
+            return self.confirm_votes(candidate);
+        }
+        for (&voter, vote) in votes.iter().filter(|&(&voter, _)| !confirmed.contains(voter)) {
+            let confirmation = VoteConfirmation {
+                primary_boot_id: self.boot_id,
+                voter_boot_id: vote.fields.boot_id,
+                nonce: candidate.nonce,
+                boots_checksum: self.get_boots_checksum(),
+                unproven_replicas,
+                reserved: [0; 4],
+            };
+            self.send_to_replica(voter, Payload::ConfirmVote(confirmation));
+        }
+    }
+
+    /// Returns the replicas that a view with `votes` would verify, and that are not resumed.
+    fn select_unproven(&self, votes: &Votes) -> ReplicaSet {
+        let standings = votes.iter().map(|(&replica, vote)| (replica, vote.fields.standing));
+        (standings.chain([(self.id, self.standing)]))
+            .filter_map(|(replica, standing)| (!standing.is_proven()).then_some(replica))
+            .collect()
+    }
+
+    /// Selects the log with the highest head viewstamp. It holds every committed entry: some voter
+    /// acknowledged the entry, and a log with a higher head either extends that voter's log in the
+    /// same view, or contains the `ViewStart` of a later view, which was selected the same way.
+    fn select_log(&mut self, votes: Votes) -> Stage {
+        let selected = votes.values().max_by_key(|vote| vote.fields.head.get_viewstamp());
+        let Vote { fields: DoViewChange { head, .. }, history } =
+            selected.expect("a quorum is not empty").clone();
+        if !check_selected_log(head.op, self.log.get_commit(), &mut self.actions) {
+            return Stage::Collecting;
+        }
+        if head != self.log.get_head() {
+            self.trace_event(TraceEvent::SelectedOtherLog);
+        }
+        self.record_view_change_progress();
+        self.repair.abandon_extension();
+        Stage::Fetching { votes, head, target: TargetLog::new(history, head.op, &self.log) }
+    }
+
+    /// Returns the first op of the selected log that prevents the start of the view. A damaged entry
+    /// that is committed does not: it has other copies, and is repaired in the background.
+    fn find_unavailable_op(&self, target: &TargetLog, head: &LogHead) -> Option<OpNumber> {
+        let next_op = target.get_matched_op() + 1;
+        let op =
+            self.log.find_damage_after(self.log.get_commit()).map_or(next_op, |op| op.min(next_op));
+        (op <= head.op).then_some(op)
+    }
+
+    /// Selects again, without the holders of an entry that cannot be fetched, if the other votes
+    /// are a quorum. Such a quorum proves that the entry never committed. Without one, the entry may
+    /// have committed, and the fetch continues.
+    fn exclude_unavailable_holders(&mut self, candidate: &mut Candidate) {
+        let Stage::Fetching { head, target, .. } = &candidate.stage else { return };
+        let Some(op) = self.find_unavailable_op(target, head) else { return };
+        if self.get_view_change_idle_time() < self.peers.get_timeout() || op <= self.known_commit {
+            return;
+        }
+        let holders = candidate.votes.iter().filter(|(_, vote)| {
+            vote.history.find_last_common_op(vote.fields.head.op, target.get_history(), head.op)
+                >= Some(op)
+        });
+        let excluded =
+            holders.map(|(&replica, _)| replica).chain(candidate.excluded.iter()).collect();
+        let votes = candidate.copy_votes_except(excluded);
+        if self.is_vote_quorum(&votes) {
+            self.trace_event(TraceEvent::ExcludedHolders);
+            candidate.excluded = excluded;
+            candidate.begin_confirmation(votes);
+        }
+    }
+
+    /// Appends the `ViewStart` entry after `head`. It takes the place of the paper's "last normal
+    /// view", which therefore cannot run ahead of the log, and it is exempt from every limit.
+    fn start_view(&mut self, votes: &Votes, head: &LogHead) {
+        let parameters = ViewParameters {
+            history_budget_bytes: self.config.history_budget_bytes,
+            format: CURRENT_FORMAT,
+            resets_reply_checksum: head.op.0 > 0 && !self.determinism.has_joined_view,
+            clock_jump_grace_ms: self.config.clock_jump_grace_ms,
+            max_retained_reply_bytes: self.config.max_retained_reply_bytes as u64,
+        };
+        let content = EntryContent::new(EntryKind::ViewStart, Body::new(parameters.encode()));
+        let (NextTimestamp::Continuous(timestamp) | NextTimestamp::Step(timestamp)) =
+            self.compute_timestamp(head.timestamp);
+        self.record_timestamp_used();
+        let entry = Entry::new(head, self.membership.get_epoch(), self.view, timestamp, content);
+        let entries = EntryRange::new(vec![entry]).expect("one entry is a chain");
+        if !self.log.append_entries(entries.clone(), self.known_commit, &mut self.actions) {
+            return;
+        }
+        let mut start =
+            StartView { view_start_op: head.op + 1, voter_boot_ids: Default::default() };
+        for (replica, vote) in votes {
+            start.voter_boot_ids[replica.to_index()] = vote.fields.boot_id;
+        }
+        self.admit_voter_boots(&start);
+        self.phase = Phase::Primary(Box::new(Primary {
+            start,
+            started_at: self.get_now(),
+            admission: Default::default(),
+            flow_control: Default::default(),
+        }));
+        self.iter_other_replicas().for_each(|replica| self.send_start_view(replica));
+        self.send_prepare(&entries, ReplicaSet::default());
+        self.election.withdraw_complaint();
+        self.is_heartbeat_due = true;
+        self.trace_event(TraceEvent::StartedView);
+        if votes.values().any(|vote| vote.fields.standing != Standing::Verified) {
+            self.trace_event(TraceEvent::StartedViewWithUnverifiedVoter);
+        }
+    }
+}

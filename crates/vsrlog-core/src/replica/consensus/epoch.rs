@@ -1,0 +1,177 @@
+//! How a replica learns its membership and enters a new epoch (section 7 of the 2012 paper).
+//!
+//! A membership is defined by a committed entry, so it is a fact that may come from anywhere: from
+//! the executor, or from a peer. A replica enters its epoch in the view that proposed it, if that view
+//! continues (see `continuation`) and the replica has not left it. Otherwise it enters a higher view.
+//! The view change that follows needs the previous voters too (see [`Membership::count_votes`]), so to
+//! the old epoch it is a view change like any other, and the restart rules hold across the boundary.
+
+use crate::entry::Body;
+use crate::message::{CLIENT, Message, NoFields, Payload, ViewChangeReason};
+use crate::quorum::Membership;
+use crate::replica::action::{Action, FatalError, TraceEvent};
+use crate::replica::{Replica, ReplicaOptions};
+use crate::state_machine::UnsupportedVersion;
+use crate::storage::StoredState;
+use crate::types::{ConnectionId, Epoch, Instant, ReplicaId, View};
+
+/// A replica stops this many suspicion timeouts after it has learned of its removal. Its own log or a
+/// lagging peer may show the removal before any peer shows a later epoch that adds it again.
+const REMOVAL_TIMEOUTS: u32 = 32;
+
+#[derive(Clone, Debug)]
+pub(in crate::replica) struct Epochs {
+    /// Whether the membership is only a placeholder. The replica then sends nothing but requests
+    /// for the real one.
+    pub(in crate::replica) is_joining: bool,
+    /// The membership of the last `Reconfigure` entry that the executor has applied.
+    applied: Option<Membership>,
+    /// The last known epoch without this replica, and when it stops.
+    removal: Option<(Epoch, Instant)>,
+    address: Option<String>,
+    pub(in crate::replica) supported_version: u32,
+}
+
+impl Epochs {
+    pub(in crate::replica) fn new(options: &ReplicaOptions, stored: &StoredState) -> Self {
+        let (address, epoch) = (options.address.clone(), options.membership.get_epoch());
+        let supported_version = options.state_machine_version;
+        let mut epochs =
+            Self { is_joining: false, applied: None, removal: None, address, supported_version };
+        // An empty directory gets epoch 0 from a configuration file, which may list other replicas.
+        epochs.is_joining = stored.durable_state.is_empty && epoch == Epoch(0)
+            || stored.head.epoch > epoch
+            || !epochs.is_member(options.id, &options.membership);
+        epochs
+    }
+
+    /// An id may be reused, so a member at another address is another replica.
+    fn is_member(&self, id: ReplicaId, membership: &Membership) -> bool {
+        membership.find_member(id).is_some_and(|member| {
+            member.address.is_none() || self.address.is_none() || member.address == self.address
+        })
+    }
+}
+
+impl Replica {
+    /// Handles a message that is about the membership, or that was sent under another one.
+    pub(in crate::replica) fn handle_epoch_message(&mut self, message: Message) {
+        let is_sender_behind = message.epoch < self.membership.get_epoch();
+        match message.payload {
+            Payload::Membership(_, body) => {
+                if let Some(membership) = Membership::decode(body.get_bytes()) {
+                    self.learn_membership(membership, message.view);
+                }
+            }
+            Payload::Heartbeat(_) if self.epochs.is_joining || !is_sender_behind => {
+                self.send_to_replica(message.sender, Payload::RequestMembership(NoFields {}));
+            }
+            // A joining replica would adopt a membership that this one knows to be outdated.
+            Payload::RequestMembership(_) if self.epochs.removal.is_some() => {}
+            Payload::Heartbeat(_) | Payload::RequestMembership(_) if !self.epochs.is_joining => {
+                self.send_membership(message.sender);
+            }
+            _ => {}
+        }
+    }
+
+    /// Records a membership that the executor has applied or restored.
+    pub(in crate::replica) fn handle_membership_applied(&mut self, membership: Membership) {
+        if self.require_version(&membership) {
+            self.epochs.applied = Some(membership);
+        }
+    }
+
+    pub(in crate::replica) fn advance_epoch(&mut self) {
+        // The log of a replica that is joining may have epochs from before it was added.
+        if let Some(membership) = self.epochs.applied.take_if(|_| !self.epochs.is_joining) {
+            self.learn_membership(membership, View(0));
+        }
+        let now = self.get_now();
+        if let Some((epoch, _)) = self.epochs.removal.take_if(|(_, deadline)| now >= *deadline) {
+            self.actions.push_back(Action::Stop(FatalError::Removed { epoch }));
+        }
+    }
+
+    /// Adopts `membership` if it is new. A replica has been seen in `view` of its epoch.
+    fn learn_membership(&mut self, membership: Membership, view: View) {
+        let (epoch, own_epoch) = (membership.get_epoch(), self.membership.get_epoch());
+        let is_joining = self.epochs.is_joining;
+        let is_new = if is_joining {
+            epoch >= own_epoch.max(self.log.get_head().epoch) && membership.contains(self.id)
+        } else {
+            epoch > own_epoch
+        };
+        if !is_new {
+            return;
+        }
+        if !self.epochs.is_member(self.id, &membership) {
+            let deadline = self.get_now() + self.peers.get_timeout() * REMOVAL_TIMEOUTS;
+            let (removal_epoch, _) = self.epochs.removal.get_or_insert((epoch, deadline));
+            return *removal_epoch = epoch.max(*removal_epoch);
+        }
+        if self.epochs.removal.take_if(|(removal_epoch, _)| *removal_epoch < epoch).is_some() {
+            self.trace_event(TraceEvent::RejoinedAfterRemoval);
+        }
+        if !self.require_version(&membership) {
+            return;
+        }
+        let previous = std::mem::replace(&mut self.membership, membership);
+        (self.epochs.is_joining, self.has_new_events) = (false, true);
+        self.peers.set_membership(&self.membership);
+        // Within skipped epochs, a member may have been removed and added again.
+        if epoch.0 > own_epoch.0 + 1
+            || self.membership.iter_replicas().any(|id| !previous.contains(id))
+        {
+            self.determinism.record_member_addition();
+        }
+        self.trace_event(if is_joining { TraceEvent::Joined } else { TraceEvent::EnteredEpoch });
+        self.log.stage_membership(self.membership.clone());
+        let continued_view = self.membership.find_continued_view();
+        let view = view.max(continued_view.unwrap_or_default());
+        if view > self.view {
+            self.enter_view(view, ViewChangeReason::Unknown);
+        } else if is_joining {
+            // It stays an observer, as after a restart in this view.
+            self.save_state();
+        } else if continued_view == Some(self.view) {
+            self.continue_view();
+        } else {
+            // Its own view number may have started in the old epoch.
+            let first_view = self.membership.find_first_view(self.view);
+            self.enter_view(first_view, ViewChangeReason::MembershipChange);
+        }
+        // Heartbeats would spread it too, a round trip later, and would not reach a removed replica.
+        let own_id = self.id;
+        for replica in previous.iter_replicas().filter(|&it| it != own_id && !is_joining) {
+            self.send_membership(replica);
+        }
+        let notice = self.create_message(CLIENT, self.create_membership_notice());
+        self.actions.push_back(Action::SendToAllClients(notice));
+    }
+
+    /// Stops the replica, and returns false, if its state machine is too old for `membership`.
+    fn require_version(&mut self, membership: &Membership) -> bool {
+        let (active, supported) = (membership.get_version(), self.epochs.supported_version);
+        if active > supported {
+            let error = FatalError::UnsupportedVersion(UnsupportedVersion { active, supported });
+            self.actions.push_back(Action::Stop(error));
+        }
+        active <= supported
+    }
+
+    fn send_membership(&mut self, replica: ReplicaId) {
+        let body = Body::new(self.membership.encode());
+        self.send_to_replica(replica, Payload::Membership(NoFields {}, body));
+    }
+
+    fn create_membership_notice(&self) -> Payload {
+        Payload::MembershipNotice(NoFields {}, Body::new(self.membership.encode()))
+    }
+
+    pub(in crate::replica) fn send_membership_notice(&mut self, connection: ConnectionId) {
+        if !self.epochs.is_joining {
+            self.send_to_client(connection, self.create_membership_notice());
+        }
+    }
+}

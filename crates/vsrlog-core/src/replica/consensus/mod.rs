@@ -1,0 +1,13 @@
+pub(super) mod boots;
+pub(super) mod candidate;
+pub(super) mod continuation;
+pub(super) mod epoch;
+pub(super) mod normal;
+pub(super) mod reconfiguration;
+pub(super) mod recovery;
+pub(super) mod resumption;
+pub(super) mod rollback_tolerance;
+pub(super) mod sole_voter;
+pub(super) mod target;
+pub(super) mod view_change;
+pub(super) mod witnesses;

@@ -1,0 +1,345 @@
+//! The primary's part of a membership change: it checks the change, and appends its entry.
+//!
+//! Any committed membership is safe (see `epoch`). The checks protect durability and availability: the
+//! new epoch needs both the old and the new voters to start, and there is no way back from it.
+//!
+//! The primary also proposes changes by itself. It demotes voters that nobody hears, promotes them
+//! when they have synced the log again, and activates a state machine version that every replica
+//! supports. A demotion keeps R, so the voters that commit it can also confirm it and commit after it.
+//! It also keeps every quorum that could start a view before it (see [`crate::quorum`]).
+
+use std::time::Duration;
+
+use crate::message::{Heartbeat, Standing};
+use crate::operator::OperatorResult;
+use crate::operator::{ChangeRefusal, MembershipChange, OperatorError, OperatorReply};
+use crate::quorum::{
+    FirstView, MAX_REPLICA_COUNT, Member, MemberRole, Membership, MembershipRecord,
+    select_tie_breakers,
+};
+use crate::replica::action::TraceEvent;
+use crate::replica::{Phase, Replica};
+use crate::types::{Epoch, Instant, ReplicaId, ReplicaSet};
+
+/// Automatic demotion leaves at least this many voters, which survive one more failure.
+const MIN_VOTERS_AFTER_DEMOTION: usize = 4;
+
+/// Fewer voters than this stop with the first failure.
+const MIN_FAULT_TOLERANT_VOTERS: usize = 3;
+
+/// When each member was last seen in two states. Every replica tracks this, so that a view change
+/// does not restart the delays.
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct MemberHealth {
+    heard_at: [Instant; MAX_REPLICA_COUNT],
+    unfit_at: [Instant; MAX_REPLICA_COUNT],
+}
+
+impl Replica {
+    pub(in crate::replica) fn request_membership_change(
+        &mut self,
+        change: MembershipChange,
+    ) -> OperatorResult {
+        self.check_can_change(change.epoch)?;
+        let version = self.membership.get_version();
+        let check = |is_waived| self.check_change(change.members.clone(), version, is_waived);
+        let mut result = check(change.allows_single_point_of_failure);
+        // `LowerDurability` comes last, so that `allows_fewer_copies` waives nothing else.
+        if matches!(result, Ok(_) | Err(ChangeRefusal::LowerDurability { .. })) {
+            let next = check(true)?;
+            // With an equal limit, as in a replacement, the tolerance holds afterwards if it did before.
+            if let Some(tolerance) = next.find_rollback_tolerance()
+                && next.get_effective_tolerance_limit()
+                    != self.membership.get_effective_tolerance_limit()
+            {
+                // An earlier release may have stored a value with which rollbacks can undo this change.
+                self.membership.check_tolerance_limit(tolerance.into())?;
+                next.check_tolerance_limit(tolerance.into())?;
+            }
+            self.check_history_copies(&next, &change)?;
+            if change.allows_fewer_copies {
+                result = Ok(next);
+            }
+        }
+        self.queue_membership(result?);
+        Ok(OperatorReply::ChangeMembership)
+    }
+
+    /// Fails unless this replica can end the `expected` epoch now.
+    pub(super) fn check_can_change(&self, expected: Epoch) -> Result<(), OperatorError> {
+        if !matches!(self.phase, Phase::Primary(_)) {
+            return Err(OperatorError::NotPrimary { replica: self.id, view: self.view });
+        }
+        let actual = self.membership.get_epoch();
+        if expected != actual {
+            return Err(ChangeRefusal::WrongEpoch { expected, actual }.into());
+        }
+        if self.can_reconfigure() { Ok(()) } else { Err(ChangeRefusal::Busy.into()) }
+    }
+
+    fn can_reconfigure(&self) -> bool {
+        matches!(&self.phase, Phase::Primary(primary) if primary.admission.can_reconfigure())
+            && self.standing == Standing::Verified
+            && !self.disk_space.is_log_full()
+    }
+
+    pub(in crate::replica) fn queue_membership(&mut self, next: Membership) {
+        if let Phase::Primary(primary) = &mut self.phase {
+            primary.admission.queue_membership(next);
+        }
+    }
+
+    /// Returns the verified linked replicas, this one included, that satisfy `predicate`.
+    pub(super) fn select_verified(&self, predicate: impl Fn(&Heartbeat) -> bool) -> ReplicaSet {
+        let own_heartbeat = self.describe_self();
+        (self.peers.iter_linked().chain([(self.id, &own_heartbeat)]))
+            .filter(|(_, it)| it.standing == Standing::Verified && predicate(it))
+            .map(|(replica, _)| replica)
+            .collect()
+    }
+
+    /// The rule for every promotion. A voter only acknowledges and votes, so it needs the log synced, and
+    /// not applied.
+    fn find_promotable_replicas(&self) -> ReplicaSet {
+        let replicas =
+            self.select_verified(|it| it.is_log_synced && it.has_space && !it.is_disk_slow);
+        // A replica in an earlier view has measured itself against another primary.
+        let is_in_view =
+            |id| id == self.id || self.peers.find_heartbeat_in_view(id, self.view).is_some();
+        replicas.iter().filter(|&replica| is_in_view(replica)).collect()
+    }
+
+    /// Returns the next membership, unless the cluster could not continue with it.
+    pub(super) fn check_change(
+        &self,
+        members: Vec<Member>,
+        version: u32,
+        allows_single_point_of_failure: bool,
+    ) -> Result<Membership, ChangeRefusal> {
+        let current = &self.membership;
+        let (epoch, previous_voters) = (Epoch(current.get_epoch().0 + 1), current.get_voters());
+        let record = MembershipRecord {
+            epoch,
+            version,
+            tie_breakers: select_tie_breakers(&members),
+            previous_tie_breakers: current.get_tie_breakers(),
+            members,
+            previous_voters,
+            first_view: FirstView::Next,
+            rollback_tolerance: current.find_rollback_tolerance(),
+        };
+        let next = Membership::try_from(record.clone())?;
+        let promotable = self.find_promotable_replicas();
+        for member in next.get_members() {
+            let replica = member.id;
+            let is_moved = |it: &Member| (it.zone, &it.address) != (member.zone, &member.address);
+            if current.find_member(replica).is_some_and(is_moved) {
+                return Err(ChangeRefusal::MovedMember { replica });
+            } else if next.is_voter(replica)
+                && !current.is_voter(replica)
+                && !promotable.contains(replica)
+            {
+                return Err(ChangeRefusal::NotReady { replica });
+            }
+        }
+        // A full backup follows the log only while the primary refuses requests.
+        let is_refusing = self.find_space_refusal().is_some();
+        let follows_log = |it: &Heartbeat| !it.is_disk_full() || is_refusing && it.is_log_synced;
+        let verified = self.select_verified(|_| true);
+        let writable = self.select_verified(|it| !it.is_disk_slow && follows_log(it));
+        let ending_quorum = if next.is_voter(self.id) {
+            current.get_confirmation_quorum()
+        } else {
+            current.get_view_change_quorum()
+        };
+        let quorums = [
+            (current, verified, current.get_view_change_quorum()),
+            (current, writable, ending_quorum),
+            (&next, writable, next.get_view_change_quorum().max(next.get_replication_quorum())),
+        ];
+        for (voters, replicas, required_count) in quorums {
+            // A removed tie-breaker takes no part in the change.
+            let live_count = voters.compute_weight(replicas.iter().filter(|&it| next.contains(it)));
+            if live_count < required_count {
+                let voters = voters.get_voters().iter().collect();
+                return Err(ChangeRefusal::NoLiveQuorum { voters, live_count, required_count });
+            }
+        }
+        if !allows_single_point_of_failure {
+            check_fault_tolerance(current, &next)?;
+            check_durability(current, &next)?;
+        }
+        let first_view = if next.is_voter(self.id) {
+            FirstView::Continued { view: self.view, primary: self.id }
+        } else {
+            let applied = self.select_verified(|it| !it.is_lagging && it.has_space);
+            let linked_to_quorums = self.peers.iter_linked().filter(|&(id, heartbeat)| {
+                let is_linked = |&it: &ReplicaId| {
+                    next.contains(it) && (it == id || heartbeat.linked.contains(it))
+                };
+                quorums.iter().all(|&(voters, replicas, required_count)| {
+                    voters.compute_weight(replicas.iter().filter(is_linked)) >= required_count
+                })
+            });
+            let successor = (linked_to_quorums.map(|(id, _)| id))
+                .filter(|&id| writable.contains(id) && next.is_voter(id))
+                .min_by_key(|&it| (!applied.contains(it), !self.is_in_own_zone(it)));
+            FirstView::LedBy(successor.ok_or(ChangeRefusal::NoLinkedSuccessor)?)
+        };
+        Ok(MembershipRecord { first_view, ..record }.try_into()?)
+    }
+
+    pub(in crate::replica) fn advance_reconfiguration(&mut self) {
+        if !self.is_heartbeat_due {
+            return;
+        }
+        self.update_member_health();
+        if !self.can_reconfigure() {
+            return;
+        }
+        let proposal = (self.propose_promotion().map(|it| (it, TraceEvent::PromotedVoter)))
+            .or_else(|| self.propose_demotion().map(|it| (it, TraceEvent::DemotedVoter)))
+            .or_else(|| self.propose_tie_breakers().map(|it| (it, TraceEvent::AddedTieBreakers)))
+            .or_else(|| self.propose_version().map(|it| (it, TraceEvent::ActivatedVersion)))
+            .or_else(|| {
+                self.propose_rollback_tolerance()
+                    .map(|it| (it, TraceEvent::StoredRollbackTolerance))
+            });
+        if let Some((next, event)) = proposal {
+            self.trace_event(event);
+            self.queue_membership(next);
+        }
+    }
+
+    fn update_member_health(&mut self) {
+        let (now, promotable) = (self.get_now(), self.find_promotable_replicas());
+        let heard = (self.peers.iter_heard())
+            .fold(self.peers.get_heard().0, |mask, (_, heartbeat)| mask | heartbeat.heard.0);
+        for replica in (0..MAX_REPLICA_COUNT as u8).map(ReplicaId) {
+            if ReplicaSet(heard).contains(replica) || replica == self.id {
+                self.member_health.heard_at[replica.to_index()] = now;
+            }
+            if !promotable.contains(replica) {
+                self.member_health.unfit_at[replica.to_index()] = now;
+            }
+        }
+    }
+
+    /// Gives `role` to as many of `replicas` as the checks allow, or returns `None` if that is none.
+    fn assign_role(
+        &self,
+        replicas: impl Iterator<Item = ReplicaId>,
+        role: MemberRole,
+    ) -> Option<Membership> {
+        let mut replicas: Vec<ReplicaId> = replicas.collect();
+        while !replicas.is_empty() {
+            let mut members = self.membership.get_members().to_vec();
+            (members.iter_mut().filter(|it| replicas.contains(&it.id)))
+                .for_each(|it| it.role = role);
+            // A promotion only returns to the voters that an operator chose.
+            let (version, is_promotion) =
+                (self.membership.get_version(), role == MemberRole::Voter);
+            if let Ok(next) = self.check_change(members, version, is_promotion)
+                && (is_promotion || next.is_demotion_beneficial())
+            {
+                return Some(next);
+            }
+            replicas.pop();
+        }
+        None
+    }
+
+    /// Returns the members with `role` whose entry in `times` is older than `delay_ms`, if one is.
+    /// Those that are halfway there are included, so that a zone changes in one step.
+    fn select_overdue(
+        &self,
+        role: MemberRole,
+        times: &[Instant],
+        delay_ms: u64,
+    ) -> impl Iterator<Item = ReplicaId> {
+        let (now, delay) = (self.get_now(), Duration::from_millis(delay_ms));
+        let members = self.membership.get_members().iter().filter(move |it| it.role == role);
+        let ages = members.map(move |member| (member.id, now - times[member.id.to_index()]));
+        let is_due = ages.clone().any(|(_, age)| age >= delay);
+        ages.filter(move |&(_, age)| is_due && age >= delay / 2).map(|(replica, _)| replica)
+    }
+
+    fn propose_promotion(&self) -> Option<Membership> {
+        let (times, delay_ms) = (&self.member_health.unfit_at, self.config.promotion_delay_ms);
+        self.assign_role(
+            self.select_overdue(MemberRole::Demoted, times, delay_ms),
+            MemberRole::Voter,
+        )
+    }
+
+    fn propose_demotion(&self) -> Option<Membership> {
+        let (times, delay_ms) = (&self.member_health.heard_at, self.config.demotion_timeout_ms);
+        let max_count = self.membership.get_voter_count().saturating_sub(MIN_VOTERS_AFTER_DEMOTION);
+        let voters = self.select_overdue(MemberRole::Voter, times, delay_ms);
+        self.assign_role(
+            voters.take(if delay_ms == 0 { 0 } else { max_count }),
+            MemberRole::Demoted,
+        )
+    }
+
+    /// Completes a demotion by release 0.1.0, which gave the demoted voters no joint vote.
+    fn propose_tie_breakers(&self) -> Option<Membership> {
+        let (members, version) = (self.membership.get_members(), self.membership.get_version());
+        (self.membership.get_tie_breakers() != select_tie_breakers(members))
+            .then(|| self.check_change(members.to_vec(), version, false).ok())?
+    }
+
+    /// A silent member holds the version back, because it may be running the old binary.
+    fn propose_version(&self) -> Option<Membership> {
+        let members = self.membership.get_members();
+        let find_version = |member: &Member| match self.peers.find_heartbeat(member.id) {
+            Some(heartbeat) => heartbeat.supported_version,
+            None if member.id == self.id => u32::MAX,
+            None => 0,
+        };
+        let version =
+            members.iter().map(find_version).fold(self.epochs.supported_version, u32::min);
+        (version > self.membership.get_version())
+            .then(|| self.check_change(members.to_vec(), version, false).ok())?
+    }
+}
+
+/// Refuses a change that makes one replica or one zone a single point of failure.
+fn check_fault_tolerance(current: &Membership, next: &Membership) -> Result<(), ChangeRefusal> {
+    if next.get_voter_count() < current.get_voter_count().min(MIN_FAULT_TOLERANT_VOTERS) {
+        Err(ChangeRefusal::TooFewVoters { voters: next.get_voters().iter().collect() })
+    } else if next.has_zone_majority() && !current.has_zone_majority()
+        || can_reach_zone_majority(next) && !can_reach_zone_majority(current)
+    {
+        Err(ChangeRefusal::ZoneMajority)
+    } else if requires_all_voters(next) && !requires_all_voters(current) {
+        Err(ChangeRefusal::AllVotersRequired { voter_count: next.get_voter_count() })
+    } else {
+        Ok(())
+    }
+}
+
+/// Returns whether a zone has a majority of the voters once its demoted voters are promoted, which
+/// happens without a check.
+fn can_reach_zone_majority(membership: &Membership) -> bool {
+    let members = membership.get_members().iter();
+    members.clone().any(|&Member { zone, .. }| {
+        let inside = members.clone().filter(|it| it.zone == zone && it.role != MemberRole::Standby);
+        let outside = members.clone().filter(|it| it.zone != zone && it.role == MemberRole::Voter);
+        inside.count() > outside.count()
+    })
+}
+
+fn requires_all_voters(membership: &Membership) -> bool {
+    membership.get_replication_quorum() == membership.get_voter_count()
+}
+
+/// Refuses a change of the voters after which a reply proves less than it does now, or less than it
+/// would if no voter were demoted.
+fn check_durability(current: &Membership, next: &Membership) -> Result<(), ChangeRefusal> {
+    let actual = next.get_durability();
+    let unmet = [current.get_durability(), next.get_configured_durability()]
+        .into_iter()
+        .find(|&expected| next.get_voters() != current.get_voters() && actual.is_below(expected));
+    unmet.map_or(Ok(()), |expected| Err(ChangeRefusal::LowerDurability { expected, actual }))
+}

@@ -1,0 +1,162 @@
+//! How a restarted replica becomes verified (section 4.3 of the 2012 paper).
+//!
+//! Nothing on a disk proves that it is the latest copy, so a restarted replica may have forgotten
+//! acknowledgements and votes. Until it has regained both, it acknowledges nothing and answers no
+//! read or probe. It regains them in one of two ways:
+//!
+//! - *Recovery.* Enough verified replicas answer this boot's probe to reveal any view that it helped
+//!   to start, and it syncs everything that the primary of that view had assigned. An answer counts only if
+//!   its sender knows that this primary has admitted the boot (see `boots`).
+//! - *View change.* This boot is in the confirmed quorum of a view, or is its primary, and it syncs
+//!   the view's log up to `ViewStart`.
+
+use crate::message::{Payload, Recovery, RecoveryResponse, Standing};
+use crate::replica::action::TraceEvent;
+use crate::replica::{Phase, Replica, ResendTimer};
+use crate::storage::StoredState;
+use crate::types::{OpNumber, ReplicaId, ReplicaSet, View};
+
+/// The answers of the current view. Answers from lower views do not count, and one from a higher
+/// view moves this replica into that view.
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct RecoveryProgress {
+    responders: ReplicaSet,
+    /// The highest op that the primary had assigned when it first answered.
+    pub(in crate::replica) primary_head_op: Option<OpNumber>,
+    resend_timer: ResendTimer,
+}
+
+pub(in crate::replica) fn get_boot_standing(stored: &StoredState, trust_disk: bool) -> Standing {
+    match (stored.durable_state.is_empty, trust_disk) {
+        (true, _) => Standing::Empty,
+        (false, true) => Standing::Trusted,
+        (false, false) => Standing::Unverified,
+    }
+}
+
+impl Replica {
+    pub(in crate::replica) fn handle_recovery(
+        &mut self,
+        sender: ReplicaId,
+        view: View,
+        recovery: Recovery,
+    ) {
+        if self.resumption.is_probe_outdated(sender, &recovery) {
+            return;
+        }
+        if self.standing == Standing::Verified && self.has_weight() && !self.is_epoch_pending() {
+            self.merge_boot_record(sender, recovery.record);
+            // A boot that has seen this view has no successor of which the primary is unaware.
+            if view == self.view && matches!(self.phase, Phase::Primary(_)) {
+                self.admit_boot(sender, recovery.boot_id, recovery.record);
+            }
+            if !self.boots.is_synced() {
+                return self.defer_message(sender, view, Payload::Recovery(recovery));
+            }
+            let (record, boots_checksum) =
+                (self.boots.get_record(sender), self.get_boots_checksum());
+            if !recovery.standing.is_proven() && record.admits_boot(recovery.boot_id, self.view) {
+                self.revoke_tokens([sender].into_iter().collect());
+            }
+            // The head includes unsynced entries: the prober may have acknowledged them already.
+            let is_primary = matches!(self.phase, Phase::Primary(_));
+            let head_op = if is_primary { self.log.get_head().op } else { OpNumber(0) };
+            let response =
+                RecoveryResponse { boot_id: recovery.boot_id, record, boots_checksum, head_op };
+            self.send_to_replica(sender, Payload::RecoveryResponse(response));
+        }
+    }
+
+    pub(in crate::replica) fn handle_recovery_response(
+        &mut self,
+        sender: ReplicaId,
+        response: RecoveryResponse,
+    ) {
+        let is_primary = sender == self.get_primary();
+        if response.boot_id != self.boot_id || is_primary && response.head_op == OpNumber(0) {
+            return;
+        }
+        if response.record != self.boots.get_record(self.id) || !self.is_boot_admitted() {
+            return;
+        }
+        self.recovery.responders.insert(sender);
+        if is_primary {
+            self.recovery.primary_head_op.get_or_insert(response.head_op);
+        }
+    }
+
+    fn is_boot_admitted(&self) -> bool {
+        self.boots.get_record(self.id).admits_boot(self.boot_id, self.view)
+    }
+
+    pub(in crate::replica) fn count_recovery_answers(&self) -> usize {
+        self.membership.compute_weight(self.recovery.responders.iter())
+    }
+
+    /// Returns the op up to which this replica must sync its view's log to become verified, and the
+    /// reason, if it knows one yet.
+    pub(in crate::replica) fn find_verification_op(&self) -> Option<(OpNumber, TraceEvent)> {
+        let (start, _) = self.find_view_start().filter(|_| self.is_boot_admitted())?;
+        if self.get_primary() == self.id || start.voter_boot_ids[self.id.to_index()] == self.boot_id
+        {
+            return Some((start.view_start_op, TraceEvent::VerifiedByViewChange));
+        }
+        let has_quorum = self.count_recovery_answers() >= self.membership.get_recovery_quorum();
+        self.recovery
+            .primary_head_op
+            .filter(|_| has_quorum)
+            .map(|op| (op, TraceEvent::VerifiedByRecovery))
+    }
+
+    pub(in crate::replica) fn advance_recovery(&mut self) {
+        if self.standing == Standing::Verified {
+            return;
+        }
+        let is_id_synced = self.find_view_start().is_some() && self.sync_record_id();
+        match self.find_verification_op() {
+            Some((op, event))
+                if is_id_synced
+                    && self.log.is_complete()
+                    && self.log.get_synced_op() >= op
+                    && self.get_matched_op() >= op =>
+            {
+                self.trace_event(event);
+                self.become_verified();
+            }
+            Some(_) => {}
+            None => self.send_probes(),
+        }
+    }
+
+    fn become_verified(&mut self) {
+        let was_empty = self.standing == Standing::Empty;
+        self.end_resumption();
+        self.standing = Standing::Verified;
+        self.has_discarded_tail = false;
+        self.is_heartbeat_due = true;
+        if was_empty {
+            self.trace_event(TraceEvent::RecoveredFromEmpty);
+            self.save_state();
+        }
+    }
+
+    fn send_probes(&mut self) {
+        let (now, interval) = (self.get_now(), self.peers.get_resend_interval());
+        if matches!(self.phase, Phase::Backup(_))
+            && !self.is_proof_pending()
+            && self.recovery.resend_timer.poll_due(now, interval)
+        {
+            for replica in self.iter_awaited_replicas(self.recovery.responders) {
+                self.send_to_replica(
+                    replica,
+                    Payload::Recovery(Recovery {
+                        boot_id: self.boot_id,
+                        record: self.boots.get_record(self.id),
+                        standing: self.standing,
+                        reserved: [0; 7],
+                    }),
+                );
+            }
+        }
+    }
+}

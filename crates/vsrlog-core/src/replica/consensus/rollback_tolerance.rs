@@ -1,0 +1,144 @@
+//! The number of disks that may be silently rolled back at the same time.
+//!
+//! The next primary judges the votes, so a value that only some replicas have protects nothing. The
+//! membership therefore stores it. Until it does, each replica uses the highest configured value that it
+//! hears of, and the primary stores that value unless it is the default or cannot hold. It lowers a value of an
+//! earlier release that covers every copy of a commit.
+
+use crate::config::DEFAULT_ROLLBACK_TOLERANCE;
+use crate::operator::{ChangeRefusal, OperatorReply, OperatorResult};
+use crate::quorum::{MemberRole, Membership, MembershipRecord};
+use crate::replica::Replica;
+use crate::types::{Epoch, ReplicaSet};
+
+/// Three rolled-back disks are a quorum of any earlier epoch with three voters. See `sole_voter` for fewer.
+const MAX_ROLLBACK_TOLERANCE: usize = 2;
+
+impl Replica {
+    pub(in crate::replica) fn get_rollback_tolerance(&self) -> usize {
+        self.combine_rollback_tolerances(usize::max)
+    }
+
+    /// Returns the stored value, or else the known configured values, reduced with `combine`.
+    fn combine_rollback_tolerances(&self, combine: fn(usize, usize) -> usize) -> usize {
+        let configured =
+            self.peers.iter_heard().map(|(_, it)| it.configured_rollback_tolerance.into());
+        let combine_all = || configured.fold(self.config.rollback_tolerance, combine);
+        self.membership.find_rollback_tolerance().map_or_else(combine_all, usize::from)
+    }
+
+    pub(in crate::replica) fn request_rollback_tolerance(
+        &mut self,
+        epoch: Epoch,
+        tolerance: u8,
+    ) -> OperatorResult {
+        self.check_can_change(epoch)?;
+        let next = self.create_membership_with_tolerance(tolerance)?;
+        self.queue_membership(next);
+        Ok(OperatorReply::ChangeMembership)
+    }
+
+    /// A value below the default is stored only if no voter, heard or not, can have a higher one.
+    pub(super) fn propose_rollback_tolerance(&self) -> Option<Membership> {
+        let tolerance = self.get_rollback_tolerance();
+        let effective_limit = self.membership.get_effective_tolerance_limit();
+        if self.membership.find_rollback_tolerance().is_some() && tolerance > effective_limit {
+            // This removes no protection, so it waits for no member.
+            return self.check_tolerance_change(effective_limit as u8).ok();
+        }
+        let are_all_heard = self.membership.get_members().iter().all(|it| {
+            it.role == MemberRole::Standby
+                || it.id == self.id
+                || self.peers.get_heard().contains(it.id)
+        });
+        let is_due = self.membership.find_rollback_tolerance().is_none()
+            && tolerance != DEFAULT_ROLLBACK_TOLERANCE
+            && (tolerance > DEFAULT_ROLLBACK_TOLERANCE || are_all_heard);
+        is_due.then(|| self.create_membership_with_tolerance(tolerance as u8).ok())?
+    }
+
+    fn create_membership_with_tolerance(&self, tolerance: u8) -> Result<Membership, ChangeRefusal> {
+        self.membership.check_tolerance_limit(tolerance.into())?;
+        let next = self.check_tolerance_change(tolerance)?;
+        let writable = self.select_verified(|it| it.is_log_synced && !it.is_disk_stalled);
+        next.check_tolerance_copies(self.combine_rollback_tolerances(usize::min), writable)?;
+        Ok(next)
+    }
+
+    /// Returns the next membership with the same members and `tolerance`, unless the cluster could not enter it.
+    fn check_tolerance_change(&self, tolerance: u8) -> Result<Membership, ChangeRefusal> {
+        let members = self.membership.get_members().to_vec();
+        let next = self.check_change(members, self.membership.get_version(), false)?;
+        Ok(MembershipRecord { rollback_tolerance: Some(tolerance), ..next.into() }.try_into()?)
+    }
+}
+
+impl Membership {
+    /// Returns the tolerance at which that many unverified voters need the votes of all voters. More rollbacks
+    /// can erase every copy of a commit or every confirmation of the end of this epoch, whatever the tolerance.
+    pub(super) fn get_effective_tolerance_limit(&self) -> usize {
+        // The confirmation quorum is at most R.
+        (self.get_confirmation_quorum() - 1).max(DEFAULT_ROLLBACK_TOLERANCE)
+    }
+
+    /// Returns the highest rollback tolerance that can be set with these voters.
+    pub fn get_tolerance_limit(&self) -> usize {
+        self.get_effective_tolerance_limit().min(MAX_ROLLBACK_TOLERANCE)
+    }
+
+    /// Fails if `tolerance` rollbacks can erase every copy of a commit, or every confirmation of the end of
+    /// this epoch. The default is accepted also for one voter, where it covers no rollback.
+    pub fn check_tolerance_limit(&self, tolerance: usize) -> Result<(), ChangeRefusal> {
+        let max_tolerance = self.get_tolerance_limit();
+        if tolerance > max_tolerance {
+            return Err(ChangeRefusal::ToleranceTooHigh { max_tolerance });
+        }
+        Ok(())
+    }
+
+    /// Fails if the rollbacks that this membership tolerates can undo its tolerance although `holders` have
+    /// synced it. That happens if the rolled-back replicas and those outside `holders` are a view-change quorum
+    /// of any earlier epoch, under `previous_tolerance` or the default.
+    pub fn check_tolerance_copies(
+        &self,
+        previous_tolerance: usize,
+        holders: ReplicaSet,
+    ) -> Result<(), ChangeRefusal> {
+        let tolerance = self.find_rollback_tolerance().map_or(0, usize::from);
+        self.check_copies_in_epoch(self.get_epoch(), tolerance, previous_tolerance, holders)
+    }
+
+    /// Like [`Self::check_tolerance_copies`] for the next epoch, if that only sets `tolerance`.
+    pub fn check_next_tolerance_copies(
+        &self,
+        tolerance: usize,
+        previous_tolerance: usize,
+        holders: ReplicaSet,
+    ) -> Result<(), ChangeRefusal> {
+        let epoch = Epoch(self.get_epoch().0 + 1);
+        self.check_copies_in_epoch(epoch, tolerance, previous_tolerance, holders)
+    }
+
+    fn check_copies_in_epoch(
+        &self,
+        epoch: Epoch,
+        tolerance: usize,
+        previous_tolerance: usize,
+        holders: ReplicaSet,
+    ) -> Result<(), ChangeRefusal> {
+        // A higher previous value may never have had enough copies.
+        let previous_tolerance = previous_tolerance.min(DEFAULT_ROLLBACK_TOLERANCE);
+        let replicas: Vec<_> = self.iter_replicas().filter(|&id| !holders.contains(id)).collect();
+        // The voters of all earlier epochs are known only if there is one such epoch. Otherwise any member
+        // may have been a voter.
+        let has_quorum = epoch == Epoch(1)
+            && self.compute_weight(holders.iter())
+                + self.get_vote_quorum(tolerance, previous_tolerance)
+                > self.get_total_weight() + tolerance;
+        if tolerance <= previous_tolerance || replicas.is_empty() || has_quorum {
+            Ok(())
+        } else {
+            Err(ChangeRefusal::ToleranceNeedsMembers { replicas })
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! How a replica whose stored membership has no other voter learns that this membership is current.
+//!
+//! Such a replica is a quorum by itself, so no vote reveals a directory from before the cluster grew. It therefore
+//! votes only once the other replicas in its configuration file have shown no later epoch. Any
+//! of them may have missed the growth, so it waits for all. That includes those that it knows as removed: they may
+//! have been added again.
+//!
+//! An empty replica may have lost a disk that has a later epoch. It counts only if a primary has admitted it on its
+//! current disk: no later epoch existed then, and the disk has every later one in which it has voted or acknowledged.
+//!
+//! One of two voters waits likewise while both are unverified: a later epoch may tolerate the rollback of both disks.
+
+use crate::message::{Message, Payload, Standing};
+use crate::replica::{Replica, ReplicaOptions};
+use crate::storage::StoredState;
+use crate::types::{BootId, ReplicaId, ReplicaSet};
+
+#[derive(Clone, Debug)]
+pub(in crate::replica) struct SoleVoterCheck {
+    configured_replicas: ReplicaSet,
+    /// The replicas that this boot has heard without a later epoch.
+    responders: ReplicaSet,
+    /// An earlier boot that wrote this disk, or zero.
+    previous_boot_id: BootId,
+    /// A resumption replaces the standing `Trusted`, and must not undo its waiver of this check.
+    is_disk_trusted: bool,
+}
+
+impl SoleVoterCheck {
+    pub(in crate::replica) fn new(options: &ReplicaOptions, stored: &StoredState) -> Self {
+        Self {
+            configured_replicas: options.configured_replicas,
+            responders: ReplicaSet::default(),
+            previous_boot_id: stored.durable_state.record_id,
+            is_disk_trusted: options.trust_disk,
+        }
+    }
+}
+
+impl Replica {
+    /// Iterates over the replicas that this one must hear before it votes.
+    pub(in crate::replica) fn iter_unchecked_replicas(
+        &self,
+    ) -> impl Iterator<Item = ReplicaId> + use<> {
+        let SoleVoterCheck { configured_replicas, responders, .. } = self.sole_voter_check;
+        let unchecked = configured_replicas.0 & !responders.0 & !self.membership.get_voters().0;
+        ReplicaSet(if self.may_have_outdated_quorum() { unchecked } else { 0 }).iter()
+    }
+
+    /// Returns whether this replica is a voter, and tolerated rollbacks may have hit all voters.
+    fn may_have_outdated_quorum(&self) -> bool {
+        let has_current_disk = |voter| {
+            let heartbeat = self.peers.find_heartbeat(voter);
+            heartbeat.is_some_and(|it| it.standing.is_proven() || it.standing == Standing::Trusted)
+        };
+        self.is_voter()
+            && match (self.membership.get_voter_count(), self.standing) {
+                (1, Standing::Unverified) => true,
+                (1, Standing::Resumed) => !self.sole_voter_check.is_disk_trusted,
+                (2, Standing::Unverified) => {
+                    !self.membership.get_voters().iter().any(has_current_disk)
+                }
+                _ => false,
+            }
+    }
+
+    pub(in crate::replica) fn is_membership_checked(&self) -> bool {
+        self.iter_unchecked_replicas().next().is_none()
+    }
+
+    /// Returns whether the latest admitted boot of this replica ran on this disk.
+    pub(in crate::replica) fn is_disk_admitted(&self) -> bool {
+        let boot_id = self.boots.get_record(self.id).boot_id;
+        boot_id != BootId(0)
+            && [self.boot_id, self.sole_voter_check.previous_boot_id].contains(&boot_id)
+    }
+
+    /// Only heartbeats count, because a replica whose membership is a placeholder sends none.
+    pub(in crate::replica) fn record_sender_epoch(&mut self, message: &Message) {
+        if let Payload::Heartbeat(heartbeat) = &message.payload
+            && (heartbeat.standing != Standing::Empty || heartbeat.is_disk_admitted)
+            && !self.is_membership_checked()
+            && message.epoch <= self.membership.get_epoch()
+        {
+            self.sole_voter_check.responders.insert(message.sender);
+        }
+    }
+}

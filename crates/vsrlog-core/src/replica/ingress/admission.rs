@@ -1,0 +1,520 @@
+//! Turns forwarded submissions into log entries at the primary: each request once, in its session's
+//! order, and no faster than the pipeline drains.
+//!
+//! A new primary admits nothing until its `ViewStart` entry is applied. The executor's session
+//! table then describes the whole log, so the primary starts from a copy of it and keeps that copy
+//! current as it appends. A request is therefore judged against the uncommitted suffix too, and the
+//! log never contains it twice.
+//!
+//! The queue is served in order of arrival. The entry points keep it short, and fair among their clients.
+//!
+//! The executor reports the state machine's version together with the table. Admission pauses from a
+//! `Reconfigure` entry until its epoch starts, so every request is applied in the version that admitted it. Requests are validated
+//! only here, because the version of any other replica, or of this one earlier, may be stale.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use zerocopy::IntoBytes;
+
+use crate::entry::{Body, ENTRY_HEADER_SIZE, Entry, EntryContent, EntryKind, EntryRange, LogHead};
+use crate::executor::ExecutorCommand;
+use crate::message::{
+    BundleReader, Forwarded, ForwardedRegistration, ForwardedRejection, ForwardedRequest,
+    ForwardingFence, Payload, Register, Registered, RejectionReason, Request, Submission,
+};
+use crate::quorum::{MAX_REPLICA_COUNT, Membership};
+use crate::replica::action::{Action, TraceEvent};
+use crate::replica::ingress::sessions::Sessions;
+use crate::replica::ingress::validation::Validation;
+use crate::replica::replication::batch_timer::BatchTimer;
+use crate::replica::state::checkpoint_schedule::CheckpointSchedule;
+use crate::replica::time::log_time::NextTimestamp;
+use crate::replica::window::ByteWindow;
+use crate::replica::{Phase, Replica};
+use crate::session::{Registration, SessionSummary};
+use crate::state_machine::is_deletion;
+use crate::types::{
+    ClientIdentity, ClientRole, OpNumber, ReplicaId, ReplicaSet, SessionId, Timestamp, View,
+};
+
+/// The shortest time between two admissions under a high load.
+const ADMISSION_INTERVAL: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Debug)]
+enum QueueItem {
+    Submission(Forwarded),
+    Fence { token: u64 },
+}
+
+impl QueueItem {
+    fn find_body(&self) -> Option<&Body> {
+        match self {
+            Self::Submission(Forwarded { submission: Submission::Request(_, body), .. }) => {
+                Some(body)
+            }
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct Admission {
+    has_requested_sessions: bool,
+    sessions: Option<Sessions>,
+    /// Each item has its entry point.
+    queue: VecDeque<(ReplicaId, QueueItem)>,
+    queued_bytes: [usize; MAX_REPLICA_COUNT],
+    batch_timer: BatchTimer,
+    /// The answers that wait for the commit of an op, in ascending order, and their entry points.
+    answers: VecDeque<(OpNumber, ReplicaId, Payload)>,
+    /// The entry points that have a fence in `queue` or `answers`.
+    has_fence: [bool; MAX_REPLICA_COUNT],
+    /// The entries that are not yet both synced and applied here.
+    pipeline: ByteWindow,
+    pub(in crate::replica) checkpoint_schedule: CheckpointSchedule,
+    pub(in crate::replica) validation: Validation,
+    /// A membership whose entry is not appended yet.
+    next_membership: Option<Membership>,
+    /// Whether the epoch is ending. Nothing follows its `Reconfigure` entry, so that no entry of it
+    /// commits by the quorum of the next epoch.
+    is_reconfiguring: bool,
+    /// Whether the `EpochStart` entry may be appended.
+    is_epoch_confirmed: bool,
+}
+
+impl Admission {
+    /// With the sessions loaded, the executor has reported every `Reconfigure` entry of the log.
+    pub(in crate::replica) fn can_reconfigure(&self) -> bool {
+        self.sessions.is_some() && !self.is_reconfiguring
+    }
+
+    pub(in crate::replica) fn queue_membership(&mut self, membership: Membership) {
+        (self.next_membership, self.is_reconfiguring) = (Some(membership), true);
+    }
+
+    /// Returns whether the entry was not queued already.
+    pub(in crate::replica) fn queue_epoch_start(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_epoch_confirmed, true)
+    }
+
+    pub(in crate::replica) fn has_queued_submissions(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    /// A restore cancels the executor's queued commands, so the sessions are requested again.
+    pub(in crate::replica) fn forget_session_request(&mut self) {
+        self.has_requested_sessions = self.sessions.is_some();
+    }
+}
+
+/// The entries of the next `Prepare`.
+struct Batch {
+    entries: Vec<Entry>,
+    bytes: usize,
+    head: LogHead,
+    timestamp: Timestamp,
+    entry_points: ReplicaSet,
+}
+
+/// Returns the entry for an invalid `request`, which holds only its checksum. The session then stays in
+/// order, and the request gets its error reply like any other.
+fn refuse_request(request: EntryContent) -> EntryContent {
+    let body = Body::new(request.body.get_checksum().0.to_vec());
+    EntryContent { kind: EntryKind::RefusedRequest, body, ..request }
+}
+
+impl Replica {
+    pub(in crate::replica) fn handle_bundle(&mut self, entry_point: ReplicaId, body: &Body) {
+        for item in BundleReader::new(body).map_while(Result::ok) {
+            self.queue_forwarded(entry_point, item);
+        }
+    }
+
+    pub(in crate::replica) fn handle_forwarded_request(
+        &mut self,
+        entry_point: ReplicaId,
+        fields: ForwardedRequest,
+        body: Body,
+    ) {
+        self.store_body(entry_point, &fields, body.clone());
+        let ForwardedRequest { token, identity, .. } = fields;
+        let submission = Submission::Request(fields.to_request(), body);
+        self.queue_forwarded(entry_point, Forwarded { token, identity, submission });
+    }
+
+    /// Drops what exceeds the window of `entry_point`, which only copies and an earlier boot can cause.
+    pub(in crate::replica) fn queue_forwarded(&mut self, entry_point: ReplicaId, item: Forwarded) {
+        let max_bytes = self.get_max_window_bytes();
+        if let Phase::Primary(primary) = &mut self.phase
+            && let Admission { queue, queued_bytes, batch_timer, .. } = &mut primary.admission
+            && queued_bytes[entry_point.to_index()] < max_bytes
+        {
+            queued_bytes[entry_point.to_index()] += item.submission.get_size();
+            batch_timer.record_item(&item.submission);
+            queue.push_back((entry_point, QueueItem::Submission(item)));
+        }
+    }
+
+    pub(in crate::replica) fn queue_fence(&mut self, entry_point: ReplicaId, token: u64) {
+        if let Phase::Primary(primary) = &mut self.phase
+            && !std::mem::replace(&mut primary.admission.has_fence[entry_point.to_index()], true)
+        {
+            primary.admission.queue.push_back((entry_point, QueueItem::Fence { token }));
+        }
+    }
+
+    pub(in crate::replica) fn handle_sessions_loaded(
+        &mut self,
+        view: View,
+        active_version: u32,
+        summaries: Vec<SessionSummary>,
+    ) {
+        let now = self.get_now();
+        if let (true, Phase::Primary(primary)) = (view == self.view, &mut self.phase)
+            && primary.admission.sessions.is_none()
+        {
+            let timeout = Duration::from_millis(self.config.session_timeout_ms);
+            primary.admission.sessions =
+                Some(Sessions::new(active_version, timeout, summaries, now));
+        }
+    }
+
+    pub(in crate::replica) fn advance_admission(&mut self) {
+        let has_clock_quorum = self.has_clock_quorum();
+        let Phase::Primary(primary) = &mut self.phase else { return };
+        if !primary.admission.has_requested_sessions
+            && self.apply_feed.get_sent_op() >= primary.start.view_start_op
+        {
+            primary.admission.has_requested_sessions = true;
+            self.actions
+                .push_back(Action::Execute(ExecutorCommand::LoadSessions { view: self.view }));
+        }
+        let mut admission = std::mem::take(&mut primary.admission);
+        admission.pipeline.release_through(self.get_processed_op());
+        if has_clock_quorum {
+            self.admit_submissions(&mut admission);
+        }
+        self.send_committed_answers(&mut admission);
+        if let Phase::Primary(primary) = &mut self.phase {
+            primary.admission = admission;
+        }
+    }
+
+    fn send_committed_answers(&mut self, admission: &mut Admission) {
+        let commit = self.log.get_commit();
+        while let Some((_, entry_point, answer)) =
+            admission.answers.pop_front_if(|(op, ..)| *op <= commit)
+        {
+            if matches!(answer, Payload::FenceCommitted(_)) {
+                admission.has_fence[entry_point.to_index()] = false;
+            }
+            self.has_new_events |= !admission.queue.is_empty();
+            self.send_answer(entry_point, answer);
+        }
+    }
+
+    fn send_answer(&mut self, entry_point: ReplicaId, answer: Payload) {
+        if entry_point == self.id {
+            self.handle_primary_answer(answer);
+        } else {
+            self.send_to_replica(entry_point, answer);
+        }
+    }
+
+    fn admit_submissions(&mut self, admission: &mut Admission) {
+        let Admission {
+            sessions: Some(sessions),
+            queue,
+            queued_bytes,
+            batch_timer,
+            answers,
+            pipeline,
+            checkpoint_schedule,
+            validation,
+            next_membership,
+            is_reconfiguring,
+            is_epoch_confirmed,
+            ..
+        } = admission
+        else {
+            return;
+        };
+        self.scan_idle_sessions(sessions);
+        let mut due_tick = self.find_due_session_tick(sessions);
+        let is_checkpoint_due = !*is_reconfiguring && self.poll_checkpoint_due(checkpoint_schedule);
+        if (queue.is_empty() || !self.poll_batch_due(*batch_timer))
+            && sessions.idle_ids.is_empty()
+            && due_tick.is_none()
+            && !is_checkpoint_due
+            && next_membership.is_none()
+            && !*is_epoch_confirmed
+            && !self.is_time_reset_due()
+        {
+            return;
+        }
+        sessions.expiring.retain(|_, op| *op > self.log.get_commit());
+        let head = self.log.get_head();
+        let (timestamp, time_step) = match self.compute_timestamp(head.timestamp) {
+            NextTimestamp::Continuous(timestamp) => (timestamp, None),
+            NextTimestamp::Step(timestamp) => (head.timestamp, Some(timestamp)),
+        };
+        let (entries, entry_points) = Default::default();
+        let mut batch = Batch { entries, bytes: 0, head, timestamp, entry_points };
+        // It is exempt from the limits, because it is what frees a full log.
+        if is_checkpoint_due {
+            self.push_entry(
+                &mut batch,
+                EntryContent::new(EntryKind::Checkpoint, Body::new(Vec::new())),
+                pipeline,
+            );
+            checkpoint_schedule.record_checkpoint(batch.head.op);
+        }
+        if let Some(membership) = next_membership.take() {
+            let content = EntryContent::new(EntryKind::Reconfigure, Body::new(membership.encode()));
+            self.push_entry(&mut batch, content, pipeline);
+        }
+        if std::mem::take(is_epoch_confirmed) {
+            let content = EntryContent::new(EntryKind::EpochStart, Body::new(Vec::new()));
+            self.push_entry(&mut batch, content, pipeline);
+            sessions.active_version = sessions.active_version.max(self.membership.get_version());
+            *is_reconfiguring = false;
+        }
+        if let Some(timestamp) = time_step.filter(|_| !*is_reconfiguring && self.has_space) {
+            batch.timestamp = timestamp;
+            self.push_entry(&mut batch, EntryContent::new_time_step(head.timestamp), pipeline);
+            self.record_time_step(batch.head.op);
+        }
+        let last_allowed_op = self.get_processed_op() + self.config.max_pipeline_ops as u64;
+        let stored_op = self.log.get_commit().min(self.log.get_synced_op());
+        let max_pipeline_bytes = (pipeline.count_bytes_through(stored_op))
+            .saturating_add(self.get_max_in_flight_bytes())
+            .min(self.config.max_pipeline_bytes);
+        validation.begin_step(batch.head.timestamp);
+        while !*is_reconfiguring
+            && batch.head.op < last_allowed_op
+            && answers.len() < self.config.max_pipeline_ops
+            && pipeline.get_bytes() + batch.bytes < max_pipeline_bytes
+            && batch.bytes < self.get_send_room_bytes()
+            && self.can_admit_entry(checkpoint_schedule)
+        {
+            let op = batch.head.op + 1;
+            let mut waiter = None;
+            let content = if let Some(elapsed_time) = due_tick.take() {
+                Some(sessions.create_tick(elapsed_time, self.get_now(), op))
+            } else if let Some((entry_point, item)) = queue.pop_front() {
+                let version = sessions.active_version;
+                let selector = self.apply_feed.get_request_selector();
+                let validate =
+                    |body| validation.find_result(self.request_validator, selector, body, version);
+                let Some(is_valid) = item.find_body().map_or(Some(true), validate) else {
+                    queue.push_front((entry_point, item));
+                    if self.poll_timer_due(validation.get_retry_timer()) {
+                        let bodies = queue.iter().filter_map(|(_, item)| item.find_body());
+                        let command = validation.create_command(bodies, version);
+                        self.actions.extend(command.map(Action::Execute));
+                    }
+                    break;
+                };
+                if let QueueItem::Submission(item) = &item {
+                    queued_bytes[entry_point.to_index()] -= item.submission.get_size();
+                }
+                let (content, answer) = self.judge_item(sessions, entry_point, item, op);
+                let last_op = if content.is_some() { op } else { batch.head.op };
+                waiter = answer.is_none().then_some(entry_point);
+                answers.extend(answer.map(|answer| (last_op, entry_point, answer)));
+                if is_valid { content } else { content.map(refuse_request) }
+            } else if let Some(id) = sessions.idle_ids.pop() {
+                let content = sessions.expire_idle_session(id, self.get_now(), op);
+                content.inspect(|_| self.trace_event(TraceEvent::ExpiredSession))
+            } else {
+                break;
+            };
+            if let Some(content) = content {
+                checkpoint_schedule
+                    .record_entry(ENTRY_HEADER_SIZE + content.body.get_bytes().len());
+                self.push_entry(&mut batch, content, pipeline);
+            }
+            waiter.inspect(|&entry_point| batch.entry_points.insert(entry_point));
+        }
+        if queue.is_empty() && self.apply_feed.get_request_selector().is_some() {
+            validation.clear_results();
+        }
+        if batch.head.op > head.op {
+            *batch_timer = BatchTimer::start(&self.clock, ADMISSION_INTERVAL);
+        }
+        self.flush_batch(&mut batch, pipeline);
+    }
+
+    fn push_entry(&mut self, batch: &mut Batch, content: EntryContent, pipeline: &mut ByteWindow) {
+        let size = ENTRY_HEADER_SIZE + content.body.get_bytes().len();
+        if batch.bytes + size > self.config.max_range_bytes {
+            self.flush_batch(batch, pipeline);
+        }
+        let entry = Entry::new(
+            &batch.head,
+            self.membership.get_epoch(),
+            self.view,
+            batch.timestamp,
+            content,
+        );
+        batch.head = entry.get_header().to_head();
+        batch.bytes += size;
+        batch.entries.push(entry);
+    }
+
+    fn flush_batch(&mut self, batch: &mut Batch, pipeline: &mut ByteWindow) {
+        let entry_points = std::mem::take(&mut batch.entry_points);
+        if batch.entries.is_empty() {
+            // They have sent requests that the log holds already.
+            self.send_commit_of(batch.head.op, entry_points);
+        } else {
+            pipeline.push_range(batch.head.op, std::mem::take(&mut batch.bytes));
+            let entries = EntryRange::new(std::mem::take(&mut batch.entries));
+            let entries = entries.expect("each entry was created from its parent");
+            self.record_timestamp_used();
+            self.log.append_entries(entries.clone(), self.known_commit, &mut self.actions);
+            self.send_prepare(&entries, entry_points);
+        }
+    }
+
+    /// Returns the entry for `item` at `op`, and the answer that is due when the log up to it has committed.
+    fn judge_item(
+        &mut self,
+        sessions: &mut Sessions,
+        entry_point: ReplicaId,
+        item: QueueItem,
+        op: OpNumber,
+    ) -> (Option<EntryContent>, Option<Payload>) {
+        let Forwarded { token, identity, submission } = match item {
+            QueueItem::Submission(forwarded) => forwarded,
+            QueueItem::Fence { token } => {
+                return (
+                    None,
+                    Some(Payload::FenceCommitted(ForwardingFence { token, op: op - 1 })),
+                );
+            }
+        };
+        let result = match submission {
+            Submission::Register(register) => self
+                .judge_registration(sessions, identity, register, op)
+                .map(|(content, session)| {
+                    let registered = self.create_registered(register, session);
+                    let answer = ForwardedRegistration { token, registered };
+                    (content, Some(Payload::ForwardedRegistration(answer)))
+                }),
+            Submission::Request(request, body) => {
+                self.judge_request(sessions, identity, request, body, op).map(|it| (it, None))
+            }
+            Submission::Close(close) => {
+                let is_owner = sessions.find_owned(close.session, identity).is_some();
+                Ok((is_owner.then(|| sessions.remove_session(close.session, op)).flatten(), None))
+            }
+        };
+        result.unwrap_or_else(|reason| {
+            let rejection = ForwardedRejection { token, reason };
+            self.send_answer(entry_point, Payload::ForwardedRejection(rejection));
+            (None, None)
+        })
+    }
+
+    fn create_registered(&self, register: Register, session: SessionId) -> Registered {
+        Registered {
+            nonce: register.nonce,
+            session,
+            session_timeout_ms: self.config.session_timeout_ms,
+            max_request_bytes: self.config.max_request_bytes as u32,
+            max_requests_in_flight: self.config.max_requests_in_flight.into(),
+        }
+    }
+
+    fn judge_registration(
+        &mut self,
+        sessions: &mut Sessions,
+        identity: ClientIdentity,
+        register: Register,
+        op: OpNumber,
+    ) -> Result<(Option<EntryContent>, SessionId), RejectionReason> {
+        let registration = Registration { nonce: register.nonce, owner: identity };
+        let existing_id = sessions.find_id(&registration);
+        let id = existing_id.unwrap_or(SessionId(op.0));
+        let mut ended_id = SessionId(0);
+        if existing_id.is_none() {
+            self.require_space(identity.get_role() == ClientRole::Operator)?;
+            if sessions.find_owned(register.previous_session, identity).is_some() {
+                ended_id = register.previous_session;
+                sessions.remove_session(ended_id, op);
+            } else if sessions.count_sessions() >= self.config.max_sessions {
+                return Err(RejectionReason::TooManySessions);
+            }
+            let (last_request, idle_units) = Default::default();
+            let summary = SessionSummary { id, registration, last_request, idle_units };
+            sessions.insert_session(summary, self.get_now());
+        }
+        let session = sessions.find_owned(id, identity).expect("the registration names its owner");
+        session.attach_client(self.get_now());
+        if existing_id.is_some() {
+            self.trace_event(TraceEvent::DeduplicatedRequest);
+            return Ok((None, id));
+        }
+        session.last_op = op;
+        let body = Body::new(registration.as_bytes().to_vec());
+        let content = EntryContent::new(EntryKind::Register, body);
+        Ok((Some(EntryContent { session: ended_id, ..content }), id))
+    }
+
+    fn judge_request(
+        &mut self,
+        sessions: &mut Sessions,
+        identity: ClientIdentity,
+        request: Request,
+        body: Body,
+        op: OpNumber,
+    ) -> Result<Option<EntryContent>, RejectionReason> {
+        let Request { session: id, number, acknowledged, .. } = request;
+        if sessions.expiring.contains_key(&id) {
+            // A view change may still drop the `Expire` entry. After a rejection, a delayed copy of
+            // the request could then execute behind the client's next session. The client retries.
+            return Ok(None);
+        }
+        let session = sessions.find_owned(id, identity).ok_or(RejectionReason::SessionExpired)?;
+        session.attach_client(self.get_now());
+        if number <= session.last_request {
+            self.trace_event(TraceEvent::DeduplicatedRequest);
+            return Ok(None);
+        }
+        if number > session.last_request + 1 {
+            // The predecessor was lost or refused. The client resends both, in order.
+            return Ok(None);
+        }
+        let unacknowledged_count = u16::try_from(number.count_since(acknowledged)).unwrap_or(0);
+        if !(1..=self.config.max_requests_in_flight).contains(&unacknowledged_count)
+            || body.get_bytes().len() > self.config.max_request_bytes
+        {
+            return Err(RejectionReason::LimitExceeded);
+        }
+        self.require_space(
+            self.disk_space.is_any_full()
+                && is_deletion(self.frees_space, identity, body.get_bytes()),
+        )?;
+        (session.last_request, session.last_op) = (number, op);
+        Ok(Some(EntryContent {
+            kind: EntryKind::Request,
+            session: id,
+            request_number: number,
+            unacknowledged_count,
+            body,
+        }))
+    }
+
+    /// A submission that `frees_space` may spend the reserve of full disks.
+    fn require_space(&mut self, frees_space: bool) -> Result<(), RejectionReason> {
+        let Some(reason) = self.find_space_refusal() else { return Ok(()) };
+        if frees_space && !self.disk_space.is_log_full() {
+            self.trace_event(TraceEvent::AdmittedOnFullDisk);
+            return Ok(());
+        }
+        self.trace_event(TraceEvent::RejectedLogFull);
+        Err(reason)
+    }
+}

@@ -1,0 +1,328 @@
+//! Every replica is the entry point of its clients: it takes their submissions, and answers them.
+//!
+//! A submission is *pending* from its arrival until its outcome is known here. It waits in the fair queue,
+//! and then joins the stream to the primary (see `forwarding`). It ends in one of these ways:
+//!
+//! - Its entry goes to the executor, whose reply is routed to the client. That is the normal case.
+//! - It is a retry, and the executor has repeated the reply.
+//! - The primary has refused it, or has answered a registration.
+//! - A fence shows that the primary has lost or ignored it. The client is told to resend it.
+//!
+//! Nothing is kept about a client that has no pending submission. Nothing here affects safety: the primary
+//! judges every submission, and the executor gives a reply only to the owner of its session.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use crate::entry::{EntryHeader, EntryKind, EntryRange};
+use crate::executor::{ExecutorCommand, Retry};
+use crate::message::{Forwarded, Payload, Registered, RejectionReason, Standing, Submission};
+use crate::replica::Replica;
+use crate::replica::action::{Action, TraceEvent};
+use crate::replica::ingress::fair_queue::{Charge, FairQueue};
+use crate::replica::replication::forwarding::ForwardingStream;
+use crate::types::{
+    BootId, ClientAddress, ClientIdentity, ClientRole, ConnectionId, OpNumber, RegistrationNonce,
+    RequestNumber, SessionId,
+};
+
+/// What the copies of one submission have in common.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Request(SessionId, RequestNumber),
+    Register(RegistrationNonce),
+    Close(SessionId),
+}
+
+/// With the identity in the key, no client can displace the submission of another.
+type Key = (Subject, ClientIdentity);
+
+fn get_key(submission: &Submission, identity: ClientIdentity) -> Key {
+    let subject = match submission {
+        Submission::Request(request, _) => Subject::Request(request.session, request.number),
+        Submission::Register(register) => Subject::Register(register.nonce),
+        Submission::Close(close) => Subject::Close(close.session),
+    };
+    (subject, identity)
+}
+
+/// Returns the keys of the requests that the entry with `header` ends.
+fn find_keys(header: &EntryHeader) -> Option<std::ops::RangeInclusive<Key>> {
+    let subject = Subject::Request(header.session, header.request_number);
+    matches!(header.kind, EntryKind::Request | EntryKind::RefusedRequest)
+        .then(|| (subject, ClientIdentity([0; 16]))..=(subject, ClientIdentity([u8::MAX; 16])))
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Pending {
+    /// Where the last copy came from.
+    connection: ConnectionId,
+    /// The position among all arrivals of the copy that counts.
+    arrival_index: u64,
+    /// Absent while it waits in the fair queue.
+    token: Option<u64>,
+}
+
+#[derive(Clone, Debug)]
+pub(in crate::replica) struct EntryPoint {
+    pending: BTreeMap<Key, Pending>,
+    /// Each item has its arrival index. One that is no longer pending is skipped.
+    queue: FairQueue<(u64, ClientIdentity, Submission)>,
+    arrival_count: u64,
+    pub(in crate::replica) stream: ForwardingStream,
+    /// The last op, the size and the charges of the submissions in each range that the executor has.
+    executing: VecDeque<(OpNumber, usize, Vec<Charge>)>,
+    executing_bytes: usize,
+    /// The retries that the executor is to look up, and their number together with those that it has.
+    retries: Vec<Retry>,
+    retry_count: usize,
+}
+
+impl EntryPoint {
+    pub(in crate::replica) fn new(boot_id: BootId) -> Self {
+        let (pending, queue, executing, retries) = Default::default();
+        let stream = ForwardingStream::new(boot_id);
+        Self {
+            pending,
+            queue,
+            arrival_count: 0,
+            stream,
+            executing,
+            executing_bytes: 0,
+            retries,
+            retry_count: 0,
+        }
+    }
+
+    pub(in crate::replica) fn has_queued_submissions(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    /// Returns the size of what has left the queue and is not applied.
+    pub(in crate::replica) fn get_outstanding_bytes(&self) -> usize {
+        self.stream.get_bytes() + self.executing_bytes
+    }
+
+    /// Returns the token of the last of `entries` that was forwarded from here.
+    pub(in crate::replica) fn find_last_token(&self, entries: &EntryRange) -> Option<u64> {
+        let keys = entries.iter().rev().filter_map(|entry| find_keys(entry.get_header()));
+        keys.flat_map(|keys| self.pending.range(keys)).find_map(|(_, pending)| pending.token)
+    }
+
+    /// Returns whether a request arrived before its predecessor. The primary ignores that copy.
+    fn is_out_of_order(&self, key @ (subject, identity): Key) -> bool {
+        let Subject::Request(session, RequestNumber(number @ 1..)) = subject else { return false };
+        let predecessor = (Subject::Request(session, RequestNumber(number - 1)), identity);
+        let find_index = |key| self.pending.get(&key).map(|pending| pending.arrival_index);
+        find_index(key).is_some_and(|index| Some(index) < find_index(predecessor))
+    }
+}
+
+impl Replica {
+    pub(in crate::replica) fn handle_submission(
+        &mut self,
+        client: ClientAddress,
+        submission: Submission,
+    ) {
+        let key = get_key(&submission, client.identity);
+        if client.identity.get_role() < ClientRole::Client {
+            return self.reject_subject(client.connection, key.0, RejectionReason::NotPermitted);
+        }
+        if let Submission::Request(request, _) = submission
+            && request.retry_count > 0
+        {
+            self.queue_retry(Retry { client, session: request.session, number: request.number });
+            if self.entry_point.is_out_of_order(key) {
+                self.end_submission(key);
+            }
+        }
+        let (now, outstanding_bytes) = (self.get_now(), self.entry_point.get_outstanding_bytes());
+        let EntryPoint { pending, queue, arrival_count, stream, .. } = &mut self.entry_point;
+        match pending.entry(key) {
+            Entry::Occupied(entry) => {
+                entry.into_mut().connection = client.connection;
+                self.trace_event(TraceEvent::AbsorbedRetry);
+            }
+            Entry::Vacant(entry) if queue.has_room(client.connection, &self.config) => {
+                *arrival_count += 1;
+                let (connection, arrival_index) = (client.connection, *arrival_count);
+                entry.insert(Pending { connection, arrival_index, token: None });
+                let size = submission.get_size();
+                stream.batch_timer.record_item(&submission);
+                let item = ((arrival_index, client.identity, submission), size);
+                queue.push_item(now, connection, item, outstanding_bytes, &self.config);
+            }
+            Entry::Vacant(_) => {
+                self.trace_event(TraceEvent::RejectedOverload);
+                self.reject_subject(client.connection, key.0, RejectionReason::Overloaded);
+            }
+        }
+    }
+
+    /// Without this lookup the retry is still forwarded, and a fence makes the client repeat it.
+    fn queue_retry(&mut self, retry: Retry) {
+        let EntryPoint { retries, retry_count, .. } = &mut self.entry_point;
+        if self.standing == Standing::Verified && *retry_count < self.config.max_pipeline_ops {
+            *retry_count += 1;
+            retries.push(retry);
+        }
+    }
+
+    pub(in crate::replica) fn handle_replies_repeated(
+        &mut self,
+        retry_count: usize,
+        answered: &[Retry],
+    ) {
+        self.entry_point.retry_count -= retry_count;
+        for &Retry { client, session, number } in answered {
+            self.trace_event(TraceEvent::RepeatedReply);
+            self.end_submission((Subject::Request(session, number), client.identity));
+        }
+    }
+
+    /// Moves the next submission from the fair queue to the stream. Returns whether there was one.
+    pub(in crate::replica) fn extend_stream(&mut self) -> bool {
+        let now = self.get_now();
+        let EntryPoint { pending, queue, stream, .. } = &mut self.entry_point;
+        while let Some(((arrival_index, identity, submission), charge)) = queue.pop_item() {
+            match pending.get_mut(&get_key(&submission, identity)) {
+                Some(pending) if pending.arrival_index == arrival_index => {
+                    pending.token = Some(stream.push_item(identity, submission, charge));
+                    return true;
+                }
+                _ => queue.release_charges(now, charge, &self.config),
+            }
+        }
+        false
+    }
+
+    /// Has the executor answer those of `entries` that are pending here. They go to it next.
+    pub(in crate::replica) fn route_replies(&mut self, entries: &EntryRange) {
+        if self.standing != Standing::Verified {
+            return;
+        }
+        let now = self.get_now();
+        let EntryPoint { pending, queue, stream, executing, executing_bytes, .. } =
+            &mut self.entry_point;
+        let (mut routes, mut bytes, mut charges) = (Vec::new(), 0, Vec::new());
+        let mut request_count = 0;
+        for header in entries.iter().map(|entry| entry.get_header()) {
+            let Some(keys) = find_keys(header) else { continue };
+            request_count += 1;
+            if pending.is_empty() {
+                break;
+            }
+            for ((_, identity), Pending { connection, token, .. }) in
+                pending.extract_if(keys, |_, _| true)
+            {
+                routes.push((header.op, ClientAddress { connection, identity }));
+                if let Some((item, charge)) = token.and_then(|token| stream.remove_item(token)) {
+                    bytes += item.submission.get_size();
+                    charges.extend(charge);
+                }
+            }
+        }
+        if request_count > routes.len() {
+            queue.record_contention(now);
+        }
+        if !routes.is_empty() {
+            *executing_bytes += bytes;
+            executing.push_back((entries.get_last_op(), bytes, charges));
+            self.actions.push_back(Action::Execute(ExecutorCommand::RouteReplies(routes)));
+        }
+    }
+
+    pub(in crate::replica) fn advance_entry_point(&mut self) {
+        // One command at a time, so that the retries during a backlog do not delay the entries after it.
+        let EntryPoint { retries, retry_count, .. } = &self.entry_point;
+        if !retries.is_empty() && retries.len() == *retry_count {
+            let retries = std::mem::take(&mut self.entry_point.retries);
+            self.actions.push_back(Action::Execute(ExecutorCommand::RepeatReplies(retries)));
+        }
+        self.release_applied_submissions();
+        self.advance_forwarding();
+    }
+
+    /// Returns the shares of the applied requests to their clients.
+    fn release_applied_submissions(&mut self) {
+        let (now, applied_op) = (self.get_now(), self.apply_feed.get_applied_op());
+        let EntryPoint { queue, executing, executing_bytes, .. } = &mut self.entry_point;
+        while let Some((_, bytes, charges)) = executing.pop_front_if(|(op, ..)| *op <= applied_op) {
+            *executing_bytes -= bytes;
+            queue.release_charges(now, charges, &self.config);
+        }
+    }
+
+    pub(in crate::replica) fn handle_forwarded_rejection(
+        &mut self,
+        token: u64,
+        reason: RejectionReason,
+    ) {
+        if let Some(((subject, _), connection)) = self.end_forwarded(token) {
+            self.reject_subject(connection, subject, reason);
+        }
+    }
+
+    pub(in crate::replica) fn handle_forwarded_registration(
+        &mut self,
+        token: u64,
+        registered: Registered,
+    ) {
+        if let Some((_, connection)) = self.end_forwarded(token) {
+            self.send_to_client(connection, Payload::Registered(registered));
+        }
+    }
+
+    /// Ends the submissions up to `last_token`, which will get no entry. A client resends all requests from
+    /// the first lost one on, so it is told only of that.
+    pub(in crate::replica) fn end_lost_submissions(&mut self, last_token: u64) {
+        let mut reported_sessions = BTreeSet::new();
+        while let Some(token) = self.entry_point.stream.find_first_token()
+            && token <= last_token
+        {
+            let ((subject, _), connection) =
+                self.end_forwarded(token).expect("the stream's items are pending");
+            let is_reported = match subject {
+                Subject::Request(session, _) => reported_sessions.insert((session, connection)),
+                Subject::Register(_) => true,
+                Subject::Close(_) => false,
+            };
+            if is_reported {
+                self.trace_event(TraceEvent::ReportedLostSubmission);
+                self.reject_subject(connection, subject, RejectionReason::Lost);
+            }
+        }
+    }
+
+    fn end_forwarded(&mut self, token: u64) -> Option<(Key, ConnectionId)> {
+        let Forwarded { identity, submission, .. } = self.entry_point.stream.find_item(token)?;
+        let key = get_key(submission, *identity);
+        Some((key, self.end_submission(key)?))
+    }
+
+    fn end_submission(&mut self, key: Key) -> Option<ConnectionId> {
+        let now = self.get_now();
+        let EntryPoint { pending, queue, stream, .. } = &mut self.entry_point;
+        let Pending { connection, token, .. } = pending.remove(&key)?;
+        if let Some((_, charge)) = token.and_then(|token| stream.remove_item(token)) {
+            queue.release_charges(now, charge, &self.config);
+        }
+        self.has_new_events = true;
+        Some(connection)
+    }
+
+    fn reject_subject(
+        &mut self,
+        connection: ConnectionId,
+        subject: Subject,
+        reason: RejectionReason,
+    ) {
+        match subject {
+            Subject::Register(_) => self.send_rejection(connection, reason, SessionId(0), 0),
+            Subject::Request(session, number) => {
+                self.send_rejection(connection, reason, session, number.0)
+            }
+            Subject::Close(_) => {}
+        }
+    }
+}

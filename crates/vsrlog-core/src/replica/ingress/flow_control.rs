@@ -1,0 +1,188 @@
+//! How fast the primary sends new entries, and to which backups.
+//!
+//! - It admits entries only as fast as a replication quorum receives them (see `drain_window`).
+//!   Received is not synced: a slow disk is bounded by the pipeline, and fills no link.
+//! - A backup whose link trails the quorum's too far is *skipped* until its queue has drained, and fetches
+//!   the gap from other backups. So no queue grows with its lag, and neither it nor its catch-up takes
+//!   more of the primary's link than any other backup does.
+//! - A backup cannot tell a lost entry from a queued one, and heartbeats overtake both. So the primary
+//!   sends a [`Fence`] behind the entries of a backup that makes no progress, and only that or a later
+//!   entry makes the backup fetch them.
+//!
+//! Nothing here affects safety. See `journal/flow-control.md`.
+
+use std::time::Duration;
+
+use crate::entry::EntryRange;
+use crate::message::{Fence, Payload};
+use crate::quorum::MAX_REPLICA_COUNT;
+use crate::replica::action::TraceEvent;
+use crate::replica::ingress::drain_window::DrainWindow;
+use crate::replica::window::ByteWindow;
+use crate::replica::{Phase, Replica, ResendTimer};
+use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
+
+/// The time for which an admitted entry may wait for the links of a quorum, beyond the round trips.
+const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(40);
+/// The window holds at least this many of the largest ranges, so that the links never idle.
+const MIN_WINDOW_RANGE_COUNT: usize = 2;
+/// Five copies of this take over half a millisecond at 1 Gbit/s.
+const LOADED_BYTES: usize = 16 << 10;
+/// A backup is skipped when its link trails the quorum's by a window and by this many suspicion timeouts.
+const MAX_LAG_TIMEOUTS: u32 = 8;
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct FlowControl {
+    /// The entries that a replication quorum has not received.
+    window: DrainWindow,
+    /// Whether an entry was sent without its body. Its confirmation overestimates the rate of the links, so
+    /// the window then grows only to twice the unconfirmed bytes.
+    has_sent_headers: bool,
+    /// The entries that it has received after `horizon_op`, tagged with the time of that.
+    recent: ByteWindow<Instant>,
+    /// A backup is skipped until this op, or a fence after it, has reached it.
+    horizon_op: OpNumber,
+    skipped: ReplicaSet,
+    fence_timer: ResendTimer,
+    /// The head, and the op that each backup had received, when `fence_timer` was last due.
+    checked_ops: (OpNumber, [OpNumber; MAX_REPLICA_COUNT]),
+}
+
+impl Replica {
+    fn find_flow_control(&self) -> Option<&FlowControl> {
+        match &self.phase {
+            Phase::Primary(primary) => Some(&primary.flow_control),
+            _ => None,
+        }
+    }
+
+    /// Returns the bytes that the primary may admit. The last entry may exceed them.
+    pub(super) fn get_send_room_bytes(&self) -> usize {
+        self.find_flow_control().map_or(0, |FlowControl { window, .. }| {
+            window.get_limit_bytes().saturating_sub(window.get_unconfirmed_bytes())
+        })
+    }
+
+    /// Returns whether this is a primary with enough entries in transit to lengthen its round trips.
+    pub(in crate::replica) fn are_links_loaded(&self) -> bool {
+        self.find_flow_control().is_some_and(|it| it.window.get_unconfirmed_bytes() >= LOADED_BYTES)
+    }
+
+    /// Returns whether this is a primary with entries that a replication quorum has not received.
+    pub(in crate::replica) fn has_entries_in_transit(&self) -> bool {
+        self.find_flow_control().is_some_and(|it| it.window.get_unconfirmed_bytes() > 0)
+    }
+
+    /// Returns the backups to which the primary sends new entries.
+    pub(in crate::replica) fn iter_streamed_backups(
+        &self,
+    ) -> impl Iterator<Item = ReplicaId> + use<> {
+        let skipped = self.find_flow_control().map(|it| it.skipped).unwrap_or_default();
+        self.peers.get_heard().iter().filter(move |&backup| !skipped.contains(backup))
+    }
+
+    pub(in crate::replica) fn record_entries_sent(&mut self, entries: &EntryRange) {
+        let now = self.get_now();
+        let Phase::Primary(primary) = &mut self.phase else { return };
+        let window = &mut primary.flow_control.window;
+        window.record_sent(now, entries.get_last_op(), entries.compute_encoded_size());
+    }
+
+    pub(in crate::replica) fn record_header_sent(&mut self) {
+        if let Phase::Primary(primary) = &mut self.phase {
+            primary.flow_control.has_sent_headers = true;
+        }
+    }
+
+    /// Returns the op up to which `replica` is known to have received the entries of this view.
+    fn get_received_op(&self, replica: ReplicaId) -> OpNumber {
+        if replica == self.id {
+            return self.log.get_head().op;
+        }
+        let heartbeat = self.peers.find_heartbeat(replica).filter(|it| it.head_view == self.view);
+        (heartbeat.map(|it| it.head_op).unwrap_or_default())
+            .max(self.acknowledgements.get_op(replica))
+    }
+
+    pub(in crate::replica) fn advance_flow_control(&mut self) {
+        if self.find_flow_control().is_none() {
+            return;
+        }
+        let received_ops: [OpNumber; MAX_REPLICA_COUNT] =
+            std::array::from_fn(|index| self.get_received_op(ReplicaId(index as u8)));
+        let quorum_op = (self.membership)
+            .find_replicated_value((0..).map(ReplicaId).zip(received_ops))
+            .max(self.log.get_commit());
+        self.confirm_entries(quorum_op);
+        self.update_skipped_backups(&received_ops);
+        self.send_fences(received_ops);
+    }
+
+    fn confirm_entries(&mut self, quorum_op: OpNumber) {
+        let (now, config) = (self.get_now(), &self.config);
+        let Phase::Primary(primary) = &mut self.phase else { return };
+        let FlowControl { window, recent, horizon_op, has_sent_headers, .. } =
+            &mut primary.flow_control;
+        let target_latency = self.peers.get_resend_interval() + TARGET_QUEUE_DELAY;
+        let previous_bytes = window.get_unconfirmed_bytes();
+        let mut max_bytes = config.max_queue_bytes / 4;
+        if *has_sent_headers {
+            max_bytes = max_bytes.min(window.get_limit_bytes().max(2 * previous_bytes));
+        }
+        let allowed_bytes = MIN_WINDOW_RANGE_COUNT * config.max_range_bytes..=max_bytes;
+        window.confirm_through(now, quorum_op, target_latency, allowed_bytes);
+        if window.get_unconfirmed_bytes() < previous_bytes {
+            let confirmed_bytes = previous_bytes - window.get_unconfirmed_bytes();
+            recent.push_tagged_range(quorum_op, confirmed_bytes, now);
+        }
+        let max_lag = self.peers.get_timeout() * MAX_LAG_TIMEOUTS;
+        while let Some((last_op, bytes, confirmed_at)) = recent.find_first_range()
+            && let later_bytes = recent.get_bytes() - bytes
+            && later_bytes >= window.get_limit_bytes()
+            && (now - confirmed_at >= max_lag || later_bytes >= config.max_queue_bytes)
+        {
+            recent.release_through(last_op);
+            *horizon_op = last_op;
+        }
+    }
+
+    fn update_skipped_backups(&mut self, received_ops: &[OpNumber]) {
+        let Phase::Primary(primary) = &mut self.phase else { return };
+        let flow_control = &mut primary.flow_control;
+        let get_streamed_op = |backup| {
+            let heartbeat = self.peers.find_heartbeat_in_view(backup, self.view);
+            heartbeat.map(|it| it.streamed_op).unwrap_or_default()
+        };
+        let skipped: ReplicaSet = (self.peers.get_heard().iter())
+            .filter(|&it| {
+                get_streamed_op(it).max(received_ops[it.to_index()]) < flow_control.horizon_op
+            })
+            .collect();
+        let previous = std::mem::replace(&mut flow_control.skipped, skipped);
+        if skipped.iter().any(|backup| !previous.contains(backup)) {
+            self.trace_event(TraceEvent::SkippedLaggingBackup);
+        }
+    }
+
+    fn send_fences(&mut self, received_ops: [OpNumber; MAX_REPLICA_COUNT]) {
+        let (now, head_op) = (self.get_now(), self.log.get_head().op);
+        let Phase::Primary(primary) = &mut self.phase else { return };
+        let flow_control = &mut primary.flow_control;
+        if !flow_control.fence_timer.poll_due(now, self.peers.get_resend_interval()) {
+            return;
+        }
+        let (previous_head_op, previous_ops) =
+            std::mem::replace(&mut flow_control.checked_ops, (head_op, received_ops));
+        let is_stalled = |backup: ReplicaId| {
+            let op = received_ops[backup.to_index()];
+            op < previous_head_op && op <= previous_ops[backup.to_index()]
+        };
+        let skipped = flow_control.skipped;
+        for backup in self.peers.get_heard().iter() {
+            if skipped.contains(backup) || is_stalled(backup) {
+                let fence = Fence { transfer_id: 0, op: head_op };
+                self.send_to_replica(backup, Payload::ReplicationFence(fence));
+            }
+        }
+    }
+}

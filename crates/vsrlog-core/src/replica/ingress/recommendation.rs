@@ -1,0 +1,171 @@
+//! Which replicas clients should use as entry points, and the notices that tell them.
+//!
+//! The primary decides, because an entry point is of use only if the primary hears it. Its heartbeats carry
+//! the set, and every replica passes a change on to its clients. So a client learns of a failed entry point
+//! from its spare, as soon as the failure detector does, and needs no short timeout of its own.
+//!
+//! Two rules keep clients from moving back and forth. Slow replicas are excluded only while they are a
+//! minority, backlogged ones included, so overload moves few clients. And a replica returns only after it has been fit for a hold time,
+//! which doubles if it fails again soon. Nothing here affects safety.
+
+use std::time::Duration;
+
+use crate::message::{
+    CLIENT, EntryPoints, Heartbeat, Payload, Standing, ViewChangeReason, ViewNotice,
+};
+use crate::quorum::MAX_REPLICA_COUNT;
+use crate::replica::action::{Action, TraceEvent};
+use crate::replica::{Phase, Replica};
+use crate::types::{ConnectionId, Instant, OpNumber, ReplicaId, ReplicaSet, View};
+
+/// The longest hold time, in `handover_interval_ms`. A failure this long after a return starts again at one.
+const MAX_HOLD_INTERVALS: u32 = 32;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Record {
+    /// Zero until the replica is first excluded.
+    hold_time: Duration,
+    /// When it was last seen to be unfit, or when it returned.
+    changed_at: Instant,
+    /// An op that half of the replicas had processed at the given time, and that this one has not.
+    lag_mark: Option<(OpNumber, Instant)>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct Recommendation {
+    /// The latest set, and the view whose primary chose it.
+    entry_points: EntryPoints,
+    view: View,
+    /// A backup keeps these too, for the time when it is the primary.
+    records: [Record; MAX_REPLICA_COUNT],
+}
+
+impl Replica {
+    /// Returns the set for this replica's heartbeats.
+    pub(in crate::replica) fn describe_entry_points(&self) -> EntryPoints {
+        let Recommendation { entry_points, view, .. } = self.recommendation;
+        if view == self.view { entry_points } else { EntryPoints::default() }
+    }
+
+    pub(in crate::replica) fn advance_recommendation(&mut self) {
+        let current = self.describe_entry_points();
+        let next = match self.phase {
+            Phase::Primary(_) if self.is_heartbeat_due && self.hears_quorum() => {
+                let replicas = self.select_entry_points();
+                let version = current.version.wrapping_add((replicas != current.replicas).into());
+                EntryPoints { replicas, version }
+            }
+            Phase::Backup(_) => self.find_primary_heartbeat().map_or(current, |it| it.entry_points),
+            _ => current,
+        };
+        if next != current {
+            self.adopt_entry_points(next);
+            let notice = self.create_message(CLIENT, self.create_view_notice(Instant(0)));
+            self.actions.push_back(Action::SendToAllClients(notice));
+        }
+    }
+
+    /// A primary that is itself cut off would exclude the healthy replicas one after another.
+    fn hears_quorum(&self) -> bool {
+        let overdue = self.peers.find_overdue(self.get_now());
+        let peers = self.peers.get_linked().iter().filter(|&it| !overdue.contains(it));
+        self.count_voters_with_self(peers) >= self.membership.get_replication_quorum()
+    }
+
+    fn select_entry_points(&mut self) -> ReplicaSet {
+        let (now, timeout) = (self.get_now(), self.peers.get_timeout());
+        // A new primary is about to be verified.
+        let own_heartbeat = Heartbeat { standing: Standing::Verified, ..self.describe_self() };
+        let was_adopted = self.recommendation.view == self.view;
+        let Recommendation { entry_points, records, .. } = &mut self.recommendation;
+        let (mut working, mut slow) = (ReplicaSet::default(), ReplicaSet::default());
+        let mut backlogged = ReplicaSet::default();
+        let heartbeats = (self.peers.iter_linked().chain([(self.id, &own_heartbeat)]))
+            .filter(|(_, heartbeat)| heartbeat.standing == Standing::Verified);
+        let mut ops: Vec<OpNumber> = heartbeats.clone().map(|(_, it)| it.processed_op).collect();
+        ops.sort_unstable();
+        let median_op = ops[ops.len() / 2];
+        // The primary measures the lag, because a replica that receives nothing does not know of its own.
+        for (replica, &Heartbeat { processed_op, is_lagging, is_backlogged, .. }) in heartbeats {
+            let mark = &mut records[replica.to_index()].lag_mark;
+            mark.take_if(|&mut (op, _)| op <= processed_op || !was_adopted);
+            *mark = mark.or((processed_op < median_op).then_some((median_op, now)));
+            working.insert(replica);
+            if is_backlogged {
+                backlogged.insert(replica);
+            }
+            // Half of the timeout for a return, so that a lag near the limit causes no repetition.
+            let max_lag = self.peers.get_round_trip(replica)
+                + if entry_points.replicas.contains(replica) { timeout } else { timeout / 2 };
+            if is_lagging || mark.is_some_and(|(_, time)| now - time >= max_lag) {
+                slow.insert(replica);
+            }
+        }
+        let is_held = |replica: ReplicaId, record: &Record| {
+            !entry_points.replicas.contains(replica) && now - record.changed_at < record.hold_time
+        };
+        // Those that are excluded already count too, or one after another could be.
+        let impaired = working.iter().filter(|&it| {
+            slow.contains(it) || backlogged.contains(it) || !entry_points.replicas.contains(it)
+        });
+        let may_exclude = 2 * impaired.count() < working.count_replicas();
+        let mut selected = ReplicaSet::default();
+        for replica in self.membership.iter_replicas() {
+            let record = &mut records[replica.to_index()];
+            let is_slow =
+                slow.contains(replica) && (may_exclude || !entry_points.replicas.contains(replica));
+            if !working.contains(replica) || is_slow {
+                if !entry_points.replicas.contains(replica) {
+                    record.changed_at = now;
+                }
+            } else if replica == self.id && !was_adopted || !is_held(replica, record) {
+                selected.insert(replica);
+            }
+        }
+        if selected.count_replicas() == 0 { working } else { selected }
+    }
+
+    fn adopt_entry_points(&mut self, next: EntryPoints) {
+        let (now, interval) = (self.get_now(), self.get_handover_interval());
+        self.recommendation.view = self.view;
+        let previous = std::mem::replace(&mut self.recommendation.entry_points, next).replicas;
+        for replica in ReplicaSet(previous.0 ^ next.replicas.0).iter() {
+            let Some(record) = self.recommendation.records.get_mut(replica.to_index()) else {
+                continue;
+            };
+            let elapsed_time = now - std::mem::replace(&mut record.changed_at, now);
+            if previous.contains(replica) {
+                let max_time = interval * MAX_HOLD_INTERVALS;
+                let factor = if elapsed_time < max_time { 2 } else { 0 };
+                record.hold_time = (record.hold_time * factor).clamp(interval, max_time);
+                self.trace_event(TraceEvent::ExcludedEntryPoint);
+            }
+        }
+    }
+
+    fn create_view_notice(&self, echo: Instant) -> Payload {
+        let has_primary = match self.phase {
+            Phase::Primary(_) => self.hears_quorum(),
+            Phase::Backup(_) => (self.find_primary_heartbeat())
+                .is_some_and(|it| it.complaint_reason != ViewChangeReason::PrimaryLostQuorum),
+            Phase::Observer | Phase::Voter(_) => false,
+        };
+        Payload::ViewNotice(ViewNotice {
+            echo,
+            entry_points: if has_primary {
+                self.describe_entry_points()
+            } else {
+                Default::default()
+            },
+            primary: self.find_view_start().map_or(CLIENT, |_| self.get_primary()),
+            is_backlogged: self.is_backlogged(),
+            reserved: [0; 2],
+            session_timeout_ms: self.config.session_timeout_ms.try_into().unwrap_or(0),
+        })
+    }
+
+    /// Answers a probe that was sent at `echo`, or greets a connection if that is zero.
+    pub(in crate::replica) fn send_view_notice(&mut self, connection: ConnectionId, echo: Instant) {
+        self.send_to_client(connection, self.create_view_notice(echo));
+    }
+}

@@ -1,0 +1,9 @@
+pub(super) mod election;
+pub(super) mod handover;
+pub(super) mod health;
+pub(super) mod heartbeat;
+pub(super) mod idle;
+pub(super) mod peers;
+pub(super) mod placement;
+pub(super) mod round_trips;
+pub(super) mod view_reason;

@@ -1,0 +1,351 @@
+//! Which replica would be the best primary.
+//!
+//! Each replica rates itself in its heartbeats: how far it lags, whether its links or its process
+//! were recently interrupted, and how distant it is. Candidates for a new view rank themselves by
+//! these ratings, and a working primary yields only to a clearly better one. Nothing here affects
+//! safety.
+
+use std::time::Duration;
+
+use crate::message::{Heartbeat, Load, Role, Standing, ViewChangeReason};
+use crate::quorum::MAX_REPLICA_COUNT;
+use crate::replica::liveness::round_trips::RoundTrips;
+use crate::replica::{Phase, Replica};
+use crate::types::{Instant, OpNumber, ReplicaId};
+
+/// After this many views without a commit, only lag and space count against a candidate. After the
+/// second number, replicas take turns, because the ratings evidently miss the cause.
+const MAX_FULLY_RATED_ATTEMPTS: u32 = 2;
+const MAX_RATED_ATTEMPTS: u32 = 5;
+/// Distances that differ by less than this, or than an eighth, count as equal.
+const MIN_DISTANCE_MARGIN_US: u32 = 700;
+/// What a primary's own traffic may add to its distance, which has three round trips. Any successor
+/// would have the same traffic.
+const LOAD_DISTANCE_US: u32 = 6_000;
+/// The utilization of the executor is averaged over this many `lag_timeout_ms`.
+const UTILIZATION_TIMEOUTS: u32 = 4;
+/// Stalled replication counts as resolved after this many health timeouts without a repetition.
+const STALL_HOLD_TIMEOUTS: u32 = 30;
+/// A stall has ended if the primary has none for this many health timeouts.
+const STALL_CHECK_TIMEOUTS: u32 = 2;
+
+/// Each interruption adds to a score, which decreases by one per `handover_interval_ms`. A short
+/// interruption is one that ends before the suspicion timeout.
+const SHORT_INTERRUPTION_SCORE: u32 = 2;
+const LONG_INTERRUPTION_SCORE: u32 = 12;
+/// Above this score a replica is avoided as the next primary.
+const UNSTABLE_SCORE: u32 = 4;
+/// Above this score a primary yields.
+const FLAPPING_SCORE: u32 = 20;
+const MAX_SCORE: u32 = 32;
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct Placement {
+    /// An op that peers had processed at the given time, and that this replica has not.
+    lag_mark: Option<(OpNumber, Instant)>,
+    /// How long this replica takes to process what its peers have processed.
+    lag: Duration,
+    view_unsynced_since: Option<Instant>,
+    /// The share of the time in which committed entries waited to be applied, and its last update.
+    utilization: (f64, Instant),
+    quorum_silence: Duration,
+    /// When the score of interruptions reaches zero.
+    stable_at: Instant,
+    /// When the last handover for stalled replication counts as resolved. Later views do not reset it.
+    stall_hold_deadline: Instant,
+    /// For a new stall, a primary yields no earlier than this long after `stall_ended_at`. It doubles with
+    /// each such handover while the view is held.
+    stall_backoff: Duration,
+    /// When this replica last had a stall while the view was held.
+    last_stall_at: Instant,
+    /// When the time without a stall began that preceded this replica's last new stall.
+    stall_ended_at: Option<Instant>,
+}
+
+/// The reasons against a primary, in descending order of weight. Lower is better.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Penalty {
+    is_lagging: bool,
+    lacks_space: bool,
+    is_behind: bool,
+    is_unstable: bool,
+    /// Zero if no candidate is clearly nearer.
+    distance_us: u32,
+}
+
+impl Penalty {
+    fn new(heartbeat: &Heartbeat, min_distance_us: u32) -> Self {
+        let is_distant = is_clearly_nearer(min_distance_us, heartbeat.distance_us);
+        Self {
+            is_lagging: heartbeat.is_lagging || heartbeat.standing != Standing::Verified,
+            lacks_space: !heartbeat.has_space,
+            is_behind: heartbeat.load == Load::Behind,
+            is_unstable: heartbeat.is_unstable,
+            distance_us: if is_distant { heartbeat.distance_us } else { 0 },
+        }
+    }
+
+    /// Returns the reasons that delay commits.
+    fn get_impairments(self) -> Self {
+        Self { is_lagging: self.is_lagging, lacks_space: self.lacks_space, ..Self::default() }
+    }
+}
+
+fn is_clearly_nearer(distance_us: u32, other_distance_us: u32) -> bool {
+    distance_us.saturating_add(MIN_DISTANCE_MARGIN_US.max(distance_us / 8)) < other_distance_us
+}
+
+fn find_min_distance<'a>(heartbeats: impl Iterator<Item = &'a Heartbeat>) -> u32 {
+    heartbeats.map(|heartbeat| heartbeat.distance_us).min().unwrap_or(u32::MAX)
+}
+
+impl Replica {
+    pub(super) fn update_placement(&mut self) {
+        self.update_lag();
+        self.update_utilization();
+        if self.is_view_held() && self.is_replication_stalled() {
+            self.record_repeated_stall();
+        }
+        let peer_count = self.membership.get_replication_quorum() - 1;
+        let silence = self.peers.compute_silence(self.get_now(), peer_count);
+        let previous_silence = std::mem::replace(&mut self.placement.quorum_silence, silence);
+        if silence < previous_silence {
+            self.record_interruption(previous_silence);
+        }
+    }
+
+    /// Records that this replica was paused, down or without a replication quorum for `duration`.
+    pub(in crate::replica) fn record_interruption(&mut self, duration: Duration) {
+        let is_long = duration >= self.peers.get_timeout();
+        if self.peers.record_silence(duration) {
+            let score = if is_long { LONG_INTERRUPTION_SCORE } else { SHORT_INTERRUPTION_SCORE };
+            let (now, interval) = (self.get_now(), self.get_handover_interval());
+            let stable_at = self.placement.stable_at.max(now) + interval * score;
+            self.placement.stable_at = stable_at.min(now + interval * MAX_SCORE);
+        }
+    }
+
+    pub(in crate::replica) fn get_handover_interval(&self) -> Duration {
+        Duration::from_millis(self.config.handover_interval_ms)
+    }
+
+    fn exceeds_score(&self, score: u32) -> bool {
+        self.placement.stable_at - self.get_now() > self.get_handover_interval() * score
+    }
+
+    pub(super) fn is_unstable(&self) -> bool {
+        self.exceeds_score(UNSTABLE_SCORE)
+    }
+
+    pub(in crate::replica) fn get_load(&self) -> Load {
+        let (placement, max_lag) = (&self.placement, self.peers.get_timeout() / 2);
+        if placement.lag > max_lag
+            || placement.view_unsynced_since.is_some_and(|time| self.get_now() - time > max_lag)
+        {
+            Load::Behind
+        } else if placement.utilization.0 > 0.5 {
+            Load::Busy
+        } else {
+            Load::Light
+        }
+    }
+
+    pub(in crate::replica) fn is_lagging(&self) -> bool {
+        self.placement.lag >= Duration::from_millis(self.config.lag_timeout_ms) || self.is_blocked()
+    }
+
+    /// Returns whether applying waits for an entry or a chunk.
+    fn is_blocked(&self) -> bool {
+        !self.log.is_complete()
+            || self.checkpoints.is_executor_blocked()
+            || self.log.find_missing_after(self.apply_feed.get_sent_op()).is_some()
+    }
+
+    /// Returns the op against which lag is measured. For a candidate it is that of the best peer, so
+    /// that the best one never lags. A primary has more work than any backup, so for it most peers
+    /// must be ahead.
+    fn find_reference_op(&self) -> OpNumber {
+        let (mut ops, mut peer_count) = ([OpNumber(0); MAX_REPLICA_COUNT], 0);
+        for (_, heartbeat) in self.peers.iter_heard().filter(|(_, heartbeat)| heartbeat.can_lead) {
+            ops[peer_count] = heartbeat.processed_op;
+            peer_count += 1;
+        }
+        ops.sort_unstable_by(|first, second| second.cmp(first));
+        ops[if matches!(self.phase, Phase::Primary(_)) { peer_count / 2 } else { 0 }]
+    }
+
+    fn update_utilization(&mut self) {
+        let (now, (utilization, updated_at)) = (self.get_now(), self.placement.utilization);
+        let window = Duration::from_millis(self.config.lag_timeout_ms) * UTILIZATION_TIMEOUTS;
+        let weight = (now - updated_at).div_duration_f64(window + (now - updated_at));
+        let sample = f64::from(self.apply_feed.get_applied_op() < self.log.get_commit());
+        self.placement.utilization = (utilization + (sample - utilization) * weight, now);
+    }
+
+    fn update_lag(&mut self) {
+        let (now, own_op, reference_op) =
+            (self.get_now(), self.get_processed_op(), self.find_reference_op());
+        let is_view_synced = self.log.get_synced_view() == self.view;
+        let placement = &mut self.placement;
+        placement.view_unsynced_since =
+            (!is_view_synced).then(|| placement.view_unsynced_since.unwrap_or(now));
+        match placement.lag_mark {
+            _ if own_op >= reference_op => (placement.lag_mark, placement.lag) = Default::default(),
+            Some((op, time)) if own_op < op => placement.lag = placement.lag.max(now - time),
+            reached_mark => {
+                placement.lag = reached_mark.map_or(Duration::ZERO, |(_, time)| now - time);
+                placement.lag_mark = Some((reference_op, now));
+            }
+        }
+    }
+
+    /// Returns the number of candidates that get time to start the next view before this replica.
+    pub(super) fn count_better_candidates(&self, attempt_count: u32) -> u32 {
+        let (own_heartbeat, successor) = (self.describe_self(), self.find_named_successor());
+        let iter_rivals = || self.iter_current_peers().filter(|(_, heartbeat)| heartbeat.can_lead);
+        let min_distance_us =
+            find_min_distance(iter_rivals().map(|(_, it)| it).chain([&own_heartbeat]));
+        let compute_rank = |(replica, heartbeat): (ReplicaId, &Heartbeat)| {
+            let penalty = Penalty::new(heartbeat, min_distance_us);
+            let penalty = if attempt_count <= MAX_FULLY_RATED_ATTEMPTS {
+                penalty
+            } else if attempt_count <= MAX_RATED_ATTEMPTS {
+                Penalty { is_unstable: false, distance_us: 0, ..penalty }
+            } else {
+                Penalty::default()
+            };
+            let next_view = self.membership.find_next_view(self.view, replica);
+            (replica == self.get_primary(), Some(replica) != successor, penalty, next_view)
+        };
+        let own_rank = compute_rank((self.id, &own_heartbeat));
+        iter_rivals().filter(|&rival| compute_rank(rival) < own_rank).count() as u32
+    }
+
+    /// Iterates over the heard replicas whose next heartbeat is not overdue.
+    fn iter_current_peers(&self) -> impl Iterator<Item = (ReplicaId, &Heartbeat)> {
+        let overdue = self.peers.find_overdue(self.get_now());
+        self.peers.iter_heard().filter(move |&(replica, _)| !overdue.contains(replica))
+    }
+
+    /// Iterates over the backups to which this primary can hand over.
+    pub(super) fn iter_successors(&self) -> impl Iterator<Item = (ReplicaId, &Heartbeat)> {
+        self.iter_current_peers().filter(move |&(replica, heartbeat)| {
+            heartbeat.has_fast_vote_quorum
+                && self.peers.get_linked().contains(replica)
+                && self.peers.find_heartbeat_in_view(replica, self.view).is_some()
+                && (heartbeat.role, heartbeat.standing) == (Role::Backup, Standing::Verified)
+                && heartbeat.can_lead
+        })
+    }
+
+    /// Returns the best of those successors that satisfy `is_acceptable`.
+    pub(super) fn find_best_successor(
+        &self,
+        is_acceptable: impl Fn(&Heartbeat) -> bool,
+    ) -> Option<ReplicaId> {
+        let iter_acceptable = || self.iter_successors().filter(|(_, it)| is_acceptable(it));
+        let min_distance_us = find_min_distance(iter_acceptable().map(|(_, it)| it));
+        let best = iter_acceptable().min_by_key(|&(replica, heartbeat)| {
+            let next_view = self.membership.find_next_view(self.view, replica);
+            (Penalty::new(heartbeat, min_distance_us), next_view)
+        });
+        best.map(|(replica, _)| replica)
+    }
+
+    /// Returns whether nothing commits because entries do not reach the backups, or requests this primary.
+    fn is_replication_stalled(&self) -> bool {
+        self.are_commits_stalled() && self.has_entries_in_transit()
+            || self.are_commits_idle() && self.is_forwarding_stalled()
+    }
+
+    /// Records that the current view follows a handover for stalled replication.
+    pub(super) fn record_stall_handover(&mut self) {
+        self.placement.stall_backoff = if self.is_view_held() {
+            self.placement.stall_backoff.saturating_mul(2)
+        } else {
+            self.get_stall_check_duration()
+        };
+        self.restart_stall_hold();
+    }
+
+    fn get_stall_check_duration(&self) -> Duration {
+        self.config.get_health_timeout() * STALL_CHECK_TIMEOUTS
+    }
+
+    fn record_repeated_stall(&mut self) {
+        if let Phase::Primary(primary) = &self.phase {
+            let (now, ended_at) =
+                (self.get_now(), self.placement.last_stall_at.max(primary.started_at));
+            if now - ended_at >= self.get_stall_check_duration() {
+                self.placement.stall_ended_at = Some(ended_at);
+            }
+            self.placement.last_stall_at = now;
+        }
+        self.restart_stall_hold();
+    }
+
+    /// Returns whether this view has had a time without a stall, so that the current one may have another cause.
+    /// If all links are slow, the backoff outgrows the interval between two requests, which ends the handovers.
+    fn can_yield_for_new_stall(&self) -> bool {
+        let Placement { stall_ended_at, stall_backoff, .. } = self.placement;
+        let Phase::Primary(primary) = &self.phase else { return false };
+        stall_ended_at.is_some_and(|time| {
+            time >= primary.started_at && self.get_now() - time >= stall_backoff
+        })
+    }
+
+    fn restart_stall_hold(&mut self) {
+        self.placement.stall_hold_deadline =
+            self.get_now() + self.config.get_health_timeout() * STALL_HOLD_TIMEOUTS;
+    }
+
+    /// Returns whether an earlier view ended with stalled replication, and that may not be resolved. If all
+    /// links are slow, each further handover would discard the entries in transit, and none would commit.
+    pub(super) fn is_view_held(&self) -> bool {
+        self.get_now() < self.placement.stall_hold_deadline
+    }
+
+    /// Returns a backup that would do clearly better than this primary, and the reason.
+    pub(super) fn find_better_primary(&self) -> Option<(ReplicaId, ViewChangeReason)> {
+        let own_heartbeat = self.describe_self();
+        let rate = |heartbeat: &Heartbeat| Penalty::new(heartbeat, u32::MAX);
+        let own_impairments = rate(&own_heartbeat).get_impairments();
+        let is_flawless = |it: &Heartbeat| rate(it) == Penalty::default() && it.load == Load::Light;
+        let (successor, reason) = if own_impairments != Penalty::default() {
+            // In an overloaded cluster the primary always falls behind, and so would its successor.
+            let is_overloaded = self.has_space
+                && !self.is_blocked()
+                && self.placement.lag_mark.is_some_and(|(op, _)| op <= self.log.get_synced_op());
+            let is_better = |it: &Heartbeat| {
+                rate(it).get_impairments() < own_impairments
+                    && (!is_overloaded || it.load == Load::Light)
+            };
+            (self.find_best_successor(is_better), ViewChangeReason::PrimaryImpaired)
+        } else if self.is_replication_stalled()
+            && (!self.is_view_held() || self.can_yield_for_new_stall())
+        {
+            let is_unimpaired = |it: &Heartbeat| rate(it).get_impairments() == Penalty::default();
+            (self.find_best_successor(is_unimpaired), ViewChangeReason::ReplicationStalled)
+        } else if self.exceeds_score(FLAPPING_SCORE) {
+            (self.find_best_successor(is_flawless), ViewChangeReason::PrimaryFlapping)
+        } else if self.is_view_held() {
+            return None;
+        } else {
+            // Peers announce upper estimates, so noise in the samples never causes a handover.
+            let peer_count = self.membership.get_replication_quorum() - 1;
+            let distance_us =
+                self.peers.compute_distance_us(peer_count, RoundTrips::find_lower_estimate);
+            let load_us = if self.are_links_loaded() { LOAD_DISTANCE_US } else { 0 };
+            let distance_us = distance_us.saturating_sub(load_us);
+            // A replica with fewer links omits a peer from its distance.
+            let is_nearer = |it: &Heartbeat| {
+                is_clearly_nearer(it.distance_us, distance_us)
+                    && it.linked.count_replicas() >= own_heartbeat.linked.count_replicas()
+            };
+            let is_better =
+                |it: &Heartbeat| is_flawless(it) && is_nearer(it) && !self.is_view_pinned();
+            (self.find_best_successor(is_better), ViewChangeReason::NearerReplica)
+        };
+        Some((successor?, reason))
+    }
+}

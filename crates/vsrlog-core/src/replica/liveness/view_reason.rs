@@ -1,0 +1,76 @@
+//! Why a view was given up. The replica that proposes the next view decides that from the complaints
+//! that it hears, heartbeats spread it, and every replica reports it once.
+
+use crate::message::{Role, ViewChangeReason};
+use crate::replica::Replica;
+use crate::replica::action::Action;
+use crate::types::{ReplicaId, View};
+
+/// A view that a replica has entered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ViewChangeReport {
+    /// The view.
+    pub view: View,
+    /// Its primary.
+    pub primary: ReplicaId,
+    /// Why the view replaced the one before.
+    pub reason: ViewChangeReason,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct ViewReason {
+    reason: ViewChangeReason,
+    /// The report of the current view while its reason is unknown, with this replica's own complaint.
+    pending_report: Option<ViewChangeReport>,
+}
+
+impl ViewReason {
+    pub(in crate::replica) fn get_reason(&self) -> ViewChangeReason {
+        self.reason
+    }
+}
+
+impl Replica {
+    /// Returns why this replica would end its view. The primary knows that best, and a replica that
+    /// has just started knows it least.
+    pub(super) fn explain_complaints(&self) -> ViewChangeReason {
+        let find_heartbeat = |replica| self.peers.find_heartbeat_in_view(replica, self.view);
+        let primary = find_heartbeat(self.get_primary()).filter(|it| it.role == Role::Primary);
+        let peers = self.iter_other_replicas().filter_map(find_heartbeat);
+        let reason = (primary.map(|it| it.complaint_reason).into_iter())
+            .chain(self.election.find_complaint())
+            .chain(peers.map(|it| it.complaint_reason))
+            .filter(|&reason| reason != ViewChangeReason::Unknown)
+            .min_by_key(|&reason| reason == ViewChangeReason::Boot);
+        reason.unwrap_or_default()
+    }
+
+    /// Records that this replica leaves its view for `view`.
+    pub(in crate::replica) fn record_view_reason(&mut self, view: View, reason: ViewChangeReason) {
+        self.actions.extend(self.view_reason.pending_report.take().map(Action::ReportViewChange));
+        let report = ViewChangeReport {
+            view,
+            primary: self.membership.get_primary(view),
+            reason: self.explain_complaints(),
+        };
+        self.view_reason =
+            ViewReason { reason: ViewChangeReason::Unknown, pending_report: Some(report) };
+        self.learn_view_reason(reason, true);
+    }
+
+    /// Adopts `reason` for the current view, unless that has one. A replica may learn it long after the view
+    /// change, so a stall counts only if it `is_recent`.
+    pub(super) fn learn_view_reason(&mut self, reason: ViewChangeReason, is_recent: bool) {
+        if self.view_reason.reason == ViewChangeReason::Unknown && reason != self.view_reason.reason
+        {
+            self.view_reason.reason = reason;
+            if reason == ViewChangeReason::ReplicationStalled && is_recent {
+                self.record_stall_handover();
+            }
+            let report = self.view_reason.pending_report.take();
+            self.actions.extend(
+                report.map(|it| Action::ReportViewChange(ViewChangeReport { reason, ..it })),
+            );
+        }
+    }
+}

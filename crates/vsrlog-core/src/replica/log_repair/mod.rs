@@ -1,0 +1,6 @@
+pub(super) mod range_fetcher;
+pub(super) mod range_server;
+pub(super) mod repair;
+pub(super) mod required_log;
+pub(super) mod salvage;
+pub(super) mod scrubber;

@@ -1,0 +1,271 @@
+//! Fetches a range of entries from the best source, and from another if that fails. `repair` decides what
+//! is needed, and `range_server` is the other end.
+//!
+//! A transfer is one request for a range of any length. The source streams it within a window, which
+//! the receiver moves by repeating the request with its progress, so the number of round trips does
+//! not depend on the number of ops. Entries are recognized by their viewstamps (see `target`), so
+//! the choice of a source affects only speed.
+//!
+//! Entries that are late are usually queued, and a second copy would lengthen that queue. So a timeout
+//! only repeats the request, which the source answers with a [`Fence`] behind what it has sent. An entry
+//! is requested anew once a fence shows its loss, or from another source after a much longer silence.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use crate::message::{Fence, Payload, RangeUnavailable, RequestRange};
+use crate::replica::Replica;
+use crate::replica::action::TraceEvent;
+use crate::replica::state::state_transfer::{SILENCE_TIMEOUTS, STALL_TIMEOUTS};
+use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
+
+/// The number of concurrent transfers to one replica. A transfer's slot is its id modulo this.
+pub(in crate::replica) const TRANSFER_SLOT_COUNT: usize = 3;
+/// A lane that delivers neither entries nor a fence for this many suspicion timeouts counts as blocked.
+pub(in crate::replica) const BLOCKED_LANE_TIMEOUTS: u32 = 8;
+/// Each of a transfer's timeouts doubles at most this many times.
+const MAX_BACKOFF_EXPONENT: u32 = 4;
+
+/// Ops to fetch, and the op up to which each linked replica seems to hold them.
+pub(in crate::replica) struct Demand {
+    pub(in crate::replica) ops: RangeInclusive<OpNumber>,
+    pub(in crate::replica) sources: Vec<(ReplicaId, OpNumber)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Transfer {
+    source: ReplicaId,
+    request: RequestRange,
+    /// When the request is repeated.
+    deadline: Instant,
+    /// When it was first repeated with its current `first_op`.
+    repeated_since: Option<Instant>,
+    /// Whether a fence has shown that `first_op` is not on its way.
+    is_lost: bool,
+}
+
+impl Transfer {
+    fn contains_op(&self, op: OpNumber) -> bool {
+        (self.request.first_op..=self.request.last_op).contains(&op)
+    }
+}
+
+/// The wait for the first op that is needed.
+#[derive(Clone, Copy, Debug, Default)]
+struct Wait {
+    op: OpNumber,
+    /// For how long linked peers have not supplied it.
+    duration: Duration,
+    /// Whether a source has answered that it lacks an entry.
+    is_refused: bool,
+    /// Whether a fence has arrived instead of the op.
+    was_lost: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct Fetch {
+    transfer: Option<Transfer>,
+    /// Sources that are tried again only after all others.
+    failed_sources: ReplicaSet,
+    /// The transfers that were given up without a fence, at most one per source. Their entries may still
+    /// be queued, so a source that is tried again continues its transfer.
+    suspended: Vec<Transfer>,
+    /// The transfers that were given up since the last progress.
+    failure_count: u32,
+    /// The transfers whose lane seemed blocked. Each doubles the silence that shows this, because the slow
+    /// link may be this replica's, to which each further source adds a window.
+    blocked_count: u32,
+    not_before: Instant,
+    wait: Wait,
+    /// When `wait` was last updated, unless the op has been unneeded since.
+    waited_until: Option<Instant>,
+    is_stalled: bool,
+}
+
+impl Fetch {
+    /// Ends the fetch. The waiting time stays, because views may change faster than it reaches its
+    /// limit, and the next view then needs the same op.
+    pub(super) fn reset_transfer(&mut self) {
+        *self = Self { wait: Wait { is_refused: false, ..self.wait }, ..Self::default() };
+    }
+
+    /// Returns the op that is needed, if no peer can supply it.
+    pub(super) fn find_stalled_op(&self) -> Option<OpNumber> {
+        self.is_stalled.then_some(self.wait.op)
+    }
+
+    /// Returns the last op of the current transfer.
+    pub(in crate::replica) fn find_last_op(&self) -> Option<OpNumber> {
+        self.transfer.map(|transfer| transfer.request.last_op)
+    }
+
+    pub(super) fn is_receiving(&self) -> bool {
+        self.transfer.is_some() && self.failure_count == 0
+    }
+
+    fn find_transfer(&mut self, source: ReplicaId, id: u64) -> Option<&mut Transfer> {
+        self.transfer.as_mut().filter(|it| (it.source, it.request.transfer_id) == (source, id))
+    }
+}
+
+impl Replica {
+    fn get_fetch(&mut self, transfer_id: u64) -> &mut Fetch {
+        &mut self.repair.fetches[transfer_id as usize % TRANSFER_SLOT_COUNT]
+    }
+
+    pub(in crate::replica) fn handle_range_unavailable(
+        &mut self,
+        sender: ReplicaId,
+        failure: RangeUnavailable,
+    ) {
+        let fetch = self.get_fetch(failure.transfer_id);
+        let Some(transfer) = fetch.find_transfer(sender, failure.transfer_id) else { return };
+        // The entries before the unavailable one may still be on their way.
+        transfer.request.last_op = transfer.request.last_op.min(failure.op - 1);
+        fetch.failed_sources.insert(sender);
+        fetch.wait.is_refused = true;
+        self.trace_event(TraceEvent::AbandonedTransfer);
+    }
+
+    pub(super) fn handle_transfer_fence(&mut self, sender: ReplicaId, fence: Fence) {
+        let Fence { transfer_id, op } = fence;
+        if let Some(transfer) = self.get_fetch(transfer_id).find_transfer(sender, transfer_id) {
+            transfer.is_lost |=
+                transfer.repeated_since.is_some() && transfer.request.first_op == op;
+        }
+    }
+
+    pub(super) fn advance_fetch(&mut self, slot: usize, demand: Option<Demand>) {
+        let Some(demand) = demand else {
+            return self.repair.fetches[slot].reset_transfer();
+        };
+        let (now, first_op) = (self.get_now(), *demand.ops.start());
+        let is_disk_busy = self.log.get_unsynced_bytes() > self.config.repair_window_bytes;
+        self.update_wait(slot, &demand, is_disk_busy);
+        let fetch = &mut self.repair.fetches[slot];
+        if fetch.transfer.is_some_and(|transfer| first_op > transfer.request.first_op) {
+            fetch.failure_count = 0;
+        }
+        let Some(transfer) = fetch.transfer.take().filter(|it| it.contains_op(first_op)) else {
+            return self.start_transfer(slot, &demand);
+        };
+        let Transfer { source, request, repeated_since, .. } = transfer;
+        let silence = now - repeated_since.unwrap_or(now);
+        let timeout_count = BLOCKED_LANE_TIMEOUTS << fetch.blocked_count.min(MAX_BACKOFF_EXPONENT);
+        let is_blocked = silence >= self.peers.get_timeout() * timeout_count;
+        if is_disk_busy {
+            // The window stays where it is until the disk has caught up.
+            self.restart_timeout(source, request);
+        } else if first_op > request.first_op {
+            let is_primary = |replica| replica == self.get_primary();
+            if is_primary(source)
+                && first_op <= self.known_commit
+                && self.select_source(slot, &demand).is_some_and(|(it, _)| !is_primary(it))
+            {
+                self.start_transfer(slot, &demand);
+            } else {
+                self.continue_transfer(source, RequestRange { first_op, ..request });
+            }
+        } else if transfer.is_lost || is_blocked || !self.peers.get_linked().contains(source) {
+            if transfer.is_lost || is_blocked {
+                fetch.failed_sources.insert(source);
+            }
+            fetch.failure_count += 1;
+            fetch.blocked_count += u32::from(is_blocked);
+            fetch.wait.was_lost |= transfer.is_lost;
+            fetch.suspended.extend((!transfer.is_lost).then_some(transfer));
+            self.trace_event(TraceEvent::AbandonedTransfer);
+            self.start_transfer(slot, &demand);
+        } else if now >= transfer.deadline {
+            let deadline = now + self.peers.get_resend_interval().max(silence / 4);
+            let repeated_since = repeated_since.or(Some(now));
+            fetch.transfer = Some(Transfer { deadline, repeated_since, ..transfer });
+            self.send_range_request(source, request);
+        } else {
+            fetch.transfer = Some(transfer);
+        }
+    }
+
+    fn update_wait(&mut self, slot: usize, demand: &Demand, is_disk_busy: bool) {
+        let (now, first_op) = (self.get_now(), *demand.ops.start());
+        let Fetch { wait, waited_until, is_stalled, .. } = &mut self.repair.fetches[slot];
+        let elapsed_time = now - waited_until.replace(now).unwrap_or(now);
+        if wait.op != first_op || is_disk_busy {
+            *wait = Wait { op: first_op, ..Wait::default() };
+        } else if self.peers.get_linked() != ReplicaSet::default() {
+            wait.duration += elapsed_time;
+        }
+        // Mere silence may be a slow link, for which a checkpoint would only be more to carry.
+        let has_failed = wait.is_refused || wait.was_lost && !self.state_transfer.is_active();
+        let timeout_count = match demand.sources.iter().any(|&(_, op)| op >= first_op) {
+            false => 1,
+            true if has_failed => STALL_TIMEOUTS,
+            true => SILENCE_TIMEOUTS,
+        };
+        *is_stalled = wait.duration >= self.peers.get_timeout() * timeout_count;
+    }
+
+    /// Prefers a source that has most of the range, then spares the primary and the links between zones.
+    /// Committed entries take the primary's link only as a last resort, because new ones need it.
+    fn select_source(&self, slot: usize, demand: &Demand) -> Option<(ReplicaId, OpNumber)> {
+        let (first_op, failed_sources) =
+            (*demand.ops.start(), self.repair.fetches[slot].failed_sources);
+        let is_committed = first_op <= self.known_commit;
+        let middle_op = first_op + demand.ops.end().count_since(first_op) / 2;
+        let compute_rank = |&(replica, op): &(ReplicaId, OpNumber)| {
+            let is_primary = replica == self.get_primary();
+            (is_primary && is_committed, op < middle_op, is_primary, !self.is_in_own_zone(replica))
+        };
+        (demand.sources.iter().copied())
+            .filter(|&(replica, op)| op >= first_op && !failed_sources.contains(replica))
+            .min_by_key(compute_rank)
+    }
+
+    fn start_transfer(&mut self, slot: usize, demand: &Demand) {
+        let (now, source) = (self.get_now(), self.select_source(slot, demand));
+        let (fetch, first_op) = (&mut self.repair.fetches[slot], *demand.ops.start());
+        if now < fetch.not_before {
+            return;
+        }
+        let Some((source, available_op)) = source else {
+            if std::mem::take(&mut fetch.failed_sources) != ReplicaSet::default() {
+                fetch.not_before = now + self.peers.get_resend_interval();
+            }
+            return;
+        };
+        let suspended = fetch.suspended.extract_if(.., |it| it.source == source).last();
+        let request = match suspended.filter(|transfer| transfer.contains_op(first_op)) {
+            Some(transfer) => RequestRange { first_op, ..transfer.request },
+            None => {
+                let last_op = available_op.min(*demand.ops.end());
+                RequestRange { transfer_id: self.draw_transfer_id(slot), first_op, last_op }
+            }
+        };
+        self.continue_transfer(source, request);
+    }
+
+    /// Sends `request`, which starts a transfer or reports progress.
+    fn continue_transfer(&mut self, source: ReplicaId, request: RequestRange) {
+        self.restart_timeout(source, request);
+        self.send_range_request(source, request);
+    }
+
+    /// The jitter keeps retries from resonating with periodic loss.
+    fn restart_timeout(&mut self, source: ReplicaId, request: RequestRange) {
+        let timeout = self.peers.get_timeout() * self.repair.random.u32(50..100) / 100;
+        let (now, fetch) = (self.get_now(), self.get_fetch(request.transfer_id));
+        let deadline = now + timeout * (1 << fetch.failure_count.min(MAX_BACKOFF_EXPONENT));
+        fetch.transfer =
+            Some(Transfer { source, request, deadline, repeated_since: None, is_lost: false });
+    }
+
+    pub(super) fn draw_transfer_id(&mut self, slot: usize) -> u64 {
+        let slot_count = TRANSFER_SLOT_COUNT as u64;
+        self.repair.random.u64(1..u64::MAX / slot_count) * slot_count + slot as u64
+    }
+
+    pub(super) fn send_range_request(&mut self, source: ReplicaId, request: RequestRange) {
+        self.repair.sent_request_count += 1;
+        self.send_to_replica(source, Payload::RequestRange(request));
+    }
+}

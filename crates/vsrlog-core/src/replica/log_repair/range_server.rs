@@ -1,0 +1,114 @@
+//! Serves ranges of the log to peers (see `range_fetcher`). Every replica serves, whatever its standing
+//! and view, because the receiver decides which entries it accepts.
+//!
+//! A transfer sends each entry once. A request that reports no progress gets a fence instead.
+
+use std::collections::BTreeMap;
+
+use crate::entry::EntryRange;
+use crate::message::{Fence, Lane, Payload, Prepare, RangeUnavailable, RequestRange};
+use crate::replica::Replica;
+use crate::replica::log::{Load, Reader};
+use crate::replica::log_repair::range_fetcher::TRANSFER_SLOT_COUNT;
+use crate::replica::window::ByteWindow;
+use crate::types::{OpNumber, ReplicaId};
+
+#[derive(Clone, Debug, Default)]
+struct Transfer {
+    id: u64,
+    /// The first op that the receiver has reported to lack.
+    awaited_op: OpNumber,
+    next_op: OpNumber,
+    last_op: OpNumber,
+    in_flight: ByteWindow<Lane>,
+}
+
+/// The latest transfer of each peer and slot. A finished one stays, so that a late progress report
+/// does not restart it.
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct RangeServer {
+    transfers: BTreeMap<(ReplicaId, usize), Transfer>,
+}
+
+impl Replica {
+    pub(in crate::replica) fn handle_request_range(
+        &mut self,
+        sender: ReplicaId,
+        request: RequestRange,
+    ) {
+        let RequestRange { transfer_id: id, first_op, last_op } = request;
+        if id == 0 || first_op == OpNumber(0) {
+            return;
+        }
+        let slot = id as usize % TRANSFER_SLOT_COUNT;
+        let transfer = self.range_server.transfers.entry((sender, slot)).or_default();
+        if transfer.id != id {
+            *transfer = Transfer { id, last_op, ..Transfer::default() };
+        }
+        if first_op > transfer.awaited_op {
+            (transfer.awaited_op, transfer.next_op) = (first_op, transfer.next_op.max(first_op));
+            transfer.in_flight.release_through(first_op - 1);
+        } else if first_op == transfer.awaited_op {
+            let fence = Fence { transfer_id: id, op: first_op };
+            let payload = match transfer.in_flight.find_first_range() {
+                Some((.., Lane::Bulk)) => Payload::BulkFence(fence),
+                _ => Payload::ReplicationFence(fence),
+            };
+            self.send_to_replica(sender, payload);
+        }
+    }
+
+    pub(in crate::replica) fn advance_range_server(&mut self) {
+        // Committed entries are paced behind new ones. Uncommitted ones may be what the cluster is
+        // waiting for, so they get a window that holds a backlog and leave in one round trip.
+        let (commit, paced_bytes) = (self.log.get_commit(), self.config.repair_window_bytes);
+        let urgent_bytes = paced_bytes.max(self.config.max_queue_bytes);
+        let is_ready = |transfer: &Transfer| {
+            let max_bytes = if transfer.next_op > commit { urgent_bytes } else { paced_bytes };
+            transfer.next_op <= transfer.last_op && transfer.in_flight.get_bytes() < max_bytes
+        };
+        let ready_keys: Vec<(ReplicaId, usize)> = self
+            .range_server
+            .transfers
+            .iter()
+            .filter(|(_, transfer)| is_ready(transfer))
+            .map(|(&key, _)| key)
+            .collect();
+        for (replica, slot) in ready_keys {
+            while let Some(transfer) =
+                self.range_server.transfers.get_mut(&(replica, slot)).filter(|t| is_ready(t))
+            {
+                let (reader, op) = (Reader::Peer { replica, slot }, transfer.next_op);
+                match self.log.load_entries(reader, op, transfer.last_op, &mut self.actions) {
+                    Load::Ready(entries) => self.send_range(replica, slot, &entries),
+                    Load::Pending => break,
+                    Load::Unavailable => {
+                        transfer.last_op = op - 1;
+                        let failure = RangeUnavailable { transfer_id: transfer.id, op };
+                        self.send_to_replica(replica, Payload::RangeUnavailable(failure));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Sends those of `entries`, which are in the current log, that continue the transfer.
+    pub(in crate::replica) fn send_range(
+        &mut self,
+        replica: ReplicaId,
+        slot: usize,
+        entries: &EntryRange,
+    ) {
+        if let Some(transfer) = self.range_server.transfers.get_mut(&(replica, slot))
+            && entries.get_first_op() <= transfer.next_op
+            && let Some(entries) = entries.slice_ops(transfer.next_op, transfer.last_op)
+        {
+            let (last_op, bytes) = (entries.get_last_op(), entries.compute_encoded_size());
+            let prepare = Prepare::new(self.log.get_commit(), transfer.id);
+            let payload = Payload::Prepare(prepare, entries);
+            transfer.next_op = last_op + 1;
+            transfer.in_flight.push_tagged_range(last_op, bytes, payload.get_lane());
+            self.send_to_replica(replica, payload);
+        }
+    }
+}

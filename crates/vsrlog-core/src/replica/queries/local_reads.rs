@@ -1,0 +1,354 @@
+//! Reads that a replica answers without its peers: stale reads, and entries for subscribers.
+//!
+//! Only a verified replica answers, or one whose entries an import needs (see `required_log`), and
+//! only from ops that it knows to be committed, so an answer
+//! may be old but is never revoked. Each read is a long poll: it waits a short time for its op and
+//! is then rejected, so that the client can try another replica. No state outlives a poll, which is
+//! why a slow subscriber costs a replica nothing.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::entry::{Body, EntryRange};
+use crate::executor::ExecutorCommand;
+use crate::message::{CheckOp, LostHistory, StaleRead, Standing};
+use crate::message::{LogTrimmed, Payload, ReadReply, RejectionReason, RequestEntries};
+use crate::op_gaps::{OpGap, OpGaps};
+use crate::replica::Replica;
+use crate::replica::action::Action;
+use crate::replica::log::Reader;
+use crate::types::{ConnectionId, Instant, OpNumber, SessionId};
+
+/// Below a client's default retry timeout, so that a waiting poll is not repeated.
+const POLL_TIMEOUT: Duration = Duration::from_millis(200);
+/// A poll for this op waits for its expiry, because an immediate rejection would make the client spin.
+const UNREACHABLE_OP: OpNumber = OpNumber(u64::MAX);
+
+#[derive(Clone, Debug)]
+struct Poll {
+    connection: ConnectionId,
+    read_id: u64,
+    /// A stored op, or [`UNREACHABLE_OP`].
+    op: OpNumber,
+    /// Empty in a request for entries.
+    query: Bytes,
+    expiry_time: Instant,
+}
+
+/// Polls in the order of their expiry.
+#[derive(Clone, Debug, Default)]
+struct PollQueue {
+    polls: VecDeque<Poll>,
+    /// No poll waits for a lower op, so most events need no scan.
+    lowest_op: OpNumber,
+}
+
+impl PollQueue {
+    fn push_poll(&mut self, poll: Poll) {
+        self.lowest_op = self.lowest_op.min(poll.op);
+        self.polls.push_back(poll);
+    }
+
+    fn take_ready(&mut self, reached_op: OpNumber) -> VecDeque<Poll> {
+        if self.polls.is_empty() || reached_op < self.lowest_op {
+            return VecDeque::new();
+        }
+        let (ready, waiting) = self.polls.drain(..).partition(|poll| poll.op <= reached_op);
+        self.polls = waiting;
+        self.lowest_op = self.polls.iter().map(|poll| poll.op).min().unwrap_or_default();
+        ready
+    }
+
+    /// Returns the index of the oldest poll of the connection whose id follows `previous`, cyclically.
+    fn find_next_turn(&self, previous: ConnectionId) -> Option<usize> {
+        let get_order = |connection| (connection <= previous, connection);
+        (0..self.polls.len()).min_by_key(|&index| get_order(self.polls[index].connection))
+    }
+
+    fn pop_expired(&mut self, now: Instant) -> Option<Poll> {
+        self.polls.pop_front_if(|poll| poll.expiry_time <= now)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct LocalReads {
+    stale_reads: PollQueue,
+    entry_requests: PollQueue,
+    /// Requests for committed entries that are not cached. They share one disk read at a time, so
+    /// that subscribers cannot crowd out repair and replay, and connections take turns.
+    stored_entry_requests: PollQueue,
+    last_reading_connection: ConnectionId,
+    /// Whether the executor has been told to restore a checkpoint, and will report its `op_gaps`.
+    pub(in crate::replica) has_restored: bool,
+    pub(in crate::replica) op_gaps: Option<OpGaps>,
+    /// The committed ops before the log that storage can still read.
+    pub(in crate::replica) preserved_ops: Vec<RangeInclusive<OpNumber>>,
+    /// The required ops that storage has until it completes its resets, and may then add to `preserved_ops`.
+    pub(in crate::replica) pending_preserved_ops: Vec<RangeInclusive<OpNumber>>,
+    /// The first op of the last read of the preserved log, until that read returns entries.
+    unanswered_op: Option<OpNumber>,
+    /// The op of the last read of the preserved log that found damage, until a read returns it.
+    pub(in crate::replica) damaged_preserved_op: Option<OpNumber>,
+}
+
+impl Replica {
+    pub(in crate::replica) fn handle_stale_read(
+        &mut self,
+        connection: ConnectionId,
+        StaleRead { read_id, min_op }: StaleRead,
+        query: &Body,
+    ) {
+        let Some(min_op) = self.check_op(connection, read_id, min_op) else { return };
+        // A replica that is replaying its log first catches up with its own commit number. After the
+        // last gap, the op of the reply is an original one.
+        let last_gap = self.local_reads.op_gaps.as_ref().and_then(OpGaps::find_last);
+        let op = min_op.max(self.log.get_commit()).max(last_gap.unwrap_or_default().next_op);
+        if let Some(poll) = self.admit_poll(connection, read_id, op, query.get_bytes().clone()) {
+            self.local_reads.stale_reads.push_poll(poll);
+        }
+    }
+
+    pub(in crate::replica) fn handle_request_entries(
+        &mut self,
+        connection: ConnectionId,
+        RequestEntries { read_id, first_op }: RequestEntries,
+    ) {
+        if let Some(op) = self.check_op(connection, read_id, first_op)
+            && let Some(poll) = self.admit_poll(connection, read_id, op, Bytes::new())
+        {
+            self.local_reads.entry_requests.push_poll(poll);
+        }
+    }
+
+    pub(in crate::replica) fn handle_check_op(
+        &mut self,
+        connection: ConnectionId,
+        CheckOp { read_id, op }: CheckOp,
+    ) {
+        match self.check_op(connection, read_id, op) {
+            Some(UNREACHABLE_OP) => {
+                let request = RequestEntries { read_id, first_op: UNREACHABLE_OP };
+                self.handle_request_entries(connection, request);
+            }
+            Some(_) => {
+                let reply = ReadReply { read_id, op: self.log.get_commit() };
+                self.send_to_client(connection, Payload::ReadReply(reply, Body::new(Vec::new())));
+            }
+            None => {}
+        }
+    }
+
+    /// Returns the stored op for `op`, or [`UNREACHABLE_OP`] if this replica cannot judge it yet. If `op`
+    /// is from another history, it tells the client.
+    fn check_op(
+        &mut self,
+        connection: ConnectionId,
+        read_id: u64,
+        op: OpNumber,
+    ) -> Option<OpNumber> {
+        let LocalReads { has_restored, op_gaps, .. } = &self.local_reads;
+        // Every replica of a restored cluster starts from a checkpoint.
+        let has_no_gaps = !has_restored && self.apply_feed.get_sent_op() > OpNumber(0);
+        let no_gaps = OpGaps::default();
+        let Some(gaps) = op_gaps.as_ref().or(has_no_gaps.then_some(&no_gaps)) else {
+            return Some(UNREACHABLE_OP);
+        };
+        let head_op = self.log.get_head().op.max(self.known_commit);
+        let Some(OpGap { restored_op, next_op }) = gaps.find_parting(op, head_op) else {
+            return Some(gaps.to_stored_op(op));
+        };
+        if self.standing != Standing::Verified {
+            return Some(UNREACHABLE_OP);
+        }
+        let refusal = LostHistory { read_id, op, restored_op, next_op };
+        self.send_to_client(connection, Payload::LostHistory(refusal));
+        None
+    }
+
+    fn can_answer_polls(&self) -> bool {
+        self.standing == Standing::Verified && self.log.is_complete()
+    }
+
+    pub(in crate::replica) fn advance_local_reads(&mut self) {
+        if self.can_answer_polls() {
+            self.execute_stale_reads();
+            self.send_cached_entries(self.log.get_commit());
+            self.start_subscriber_read();
+        } else if self.has_preserved_log() {
+            // The state transfer may need the space that only the end of the import frees.
+            self.send_cached_entries(self.log.get_trimmed_op());
+            self.start_subscriber_read();
+        }
+        // The reset may wait for that space too.
+        if let Some(last_missed_op) = self.find_end_of_missed_ops() {
+            self.send_cached_entries(self.log.get_commit());
+            self.start_subscriber_read();
+            for poll in self.local_reads.entry_requests.take_ready(last_missed_op) {
+                self.report_first_op(&poll, last_missed_op + 1);
+            }
+        }
+        let now = self.get_now();
+        while let Some(poll) = (self.local_reads.stale_reads.pop_expired(now))
+            .or_else(|| self.local_reads.entry_requests.pop_expired(now))
+            .or_else(|| self.local_reads.stored_entry_requests.pop_expired(now))
+        {
+            self.reject_poll(&poll);
+        }
+    }
+
+    /// Answers the requests that start within `entries`, which were read from disk.
+    pub(in crate::replica) fn send_stored_entries(&mut self, entries: &EntryRange) {
+        let commit = self.log.get_commit();
+        self.local_reads.unanswered_op = None;
+        for poll in std::mem::take(&mut self.local_reads.stored_entry_requests.polls) {
+            match entries.slice_ops(poll.op, commit).filter(|it| it.get_first_op() == poll.op) {
+                Some(entries) => self.answer_entry_request(&poll, entries),
+                None => self.local_reads.stored_entry_requests.push_poll(poll),
+            }
+        }
+    }
+
+    fn admit_poll(
+        &mut self,
+        connection: ConnectionId,
+        read_id: u64,
+        op: OpNumber,
+        query: Bytes,
+    ) -> Option<Poll> {
+        let reason = if query.len() > self.config.max_request_bytes {
+            RejectionReason::ReadTooLarge
+        } else if self.read_budget.reserve_read(
+            Some(connection),
+            query.len(),
+            self.config.max_queue_bytes,
+        ) {
+            let expiry_time = self.get_now() + POLL_TIMEOUT;
+            return Some(Poll { connection, read_id, op, query, expiry_time });
+        } else {
+            RejectionReason::ReadUnavailable
+        };
+        self.send_rejection(connection, reason, SessionId(0), read_id);
+        None
+    }
+
+    fn execute_stale_reads(&mut self) {
+        let polls = self.local_reads.stale_reads.take_ready(self.apply_feed.get_sent_op());
+        self.actions.extend(polls.into_iter().map(
+            |Poll { connection, read_id, query, .. }| {
+                Action::Execute(ExecutorCommand::Read { connection, read_id, query })
+            },
+        ));
+    }
+
+    fn send_cached_entries(&mut self, last_op: OpNumber) {
+        // The subscribers at the tail ask for the same op.
+        let mut ranges = BTreeMap::new();
+        for mut poll in self.local_reads.entry_requests.take_ready(last_op) {
+            if poll.op <= self.log.get_trimmed_op()
+                && self.find_last_preserved_op(poll.op).is_none()
+            {
+                self.report_trimmed(&poll);
+            } else if let Some(entries) =
+                ranges.entry(poll.op).or_insert_with(|| self.log.find_cached_committed(poll.op))
+            {
+                self.answer_entry_request(&poll, entries.clone());
+            } else {
+                poll.expiry_time = self.get_now() + POLL_TIMEOUT;
+                self.local_reads.stored_entry_requests.push_poll(poll);
+            }
+        }
+    }
+
+    fn start_subscriber_read(&mut self) {
+        while let LocalReads { stored_entry_requests: queue, last_reading_connection, .. } =
+            &mut self.local_reads
+            && !queue.polls.is_empty()
+            && !self.log.is_reading(Reader::Subscriber)
+            && let Some(index) = queue.find_next_turn(*last_reading_connection)
+        {
+            let Poll { connection, op, .. } = queue.polls[index];
+            *last_reading_connection = connection;
+            let last_preserved_op = self.find_last_preserved_op(op);
+            if let Some(last_op) = last_preserved_op
+                && self.local_reads.unanswered_op.take() != Some(op)
+            {
+                self.local_reads.unanswered_op = Some(op);
+                return self.log.issue_read(Reader::Subscriber, op, last_op, &mut self.actions);
+            }
+            if self.log.start_read(Reader::Subscriber, op, self.log.get_commit(), &mut self.actions)
+            {
+                return;
+            }
+            let queue = &mut self.local_reads.stored_entry_requests;
+            let poll = queue.polls.remove(index).expect("the index was just found");
+            if op <= self.log.get_trimmed_op() && last_preserved_op.is_none() {
+                self.report_trimmed(&poll);
+            } else {
+                // The entry is damaged.
+                let expiry_time = self.get_now() + POLL_TIMEOUT;
+                let poll = Poll { op: UNREACHABLE_OP, expiry_time, ..poll };
+                self.local_reads.entry_requests.push_poll(poll);
+            }
+        }
+    }
+
+    fn answer_entry_request(&mut self, poll: &Poll, entries: EntryRange) {
+        let reply = ReadReply { read_id: poll.read_id, op: self.log.get_commit() };
+        assert!(entries.get_last_op() <= reply.op);
+        let entries =
+            self.local_reads.op_gaps.iter().fold(entries, |it, gaps| gaps.to_original_entries(it));
+        self.read_budget.release_read(Some(poll.connection), 0);
+        self.send_to_client(poll.connection, Payload::Entries(reply, entries));
+    }
+
+    fn report_trimmed(&mut self, poll: &Poll) {
+        self.report_first_op(poll, self.find_next_log_start(poll.op));
+    }
+
+    fn report_first_op(&mut self, poll: &Poll, stored_op: OpNumber) {
+        let first_op = self
+            .local_reads
+            .op_gaps
+            .as_ref()
+            .map_or(stored_op, |gaps| gaps.to_original_op(stored_op));
+        let trimmed = LogTrimmed { read_id: poll.read_id, first_op };
+        self.read_budget.release_read(Some(poll.connection), 0);
+        self.send_to_client(poll.connection, Payload::LogTrimmed(trimmed));
+    }
+
+    fn reject_poll(&mut self, poll: &Poll) {
+        self.read_budget.release_read(Some(poll.connection), poll.query.len());
+        // A subscriber takes `OpNotReached` for an idle log, and then waits without a limit. A replica without
+        // a quorum cannot know whether the others commit.
+        let is_idle = self.can_answer_polls()
+            && poll.op > self.log.get_commit().max(self.known_commit)
+            && poll.op != UNREACHABLE_OP
+            && self.find_quorum_wait().is_none();
+        let reason =
+            if is_idle { RejectionReason::OpNotReached } else { RejectionReason::ReadUnavailable };
+        self.send_rejection(poll.connection, reason, SessionId(0), poll.read_id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn connections_take_turns_at_the_disk() {
+        let (mut queue, mut previous) = (PollQueue::default(), ConnectionId(0));
+        for (read_id, connection) in (0..).zip([2, 2, 2, 2, 1, 3, 3].map(ConnectionId)) {
+            let (op, query, expiry_time) = Default::default();
+            queue.push_poll(Poll { connection, read_id, op, query, expiry_time });
+        }
+        let read_ids = std::iter::from_fn(|| {
+            let poll = queue.polls.remove(queue.find_next_turn(previous)?)?;
+            previous = poll.connection;
+            Some(poll.read_id)
+        });
+        assert_eq!(read_ids.collect::<Vec<_>>(), [4, 0, 5, 1, 6, 2, 3]);
+    }
+}

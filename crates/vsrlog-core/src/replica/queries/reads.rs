@@ -1,0 +1,255 @@
+//! Linearizable reads, which do not enter the log and do not depend on clocks.
+//!
+//! Reads wait for a round that begins after they arrived. In a round of the primary, R verified
+//! replicas confirm that they are still in its view, so no later view had committed anything when
+//! the round began. In a round of a backup, the primary includes the backup's question in a round
+//! of its own. The reads are answered once the round's op is applied.
+//!
+//! That op is at most the primary's head when the round began. It is lower if the confirmations show
+//! that too few replicas held the head, so reads do not wait for requests that cannot commit.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use crate::entry::Body;
+use crate::executor::ExecutorCommand;
+use crate::message::{Payload, Read, ReadIndex, RejectionReason, RequestReadIndex};
+use crate::message::{Standing, ViewConfirmation};
+use crate::quorum::MAX_REPLICA_COUNT;
+use crate::replica::action::Action;
+use crate::replica::{Phase, Replica, ResendTimer};
+use crate::types::{ConnectionId, OpNumber, ReplicaId, ReplicaSet, SessionId};
+
+#[derive(Clone, Debug)]
+enum PendingRead {
+    Client { connection: ConnectionId, read_id: u64, query: Bytes },
+    Backup { replica: ReplicaId, request: RequestReadIndex },
+}
+
+#[derive(Clone, Debug)]
+struct Round {
+    reads: Vec<PendingRead>,
+    /// At the primary: the op that covers every reply sent before the round began.
+    op: OpNumber,
+    confirmed: ReplicaSet,
+    resend_timer: ResendTimer,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct Reads {
+    waiting: Vec<PendingRead>,
+    round: Option<Round>,
+    /// The number of the current or last round. Never reused within a boot.
+    round_number: u64,
+    /// Reads of finished rounds, with the round's number and op.
+    confirmed: VecDeque<(u64, OpNumber, Vec<PendingRead>)>,
+    /// At the primary: the latest confirmation of each backup.
+    confirmations: [ViewConfirmation; MAX_REPLICA_COUNT],
+}
+
+impl Reads {
+    fn finish_round(&mut self, op: OpNumber) {
+        if let Some(round) = self.round.take() {
+            self.confirmed.push_back((self.round_number, op, round.reads));
+        }
+    }
+}
+
+impl Replica {
+    fn reserve_read(&mut self, connection: Option<ConnectionId>, query_bytes: usize) -> bool {
+        let is_serving = match self.phase {
+            // A new primary is about to be verified, so its reads wait.
+            Phase::Primary(_) => true,
+            Phase::Backup(_) => self.standing == Standing::Verified,
+            Phase::Observer | Phase::Voter(_) => false,
+        };
+        is_serving
+            && self.log.is_complete()
+            && self.read_budget.reserve_read(connection, query_bytes, self.config.max_queue_bytes)
+    }
+
+    pub(in crate::replica) fn handle_read(
+        &mut self,
+        connection: ConnectionId,
+        Read { read_id }: Read,
+        query: &Body,
+    ) {
+        let query = query.get_bytes().clone();
+        if query.len() > self.config.max_request_bytes {
+            self.send_rejection(connection, RejectionReason::ReadTooLarge, SessionId(0), read_id);
+        } else if self.reserve_read(Some(connection), query.len()) {
+            self.reads.waiting.push(PendingRead::Client { connection, read_id, query });
+        } else {
+            self.send_rejection(
+                connection,
+                RejectionReason::ReadUnavailable,
+                SessionId(0),
+                read_id,
+            );
+        }
+    }
+
+    pub(in crate::replica) fn handle_request_read_index(
+        &mut self,
+        replica: ReplicaId,
+        request: RequestReadIndex,
+    ) {
+        if matches!(self.phase, Phase::Primary(_)) && self.reserve_read(None, 0) {
+            self.reads.waiting.push(PendingRead::Backup { replica, request });
+        }
+    }
+
+    pub(in crate::replica) fn handle_confirm_view(
+        &mut self,
+        sender: ReplicaId,
+        confirmation: ViewConfirmation,
+    ) {
+        if self.standing == Standing::Verified && self.has_weight() {
+            let confirmation = ViewConfirmation { held_op: self.get_matched_op(), ..confirmation };
+            self.send_to_replica(sender, Payload::ConfirmViewOk(confirmation));
+        }
+    }
+
+    pub(in crate::replica) fn handle_confirm_view_ok(
+        &mut self,
+        sender: ReplicaId,
+        confirmation: ViewConfirmation,
+    ) {
+        let latest = &mut self.reads.confirmations[sender.to_index()];
+        if confirmation.round > latest.round {
+            *latest = confirmation;
+        }
+        if let Some(round) = &mut self.reads.round
+            && confirmation.round == self.reads.round_number
+        {
+            round.confirmed.insert(sender);
+        }
+    }
+
+    pub(in crate::replica) fn handle_read_index(&mut self, index: ReadIndex) {
+        if index.request
+            == (RequestReadIndex { boot_id: self.boot_id, round: self.reads.round_number })
+        {
+            self.learn_commit(index.op);
+            self.reads.finish_round(index.op);
+        }
+    }
+
+    /// Refuses every read that has not reached the executor, because its view or epoch has ended or the
+    /// state is being replaced.
+    pub(in crate::replica) fn reject_reads(&mut self) {
+        let Reads { waiting, round, confirmed, confirmations, .. } = &mut self.reads;
+        // In its stored view, a replica may have received answers to the rounds of an earlier boot.
+        *confirmations = Default::default();
+        let reads: Vec<PendingRead> = (confirmed.drain(..).flat_map(|(.., reads)| reads))
+            .chain(round.take().into_iter().flat_map(|round| round.reads))
+            .chain(waiting.drain(..))
+            .collect();
+        for read in reads {
+            match read {
+                PendingRead::Client { connection, read_id, query } => {
+                    self.read_budget.release_read(Some(connection), query.len());
+                    self.send_rejection(
+                        connection,
+                        RejectionReason::ReadUnavailable,
+                        SessionId(0),
+                        read_id,
+                    );
+                }
+                PendingRead::Backup { .. } => self.read_budget.release_read(None, 0),
+            }
+        }
+    }
+
+    pub(in crate::replica) fn advance_reads(&mut self) {
+        self.finish_confirmed_round();
+        self.begin_round();
+        // With a replication quorum of one, a round is confirmed as it begins.
+        self.finish_confirmed_round();
+        self.send_round();
+        let sent_op = self.apply_feed.get_sent_op();
+        while let Some(&(round, op, _)) = self.reads.confirmed.front()
+            && let op = self.lower_read_index(round, op)
+            && let Some((.., reads)) = self.reads.confirmed.pop_front_if(|_| op <= sent_op)
+        {
+            reads.into_iter().for_each(|read| self.answer_read(read, op));
+        }
+    }
+
+    /// Returns the highest op that may have been committed when `round` began with `head_op`. R
+    /// voters had acknowledged it, and each of them that has confirmed since holds it.
+    fn lower_read_index(&self, round: u64, head_op: OpNumber) -> OpNumber {
+        let Phase::Primary(primary) = &self.phase else { return head_op };
+        let held_ops = self.membership.iter_replicas().map(|replica| {
+            let confirmation = self.reads.confirmations[replica.to_index()];
+            let held_op = if confirmation.round >= round { confirmation.held_op } else { head_op };
+            (replica, held_op.min(head_op))
+        });
+        // The present voters need not hold what earlier views and epochs have committed.
+        let min_op = primary.start.view_start_op.max(self.continuation.reconfigure_op);
+        self.membership.find_replicated_value(held_ops).max(min_op)
+    }
+
+    fn begin_round(&mut self) {
+        if self.reads.round.is_none()
+            && !self.reads.waiting.is_empty()
+            && self.standing == Standing::Verified
+            && self.find_view_start().is_some()
+            && !self.is_epoch_pending()
+        {
+            // An earlier primary, or a backup that counted acknowledgements, may have replied for ops
+            // that this primary does not yet know to be committed. None of them is beyond its head.
+            let op = self.log.get_head().op;
+            let reads = std::mem::take(&mut self.reads.waiting);
+            let confirmed = [self.id].into_iter().collect();
+            self.reads.round_number += 1;
+            self.reads.round =
+                Some(Round { reads, op, confirmed, resend_timer: ResendTimer::default() });
+        }
+    }
+
+    fn finish_confirmed_round(&mut self) {
+        if let (Phase::Primary(_), Some(round)) = (&self.phase, &self.reads.round)
+            && self.membership.compute_weight(round.confirmed.iter())
+                >= self.membership.get_replication_quorum()
+        {
+            self.reads.finish_round(round.op);
+        }
+    }
+
+    fn send_round(&mut self) {
+        let (now, interval) = (self.get_now(), self.peers.get_resend_interval());
+        let Some(Round { confirmed, resend_timer, .. }) = &mut self.reads.round else { return };
+        if !resend_timer.poll_due(now, interval) {
+            return;
+        }
+        let (confirmed, round) = (*confirmed, self.reads.round_number);
+        if self.get_primary() == self.id {
+            for replica in self.iter_awaited_replicas(confirmed) {
+                let boots_checksum = self.get_boots_checksum();
+                let question = ViewConfirmation { round, held_op: OpNumber(0), boots_checksum };
+                self.send_to_replica(replica, Payload::ConfirmView(question));
+            }
+        } else {
+            let request = RequestReadIndex { boot_id: self.boot_id, round };
+            self.send_to_replica(self.get_primary(), Payload::RequestReadIndex(request));
+        }
+    }
+
+    fn answer_read(&mut self, read: PendingRead, op: OpNumber) {
+        match read {
+            PendingRead::Client { connection, read_id, query } => {
+                self.actions.push_back(Action::Execute(ExecutorCommand::Read {
+                    connection,
+                    read_id,
+                    query,
+                }));
+            }
+            PendingRead::Backup { replica, request } => {
+                self.read_budget.release_read(None, 0);
+                self.send_to_replica(replica, Payload::ReadIndex(ReadIndex { request, op }));
+            }
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! Who is told that entries are synced or committed.
+//!
+//! Every acknowledgement goes to the primary. A `Prepare` also names the entry points that wait for its
+//! entries. One in another zone than the primary's applies the commit rule itself, and so answers its client
+//! a round trip before the primary's commit could arrive. It needs only the acknowledgements that arrive no
+//! later than its own: those of the primary and of its own zone. The primary's `Commit` serves the entry
+//! points in its own zone, and the others when one of those three disks is slow.
+
+use std::collections::VecDeque;
+
+use crate::entry::EntryRange;
+use crate::message::{Commit, Payload, PrepareOk, Standing};
+use crate::quorum::MAX_REPLICA_COUNT;
+use crate::replica::{Replica, ResendTimer};
+use crate::types::{OpNumber, ReplicaId, ReplicaSet};
+
+/// Every replica waits for a range of this size. One that learned late of its commit would be applying it
+/// when its own clients' requests commit.
+const MIN_AWAITED_RANGE_BYTES: usize = 32 << 10;
+
+/// The entry points that wait for the ops up to each of some ops.
+#[derive(Clone, Debug, Default)]
+struct Waiters(VecDeque<(OpNumber, ReplicaSet)>);
+
+impl Waiters {
+    fn add_waiters(&mut self, op: OpNumber, replicas: ReplicaSet) {
+        match self.0.back_mut() {
+            Some((last_op, last_replicas)) if *last_op >= op => last_replicas.0 |= replicas.0,
+            _ => self.0.push_back((op, replicas)),
+        }
+    }
+
+    fn take_through(&mut self, op: OpNumber) -> ReplicaSet {
+        let reached = std::iter::from_fn(|| self.0.pop_front_if(|(it, _)| *it <= op));
+        ReplicaSet(reached.fold(0, |mask, (_, replicas)| mask | replicas.0))
+    }
+}
+
+/// The acknowledgements of the current view.
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct Acknowledgements {
+    pub(in crate::replica) ops: [OpNumber; MAX_REPLICA_COUNT],
+    resend_timer: ResendTimer,
+    sync_waiters: Waiters,
+    /// Empty at a backup.
+    commit_waiters: Waiters,
+}
+
+impl Acknowledgements {
+    pub(in crate::replica) fn get_op(&self, replica: ReplicaId) -> OpNumber {
+        self.ops[replica.to_index()]
+    }
+}
+
+impl Replica {
+    /// Records at the primary that `entry_points` wait for its new `entries`. Returns the replicas that
+    /// are to count their acknowledgements.
+    pub(in crate::replica) fn record_commit_waiters(
+        &mut self,
+        entries: &EntryRange,
+        entry_points: ReplicaSet,
+    ) -> ReplicaSet {
+        let (mut notified, mut counting) = (entry_points, entry_points);
+        if entries.compute_encoded_size() >= MIN_AWAITED_RANGE_BYTES {
+            counting = self.membership.iter_replicas().collect();
+            counting
+                .iter()
+                .filter(|&it| self.is_in_own_zone(it))
+                .for_each(|it| notified.insert(it));
+        }
+        self.acknowledgements.commit_waiters.add_waiters(entries.get_last_op(), notified);
+        counting
+    }
+
+    /// Records that `entry_points` count the acknowledgements of new `entries`.
+    pub(in crate::replica) fn record_sync_waiters(
+        &mut self,
+        entries: &EntryRange,
+        entry_points: ReplicaSet,
+    ) {
+        let waiters = &mut self.acknowledgements.sync_waiters;
+        waiters.take_through(self.known_commit);
+        waiters.add_waiters(entries.get_last_op(), entry_points);
+        if entry_points.contains(self.id) {
+            self.confirm_submissions(entries);
+        }
+    }
+
+    pub(in crate::replica) fn send_acknowledgement(&mut self) {
+        let (op, now, primary) = (self.get_acknowledged_op(), self.get_now(), self.get_primary());
+        let previous_op = self.acknowledgements.get_op(self.id);
+        self.handle_prepare_ok(self.id, op);
+        // Heartbeats repeat the acknowledgement, but they are not relayed.
+        let needs_resend = op > self.known_commit
+            && !self.peers.get_linked().contains(primary)
+            && self.acknowledgements.resend_timer.poll_due(now, self.peers.get_resend_interval());
+        if op <= previous_op && !needs_resend {
+            return;
+        }
+        let waiters = self.acknowledgements.sync_waiters.take_through(op);
+        for replica in self.iter_other_replicas() {
+            if replica == primary
+                || waiters.contains(replica) && self.is_early_acknowledger(replica)
+            {
+                let boots_checksum = self.get_boots_checksum();
+                self.send_to_replica(replica, Payload::PrepareOk(PrepareOk { op, boots_checksum }));
+            }
+        }
+    }
+
+    /// Returns whether `entry_point` needs this replica's acknowledgement to commit ahead of the primary.
+    fn is_early_acknowledger(&self, entry_point: ReplicaId) -> bool {
+        let (primary, find_zone) = (self.get_primary(), |it| self.membership.find_zone(it));
+        if !self.peers.get_linked().contains(entry_point)
+            || find_zone(entry_point) == find_zone(primary)
+        {
+            return false;
+        }
+        // The primary's zone stands in for what the entry point's zone lacks of a quorum.
+        let count_zone_copies = || {
+            let peers =
+                self.peers.iter_linked().filter(|(_, it)| it.standing == Standing::Verified);
+            let zone =
+                peers.map(|(it, _)| it).filter(|&it| find_zone(it) == find_zone(entry_point));
+            self.membership.count_voters(zone)
+        };
+        self.id == primary
+            || self.is_in_own_zone(entry_point)
+            || self.is_in_own_zone(primary)
+                && count_zone_copies() + 1 < self.membership.get_replication_quorum()
+    }
+
+    /// Tells `entry_points` when `op` has committed.
+    pub(in crate::replica) fn send_commit_of(&mut self, op: OpNumber, entry_points: ReplicaSet) {
+        self.acknowledgements.commit_waiters.add_waiters(op, entry_points);
+        self.send_commit();
+    }
+
+    pub(in crate::replica) fn send_commit(&mut self) {
+        let op = self.log.get_commit();
+        let waiters = self.acknowledgements.commit_waiters.take_through(op);
+        for replica in self.iter_other_replicas().filter(|&it| waiters.contains(it)) {
+            // Under a high load the next `Prepare` is early enough for a fallback.
+            if self.is_in_own_zone(replica) || !self.is_batching() {
+                self.send_to_replica(replica, Payload::Commit(Commit { op }));
+            }
+        }
+    }
+}

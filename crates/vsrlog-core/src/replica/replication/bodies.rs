@@ -1,0 +1,352 @@
+//! Large bodies travel from their entry point to every replica, so that the primary's link carries
+//! only those of its own clients.
+//!
+//! The entry point sends a [`ForwardedRequest`] to the primary and to the backups. To each backup that
+//! was among its recipients, the primary sends only the entry's header, and the backup joins the two. A
+//! header that arrives first holds back the primary's later messages, because the gap would otherwise be
+//! fetched while the body is merely queued. The wait ends when the body is known to be lost, or takes too
+//! long, and `repair` then fetches the entry.
+//!
+//! An entry is formed only from a body with the checksum in its header, and is then handled like any
+//! other, so nothing else here affects safety. See `journal/body-distribution.md`.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use zerocopy::IntoBytes;
+
+use crate::entry::{Body, Entry, EntryHeader, EntryKind, EntryRange};
+use crate::message::{
+    BodyFence, Fence, ForwardedRequest, Message, Payload, Prepare, PrepareHeader, Request,
+};
+use crate::replica::action::TraceEvent;
+use crate::replica::{Phase, Replica, ResendTimer};
+use crate::types::{
+    ClientIdentity, Instant, OpNumber, ReplicaId, ReplicaSet, RequestNumber, SessionId, View,
+};
+
+/// A backup waits for a body for this many suspicion timeouts, while its entry point is linked.
+pub(in crate::replica) const MAX_WAIT_TIMEOUTS: u32 = 4;
+/// A body that no entry has used after this many suspicion timeouts was a retry, or was refused.
+const MAX_AGE_TIMEOUTS: u32 = 32;
+/// An entry point reports an unconfirmed submission after this many, while its peers still have the body.
+const STALL_REPORT_TIMEOUTS: u32 = MAX_AGE_TIMEOUTS / 2;
+
+#[derive(Clone, Debug)]
+struct StoredBody {
+    body: Body,
+    entry_point: ReplicaId,
+    /// The replicas that have the body, or to which it is in transit.
+    holders: ReplicaSet,
+    received_at: Instant,
+}
+
+/// The bodies of the requests that have no entry yet.
+#[derive(Clone, Debug, Default)]
+struct BodyStore {
+    bodies: BTreeMap<(SessionId, RequestNumber), StoredBody>,
+    total_bytes: usize,
+}
+
+impl BodyStore {
+    fn insert_body(&mut self, request: Request, stored: StoredBody) {
+        self.total_bytes += stored.body.get_bytes().len();
+        let replaced = self.bodies.insert((request.session, request.number), stored);
+        self.total_bytes -= replaced.map_or(0, |it| it.body.get_bytes().len());
+    }
+
+    /// Removes the body of the request with `header`. A clone of a client may have sent another one.
+    fn take_body(&mut self, header: &EntryHeader) -> Option<StoredBody> {
+        let key = (header.session, header.request_number);
+        let is_match = |it: &StoredBody| it.body.get_checksum() == header.body_checksum;
+        let stored = self.bodies.extract_if(key..=key, |_, it| is_match(it)).next()?.1;
+        self.total_bytes -= stored.body.get_bytes().len();
+        Some(stored)
+    }
+
+    fn remove_expired(&mut self, is_expired: impl Fn(Instant) -> bool) {
+        let expired = self.bodies.extract_if(.., |_, it| is_expired(it.received_at));
+        self.total_bytes -= expired.map(|(_, it)| it.body.get_bytes().len()).sum::<usize>();
+    }
+}
+
+/// A message of the primary's stream of new entries.
+#[derive(Clone, Debug)]
+enum StreamItem {
+    Entries(Prepare, EntryRange),
+    Header(AwaitedBody),
+    Fence(Fence),
+}
+
+#[derive(Clone, Debug)]
+struct AwaitedBody {
+    prepare: Prepare,
+    header: EntryHeader,
+    entry_point: ReplicaId,
+    received_at: Instant,
+    is_lost: bool,
+}
+
+impl StreamItem {
+    fn get_size(&self) -> usize {
+        match self {
+            Self::Entries(_, entries) => entries.compute_encoded_size(),
+            Self::Header(_) | Self::Fence(_) => size_of::<Self>(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct Bodies {
+    store: BodyStore,
+    /// The primary's messages from the first header whose body has not arrived.
+    held_items: VecDeque<(ReplicaId, View, StreamItem)>,
+    held_bytes: usize,
+    /// The entry points whose bodies were too late, until a fence shows that their queue has drained.
+    slow_entry_points: ReplicaSet,
+    stalled_entry_points: ReplicaSet,
+    /// The highest op of the primary's new entries that has arrived, with its view.
+    last_streamed: (View, OpNumber),
+    /// Whether the primary has stopped sending new entries to this backup (see `flow_control`).
+    is_skipped: bool,
+    fence_timer: ResendTimer,
+}
+
+impl Replica {
+    /// Sends a large request to the primary, and its body to the other backups.
+    pub(super) fn forward_large_request(
+        &mut self,
+        token: u64,
+        identity: ClientIdentity,
+        request: Request,
+        body: Body,
+    ) {
+        let holders: ReplicaSet = (self.peers.iter_linked())
+            .filter(|(_, heartbeat)| heartbeat.body_sources.contains(self.id))
+            .map(|(replica, _)| replica)
+            .chain([self.id, self.get_primary()])
+            .collect();
+        let (Request { session, number, acknowledged, .. }, reserved) = (request, [0; 4]);
+        let fields =
+            ForwardedRequest { token, identity, session, number, acknowledged, holders, reserved };
+        // The primary is first, because its copy has the longest path.
+        let (own_id, primary) = (self.id, self.get_primary());
+        let backups = holders.iter().filter(|&it| it != own_id && it != primary);
+        for receiver in [primary].into_iter().chain(backups) {
+            self.send_to_replica(receiver, Payload::ForwardedRequest(fields, body.clone()));
+        }
+        self.store_body(self.id, &fields, body);
+    }
+
+    pub(in crate::replica) fn store_body(
+        &mut self,
+        entry_point: ReplicaId,
+        fields: &ForwardedRequest,
+        body: Body,
+    ) {
+        if self.bodies.store.total_bytes >= self.config.max_pipeline_bytes {
+            return self.trace_event(TraceEvent::DroppedBody);
+        }
+        let (holders, received_at) = (fields.holders, self.get_now());
+        let stored = StoredBody { body, entry_point, holders, received_at };
+        self.bodies.store.insert_body(fields.to_request(), stored);
+    }
+
+    /// Returns the entry points from which this replica wants bodies.
+    pub(in crate::replica) fn get_body_sources(&self) -> ReplicaSet {
+        let Bodies { slow_entry_points, is_skipped, .. } = self.bodies;
+        let is_streamed = matches!(self.phase, Phase::Backup(_)) && !is_skipped;
+        self.iter_other_replicas()
+            .filter(|&it| is_streamed && !slow_entry_points.contains(it))
+            .collect()
+    }
+
+    /// Sends the primary's new `entries` to the backups, without the bodies that each has got elsewhere.
+    pub(in crate::replica) fn stream_entries(&mut self, prepare: Prepare, entries: &EntryRange) {
+        let distributed: Vec<(&EntryHeader, StoredBody)> = (entries.iter().map(Entry::get_header))
+            .filter(|header| header.body_size as usize >= self.config.large_request_bytes)
+            .filter_map(|header| Some((header, self.bodies.store.take_body(header)?)))
+            .collect();
+        for backup in self.iter_streamed_backups() {
+            let mut next_op = entries.get_first_op();
+            for (header, stored) in distributed.iter().filter(|it| it.1.holders.contains(backup)) {
+                if let Some(preceding) = entries.slice_ops(next_op, header.op - 1) {
+                    self.send_to_replica(backup, Payload::Prepare(prepare, preceding));
+                }
+                let entry_point = stored.entry_point;
+                let fields = PrepareHeader { prepare, entry_point, reserved: [0; 7] };
+                let body = Body::new(header.as_bytes().to_vec());
+                self.send_to_replica(backup, Payload::PrepareHeader(fields, body));
+                self.record_header_sent();
+                next_op = header.op + 1;
+            }
+            if let Some(remaining) = entries.slice_ops(next_op, entries.get_last_op()) {
+                self.send_to_replica(backup, Payload::Prepare(prepare, remaining));
+            }
+        }
+    }
+
+    /// Handles a `Prepare` of new entries, a `PrepareHeader`, or the fence behind them.
+    pub(in crate::replica) fn handle_stream_message(&mut self, message: Message) {
+        let Message { view, sender, payload, .. } = message;
+        let (last_op, item) = match payload {
+            Payload::Prepare(prepare, entries) => {
+                (entries.get_last_op(), StreamItem::Entries(prepare, entries))
+            }
+            Payload::PrepareHeader(PrepareHeader { prepare, entry_point, .. }, body) => {
+                let header = EntryHeader::decode(body.get_bytes()).ok();
+                let Some(header) = header.filter(|it| it.kind == EntryKind::Request) else {
+                    return;
+                };
+                let (received_at, is_lost) = (self.get_now(), false);
+                let awaited = AwaitedBody { prepare, header, entry_point, received_at, is_lost };
+                (header.op, StreamItem::Header(awaited))
+            }
+            Payload::ReplicationFence(fence) => (fence.op, StreamItem::Fence(fence)),
+            _ => return,
+        };
+        if view == self.view {
+            self.record_primary_heard(sender);
+        }
+        if (view, last_op) > self.bodies.last_streamed {
+            self.bodies.last_streamed = (view, last_op);
+            self.bodies.is_skipped = matches!(item, StreamItem::Fence(_));
+        }
+        self.bodies.held_bytes += item.get_size();
+        self.bodies.held_items.push_back((sender, view, item));
+        self.release_held_items();
+    }
+
+    /// Passes on the held messages, up to the first header whose body is still expected.
+    fn release_held_items(&mut self) {
+        while let Some((sender, view, item)) = self.bodies.held_items.pop_front() {
+            let stored = match &item {
+                StreamItem::Header(awaited) => match self.bodies.store.take_body(&awaited.header) {
+                    None if self.poll_body_expected(view, awaited) => {
+                        return self.bodies.held_items.push_front((sender, view, item));
+                    }
+                    stored => stored,
+                },
+                StreamItem::Entries(..) | StreamItem::Fence(_) => None,
+            };
+            self.bodies.held_bytes -= item.get_size();
+            match item {
+                StreamItem::Entries(prepare, entries) => {
+                    self.handle_prepare(sender, view, prepare, &entries)
+                }
+                StreamItem::Fence(fence) => self.handle_fence(sender, view, fence),
+                StreamItem::Header(AwaitedBody { prepare, header, .. }) => {
+                    match stored.and_then(|it| Entry::from_parts(header, it.body).ok()) {
+                        Some(entry) => {
+                            self.trace_event(TraceEvent::JoinedBody);
+                            self.handle_prepare(sender, view, prepare, &entry.into())
+                        }
+                        None => {
+                            self.trace_event(TraceEvent::MissedBody);
+                            self.handle_fence(sender, view, Fence { transfer_id: 0, op: header.op })
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns whether to wait for a body, and records its entry point as slow if that has taken too long.
+    fn poll_body_expected(&mut self, view: View, awaited: &AwaitedBody) -> bool {
+        let &AwaitedBody { entry_point, received_at, is_lost, .. } = awaited;
+        let is_in_transit = !is_lost && self.peers.get_linked().contains(entry_point);
+        if !is_in_transit || view != self.view || awaited.header.op <= self.get_matched_op() {
+            return false;
+        }
+        if self.get_now() - received_at >= self.peers.get_resend_interval() {
+            self.record_late_body(entry_point);
+        }
+        if self.get_now() - received_at >= self.peers.get_timeout() * MAX_WAIT_TIMEOUTS {
+            self.bodies.slow_entry_points.insert(entry_point);
+            self.trace_event(TraceEvent::RefusedSlowEntryPoint);
+        }
+        !self.bodies.slow_entry_points.contains(entry_point)
+            && self.bodies.held_bytes < self.config.max_pipeline_bytes
+    }
+
+    pub(in crate::replica) fn advance_bodies(&mut self) {
+        self.release_held_items();
+        if self.is_heartbeat_due {
+            let (now, max_age) = (self.get_now(), self.peers.get_timeout() * MAX_AGE_TIMEOUTS);
+            self.bodies.store.remove_expired(|received_at| now - received_at >= max_age);
+            self.request_body_fences();
+            self.update_stalled_entry_points();
+        }
+    }
+
+    /// Returns the value for [`Heartbeat::stalled_entry_points`](crate::message::Heartbeat::stalled_entry_points).
+    pub(in crate::replica) fn get_stalled_entry_points(&self) -> ReplicaSet {
+        self.bodies.stalled_entry_points
+    }
+
+    fn update_stalled_entry_points(&mut self) {
+        let Bodies { store, stalled_entry_points, .. } = &self.bodies;
+        let has_delivered_body = |&peer: &ReplicaId| {
+            stalled_entry_points.contains(peer)
+                || store.bodies.values().any(|it| it.entry_point == peer)
+        };
+        let peers = (self.peers.iter_linked())
+            .filter_map(|(peer, it)| it.stalled_entry_points.contains(peer).then_some(peer))
+            .filter(has_delivered_body);
+        let max_delay =
+            Duration::from_millis(self.config.suspicion_timeout_ms) * STALL_REPORT_TIMEOUTS;
+        let own_id = (self.get_forwarding_delay() >= max_delay).then_some(self.id);
+        self.bodies.stalled_entry_points = peers.chain(own_id).collect();
+    }
+
+    /// Returns whether a request has reached a second backup and not this primary. So the slow link is not
+    /// only that of its entry point.
+    pub(in crate::replica) fn is_forwarding_stalled(&self) -> bool {
+        self.iter_other_replicas().any(|peer| {
+            let heartbeat = self.peers.find_heartbeat_in_view(peer, self.view);
+            heartbeat.is_some_and(|it| it.stalled_entry_points.iter().any(|id| id != peer))
+        })
+    }
+
+    /// Asks the entry points whose bodies are late to answer behind all that they have queued. A body
+    /// was sent before its header could arrive, so one that is still missing then is lost.
+    fn request_body_fences(&mut self) {
+        let (now, interval) = (self.get_now(), self.peers.get_resend_interval());
+        let late_entry_points = self.bodies.held_items.iter().filter_map(|(.., item)| match item {
+            StreamItem::Header(it) if now - it.received_at >= interval => Some(it.entry_point),
+            _ => None,
+        });
+        let entry_points: Vec<ReplicaId> = (self.peers.get_linked().iter())
+            .filter(|&peer| {
+                self.bodies.slow_entry_points.contains(peer)
+                    || late_entry_points.clone().any(|it| it == peer)
+            })
+            .collect();
+        if !entry_points.is_empty() && self.bodies.fence_timer.poll_due(now, interval) {
+            let fence = BodyFence { boot_id: self.boot_id, requested_at: now };
+            for entry_point in entry_points {
+                self.send_to_replica(entry_point, Payload::RequestBodyFence(fence));
+            }
+        }
+    }
+
+    pub(in crate::replica) fn handle_body_fence(
+        &mut self,
+        entry_point: ReplicaId,
+        fence: BodyFence,
+    ) {
+        if fence.boot_id != self.boot_id {
+            return;
+        }
+        if self.get_now() - fence.requested_at < self.peers.get_timeout() {
+            let slow_entry_points = &mut self.bodies.slow_entry_points;
+            *slow_entry_points = slow_entry_points.iter().filter(|&it| it != entry_point).collect();
+        }
+        for (.., item) in &mut self.bodies.held_items {
+            if let StreamItem::Header(awaited) = item {
+                awaited.is_lost |=
+                    awaited.entry_point == entry_point && awaited.received_at <= fence.requested_at;
+            }
+        }
+    }
+}

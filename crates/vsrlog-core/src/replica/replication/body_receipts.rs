@@ -1,0 +1,136 @@
+//! Keeps an entry point with slow links from delaying the clients of the others.
+//!
+//! An entry whose body is late blocks every entry after it. So a backup that has waited for a body names
+//! its entry point in its heartbeats for a while, and meanwhile sends the primary a [`BodyReceipt`] for each of
+//! that entry point's bodies. The primary holds back the entry point's submissions until a replication quorum
+//! can have the body at once. That delays only the entry point's own clients, and sends nothing twice.
+//!
+//! Nothing here affects safety. See `journal/body-distribution.md`.
+
+use std::collections::VecDeque;
+
+use crate::message::{BodyReceipt, ForwardedRequest, Message, Payload};
+use crate::quorum::MAX_REPLICA_COUNT;
+use crate::replica::action::TraceEvent;
+use crate::replica::replication::bodies::MAX_WAIT_TIMEOUTS;
+use crate::replica::{Phase, Replica};
+use crate::types::{Instant, ReplicaId, ReplicaSet};
+
+/// Receipts are sent for this many suspicion timeouts after a late body. While they are, no body is late, so
+/// only the next late one shows that they are still needed. Each time, the duration doubles.
+const MIN_RECEIPT_TIMEOUTS: u32 = 16;
+const MAX_RECEIPT_TIMEOUTS: u32 = 1024;
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct BodyReceipts {
+    /// At a backup, by entry point: the end of the receipts, and their last duration in suspicion timeouts.
+    periods: [(Instant, u32); MAX_REPLICA_COUNT],
+    /// At the primary, by entry point: its messages, and when they arrived.
+    held_messages: [VecDeque<(Instant, Message)>; MAX_REPLICA_COUNT],
+    /// At the primary, by entry point and backup: the token of the last receipt.
+    received_tokens: [[u64; MAX_REPLICA_COUNT]; MAX_REPLICA_COUNT],
+}
+
+impl Replica {
+    /// Records that the header of an entry has waited too long for a body from `entry_point`.
+    pub(super) fn record_late_body(&mut self, entry_point: ReplicaId) {
+        let (now, timeout) = (self.get_now(), self.peers.get_timeout());
+        let (end, timeout_count) = &mut self.body_receipts.periods[entry_point.to_index()];
+        if now >= *end {
+            let is_repeated = now - *end < timeout * (*timeout_count).max(MIN_RECEIPT_TIMEOUTS) * 4;
+            let doubled_count = if is_repeated { *timeout_count * 2 } else { 0 };
+            *timeout_count = doubled_count.clamp(MIN_RECEIPT_TIMEOUTS, MAX_RECEIPT_TIMEOUTS);
+            *end = now + timeout * *timeout_count;
+        }
+    }
+
+    /// Returns the entry points for whose bodies this replica sends receipts.
+    pub(in crate::replica) fn get_late_sources(&self) -> ReplicaSet {
+        let is_late = |it: ReplicaId| self.get_now() < self.body_receipts.periods[it.to_index()].0;
+        self.iter_other_replicas().filter(|&it| is_late(it)).collect()
+    }
+
+    /// Handles a `ForwardedRequest`, or a bundle or a fence from the same stream, in the current view.
+    pub(in crate::replica) fn handle_forwarded_message(&mut self, message: Message) {
+        let (now, entry_point) = (self.get_now(), message.sender);
+        if matches!(self.phase, Phase::Primary(_)) {
+            self.body_receipts.held_messages[entry_point.to_index()].push_back((now, message));
+            self.release_forwarded_messages(entry_point);
+        } else if let Payload::ForwardedRequest(fields, body) = message.payload {
+            if self.get_late_sources().contains(entry_point) {
+                let receipt = BodyReceipt { token: fields.token, entry_point, reserved: [0; 7] };
+                self.send_to_replica(self.get_primary(), Payload::BodyReceipt(receipt));
+            }
+            self.store_body(entry_point, &fields, body);
+        }
+    }
+
+    pub(in crate::replica) fn handle_body_receipt(
+        &mut self,
+        backup: ReplicaId,
+        receipt: BodyReceipt,
+    ) {
+        let tokens = self.body_receipts.received_tokens.get_mut(receipt.entry_point.to_index());
+        tokens.into_iter().for_each(|tokens| tokens[backup.to_index()] = receipt.token);
+    }
+
+    pub(in crate::replica) fn advance_body_receipts(&mut self) {
+        for index in 0..MAX_REPLICA_COUNT {
+            self.release_forwarded_messages(ReplicaId(index as u8));
+        }
+    }
+
+    fn release_forwarded_messages(&mut self, entry_point: ReplicaId) {
+        let index = entry_point.to_index();
+        while let Some((arrived_at, message)) = self.body_receipts.held_messages[index].front() {
+            let is_current = message.view == self.view;
+            let late_holders = match &message.payload {
+                Payload::ForwardedRequest(fields, _) if is_current => {
+                    self.find_late_holders(entry_point, fields)
+                }
+                _ => None,
+            };
+            let max_wait = self.peers.get_timeout() * MAX_WAIT_TIMEOUTS;
+            if late_holders.is_some() && self.get_now() - *arrived_at < max_wait {
+                return;
+            }
+            let (_, message) =
+                self.body_receipts.held_messages[index].pop_front().expect("it exists");
+            match message.payload {
+                _ if !is_current => {}
+                Payload::ForwardedRequest(mut fields, body) => {
+                    if let Some(late_holders) = late_holders {
+                        self.trace_event(TraceEvent::SentLateBody);
+                        let holders = fields.holders.iter();
+                        fields.holders = holders.filter(|&it| !late_holders.contains(it)).collect();
+                    }
+                    self.handle_forwarded_request(entry_point, fields, body)
+                }
+                Payload::Submissions(_, body) => self.handle_bundle(entry_point, &body),
+                Payload::ForwardingFence(fence) => self.queue_fence(entry_point, fence.token),
+                _ => {}
+            }
+        }
+    }
+
+    /// Returns the backups whose receipt for a request is missing, if no quorum forms without them.
+    fn find_late_holders(
+        &self,
+        entry_point: ReplicaId,
+        fields: &ForwardedRequest,
+    ) -> Option<ReplicaSet> {
+        let tokens = &self.body_receipts.received_tokens[entry_point.to_index()];
+        let late_holders: ReplicaSet = (self.peers.iter_heard())
+            .filter(|(backup, heartbeat)| {
+                heartbeat.late_sources.contains(entry_point)
+                    && fields.holders.contains(*backup)
+                    && tokens[backup.to_index()] < fields.token
+            })
+            .map(|(backup, _)| backup)
+            .collect();
+        let others = self.peers.get_heard().iter().filter(|&it| !late_holders.contains(it));
+        let is_awaited = late_holders != ReplicaSet::default()
+            && !self.membership.find_replicated_value(others.chain([self.id]).map(|it| (it, true)));
+        is_awaited.then_some(late_holders)
+    }
+}

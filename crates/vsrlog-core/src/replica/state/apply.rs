@@ -1,0 +1,222 @@
+//! Feeds committed entries to the executor, in order and within a window, and takes its reports.
+
+use std::collections::VecDeque;
+
+use crate::checkpoint::CheckpointDescriptor;
+use crate::entry::{EntryKind, EntryRange};
+use crate::executor::{ExecutorCommand, ExecutorEvent};
+use crate::replica::action::{Action, stop_inconsistent};
+use crate::replica::log::{Load, Reader};
+use crate::replica::window::ByteWindow;
+use crate::replica::{Phase, Replica};
+use crate::state_machine::RequestSelector;
+use crate::types::{Instant, OpNumber};
+
+/// The large requests that the executor prepares before they are committed.
+pub const MAX_PREPARED_COUNT: usize = 16;
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct ApplyFeed {
+    sent_op: OpNumber,
+    applied_op: OpNumber,
+    window: ByteWindow,
+    /// Loaded entries after `sent_op`.
+    held_entries: Option<EntryRange>,
+    /// The previewed requests after `sent_op`, in ascending order.
+    previewed_ops: VecDeque<OpNumber>,
+    /// The size of the entries sent since the last `Checkpoint` entry.
+    bytes_since_checkpoint: usize,
+    /// The restores that the executor has not seen yet. Until it has, its reports are of a state
+    /// that is being replaced.
+    unseen_restore_count: usize,
+    /// When the executor last reported a `SessionTick` entry, or else the time of the boot or the restore.
+    /// Every such entry up to `applied_op` was created earlier.
+    session_tick_at: Instant,
+    /// The one that the executor has last reported.
+    request_selector: Option<RequestSelector>,
+}
+
+impl ApplyFeed {
+    /// Returns the op that the executor will have applied before it sees the next command.
+    pub(in crate::replica) fn get_sent_op(&self) -> OpNumber {
+        self.sent_op
+    }
+
+    pub(in crate::replica) fn get_applied_op(&self) -> OpNumber {
+        self.applied_op
+    }
+
+    pub(super) fn get_bytes_since_checkpoint(&self) -> usize {
+        self.bytes_since_checkpoint
+    }
+
+    pub(in crate::replica) fn get_session_tick_time(&self) -> Instant {
+        self.session_tick_at
+    }
+
+    pub(in crate::replica) fn get_request_selector(&self) -> Option<&RequestSelector> {
+        self.request_selector.as_ref()
+    }
+
+    /// Returns whether the next entry is a `Checkpoint` that waits for the previous one.
+    pub(in crate::replica) fn is_waiting_for_checkpoint(&self) -> bool {
+        self.held_entries
+            .as_ref()
+            .is_some_and(|entries| entries[0].get_header().kind == EntryKind::Checkpoint)
+    }
+}
+
+impl Replica {
+    /// Handles a report of the executor.
+    pub fn handle_executor_event(&mut self, event: ExecutorEvent) {
+        self.has_new_events = true;
+        match event {
+            ExecutorEvent::SessionsLoaded { view, version, sessions } => {
+                self.handle_sessions_loaded(view, version, sessions)
+            }
+            ExecutorEvent::Validated { version, timestamp, results, failed_reads } => {
+                let now = self.get_now();
+                if let Phase::Primary(primary) = &mut self.phase {
+                    let validation = &mut primary.admission.validation;
+                    validation.record_results(version, timestamp, results);
+                    if validation.record_failed_reads(&failed_reads, now) {
+                        validation.delay_next_command(&self.clock);
+                    }
+                }
+                failed_reads.iter().for_each(|read| self.demand_chunk(read.chunk));
+            }
+            ExecutorEvent::RequestSelectorChanged(selector) => {
+                self.apply_feed.request_selector = selector
+            }
+            ExecutorEvent::LastRequiredOpChanged(op) => self.disk_space.last_required_op = op,
+            // If this replica is no longer the primary, its successor gets the same reports.
+            ExecutorEvent::FirstFormatFound => drop(self.request_checkpoint()),
+            ExecutorEvent::UncapturedDeletionFound => self.record_inherited_deletion(),
+            ExecutorEvent::RepliesRepeated { retry_count, answered } => {
+                self.handle_replies_repeated(retry_count, &answered)
+            }
+            ExecutorEvent::SessionTickApplied => self.apply_feed.session_tick_at = self.get_now(),
+            ExecutorEvent::ReadAnswered { connection, query_bytes } => {
+                self.read_budget.release_read(Some(connection), query_bytes)
+            }
+            ExecutorEvent::OpGapsLoaded(gaps) => self.local_reads.op_gaps = Some(gaps),
+            ExecutorEvent::ProbeAnswered => self.health.record_probe_answer(),
+            ExecutorEvent::RestoreBegan => self.apply_feed.unseen_restore_count -= 1,
+            ExecutorEvent::MembershipApplied(membership) => {
+                self.handle_membership_applied(membership)
+            }
+            ExecutorEvent::Inconsistent(message) => stop_inconsistent(&mut self.actions, message),
+            ExecutorEvent::IncompatibleRequest { op, cause } => stop_inconsistent(
+                &mut self.actions,
+                format!("the validator refuses the committed request at op {op}: {cause}"),
+            ),
+            _ if self.apply_feed.unseen_restore_count > 0 => {}
+            ExecutorEvent::Applied { latest, periodic } => {
+                self.apply_feed.applied_op = latest.op;
+                self.apply_feed.window.release_through(latest.op);
+                self.determinism.set_own_marks(latest, periodic);
+            }
+            ExecutorEvent::CheckpointAdopted(history) => self.handle_checkpoint_adopted(history),
+            ExecutorEvent::Blocked(error) => self.handle_executor_blocked(error),
+        }
+    }
+
+    /// Returns the highest op that is both synced and applied here.
+    pub(in crate::replica) fn get_processed_op(&self) -> OpNumber {
+        self.apply_feed.applied_op.min(self.log.get_synced_op())
+    }
+
+    /// Replaces the executor's state with `checkpoint`, and continues the feed after it.
+    pub(super) fn restore_executor(&mut self, checkpoint: CheckpointDescriptor) {
+        self.apply_feed = ApplyFeed {
+            sent_op: checkpoint.head.op,
+            unseen_restore_count: self.apply_feed.unseen_restore_count + 1,
+            session_tick_at: self.get_now(),
+            request_selector: self.apply_feed.request_selector.take(),
+            ..ApplyFeed::default()
+        };
+        if let Phase::Primary(primary) = &mut self.phase {
+            primary.admission.forget_session_request();
+        }
+        self.determinism.record_restore(checkpoint);
+        self.local_reads.has_restored = true;
+        self.actions.push_back(Action::Execute(ExecutorCommand::Restore(checkpoint)));
+    }
+
+    pub(in crate::replica) fn advance_apply_feed(&mut self) {
+        self.determinism.has_joined_view |= self.is_view_start_committed();
+        let commit = self.log.get_commit();
+        while self.apply_feed.sent_op < commit
+            && self.apply_feed.window.get_bytes() < self.config.max_queue_bytes
+            && (!self.apply_feed.is_waiting_for_checkpoint() || self.can_capture())
+        {
+            let next_op = self.apply_feed.sent_op + 1;
+            self.log.size_executor_read(
+                self.config.max_queue_bytes - self.apply_feed.window.get_bytes(),
+            );
+            let entries = match self.apply_feed.held_entries.take() {
+                Some(entries) => entries,
+                None => match self.log.load_entries(
+                    Reader::Executor,
+                    next_op,
+                    commit,
+                    &mut self.actions,
+                ) {
+                    Load::Ready(entries) => entries,
+                    Load::Pending | Load::Unavailable => break,
+                },
+            };
+            // A `Checkpoint` entry is sent alone, so that the capture directly follows it.
+            let checkpoint_entry = entries
+                .iter()
+                .map(|entry| entry.get_header())
+                .find(|header| header.kind == EntryKind::Checkpoint);
+            let last_op = match checkpoint_entry.map(|header| header.op) {
+                Some(op) if op == next_op && self.can_capture() => op,
+                Some(op) => op - 1,
+                None => entries.get_last_op(),
+            };
+            self.apply_feed.held_entries = entries.slice_ops(last_op + 1, commit);
+            if let Some(entries) = entries.slice_ops(next_op, last_op) {
+                self.send_entries(entries);
+            }
+        }
+        self.send_previews();
+    }
+
+    /// Shows the executor the next large requests that it has not been sent, committed or not.
+    fn send_previews(&mut self) {
+        let ApplyFeed { sent_op, previewed_ops, .. } = &mut self.apply_feed;
+        while previewed_ops.pop_front_if(|op| op <= sent_op).is_some() {}
+        while previewed_ops.len() < MAX_PREPARED_COUNT
+            && let Some(entry) =
+                self.log.find_large_request_after(*previewed_ops.back().unwrap_or(sent_op))
+        {
+            previewed_ops.push_back(entry.get_header().op);
+            self.actions.push_back(Action::Execute(ExecutorCommand::Prepare(entry.clone())));
+        }
+    }
+
+    /// Takes entries that were read from disk, unless a restore has moved the feed meanwhile.
+    pub(in crate::replica) fn hold_entries(&mut self, entries: EntryRange) {
+        if entries.get_first_op() == self.apply_feed.sent_op + 1 {
+            self.apply_feed.held_entries = Some(entries);
+        }
+    }
+
+    fn send_entries(&mut self, entries: EntryRange) {
+        assert!(entries.get_last_op() <= self.log.get_commit());
+        self.send_previews();
+        let (feed, bytes) = (&mut self.apply_feed, entries.compute_encoded_size());
+        let is_checkpoint = entries[0].get_header().kind == EntryKind::Checkpoint;
+        feed.sent_op = entries.get_last_op();
+        feed.window.push_range(feed.sent_op, bytes);
+        feed.bytes_since_checkpoint =
+            if is_checkpoint { 0 } else { feed.bytes_since_checkpoint + bytes };
+        self.route_replies(&entries);
+        self.actions.push_back(Action::Execute(ExecutorCommand::Apply(entries)));
+        if is_checkpoint {
+            self.begin_capture();
+        }
+    }
+}

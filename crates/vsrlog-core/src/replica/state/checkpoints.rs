@@ -1,0 +1,332 @@
+//! The life cycle of this replica's checkpoints: capture, write, save, adopt, collect.
+//!
+//! One checkpoint passes through these stages at a time. That gives the two orderings on which the
+//! stored state depends: the superblock names a checkpoint only after its chunks are synced, and
+//! chunks are freed only when neither the superblock, the executor nor a running job refers to them.
+//! After a reset of the log, the last two do not count: the transfer replaces their state.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::checkpoint::{CheckpointDescriptor, CheckpointError, CheckpointerEvent};
+use crate::checkpoint::{ChunkCommand, ChunkEvent, ChunkId, Manifest};
+use crate::executor::ExecutorCommand;
+use crate::history_store::HistoryRoot;
+use crate::message::Standing;
+use crate::replica::action::{Action, FatalError, TraceEvent};
+use crate::replica::{Phase, Replica};
+use crate::types::Instant;
+
+/// A save that takes this many configured suspicion timeouts has stalled. The new chunks may have been
+/// damaged meanwhile, and only the snapshot can still replace them, so it is written again.
+const STALLED_SAVE_TIMEOUTS: u32 = 4;
+
+#[derive(Clone, Debug, Default)]
+enum Stage {
+    #[default]
+    Idle,
+    /// The executor captures the state and the checkpointer writes it.
+    Writing { blocker: Option<Blocker> },
+    /// The superblock is being updated with the written checkpoint.
+    Saving { manifest: Arc<Manifest>, started_at: Instant },
+    /// The checkpointer drops the snapshot.
+    Finishing { manifest: Arc<Manifest> },
+    /// A stored or transferred checkpoint is restored once the superblock names it.
+    Installing,
+    /// The executor switches to the saved checkpoint, or restores it.
+    Adopting,
+    /// The chunks of earlier checkpoints are garbage.
+    Uncollected { adopted_at: Instant },
+    /// The log no longer continues the saved checkpoint, so only a transferred one can follow.
+    AwaitingTransfer,
+}
+
+/// What a failed command waits for.
+#[derive(Clone, Copy, Debug)]
+enum Blocker {
+    Chunk(ChunkId),
+    Space { retry_at: Instant },
+}
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct Checkpoints {
+    stage: Stage,
+    job_id: u64,
+    /// The job whose snapshot the checkpointer keeps after an attempt.
+    retained_job_id: Option<u64>,
+    executor_blocker: Option<Blocker>,
+    is_collecting: bool,
+    /// The manifest that was the saved one when the last collection began.
+    collected_manifest: ChunkId,
+    /// The checkpoints that this boot has captured and saved.
+    pub(in crate::replica) completed_count: u64,
+    /// The latest checkpoint that this boot has captured and written.
+    pub(in crate::replica) captured: Option<CheckpointDescriptor>,
+}
+
+impl Checkpoints {
+    pub(in crate::replica) fn is_executor_blocked(&self) -> bool {
+        self.executor_blocker.is_some()
+    }
+
+    /// Returns whether a captured checkpoint is being written or saved, and nothing blocks it.
+    pub(super) fn is_job_advancing(&self) -> bool {
+        matches!(self.stage, Stage::Writing { blocker: None } | Stage::Saving { .. })
+    }
+
+    pub(super) fn is_job_blocked(&self) -> bool {
+        matches!(self.stage, Stage::Writing { blocker: Some(_) })
+    }
+
+    pub(super) fn is_job_out_of_space(&self) -> bool {
+        matches!(self.stage, Stage::Writing { blocker: Some(Blocker::Space { .. }) })
+    }
+
+    pub(super) fn is_installing(&self) -> bool {
+        matches!(self.stage, Stage::Installing)
+    }
+
+    pub(super) fn await_transfer(&mut self) {
+        self.stage = Stage::AwaitingTransfer;
+    }
+}
+
+impl Replica {
+    /// Handles the result of an attempt to write a checkpoint.
+    pub fn handle_checkpointer_event(&mut self, event: CheckpointerEvent) {
+        self.has_new_events = true;
+        let CheckpointerEvent { job_id, result } = event;
+        self.checkpoints.retained_job_id = result.is_some().then_some(job_id);
+        let stage = (job_id == self.checkpoints.job_id).then_some(&self.checkpoints.stage);
+        self.checkpoints.stage = match (stage, result) {
+            // A failed write or sync stops the replica, also in a rewritten or abandoned job.
+            (_, Some(Err(CheckpointError::Fatal(message)))) => {
+                return self.actions.push_back(Action::Stop(FatalError::Checkpoint(message)));
+            }
+            (Some(Stage::Writing { .. }), Some(Ok((descriptor, manifest)))) => {
+                self.checkpoints.captured = Some(descriptor);
+                self.determinism.record_own_manifest(descriptor.manifest);
+                self.log.save_checkpoint(descriptor, &mut self.actions);
+                Stage::Saving { manifest, started_at: self.get_now() }
+            }
+            (Some(Stage::Writing { .. }), Some(Err(error))) => {
+                Stage::Writing { blocker: self.find_blocker(error) }
+            }
+            (Some(Stage::Finishing { manifest }), None) => {
+                let command = ExecutorCommand::FinishCheckpoint(Arc::clone(manifest));
+                self.actions.push_back(Action::Execute(command));
+                Stage::Adopting
+            }
+            (_, Some(_)) => {
+                self.finish_checkpoint_job(false);
+                return self.trace_event(TraceEvent::AbandonedCheckpoint);
+            }
+            (_, None) => return,
+        };
+    }
+
+    /// Handles a report of the chunk worker.
+    pub fn handle_chunk_event(&mut self, event: ChunkEvent) {
+        self.has_new_events = true;
+        match event {
+            ChunkEvent::Served { replica, id, body, is_damaged } => {
+                // `replica` may have no other source. The fetch may fail, because peers free the chunks
+                // of a superseded checkpoint.
+                if is_damaged {
+                    self.demand_chunk(id);
+                }
+                self.send_chunk(replica, id, body)
+            }
+            ChunkEvent::Stored { id, is_stored } => self.handle_chunk_stored(id, is_stored),
+            ChunkEvent::Reread { id, is_intact } => self.handle_chunk_reread(id, is_intact),
+            ChunkEvent::Listed { manifest, missing, total_bytes, later_bytes } => {
+                self.handle_missing_listed(manifest, missing, total_bytes, later_bytes)
+            }
+            ChunkEvent::Collected { damaged } => {
+                self.checkpoints.is_collecting = false;
+                // Peers free the chunks of a superseded checkpoint, so their repair would never end.
+                if self.checkpoints.collected_manifest == self.log.get_checkpoint().manifest {
+                    damaged.into_iter().for_each(|id| self.report_damaged_chunk(id));
+                }
+            }
+            ChunkEvent::Scrubbed { manifest, id, damaged } => {
+                self.record_scrubbed_chunk(manifest, id, damaged)
+            }
+            ChunkEvent::Damaged(id) => self.demand_chunk(id),
+            ChunkEvent::Failed(message) => {
+                self.actions.push_back(Action::Stop(FatalError::Checkpoint(message)))
+            }
+        }
+    }
+
+    /// Starts from the stored checkpoint, if the stored log continues it.
+    pub(in crate::replica) fn restore_stored_checkpoint(&mut self) {
+        if !self.log.is_complete() {
+            self.checkpoints.await_transfer();
+        } else if self.log.get_checkpoint().find_manifest().is_some() {
+            self.checkpoints.stage = Stage::Installing;
+        }
+    }
+
+    pub(super) fn can_capture(&self) -> bool {
+        matches!(self.checkpoints.stage, Stage::Idle) && !self.checkpoints.is_collecting
+    }
+
+    /// Returns whether a backup takes more entries. With a full log it first lets its own progress
+    /// free space. It then continues, because only a later entry can trigger the next checkpoint.
+    ///
+    /// The uncommitted entries up to `ViewStart` are exempt. They are at most one pipeline, and the
+    /// view answers no read without them.
+    pub(super) fn can_extend_log(&self) -> bool {
+        let is_completing_view_change = self.find_view_start().is_some_and(|(start, _)| {
+            (self.known_commit..start.view_start_op).contains(&self.get_matched_op())
+        });
+        let has_log_room = !self.disk_space.is_log_full()
+            || self.can_capture() && self.apply_feed.get_sent_op() >= self.log.get_commit();
+        is_completing_view_change || has_log_room && self.has_disk_room()
+    }
+
+    pub(super) fn begin_capture(&mut self) {
+        self.checkpoints.job_id += 1;
+        self.checkpoints.stage = Stage::Writing { blocker: None };
+        self.actions.push_back(Action::Execute(ExecutorCommand::Capture {
+            job_id: self.checkpoints.job_id,
+        }));
+    }
+
+    /// Saves and restores a checkpoint whose chunks have been fetched and synced.
+    pub(super) fn install_checkpoint(&mut self, descriptor: CheckpointDescriptor) {
+        self.log.save_checkpoint(descriptor, &mut self.actions);
+        self.checkpoints.stage = Stage::Installing;
+    }
+
+    pub(super) fn handle_checkpoint_adopted(&mut self, history: Arc<HistoryRoot>) {
+        self.history.adopt_root(history);
+        // The executor retries a blocked command by itself, and reports any damage again.
+        self.checkpoints.executor_blocker = None;
+        self.chunk_repair = Default::default();
+        if matches!(self.checkpoints.stage, Stage::Adopting) {
+            self.checkpoints.stage = Stage::Uncollected { adopted_at: self.get_now() };
+        }
+    }
+
+    pub(super) fn handle_executor_blocked(&mut self, error: CheckpointError) {
+        self.trace_event(TraceEvent::ExecutorBlocked);
+        self.checkpoints.executor_blocker = self.find_blocker(error);
+    }
+
+    fn find_blocker(&mut self, error: CheckpointError) -> Option<Blocker> {
+        match error {
+            CheckpointError::Unavailable(id) => {
+                self.report_damaged_chunk(id);
+                Some(Blocker::Chunk(id))
+            }
+            // Only a superseded job is cancelled. A state machine that says so by itself is retried.
+            CheckpointError::DiskFull | CheckpointError::Cancelled => {
+                Some(Blocker::Space { retry_at: self.get_now() + self.peers.get_timeout() * 4 })
+            }
+            CheckpointError::Fatal(message) => {
+                self.actions.push_back(Action::Stop(FatalError::Checkpoint(message)));
+                None
+            }
+        }
+    }
+
+    fn is_resolved(&self, blocker: Option<Blocker>) -> bool {
+        blocker.is_some_and(|blocker| match blocker {
+            Blocker::Chunk(id) => !self.chunk_repair.is_fetching(id),
+            Blocker::Space { retry_at } => self.get_now() >= retry_at,
+        })
+    }
+
+    pub(in crate::replica) fn advance_checkpoints(&mut self) {
+        if self.is_resolved(self.checkpoints.executor_blocker) {
+            self.checkpoints.executor_blocker = None;
+            self.actions.push_back(Action::Execute(ExecutorCommand::Resume));
+        }
+        match &self.checkpoints.stage {
+            &Stage::Writing { blocker } if self.is_resolved(blocker) => {
+                self.checkpoints.stage = Stage::Writing { blocker: None };
+                self.trace_event(TraceEvent::ResumedCheckpoint);
+                self.actions.push_back(Action::ResumeCheckpointer);
+            }
+            Stage::Saving { manifest, started_at } if !self.log.is_saving_checkpoint() => {
+                let timeout = Duration::from_millis(self.config.suspicion_timeout_ms);
+                let must_rewrite = self.get_now() - *started_at >= timeout * STALLED_SAVE_TIMEOUTS;
+                self.checkpoints.stage = Stage::Finishing { manifest: Arc::clone(manifest) };
+                self.checkpoints.completed_count += 1;
+                self.finish_checkpoint_job(must_rewrite);
+                self.is_heartbeat_due = true;
+            }
+            Stage::Installing if !self.log.is_saving_checkpoint() => {
+                self.finish_checkpoint_job(false);
+                self.checkpoints.executor_blocker = None;
+                self.chunk_repair = Default::default();
+                self.history.begin_restore();
+                self.restore_executor(*self.log.get_checkpoint());
+                self.checkpoints.stage = Stage::Adopting;
+                self.is_heartbeat_due = true;
+            }
+            // A transfer's chunks belong to no stored manifest yet.
+            &Stage::Uncollected { adopted_at }
+                if !self.state_transfer.is_active() && !self.must_defer_collection(adopted_at) =>
+            {
+                let is_collected = self.collect_chunks(None);
+                self.checkpoints.stage =
+                    if is_collected { Stage::Idle } else { Stage::Uncollected { adopted_at } };
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns whether a peer may have a checkpoint beyond the local log. Its lease protects nothing until
+    /// a transfer has fetched its manifest, and the local garbage may be the last copy of one of its
+    /// chunks. The deferral ends one lease after `adopted_at`, and never delays a capture.
+    fn must_defer_collection(&self, adopted_at: Instant) -> bool {
+        let (now, lease) = (self.get_now(), Duration::from_millis(self.config.checkpoint_lease_ms));
+        // A backup that is still recovering may not have received the heartbeat of such a peer yet.
+        let may_be_behind = matches!(self.phase, Phase::Backup(_))
+            && self.standing != Standing::Verified
+            || (self.peers.iter_recent(now, lease))
+                .any(|heartbeat| !self.log.contains_entry(&heartbeat.checkpoint.head));
+        may_be_behind
+            && now - adopted_at < lease
+            && self.has_space
+            && !self.apply_feed.is_waiting_for_checkpoint()
+    }
+
+    fn finish_checkpoint_job(&mut self, must_rewrite: bool) {
+        if must_rewrite {
+            self.trace_event(TraceEvent::RewroteCheckpoint);
+        }
+        if let Some(job_id) = self.checkpoints.retained_job_id.take() {
+            self.actions.push_back(Action::FinishCheckpointJob { job_id, must_rewrite });
+        }
+    }
+
+    /// Frees the chunks that neither the saved checkpoint, the checkpoint being `fetched` nor a peer
+    /// needs, unless that is unsafe now. Returns whether it did.
+    ///
+    /// A peer's heartbeats are a lease on the checkpoint that it fetches, and on its own latest one,
+    /// whose chunks it may need for repair.
+    pub(super) fn collect_chunks(&mut self, fetched: Option<ChunkId>) -> bool {
+        let is_stable = matches!(
+            self.checkpoints.stage,
+            Stage::Idle | Stage::Uncollected { .. } | Stage::AwaitingTransfer
+        );
+        if !is_stable || self.checkpoints.is_collecting || self.log.is_saving_checkpoint() {
+            return false;
+        }
+        let lease = Duration::from_millis(self.config.checkpoint_lease_ms);
+        let optional = (self.peers.iter_recent(self.get_now(), lease))
+            .flat_map(|heartbeat| [heartbeat.pinned_manifest, heartbeat.checkpoint.manifest])
+            .filter(|&manifest| manifest != ChunkId::default())
+            .collect();
+        let required =
+            self.log.get_checkpoint().find_manifest().into_iter().chain(fetched).collect();
+        self.checkpoints.is_collecting = true;
+        self.checkpoints.collected_manifest = self.log.get_checkpoint().manifest;
+        self.actions.push_back(Action::Chunk(ChunkCommand::Collect { required, optional }));
+        true
+    }
+}

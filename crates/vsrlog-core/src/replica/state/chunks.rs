@@ -1,0 +1,377 @@
+//! Fetches chunks from peers and serves them. A chunk is verified by its name, so any replica may
+//! supply it, and the choice of a source affects only speed.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use crate::checkpoint::{ChunkCommand, ChunkId};
+use crate::entry::Body;
+use crate::message::{ChunkRequest, Payload};
+use crate::replica::action::{Action, TraceEvent};
+use crate::replica::state::state_transfer::{SILENCE_TIMEOUTS, STALL_TIMEOUTS};
+use crate::replica::{Replica, ResendTimer};
+use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
+
+/// The most chunks that one fetcher has in flight, however small they are.
+const MAX_REQUEST_COUNT: usize = 32;
+/// The most chunks that wait to be read for one peer: its fetchers, which are rarely all busy, and retries.
+const MAX_SERVED_COUNT: usize = 4 * MAX_REQUEST_COUNT;
+/// A source that sends no chunk for this many suspicion timeouts has lost the request.
+const REQUEST_TIMEOUTS: u32 = 4;
+/// That time doubles at most this many times.
+const MAX_BACKOFF_EXPONENT: u32 = 3;
+/// A source in another zone is used when those in this zone have this many more requests.
+const OTHER_ZONE_PENALTY: usize = 2;
+
+#[derive(Clone, Copy, Debug)]
+enum RequestState {
+    /// Waits for a source, not before this time.
+    Unassigned(Instant),
+    Sent {
+        source: ReplicaId,
+        deadline: Instant,
+    },
+    Storing {
+        source: ReplicaId,
+    },
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Request {
+    state: RequestState,
+    failed_sources: ReplicaSet,
+}
+
+impl Request {
+    fn fail_source(&mut self, source: ReplicaId, retry_at: Instant) {
+        self.failed_sources.insert(source);
+        self.state = RequestState::Unassigned(retry_at);
+    }
+
+    fn is_sent_to(&self, replica: ReplicaId) -> bool {
+        matches!(self.state, RequestState::Sent { source, .. } if source == replica)
+    }
+}
+
+/// A set of chunks that is being fetched within a window.
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct ChunkFetcher {
+    /// The chunks in `queue` and in `requests`.
+    missing: BTreeSet<ChunkId>,
+    missing_bytes: u64,
+    queue: VecDeque<ChunkId>,
+    requests: BTreeMap<ChunkId, Request>,
+    progress_at: Instant,
+    /// Whether a source has lacked a chunk, or a chunk could not be stored, since `progress_at`.
+    is_refused: bool,
+    /// The sources that have said that they lack each missing piece of the history.
+    refusals: BTreeMap<ChunkId, ReplicaSet>,
+    /// Rises when a chunk arrives after its timeout. The link is then too slow for the window, and
+    /// each repeated request would slow it further.
+    backoff_exponent: u32,
+    /// The chunk that was last read again from the local disk, and whether that read is in flight.
+    reread_chunk: ChunkId,
+    is_rereading: bool,
+    reread_timer: ResendTimer,
+}
+
+impl ChunkFetcher {
+    pub(in crate::replica) fn count_missing(&self) -> usize {
+        self.missing.len()
+    }
+
+    pub(super) fn get_missing_bytes(&self) -> u64 {
+        self.missing_bytes
+    }
+
+    pub(super) fn is_fetching(&self, id: ChunkId) -> bool {
+        self.missing.contains(&id)
+    }
+
+    pub(in crate::replica) fn is_refused(&self) -> bool {
+        self.is_refused
+    }
+
+    pub(super) fn iter_missing(&self) -> impl Iterator<Item = ChunkId> {
+        self.missing.iter().copied()
+    }
+
+    /// Iterates over the missing pieces that sources have refused. Yields the number of the segment, and
+    /// those sources.
+    pub(super) fn iter_refusals(&self) -> impl Iterator<Item = (u64, ReplicaSet)> {
+        self.refusals.iter().filter_map(|(id, &sources)| Some((id.find_segment_number()?, sources)))
+    }
+
+    /// Returns for how long chunks have been missing and none has been stored.
+    pub(in crate::replica) fn get_idle_time(&self, now: Instant) -> Duration {
+        if self.missing.is_empty() { Duration::ZERO } else { now - self.progress_at }
+    }
+
+    pub(super) fn restart_idle_time(&mut self, now: Instant) {
+        (self.progress_at, self.is_refused) = (now, false);
+    }
+
+    /// Returns whether the missing chunks are unlikely to arrive, given the suspicion `timeout`.
+    pub(in crate::replica) fn has_failed(&self, now: Instant, timeout: Duration) -> bool {
+        let count = match self.is_refused {
+            true => STALL_TIMEOUTS << self.backoff_exponent,
+            false => SILENCE_TIMEOUTS,
+        };
+        self.get_idle_time(now) >= timeout * count
+    }
+
+    fn compute_deadline(&self, now: Instant, timeout: Duration) -> Instant {
+        now + timeout * (REQUEST_TIMEOUTS << self.backoff_exponent)
+    }
+
+    /// Adds `id`, and returns whether it is new.
+    pub(super) fn add_chunk(&mut self, id: ChunkId, now: Instant) -> bool {
+        if self.missing.is_empty() {
+            self.progress_at = now;
+        }
+        let is_new = self.missing.insert(id);
+        if is_new {
+            self.missing_bytes += id.size;
+            self.queue.push_back(id);
+        }
+        is_new
+    }
+
+    /// Records that `source` sent chunk `id`, and returns whether it should be stored.
+    fn record_arrival(
+        &mut self,
+        source: ReplicaId,
+        id: ChunkId,
+        now: Instant,
+        timeout: Duration,
+    ) -> bool {
+        if self.requests.get(&id).is_some_and(|request| !request.is_sent_to(source)) {
+            self.backoff_exponent = (self.backoff_exponent + 1).min(MAX_BACKOFF_EXPONENT);
+        }
+        let deadline = self.compute_deadline(now, timeout);
+        // A source answers in order, so its other answers are still on their way.
+        for request in self.requests.values_mut().filter(|request| request.is_sent_to(source)) {
+            request.state = RequestState::Sent { source, deadline };
+        }
+        let request = self
+            .requests
+            .get_mut(&id)
+            .filter(|request| !matches!(request.state, RequestState::Storing { .. }));
+        request.map(|request| request.state = RequestState::Storing { source }).is_some()
+    }
+
+    fn record_stored(&mut self, id: ChunkId, is_stored: bool, now: Instant, retry_at: Instant) {
+        let Some(request) = self.requests.get_mut(&id) else { return };
+        let RequestState::Storing { source } = request.state else { return };
+        if is_stored {
+            self.remove_chunk(id, now);
+        } else {
+            request.fail_source(source, retry_at);
+            self.is_refused = true;
+        }
+    }
+
+    fn remove_chunk(&mut self, id: ChunkId, now: Instant) {
+        if self.missing.remove(&id) {
+            if self.requests.remove(&id).is_none() {
+                self.queue.retain(|&other| other != id);
+            }
+            self.missing_bytes -= id.size;
+            self.refusals.remove(&id);
+            self.restart_idle_time(now);
+        }
+    }
+
+    /// Returns each missing chunk in turn, one per `timeout`, while no peer supplies any.
+    fn poll_reread(&mut self, now: Instant, timeout: Duration) -> Option<ChunkId> {
+        if self.is_rereading
+            || self.get_idle_time(now) < timeout
+            || !self.reread_timer.poll_due(now, timeout)
+        {
+            return None;
+        }
+        let mut later = self.missing.range(self.reread_chunk..);
+        self.reread_chunk = *later.find(|&&id| id != self.reread_chunk).or(self.missing.first())?;
+        self.is_rereading = true;
+        Some(self.reread_chunk)
+    }
+
+    fn fill_window(&mut self, max_bytes: usize, now: Instant) {
+        let mut bytes: u64 = self.requests.keys().map(|id| id.size).sum();
+        while bytes < max_bytes as u64
+            && self.requests.len() < MAX_REQUEST_COUNT
+            && let Some(id) = self.queue.pop_front()
+        {
+            bytes += id.size;
+            self.requests.insert(
+                id,
+                Request {
+                    state: RequestState::Unassigned(now),
+                    failed_sources: ReplicaSet::default(),
+                },
+            );
+        }
+    }
+}
+
+impl Replica {
+    pub(in crate::replica) fn report_damaged_chunk(&mut self, id: ChunkId) {
+        if self.chunk_repair.add_chunk(id, self.get_now()) {
+            self.trace_event(TraceEvent::FoundDamagedChunk);
+        }
+    }
+
+    pub(in crate::replica) fn advance_chunk_repair(&mut self) {
+        if self.chunk_repair.count_missing() > 0 {
+            let mut fetcher = std::mem::take(&mut self.chunk_repair);
+            self.request_chunks(
+                &mut fetcher,
+                self.log.get_checkpoint().head.op,
+                self.config.transfer_window_bytes,
+            );
+            self.chunk_repair = fetcher;
+        }
+    }
+
+    /// Sends the requests that `fetcher` has room for. Its chunks belong to the checkpoint at `op`.
+    pub(super) fn request_chunks(
+        &mut self,
+        fetcher: &mut ChunkFetcher,
+        op: OpNumber,
+        window_bytes: usize,
+    ) {
+        let now = self.get_now();
+        if let Some(id) = fetcher.poll_reread(now, self.peers.get_timeout()) {
+            self.actions.push_back(Action::Chunk(ChunkCommand::Reread { id }));
+        }
+        fetcher.fill_window(window_bytes, now);
+        let ids: Vec<ChunkId> = fetcher.requests.keys().copied().collect();
+        for id in ids {
+            let mut request = fetcher.requests[&id];
+            if let RequestState::Sent { source, deadline } = request.state
+                && (now >= deadline || !self.peers.get_linked().contains(source))
+            {
+                request.fail_source(source, now);
+            }
+            if matches!(request.state, RequestState::Unassigned(time) if now >= time) {
+                if let Some(source) = self.choose_chunk_source(fetcher, request.failed_sources, op)
+                {
+                    let deadline = fetcher.compute_deadline(now, self.peers.get_timeout());
+                    request.state = RequestState::Sent { source, deadline };
+                    self.send_to_replica(source, Payload::RequestChunk(ChunkRequest { id }));
+                } else if request.failed_sources != ReplicaSet::default() {
+                    request = Request {
+                        state: RequestState::Unassigned(now + self.peers.get_timeout()),
+                        failed_sources: ReplicaSet::default(),
+                    };
+                    // A chunk that nobody has must not keep the others out of the window.
+                    if let Some(next_id) = fetcher.queue.pop_front() {
+                        fetcher.requests.remove(&id);
+                        fetcher.requests.insert(next_id, request);
+                        fetcher.queue.push_back(id);
+                        continue;
+                    }
+                }
+            }
+            fetcher.requests.insert(id, request);
+        }
+    }
+
+    /// Prefers a source that should have the chunk, then spares the primary, then spreads the load.
+    fn choose_chunk_source(
+        &self,
+        fetcher: &ChunkFetcher,
+        failed_sources: ReplicaSet,
+        op: OpNumber,
+    ) -> Option<ReplicaId> {
+        let sources =
+            self.peers.iter_linked().filter(|&(replica, _)| !failed_sources.contains(replica));
+        let source = sources.min_by_key(|&(replica, heartbeat)| {
+            let request_count =
+                fetcher.requests.values().filter(|request| request.is_sent_to(replica)).count();
+            let zone_penalty = if self.is_in_own_zone(replica) { 0 } else { OTHER_ZONE_PENALTY };
+            (
+                heartbeat.checkpoint.head.op < op,
+                replica == self.get_primary(),
+                request_count + zone_penalty,
+            )
+        });
+        source.map(|(replica, _)| replica)
+    }
+
+    fn iter_chunk_fetchers(&mut self) -> impl Iterator<Item = &mut ChunkFetcher> {
+        let fetchers = [&mut self.chunk_repair].into_iter().chain(self.history.iter_fetchers());
+        fetchers.chain(self.state_transfer.find_fetcher())
+    }
+
+    pub(in crate::replica) fn handle_chunk(&mut self, sender: ReplicaId, id: ChunkId, body: &Body) {
+        let (now, timeout) = (self.get_now(), self.peers.get_timeout());
+        let mut is_repair = false;
+        for fetcher in [&mut self.chunk_repair].into_iter().chain(self.history.iter_fetchers()) {
+            is_repair |= fetcher.record_arrival(sender, id, now, timeout);
+        }
+        let is_transfer = self
+            .state_transfer
+            .find_fetcher()
+            .is_some_and(|fetcher| fetcher.record_arrival(sender, id, now, timeout));
+        if is_repair || is_transfer {
+            self.actions.push_back(Action::Chunk(ChunkCommand::Store {
+                id,
+                bytes: body.get_bytes().clone(),
+                is_repair,
+            }));
+        }
+    }
+
+    pub(in crate::replica) fn handle_chunk_unavailable(&mut self, sender: ReplicaId, id: ChunkId) {
+        let now = self.get_now();
+        for fetcher in self.iter_chunk_fetchers() {
+            if let Some(request) =
+                fetcher.requests.get_mut(&id).filter(|request| request.is_sent_to(sender))
+            {
+                request.fail_source(sender, now);
+                fetcher.is_refused = true;
+                if id.is_piece() {
+                    fetcher.refusals.entry(id).or_default().insert(sender);
+                }
+            }
+        }
+    }
+
+    pub(super) fn handle_chunk_stored(&mut self, id: ChunkId, is_stored: bool) {
+        let now = self.get_now();
+        let retry_at = now + self.peers.get_timeout() * REQUEST_TIMEOUTS;
+        if is_stored && self.chunk_repair.is_fetching(id) {
+            self.trace_event(TraceEvent::RepairedChunk);
+        }
+        self.iter_chunk_fetchers()
+            .for_each(|fetcher| fetcher.record_stored(id, is_stored, now, retry_at));
+    }
+
+    pub(super) fn handle_chunk_reread(&mut self, id: ChunkId, is_intact: bool) {
+        let now = self.get_now();
+        for fetcher in self.iter_chunk_fetchers() {
+            fetcher.is_rereading &= fetcher.reread_chunk != id;
+            if is_intact {
+                fetcher.remove_chunk(id, now);
+            }
+        }
+    }
+
+    pub(in crate::replica) fn handle_request_chunk(&mut self, replica: ReplicaId, id: ChunkId) {
+        let served_count = &mut self.served_chunk_counts[replica.to_index()];
+        if *served_count < MAX_SERVED_COUNT {
+            *served_count += 1;
+            self.actions.push_back(Action::Chunk(ChunkCommand::Serve { replica, id }));
+        }
+    }
+
+    pub(super) fn send_chunk(&mut self, replica: ReplicaId, id: ChunkId, body: Option<Body>) {
+        self.served_chunk_counts[replica.to_index()] -= 1;
+        let request = ChunkRequest { id };
+        self.send_to_replica(
+            replica,
+            body.map_or(Payload::ChunkUnavailable(request), |body| Payload::Chunk(request, body)),
+        );
+    }
+}

@@ -1,0 +1,144 @@
+//! Counts the proven copies of the history, for membership changes and for the status.
+//!
+//! Only a current report proves a copy, and only a report proves its absence. A replica that is silent, or
+//! has not read its holdings yet, counts as no copy and may have the last one.
+
+use crate::history_store::HistorySummary;
+use crate::operator::{ChangeRefusal, MembershipChange};
+use crate::quorum::Membership;
+use crate::replica::Replica;
+use crate::types::{OpNumber, ReplicaId, ReplicaSet};
+
+impl Replica {
+    /// Returns the summary for this replica's heartbeat.
+    pub(in crate::replica) fn describe_history(&self) -> HistorySummary {
+        let summary = self.history.summary;
+        // Unless the history is unknown, this boot has itself written the segments after `summary`.
+        let is_complete = summary.is_complete || summary.lineage.segment_count == 0;
+        let damaged_op = self.log.find_damage_after(self.log.get_checkpoint().head.op);
+        HistorySummary {
+            is_complete: is_complete && !self.is_history_unknown(),
+            can_compute_segments: damaged_op.is_none() && !self.disk_space.is_full(),
+            ..summary
+        }
+    }
+
+    /// Returns the replicas, among this one and the linked ones, that have every segment of the newest
+    /// known checkpoint: in a file, in the archive after a read-back, or as the entries that compute it.
+    ///
+    /// For the removal of the member `removed`, a replica must also lack no lost block and no required op that
+    /// this member may have. Its own report of a loss proves nothing, because its reads may succeed later.
+    pub(super) fn find_history_holders(&self, removed: Option<ReplicaId>) -> ReplicaSet {
+        let own_heartbeat = self.describe_self();
+        let reports = (self.peers.iter_linked().chain([(self.id, &own_heartbeat)]))
+            .map(|(id, heartbeat)| (id, heartbeat, HistorySummary::from(heartbeat.history)));
+        let newest_op = (self.peers.iter_last_heartbeats().map(|(_, it)| it.checkpoint.head.op))
+            .fold(own_heartbeat.checkpoint.head.op, OpNumber::max);
+        let removed_summary = removed.map(|removed| {
+            let heartbeat = self.peers.iter_last_heartbeats().find(|&(id, _)| id == removed);
+            // The default summary reports no eviction, so it rules out no copy.
+            heartbeat.map(|(_, it)| HistorySummary::from(it.history)).unwrap_or_default()
+        });
+        let required_op = removed.and_then(|removed| self.find_first_required_op(removed));
+        // All replicas share the archive, so the damage that one has found applies to each, even if that one
+        // is now silent.
+        let damaged_object_end = (self.peers.iter_last_heartbeats())
+            .map(|(_, it)| HistorySummary::from(it.history).damaged_object_end)
+            .fold(self.history.summary.damaged_object_end, u64::max);
+        let holders = reports.filter(|(_, heartbeat, summary)| {
+            summary.is_complete
+                && (heartbeat.checkpoint.head.op == newest_op
+                    || summary.can_compute_segments && heartbeat.processed_op >= newest_op)
+                && !summary.lineage.conflicts_with(self.history.summary.lineage)
+                && removed_summary.is_none_or(|removed| {
+                    // A member retains the file of an evicted segment whose object is incomplete.
+                    let first_file_number = match removed.has_lost_segments {
+                        true => removed.deleted_end,
+                        false => removed.get_dropped_end(),
+                    };
+                    damaged_object_end <= first_file_number && !summary.has_lost_segments
+                })
+                && required_op.is_none_or(|op| heartbeat.trimmed_op < op)
+        });
+        holders.map(|(id, ..)| id).collect()
+    }
+
+    /// Returns the first op that the state machine requires and that the log of `member` may have. Only ops up
+    /// to the checkpoint count, because a state transfer omits them.
+    fn find_first_required_op(&self, member: ReplicaId) -> Option<OpNumber> {
+        let heartbeat = self.peers.iter_last_heartbeats().find(|&(id, _)| id == member);
+        // A preserved log may start at any op.
+        let heartbeat = heartbeat.filter(|(_, it)| !it.has_preserved_log);
+        let trimmed_op = heartbeat.map(|(_, it)| it.trimmed_op).unwrap_or_default();
+        let last_op = self.disk_space.last_required_op.min(self.log.get_checkpoint().head.op);
+        (trimmed_op < last_op).then(|| trimmed_op + 1)
+    }
+
+    /// Returns the number of `holders` that know of no lost segment.
+    pub(super) fn count_lossless_copies(&self, holders: ReplicaSet) -> usize {
+        let peers = self.peers.iter_linked().map(|(id, it)| (id, it.lacks_history));
+        (peers.chain([(self.id, self.lacks_history())]))
+            .filter(|&(id, lacks_history)| holders.contains(id) && !lacks_history)
+            .count()
+    }
+
+    /// Returns whether this replica is still computing segments from its log while no peer reports an
+    /// intact history. A state transfer would discard that log, so it waits.
+    pub(super) fn may_be_computing_last_copy(&self) -> bool {
+        let can_compute = !self.is_history_unknown()
+            && self.describe_history().can_compute_segments
+            && !self.checkpoints.is_executor_blocked()
+            && !self.checkpoints.is_job_blocked();
+        let has_work = self.apply_feed.get_applied_op() < self.log.get_commit()
+            || self.checkpoints.is_job_advancing();
+        can_compute
+            && has_work
+            && self.may_have_history()
+            && self.count_lossless_copies(self.find_history_holders(None)) == 0
+    }
+
+    fn may_have_history(&self) -> bool {
+        let mut summaries =
+            self.peers.iter_last_heartbeats().map(|(_, it)| HistorySummary::from(it.history));
+        self.is_history_unknown()
+            || self.history.has_segments()
+            || summaries.any(|it| it.lineage.segment_count > 0)
+    }
+
+    /// Refuses to remove a member or to change the voters, unless a replication quorum of the `next`
+    /// voters holds the history or `change` waives that.
+    pub(in crate::replica) fn check_history_copies(
+        &self,
+        next: &Membership,
+        change: &MembershipChange,
+    ) -> Result<(), ChangeRefusal> {
+        if change.allows_history_loss {
+            return Ok(());
+        }
+        let required_count = next.get_replication_quorum();
+        let find_shortage = |removed| {
+            let copy_count = next.count_voters(self.find_history_holders(removed).iter());
+            (copy_count < required_count).then_some(copy_count)
+        };
+        for replica in self.membership.iter_replicas().filter(|&id| !next.contains(id)) {
+            let Some(copy_count) = find_shortage(Some(replica)) else { continue };
+            if self.find_first_required_op(replica).is_some() {
+                return Err(ChangeRefusal::LogNotImported { replica });
+            } else if self.may_have_history() {
+                return Err(ChangeRefusal::HistoryNotCopied {
+                    replica,
+                    copy_count,
+                    required_count,
+                });
+            }
+        }
+        // This drops no copy, but requests would depend on the few replicas that have one.
+        if next.get_voters() != self.membership.get_voters()
+            && self.may_have_history()
+            && let Some(copy_count) = find_shortage(None)
+        {
+            return Err(ChangeRefusal::VotersLackHistory { copy_count, required_count });
+        }
+        Ok(())
+    }
+}

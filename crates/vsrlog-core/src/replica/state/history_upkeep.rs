@@ -1,0 +1,299 @@
+//! Drives the [`HistoryWorker`](crate::history_store::HistoryWorker)s.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::checkpoint::ChunkId;
+use crate::history_store::{HistoryCommand, HistoryEvent, HistoryLane, HistoryRoot};
+use crate::history_store::{HistoryStatus, HistorySummary, Lineage, SegmentSources, StepOutcome};
+use crate::message::Role;
+use crate::replica::Replica;
+use crate::replica::action::{Action, FatalError, TraceEvent};
+use crate::replica::state::chunks::ChunkFetcher;
+use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
+
+/// The pause of a lane without work, and after an error, in suspicion timeouts.
+const IDLE_TIMEOUTS: u32 = 2;
+const ERROR_TIMEOUTS: u32 = 16;
+/// A lane uses this part of the transfer window, so that a read for a request waits behind little.
+const LANE_WINDOW_DIVISOR: usize = 4;
+/// The most chunks and pieces that are fetched for readers at a time.
+const MAX_DEMANDED_COUNT: usize = 256;
+
+#[derive(Clone, Debug, Default)]
+struct Lane {
+    /// The root of the running step.
+    running_root: Option<Arc<HistoryRoot>>,
+    next_step_at: Instant,
+    next_scrub_at: Instant,
+    fetcher: ChunkFetcher,
+    has_fetch_failed: bool,
+    lost_number: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct HistoryUpkeep {
+    /// That of the checkpoint that the executor has last adopted.
+    root: Arc<HistoryRoot>,
+    is_restoring: bool,
+    /// Whether `status` describes a checkpoint from before the last restore.
+    is_outdated: bool,
+    lanes: [Lane; HistoryLane::ALL.len()],
+    /// What readers wait for. They give up, and what they ask for may have been freed everywhere.
+    demanded: ChunkFetcher,
+    pub(in crate::replica) summary: HistorySummary,
+    status: HistoryStatus,
+    archive_error: Option<String>,
+}
+
+impl HistoryUpkeep {
+    pub(super) fn iter_fetchers(&mut self) -> impl Iterator<Item = &mut ChunkFetcher> {
+        self.lanes.iter_mut().map(|lane| &mut lane.fetcher).chain([&mut self.demanded])
+    }
+
+    pub(super) fn has_segments(&self) -> bool {
+        self.root.count_segments() > 0
+    }
+
+    pub(super) fn begin_restore(&mut self) {
+        (self.is_restoring, self.is_outdated) = (true, true);
+    }
+
+    pub(super) fn adopt_root(&mut self, root: Arc<HistoryRoot>) {
+        self.is_restoring = false;
+        self.is_outdated &= root.count_segments() > 0;
+        self.root = root;
+        self.lanes[HistoryLane::Local.to_index()].next_step_at = Instant(0);
+    }
+}
+
+impl Replica {
+    /// Handles the result of a step of a history worker.
+    pub fn handle_history_event(&mut self, event: HistoryEvent) {
+        self.has_new_events = true;
+        let (now, timeout) = (self.get_now(), self.peers.get_timeout());
+        let history = &mut self.history;
+        let lane = &mut history.lanes[event.lane.to_index()];
+        let root = lane.running_root.take().expect("each step has one event");
+        let is_current = Arc::ptr_eq(&root, &history.root);
+        let mut has_archive_work =
+            event.lane != HistoryLane::Local && event.outcome == StepOutcome::Progressed;
+        if let Some(report) = event.report {
+            has_archive_work |= report.0.lineage != history.summary.lineage;
+            (history.summary, history.status) = report;
+            history.is_outdated &= !is_current || history.is_restoring;
+        }
+        history.summary.has_seen_marker = event.has_seen_marker;
+        if event.has_reached_archive {
+            history.archive_error = None;
+        }
+        match event.outcome {
+            StepOutcome::Idle | StepOutcome::ArchiveFailed(_)
+                if matches!(event.lane, HistoryLane::Lookahead(_)) =>
+            {
+                lane.next_step_at = Instant(u64::MAX);
+            }
+            StepOutcome::Idle if is_current => lane.next_step_at = now + timeout * IDLE_TIMEOUTS,
+            StepOutcome::Idle | StepOutcome::Progressed => {}
+            StepOutcome::Scrubbed(bytes) => {
+                let rate = self.config.scrub_bytes_per_s as u64;
+                let pause_ms = bytes.map_or(self.config.scrub_interval_ms, |it| it * 1000 / rate);
+                lane.next_scrub_at = now + Duration::from_millis(pause_ms);
+            }
+            StepOutcome::Missing(ids) => {
+                ids.into_iter().for_each(|id| _ = lane.fetcher.add_chunk(id, now));
+            }
+            StepOutcome::DiskFull => lane.next_step_at = now + timeout * ERROR_TIMEOUTS,
+            StepOutcome::ArchiveFailed(error) => {
+                lane.next_step_at = now + timeout * ERROR_TIMEOUTS;
+                history.archive_error = Some(error.message);
+                self.trace_event(TraceEvent::ArchiveFailed);
+            }
+            StepOutcome::Fatal(message) => {
+                self.actions.push_back(Action::Stop(FatalError::Checkpoint(message)))
+            }
+        }
+        if has_archive_work && self.history.archive_error.is_none() {
+            let lanes = &mut self.history.lanes[HistoryLane::Archive.to_index()..];
+            lanes.iter_mut().for_each(|lane| lane.next_step_at = Instant(0));
+        }
+    }
+
+    /// Fetches a chunk or a piece for a reader, which polls the store for it.
+    pub(super) fn demand_chunk(&mut self, id: ChunkId) {
+        if self.history.demanded.count_missing() < MAX_DEMANDED_COUNT {
+            self.history.demanded.add_chunk(id, self.clock.get_running_time());
+        }
+    }
+
+    pub(in crate::replica) fn advance_history(&mut self) {
+        if self.history.demanded.count_missing() > 0 {
+            let mut fetcher = std::mem::take(&mut self.history.demanded);
+            if self.advance_fetcher(&mut fetcher, self.config.transfer_window_bytes) {
+                self.history.demanded = fetcher;
+            }
+        }
+        if self.history.has_segments() {
+            let has_archive = self.history.status.archived_bytes.is_some();
+            let lanes = if has_archive { &HistoryLane::ALL[..] } else { &[HistoryLane::Local] };
+            lanes.iter().for_each(|&lane| self.advance_lane(lane));
+        } else if self.config.history_budget_bytes.is_some() && !self.history.is_restoring {
+            // The archive is marked at once, because its mount may be gone by the first segment.
+            self.advance_lane(HistoryLane::Archive);
+        }
+    }
+
+    /// Returns false if `fetcher` has failed.
+    fn advance_fetcher(&mut self, fetcher: &mut ChunkFetcher, window_bytes: usize) -> bool {
+        let (now, timeout) = (self.get_now(), self.peers.get_timeout());
+        let is_alone = self.peers.get_linked().count_replicas() == 0;
+        if fetcher.has_failed(now, timeout) || is_alone && fetcher.get_idle_time(now) > timeout {
+            self.trace_event(TraceEvent::AbandonedHistoryFetch);
+            return false;
+        }
+        self.request_chunks(fetcher, self.log.get_checkpoint().head.op, window_bytes);
+        true
+    }
+
+    /// Returns a segment of which the failed `fetcher` has shown a piece to be lost: every other member has
+    /// refused it, or R voters that count as its holders have.
+    ///
+    /// Otherwise an unreachable member may have the last copy, and replacing disks must wait for it.
+    pub(super) fn find_lost_segment(&self, fetcher: &ChunkFetcher) -> Option<u64> {
+        let own_history = [(self.id, self.history.summary)];
+        let iter_histories = || self.iter_peer_histories().chain(own_history);
+        let is_alone = self.membership.get_members().len() == 1;
+        let unrequested = fetcher.iter_missing().filter(|_| is_alone);
+        let unrequested =
+            unrequested.filter_map(|id| Some((id.find_segment_number()?, ReplicaSet::default())));
+        fetcher.iter_refusals().chain(unrequested).find_map(|(number, mut refusers)| {
+            refusers.insert(self.id);
+            let ends = iter_histories().filter(|&(replica, _)| refusers.contains(replica));
+            let ends = ends.map(|(replica, summary)| (replica, summary.complete_end));
+            let is_lost = self.membership.iter_replicas().all(|it| refusers.contains(it))
+                || self.membership.find_replicated_value(ends) > number;
+            (is_lost && iter_histories().all(|(_, it)| it.deleted_end <= number)).then_some(number)
+        })
+    }
+
+    fn advance_lane(&mut self, name: HistoryLane) {
+        let (now, index) = (self.get_now(), name.to_index());
+        if self.history.lanes[index].fetcher.count_missing() > 0 {
+            let mut fetcher = std::mem::take(&mut self.history.lanes[index].fetcher);
+            let window_bytes = self.config.transfer_window_bytes.div_ceil(LANE_WINDOW_DIVISOR);
+            if self.advance_fetcher(&mut fetcher, window_bytes) {
+                return self.history.lanes[index].fetcher = fetcher;
+            }
+            self.history.lanes[index].has_fetch_failed = true;
+            self.history.lanes[index].lost_number = self.find_lost_segment(&fetcher);
+        }
+        let Lane { running_root: None, next_step_at, next_scrub_at, has_fetch_failed, .. } =
+            self.history.lanes[index]
+        else {
+            return;
+        };
+        if now < next_step_at {
+            return;
+        }
+        let lost_number = self.history.lanes[index].lost_number.take();
+        let root = Arc::clone(&self.history.root);
+        let hints = self.iter_peer_histories().map(|(_, summary)| summary);
+        let hint = hints.filter(|it| it.archived_end <= root.count_segments());
+        let own_history = [(self.id, self.history.summary)];
+        let deleted_ends = self.iter_peer_histories().chain(own_history);
+        let command = HistoryCommand {
+            lane: name,
+            budget_bytes: self.config.get_kept_history_bytes(),
+            is_primary: self.get_role() == Role::Primary,
+            archive_hint: hint.max_by_key(|it| it.archived_end).unwrap_or_default(),
+            is_archive_ahead: self
+                .iter_peer_histories()
+                .any(|(_, it)| it.archived_end > root.count_segments()),
+            peer_damaged_object_end: (self.iter_peer_histories())
+                .map(|(_, it)| it.damaged_object_end)
+                .fold(0, u64::max),
+            deleted_end: (self.membership)
+                .find_replicated_value(deleted_ends.map(|(id, it)| (id, it.deleted_end))),
+            unapplied_deleted_end: self.get_unapplied_deleted_end(),
+            first_peer_number: (self.iter_peer_histories())
+                .filter(|(_, it)| it.complete_end > it.get_dropped_end())
+                .map(|(_, it)| it.get_dropped_end())
+                .min(),
+            peer_unverified_end: (self.iter_peer_histories())
+                .filter(|(_, it)| it.evicted_end > it.archived_end)
+                .filter(|(_, it)| !it.lineage.conflicts_with(self.history.summary.lineage))
+                .map(|(_, it)| it.evicted_end)
+                .fold(0, u64::max),
+            has_peer_seen_marker: self.iter_peer_histories().any(|(_, it)| it.has_seen_marker),
+            has_archive_error: self.history.archive_error.is_some(),
+            is_disk_full: self.disk_space.is_full(),
+            may_scrub: now >= next_scrub_at,
+            has_fetch_failed,
+            lost_number,
+            root: Arc::clone(&root),
+        };
+        let lane = &mut self.history.lanes[index];
+        (lane.running_root, lane.has_fetch_failed) = (Some(root), false);
+        self.actions.push_back(Action::History(command));
+    }
+
+    pub(super) fn iter_peer_histories(&self) -> impl Iterator<Item = (ReplicaId, HistorySummary)> {
+        self.peers.iter_linked().map(|(replica, heartbeat)| (replica, heartbeat.history.into()))
+    }
+
+    /// Updates `lineages` with those of the peers whose checkpoints are not beyond the pinned one at `op`.
+    /// That checkpoint's history can confirm them, and none that these peers report later.
+    pub(super) fn record_lineages(
+        &self,
+        op: OpNumber,
+        lineages: &mut BTreeMap<ReplicaId, Lineage>,
+    ) {
+        let peers = self.peers.iter_linked().filter(|(_, it)| it.checkpoint.head.op <= op);
+        lineages.extend(peers.map(|(id, it)| (id, HistorySummary::from(it.history).lineage)));
+    }
+
+    pub(super) fn list_segment_sources(
+        &self,
+        lineages: &BTreeMap<ReplicaId, Lineage>,
+    ) -> SegmentSources {
+        let summaries = self.iter_peer_histories().map(|(replica, summary)| {
+            let lineage = lineages.get(&replica).copied().unwrap_or(summary.lineage);
+            (replica, HistorySummary { lineage, ..summary })
+        });
+        SegmentSources {
+            membership: self.membership.clone(),
+            summaries: summaries.collect(),
+            lost_number: self.state_transfer.lost_number,
+            may_use_reserve: self.may_use_reserve(),
+        }
+    }
+
+    /// Returns whether the last report of the local lane may describe another state than the saved one.
+    pub(super) fn is_history_unknown(&self) -> bool {
+        self.history.is_outdated
+            || self.checkpoints.is_installing()
+            || self.state_transfer.is_active()
+            || !self.log.is_complete()
+    }
+
+    /// Returns whether this replica may lack a segment that it has not left to the archive.
+    pub(in crate::replica) fn lacks_history(&self) -> bool {
+        let HistoryStatus { missing_bytes, damaged_segment_count, lost_segment_count, .. } =
+            self.history.status;
+        self.is_history_unknown()
+            || missing_bytes > 0
+            || damaged_segment_count > 0
+            || lost_segment_count > 0
+    }
+
+    pub(in crate::replica) fn get_history_status(&self) -> Option<HistoryStatus> {
+        let holders = self.history.has_segments().then(|| self.find_history_holders(None))?;
+        Some(HistoryStatus {
+            copy_count: self.count_lossless_copies(holders),
+            voter_copy_count: self.membership.count_voters(holders.iter()),
+            archive_error: self.history.archive_error.clone(),
+            ..self.history.status
+        })
+    }
+}

@@ -1,0 +1,9 @@
+pub(super) mod apply;
+pub(super) mod checkpoint_schedule;
+pub(super) mod checkpoints;
+pub(super) mod chunks;
+pub(super) mod determinism;
+pub(super) mod disk_space;
+pub(super) mod history_copies;
+pub(super) mod history_upkeep;
+pub(super) mod state_transfer;

@@ -1,0 +1,335 @@
+//! Replaces this replica's state with a peer's checkpoint, when entries or chunks that it needs no
+//! longer exist anywhere.
+//!
+//! The replica pins one checkpoint through its heartbeats and fetches the chunks that it lacks. If its
+//! log does not reach that checkpoint, it resets the log to the checkpoint's head and follows the live
+//! log from there. Newer checkpoints then do not move the target, and no peer retains entries for it.
+//!
+//! Such a log lacks a committed prefix. It is a valid vote, because a vote only has to show every
+//! entry that the replica acknowledged. It is no copy, so the replica acknowledges nothing until the
+//! checkpoint is saved. That includes the segments of its history that too few peers hold.
+//!
+//! If a chunk of the pinned checkpoint is damaged everywhere, the old log may be the only way to
+//! compute it again. So the reset waits until all chunks are here, or until a replication quorum is
+//! seen to apply new entries without this replica. Only then is there a live log to follow. Even
+//! then it waits while a peer extends the old log, or while a source refuses a chunk and none arrives.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::checkpoint::{CheckpointDescriptor, ChunkCommand, ChunkId};
+use crate::history_store::Lineage;
+use crate::replica::action::{Action, TraceEvent};
+use crate::replica::consensus::target::check_selected_log;
+use crate::replica::state::chunks::ChunkFetcher;
+use crate::replica::{Replica, ResendTimer};
+use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
+
+/// A fetch has failed when it has made no progress for this many suspicion timeouts.
+pub(in crate::replica) const STALL_TIMEOUTS: u32 = 16;
+/// The same during a state transfer, if no source has refused the data. A pause of a disk or a link
+/// says nothing against the pinned checkpoint, and another one would have to be fetched anew.
+pub(in crate::replica) const SILENCE_TIMEOUTS: u32 = 128;
+
+/// The progress of a state transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct TransferProgress {
+    /// The op of the checkpoint that is being fetched.
+    pub op: OpNumber,
+    /// The size of the checkpoint, or of the history that must be fetched with it if that is larger. It is
+    /// zero until the manifest has arrived.
+    pub total_bytes: u64,
+    /// The size of the chunks that are still missing.
+    pub remaining_bytes: u64,
+    /// The estimated time until the last chunk arrives.
+    pub remaining_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug)]
+struct Transfer {
+    checkpoint: CheckpointDescriptor,
+    fetcher: ChunkFetcher,
+    is_listing: bool,
+    list_timer: ResendTimer,
+    total_bytes: u64,
+    /// The size of the required segments that the fetcher has not been given yet.
+    later_bytes: u64,
+    /// When the fetcher was last filled, and with how many bytes.
+    listed: (Instant, u64),
+    has_collected: bool,
+    /// The highest op that may have committed before the pin: the commit number known at that time,
+    /// or the first one that a peer has announced since.
+    initial_commit: OpNumber,
+    /// The peers whose commit numbers `initial_commit` includes.
+    sampled_peers: ReplicaSet,
+    /// The latest histories of the peers that `checkpoint` can confirm.
+    lineages: BTreeMap<ReplicaId, Lineage>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct StateTransfer {
+    transfer: Option<Transfer>,
+    last_manifest: ChunkId,
+    /// The checkpoint of the last transfer if that failed, and the highest op that was ever pinned.
+    abandoned: Option<CheckpointDescriptor>,
+    highest_op: OpNumber,
+    /// The last lost segment of the history on which a transfer failed. Later transfers omit it.
+    pub(in crate::replica) lost_number: Option<u64>,
+    /// The number of different checkpoints that this boot has begun to fetch.
+    pub(in crate::replica) begun_count: u64,
+}
+
+impl StateTransfer {
+    pub(in crate::replica) fn is_active(&self) -> bool {
+        self.transfer.is_some()
+    }
+
+    pub(in crate::replica) fn get_pinned_checkpoint(&self) -> CheckpointDescriptor {
+        self.transfer.as_ref().map(|transfer| transfer.checkpoint).unwrap_or_default()
+    }
+
+    pub(super) fn find_fetcher(&mut self) -> Option<&mut ChunkFetcher> {
+        self.transfer.as_mut().map(|transfer| &mut transfer.fetcher)
+    }
+
+    pub(in crate::replica) fn find_progress(&self, now: Instant) -> Option<TransferProgress> {
+        let Transfer { checkpoint, fetcher, total_bytes, later_bytes, listed, .. } =
+            self.transfer.as_ref()?;
+        let remaining_bytes = fetcher.get_missing_bytes() + later_bytes;
+        let remaining_ms = ((now - listed.0).as_millis() * u128::from(remaining_bytes))
+            .checked_div(u128::from(listed.1 - fetcher.get_missing_bytes()))
+            .map(|time| time as u64);
+        Some(TransferProgress {
+            op: checkpoint.head.op,
+            total_bytes: *total_bytes,
+            remaining_bytes,
+            remaining_ms,
+        })
+    }
+}
+
+impl Replica {
+    pub(in crate::replica) fn advance_state_transfer(&mut self) {
+        if self.is_heartbeat_due
+            && let Some(checkpoint) = self.choose_checkpoint()
+            && !self.may_be_computing_last_copy()
+        {
+            self.begin_transfer(checkpoint);
+        }
+        let Some(mut transfer) = self.state_transfer.transfer.take() else { return };
+        let (now, manifest) = (self.get_now(), transfer.checkpoint.manifest);
+        if transfer.fetcher.has_failed(now, self.peers.get_timeout()) {
+            // The fetched chunks stay. If a transfer is still needed, another checkpoint is pinned.
+            self.state_transfer.abandoned = Some(transfer.checkpoint);
+            // A failure for another reason does not disprove an earlier loss.
+            self.state_transfer.lost_number =
+                self.find_lost_segment(&transfer.fetcher).or(self.state_transfer.lost_number);
+            return self.trace_event(TraceEvent::AbandonedStateTransfer);
+        }
+        for (replica, heartbeat) in self.peers.iter_linked() {
+            if !transfer.sampled_peers.contains(replica) {
+                transfer.sampled_peers.insert(replica);
+                transfer.initial_commit = transfer.initial_commit.max(heartbeat.commit);
+            }
+        }
+        self.record_lineages(transfer.checkpoint.head.op, &mut transfer.lineages);
+        if self.must_follow_live_log(&transfer) {
+            self.extend_log_to(transfer.checkpoint);
+        }
+        if transfer.total_bytes > 0 && !transfer.has_collected {
+            transfer.has_collected = self.collect_chunks(Some(manifest));
+        }
+        // A gap before the checkpoint may never close, so it must not postpone the stall timeout.
+        if self.log.contains_entry(&transfer.checkpoint.head) && self.is_filling_log_gap() {
+            // Peers trim their logs, but keep the pinned chunks.
+            transfer.fetcher.restart_idle_time(now);
+        } else if transfer.fetcher.count_missing() > 0 {
+            self.request_chunks(
+                &mut transfer.fetcher,
+                transfer.checkpoint.head.op,
+                self.config.transfer_window_bytes,
+            );
+        }
+        if transfer.fetcher.count_missing() == 0
+            && !transfer.is_listing
+            && transfer.list_timer.poll_due(now, self.peers.get_timeout())
+        {
+            transfer.is_listing = true;
+            let sources = self.list_segment_sources(&transfer.lineages);
+            self.actions.push_back(Action::Chunk(ChunkCommand::ListMissing { manifest, sources }));
+        }
+        self.state_transfer.transfer = Some(transfer);
+    }
+
+    /// Returns whether the log must continue after the checkpoint of `transfer` before all chunks are here.
+    fn must_follow_live_log(&self, transfer: &Transfer) -> bool {
+        let processed_ops =
+            self.peers.iter_linked().map(|(id, heartbeat)| (id, heartbeat.processed_op));
+        let is_old_log_needed =
+            self.repair.find_stalled_extension().is_none() || transfer.fetcher.is_refused();
+        self.membership.find_replicated_value(processed_ops) > transfer.initial_commit
+            && (self.log.contains_entry(&transfer.checkpoint.head) || !is_old_log_needed)
+    }
+
+    fn get_stall_timeout(&self) -> Duration {
+        self.peers.get_timeout() * STALL_TIMEOUTS
+    }
+
+    /// Returns whether the checkpoint that is being transferred will replace the log.
+    pub(in crate::replica) fn is_awaiting_reset(&self) -> bool {
+        (self.state_transfer.transfer.as_ref())
+            .is_some_and(|transfer| !self.log.contains_entry(&transfer.checkpoint.head))
+    }
+
+    /// Returns the lowest op of a checkpoint that would get this replica past what it cannot fetch.
+    fn find_required_op(&self) -> Option<OpNumber> {
+        // Before the reset, the gap is the one for which the current checkpoint was pinned.
+        if let Some(op) = self.repair.find_stalled_extension().filter(|_| !self.is_awaiting_reset())
+        {
+            return Some(op);
+        }
+        if self.state_transfer.is_active() || self.log.is_saving_checkpoint() {
+            return None;
+        }
+        if !self.log.is_complete()
+            || self.chunk_repair.get_idle_time(self.get_now()) >= self.get_stall_timeout()
+        {
+            return Some(OpNumber(1));
+        }
+        if let Some(op) = self.find_op_after_full_log() {
+            return Some(op);
+        }
+        // Damage to applied entries is harmless: the next checkpoint makes them obsolete.
+        self.repair.find_stalled_damage().filter(|&op| op > self.apply_feed.get_sent_op())
+    }
+
+    fn choose_checkpoint(&self) -> Option<CheckpointDescriptor> {
+        let required_op = self.find_required_op()?.max(self.log.get_lowest_checkpoint_op());
+        // Another checkpoint at the op of the saved one has diverged, and its segments overwrite the saved
+        // ones. If the peer lacks one, it may be lost, while the saved state may still be repaired.
+        let saved_op = self.log.get_checkpoint().head.op;
+        let heartbeats = self.peers.iter_linked().map(|(_, heartbeat)| heartbeat);
+        let mut usable: Vec<_> = heartbeats
+            .filter(|it| it.checkpoint.head.op != saved_op || !it.lacks_history)
+            .map(|heartbeat| heartbeat.checkpoint)
+            .filter(|checkpoint| {
+                checkpoint.head.op >= required_op && checkpoint != self.log.get_checkpoint()
+            })
+            .collect();
+        let get_rank =
+            |checkpoint: &CheckpointDescriptor| (checkpoint.head.op, checkpoint.manifest);
+        usable.sort_by_key(get_rank);
+        // After a failure, the checkpoints take turns until a newer one appears. A chunk of the
+        // latest may be lost everywhere, and an earlier one and the log can compute it again.
+        let (latest, state) = (usable.last()?, &self.state_transfer);
+        let abandoned = state.abandoned.filter(|_| latest.head.op <= state.highest_op);
+        let is_next =
+            |checkpoint: &&_| Some(get_rank(checkpoint)) < abandoned.as_ref().map(get_rank);
+        Some(*usable.iter().rfind(is_next).unwrap_or(latest))
+    }
+
+    /// Makes the entry of `checkpoint` a committed part of the log, by a reset if necessary, and
+    /// returns whether that was possible. The entry is committed in a view up to the current one, so
+    /// it is part of any target log.
+    fn extend_log_to(&mut self, checkpoint: CheckpointDescriptor) -> bool {
+        let op = checkpoint.head.op;
+        if op <= self.log.get_commit() {
+            return true;
+        }
+        if let Some(target) = self.phase.find_target()
+            && !check_selected_log(target.get_last_op(), op, &mut self.actions)
+        {
+            return false;
+        }
+        if self.log.contains_entry(&checkpoint.head) {
+            self.log.advance_commit(op);
+        } else if self.phase.find_target().is_some() {
+            self.trace_event(TraceEvent::ResetLog);
+            self.expect_preserved_log();
+            self.log.reset_to(checkpoint, &mut self.actions);
+            self.checkpoints.await_transfer();
+            self.reject_reads();
+        } else {
+            // A vote must not change while it is being confirmed.
+            return false;
+        }
+        if let Some(target) = self.phase.find_target() {
+            target.skip_to(op);
+        }
+        self.repair.abandon_extension();
+        self.record_view_change_progress();
+        true
+    }
+
+    fn begin_transfer(&mut self, checkpoint: CheckpointDescriptor) {
+        let op = checkpoint.head.op;
+        self.learn_commit(op);
+        if self.log.contains_entry(&checkpoint.head) {
+            self.extend_log_to(checkpoint);
+        }
+        self.trace_event(TraceEvent::BeganStateTransfer);
+        let state = &mut self.state_transfer;
+        (state.abandoned, state.highest_op) = (None, state.highest_op.max(op));
+        state.begun_count += u64::from(
+            std::mem::replace(&mut state.last_manifest, checkpoint.manifest) != checkpoint.manifest,
+        );
+        let (fetcher, list_timer, listed) = Default::default();
+        state.transfer = Some(Transfer {
+            checkpoint,
+            fetcher,
+            is_listing: false,
+            list_timer,
+            total_bytes: 0,
+            later_bytes: 0,
+            listed,
+            has_collected: false,
+            initial_commit: self.known_commit,
+            sampled_peers: ReplicaSet::default(),
+            lineages: BTreeMap::new(),
+        });
+    }
+
+    pub(super) fn handle_missing_listed(
+        &mut self,
+        manifest: ChunkId,
+        missing: Option<Vec<ChunkId>>,
+        total_bytes: Option<u64>,
+        later_bytes: u64,
+    ) {
+        let now = self.get_now();
+        let Some(transfer) = self
+            .state_transfer
+            .transfer
+            .as_mut()
+            .filter(|t| t.is_listing && t.checkpoint.manifest == manifest)
+        else {
+            return;
+        };
+        transfer.is_listing = false;
+        let Some(missing) = missing else { return };
+        if missing.is_empty() {
+            let checkpoint = transfer.checkpoint;
+            if !self.extend_log_to(checkpoint) {
+                return;
+            }
+            self.state_transfer.transfer = None;
+            self.state_transfer.lost_number = None;
+            // This replica may have finished a later checkpoint by itself meanwhile.
+            if checkpoint.head.op >= self.log.get_lowest_checkpoint_op() {
+                self.trace_event(TraceEvent::InstalledCheckpoint);
+                self.install_checkpoint(checkpoint);
+            }
+            return;
+        }
+        missing.into_iter().for_each(|id| _ = transfer.fetcher.add_chunk(id, now));
+        transfer.list_timer = ResendTimer::default();
+        let required_bytes = transfer.fetcher.get_missing_bytes() + later_bytes;
+        transfer.total_bytes =
+            total_bytes.map_or(0, |bytes| bytes.max(required_bytes).max(transfer.total_bytes));
+        transfer.later_bytes = later_bytes;
+        transfer.listed = (now, transfer.fetcher.get_missing_bytes());
+    }
+}

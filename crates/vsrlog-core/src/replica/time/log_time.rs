@@ -1,0 +1,414 @@
+//! Log time: the timestamps that the primary gives to entries.
+//!
+//! A timestamp is limited by the primary's [steady clock](crate::replica::time::steady_clock), so that a jump of the
+//! wall clocks does not reach the log at once, by the wall clocks, so that fast monotonic clocks do not
+//! advance it, and by the clocks of a quorum, so that fewer replicas
+//! cannot advance it. Where timestamps advance by more than the primary's running time, or an operator
+//! sets them back, a `TimeStep` entry says so, and ages (`age.rs`) leave that difference out.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::message::{Standing, SteadyState};
+use crate::operator::{OperatorError, OperatorReply, OperatorResult};
+use crate::quorum::MAX_REPLICA_COUNT;
+use crate::replica::action::TraceEvent;
+use crate::replica::time::steady_clock::{ClockReading, ClockSample, SteadyClock};
+use crate::replica::{Phase, Replica};
+use crate::types::{Instant, OpNumber, ReplicaId, Timestamp, View};
+
+const NANOSECONDS_PER_MS: i128 = 1_000_000;
+/// How far the operator's clock may be from the replicas' for a reset. It covers the call's retries.
+const MAX_OPERATOR_OFFSET_NS: u64 = 60_000_000_000;
+
+/// How a replica's clocks relate to those of the cluster. An offset is positive if it is ahead.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct ClockStatus {
+    /// The offset of its wall clock from the cluster's time, if it knows that time.
+    pub offset_ms: Option<i64>,
+    /// Whether `offset_ms` is more than `max_clock_offset_ms` and a heartbeat's delay.
+    pub is_offset_excessive: bool,
+    /// The offset of a majority of the wall clocks that log time has not adopted yet, or 0.
+    pub pending_jump_ms: i64,
+    /// The running time until it is adopted.
+    pub remaining_jump_delay_ms: u64,
+    /// How far the last timestamp of its log is ahead of a majority of the wall clocks, or 0.
+    pub log_time_lead_ms: i64,
+    /// About the timestamp that it would give to an entry now, in milliseconds since the Unix epoch, if
+    /// it knows the cluster's time.
+    pub log_time_ms: Option<u64>,
+    /// Whether it is a primary whose reset of log time has not committed yet.
+    pub is_resetting: bool,
+}
+
+/// What is wrong with the clocks. `Display` gives an explanation for operators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+#[expect(missing_docs, reason = "the messages describe the variants")]
+pub enum ClockWarning {
+    #[error(
+        "log time is {:.1} s ahead of the wall clocks: correct them if they are wrong, and else run \
+         `reset-time`", *lead_ms as f64 / 1e3
+    )]
+    LogTimeAhead { lead_ms: i64 },
+    #[error(
+        "a majority of the wall clocks has jumped by {:+.1} s, which log time adopts in {} s: \
+         correct them before then if they are wrong, or run `reset-time` to adopt it now",
+        *offset_ms as f64 / 1e3, remaining_ms.div_ceil(1_000)
+    )]
+    PendingJump { offset_ms: i64, remaining_ms: u64 },
+    #[error("the wall clock differs from the cluster's time by {:+.1} s", *offset_ms as f64 / 1e3)]
+    WallClockOffset { offset_ms: i64 },
+}
+
+impl ClockStatus {
+    /// Returns the most important thing that is wrong.
+    pub fn find_warning(&self) -> Option<ClockWarning> {
+        if self.log_time_lead_ms != 0 {
+            Some(ClockWarning::LogTimeAhead { lead_ms: self.log_time_lead_ms })
+        } else if self.pending_jump_ms != 0 {
+            let (offset_ms, remaining_ms) = (self.pending_jump_ms, self.remaining_jump_delay_ms);
+            Some(ClockWarning::PendingJump { offset_ms, remaining_ms })
+        } else {
+            let offset_ms = self.offset_ms.filter(|_| self.is_offset_excessive)?;
+            Some(ClockWarning::WallClockOffset { offset_ms })
+        }
+    }
+}
+
+/// The progress of an operator's reset at the primary.
+#[derive(Clone, Copy, Debug)]
+enum Reset {
+    /// The steady clock is set, and a majority has yet to learn of that.
+    Announced,
+    Appended(OpNumber),
+}
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct LogTime {
+    steady_clock: SteadyClock,
+    /// The running time of the last tick.
+    sampled_at: Instant,
+    /// The running time at which this replica created its last entry.
+    stamped_at: Instant,
+    reset: Option<(View, Reset)>,
+    /// The round trip to the farthest voter that a majority of the clocks may need, as of the last tick.
+    majority_round_trip: Duration,
+}
+
+/// The timestamp for new entries.
+#[derive(Clone, Copy, Debug)]
+pub(in crate::replica) enum NextTimestamp {
+    /// It follows from the previous one and the running time since then.
+    Continuous(Timestamp),
+    /// Only a `TimeStep` or `ViewStart` entry may introduce it.
+    Step(Timestamp),
+}
+
+fn convert_to_ns(duration: Duration) -> u64 {
+    u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)
+}
+
+impl Replica {
+    /// Returns the steady clock, or zero if it is unset.
+    pub(in crate::replica) fn describe_steady_time(&self) -> Timestamp {
+        Timestamp(self.find_steady_time().unwrap_or(0))
+    }
+
+    pub(in crate::replica) fn get_steady_state(&self) -> SteadyState {
+        self.log_time.steady_clock.get_state()
+    }
+
+    pub(in crate::replica) fn get_time_reset_count(&self) -> u32 {
+        self.log_time.steady_clock.get_reset_count()
+    }
+
+    fn find_steady_time(&self) -> Option<u64> {
+        self.log_time.steady_clock.find_time(self.clock.get_elapsed_time())
+    }
+
+    pub(in crate::replica) fn record_time_reset_count(&mut self, reset_count: u32) {
+        if self.log_time.steady_clock.record_reset_count(reset_count) {
+            self.clock.accept_wall_time();
+        }
+    }
+
+    /// Returns the clocks of the heard voters whose readings lag by at most `max_lag`.
+    fn sample_clocks(&self, max_lag: Duration) -> ClockSample {
+        let own_wall_ns = self.clock.get_machine_time().wall.0;
+        let reset_count = self.get_time_reset_count();
+        let max_extrapolation = Duration::from_millis(self.config.suspicion_timeout_ms);
+        let read_clocks = |voter: ReplicaId| {
+            if voter == self.id {
+                let (steady_ns, steady_state) =
+                    (self.describe_steady_time().0, self.get_steady_state());
+                return Some(ClockReading {
+                    wall_ns: own_wall_ns,
+                    start_ns: self.clock.get_start_time().0,
+                    steady_ns,
+                    steady_state,
+                    is_own: true,
+                });
+            }
+            let heartbeat = self.peers.find_heartbeat(voter)?;
+            let age = self.peers.find_heartbeat_age(voter, &self.clock)?;
+            // The own monotonic clock may be fast. Its error must stay within the tolerance of every
+            // peer, or that peer takes `past_ns` as proof that its correct wall clock is behind.
+            let min_age = max_extrapolation.min(*age.start());
+            let add_age = |time: Timestamp| time.0.saturating_add(convert_to_ns(min_age));
+            let has_steady_time = heartbeat.steady_state != SteadyState::Unset
+                && heartbeat.time_reset_count == reset_count;
+            (age.end().saturating_sub(min_age) <= max_lag).then(|| ClockReading {
+                wall_ns: add_age(heartbeat.wall_time),
+                start_ns: add_age(heartbeat.start_time),
+                steady_ns: if has_steady_time { add_age(heartbeat.steady_time) } else { 0 },
+                steady_state: if has_steady_time {
+                    heartbeat.steady_state
+                } else {
+                    SteadyState::Unset
+                },
+                is_own: false,
+            })
+        };
+        let mut readings = [None; MAX_REPLICA_COUNT];
+        for (reading, voter) in readings.iter_mut().zip(self.iter_clock_voters()) {
+            *reading = read_clocks(voter);
+        }
+        let tolerance_ns = self.get_clock_tolerance_ns();
+        // The log of any other replica may lack a reset.
+        let is_log_current =
+            self.standing == Standing::Verified || matches!(self.phase, Phase::Primary(_));
+        let head_ns = if is_log_current { self.log.get_head().timestamp.0 } else { 0 };
+        let heard = self.peers.get_heard();
+        let heard_count =
+            self.iter_clock_voters().filter(|&id| id == self.id || heard.contains(id)).count();
+        let majority = self.get_clock_majority();
+        ClockSample {
+            readings,
+            own_wall_ns,
+            past_ns: head_ns.saturating_sub(2 * tolerance_ns),
+            voter_count: self.iter_clock_voters().count(),
+            majority,
+            heard_majority: heard_count.clamp(self.get_active_majority(), majority),
+            quorum: self.get_clock_quorum(),
+            tolerance_ns,
+        }
+    }
+
+    /// Returns the clocks that are precise enough to set another by.
+    fn sample_precise_clocks(&self) -> ClockSample {
+        self.sample_clocks(self.get_max_clock_lag())
+    }
+
+    /// The suspicion timeout includes the median round trip, and while voters are down a majority can be farther away.
+    fn get_max_clock_lag(&self) -> Duration {
+        self.peers.get_timeout_covering(self.log_time.majority_round_trip)
+    }
+
+    fn compute_majority_round_trip(&self) -> Duration {
+        let linked = self.peers.get_linked();
+        let mut round_trips: Vec<_> = (self.iter_clock_voters())
+            .filter(|&id| id == self.id || linked.contains(id))
+            .map(|id| self.peers.get_round_trip(id))
+            .collect();
+        round_trips.sort_unstable();
+        // A majority needs the other voters if a near clock is wrong. One congested link must not raise
+        // the tolerance without bound.
+        let max_offset = Duration::from_millis(self.config.max_clock_offset_ms);
+        let is_counted = |&(index, round_trip): &(usize, Duration)| {
+            index < self.get_clock_majority() || round_trip <= max_offset
+        };
+        round_trips.into_iter().enumerate().rfind(is_counted).unwrap_or_default().1
+    }
+
+    fn get_clock_tolerance_ns(&self) -> u64 {
+        let max_offset = Duration::from_millis(self.config.max_clock_offset_ms);
+        convert_to_ns(max_offset + self.get_max_clock_lag())
+    }
+
+    /// A demoted voter counts, so that a demotion does not let fewer wrong clocks move log time.
+    fn iter_clock_voters(&self) -> impl Iterator<Item = ReplicaId> {
+        let membership = &self.membership;
+        membership
+            .iter_replicas()
+            .filter(|&id| membership.is_voter(id) || membership.is_demoted(id))
+    }
+
+    fn get_clock_majority(&self) -> usize {
+        self.iter_clock_voters().count() / 2 + 1
+    }
+
+    /// Returns a majority of the voters that are not demoted.
+    fn get_active_majority(&self) -> usize {
+        self.membership.get_voter_count() / 2 + 1
+    }
+
+    /// Log time must advance wherever requests commit, which half of an even number of voters can do.
+    fn get_clock_quorum(&self) -> usize {
+        self.membership.get_replication_quorum().min(self.get_clock_majority())
+    }
+
+    /// Without a quorum of clocks, log time stands still. Requests wait meanwhile, which costs nothing
+    /// because they could not commit. A reading from before a pause of this replica does not count: it
+    /// lacks the time of that pause. It would also hold log time back, so requests wait until it is replaced or has expired.
+    pub(in crate::replica) fn has_clock_quorum(&self) -> bool {
+        let max_age = self.clock.find_time_since_pause();
+        let is_current = |&peer: &ReplicaId| {
+            max_age.is_none_or(|max_age| {
+                self.peers
+                    .find_heartbeat_age(peer, &self.clock)
+                    .is_some_and(|age| *age.end() <= max_age)
+            })
+        };
+        let heard = self.peers.get_heard();
+        let is_counted = |id: &ReplicaId| *id == self.id || heard.contains(*id) && is_current(id);
+        // A peer that does not hear this replica never proves that its reading is current.
+        // Readings expire in running time, so this wait does too.
+        let has_outdated_reading = self
+            .clock
+            .find_running_time_since_pause()
+            .is_some_and(|age| age < self.peers.get_timeout() * 2)
+            && self.iter_clock_voters().any(|id| heard.contains(id) && !is_counted(&id));
+        !has_outdated_reading
+            && self.iter_clock_voters().filter(is_counted).count() >= self.get_clock_quorum()
+    }
+
+    /// Compares the steady clock with the other clocks. Call it at every tick.
+    pub(in crate::replica) fn adjust_steady_clock(&mut self) {
+        let step = self.get_now() - self.log_time.sampled_at;
+        self.log_time.sampled_at = self.get_now();
+        self.log_time.majority_round_trip = self.compute_majority_round_trip();
+        let (sample, now) = (self.sample_precise_clocks(), self.clock.get_elapsed_time());
+        if self.log_time.steady_clock.follow_peers(now, &sample) {
+            self.trace_event(TraceEvent::CorrectedSteadyClock);
+        }
+        let jump_delay = Duration::from_millis(self.config.clock_jump_delay_ms);
+        if self.log_time.steady_clock.follow_wall_clocks(now, &sample, step, jump_delay) {
+            self.trace_event(TraceEvent::AdoptedClockJump);
+        }
+        // A peer with a better clock counts even if its heartbeats are too late to copy it yet.
+        let state = self.get_steady_state();
+        if state != SteadyState::Confirmed
+            && matches!(self.phase, Phase::Primary(_))
+            && self.sample_clocks(Duration::MAX).get_peer_state() <= state
+        {
+            self.log_time.steady_clock.start_from_wall_clocks(now, &sample);
+        }
+    }
+
+    /// Returns the cluster's time, as far as the clocks of the heard voters support it.
+    fn find_cluster_time(&self) -> Option<u64> {
+        let sample = self.sample_clocks(Duration::MAX);
+        let steady_ns = self.find_steady_time().or_else(|| sample.find_start_time())?;
+        Some(steady_ns.min(sample.find_supported_time()?))
+    }
+
+    /// Returns the timestamp for the entries that the primary creates now after one with `head_time`.
+    pub(in crate::replica) fn compute_timestamp(&mut self, head_time: Timestamp) -> NextTimestamp {
+        let Some(cluster_ns) = self.find_cluster_time() else {
+            return NextTimestamp::Continuous(head_time);
+        };
+        let mut time = self.clock.get_machine_time().wall;
+        if time.0.abs_diff(cluster_ns) > self.config.max_clock_offset_ms * 1_000_000 {
+            self.trace_event(TraceEvent::CorrectedClock);
+            time = Timestamp(cluster_ns);
+        }
+        if self.is_time_reset_due() {
+            return NextTimestamp::Step(time);
+        }
+        // Two correct clocks may differ by this much.
+        let slack_ns = 2 * self.get_clock_tolerance_ns();
+        let running_ns = convert_to_ns(self.get_now() - self.log_time.stamped_at);
+        if time.0.saturating_sub(head_time.0) > running_ns.saturating_add(slack_ns) {
+            return NextTimestamp::Step(time);
+        }
+        NextTimestamp::Continuous(time.max(head_time))
+    }
+
+    /// Records that the primary has created entries with the result of [`Self::compute_timestamp`].
+    pub(in crate::replica) fn record_timestamp_used(&mut self) {
+        self.log_time.stamped_at = self.get_now();
+    }
+
+    /// Records that the primary has created a `TimeStep` entry at `op`.
+    pub(in crate::replica) fn record_time_step(&mut self, op: OpNumber) {
+        self.trace_event(TraceEvent::SteppedLogTime);
+        if self.is_time_reset_due() {
+            self.log_time.reset = Some((self.view, Reset::Appended(op)));
+        }
+    }
+
+    fn find_reset(&self) -> Option<Reset> {
+        let (view, reset) = self.log_time.reset?;
+        (view == self.view && matches!(self.phase, Phase::Primary(_))).then_some(reset)
+    }
+
+    /// The entry of a reset waits until a majority has discarded its steady clocks. The primary of
+    /// any later view then hears of the reset, and does not return to the old time.
+    pub(in crate::replica) fn is_time_reset_due(&self) -> bool {
+        matches!(self.find_reset(), Some(Reset::Announced)) && {
+            let reset_count = self.get_time_reset_count();
+            let informed =
+                self.peers.iter_heard().filter(|it| it.1.time_reset_count == reset_count);
+            self.count_voters_with_self(informed.map(|(id, _)| id)) >= self.get_active_majority()
+        }
+    }
+
+    /// Sets log time to the wall clocks, if they agree with each other and with `operator_time`.
+    pub(in crate::replica) fn request_time_reset(
+        &mut self,
+        operator_time: Timestamp,
+    ) -> OperatorResult {
+        if !matches!(self.phase, Phase::Primary(_)) {
+            return Err(OperatorError::NotPrimary { replica: self.id, view: self.view });
+        }
+        // The operator's clock replaces those of demoted voters while no majority is heard.
+        let sample = self.sample_precise_clocks();
+        let required_count = sample.heard_majority;
+        let sample = ClockSample { majority: required_count, ..sample };
+        let time_ns = sample.find_agreed_wall_time();
+        let time_ns = time_ns.ok_or(OperatorError::ClocksDisagree { required_count })?;
+        if time_ns.abs_diff(operator_time.0) > MAX_OPERATOR_OFFSET_NS {
+            let offset_ms = compute_offset_ms(time_ns, operator_time.0);
+            return Err(OperatorError::OperatorClockDiffers { offset_ms });
+        }
+        self.record_time_reset_count(self.get_time_reset_count().saturating_add(1));
+        let steady_clock = &mut self.log_time.steady_clock;
+        steady_clock.set_time(self.clock.get_elapsed_time(), time_ns, SteadyState::Confirmed);
+        self.log_time.reset = Some((self.view, Reset::Announced));
+        self.is_heartbeat_due = true;
+        Ok(OperatorReply::ResetTime { view: self.view })
+    }
+
+    pub(in crate::replica) fn get_clock_status(&self) -> ClockStatus {
+        let (sample, head_ns) = (self.sample_precise_clocks(), self.log.get_head().timestamp.0);
+        let steady_ns = self.find_steady_time();
+        let cluster_ns = steady_ns
+            .map(|steady_ns| steady_ns.min(sample.find_quorum_time().unwrap_or(steady_ns)));
+        let (jump_ns, jump_duration) =
+            self.log_time.steady_clock.find_pending_jump().unwrap_or_default();
+        let jump_delay = Duration::from_millis(self.config.clock_jump_delay_ms);
+        let remaining = if jump_ns == 0 { Duration::ZERO } else { jump_delay - jump_duration };
+        let wall_ns = sample.clamp_to_wall_clocks(head_ns);
+        let passed_ns = wall_ns.filter(|&it| head_ns.saturating_sub(it) > 2 * sample.tolerance_ns);
+        ClockStatus {
+            offset_ms: cluster_ns.map(|it| compute_offset_ms(sample.own_wall_ns, it)),
+            is_offset_excessive: cluster_ns
+                .is_some_and(|it| it.abs_diff(sample.own_wall_ns) > sample.tolerance_ns),
+            pending_jump_ms: (jump_ns / NANOSECONDS_PER_MS) as i64,
+            remaining_jump_delay_ms: remaining.as_millis() as u64,
+            log_time_lead_ms: passed_ns.map_or(0, |it| compute_offset_ms(head_ns, it)),
+            log_time_ms: self.find_cluster_time().map(|it| it.max(head_ns) / 1_000_000),
+            is_resetting: self.find_reset().is_some_and(|reset| match reset {
+                Reset::Announced => true,
+                Reset::Appended(op) => self.log.get_commit() < op,
+            }),
+        }
+    }
+}
+
+fn compute_offset_ms(time_ns: u64, reference_ns: u64) -> i64 {
+    ((i128::from(time_ns) - i128::from(reference_ns)) / NANOSECONDS_PER_MS) as i64
+}

@@ -1,0 +1,3 @@
+pub(super) mod clock;
+pub(super) mod log_time;
+pub(super) mod steady_clock;
