@@ -7,7 +7,7 @@ use crate::entry::{ENTRY_HEADER_SIZE, MAX_PAYLOAD_SIZE};
 use crate::types::{Checksum, ClusterId, Epoch, ReplicaId, View};
 
 /// The version of the wire format and of the protocol.
-pub const PROTOCOL_VERSION: u16 = 4;
+pub const PROTOCOL_VERSION: u16 = 5;
 
 /// The size of an encoded [`Header`] in bytes.
 pub const HEADER_SIZE: usize = 128;
