@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Run the reproductions of open bugs, which are expected to fail. It needs root and `prepare`.
+"""Run the reproductions of list.tsv. It needs root and `prepare`.
 
-Each runs in its own network, mount and process namespaces. It exits with 1 if its bug shows, with 0
-if it does not, and with 2 if its setup failed. Most bugs depend on timing, so a pass is only
-reported. This program fails if a script reaches no verdict in any attempt.
+Each script runs once, in its own network, mount and process namespaces. It exits with 1 if its bug
+shows, with 0 if it does not, and with 2 if its setup failed. The script of a fixed bug must pass.
+That of a known issue must reach a verdict; it may pass, because most bugs depend on timing.
 """
 
 import argparse
@@ -19,17 +19,18 @@ from typing import NamedTuple
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 PROJECT_DIRECTORY = SCRIPT_DIRECTORY.parent
 TARGET_DIRECTORY = PROJECT_DIRECTORY / os.environ.get("CARGO_TARGET_DIR", "target")
-OUTPUT_DIRECTORY = TARGET_DIRECTORY / "known-issues"
+OUTPUT_DIRECTORY = TARGET_DIRECTORY / "reproductions"
 EXAMPLE_DIRECTORY = TARGET_DIRECTORY / "release/examples"
 TIMEOUT_S = 300
-MAX_ATTEMPT_COUNT = 4
+TAGS = {"known-issue", "old-release"}
 OUTCOMES = {0: "passed", 1: "failed"}
 ISOLATION = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
-SCRIPT_ENVIRONMENT = {name: value for name, value in os.environ.items() if name != "CONTROL"} | {
+OLD_BINARY_DIRECTORY = os.environ.get("OLD_BIN_DIR", f"{OUTPUT_DIRECTORY}/a1dde4d")
+SCRIPT_ENVIRONMENT = {
+    **{name: os.environ[name] for name in os.environ.keys() - {"CONTROL", "OLD_BIN_DIR"}},
     "BIN_DIR": f"{TARGET_DIRECTORY}/release",
     "EXAMPLE_DIR": str(EXAMPLE_DIRECTORY),
     "MANY": f"{EXAMPLE_DIRECTORY}/many_clients",
-    "OLD_BIN_DIR": os.environ.get("OLD_BIN_DIR", f"{OUTPUT_DIRECTORY}/a1dde4d"),
     "PYTHON": f"{OUTPUT_DIRECTORY}/venv/bin/python",
     "PYTHONDONTWRITEBYTECODE": "1",
     "PYTHONUNBUFFERED": "1",
@@ -42,12 +43,23 @@ class Reproduction(NamedTuple):
     bug_id: str
     bug_class: str
     script: str
+    tags: set[str]
+
+
+def parse_row(line: str) -> Reproduction:
+    """Parse a line of list.tsv: an id, a class, a path and any number of tags."""
+    bug_id, bug_class, script, *tags = line.split("\t")
+    if unknown_tags := set(tags) - TAGS:
+        sys.exit(f"list.tsv: {bug_id} has the tags {sorted(unknown_tags)}; valid: {sorted(TAGS)}")
+    return Reproduction(bug_id, bug_class, script, set(tags))
 
 
 def run_script(reproduction: Reproduction, is_control: bool) -> str:
     """Run one script, print its outcome and its last line, and return the outcome."""
-    bug_id, _, script = reproduction
+    bug_id, _, script, tags = reproduction
     environment = SCRIPT_ENVIRONMENT | ({"CONTROL": "1"} if is_control else {})
+    if "old-release" in tags:
+        environment["OLD_BIN_DIR"] = OLD_BINARY_DIRECTORY
     interpreter = environment["PYTHON"] if script.endswith(".py") else "bash"
     # Process 1 ignores signals without a handler, so the shell keeps that role.
     command = [*ISOLATION, "bash", "-c", 'ip link set lo up || exit 2; "$@"; exit $?', "bash"]
@@ -77,11 +89,10 @@ def run_script(reproduction: Reproduction, is_control: bool) -> str:
 
 
 def has_expected_outcome(reproduction: Reproduction, is_control: bool) -> bool:
-    """Return whether the script reaches a verdict, or with `is_control`, whether it passes."""
-    if is_control:
-        return run_script(reproduction, is_control) == "passed"
-    outcomes = (run_script(reproduction, is_control) for _ in range(MAX_ATTEMPT_COUNT))
-    return any(outcome in OUTCOMES.values() for outcome in outcomes)
+    """Run the script, and return whether it passes or shows a known issue."""
+    outcome = run_script(reproduction, is_control)
+    may_fail = "known-issue" in reproduction.tags and not is_control
+    return outcome == "passed" or (outcome == "failed" and may_fail)
 
 
 def main() -> int:
@@ -91,7 +102,7 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3))
     arguments = parser.parse_args()
     lines = (SCRIPT_DIRECTORY / "list.tsv").read_text().splitlines()
-    rows = [Reproduction(*line.split("\t")) for line in lines]
+    rows = [parse_row(line) for line in lines]
     if unknown_ids := set(arguments.ids) - {row.bug_id for row in rows}:
         parser.error(f"list.tsv has no id {sorted(unknown_ids)}")
     rows = [row for row in rows if not arguments.ids or row.bug_id in arguments.ids]

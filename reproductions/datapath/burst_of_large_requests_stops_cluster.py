@@ -12,13 +12,12 @@ CONTROL=1 sends the same 1,500 records from 20 clients, one at a time each. Requ
 
 import os
 
-from cluster import IS_CONTROL, Cluster, build_many_clients, report_failure
+from cluster import IS_CONTROL, Cluster, report_failure
 
 RECORD_COUNT, DURATION_S = (
     int(os.environ.get("RECORD_COUNT", 1500)),
     int(os.environ.get("DURATION_S", 150)),
 )
-build_many_clients()
 cluster = Cluster(
     replica_count=int(os.environ.get("REPLICA_COUNT", 3)), size_mib=8192, uses_bridge=True
 )
