@@ -20,6 +20,9 @@ mod ledger_fixture;
 mod lost_history;
 mod pending_import;
 mod positions;
+#[path = "../../../vsrlog-cli/tests/binary/release_fixture.rs"]
+mod release_fixture;
+mod releases;
 mod restarts;
 
 const PROGRAM_PATH: &str = env!("CARGO_BIN_EXE_fernhollow");

@@ -26,6 +26,8 @@ mod member;
 mod monitoring;
 mod positions;
 mod records;
+mod release_fixture;
+mod releases;
 mod roles;
 mod store_fixture;
 mod suspension;

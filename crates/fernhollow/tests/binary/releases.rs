@@ -1,0 +1,63 @@
+//! The ledgers of earlier releases open whole. A failure means that existing data would no longer open, or would
+//! change its meaning.
+
+use fernhollow::{Transfer, TransferResult};
+use serde_json::Value;
+use vsrlog::Wait;
+
+use crate::disk_format::parse_lines;
+use crate::fixture::{TestCluster, expect_error};
+use crate::release_fixture::{Layout, extract_releases};
+
+/// Returns the transfer of an exported `line`, and the result of its repetition.
+fn parse_transfer(line: &Value) -> (Transfer, TransferResult) {
+    let parse_id = |name: &str| line[name].as_str().unwrap().parse().unwrap();
+    let get_number = |name: &str| line[name].as_u64().unwrap();
+    let transfer = Transfer {
+        id: parse_id("id"),
+        debit_account_id: parse_id("debit_account_id"),
+        credit_account_id: parse_id("credit_account_id"),
+        amount: get_number("amount"),
+        ledger: get_number("ledger").try_into().unwrap(),
+        code: get_number("code").try_into().unwrap(),
+        flags: get_number("flags").try_into().unwrap(),
+    };
+    match line["result"] == "ok" {
+        true => (transfer, TransferResult::Exists),
+        false => (transfer, TransferResult::IdAlreadyFailed),
+    }
+}
+
+fn check_ledgers(layout: Layout) {
+    for mut cluster in extract_releases("fernhollow", layout) {
+        let balances = cluster.read_expected_output("balances.txt");
+        let lines = parse_lines(&cluster.read_expected_output("transfers.jsonl"));
+        let (transfers, results): (Vec<_>, Vec<_>) = lines.iter().map(parse_transfer).unzip();
+        let check_ledger = |cluster: &TestCluster| {
+            let ledger = cluster.connect_ledger().wait();
+            assert_eq!(ledger.create_transfers(&transfers).wait().unwrap().results, results);
+            assert_eq!(cluster.run_client("balance 1 2 3 4 5"), balances);
+            for replica in cluster.config.iter_replica_ids() {
+                let export = format!("export --from-op {} --replica {replica}", lines[0]["op"]);
+                assert_eq!(parse_lines(&cluster.run_client(&export)), lines, "replica {replica}");
+            }
+            if let Layout::Stopped = layout {
+                expect_error(&mut cluster.build_client_command("export --from-op 1"), "is trimmed");
+            }
+        };
+        cluster.check_directories_and_backup(check_ledger);
+        cluster.replace_release_log(|cluster| _ = cluster.run_client("create-account 1"));
+        let _processes = cluster.start_replicas();
+        check_ledger(&cluster);
+    }
+}
+
+#[test]
+fn killed_ledger_opens_with_its_archive_and_backup() {
+    check_ledgers(Layout::Killed);
+}
+
+#[test]
+fn stopped_ledger_opens_with_its_deletion_and_backup() {
+    check_ledgers(Layout::Stopped);
+}

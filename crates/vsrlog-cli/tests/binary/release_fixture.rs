@@ -1,0 +1,96 @@
+//! Opens the data that `fixtures/write.py` wrote with earlier releases. The tests of `fernhollow` include this
+//! file too.
+
+use std::path::Path;
+use std::process::Command;
+
+use vsrlog::{ArchiveConfig, read_log};
+
+use crate::fixture::{TestCluster, create_command, expect_success, wait_until};
+
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
+
+#[derive(Clone, Copy)]
+pub(crate) enum Layout {
+    /// Three replicas with an archive, after SIGKILL. Replica 2 lacks the last requests.
+    Killed,
+    /// One replica without an archive, after SIGTERM. Its oldest history is deleted.
+    Stopped,
+}
+
+/// Returns, for each release, a stopped cluster with the data that its `program` wrote.
+pub(crate) fn extract_releases(program: &str, layout: Layout) -> impl Iterator<Item = TestCluster> {
+    let entries = std::fs::read_dir(FIXTURE_DIRECTORY).unwrap();
+    let releases: Vec<_> = entries.map(|it| it.unwrap().path()).filter(|it| it.is_dir()).collect();
+    assert!(releases.len() >= 2, "{FIXTURE_DIRECTORY} has only {releases:?}");
+    releases.into_iter().map(move |release| match layout {
+        Layout::Killed => extract_cluster(&release.join(format!("{program}-killed.tar.xz")), 3),
+        Layout::Stopped => extract_cluster(&release.join(format!("{program}-stopped.tar.xz")), 1),
+    })
+}
+
+fn extract_cluster(path: &Path, replica_count: usize) -> TestCluster {
+    println!("extracting {}", path.display());
+    let mut cluster = TestCluster::create(replica_count);
+    let mut command = Command::new("tar");
+    command.args(["--extract", "--xz", "--no-same-owner", "--file"]).arg(path);
+    expect_success(command.arg("--directory").arg(cluster.get_directory()));
+    let log = read_log(&cluster.config.replicas[0].data_directory).unwrap();
+    let archive = cluster.get_directory().join("archive");
+    cluster.edit_config(|config| {
+        config.cluster_id = log.get_identity().unwrap().cluster;
+        config.storage.segment_size_mib = 1;
+        config.archive = archive.exists().then(|| ArchiveConfig::new(archive.to_str().unwrap(), 1));
+    });
+    cluster
+}
+
+impl TestCluster {
+    /// Returns the output `name` of the release that wrote this cluster.
+    pub(crate) fn read_expected_output(&self, name: &str) -> String {
+        std::fs::read_to_string(self.get_directory().join("expected").join(name)).unwrap()
+    }
+
+    /// Calls `check` with three running clusters: the one that the release's backup restores, this one, and the one
+    /// that the backup restores after this build has extended it.
+    pub(crate) fn check_directories_and_backup(&self, check: impl Fn(&Self)) {
+        let backup = self.get_directory().join("backup");
+        let check_backup = || {
+            expect_success(create_command().args(["backup", "verify"]).arg(&backup));
+            let mut command = create_command();
+            let restored =
+                Self::create_with(1, command.args(["restore", "--no-archive"]).arg(&backup));
+            let _processes = restored.start_replicas();
+            check(&restored);
+        };
+        check_backup();
+        for replica in self.config.iter_replica_ids() {
+            expect_success(&mut self.build_command(&format!("verify --replica {replica}")));
+        }
+        let processes = self.start_replicas();
+        check(self);
+        expect_success(&mut self.build_backup_command(0, &backup));
+        drop(processes);
+        check_backup();
+    }
+
+    /// Calls `submit_request` until no replica has the release's log any more, and stops the replicas.
+    pub(crate) fn replace_release_log(&mut self, submit_request: impl Fn(&Self)) {
+        self.edit_config(|config| {
+            config.protocol.checkpoint_interval_bytes = 3_000;
+            config.storage.log_retention_mib = 0;
+        });
+        let _processes = self.start_replicas();
+        let list_ops = |name: &str| -> Vec<_> {
+            let status = self.get_status();
+            let replicas = status["replicas"].as_array().unwrap().iter();
+            replicas.map(|replica| replica["status"][name].as_u64()).collect()
+        };
+        let last_op =
+            wait_until("a replica answers", || list_ops("applied_op").into_iter().flatten().max());
+        wait_until("the release's log is trimmed", || {
+            submit_request(self);
+            list_ops("trimmed_op").iter().all(|&op| op >= Some(last_op)).then_some(())
+        });
+    }
+}

@@ -1,0 +1,81 @@
+//! The plain logs and typed services of earlier releases open whole. A failure means that existing data would no
+//! longer open, or would change its meaning.
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use vsrlog::{ApplyContext, Replica, TypedClient, TypedStateMachine, Wait};
+
+use crate::fixture::TestCluster;
+use crate::release_fixture::{Layout, extract_releases};
+
+fn parse_records(text: &str) -> Vec<Value> {
+    text.lines().map(|line| line.parse().unwrap()).collect()
+}
+
+fn check_plain_logs(layout: Layout) {
+    for mut cluster in extract_releases("vsrlog", layout) {
+        let expected = parse_records(&cluster.read_expected_output("records.jsonl"));
+        let check_records = |cluster: &TestCluster| {
+            for replica in cluster.config.iter_replica_ids() {
+                let output = cluster.run_client(&format!("tail --json --replica {replica}"));
+                let records = parse_records(&output);
+                assert_eq!(records.len(), expected.len(), "replica {replica}");
+                records.iter().zip(&expected).for_each(|(it, expected)| assert_eq!(it, expected));
+            }
+        };
+        cluster.check_directories_and_backup(check_records);
+        cluster.replace_release_log(|cluster| _ = cluster.run_client("trim --before-op 1"));
+        let _processes = cluster.start_replicas();
+        check_records(&cluster);
+    }
+}
+
+#[test]
+fn killed_plain_log_opens_with_its_archive_and_backup() {
+    check_plain_logs(Layout::Killed);
+}
+
+#[test]
+fn stopped_plain_log_opens_with_its_trim_and_backup() {
+    check_plain_logs(Layout::Stopped);
+}
+
+/// The state machine of `examples/totals_service.rs`.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Totals {
+    debits: u64,
+    credits: u64,
+}
+
+impl TypedStateMachine for Totals {
+    const NAME: &'static str = "totals";
+    type Request = (u64, u64, String);
+    type Reply = ();
+    type Query = ();
+    type Answer = String;
+
+    fn apply_request(&mut self, _: &ApplyContext, (debit, credit, _): Self::Request) {
+        self.debits += debit;
+        self.credits += credit;
+    }
+
+    fn answer_query(&self, (): ()) -> String {
+        format!("debits={} credits={}", self.debits, self.credits)
+    }
+}
+
+#[test]
+fn typed_service_opens_with_its_checkpoint_and_later_requests() {
+    let layouts = [Layout::Killed, Layout::Stopped].into_iter();
+    for cluster in layouts.flat_map(|layout| extract_releases("totals_service", layout)) {
+        let (config, expected) = (&cluster.config, cluster.read_expected_output("totals.txt"));
+        for _ in 0..2 {
+            let start_replica =
+                |id| Replica::start(config, id, Default::default(), Totals::default()).unwrap();
+            let _replicas: Vec<_> = config.iter_replica_ids().map(start_replica).collect();
+            let client = TypedClient::<Totals>::new(cluster.connect_client().wait());
+            assert_eq!(client.read(&()).wait().unwrap().value, expected.trim_end());
+            client.submit(&(0, 0, String::new())).wait().unwrap();
+        }
+    }
+}
