@@ -96,14 +96,14 @@ fn saved_membership_replaces_the_configured_one_and_refuses_an_old_binary() {
 #[test]
 fn newer_format_is_refused() {
     for (offset, expected_message) in [
-        (24, "has format version 4; this binary supports 3"),
+        (24, "has format version 5; this binary supports 4"),
         (512 + 5, "membership requires a newer binary"),
         (424, "reserved field requires a newer binary"),
     ] {
         let disk = Fixture::new(create_options()).disk;
         let mut blocks = Block::allocate_zeroed(1);
         disk.read_blocks(SUPERBLOCK_FILE_NAMES[0], 0, &mut blocks).unwrap();
-        blocks[0].0[offset] = if offset < 512 { 4 } else { 9 };
+        blocks[0].0[offset] = if offset < 512 { 5 } else { 9 };
         let size = u32::from_le_bytes(blocks[0].0[28..32].try_into().unwrap()) as usize;
         let checksum = Checksum::compute(&blocks[0].0[16..size]);
         blocks[0].0[..16].copy_from_slice(&checksum.0);
@@ -141,7 +141,7 @@ fn history_larger_than_a_block_is_stored_and_trimmed_once_committed() {
 
 /// A change of this checksum is a change of the disk format, and needs a new `FORMAT_VERSION`.
 #[test]
-fn format_version_3_has_fixed_bytes() {
+fn format_version_4_has_fixed_bytes() {
     let mut fixture = Fixture::new(create_options());
     fixture.save_view(2);
     fixture.append_entries(1, &[0, 0, 0]);
@@ -159,5 +159,5 @@ fn format_version_3_has_fixed_bytes() {
         fixture.disk.read_blocks(&name, block, &mut blocks).unwrap();
         bytes.extend([name.as_bytes(), &block.to_le_bytes(), blocks.as_bytes()].concat());
     }
-    assert_eq!(Checksum::compute(&bytes).to_string(), "1729c8167a73b2da7b7c6a18024c81f3");
+    assert_eq!(Checksum::compute(&bytes).to_string(), "c0a1225a5181eedb1e68b7c233031077");
 }
