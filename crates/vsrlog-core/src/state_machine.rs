@@ -358,8 +358,9 @@ pub trait StateMachine {
     /// a caller, and with the earliest timestamp that `request` can get. A read does not wait for a repair.
     ///
     /// A committed request that needs lost data stops all replies, so the primary calls this before it admits a
-    /// [selected](StateMachine::get_request_selector) request. If the data stays [unavailable](CheckpointError::Unavailable)
-    /// for 4 s, or for 1 s if it is known to be lost, the request is [refused](ApplyContext::is_refused).
+    /// [selected](StateMachine::get_request_selector) request. While the data is [unavailable](CheckpointError::Unavailable),
+    /// the request's session waits and the call is repeated, so cache what has been read. If neither a member nor the
+    /// archive has the data, the request is [refused](ApplyContext::is_refused).
     fn check_request_data(
         &mut self,
         context: &ApplyContext,

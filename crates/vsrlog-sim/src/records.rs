@@ -21,6 +21,8 @@ pub struct HistoryOptions {
     pub deleted_count: u64,
     /// Whether the cluster has an archive.
     pub has_archive: bool,
+    /// Whether [`CallOptions::checks_history`](crate::CallOptions::checks_history) has an effect.
+    pub has_request_selector: bool,
     /// The result of `get_last_required_op`. The simulated storage trims regardless.
     pub last_required_op: u64,
 }
@@ -35,6 +37,7 @@ impl Default for HistoryOptions {
             deletion_period: u64::MAX,
             deleted_count: 0,
             has_archive: false,
+            has_request_selector: false,
             last_required_op: 0,
         }
     }
@@ -98,6 +101,17 @@ impl HistoryOptions {
             }
             None => Ok(()),
         }
+    }
+
+    /// Reads all resident records from `checkpoint`, which has `stored_count` records.
+    pub(crate) fn check_resident_records(
+        &self,
+        checkpoint: &Checkpoint,
+        stored_count: u64,
+    ) -> Result<(), CheckpointError> {
+        let history = checkpoint.get_resident_history();
+        (self.get_first_resident(stored_count)..stored_count)
+            .try_for_each(|version| self.check_record(&history, stored_count, version))
     }
 
     /// Reads record `version` from a `history` that has `stored_count` records.

@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::{BufMut, Bytes};
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, ChunkId, Snapshot};
-use vsrlog_core::state_machine::{ApplyContext, Prepared, ReadJob, StateMachine};
+use vsrlog_core::state_machine::{ApplyContext, Prepared, ReadJob, RequestSelector, StateMachine};
 use vsrlog_core::types::{Checksum, OpNumber};
 
 use crate::application::{Application, Guest};
@@ -25,6 +25,9 @@ const DEVIATION_KEY: u128 = u128::MAX;
 pub(crate) const DEVIATION_MARKER: &[u8] = b"deviation";
 /// The key of the chunk that holds the number of the guest's checkpoint.
 const GUEST_KEY: u128 = u128::MAX - 1;
+/// The flags in the third word of a request.
+const DELETES_HISTORY: u64 = 1;
+const CHECKS_HISTORY: u64 = 2;
 
 /// The size of the smallest request, query and reply, in bytes.
 pub const MIN_PAYLOAD_SIZE: usize = 24;
@@ -158,7 +161,21 @@ impl StateMachine for HashChain {
     }
 
     fn frees_space(request: &[u8]) -> bool {
-        request.len() >= MIN_PAYLOAD_SIZE && get_word(request, 2) == 1
+        has_flag(request, DELETES_HISTORY)
+    }
+
+    fn get_request_selector(&self) -> Option<RequestSelector> {
+        let has_selector = self.history.is_some_and(|it| it.has_request_selector);
+        has_selector.then(|| RequestSelector::new(|request| has_flag(request, CHECKS_HISTORY)))
+    }
+
+    fn check_request_data(
+        &mut self,
+        _: &ApplyContext,
+        _: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Result<(), CheckpointError> {
+        self.history.map_or(Ok(()), |it| it.check_resident_records(checkpoint, self.stored_count))
     }
 
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
@@ -333,7 +350,9 @@ fn encode_cell(value: u64) -> Vec<u8> {
 
 /// Encodes a request or query.
 pub(crate) fn encode_call(call: CallId, options: CallOptions) -> Bytes {
-    let words = [call.0 as u64, options.reply_size as u64, options.deletes_history.into()];
+    let flags = u64::from(options.deletes_history) * DELETES_HISTORY
+        + u64::from(options.checks_history) * CHECKS_HISTORY;
+    let words = [call.0 as u64, options.reply_size as u64, flags];
     encode_words(words, options.request_size).into()
 }
 
@@ -349,6 +368,10 @@ fn encode_words(words: [u64; 3], size: usize) -> Vec<u8> {
     words.into_iter().for_each(|word| bytes.put_u64_le(word));
     bytes.resize(size.max(MIN_PAYLOAD_SIZE), words[0] as u8 | 0x80);
     bytes
+}
+
+fn has_flag(request: &[u8], flag: u64) -> bool {
+    request.len() >= MIN_PAYLOAD_SIZE && get_word(request, 2) & flag != 0
 }
 
 fn get_call(bytes: &[u8]) -> CallId {

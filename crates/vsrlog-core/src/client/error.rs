@@ -137,6 +137,9 @@ fn describe_rejection(reason: &Option<RejectionReason>) -> &'static str {
         Some(RejectionReason::DiskFull) => {
             " (the cluster's disks are full: an operator must delete history or add space)"
         }
+        Some(RejectionReason::DataUnavailable) => {
+            " (the primary waits for stored data from another member or the archive)"
+        }
         Some(RejectionReason::ReadUnavailable) => " (the replica cannot serve reads now)",
         Some(RejectionReason::OpNotReached) => " (the replica has not reached the requested op)",
         Some(RejectionReason::ReadRunning) => " (the replica is still computing the answer)",

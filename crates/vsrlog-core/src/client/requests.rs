@@ -368,7 +368,10 @@ impl RequestPipeline {
                 self.end_session(context, CallError::LimitsChanged);
             }
             (
-                RejectionReason::Overloaded | RejectionReason::LogFull | RejectionReason::DiskFull,
+                RejectionReason::Overloaded
+                | RejectionReason::LogFull
+                | RejectionReason::DiskFull
+                | RejectionReason::DataUnavailable,
                 Some(index),
             ) => {
                 self.rewind_to(index);

@@ -203,6 +203,8 @@ pub enum RejectionReason {
     /// Any read: its answer follows, and is large. With the id zero: the connection has unacknowledged answers,
     /// behind which any other is queued. This refuses nothing: wait for them.
     AnswerInTransit = 15,
+    /// [`Request`]: the primary is fetching stored data that it needs. Retry after a delay.
+    DataUnavailable = 16,
 }
 
 define_wire_struct! {

@@ -33,6 +33,8 @@ pub struct CallOptions {
     pub timeout: Duration,
     /// Whether the request deletes the records of all earlier ones from the history.
     pub deletes_history: bool,
+    /// Whether the primary reads all resident records before it admits the request. None of them may be lost.
+    pub checks_history: bool,
 }
 
 impl Default for CallOptions {
@@ -43,6 +45,7 @@ impl Default for CallOptions {
             reply_size: MIN_PAYLOAD_SIZE,
             timeout,
             deletes_history: false,
+            checks_history: false,
         }
     }
 }

@@ -23,6 +23,7 @@ pub(super) fn draw_history_options(rng: &mut Rng, options: &mut ClusterOptions) 
     }
     let history = HistoryOptions {
         last_required_op: 0,
+        has_request_selector: false,
         limits: HistoryLimits {
             segment_bytes: rng.draw_scaled(1 << 10, 32 << 10) as usize,
             node_item_count: rng.draw_scaled(3, 16) as usize,

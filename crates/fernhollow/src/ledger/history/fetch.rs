@@ -14,6 +14,9 @@ use crate::wire::MAX_BATCH_SIZE;
 
 /// Bounds the answers that `warm_records` keeps for later requests.
 const MAX_WARMED_ID_COUNT: usize = 7 * MAX_BATCH_SIZE;
+/// `warm_records` reads and keeps this many ids before the others. A replica caches too few blocks from its
+/// peers for a whole batch, so each repetition after a failed read must start further on.
+const FIRST_WARMED_ID_COUNT: usize = 256;
 
 #[derive(Default)]
 pub(super) struct FetchedRecords {
@@ -141,19 +144,21 @@ impl IdHistory {
         if missing_ids.is_empty() {
             return Ok(());
         }
+        if self.fetched.warmed_records.len() + missing_ids.len() > MAX_WARMED_ID_COUNT {
+            self.fetched.warmed_records.clear();
+        }
         let is_resident = self.window.is_resident_after(window_move);
-        let records = self.fetched.read_records(&missing_ids, is_resident, journal, checkpoint)?;
         // Outside the window, a checkpoint can free a record, and a request does not remove its warmed copy.
         let times_ms = self.window.start_ms..=self.window.get_accepted_end_ms();
-        let is_in_window = |&id: &u128| times_ms.contains(&get_id_time_ms(id));
-        missing_ids.retain(is_in_window);
-        let records = records.filter(|(id, _)| is_in_window(id));
-        let warmed_records = &mut self.fetched.warmed_records;
-        if warmed_records.len() + missing_ids.len() > MAX_WARMED_ID_COUNT {
-            warmed_records.clear();
+        let (first_ids, other_ids) =
+            missing_ids.split_at(missing_ids.len().min(FIRST_WARMED_ID_COUNT));
+        for ids in [first_ids, other_ids].into_iter().filter(|ids| !ids.is_empty()) {
+            let records = self.fetched.read_records(ids, is_resident, journal, checkpoint)?;
+            let answers = (ids.iter().map(|&id| (id, None)))
+                .chain(records.map(|(id, record)| (id, Some(record))))
+                .filter(|&(id, _)| times_ms.contains(&get_id_time_ms(id)));
+            self.fetched.warmed_records.extend(answers);
         }
-        warmed_records.extend(missing_ids.into_iter().map(|id| (id, None)));
-        warmed_records.extend(records.map(|(id, record)| (id, Some(record))));
         Ok(())
     }
 }

@@ -7,18 +7,19 @@
 //! log never contains it twice.
 //!
 //! The queue is served in order of arrival. The entry points keep it short, and fair among their clients.
+//! While the executor reads the stored data of a request, other sessions overtake it.
 //!
 //! The executor reports the state machine's version together with the table. Admission pauses from a
 //! `Reconfigure` entry until its epoch starts, so every request is applied in the version that admitted it. Requests are validated
 //! only here, because the version of any other replica, or of this one earlier, may be stale.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use zerocopy::IntoBytes;
 
 use crate::entry::{Body, ENTRY_HEADER_SIZE, Entry, EntryContent, EntryKind, EntryRange, LogHead};
-use crate::executor::ExecutorCommand;
+use crate::executor::{ExecutorCommand, FailedRead};
 use crate::message::{
     BundleReader, Forwarded, ForwardedRegistration, ForwardedRejection, ForwardedRequest,
     ForwardingFence, Payload, Register, Registered, RejectionReason, Request, Submission,
@@ -26,7 +27,7 @@ use crate::message::{
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::replica::action::{Action, TraceEvent};
 use crate::replica::ingress::sessions::Sessions;
-use crate::replica::ingress::validation::Validation;
+use crate::replica::ingress::validation::{StepContext, Validation, Verdict};
 use crate::replica::replication::batch_timer::BatchTimer;
 use crate::replica::state::checkpoint_schedule::CheckpointSchedule;
 use crate::replica::time::log_time::NextTimestamp;
@@ -35,11 +36,14 @@ use crate::replica::{Phase, Replica};
 use crate::session::{Registration, SessionSummary};
 use crate::state_machine::is_deletion;
 use crate::types::{
-    ClientIdentity, ClientRole, OpNumber, ReplicaId, ReplicaSet, SessionId, Timestamp, View,
+    Checksum, ClientIdentity, ClientRole, Instant, OpNumber, ReplicaId, ReplicaSet, SessionId,
+    Timestamp, View,
 };
 
 /// The shortest time between two admissions under a high load.
 const ADMISSION_INTERVAL: Duration = Duration::from_millis(1);
+/// The queue waits if this many items are held, because each answer of the executor requeues them all.
+const MAX_HELD_COUNT: usize = 1 << 15;
 
 #[derive(Clone, Debug)]
 enum QueueItem {
@@ -48,6 +52,23 @@ enum QueueItem {
 }
 
 impl QueueItem {
+    fn find_session(&self) -> Option<SessionId> {
+        let Self::Submission(Forwarded { submission, .. }) = self else { return None };
+        Some(match submission {
+            Submission::Request(request, _) => request.session,
+            Submission::Close(close) => close.session,
+            Submission::Register(register) => register.previous_session,
+        })
+    }
+
+    /// Returns the body of a request that is the next one of its session. No other gets an entry.
+    fn find_next_body(&self, sessions: &mut Sessions) -> Option<&Body> {
+        let Self::Submission(Forwarded { identity, submission, .. }) = self else { return None };
+        let Submission::Request(request, body) = submission else { return None };
+        let session = sessions.find_owned(request.session, *identity)?;
+        (request.number == session.last_request + 1).then_some(body)
+    }
+
     fn find_body(&self) -> Option<&Body> {
         match self {
             Self::Submission(Forwarded { submission: Submission::Request(_, body), .. }) => {
@@ -58,12 +79,29 @@ impl QueueItem {
     }
 }
 
+/// The items that have left the queue until the executor has read the stored data of a request.
+#[derive(Clone, Debug, Default)]
+struct HeldItems {
+    items: Vec<(ReplicaId, QueueItem)>,
+    sessions: BTreeSet<SessionId>,
+}
+
+impl HeldItems {
+    /// Returns whether `item` must stay behind a held one. A fence would report that one as lost.
+    fn blocks_item(&self, item: &QueueItem) -> bool {
+        !self.items.is_empty()
+            && (matches!(item, QueueItem::Fence { .. })
+                || item.find_session().is_some_and(|id| self.sessions.contains(&id)))
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub(in crate::replica) struct Admission {
     has_requested_sessions: bool,
     sessions: Option<Sessions>,
     /// Each item has its entry point.
     queue: VecDeque<(ReplicaId, QueueItem)>,
+    held: HeldItems,
     queued_bytes: [usize; MAX_REPLICA_COUNT],
     batch_timer: BatchTimer,
     /// The answers that wait for the commit of an op, in ascending order, and their entry points.
@@ -73,7 +111,7 @@ pub(in crate::replica) struct Admission {
     /// The entries that are not yet both synced and applied here.
     pipeline: ByteWindow,
     pub(in crate::replica) checkpoint_schedule: CheckpointSchedule,
-    pub(in crate::replica) validation: Validation,
+    pub(super) validation: Validation,
     /// A membership whose entry is not appended yet.
     next_membership: Option<Membership>,
     /// Whether the epoch is ending. Nothing follows its `Reconfigure` entry, so that no entry of it
@@ -99,7 +137,20 @@ impl Admission {
     }
 
     pub(in crate::replica) fn has_queued_submissions(&self) -> bool {
-        !self.queue.is_empty()
+        !self.queue.is_empty() || !self.held.items.is_empty()
+    }
+
+    /// Takes the executor's answer to a `Validate` command with the version and the timestamp in `parameters`.
+    pub(in crate::replica) fn record_validation(
+        &mut self,
+        parameters: (u32, Timestamp),
+        results: BTreeMap<Checksum, bool>,
+        failed_reads: &[FailedRead],
+        now: Instant,
+    ) {
+        self.validation.record_results(parameters, results, failed_reads, now);
+        self.held.sessions.clear();
+        self.held.items.drain(..).rev().for_each(|item| self.queue.push_front(item));
     }
 
     /// A restore cancels the executor's queued commands, so the sessions are requested again.
@@ -193,11 +244,20 @@ impl Replica {
         let mut admission = std::mem::take(&mut primary.admission);
         admission.pipeline.release_through(self.get_processed_op());
         if has_clock_quorum {
+            self.repeat_data_check(&mut admission);
             self.admit_submissions(&mut admission);
         }
         self.send_committed_answers(&mut admission);
         if let Phase::Primary(primary) = &mut self.phase {
             primary.admission = admission;
+        }
+    }
+
+    fn repeat_data_check(&mut self, admission: &mut Admission) {
+        if let Admission { sessions: Some(sessions), validation, .. } = admission {
+            let parameters = (sessions.active_version, self.log.get_head().timestamp);
+            let command = validation.poll_repeated_check(parameters, self.get_now());
+            self.actions.extend(command.map(Action::Execute));
         }
     }
 
@@ -226,6 +286,7 @@ impl Replica {
         let Admission {
             sessions: Some(sessions),
             queue,
+            held,
             queued_bytes,
             batch_timer,
             answers,
@@ -290,9 +351,16 @@ impl Replica {
         let max_pipeline_bytes = (pipeline.count_bytes_through(stored_op))
             .saturating_add(self.get_max_in_flight_bytes())
             .min(self.config.max_pipeline_bytes);
-        validation.begin_step(batch.head.timestamp);
+        validation.begin_step(StepContext {
+            now: self.get_now(),
+            version: sessions.active_version,
+            min_timestamp: batch.head.timestamp,
+            other_members: self.iter_other_replicas().collect(),
+        });
+        let mut needs_validation = false;
         while !*is_reconfiguring
             && batch.head.op < last_allowed_op
+            && held.items.len() < MAX_HELD_COUNT
             && answers.len() < self.config.max_pipeline_ops
             && pipeline.get_bytes() + batch.bytes < max_pipeline_bytes
             && batch.bytes < self.get_send_room_bytes()
@@ -303,27 +371,31 @@ impl Replica {
             let content = if let Some(elapsed_time) = due_tick.take() {
                 Some(sessions.create_tick(elapsed_time, self.get_now(), op))
             } else if let Some((entry_point, item)) = queue.pop_front() {
-                let version = sessions.active_version;
                 let selector = self.apply_feed.get_request_selector();
-                let validate =
-                    |body| validation.find_result(self.request_validator, selector, body, version);
-                let Some(is_valid) = item.find_body().map_or(Some(true), validate) else {
-                    queue.push_front((entry_point, item));
-                    if self.poll_timer_due(validation.get_retry_timer()) {
-                        let bodies = queue.iter().filter_map(|(_, item)| item.find_body());
-                        let command = validation.create_command(bodies, version);
-                        self.actions.extend(command.map(Action::Execute));
-                    }
-                    break;
+                let verdict = if held.blocks_item(&item) {
+                    Verdict::NeedsRead
+                } else if let Some(body) = item.find_next_body(sessions) {
+                    validation.judge_body(self.request_validator, selector, body)
+                } else {
+                    Verdict::Valid
                 };
+                if verdict == Verdict::NeedsRead {
+                    held.sessions.extend(item.find_session());
+                    held.items.push((entry_point, item));
+                    continue;
+                } else if verdict == Verdict::NeedsValidation {
+                    queue.push_front((entry_point, item));
+                    needs_validation = true;
+                    break;
+                }
                 if let QueueItem::Submission(item) = &item {
                     queued_bytes[entry_point.to_index()] -= item.submission.get_size();
                 }
-                let (content, answer) = self.judge_item(sessions, entry_point, item, op);
+                let (content, answer) = self.judge_item(sessions, entry_point, item, verdict, op);
                 let last_op = if content.is_some() { op } else { batch.head.op };
                 waiter = answer.is_none().then_some(entry_point);
                 answers.extend(answer.map(|answer| (last_op, entry_point, answer)));
-                if is_valid { content } else { content.map(refuse_request) }
+                if verdict == Verdict::Valid { content } else { content.map(refuse_request) }
             } else if let Some(id) = sessions.idle_ids.pop() {
                 let content = sessions.expire_idle_session(id, self.get_now(), op);
                 content.inspect(|_| self.trace_event(TraceEvent::ExpiredSession))
@@ -337,7 +409,10 @@ impl Replica {
             }
             waiter.inspect(|&entry_point| batch.entry_points.insert(entry_point));
         }
-        if queue.is_empty() && self.apply_feed.get_request_selector().is_some() {
+        if needs_validation || !held.items.is_empty() {
+            let bodies = held.items.iter().chain(&*queue).filter_map(|(_, item)| item.find_body());
+            self.actions.extend(validation.create_command(bodies).map(Action::Execute));
+        } else if queue.is_empty() && self.apply_feed.get_request_selector().is_some() {
             validation.clear_results();
         }
         if batch.head.op > head.op {
@@ -384,6 +459,7 @@ impl Replica {
         sessions: &mut Sessions,
         entry_point: ReplicaId,
         item: QueueItem,
+        verdict: Verdict,
         op: OpNumber,
     ) -> (Option<EntryContent>, Option<Payload>) {
         let Forwarded { token, identity, submission } = match item {
@@ -403,9 +479,9 @@ impl Replica {
                     let answer = ForwardedRegistration { token, registered };
                     (content, Some(Payload::ForwardedRegistration(answer)))
                 }),
-            Submission::Request(request, body) => {
-                self.judge_request(sessions, identity, request, body, op).map(|it| (it, None))
-            }
+            Submission::Request(request, body) => self
+                .judge_request(sessions, identity, request, body, verdict, op)
+                .map(|it| (it, None)),
             Submission::Close(close) => {
                 let is_owner = sessions.find_owned(close.session, identity).is_some();
                 Ok((is_owner.then(|| sessions.remove_session(close.session, op)).flatten(), None))
@@ -469,6 +545,7 @@ impl Replica {
         identity: ClientIdentity,
         request: Request,
         body: Body,
+        verdict: Verdict,
         op: OpNumber,
     ) -> Result<Option<EntryContent>, RejectionReason> {
         let Request { session: id, number, acknowledged, .. } = request;
@@ -497,6 +574,9 @@ impl Replica {
             self.disk_space.is_any_full()
                 && is_deletion(self.frees_space, identity, body.get_bytes()),
         )?;
+        if verdict == Verdict::DataUnavailable {
+            return Err(RejectionReason::DataUnavailable);
+        }
         (session.last_request, session.last_op) = (number, op);
         Ok(Some(EntryContent {
             kind: EntryKind::Request,

@@ -1,4 +1,5 @@
 pub(super) mod admission;
+mod awaited_data;
 pub(super) mod drain_window;
 pub(super) mod entry_point;
 pub(super) mod fair_queue;

@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use crate::history_store::HistorySummary;
 use crate::message::{Heartbeat, Load, Role, Standing, ViewChangeReason};
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::liveness::round_trips::RoundTrips;
@@ -68,6 +69,7 @@ struct Penalty {
     is_lagging: bool,
     lacks_space: bool,
     is_behind: bool,
+    lacks_history: bool,
     is_unstable: bool,
     /// Zero if no candidate is clearly nearer.
     distance_us: u32,
@@ -80,6 +82,7 @@ impl Penalty {
             is_lagging: heartbeat.is_lagging || heartbeat.standing != Standing::Verified,
             lacks_space: !heartbeat.has_space,
             is_behind: heartbeat.load == Load::Behind,
+            lacks_history: !HistorySummary::from(heartbeat.history).is_complete,
             is_unstable: heartbeat.is_unstable,
             distance_us: if is_distant { heartbeat.distance_us } else { 0 },
         }
@@ -210,7 +213,7 @@ impl Replica {
             let penalty = if attempt_count <= MAX_FULLY_RATED_ATTEMPTS {
                 penalty
             } else if attempt_count <= MAX_RATED_ATTEMPTS {
-                Penalty { is_unstable: false, distance_us: 0, ..penalty }
+                Penalty { lacks_history: false, is_unstable: false, distance_us: 0, ..penalty }
             } else {
                 Penalty::default()
             };

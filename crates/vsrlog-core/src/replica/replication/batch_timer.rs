@@ -39,12 +39,7 @@ impl Replica {
 
     /// Returns whether the batch of `timer` is due. Otherwise a step runs when it is.
     pub(in crate::replica) fn poll_batch_due(&mut self, timer: BatchTimer) -> bool {
-        !self.is_batching() || self.poll_timer_due(timer)
-    }
-
-    /// Like [`Replica::poll_batch_due`], at any load.
-    pub(in crate::replica) fn poll_timer_due(&mut self, timer: BatchTimer) -> bool {
-        let is_due = self.clock.get_machine_time().monotonic >= timer.due_at;
+        let is_due = !self.is_batching() || self.clock.get_machine_time().monotonic >= timer.due_at;
         if !is_due {
             self.next_batch_at = self.next_batch_at.into_iter().chain([timer.due_at]).min();
         }

@@ -77,11 +77,12 @@ impl Replica {
             ExecutorEvent::Validated { version, timestamp, results, failed_reads } => {
                 let now = self.get_now();
                 if let Phase::Primary(primary) = &mut self.phase {
-                    let validation = &mut primary.admission.validation;
-                    validation.record_results(version, timestamp, results);
-                    if validation.record_failed_reads(&failed_reads, now) {
-                        validation.delay_next_command(&self.clock);
-                    }
+                    primary.admission.record_validation(
+                        (version, timestamp),
+                        results,
+                        &failed_reads,
+                        now,
+                    );
                 }
                 failed_reads.iter().for_each(|read| self.demand_chunk(read.chunk));
             }

@@ -324,6 +324,7 @@ impl Replica {
     }
 
     pub(in crate::replica) fn handle_chunk_unavailable(&mut self, sender: ReplicaId, id: ChunkId) {
+        self.record_absent_chunk(sender, id);
         let now = self.get_now();
         for fetcher in self.iter_chunk_fetchers() {
             if let Some(request) =

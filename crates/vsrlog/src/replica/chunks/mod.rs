@@ -11,6 +11,7 @@ mod read_pool;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
@@ -36,6 +37,8 @@ const REPAIR_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a read of cold history waits for the peers before it tries the archive.
 const PEER_TIMEOUT: Duration = Duration::from_millis(250);
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// A read that waits for no repair reports this many missing chunks, which are then fetched concurrently.
+const MAX_REPORTED_CHUNK_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 /// Reads of the history from this size on are paced. Smaller ones are lookups, which cost little bandwidth.
 const MIN_PACED_BYTES: usize = 64 << 10;
 /// The memory for copies of chunks that the state machine has not pinned.
@@ -213,9 +216,11 @@ impl ChunkStore for ManagedStore {
         ranges: &[(ChunkId, Range<usize>)],
     ) -> Result<Vec<Bytes>, CheckpointError> {
         let (store, repair_timeout) = (self.clone(), THREAD_REPAIR_TIMEOUT.get());
-        self.context
-            .read_pool
-            .read_ranges(ranges, move |range| store.read_range(range, repair_timeout))
+        let max_failure_count =
+            if repair_timeout.is_zero() { MAX_REPORTED_CHUNK_COUNT } else { NonZeroUsize::MIN };
+        self.context.read_pool.read_ranges(ranges, max_failure_count, move |range| {
+            store.read_range(range, repair_timeout)
+        })
     }
 
     fn read_cold_ranges(
@@ -224,9 +229,9 @@ impl ChunkStore for ManagedStore {
     ) -> Result<Vec<Bytes>, CheckpointError> {
         let (store, permit) = (self.clone(), OnceLock::new());
         let repair_timeout = THREAD_REPAIR_TIMEOUT.get();
-        self.context
-            .cold_read_pool
-            .read_ranges(ranges, move |range| store.read_cold_range(range, &permit, repair_timeout))
+        self.context.cold_read_pool.read_ranges(ranges, NonZeroUsize::MIN, move |range| {
+            store.read_cold_range(range, &permit, repair_timeout)
+        })
     }
 
     fn is_lost(&self, id: ChunkId) -> bool {

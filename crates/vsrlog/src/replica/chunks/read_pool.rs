@@ -3,6 +3,7 @@
 //! The caller reads too, and every thread claims the next range from a shared counter. A call
 //! therefore never waits for a helper that is busy with another call: it only gets less help.
 
+use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -32,8 +33,11 @@ pub(in crate::replica) struct ReadPool {
 struct SharedRead<F> {
     ranges: Vec<ChunkRange>,
     next_index: AtomicUsize,
+    failure_count: AtomicUsize,
+    max_failure_count: usize,
     read_range: F,
-    results: Sender<(usize, Result<Bytes, CheckpointError>)>,
+    /// Gets one message per range, with `None` for one that was skipped.
+    results: Sender<(usize, Option<Result<Bytes, CheckpointError>>)>,
 }
 
 impl<F: Fn(&ChunkRange) -> Result<Bytes, CheckpointError>> SharedRead<F> {
@@ -41,9 +45,10 @@ impl<F: Fn(&ChunkRange) -> Result<Bytes, CheckpointError>> SharedRead<F> {
         loop {
             let index = self.next_index.fetch_add(1, Ordering::Relaxed);
             let Some(range) = self.ranges.get(index) else { return };
-            let result = (self.read_range)(range);
-            if result.is_err() {
-                self.next_index.store(self.ranges.len(), Ordering::Relaxed);
+            let is_needed = self.failure_count.load(Ordering::Relaxed) < self.max_failure_count;
+            let result = is_needed.then(|| (self.read_range)(range));
+            if matches!(result, Some(Err(_))) {
+                self.failure_count.fetch_add(1, Ordering::Relaxed);
             }
             let _ = self.results.send((index, result));
         }
@@ -76,23 +81,30 @@ impl ReadPool {
         Ok(Self { tasks, thread_count, stop_signal: lifecycle.get_stop_signal().clone() })
     }
 
-    /// Returns the results of `read_range` in the order of `ranges`, or the first error.
+    /// Returns the results of `read_range` in the order of `ranges`, or the first error in that order. No read
+    /// starts after `max_failure_count` have failed.
     pub(super) fn read_ranges(
         &self,
         ranges: &[ChunkRange],
+        max_failure_count: NonZeroUsize,
         read_range: impl Fn(&ChunkRange) -> Result<Bytes, CheckpointError> + Send + Sync + 'static,
     ) -> Result<Vec<Bytes>, CheckpointError> {
         let total_bytes: usize = ranges.iter().map(|(_, range)| range.len()).sum();
         let reader_count =
             (MAX_IN_FLIGHT_BYTES * ranges.len() / total_bytes.max(1)).min(ranges.len());
         let helper_count = reader_count.saturating_sub(1).min(self.thread_count);
-        if helper_count == 0 {
+        if ranges.len() <= 1 {
             return ranges.iter().map(read_range).collect();
         }
         let (results, result_receiver) = unbounded();
-        let next_index = AtomicUsize::new(0);
-        let read =
-            Arc::new(SharedRead { ranges: ranges.to_vec(), next_index, read_range, results });
+        let read = Arc::new(SharedRead {
+            ranges: ranges.to_vec(),
+            next_index: AtomicUsize::new(0),
+            failure_count: AtomicUsize::new(0),
+            max_failure_count: max_failure_count.get(),
+            read_range,
+            results,
+        });
         for _ in 0..helper_count {
             // A weak reference, so that a task that is never run keeps nothing alive.
             let read = Arc::downgrade(&read);
@@ -100,12 +112,12 @@ impl ReadPool {
             let _ = self.tasks.try_send(Box::new(task));
         }
         read.read_unclaimed_ranges();
-        let mut output = vec![Bytes::new(); ranges.len()];
+        let mut output = vec![None; ranges.len()];
         for _ in ranges {
             select! {
                 recv(result_receiver) -> message => {
                     let (index, result) = message.expect("`read` holds the sender");
-                    output[index] = result?;
+                    output[index] = result;
                 }
                 // A helper that panics sends no result, and stops the replica.
                 recv(self.stop_signal) -> _ => {
@@ -113,7 +125,7 @@ impl ReadPool {
                 }
             }
         }
-        Ok(output)
+        output.into_iter().flatten().collect()
     }
 }
 
@@ -154,13 +166,28 @@ mod tests {
             let (pool, _threads) = start_pool(thread_count);
             let ranges = create_ranges(range_count);
             let expected = ranges.iter().map(read_offset).collect();
-            assert_eq!(pool.read_ranges(&ranges, read_offset), expected);
-            let result = pool.read_ranges(&create_ranges(500), |range| match range.1.start {
-                250 => Err(CheckpointError::DiskFull),
-                _ => read_offset(range),
+            assert_eq!(pool.read_ranges(&ranges, NonZeroUsize::MIN, read_offset), expected);
+            let result = pool.read_ranges(&create_ranges(500), NonZeroUsize::MIN, |range| {
+                match range.1.start {
+                    250 => Err(CheckpointError::DiskFull),
+                    _ => read_offset(range),
+                }
             });
             assert_eq!(result, Err(CheckpointError::DiskFull));
         }
+    }
+
+    #[test]
+    fn reads_continue_until_max_failure_count() {
+        let (pool, _threads) = start_pool(0);
+        let (offsets, offset_receiver) = unbounded();
+        let max_failure_count = NonZeroUsize::new(3).unwrap();
+        let result = pool.read_ranges(&create_ranges(9), max_failure_count, move |(_, range)| {
+            offsets.send(range.start).unwrap();
+            Err(CheckpointError::from_cause(range.start))
+        });
+        assert_eq!(result, Err(CheckpointError::from_cause(0)));
+        assert_eq!(Vec::from_iter(offset_receiver), [0, 1, 2]);
     }
 
     #[test]
@@ -174,9 +201,16 @@ mod tests {
             read_offset(range)
         };
         std::thread::scope(|scope| {
-            scope.spawn(|| pool.read_ranges(&create_ranges(4), read_slowly).unwrap());
+            scope.spawn(|| {
+                pool.read_ranges(&create_ranges(4), NonZeroUsize::MIN, read_slowly).unwrap()
+            });
             barrier.wait();
-            assert_eq!(pool.read_ranges(&create_ranges(100), read_offset).unwrap().len(), 100);
+            assert_eq!(
+                pool.read_ranges(&create_ranges(100), NonZeroUsize::MIN, read_offset)
+                    .unwrap()
+                    .len(),
+                100
+            );
             barrier.wait();
         });
     }
@@ -185,7 +219,7 @@ mod tests {
     fn panic_in_a_helper_fails_the_call() {
         let (pool, _threads) = start_pool(1);
         let (barrier, caller) = (Barrier::new(2), std::thread::current().id());
-        let result = pool.read_ranges(&create_ranges(2), move |range| {
+        let result = pool.read_ranges(&create_ranges(2), NonZeroUsize::MIN, move |range| {
             barrier.wait();
             assert_eq!(std::thread::current().id(), caller, "injected panic");
             read_offset(range)

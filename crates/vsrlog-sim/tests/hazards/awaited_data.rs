@@ -1,0 +1,82 @@
+//! Requests whose stored data the primary reads before it admits them.
+
+use std::time::Duration;
+
+use vsrlog_core::client::CallError;
+use vsrlog_core::message::{Payload, RejectionReason};
+use vsrlog_core::types::{ReplicaId, View};
+use vsrlog_sim::{A, B, C, CallId, CallOptions, ClientId, Cluster, ClusterOptions};
+use vsrlog_sim::{HistoryOptions, LinkState, Stage};
+use vsrlog_storage::format_history_file_name;
+
+use crate::history::start_with_history;
+use crate::script::*;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Returns three replicas, and two clients that have sessions and do not reach the primary A.
+fn start_with_two_clients() -> (Cluster, [ClientId; 2]) {
+    let history = Some(HistoryOptions {
+        resident_count: u64::MAX,
+        has_request_selector: true,
+        ..Default::default()
+    });
+    let mut options = ClusterOptions { zones: vec![0, 1, 2], history, ..Default::default() };
+    options.protocol.demotion_timeout_ms = 0;
+    let (mut cluster, client) = start_with_history(options.with_checkpoints());
+    let clients = [client, cluster.add_client()];
+    for client in clients {
+        cluster.set_link(client, A, LinkState::Cut);
+        cluster.commit_request(client);
+    }
+    (cluster, clients)
+}
+
+fn submit_checked_request(cluster: &mut Cluster, client: ClientId) -> CallId {
+    let options = CallOptions { checks_history: true, timeout: CALL_TIMEOUT, ..Default::default() };
+    cluster.submit_request_with(client, options)
+}
+
+fn damage_first_block(cluster: &Cluster, replicas: &[ReplicaId]) {
+    for &replica in replicas {
+        cluster.get_disk(replica).flip_bit(&format_history_file_name(0), 100);
+    }
+}
+
+#[test]
+fn request_waits_for_the_only_intact_copy_and_delays_no_other_session() {
+    let (mut cluster, [client, other_client]) = start_with_two_clients();
+    cluster.crash_replica(C);
+    damage_first_block(&cluster, &[A, B]);
+
+    let call = submit_checked_request(&mut cluster, client);
+    let next_call = cluster.submit_request(client);
+    while !cluster.run_until(Duration::from_secs(1), |it| it.get_result(call).is_some()) {
+        cluster.commit_request(other_client);
+    }
+
+    let result = cluster.wait_for_result(call);
+    let Err(CallError::Timeout { last_rejection, .. }) = result else { panic!("{result:?}") };
+    assert_eq!(last_rejection, Some(RejectionReason::DataUnavailable));
+    assert_eq!(cluster.find_executed_op(next_call), None);
+    cluster.restart_replica(C);
+    let next_op = cluster.wait_for_answer(next_call).op;
+    assert!(cluster.find_executed_op(call).is_some_and(|op| op < next_op));
+    assert_eq!(cluster.count_started_views(), 1);
+}
+
+#[test]
+fn only_other_sessions_overtake_a_request_during_its_read() {
+    let (mut cluster, [client, other_client]) = start_with_two_clients();
+    let rejections = cluster.copy_packets(match_packets!(Payload::Rejection(_)));
+    cluster.stall_stage(A, Stage::Apply);
+    let calls = [submit_checked_request(&mut cluster, client), cluster.submit_request(client)];
+    cluster.run_for_timeouts(1);
+
+    let other_op = cluster.commit_request(other_client).op;
+
+    cluster.resume_stage(A, Stage::Apply);
+    let [first_op, second_op] = calls.map(|call| cluster.wait_for_answer(call).op);
+    assert!([other_op, first_op, second_op].is_sorted());
+    assert_eq!((cluster.get_status(B).view, cluster.list_senders(rejections)), (View(1), vec![]));
+}
