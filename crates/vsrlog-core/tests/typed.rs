@@ -626,15 +626,43 @@ fn difference_that_no_serializer_observes_is_refused() {
     }
     assert!(!is_transferable(Account { balance: 1 }));
     assert!(is_transferable(Account { balance: 0 }));
+    for format in [FIRST_FORMAT, CURRENT_FORMAT] {
+        assert!(write_checkpoint(&Account { balance: 1 }, format).is_err());
+        assert!(write_checkpoint(&[Either::<u64, u64>::Second(1)], format).is_err());
+        write_checkpoint(&Account { balance: 0 }, format).unwrap();
+    }
     assert!(!is_transferable([Either::<u64, u64>::Second(1)]));
     assert!(is_transferable([Either::<u64, u64>::First(1)]));
 }
 
 #[test]
-fn value_with_a_nan_is_compared_by_its_serialization() {
-    assert!(is_transferable((f64::NAN, SortedQueue(create_entries("ab")))));
-    assert!(!is_transferable((f64::NAN, SortedQueue(create_entries("ba")))));
-    assert!(!is_transferable((f64::NAN, Either::<u32, u64>::Second(1))));
+fn input_with_a_nan_is_refused() {
+    let error = encode_input(&(f64::NAN, Either::<u64, u64>::Second(5))).unwrap_err();
+    assert!(error.message.contains("NaN"), "{error}");
+    assert!(is_transferable((f64::INFINITY, -0.0_f32, Either::<u64, u64>::First(5))));
+}
+
+/// Returns whether `value` is accepted as a state and as a reply, which must agree.
+fn is_storable<T: Value + Clone + Send + 'static>(value: T) -> bool {
+    let checkpoint = write_checkpoint(&value, CURRENT_FORMAT);
+    let expected = encode_value(&value, Vec::new()).unwrap();
+    let logged_request = [&expected[..], b"\xffvsr3\xc0\x9e\xfe"].concat();
+    let context = ApplyContext::new(Default::default(), Default::default());
+    let reply = decode_output::<T>(&Register(value).apply(&context, &logged_request));
+    assert_eq!(reply.is_ok(), checkpoint.is_ok());
+    let Ok(checkpoint) = checkpoint else { return false };
+    for restored in [checkpoint.read_value().unwrap(), reply.unwrap()] {
+        assert_eq!(encode_value(&restored, Vec::new()).unwrap(), expected);
+    }
+    true
+}
+
+#[test]
+fn stored_value_with_a_nan_is_compared_by_its_serialization() {
+    assert!(is_storable((f64::NAN, SortedQueue(create_entries("ab")))));
+    assert!(is_storable(Order { hops: f32::NAN, labels: create_entries::<BTreeMap<_, _>>("ab") }));
+    assert!(!is_storable((f64::NAN, SortedQueue(create_entries("ba")))));
+    assert!(!is_storable((f64::NAN, Either::<u32, u64>::Second(1))));
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -86,7 +86,7 @@ impl Default for LedgerLimits {
     }
 }
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 struct Counters {
     write_op: u64,
     timestamp_ns: u64,

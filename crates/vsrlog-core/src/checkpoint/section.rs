@@ -35,12 +35,13 @@ impl CheckpointWriter<'_> {
         self.write_verified(section, value, SetEncoding::Tagged, verify_state)
     }
 
-    /// Like [`Self::write_value`], but sorts hashed collections, and fails unless the restored value equals `value`.
+    /// Writes the state machine's value. Fails unless the restored value equals `value`.
     pub(crate) fn write_comparable_value<T: Serialize + DeserializeOwned + PartialEq>(
         &mut self,
         value: &T,
+        set_encoding: SetEncoding,
     ) -> Result<(), CheckpointError> {
-        self.write_verified(Section::Value, value, SetEncoding::Sorted, verify_comparable_state)
+        self.write_verified(Section::Value, value, set_encoding, verify_comparable_state)
     }
 
     fn write_verified<T: Serialize + DeserializeOwned>(
@@ -50,10 +51,9 @@ impl CheckpointWriter<'_> {
         set_encoding: SetEncoding,
         verifier: Verifier<T>,
     ) -> Result<(), CheckpointError> {
-        let (first_key, bytes) = match self.encode_in_first_format(value) {
-            Some(bytes) => (0, bytes),
-            None => (FIRST_KEY, encode_verified(value, self.get_format(), set_encoding, verifier)?),
-        };
+        let bytes = encode_verified(value, self.get_format(), set_encoding, verifier)?;
+        let (first_key, bytes) =
+            self.encode_in_first_format(value).map_or((FIRST_KEY, bytes), |bytes| (0, bytes));
         self.manifest.entries.retain(|&(other, _), _| other != section);
         for (key, piece) in (first_key..).zip(bytes.chunks(MAX_CHUNK_SIZE)) {
             let id =

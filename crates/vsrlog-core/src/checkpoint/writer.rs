@@ -11,6 +11,7 @@ use super::reader::Checkpoint;
 use super::store::{CheckpointError, ChunkId};
 use crate::format::CURRENT_FORMAT;
 use crate::history_store::HistoryWriter;
+use crate::value::SetEncoding;
 
 /// The state of a state machine at one op, or its changes since the previous checkpoint.
 ///
@@ -33,7 +34,8 @@ impl<F: FnMut(&mut CheckpointWriter<'_>) -> Result<(), CheckpointError> + Send> 
 /// Returns a snapshot that consists of `value`, which [`Checkpoint::read_value`] reads back.
 ///
 /// Its serialization must be deterministic: use `BTreeMap` and `BTreeSet`, not their hashed forms.
-pub fn capture_value<T: Serialize + DeserializeOwned + Send + 'static>(
+/// It is verified as by [`CheckpointWriter::write_value`].
+pub fn capture_value<T: PartialEq + Serialize + DeserializeOwned + Send + 'static>(
     value: T,
 ) -> Box<dyn Snapshot> {
     Box::new(move |writer: &mut CheckpointWriter<'_>| writer.write_value(&value))
@@ -75,12 +77,13 @@ impl<'a> CheckpointWriter<'a> {
     }
 
     /// Replaces the checkpoint's value, which may have any size. It is stored with the names of its
-    /// fields and variants, and is deserialized once to prove that it restores to the same value.
-    pub fn write_value<T: Serialize + DeserializeOwned>(
+    /// fields and variants, and is deserialized once to prove that it restores to an equal value.
+    /// So the `PartialEq` of `T` must ignore a cache that has `#[serde(skip)]`.
+    pub fn write_value<T: PartialEq + Serialize + DeserializeOwned>(
         &mut self,
         value: &T,
     ) -> Result<(), CheckpointError> {
-        self.write_section(Section::Value, value)
+        self.write_comparable_value(value, SetEncoding::Tagged)
     }
 
     /// Adds or replaces the chunk under `key`. `bytes` has at most [`MAX_CHUNK_SIZE`](super::MAX_CHUNK_SIZE)

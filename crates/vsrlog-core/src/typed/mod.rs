@@ -16,8 +16,8 @@ use crate::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot}
 use crate::client::Execution;
 use crate::state_machine::{ApplyContext, RequestValidator, StateMachine};
 use crate::value::{
-    INEQUALITY_REMEDIES, decode_reply, decode_second_format, decode_untrusted, decode_value,
-    encode_message, encode_second_format_reply,
+    INEQUALITY_REMEDIES, SetEncoding, decode_reply, decode_second_format, decode_untrusted,
+    decode_value, encode_comparable_message, encode_message, encode_second_format_reply,
 };
 
 /// Tells an input from one of release 0.1.0, which ends with a checksum.
@@ -97,11 +97,12 @@ impl Outcome<()> {
     }
 }
 
-/// Encodes a request or a query. Fails if a replica would decode another value than `value`.
+/// Encodes a request or a query. Fails if a replica would decode another value than `value`, or if
+/// `value` does not equal itself, as with a NaN.
 pub fn encode_input<T: PartialEq + Serialize + DeserializeOwned>(
     value: &T,
 ) -> Result<Vec<u8>, EncodingError> {
-    let mut bytes = encode_message(value, Vec::new()).map_err(|error| EncodingError {
+    let mut bytes = encode_comparable_message(value).map_err(|error| EncodingError {
         message: format!("the client cannot encode a {}: {error}", type_name::<T>()),
         execution: Execution::NotExecuted,
     })?;
@@ -250,7 +251,9 @@ impl<S: TypedStateMachine> StateMachine for S {
 
     fn capture(&mut self) -> Box<dyn Snapshot> {
         let state = self.clone();
-        Box::new(move |writer: &mut CheckpointWriter<'_>| writer.write_comparable_value(&state))
+        Box::new(move |writer: &mut CheckpointWriter<'_>| {
+            writer.write_comparable_value(&state, SetEncoding::Sorted)
+        })
     }
 
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {

@@ -38,6 +38,21 @@ pub(crate) fn encode_message<T: Serialize + DeserializeOwned + PartialEq>(
     Ok(bytes)
 }
 
+/// Like [`encode_message`], and also fails for a value that no comparison can verify.
+///
+/// A state or a reply with a NaN results from a committed request, so only an input can be refused for it.
+pub(crate) fn encode_comparable_message<T: Serialize + DeserializeOwned + PartialEq>(
+    value: &T,
+) -> Result<Vec<u8>, ValueError> {
+    if T::ne(value, value) {
+        return Err(ValueError::new(
+            "the value does not equal itself, as with a NaN, so its decoding cannot be verified; send \
+             `None` instead, or implement `PartialEq` with `total_cmp`",
+        ));
+    }
+    encode_message(value, Vec::new())
+}
+
 /// Returns bytes from which an equal state is restored. `bytes` are the encoding of `state`.
 pub(crate) fn verify_comparable_state<T: Serialize + DeserializeOwned + PartialEq>(
     state: &T,

@@ -30,7 +30,9 @@ use self::comparison::{Comparison, OrderExemption};
 use self::decoder::{Decoder, DecodingTrace};
 use self::document::Document;
 use self::encoder::Encoder;
-pub(crate) use self::equality::{INEQUALITY_REMEDIES, encode_message, verify_comparable_state};
+pub(crate) use self::equality::{
+    INEQUALITY_REMEDIES, encode_comparable_message, encode_message, verify_comparable_state,
+};
 use self::fingerprint::compute_fingerprint;
 use self::order::{OrderCheck, check_reordering, check_with_varying_paths, get_base_name};
 pub(crate) use self::second_format::{

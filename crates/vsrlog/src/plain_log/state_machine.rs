@@ -58,7 +58,7 @@ pub struct PlainLog {
 }
 
 /// The value of a checkpoint of the first format.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 struct Summary {
     trimmed_op: OpNumber,
     last_op: OpNumber,
@@ -66,7 +66,7 @@ struct Summary {
 }
 
 /// The value of a checkpoint.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct StoredState {
     summary: Summary,
     spans: Vec<Span>,

@@ -38,7 +38,7 @@ fn select_format_version(edits: &HistoryEdits) -> u32 {
     if edits.has_legacy_rules() { FORMAT_VERSION } else { DELETED_IDS_FORMAT_VERSION }
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Header {
     format_version: u32,
     limits: LedgerLimits,
@@ -47,7 +47,7 @@ struct Header {
 }
 
 /// The checkpoint's value. In the first format, it is a [`Header`] and an [`IdWindow`].
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Value {
     header: Header,
     window: IdWindow,
@@ -61,7 +61,7 @@ struct Value {
 }
 
 /// What a checkpoint covers. The next one writes what lies beyond it.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct CaptureMark {
     checkpoint_count: u64,
     account_count: usize,

@@ -23,7 +23,7 @@ use super::checkpoint::ChunkKind;
 use super::history::IdWindow;
 
 /// Describes the last checkpoint in the first format.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct FirstFormatIds {
     pub(super) last_op: u64,
     /// The timestamp of `last_op`.

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 const MAX_RANGE_COUNT: usize = 256;
 
 /// Ranges of id time in ascending order, none of which touches another.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct TimeRanges(Vec<Range<u64>>);
 
 impl TimeRanges {
@@ -56,7 +56,7 @@ impl TimeRanges {
     }
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(in crate::ledger) struct ClosedIds {
     /// Together, these two contain the time of each id in the journal.
     open: TimeRanges,

@@ -41,7 +41,7 @@ pub(in crate::ledger) struct WindowMove {
 }
 
 /// The records that resets of log time have left above the window, until the window has passed them all.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(in crate::ledger) struct FutureRecords {
     record_count: u64,
     last_id_time_ms: u64,
@@ -64,6 +64,27 @@ pub(in crate::ledger) struct IdWindow {
     pub(in crate::ledger) deleted_ids: Option<ClosedIds>,
     #[serde(skip)]
     pub(in crate::ledger) future_records: Option<FutureRecords>,
+}
+
+/// The checkpoint stores the skipped fields beside the window.
+impl PartialEq for IdWindow {
+    fn eq(&self, other: &Self) -> bool {
+        let Self {
+            start_ms,
+            end_ms,
+            record_count,
+            last_id_time_ms,
+            period_record_counts,
+            closed_ids: _,
+            deleted_ids: _,
+            future_records: _,
+        } = self;
+        *start_ms == other.start_ms
+            && *end_ms == other.end_ms
+            && *record_count == other.record_count
+            && *last_id_time_ms == other.last_id_time_ms
+            && *period_record_counts == other.period_record_counts
+    }
 }
 
 fn get_ring_slot(period: u64) -> usize {

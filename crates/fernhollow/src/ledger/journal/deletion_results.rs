@@ -11,7 +11,7 @@ const MAX_SAMPLE_COUNT: usize = 512;
 /// No call reports that it has read its result, so only this bounds those of abandoned deletions.
 const MAX_RESULT_COUNT: usize = MAX_BATCH_SIZE;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(in crate::ledger) struct DeletionResults {
     /// The ops of each deletion that awaits a plan and has no stored result.
     pending_ops: Vec<Range<u64>>,
@@ -59,7 +59,7 @@ impl DeletionResults {
 }
 
 /// Up to [`MAX_SAMPLE_COUNT`] ops that have a transfer, in ascending order and about evenly spaced.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct SampledOps(Vec<u64>);
 
 impl SampledOps {

@@ -15,7 +15,7 @@ use crate::wire::MAX_BATCH_SIZE;
 use crate::wire::history::{DeletionRequest, ExportRange, HistoryCut, Import};
 
 /// A write whose timestamp was below that of the write before.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(in crate::ledger) struct TimeReset {
     pub(in crate::ledger) op: u64,
     pub(in crate::ledger) timestamp_ns: u64,
@@ -30,7 +30,7 @@ pub(super) struct TimeStretch {
 }
 
 /// Exclusive upper bounds of the timestamps of deleted transfers.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(in crate::ledger) struct DeletedTimes {
     /// The bound of all of them.
     pub(in crate::ledger) end_ns: u64,
@@ -48,7 +48,7 @@ pub(in crate::ledger) fn convert_to_id_end_ms(end_timestamp_ns: u64) -> u64 {
 }
 
 /// The state when the log left the first format.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(in crate::ledger) struct FormatSwitch {
     pub(in crate::ledger) write_op: u64,
     /// Release 0.1.0 has forgotten the ids below this.
@@ -88,6 +88,35 @@ pub(in crate::ledger) struct HistoryEdits {
     partial_import: Vec<u8>,
     #[serde(skip)]
     pub(in crate::ledger) unsaved_imports: Vec<UnsavedImport>,
+}
+
+/// The checkpoint stores `unsaved_imports` as history chunks.
+impl PartialEq for HistoryEdits {
+    fn eq(&self, other: &Self) -> bool {
+        let Self {
+            format_switch,
+            time_resets,
+            first_retained_op,
+            deleted_timestamp_ns,
+            deleted_peak_ns,
+            deleted_times,
+            deletion_results,
+            imported_ops,
+            earlier_imported_ops,
+            partial_import,
+            unsaved_imports: _,
+        } = self;
+        *format_switch == other.format_switch
+            && *time_resets == other.time_resets
+            && *first_retained_op == other.first_retained_op
+            && *deleted_timestamp_ns == other.deleted_timestamp_ns
+            && *deleted_peak_ns == other.deleted_peak_ns
+            && *deleted_times == other.deleted_times
+            && *deletion_results == other.deletion_results
+            && *imported_ops == other.imported_ops
+            && *earlier_imported_ops == other.earlier_imported_ops
+            && *partial_import == other.partial_import
+    }
 }
 
 impl HistoryEdits {

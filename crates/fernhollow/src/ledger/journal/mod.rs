@@ -74,6 +74,29 @@ pub(super) struct JournalState {
     last_required_op: Option<u64>,
 }
 
+/// `last_required_op` is computed again after a restore.
+impl PartialEq for JournalState {
+    fn eq(&self, other: &Self) -> bool {
+        let Self {
+            last_op,
+            first_format,
+            residency,
+            copy_schedule,
+            late_start_ms,
+            write_times,
+            sampled_ops,
+            last_required_op: _,
+        } = self;
+        *last_op == other.last_op
+            && *first_format == other.first_format
+            && *residency == other.residency
+            && *copy_schedule == other.copy_schedule
+            && *late_start_ms == other.late_start_ms
+            && *write_times == other.write_times
+            && *sampled_ops == other.sampled_ops
+    }
+}
+
 /// What a checkpoint adds to the journal.
 pub(super) struct JournalChanges<'a> {
     pub(super) records: &'a [RecordRange],

@@ -14,7 +14,7 @@ use crate::ledger::checkpoint::{ChunkKind, GROUP_ACCOUNTS, split_op_key};
 /// All groups are copied once in this many transfers for each account.
 const TRANSFERS_PER_ACCOUNT: usize = 4;
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct CopySchedule {
     next_group: usize,
     /// The transfers that count toward the turn of `next_group`.

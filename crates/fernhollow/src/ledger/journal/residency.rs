@@ -21,7 +21,7 @@ const AGE_DIVISOR: u64 = 16;
 const MIN_INTERVAL_MS: u64 = 100;
 
 /// Consecutive ops.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Interval {
     last_op: u64,
     /// The log time of one of its first ops.
@@ -30,7 +30,7 @@ struct Interval {
 }
 
 /// Resident ops before `first_resident_op`.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct PinnedOps {
     ops: Range<u64>,
     id_times_ms: RangeInclusive<u64>,
@@ -39,13 +39,13 @@ struct PinnedOps {
 }
 
 /// Released ops whose ids are above the window.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct FutureIds {
     first_op: u64,
     id_times_ms: RangeInclusive<u64>,
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Residency {
     first_resident_op: u64,
     /// The ops of the journal from `first_resident_op` on.

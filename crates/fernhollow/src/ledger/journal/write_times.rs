@@ -16,7 +16,7 @@ const MAX_WRITE_COUNT: usize = 4_096;
 pub(in crate::ledger) type WriteTime = [u64; 2];
 
 /// Consecutive writes in ascending order of their ops.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(in crate::ledger) struct WriteTimes(Vec<WriteTime>);
 
 impl WriteTimes {
