@@ -11,7 +11,9 @@ use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Mem
 use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange};
 use vsrlog_core::format::{CURRENT_FORMAT, FIRST_FORMAT, ViewParameters};
 use vsrlog_core::state_machine::{ApplyContext, StateMachine};
-use vsrlog_core::typed::{TypedStateMachine, decode_input, decode_output, encode_input};
+use vsrlog_core::typed::{
+    TypedStateMachine, decode_input, decode_output, decode_unchanged_input, encode_input,
+};
 use vsrlog_core::types::{ReplicaId, View};
 use vsrlog_core::value::{STATE_STACK_BYTES, encode_value};
 use vsrlog_core::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
@@ -439,6 +441,7 @@ struct RouteService;
 
 impl TypedStateMachine for RouteService {
     const NAME: &'static str = "test";
+    const HAS_UNCHANGED_TYPES: bool = true;
 
     type Request = BTreeSet<Route>;
     type Reply = BTreeSet<Route>;
@@ -472,9 +475,9 @@ fn converted_request_of_the_second_format_replays_with_its_old_reply() {
     #[derive(PartialEq, Serialize, Deserialize)]
     struct Empty {}
     let create_terms = || Terms { limit: "none".to_owned() };
-    assert!(decode_input::<Empty>(&encode_old_input(create_terms())).is_err());
+    assert!(decode_unchanged_input::<Empty>(&encode_old_input(create_terms())).is_err());
     let request = encode_old_input(Tagged::Account(create_terms()));
-    assert!(decode_input::<Tagged<Empty>>(&request).is_err());
+    assert!(decode_unchanged_input::<Tagged<Empty>>(&request).is_err());
 }
 
 #[test]
@@ -754,11 +757,36 @@ fn reordered_reply_of_the_second_format_replays_without_an_error() {
     assert_ne!(QueueService.apply(&context, &encode_input(&()).unwrap()), expected);
 }
 
-/// An open bug: the entry is the same if its replica already had a `BTreeSet`, and must then replay.
 #[test]
-#[should_panic(expected = "is_err")]
 fn request_of_the_second_format_is_not_converted_after_a_change_of_its_type() {
-    assert!(decode_input::<BTreeSet<u64>>(&encode_old_input(vec![2_u64, 1, 2])).is_err());
+    let request = encode_old_input(vec![2_u64, 1, 2]);
+    assert_eq!(decode_input(&request), Ok(vec![2_u64, 1, 2]));
+    assert!(decode_input::<BTreeSet<u64>>(&request).is_err());
+    let validate_replay = Register(BTreeSet::<u64>::new()).get_replay_validator().unwrap();
+    assert!(validate_replay(&request, 1).unwrap_err().contains("HAS_UNCHANGED_TYPES"));
+    assert_eq!(decode_unchanged_input(&request), Ok(BTreeSet::from([1_u64, 2])));
+}
+
+#[test]
+fn flattened_map_of_the_second_format_requires_an_unchanged_type() {
+    type Request = Vec<Terms<Order<u64, BTreeMap<String, u64>>>>;
+    for label_keys in ["", "ab"] {
+        // The second format wrote the fields of such a struct as entries.
+        let mut limit: BTreeMap<_, _> = create_entries(label_keys);
+        limit.insert("hops".to_owned(), 5);
+        let request = encode_old_input(vec![Terms { limit }]);
+        assert_eq!(decode_input::<Request>(&request).is_ok(), label_keys.is_empty());
+        let expected = Order { hops: 5, labels: create_entries(label_keys) };
+        assert_eq!(
+            decode_unchanged_input::<Request>(&request),
+            Ok(vec![Terms { limit: expected }])
+        );
+    }
+}
+
+#[test]
+fn new_input_of_the_second_format_is_refused() {
+    assert!(!is_accepted(&encode_old_input(Filter::OneOf(Vec::new()))));
 }
 
 #[test]

@@ -51,7 +51,8 @@ pub use vsrlog_core::state_machine::{
     UnsupportedVersion,
 };
 pub use vsrlog_core::typed::{
-    EncodingError, TypedStateMachine, decode_input, decode_output, encode_input,
+    EncodingError, TypedStateMachine, decode_input, decode_output, decode_unchanged_input,
+    encode_input,
 };
 pub use vsrlog_core::types::{
     BootId, Checksum, ClientIdentity, ClientRole, ClusterId, Epoch, OpNumber, ReplicaId, SessionId,

@@ -49,6 +49,14 @@ impl Checkpoint {
         self.read_section(Section::Value)
     }
 
+    /// Like [`Self::read_value`], and declares that `T` is the type with which release `a31b98e` ran. See
+    /// [`HAS_UNCHANGED_TYPES`](crate::typed::TypedStateMachine::HAS_UNCHANGED_TYPES).
+    pub fn read_unchanged_value<T: Serialize + DeserializeOwned>(
+        &self,
+    ) -> Result<T, CheckpointError> {
+        self.decode_section(Section::Value, true)
+    }
+
     /// Returns whether release 0.1.0 could have written the value. It then has no names, and can be read
     /// only as exactly the type that was written.
     pub fn has_first_format_value(&self) -> bool {

@@ -110,6 +110,15 @@ impl Checkpoint {
         &self,
         section: Section,
     ) -> Result<T, CheckpointError> {
+        self.decode_section(section, false)
+    }
+
+    /// `is_type_unchanged` says whether `T` is the type that wrote a value of the second format.
+    pub(super) fn decode_section<T: Serialize + DeserializeOwned>(
+        &self,
+        section: Section,
+        is_type_unchanged: bool,
+    ) -> Result<T, CheckpointError> {
         let mut bytes = Vec::new();
         for (_, id) in self.iter_section(section, 0..=u128::MAX) {
             bytes.extend_from_slice(&read_pinned_bytes(&*self.store, id)?);
@@ -118,10 +127,12 @@ impl Checkpoint {
             decode_postcard(&bytes)
         } else {
             match decode_state(&bytes) {
-                Err(_) if section == Section::Value && self.has_earlier_format()? => {
-                    decode_second_format_state(&bytes)
+                Err(_) | Ok((_, true))
+                    if section == Section::Value && self.has_earlier_format()? =>
+                {
+                    decode_second_format_state(&bytes, is_type_unchanged)
                 }
-                result => result,
+                result => result.map(|(value, _)| value),
             }
         };
         result.map_err(|cause| {
@@ -170,8 +181,11 @@ mod tests {
             let (checkpoint, _) = writer.finish_checkpoint().unwrap();
 
             let expected = (format == SECOND_FORMAT).then(|| Accounts((0..20).collect()));
-            assert_eq!(checkpoint.read_value().ok(), expected);
-            assert!(checkpoint.read_value::<BTreeSet<u64>>().is_err());
+            assert_eq!(checkpoint.read_unchanged_value().ok(), expected);
+            assert!(checkpoint.read_unchanged_value::<BTreeSet<u64>>().is_err());
+            let message = checkpoint.read_value::<Accounts>().unwrap_err().to_string();
+            assert_eq!(message.contains("HAS_UNCHANGED_TYPES"), expected.is_some(), "{message}");
+            checkpoint.read_value::<Vec<u64>>().unwrap();
         }
     }
 

@@ -54,6 +54,12 @@ pub trait TypedStateMachine:
     /// See [`StateMachine::get_version`].
     const VERSION: u32 = crate::quorum::INITIAL_VERSION;
 
+    /// Declares that the state and `Request` are the types with which release `a31b98e` ran.
+    ///
+    /// Its encoding cannot show a change of a type that converts or reorders values, or has a flattened map.
+    /// A replica stops at such data unless this is true. Remove it after the next checkpoint.
+    const HAS_UNCHANGED_TYPES: bool = false;
+
     /// Returns the version that introduced the variant of `request`. Clients get an error for it until
     /// that version is active, so that it cannot reach a replica with an older binary.
     fn get_request_version(request: &Self::Request) -> u32 {
@@ -140,21 +146,34 @@ pub fn find_output_error(reply: &[u8]) -> Option<String> {
 /// Decodes a committed request, for example one from a subscription. It accepts what any release has
 /// admitted, without limits on memory, so do not pass it bytes from an untrusted source.
 pub fn decode_input<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, EncodingError> {
+    decode_logged_input(bytes, false)
+}
+
+/// Like [`decode_input`], and declares that `T` is the type with which release `a31b98e` ran. See
+/// [`TypedStateMachine::HAS_UNCHANGED_TYPES`].
+pub fn decode_unchanged_input<T: Serialize + DeserializeOwned>(
+    bytes: &[u8],
+) -> Result<T, EncodingError> {
+    decode_logged_input(bytes, true)
+}
+
+fn decode_logged_input<T: Serialize + DeserializeOwned>(
+    bytes: &[u8],
+    is_type_unchanged: bool,
+) -> Result<T, EncodingError> {
     let result = if let Some(bytes) = bytes.strip_suffix(INPUT_SUFFIX) {
         decode_value(bytes).map_err(|error| error.to_string())
     } else if let Some(bytes) = bytes.strip_suffix(SECOND_FORMAT_SUFFIX) {
-        decode_second_format(bytes).map_err(|error| error.to_string())
+        decode_second_format(bytes, is_type_unchanged).map_err(|error| error.to_string())
     } else {
         first_format::decode_input(bytes)
     };
     result.map_err(create_input_error::<T>)
 }
 
-/// Decodes a request or a query as a client has sent it. The encoding of release 0.1.0 is refused,
-/// because its decoder bounds neither the depth nor the number of elements.
+/// Decodes a request or a query as a client has sent it. Only the log may have an earlier format.
 fn decode_new_input<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, EncodingError> {
-    let result = match bytes.strip_suffix(INPUT_SUFFIX).or(bytes.strip_suffix(SECOND_FORMAT_SUFFIX))
-    {
+    let result = match bytes.strip_suffix(INPUT_SUFFIX) {
         Some(bytes) => decode_untrusted(bytes).map_err(|error| error.to_string()),
         None => Err("they lack the suffix that `encode_input` appends".to_owned()),
     };
@@ -226,11 +245,13 @@ impl<S: TypedStateMachine> StateMachine for S {
     // `apply` compares the address of the result, which inlining could duplicate.
     #[inline(never)]
     fn get_replay_validator(&self) -> Option<RequestValidator> {
-        Some(|request, version| validate_request::<S>(decode_input(request), version))
+        Some(|request, version| {
+            validate_request::<S>(decode_logged_input(request, S::HAS_UNCHANGED_TYPES), version)
+        })
     }
 
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
-        let input = decode_input(request);
+        let input = decode_logged_input(request, S::HAS_UNCHANGED_TYPES);
         // Other replicas may apply a request that this type's validator has accepted, so it must not be
         // skipped. A wrapper with another validator may pass malformed bytes, which get an error reply.
         if let Err(error) = &input
@@ -257,7 +278,11 @@ impl<S: TypedStateMachine> StateMachine for S {
     }
 
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
-        checkpoint.read_value().map(|state| *self = state)
+        *self = match S::HAS_UNCHANGED_TYPES {
+            true => checkpoint.read_unchanged_value()?,
+            false => checkpoint.read_value()?,
+        };
+        Ok(())
     }
 }
 

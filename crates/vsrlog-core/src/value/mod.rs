@@ -234,8 +234,12 @@ pub(crate) fn decode_untrusted<T: Serialize + DeserializeOwned>(
 }
 
 /// Decodes all of `bytes`, which a replica has encoded from its own state, at any depth.
-pub(crate) fn decode_state<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, ValueError> {
-    decode_losslessly(bytes, Limits::NONE).map(|(value, _)| value)
+///
+/// Also returns whether `serde` has buffered a part of the value, as it does for a flattened map.
+pub(crate) fn decode_state<T: Serialize + DeserializeOwned>(
+    bytes: &[u8],
+) -> Result<(T, bool), ValueError> {
+    decode_losslessly(bytes, Limits::NONE).map(|(value, trace)| (value, trace.is_buffered))
 }
 
 fn decode_losslessly<T: Serialize + DeserializeOwned>(

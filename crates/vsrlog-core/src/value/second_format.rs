@@ -1,6 +1,7 @@
 //! The rules by which the requests, replies and checkpoints of the second format were accepted.
 //!
-//! They allowed a type to convert, reorder and deduplicate values, so a replay must do the same.
+//! They allowed a type to convert, reorder and deduplicate values, so a replay with that type must do the same.
+//! The bytes do not show whether the type has changed since, so the application must declare that it has not.
 
 use std::collections::BTreeMap;
 
@@ -9,17 +10,20 @@ use serde::de::DeserializeOwned;
 
 use super::decoder::Decoder;
 use super::document::{Document, Node, Position};
+use super::encoder::Encoder;
 use super::order::OrderCheck;
+use super::trace::CollectionKind;
 use super::{
-    Limits, SetEncoding, ValueError, compare_fingerprints, decode_and_compare, decode_value,
-    encode_value, encode_with_sets, tag,
+    Limits, SetEncoding, ValueError, compare_fingerprints, decode_and_compare, decode_state,
+    decode_value, encode_value, encode_with_sets, tag,
 };
 
 /// Decodes all of `bytes`, which are a committed request of the second format.
 pub(crate) fn decode_second_format<T: Serialize + DeserializeOwned>(
     bytes: &[u8],
+    is_type_unchanged: bool,
 ) -> Result<T, ValueError> {
-    // A client may send the current encoding with the old suffix.
+    // A client could send the current encoding with the old suffix.
     if bytes.starts_with(&[tag::UNORDERED]) {
         return decode_value(bytes);
     }
@@ -28,7 +32,10 @@ pub(crate) fn decode_second_format<T: Serialize + DeserializeOwned>(
     if decoder.trace.has_ignored_values()
         || decoder.trace.is_buffered && has_dropped_key(bytes, &encode_value(&value, Vec::new())?)?
     {
-        return decode_value(bytes);
+        decode_value::<T>(bytes)?;
+    }
+    if !is_type_unchanged {
+        check_unambiguous(&value, bytes)?;
     }
     Ok(value)
 }
@@ -36,8 +43,49 @@ pub(crate) fn decode_second_format<T: Serialize + DeserializeOwned>(
 /// Decodes all of `bytes`, which are a state of the second format. Its own type may restore it in another order.
 pub(crate) fn decode_second_format_state<T: Serialize + DeserializeOwned>(
     bytes: &[u8],
+    is_type_unchanged: bool,
 ) -> Result<T, ValueError> {
-    decode_and_compare(bytes, Limits::NONE, OrderCheck::Disabled).map(|(value, _)| value)
+    let (value, _) = decode_and_compare(bytes, Limits::NONE, OrderCheck::Disabled)?;
+    if !is_type_unchanged {
+        check_unambiguous(&value, bytes)?;
+    }
+    Ok(value)
+}
+
+/// Fails if `value`, the decoding of `bytes`, is correct only if its type is the one that accepted them.
+fn check_unambiguous<T: Serialize + DeserializeOwned>(
+    value: &T,
+    bytes: &[u8],
+) -> Result<(), ValueError> {
+    decode_state::<T>(bytes).and_then(|_| check_flattened_keys(value)).map_err(|cause| {
+        ValueError::new(format_args!(
+            "{cause}, and data of release a31b98e does not show whether its type has changed; start a \
+             binary with the types of that time and `const HAS_UNCHANGED_TYPES: bool = true`, take a \
+             checkpoint, and remove that constant; outside a `TypedStateMachine`, call \
+             `read_unchanged_value` or `decode_unchanged_input`"
+        ))
+    })
+}
+
+/// Fails if a flattened map of `value` has a string key. The second format wrote a field in the same way.
+fn check_flattened_keys(value: &impl Serialize) -> Result<(), ValueError> {
+    let (bytes, trace) = Encoder::encode_with_trace(value)?;
+    let mut document = Document::new(&bytes);
+    // This reads the definitions of all names.
+    document.read_node(Position::Offset(0))?;
+    for map in trace.collections.iter().filter(|map| map.kind == CollectionKind::MergedMap) {
+        let Node::Map(keys, _) = document.read_node(Position::Offset(map.offset))? else {
+            continue;
+        };
+        for key in keys.into_iter().filter(|&key| !trace.is_field_name(key)) {
+            if let Node::String(name) = document.read_node(key)? {
+                return Err(ValueError::new(format_args!(
+                    "the key `{name}` of a flattened map may have been a field"
+                )));
+            }
+        }
+    }
+    Ok(())
 }
 
 /// A state of the second format is restored in any order without [`tag::UNORDERED`].

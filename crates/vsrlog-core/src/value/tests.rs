@@ -294,7 +294,7 @@ fn tuple_that_skipped_a_field_is_an_error() {
 fn nesting_is_limited_for_input_only() {
     let nest = |child, _| Tree::Node { children: vec![child], bytes: Vec::new() };
     let tree = (0..MAX_INPUT_DEPTH).fold(Tree::Leaf, nest);
-    assert_eq!(decode_state(&encode(&tree)).as_ref(), Ok(&tree));
+    assert_eq!(decode_state(&encode(&tree)), Ok((tree.clone(), false)));
     assert_refused::<Tree>(tree, "nested too deeply");
 }
 
