@@ -98,13 +98,24 @@ fn reply_may_contain_the_deepest_request() {
     decode_output::<Vec<Option<Filter>>>(&encode_value(&[Some(filter)], vec![3]).unwrap()).unwrap();
 }
 
-/// An open bug: an appended field cannot be told from an inserted one, which shifts the stored values.
 #[test]
-#[should_panic(expected = "a tuple of 3 fields has only 2")]
 fn appended_tuple_field_with_a_default_is_accepted() {
-    #[derive(PartialEq, Serialize, Deserialize)]
-    struct Extended(u32, u64, #[serde(default)] u64);
-    convert_value::<Extended>((1, 5)).unwrap();
+    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+    struct Extended(
+        u32,
+        u64,
+        #[serde(default, skip_serializing_if = "Option::is_none")] Option<u8>,
+    );
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum Variant {
+        Ok(u8, u8, #[serde(default)] u8),
+    }
+    assert_eq!(convert_value((1, 5)), Ok(Extended(1, 5, None)));
+    assert_eq!(convert_value(Ok::<_, ()>((1_u8, 5_u8))), Ok(Variant::Ok(1, 5, 0)));
+    assert_eq!(convert_value(Extended(1, 5, None)), Ok((1, 5)));
+    assert!(is_transferable([Extended(1, 5, None), Extended(1, 5, Some(2))]));
+    assert_refused::<(u32, u64)>(Extended(1, 5, Some(2)), "more elements");
+    assert_refused::<(u32, u64, Option<u8>)>((1, 5), "invalid length 2");
 }
 
 #[test]

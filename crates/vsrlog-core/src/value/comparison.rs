@@ -81,7 +81,12 @@ impl<'a> Comparison<'a> {
                 contents.map_or(Ok(()), |contents| self.check_child(Some(name), contents))
             }
             (Node::Sequence(elements), Node::Sequence(restored_elements)) => {
-                check_count(elements.len(), restored_elements.len())?;
+                let kind =
+                    self.encoding.find_collection(restored).map(|collection| collection.kind);
+                // A tuple may have appended fields with a default.
+                if kind != Some(CollectionKind::Tuple) || restored_elements.len() < elements.len() {
+                    check_count(elements.len(), restored_elements.len())?;
+                }
                 let indexes = self.match_keys(&elements, &restored_elements, (stored, restored))?;
                 elements.into_iter().zip(indexes).try_for_each(|(element, index)| {
                     self.check_value(element, restored_elements[index.ok_or_else(create_error)?])

@@ -17,7 +17,6 @@ mod second_format;
 #[cfg(test)]
 mod tests;
 mod trace;
-mod tuple;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
