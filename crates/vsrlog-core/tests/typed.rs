@@ -119,6 +119,34 @@ fn appended_tuple_field_with_a_default_is_accepted() {
 }
 
 #[test]
+fn client_ignores_a_new_field_unless_it_may_replace_an_own_one() {
+    #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    struct Extended {
+        currency: Route,
+        limit: u64,
+    }
+    #[derive(PartialEq, Serialize, Deserialize)]
+    struct WithDefault {
+        limit: u64,
+        unit: Option<Route>,
+    }
+    #[derive(PartialEq, Serialize, Deserialize)]
+    struct WithOmitted {
+        limit: u64,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        unit: Option<Route>,
+    }
+    let create_extended = |limit| Extended { currency: Route::Card, limit };
+    let stored = BTreeSet::from([1, 2].map(create_extended));
+    let expected = HashSet::from([1_u64, 2].map(|limit| Terms { limit }));
+    assert_eq!(decode_output(&encode_value(&stored, vec![3]).unwrap()), Ok(expected));
+    assert!(decode_input::<HashSet<Terms<u64>>>(&encode_input(&stored).unwrap()).is_err());
+    assert_refused::<WithDefault>(create_extended(1), "no field `currency`");
+    assert_refused::<WithOmitted>(create_extended(1), "no field `currency`");
+    assert_refused::<Either<Terms<u64>, ()>>(create_extended(1), "no field `currency`");
+}
+
+#[test]
 fn converted_number_is_refused() {
     let stored = Tagged::Account(Terms { limit: 123_456_789 });
     assert_refused::<Tagged<Terms<f32>>>(stored, "in `limit`");
@@ -241,7 +269,8 @@ fn struct_with_a_tag_round_trips() {
         limit: u64,
     }
     assert_eq!(convert_value(Counter { limit: 5 }), Ok(Counter { limit: 5 }));
-    assert_refused::<Terms<u64>>(Counter { limit: 5 }, "no field `type`");
+    let error = decode_input::<Terms<u64>>(&encode_input(&Counter { limit: 5 }).unwrap());
+    assert!(error.unwrap_err().message.contains("no field `type`"));
     assert_refused::<Counter>(Tagged::Account(Terms { limit: 5 }), "in `type`");
 }
 

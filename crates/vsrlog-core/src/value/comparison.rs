@@ -31,6 +31,11 @@ pub(super) struct Comparison<'a> {
     exemption: OrderExemption<'a>,
     /// The fields, string keys and variants that lead to the current value.
     path: Vec<&'a str>,
+    allows_unknown_fields: bool,
+    /// A stored field that the type has ignored.
+    unknown_field: Option<&'a str>,
+    /// Whether the type has a field that is not stored, which `unknown_field` may have replaced.
+    has_default_field: bool,
 }
 
 impl<'a> Comparison<'a> {
@@ -39,14 +44,27 @@ impl<'a> Comparison<'a> {
         (stored, decoding): (Document<'a>, &'a DecodingTrace),
         (restored, encoding): (Document<'a>, &'a EncodingTrace),
         exemption: OrderExemption<'a>,
+        allows_unknown_fields: bool,
     ) -> Result {
-        let mut this = Self { stored, decoding, restored, encoding, exemption, path: Vec::new() };
+        let mut this = Self {
+            stored,
+            decoding,
+            restored,
+            encoding,
+            exemption,
+            path: Vec::new(),
+            allows_unknown_fields,
+            unknown_field: None,
+            has_default_field: false,
+        };
         match this.check_value(Position::Offset(0), Position::Offset(0)) {
             Err(error) if !this.path.is_empty() => {
                 Err(ValueError::new(format_args!("{error}, in `{}`", this.path.join("."))))
             }
             result => result,
-        }
+        }?;
+        let replacing_field = this.unknown_field.filter(|_| this.has_default_field);
+        replacing_field.map_or(Ok(()), |name| Err(create_field_error(name)))
     }
 
     fn check_value(&mut self, stored: Position<'a>, restored: Position<'a>) -> Result {
@@ -120,12 +138,19 @@ impl<'a> Comparison<'a> {
                         && (self.encoding.has_skipped_field(restored, name)
                             || self.decoding.has_matched_names(stored)
                                 && self.take_aliased_field(value, &mut added_values));
-                    if !is_kept {
-                        return Err(ValueError::new(format_args!(
-                            "the type has no field `{name}`"
-                        )));
+                    if is_kept {
+                        continue;
                     }
+                    // A field that a buffer of `serde` has dropped may select another `untagged` variant.
+                    if !self.allows_unknown_fields
+                        || !self.decoding.is_ignored(value)
+                        || self.encoding.has_skipped_fields(restored)
+                    {
+                        return Err(create_field_error(name));
+                    }
+                    self.unknown_field = Some(name);
                 }
+                self.has_default_field |= added_values.iter().any(Option::is_some);
                 Ok(())
             }
             _ => Err(create_error()),
@@ -182,6 +207,7 @@ impl<'a> Comparison<'a> {
         let mut is_matched = vec![false; restored_keys.len()];
         for is_exact in [true, false] {
             let mut hasher = KeyHasher {
+                decoding: self.decoding,
                 encoding: self.encoding,
                 field_paths: BTreeSet::new(),
                 is_stored: true,
@@ -211,8 +237,9 @@ impl<'a> Comparison<'a> {
     }
 }
 
-/// Hashes the keys of a collection, without the fields that no stored key has.
+/// Hashes the keys of a collection, without the fields that the type has ignored or that no stored key has.
 struct KeyHasher<'a> {
+    decoding: &'a DecodingTrace,
     encoding: &'a EncodingTrace,
     field_paths: BTreeSet<u64>,
     is_stored: bool,
@@ -244,6 +271,9 @@ impl KeyHasher<'_> {
             }),
             Node::Map(names, values) => {
                 names.into_iter().zip(values).try_fold(0_u64, |sum, (name, value)| {
+                    if self.is_stored && self.decoding.is_ignored(value) {
+                        return Ok(sum);
+                    }
                     if !self.is_exact
                         && matches!(name, Position::Name(name) if self.encoding.is_skipped_anywhere(name))
                     {
@@ -269,6 +299,10 @@ fn check_count(stored_count: usize, restored_count: usize) -> Result {
     Err(ValueError::new(format_args!(
         "the type decodes {stored_count} stored elements as {restored_count}"
     )))
+}
+
+fn create_field_error(name: &str) -> ValueError {
+    ValueError::new(format_args!("the type has no field `{name}`"))
 }
 
 fn create_error() -> ValueError {

@@ -59,10 +59,13 @@ struct Limits {
     max_depth: usize,
     /// It depends on the sizes of types, and so on the compiler. Committed data therefore has no such limit.
     max_decoded_bytes: usize,
+    /// Whether a struct may ignore a stored field that cannot be one of its own under another name.
+    allows_unknown_fields: bool,
 }
 
 impl Limits {
-    const NONE: Self = Self { max_depth: usize::MAX, max_decoded_bytes: usize::MAX };
+    const NONE: Self =
+        Self { max_depth: usize::MAX, max_decoded_bytes: usize::MAX, allows_unknown_fields: false };
     const MESSAGE: Self = Self { max_depth: MAX_INPUT_DEPTH, ..Self::NONE };
     /// A reply may contain a request that has the maximum depth.
     const REPLY: Self = Self { max_depth: 2 * MAX_INPUT_DEPTH, ..Self::NONE };
@@ -220,9 +223,10 @@ pub fn decode_value<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, 
     decode_losslessly(bytes, Limits::MESSAGE).map(|(value, _)| value)
 }
 
-/// Decodes all of `bytes`, which a replica has sent.
+/// Decodes all of `bytes`, which a replica has sent. A newer replica may have added fields.
 pub(crate) fn decode_reply<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, ValueError> {
-    decode_losslessly(bytes, Limits::REPLY).map(|(value, _)| value)
+    decode_losslessly(bytes, Limits { allows_unknown_fields: true, ..Limits::REPLY })
+        .map(|(value, _)| value)
 }
 
 /// Decodes all of `bytes`, which come from a client, in bounded memory.
@@ -265,7 +269,13 @@ fn decode_and_compare<T: Serialize + DeserializeOwned>(
         let compare = |resolved_names: &BTreeMap<_, _>| {
             let check_encodings = |exemption: OrderExemption<'_>| {
                 let stored = (Document::with_resolved_names(bytes, resolved_names), &decoder.trace);
-                Comparison::check_encodings(stored, (Document::new(&restored), &trace), exemption)
+                let restored = (Document::new(&restored), &trace);
+                Comparison::check_encodings(
+                    stored,
+                    restored,
+                    exemption,
+                    limits.allows_unknown_fields,
+                )
             };
             let check_paths = |paths: &BTreeSet<u64>| check_encodings(OrderExemption::Paths(paths));
             let Err(error) = check_paths(&BTreeSet::new()) else { return Ok(()) };

@@ -84,6 +84,11 @@ impl EncodingTrace {
         self.skipped_names.contains(name)
     }
 
+    pub(super) fn has_skipped_fields(&self, position: Position<'_>) -> bool {
+        let Position::Offset(offset) = position else { return false };
+        self.skipped_fields.range((offset, "")..(offset + 1, "")).next().is_some()
+    }
+
     pub(super) fn has_skipped_field(&self, position: Position<'_>, name: &str) -> bool {
         matches!(position, Position::Offset(offset) if self.skipped_fields.contains(&(offset, name)))
     }
