@@ -64,3 +64,18 @@ costs one more decoding, whose time is in the first table, and two hashes, which
 gets identical input from both, so no function of that input differs. The serializer holds the enum only as `&T` with
 `T: ?Sized + Serialize`, which rules out `mem::discriminant`. The deserializer never sees the original.
 `untagged_variants_of_one_type_are_equal_for_a_serializer` pins this down.
+
+## Byte vectors
+
+A typed `Vec<u8>` was 100 times slower than `Bytes`, because `serde` passes it element by element. Each byte got a tag that was removed again, a
+step in two fingerprints, and a check of the decoded size. These are the best of 200 calls for 100 KB, as ranges over three runs beside other load:
+
+| Change | Encode and verify | Decode and compare |
+|---|---|---|
+| None | 1,200 to 1,350 µs | 230 to 340 µs |
+| `collect_seq` copies and hashes a collection of `&u8` as one block, and the size is charged once | 127 to 150 µs | 124 to 133 µs |
+| The visitor also owns the cursor, which then stays in registers | 69 to 79 µs | 56 to 63 µs |
+| `Bytes`, for comparison | 10 to 14 µs | 3 to 4 µs |
+
+What remains is the loop in `serde` that pushes each byte. Replacing it needs a cast of the visitor's result, and the core has no `unsafe`.
+My first runs showed `Bytes` four times slower after the change. That was glibc returning memory between calls, so all rows set `MALLOC_TRIM_THRESHOLD_`.

@@ -263,9 +263,13 @@ impl<'de> Decoder<'de> {
             tag::SOME => self.decode_nested(|decoder| visitor.visit_some(decoder)),
             tag::SEQUENCE | tag::SET => self.decode_compound(|decoder| visitor.visit_seq(decoder)),
             tag::BYTE_SEQUENCE => {
-                let mut elements = ByteElements { bytes: self.take_sized()?, decoder: self };
-                let value = visitor.visit_seq(&mut elements)?;
-                if elements.bytes.is_empty() { Ok(value) } else { Err(create_count_error()) }
+                let bytes = self.take_sized()?;
+                self.add_decoded_bytes(bytes.len())?;
+                let mut unread_count = bytes.len();
+                let elements =
+                    ByteElements { bytes, decoder: self, unread_count: &mut unread_count };
+                let value = visitor.visit_seq(elements)?;
+                if unread_count == 0 { Ok(value) } else { Err(create_count_error()) }
             }
             tag::MAP | tag::STRUCT => self.decode_compound(|decoder| {
                 visitor.visit_map(Entries { decoder, fields, has_names: tag == tag::STRUCT })
@@ -541,6 +545,15 @@ impl<'de> de::Deserializer<'de> for ByteDecoder {
 struct ByteElements<'a, 'de> {
     decoder: &'a mut Decoder<'de>,
     bytes: &'de [u8],
+    /// Set by `drop`. The visitor owns this struct, so that `bytes` can stay in registers.
+    unread_count: &'a mut usize,
+}
+
+impl Drop for ByteElements<'_, '_> {
+    #[inline]
+    fn drop(&mut self) {
+        *self.unread_count = self.bytes.len();
+    }
 }
 
 impl<'de> de::SeqAccess<'de> for ByteElements<'_, 'de> {
@@ -549,7 +562,10 @@ impl<'de> de::SeqAccess<'de> for ByteElements<'_, 'de> {
     #[inline]
     fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
         let Some(&byte) = self.bytes.split_off_first() else { return Ok(None) };
-        self.decoder.add_decoded_bytes(size_of::<S::Value>())?;
+        // One byte per element is counted already.
+        if size_of::<S::Value>() > 1 {
+            self.decoder.add_decoded_bytes(size_of::<S::Value>() - 1)?;
+        }
         seed.deserialize(ByteDecoder(byte)).map(Some)
     }
 

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::ser::{self, Serialize};
 
+use super::byte_sequence::{extract_byte, is_byte};
 use super::fingerprint::{hash_bytes, mix_hashes};
 use super::order::{get_base_name, is_hashed};
 use super::trace::{Collection, CollectionKind, EncodingTrace};
@@ -296,6 +297,9 @@ impl<'a> ser::Serializer for &'a mut Encoder {
     fn collect_seq<I: IntoIterator<Item: Serialize>>(self, elements: I) -> Result {
         let mut compound =
             self.begin_collection(tag::SEQUENCE, CollectionKind::classify_type::<I>)?;
+        if is_byte::<I::Item>() && !is_hashed::<I>() {
+            return compound.finish_bytes(&Vec::from_iter(elements.into_iter().map(extract_byte)));
+        }
         let name_count = compound.encoder.name_count;
         if compound.encoder.should_sort::<I>() {
             compound.encode_sorted(elements.into_iter().map(|element| (element, None::<()>)))?;
@@ -390,20 +394,25 @@ impl CompoundEncoder<'_> {
         Ok(())
     }
 
-    /// A sequence of bytes, such as a `Vec<u8>`, loses the tags of its elements.
+    /// Replaces the sequence with `content`.
+    fn finish_bytes(self, content: &[u8]) -> Result {
+        self.encoder.depth -= 1;
+        self.encoder.bytes.truncate(self.start);
+        self.encoder.write_sized(tag::BYTE_SEQUENCE, content)
+    }
+
+    /// A sequence of bytes, such as a `[u8; 32]`, loses the tags of its elements.
     fn finish_compound(self) -> Result {
-        let Self { encoder, start, .. } = self;
-        encoder.depth -= 1;
-        let (elements, remainder) = encoder.bytes[start + 1..].as_chunks::<2>();
-        if encoder.bytes[start] == tag::SEQUENCE
+        let (elements, remainder) = self.encoder.bytes[self.start + 1..].as_chunks::<2>();
+        if self.encoder.bytes[self.start] == tag::SEQUENCE
             && remainder.is_empty()
             && elements.iter().all(|&[tag, _]| tag == tag::BYTE)
         {
             let content: Vec<u8> = elements.iter().map(|&[_, byte]| byte).collect();
-            encoder.bytes.truncate(start);
-            return encoder.write_sized(tag::BYTE_SEQUENCE, &content);
+            return self.finish_bytes(&content);
         }
-        encoder.write_tagged(tag::END, &[])
+        self.encoder.depth -= 1;
+        self.encoder.write_tagged(tag::END, &[])
     }
 }
 

@@ -5,10 +5,12 @@
 //! are compared within one process and never stored.
 
 use std::any::type_name;
+use std::sync::LazyLock;
 
 use serde::ser::{self, Serialize};
 
 use super::ValueError;
+use super::byte_sequence::{extract_byte, is_byte};
 use super::order::{OrderCheck, is_hashed};
 use crate::types::Checksum;
 
@@ -79,6 +81,18 @@ fn append_hash(hash: u64, part: u64, order_check: OrderCheck) -> u64 {
     match order_check {
         OrderCheck::Strict => mix_hashes(hash, part),
         OrderCheck::Disabled => hash.wrapping_add(part),
+    }
+}
+
+fn hash_byte_sequence(bytes: &[u8], order_check: OrderCheck) -> u64 {
+    static BYTE_HASHES: LazyLock<[u64; 256]> =
+        LazyLock::new(|| std::array::from_fn(|byte| mix_hashes(1, byte as u64)));
+    let hashes = &*BYTE_HASHES;
+    match order_check {
+        OrderCheck::Strict => hash_bytes(bytes),
+        OrderCheck::Disabled => {
+            bytes.iter().map(|&byte| hashes[usize::from(byte)]).fold(0, u64::wrapping_add)
+        }
     }
 }
 
@@ -215,6 +229,11 @@ impl ser::Serializer for Fingerprinter {
     /// The standard collections call this, which reveals their type even if they are empty.
     fn collect_seq<I: IntoIterator<Item: Serialize>>(self, elements: I) -> Result {
         let order_check = self.get_order_check::<I>();
+        if is_byte::<I::Item>() {
+            let bytes = Vec::from_iter(elements.into_iter().map(extract_byte));
+            let content_hash = hash_byte_sequence(&bytes, order_check);
+            return Ok(mix_hashes(hash_bytes(type_name::<I>()), content_hash));
+        }
         elements.into_iter().try_fold(hash_bytes(type_name::<I>()), |hash, element| {
             Ok(append_hash(hash, mix_hashes(0, element.serialize(self)?), order_check))
         })

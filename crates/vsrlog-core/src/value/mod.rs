@@ -6,6 +6,7 @@
 //! an error. `docs/disk-format.md` has the bytes, and `journal/value-encoding.md` the alternatives.
 
 mod aliases;
+mod byte_sequence;
 mod comparison;
 mod decoder;
 mod document;

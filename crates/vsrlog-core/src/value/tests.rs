@@ -301,6 +301,28 @@ fn nesting_is_limited_for_input_only() {
 }
 
 #[test]
+fn byte_vector_is_encoded_and_verified_like_its_elements() {
+    #[derive(PartialEq, Serialize, Deserialize)]
+    #[serde(from = "BTreeSet<u8>")]
+    struct Sorted(Vec<u8>);
+    impl From<BTreeSet<u8>> for Sorted {
+        fn from(set: BTreeSet<u8>) -> Self {
+            Self(set.into_iter().collect())
+        }
+    }
+    for size in [0, 1, 127, 128, 1000] {
+        let bytes: Vec<_> = (0..=u8::MAX).cycle().take(size).collect();
+        assert_eq!(encode(&bytes), encode(&Vec::from_iter(bytes.iter().copied().map(Level))));
+        assert_round_trip(bytes);
+    }
+    // The NaN leaves the comparison to the fingerprints.
+    for (bytes, is_valid) in [([1, 2], true), ([2, 1], false), ([1, 1], false)] {
+        let result = encode_message(&(f32::NAN, Sorted(bytes.into())), Vec::new());
+        assert_eq!(result.is_ok(), is_valid, "{bytes:?}");
+    }
+}
+
+#[test]
 fn encoding_is_stable() {
     let user = User { email: None, tags: vec![Level(7)], balance: 300 };
     let expected = [
