@@ -149,6 +149,9 @@ fn audit_local_cluster(arguments: &LocalArguments, directory: &Path, id_budget: 
     config.archive =
         arguments.archive.as_ref().map(|url| ArchiveConfig::new(url, local_budget_mib));
     config.validate()?;
+    if config.archive.is_some() {
+        vsrlog::mark_archive(&config)?;
+    }
     config.save(directory.join(vsrlog::CONFIG_FILE_NAME))?;
     let (emulator, rules) = start_emulator(&config, run.get_seed())?;
     let client_config = emulator.route_config(&config, CLIENTS);

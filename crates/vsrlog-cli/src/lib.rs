@@ -47,6 +47,7 @@ mod inspect;
 mod line_queue;
 mod locked_config;
 mod lost_quorum;
+mod mark_archive;
 mod member;
 mod output;
 mod ownership;
@@ -113,6 +114,8 @@ pub enum OperatorCommand {
     Inspect(inspect::InspectArguments),
     /// Check every entry and chunk in the data directory of a stopped replica. Changes nothing.
     Verify(inspect::DirectoryArguments),
+    /// Declare the configured store to be this cluster's archive, after adding or replacing one. Mount it first.
+    MarkArchive(ConfigArguments),
     /// Create, list, verify and prune backups.
     #[command(subcommand)]
     Backup(backup::Command),
@@ -149,6 +152,7 @@ impl OperatorCommand {
             Self::Certificate(command) => certificate::run_command(command),
             Self::Inspect(arguments) => inspect::run_inspect(&arguments),
             Self::Verify(arguments) => inspect::run_verify(&arguments),
+            Self::MarkArchive(arguments) => mark_archive::run_command(&arguments),
             Self::Backup(command) => backup::run_command::<S>(command),
             Self::Restore(arguments) => backup::run_restore::<S>(&arguments),
             Self::ForceNewCluster(arguments) => lost_quorum::run_command::<S>(&arguments),

@@ -14,7 +14,7 @@ use vsrlog_transport::{CertificateAuthority, CertificateError, Identity};
 
 use crate::config::{ArchiveConfig, CERTIFICATE_DIRECTORY, Config, ConfigError, ReplicaConfig};
 use crate::files::create_private_directory;
-use crate::objects::Location;
+use crate::objects::{Location, ObjectError, SegmentObjects};
 
 /// The name of the configuration file that [`create_cluster`] writes.
 pub const CONFIG_FILE_NAME: &str = "cluster.toml";
@@ -37,7 +37,7 @@ impl ReplicaLocation {
     }
 }
 
-/// Why [`create_cluster`] failed. It has removed whatever it had created.
+/// Why [`create_cluster`] or [`mark_archive`] failed. It has removed whatever it had created.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 #[expect(missing_docs, reason = "the error messages describe the variants")]
@@ -50,6 +50,8 @@ pub enum CreateError {
     Config(#[from] ConfigError),
     #[error(transparent)]
     Certificate(#[from] CertificateError),
+    #[error("cannot mark the archive: {0}")]
+    Archive(ObjectError),
     #[error("cannot format {}: {cause}", path.display())]
     Storage { path: PathBuf, cause: StorageError },
 }
@@ -71,7 +73,8 @@ pub fn create_cluster(
     create_cluster_with_archive(directory, locations, None)
 }
 
-/// Like [`create_cluster`], and sets [`Config::archive`]. An archive's directory is created if it is missing.
+/// Like [`create_cluster`], and sets and [marks](mark_archive) [`Config::archive`]. An archive's directory is
+/// created if it is missing.
 pub fn create_cluster_with_archive(
     directory: impl AsRef<Path>,
     locations: &[ReplicaLocation],
@@ -80,13 +83,24 @@ pub fn create_cluster_with_archive(
     create_cluster_with(directory.as_ref(), locations, locations.len(), |config| {
         config.archive = archive;
         let Some(archive) = &config.archive else { return Ok(()) };
-        match archive.parse_location().map_err(ConfigError::InvalidValue)? {
-            Location::Directory(path) => {
-                create_private_directory(&path).map_err(|cause| CreateError::Io { path, cause })
-            }
-            Location::Bucket(_) => Ok(()),
+        if let Location::Directory(path) =
+            archive.parse_location().map_err(ConfigError::InvalidValue)?
+        {
+            create_private_directory(&path).map_err(|cause| CreateError::Io { path, cause })?;
         }
+        mark_archive(config)
     })
+}
+
+/// Declares that the store at [`Config::archive`] is the archive of this cluster. Call it once after adding an archive
+/// to a cluster, or after replacing a lost one. The replicas may be running, and a directory must exist.
+///
+/// Replicas do not use an empty store without this marker, because it may be the mount point of an archive that is not
+/// mounted. For the same reason, do not call this at each start.
+pub fn mark_archive(config: &Config) -> Result<(), CreateError> {
+    let archive = SegmentObjects::open_archive(config)?
+        .ok_or_else(|| ConfigError::InvalidValue("the table [archive] is missing".to_owned()))?;
+    archive.write_marker().map_err(CreateError::Archive)
 }
 
 /// Like [`create_cluster`], but calls `prepare` before the configuration file is written. It may change

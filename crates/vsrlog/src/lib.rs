@@ -77,6 +77,7 @@ pub use crate::config::{
 };
 pub use crate::create::{
     CONFIG_FILE_NAME, CreateError, ReplicaLocation, create_cluster, create_cluster_with_archive,
+    mark_archive,
 };
 pub use crate::log_reader::{LogReader, Verification, read_log};
 pub use crate::plain_log::{Append, LogBounds, LogClient, PlainLog, Retention};

@@ -83,7 +83,10 @@ async fn added_archive_frees_full_disks() {
     let archive_directory = cluster.get_directory().join("archive");
     std::fs::create_dir(&archive_directory).unwrap();
     let archive = ArchiveConfig::new(archive_directory.to_str().unwrap(), 8);
-    cluster.edit_config(|config| config.archive = Some(archive));
+    cluster.edit_config(|config| {
+        config.archive = Some(archive);
+        vsrlog::mark_archive(config).unwrap();
+    });
     let processes = cluster.launch_replicas();
 
     wait_until("the archived history is freed", || {

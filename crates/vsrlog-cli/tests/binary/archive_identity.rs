@@ -7,8 +7,8 @@ use serde_json::Value;
 use vsrlog_harness::launcher::ReplicaProcesses;
 
 use crate::archive_fixture::BUDGET_MIB;
-use crate::fixture::{TestCluster, expect_success, wait_until};
-use crate::store_fixture::TestStore;
+use crate::fixture::{TestCluster, expect_error, expect_success, wait_until};
+use crate::store_fixture::{TestStore, run_on_each_store};
 
 #[test]
 fn empty_mount_point_is_an_outage_also_after_a_restart() {
@@ -84,20 +84,38 @@ fn object_with_further_bytes_is_backed_up() {
 }
 
 #[test]
-fn every_replica_records_the_marker_before_the_first_segment() {
-    let store = TestStore::create_in_directory();
-    let cluster = TestCluster::create_with_archive(3, &store.url);
-    let _processes = cluster.start_replicas();
-    wait_until("every replica has saved its holdings", || {
-        (0..3).all(|replica| cluster.measure_local_history(replica) > 0).then_some(())
+fn init_marks_the_archive() {
+    run_on_each_store(|store| {
+        let cluster = TestCluster::create_with_archive(3, &store.url);
+        let names: Vec<_> = cluster.list_archived_objects(store).into_keys().collect();
+        assert_eq!(names, [format!("{}/marker", cluster.config.cluster_id)]);
     });
-    let names: Vec<_> = cluster.list_archived_objects(&store).into_keys().collect();
-    assert_eq!(names, [format!("{}/marker", cluster.config.cluster_id)]);
 }
 
-/// A known issue: before the first marker, an empty mount point looks like a new archive.
 #[test]
-#[should_panic(expected = "the mount point has a marker")]
+fn added_archive_is_used_once_it_is_marked() {
+    let mut cluster = TestCluster::create(1);
+    expect_error(&mut cluster.build_command("mark-archive"), "[archive] is missing");
+    let directory = cluster.get_directory().join("archive");
+    let archive = vsrlog::ArchiveConfig::new(directory.to_str().unwrap(), BUDGET_MIB);
+    cluster.edit_config(|config| config.archive = Some(archive));
+    cluster.trim_log_early();
+    expect_error(&mut cluster.build_command("mark-archive"), "cannot mark the archive");
+    fs::create_dir(&directory).unwrap();
+    let _processes = cluster.start_replicas();
+    let expected = cluster.append_history("a", 1);
+    wait_until("the status names the command", || {
+        assert_eq!(directory.read_dir().unwrap().count(), 0);
+        cluster.run_client("status").contains("mark-archive").then_some(())
+    });
+
+    expect_success(&mut cluster.build_command("mark-archive"));
+
+    cluster.wait_until_archived();
+    cluster.check_records(&expected);
+}
+
+#[test]
 fn archive_that_is_unmounted_before_the_first_start_gets_no_marker() {
     let store = TestStore::create_in_directory();
     let cluster = TestCluster::create_with_archive(1, &store.url);
@@ -105,6 +123,7 @@ fn archive_that_is_unmounted_before_the_first_start_gets_no_marker() {
     fs::rename(mount_point, mount_point.with_extension("volume")).unwrap();
     fs::create_dir(mount_point).unwrap();
     let _processes = cluster.start_replicas();
+    cluster.append_history("a", 1);
     wait_until("the status names the marker", || {
         assert_eq!(mount_point.read_dir().unwrap().count(), 0, "the mount point has a marker");
         cluster.run_client("status").contains("not the cluster's archive").then_some(())
@@ -169,9 +188,7 @@ fn check_absence_of_second_marker(has_stray_object: bool) {
     };
     let [_first, _second, third] = [0, 1, 2]
         .map(|replica| start_replica(cluster.build_command(&format!("start --replica {replica}"))));
-    wait_until("every replica has saved its holdings", || {
-        (0..3).all(|replica| cluster.measure_local_history(replica) > 0).then_some(())
-    });
+    cluster.wait_until_ready(&third, 3);
     drop(third);
     let mount_point = cluster.get_directory().join("mount-point");
     fs::create_dir(&mount_point).unwrap();

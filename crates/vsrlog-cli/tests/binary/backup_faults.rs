@@ -520,14 +520,11 @@ fn archive_without_the_old_objects_does_not_get_the_only_copy_of_a_restored_hist
         });
         restored.check_records(&expected);
 
-        if is_archive_lost {
-            let prefix = archive.join(restored.config.cluster_id.to_string());
-            fs::create_dir(&prefix).unwrap();
-            fs::write(prefix.join("marker"), "").unwrap();
-        } else {
+        if !is_archive_lost {
             fs::remove_dir_all(&stray_prefix).unwrap();
             fs::rename(&volume, &archive).unwrap();
         }
+        expect_success(&mut restored.build_command("mark-archive"));
         restored.wait_until_archived();
         restored.check_records(&expected);
     }

@@ -44,6 +44,7 @@ fn records_and_backups_of_the_first_release_open_and_move_to_the_archive() {
     cluster.edit_config(|config| {
         (config.cluster_id, config.archive) = (cluster_id, Some(ArchiveConfig::new(&store.url, 1)));
     });
+    expect_success(&mut cluster.build_command("mark-archive"));
     let processes = cluster.start_replicas();
     cluster.check_records(&expected);
     expected += &cluster.append_history("d", 1);

@@ -43,9 +43,8 @@ pub trait Archive: Send + Sync {
         Ok(())
     }
 
-    /// Writes the marker, or makes an existing one durable. Fails if the store has no object of the cluster,
-    /// unless it `may_be_empty`.
-    fn create_marker(&self, _may_be_empty: bool) -> Result<(), ArchiveError> {
+    /// Writes the marker into a store from which the caller has just read an object of the cluster.
+    fn create_marker(&self) -> Result<(), ArchiveError> {
         Ok(())
     }
 

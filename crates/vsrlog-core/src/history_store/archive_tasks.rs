@@ -8,6 +8,7 @@
 use std::sync::Arc;
 
 use super::archive::{Archive, ArchiveError};
+use super::holdings::Holdings;
 use super::piece::Piece;
 use super::segment::SegmentId;
 use super::segment_table::SegmentEntry;
@@ -55,7 +56,7 @@ pub(super) fn record_archived(state: &mut SharedState, entry: &SegmentEntry) {
 impl HistoryWorker {
     pub(super) const ARCHIVE_TASKS: [Task; 10] = [
         Self::adopt_archive_hint,
-        Self::mark_archive,
+        Self::identify_archive,
         Self::delete_objects,
         Self::check_reported_object,
         Self::verify_evicted_segment,
@@ -93,41 +94,37 @@ impl HistoryWorker {
         Ok(StepOutcome::Idle)
     }
 
-    /// No store is marked once a peer has seen a marker. An empty one is marked only if nothing is known to be archived,
-    /// and this replica can fill it from the first segment on. Only a primary knows that its history is current.
-    fn mark_archive(&mut self, step: &mut Step<'_>) -> TaskResult {
-        let may_be_empty = {
-            let holdings = &self.store.lock_state().holdings;
-            let (start, hint) = (holdings.start.number, step.command.archive_hint);
-            if holdings.archive.is_marked {
-                return Ok(StepOutcome::Idle);
+    /// Looks for the marker, until this process has seen it. An archive that is older than markers, or was copied
+    /// without its marker, gets one if it has an object of this history. An empty store may be a mount point.
+    fn identify_archive(&mut self, step: &mut Step<'_>) -> TaskResult {
+        if self.has_seen_marker {
+            return Ok(StepOutcome::Idle);
+        }
+        if let Err(error) = self.get_archive().check_marker() {
+            if !self.has_own_object(step) {
+                return Err(error.into());
             }
-            holdings.archive.archived_end.number.max(hint.archived_end) <= start
-                && (holdings.is_local(start) || start >= step.command.root.count_segments())
-        };
-        let has_peer_seen_marker = step.command.has_peer_seen_marker;
-        let result = match step.command.is_primary && !has_peer_seen_marker {
-            true => self.get_archive().create_marker(may_be_empty),
-            false => match self.get_archive().check_marker() {
-                // The primary may not have written it yet.
-                Err(_) if step.command.archive_hint.archived_end == 0 && !has_peer_seen_marker => {
-                    return Ok(StepOutcome::Idle);
-                }
-                result => result,
-            },
-        };
-        // A peer's report is recorded even if this store lacks the marker, because that peer may stop.
-        if !has_peer_seen_marker {
-            result.clone()?;
+            self.get_archive().create_marker()?;
         }
-        self.store.lock_state().holdings.archive.is_marked = true;
-        // The local lane, which saves the holdings, runs only once there is a segment.
-        if step.command.root.count_segments() == 0 {
-            self.store.save_holdings()?;
-        }
-        result?;
-        step.has_reached_archive = true;
+        (self.has_seen_marker, step.has_reached_archive) = (true, true);
         Ok(StepOutcome::Idle)
+    }
+
+    /// Returns whether the store is found to have the first block of the first retained segment, or of the last
+    /// archived one. A block's checksum names its segment.
+    fn has_own_object(&self, step: &mut Step<'_>) -> bool {
+        let numbers = {
+            let Holdings { start, archive, .. } = self.store.lock_state().holdings;
+            let archived_end = archive.archived_end.number.max(archive.unverified_end);
+            [start.number, archived_end.saturating_sub(1)]
+        };
+        numbers.into_iter().any(|number| {
+            let Ok(Some(SegmentEntry { id, .. })) = step.history.find_segment(number) else {
+                return false;
+            };
+            let piece = Piece::new(id, 0..1);
+            self.read_object(step, id, &piece).is_ok_and(|bytes| piece.matches_bytes(&bytes))
+        })
     }
 
     /// One replica's checkpoint may be wrong or get lost, so a deletion waits for those of a quorum.
@@ -205,7 +202,7 @@ impl HistoryWorker {
         let lacks_hint = step.command.is_disk_full
             && step.command.is_archive_ahead
             && number >= step.command.deleted_end
-            && self.store.lock_state().holdings.archive.is_marked;
+            && self.has_seen_marker;
         if !step.command.is_primary && !lacks_hint {
             return Ok(StepOutcome::Idle);
         }
@@ -380,7 +377,6 @@ impl HistoryWorker {
         // A mount can disappear between two calls.
         self.get_archive().check_marker()?;
         let state = &mut *self.store.lock_state();
-        state.holdings.archive.is_marked = true;
         if missing.is_empty() {
             state.damaged_in_archive.remove(&number);
             state.unread_numbers.remove(number..number + 1);

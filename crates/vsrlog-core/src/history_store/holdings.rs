@@ -52,9 +52,6 @@ pub(super) struct ArchiveHoldings {
     /// The hash of the archive's local address, or zero if the file predates this field.
     #[serde(skip)]
     pub(super) local_fingerprint: u64,
-    /// Whether this replica has seen the archive's marker, or a peer has reported one. It then never writes one.
-    #[serde(skip)]
-    pub(super) is_marked: bool,
     /// Some replica has read the segments before this position back from the archive.
     pub(super) archived_end: Position,
     /// Identifies the archive, and the history up to `archived_end`.
@@ -144,8 +141,8 @@ impl Holdings {
     pub(super) fn encode(&self, sequence: u64) -> (usize, [u8; BLOCK_SIZE]) {
         let (local, lost) = (Vec::from_iter(self.local.iter()), Vec::from_iter(self.lost.iter()));
         // These come last, so that the zero padding of an older file decodes as their defaults.
-        let ArchiveHoldings { local_fingerprint, is_marked, unverified_end, .. } = self.archive;
-        let suffix = (local_fingerprint, is_marked, unverified_end);
+        // The flag is unused.
+        let suffix = (self.archive.local_fingerprint, false, self.archive.unverified_end);
         let bytes = postcard::to_stdvec(&(sequence, self, local, lost, suffix))
             .expect("integers are encodable");
         let mut block = [0; BLOCK_SIZE];
@@ -163,8 +160,9 @@ impl Holdings {
                 Vec<Range<u64>>,
                 _,
             ) = postcard::from_bytes(decode_block(FILE_ID, 0, block)?).ok()?;
+            let suffix: (u64, bool, u64) = suffix;
             let archive = &mut holdings.archive;
-            (archive.local_fingerprint, archive.is_marked, archive.unverified_end) = suffix;
+            (archive.local_fingerprint, _, archive.unverified_end) = suffix;
             let (local, lost) = (local.into_iter().collect(), lost.into_iter().collect());
             Some((sequence, Self { local, lost, ..holdings }))
         };

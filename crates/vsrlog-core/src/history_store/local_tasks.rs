@@ -56,7 +56,6 @@ impl HistoryWorker {
             let archive = ArchiveHoldings {
                 fingerprint: archive.fingerprint,
                 local_fingerprint: archive.local_fingerprint,
-                is_marked: archive.is_marked,
                 ..Default::default()
             };
             *state = SharedState {

@@ -15,10 +15,7 @@ impl TieredStore {
         first_local_number: u64,
     ) -> Result<(), CheckpointError> {
         let (root, end) = (&history.root, history.root.get_end());
-        self.lock_state().holdings.archive.is_marked = self.archive.is_some();
-        let Some(last_segment) = root.last_segment else {
-            return if self.archive.is_some() { self.save_holdings() } else { Ok(()) };
-        };
+        let Some(last_segment) = root.last_segment else { return Ok(()) };
         let start = history.find_position(root.deleted_stamp, 0)?;
         let first_local = history.find_segment(first_local_number.max(start.number))?;
         let local_start = first_local.map_or(end, |entry| entry.range.start);

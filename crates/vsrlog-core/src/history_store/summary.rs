@@ -29,8 +29,6 @@ pub struct HistorySummary {
     pub is_complete: bool,
     /// Whether the sender's log is intact and its disk has space, so that it can compute later segments.
     pub can_compute_segments: bool,
-    /// Whether the sender has seen the marker of its archive, or a peer's report of one.
-    pub has_seen_marker: bool,
 }
 
 impl HistorySummary {
@@ -69,8 +67,7 @@ impl From<HistorySummary> for PackedHistorySummary {
             numbers: numbers.map(|number| std::array::from_fn(|index| number.to_le_bytes()[index])),
             flags: u32::from(summary.is_complete)
                 | u32::from(summary.can_compute_segments) << 1
-                | u32::from(summary.has_lost_segments) << 2
-                | u32::from(summary.has_seen_marker) << 3,
+                | u32::from(summary.has_lost_segments) << 2,
         }
     }
 }
@@ -98,7 +95,6 @@ impl From<PackedHistorySummary> for HistorySummary {
             has_lost_segments: packed.flags & 4 != 0,
             is_complete: packed.flags & 1 != 0,
             can_compute_segments: packed.flags & 2 != 0,
-            has_seen_marker: packed.flags & 8 != 0,
         }
     }
 }
@@ -110,7 +106,7 @@ mod tests {
     #[test]
     fn packing_keeps_every_field() {
         let mut bytes: [u8; 56] = std::array::from_fn(|index| 255 - index as u8);
-        for flags in 0..16_u32 {
+        for flags in 0..8_u32 {
             bytes[52..].copy_from_slice(flags.as_bytes());
             let packed = PackedHistorySummary::read_from_bytes(&bytes).unwrap();
             assert_eq!(PackedHistorySummary::from(HistorySummary::from(packed)), packed);

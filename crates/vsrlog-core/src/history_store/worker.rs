@@ -109,7 +109,6 @@ pub struct HistoryCommand {
     pub(crate) first_peer_number: Option<u64>,
     /// The highest `evicted_end` of a linked peer that exceeds its `archived_end`, as after a move of the archive.
     pub(crate) peer_unverified_end: u64,
-    pub(crate) has_peer_seen_marker: bool,
     /// Whether the status reports an error of the archive.
     pub(crate) has_archive_error: bool,
     pub(crate) is_disk_full: bool,
@@ -166,8 +165,6 @@ pub struct HistoryEvent {
     pub(crate) report: Option<(HistorySummary, HistoryStatus)>,
     /// Whether the step has made a successful request to the archive.
     pub(crate) has_reached_archive: bool,
-    /// Whether this replica has seen the archive's marker, which precedes the first `report`.
-    pub(crate) has_seen_marker: bool,
 }
 
 /// The inputs of a task.
@@ -202,6 +199,8 @@ pub struct HistoryWorker {
     pub(super) next_probed_number: u64,
     /// The last `peer_damaged_object_end` that needs no further read.
     pub(super) checked_damage_end: u64,
+    /// Whether the archive has had its marker at some time since the start of this process.
+    pub(super) has_seen_marker: bool,
 }
 
 impl HistoryWorker {
@@ -221,6 +220,7 @@ impl HistoryWorker {
             plan: None,
             next_probed_number: 0,
             checked_damage_end: 0,
+            has_seen_marker: false,
         }
     }
 
@@ -256,14 +256,12 @@ impl HistoryWorker {
         if is_local && let Err(error @ CheckpointError::Fatal(_)) = self.store.save_holdings() {
             outcome = error.into();
         }
-        let has_seen_marker = self.store.lock_state().holdings.archive.is_marked;
         HistoryEvent {
             lane: command.lane,
             outcome,
             report: (is_local && self.has_adopted(&command.root))
                 .then(|| self.describe_holdings(&command.root)),
             has_reached_archive: step.has_reached_archive,
-            has_seen_marker,
         }
     }
 

@@ -110,6 +110,9 @@ impl Cluster {
             |archive: &Archive| ArchiveConfig::new(archive_url, archive.local_budget_mib);
         config.archive = scenario.archive.as_ref().map(create_archive);
         config.validate().context("--archive is invalid")?;
+        if config.archive.is_some() {
+            vsrlog::mark_archive(&config)?;
+        }
         let directories = Directories { root: Arc::new(root), config };
         Self::start_processes(scenario, scenario.list_phases()[0], commands, directories)
     }

@@ -354,32 +354,28 @@ fn limit_rollback_tolerance(config: &mut Config, roles: &[MemberRole]) -> Result
 }
 
 /// Gives `config` the archive of `previous`. Returns it, unless it is an inherited directory that may be unmounted.
-/// `config` then names the clusters whose marker the replicas must find there before they use it.
 fn configure_archive(
     config: &mut Config,
     previous: &Config,
     inherits_archive: bool,
 ) -> Result<Option<Arc<SegmentObjects>>, BackupError> {
-    let Some(mut settings) = previous.archive.clone() else { return Ok(None) };
-    if inherits_archive && matches!(settings.parse_location(), Ok(Location::Directory(_))) {
-        settings.add_previous_cluster(previous.cluster_id);
-    } else {
-        settings.previous_cluster_ids.clear();
-    }
-    config.archive = Some(settings.clone());
-    let archive = SegmentObjects::open_archive(config)?.expect("config.archive is set");
+    config.archive = previous.archive.clone();
+    let Some(archive) = SegmentObjects::open_archive(config)? else { return Ok(None) };
     archive.storage.create_pinned_directory()?;
-    if archive.may_be_unmounted()? {
+    let previous_archive = SegmentObjects::new(&archive.storage, previous.cluster_id);
+    if inherits_archive
+        && let Location::Directory(path) = archive.storage.get_location()
+        && !previous_archive.has_marker()?
+    {
         tracing::warn!(
-            "the archive {} has no marker of the old cluster, so it counts as down; mount it, or if it is lost or \
-             older than markers, create the empty file {} in it; then repeat the command if it has failed",
-            settings.url,
-            SegmentObjects::new(&archive.storage, previous.cluster_id).get_marker_name()
+            "the archive {} has no marker of the old cluster, so the data directories get the whole history; mount \
+             it and run `mark-archive` for the new cluster. If the history does not fit, mount it, or create the \
+             empty file {} in it, and repeat this command",
+            path.display(),
+            previous_archive.get_marker_name()
         );
         return Ok(None);
     }
-    settings.previous_cluster_ids.clear();
-    config.archive = Some(settings);
     Ok(Some(archive))
 }
 

@@ -23,17 +23,11 @@ const MARKER_NAME: &str = "marker";
 pub(crate) struct SegmentObjects {
     pub(crate) storage: Arc<ObjectStorage>,
     prefix: String,
-    /// The prefixes of `archive.previous_cluster_ids`.
-    previous_prefixes: Vec<String>,
 }
 
 impl SegmentObjects {
     pub(crate) fn new(storage: &Arc<ObjectStorage>, prefix: impl ToString) -> Self {
-        Self {
-            storage: Arc::clone(storage),
-            prefix: prefix.to_string(),
-            previous_prefixes: Vec::new(),
-        }
+        Self { storage: Arc::clone(storage), prefix: prefix.to_string() }
     }
 
     /// Returns the archive of the cluster `config`, without accessing it. Its prefix is the cluster's id,
@@ -43,28 +37,19 @@ impl SegmentObjects {
         let location = archive.parse_location().map_err(ConfigError::InvalidValue)?;
         let storage = ObjectStorage::open(&location)
             .map_err(|error| ConfigError::InvalidValue(format!("archive.url: {error}")))?;
-        let objects = Self::new(&Arc::new(storage), config.cluster_id);
-        Ok(Some(Arc::new(Self { previous_prefixes: archive.list_previous_prefixes(), ..objects })))
+        Ok(Some(Arc::new(Self::new(&Arc::new(storage), config.cluster_id))))
     }
 
-    /// Returns whether there are previous clusters, and the store has the marker of none. It may then be a
-    /// mount point, so it must not get the only copy of a segment.
-    pub(crate) fn may_be_unmounted(&self) -> Result<bool, ObjectError> {
-        for prefix in &self.previous_prefixes {
-            if self.storage.read_object(&format!("{prefix}/{MARKER_NAME}"))?.is_some() {
-                return Ok(false);
-            }
-        }
-        Ok(!self.previous_prefixes.is_empty())
+    pub(crate) fn has_marker(&self) -> Result<bool, ObjectError> {
+        Ok(self.storage.read_object(&self.get_marker_name())?.is_some())
     }
 
     /// Fails unless the store has this cluster's marker.
     pub(crate) fn require_marker(&self) -> Result<(), ObjectError> {
-        let name = self.get_marker_name();
         let reason = "it is missing, so this is not the cluster's archive; mount the archive or correct its \
-                      URL, or create that object if the archive is lost and this store replaces it";
-        let marker = self.storage.read_object(&name)?;
-        marker.map(drop).ok_or_else(|| self.storage.create_error("read", &name, reason))
+                      URL, or run `mark-archive` if this store is a new archive or replaces a lost one";
+        let create_error = || self.storage.create_error("read", &self.get_marker_name(), reason);
+        self.has_marker()?.then_some(()).ok_or_else(create_error)
     }
 
     pub(crate) fn write_marker(&self) -> Result<(), ObjectError> {
@@ -173,16 +158,9 @@ impl Archive for SegmentObjects {
         Ok(self.require_marker()?)
     }
 
-    fn create_marker(&self, may_be_empty: bool) -> Result<(), ArchiveError> {
-        let Err(error) = self.check_marker() else {
-            return Ok(self.storage.sync_object(&self.get_marker_name())?);
-        };
-        if (!may_be_empty || self.may_be_unmounted()?)
-            && self.storage.list_children(&self.prefix)?.is_empty()
-        {
-            return Err(error);
-        }
-        Ok(self.write_marker()?)
+    fn create_marker(&self) -> Result<(), ArchiveError> {
+        // This fails if the directory has been unmounted since the caller's read.
+        Ok(self.storage.write_below_prefix(&self.prefix, &self.get_marker_name(), Bytes::new())?)
     }
 
     fn put_segment(&self, id: SegmentId, object: Bytes) -> Result<(), ArchiveError> {

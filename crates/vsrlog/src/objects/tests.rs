@@ -64,7 +64,7 @@ fn deletion_of_segments_crosses_prefixes_and_spares_later_ones_and_other_objects
     let directory = tempfile::tempdir().unwrap();
     let storage = Arc::new(open_directory(directory.path()));
     let segments = SegmentObjects::new(&storage, "history");
-    segments.create_marker(true).unwrap();
+    segments.write_marker().unwrap();
     let numbers = [0, 1, 0xfff, 0x1000, 0x1001, 0xff_ffff, 0x100_0000, 0x100_1000, (1 << 48) - 1];
     let get_name = |number| segments.get_name(SegmentId { number, ..SegmentId::default() });
     let other_names = ["history/abc", "history/000000/000/0", "history2/000000/000/000000000000-0"];
@@ -151,7 +151,7 @@ fn incomplete_upload_keeps_the_intact_blocks_of_the_stored_object() {
     for storage in [open_directory(directory.path()), bucket].map(Arc::new) {
         let segments = SegmentObjects::new(&storage, "history");
         let read_object = || storage.read_object(&segments.get_name(id)).unwrap().unwrap();
-        segments.create_marker(true).unwrap();
+        segments.write_marker().unwrap();
         segments.put_incomplete_segment(id, erase_block(3)).unwrap();
         assert!(read_object() == erase_block(3));
         for index in [0, 1] {
@@ -167,7 +167,7 @@ fn upload_does_not_recreate_an_archive_that_is_renamed_meanwhile() {
     let [path, renamed_path] = ["archive", "renamed"].map(|name| directory.path().join(name));
     let segments = SegmentObjects::new(&Arc::new(open_directory(&path)), "cluster");
     segments.storage.create_directory().unwrap();
-    segments.create_marker(true).unwrap();
+    segments.write_marker().unwrap();
     let uploads = [SegmentObjects::put_segment, SegmentObjects::put_incomplete_segment];
     for delay_us in (0..2_000).step_by(10) {
         std::thread::scope(|scope| {

@@ -84,7 +84,6 @@ impl Replica {
             (history.summary, history.status) = report;
             history.is_outdated &= !is_current || history.is_restoring;
         }
-        history.summary.has_seen_marker = event.has_seen_marker;
         if event.has_reached_archive {
             history.archive_error = None;
         }
@@ -138,9 +137,6 @@ impl Replica {
             let has_archive = self.history.status.archived_bytes.is_some();
             let lanes = if has_archive { &HistoryLane::ALL[..] } else { &[HistoryLane::Local] };
             lanes.iter().for_each(|&lane| self.advance_lane(lane));
-        } else if self.config.history_budget_bytes.is_some() && !self.history.is_restoring {
-            // The archive is marked at once, because its mount may be gone by the first segment.
-            self.advance_lane(HistoryLane::Archive);
         }
     }
 
@@ -225,7 +221,6 @@ impl Replica {
                 .filter(|(_, it)| !it.lineage.conflicts_with(self.history.summary.lineage))
                 .map(|(_, it)| it.evicted_end)
                 .fold(0, u64::max),
-            has_peer_seen_marker: self.iter_peer_histories().any(|(_, it)| it.has_seen_marker),
             has_archive_error: self.history.archive_error.is_some(),
             is_disk_full: self.disk_space.is_full(),
             may_scrub: now >= next_scrub_at,
