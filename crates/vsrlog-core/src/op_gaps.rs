@@ -7,6 +7,8 @@
 //! carries over are *stored* directly below the first new op, where no position can name them, and
 //! state machines and clients get their *original* ops. After the last gap the two are equal.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::entry::{EntryRange, LogHead};
@@ -30,7 +32,23 @@ pub struct OpGap {
     pub next_op: OpNumber,
 }
 
-impl OpGap {
+/// An [`OpGap`], and what its restore did with the entries that were not recorded as committed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename = "OpGap")]
+struct StoredGap {
+    restored_op: OpNumber,
+    next_op: OpNumber,
+    /// The previous ops of those entries, which now start at `next_op`. It is `None` if an earlier release made the
+    /// gap. Such a gap also applies to the entries that were written before it, because they must replay as they did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    renumbered_ops: Option<Range<OpNumber>>,
+}
+
+impl StoredGap {
+    fn to_gap(&self) -> OpGap {
+        OpGap { restored_op: self.restored_op, next_op: self.next_op }
+    }
+
     fn count_ops(&self) -> u64 {
         self.next_op.count_since(self.restored_op + 1)
     }
@@ -38,33 +56,41 @@ impl OpGap {
 
 /// The gaps of all restores that led to a cluster, in ascending order. They never change afterwards.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OpGaps(#[serde(deserialize_with = "deserialize_gaps")] Vec<OpGap>);
+pub struct OpGaps(#[serde(deserialize_with = "deserialize_gaps")] Vec<StoredGap>);
 
 pub(crate) static NO_GAPS: OpGaps = OpGaps(Vec::new());
 
-fn deserialize_gaps<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<OpGap>, D::Error> {
-    let gaps = Vec::<OpGap>::deserialize(deserializer)?;
+fn deserialize_gaps<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<StoredGap>, D::Error> {
+    let gaps = Vec::<StoredGap>::deserialize(deserializer)?;
     let is_ascending = gaps.iter().all(|gap| gap.restored_op < gap.next_op)
         && gaps.is_sorted_by(|earlier, later| earlier.next_op <= later.restored_op);
     is_ascending.then_some(gaps).ok_or_else(|| de::Error::custom("the op gaps are not ascending"))
 }
 
+fn find_parting(gaps: &[StoredGap], op: OpNumber, head_op: OpNumber) -> Option<OpGap> {
+    let gap = gaps.iter().find(|gap| gap.restored_op < op && op < gap.next_op);
+    let last_gap = gaps.last().map(StoredGap::to_gap).unwrap_or_default();
+    gap.map(StoredGap::to_gap).or((op > head_op + MAX_LEAD_OPS).then_some(last_gap))
+}
+
 impl OpGaps {
     /// Returns the gap of the last restore.
     pub fn find_last(&self) -> Option<OpGap> {
-        self.0.last().copied()
+        self.0.last().map(StoredGap::to_gap)
     }
 
     /// Returns the op under which state machines and clients know the entry at `stored_op`.
     pub fn to_original_op(&self, stored_op: OpNumber) -> OpNumber {
         let subtract_gap =
-            |op, gap: &OpGap| if op < gap.next_op { op - gap.count_ops() } else { op };
+            |op, gap: &StoredGap| if op < gap.next_op { op - gap.count_ops() } else { op };
         self.0.iter().rfold(stored_op, subtract_gap)
     }
 
     /// Reverses [`OpGaps::to_original_op`].
     pub fn to_stored_op(&self, op: OpNumber) -> OpNumber {
-        op + self.0.iter().filter(|gap| op <= gap.restored_op).map(OpGap::count_ops).sum()
+        op + self.0.iter().filter(|gap| op <= gap.restored_op).map(StoredGap::count_ops).sum()
     }
 
     /// Returns the first of `entries` up to the next gap, with their original ops.
@@ -84,8 +110,33 @@ impl OpGaps {
     /// If `op` is not of the history of a log that ends at `head_op`, returns the gap that holds it,
     /// or else the last gap, or else zeros.
     pub fn find_parting(&self, op: OpNumber, head_op: OpNumber) -> Option<OpGap> {
-        let gap = self.0.iter().find(|gap| gap.restored_op < op && op < gap.next_op).copied();
-        gap.or_else(|| (op > head_op + MAX_LEAD_OPS).then(|| self.find_last().unwrap_or_default()))
+        find_parting(&self.0, op, head_op)
+    }
+
+    /// Does the same for an op that the entry at `entry_op` names. A restore that has kept that entry does not change
+    /// the result.
+    pub(crate) fn find_parting_before(&self, op: OpNumber, entry_op: OpNumber) -> Option<OpGap> {
+        let applies = |gap: &StoredGap| gap.next_op <= entry_op || gap.renumbered_ops.is_none();
+        find_parting(&self.0[..self.0.partition_point(applies)], op, entry_op)
+    }
+
+    /// Returns the current number of `op`, which the entry at `entry_op` names.
+    pub(crate) fn resolve_op(&self, op: OpNumber, entry_op: OpNumber) -> OpNumber {
+        if let Some(gap) = self.0.iter().rfind(|gap| gap.next_op <= entry_op)
+            && let Some(ops) = &gap.renumbered_ops
+            && ops.contains(&(ops.start + entry_op.count_since(gap.next_op)))
+            && op >= ops.start
+        {
+            return OpNumber(gap.next_op.0.saturating_add(op.count_since(ops.start)));
+        }
+        op
+    }
+
+    /// Records that the last restore has carried over the entries up to the new `stored_op`.
+    pub(crate) fn record_carried_op(&mut self, stored_op: OpNumber) {
+        let gap = self.0.last_mut().expect("add_gap precedes this call");
+        let ops = gap.renumbered_ops.as_mut().expect("add_gap sets renumbered_ops");
+        ops.end = ops.start + (stored_op.0 + 1).saturating_sub(gap.next_op.0);
     }
 
     /// Ends the history at `stored_op`, and returns by how much all stored ops must be raised.
@@ -94,7 +145,12 @@ impl OpGaps {
         let size_count = MAX_EXACT_OP.saturating_sub(stored_op.0) / GAP_SHARE_DIVISOR;
         let shift = MIN_GAP_OPS + random % size_count.max(MIN_GAP_OPS);
         self.0.retain(|gap| gap.restored_op < restored_op);
-        self.0.push(OpGap { restored_op, next_op: stored_op + shift + 1 });
+        let first_op = stored_op + 1;
+        self.0.push(StoredGap {
+            restored_op,
+            next_op: first_op + shift,
+            renumbered_ops: Some(first_op..first_op),
+        });
         shift
     }
 }
@@ -109,12 +165,44 @@ mod tests {
         for (bounds, is_valid) in
             [([(1, 5), (5, 9)], true), ([(1, 6), (5, 9)], false), ([(1, 5), (9, 9)], false)]
         {
-            let to_gap = |(restored, next)| OpGap {
+            let to_gap = |(restored, next)| StoredGap {
                 restored_op: OpNumber(restored),
                 next_op: OpNumber(next),
+                renumbered_ops: None,
             };
             let bytes = encode_value(&OpGaps(bounds.map(to_gap).into()), Vec::new()).unwrap();
             assert_eq!(decode_value::<OpGaps>(&bytes).is_ok(), is_valid, "{bounds:?}");
+        }
+    }
+
+    #[test]
+    fn gap_applies_to_an_earlier_entry_only_if_an_earlier_release_made_it() {
+        let mut gaps = OpGaps::default();
+        let next_op = OpNumber(8) + gaps.add_gap(OpNumber(7), 0);
+        assert_eq!(gaps.find_parting_before(OpNumber(1_000), OpNumber(7)), None);
+        assert_eq!(gaps.find_parting_before(next_op, OpNumber(7)), Some(OpGap::default()));
+        assert_eq!(gaps.find_parting_before(OpNumber(1_000), next_op), gaps.find_last());
+
+        let old_bytes = encode_value(&Vec::from_iter(gaps.find_last()), Vec::new()).unwrap();
+        let old_gaps = OpGaps(decode_value(&old_bytes).unwrap());
+        assert_eq!(old_gaps.find_parting_before(OpNumber(1_000), OpNumber(7)), gaps.find_last());
+        assert_eq!(encode_value(&old_gaps.0, Vec::new()).unwrap(), old_bytes);
+    }
+
+    #[test]
+    fn only_renumbered_entries_name_renumbered_ops() {
+        let mut gaps = OpGaps::default();
+        let next_op = OpNumber(8) + gaps.add_gap(OpNumber(7), 0);
+        gaps.record_carried_op(next_op + 2);
+        for (op, entry_op, expected) in [
+            (9, OpNumber(7), OpNumber(9)),
+            (7, next_op, OpNumber(7)),
+            (8, next_op, next_op),
+            (9, next_op + 2, next_op + 1),
+            (u64::MAX, next_op + 2, OpNumber(u64::MAX)),
+            (9, next_op + 3, OpNumber(9)),
+        ] {
+            assert_eq!(gaps.resolve_op(OpNumber(op), entry_op), expected, "op {op} at {entry_op}");
         }
     }
 

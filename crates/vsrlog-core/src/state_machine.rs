@@ -77,13 +77,20 @@ impl ApplyContext {
         }
     }
 
+    /// Returns the current number of an `op` that the request names. It differs only if a restore has given new ops to
+    /// this request and to that op, because neither was recorded as committed. Call it before
+    /// [`find_lost_history`](Self::find_lost_history).
+    pub fn resolve_op(&self, op: OpNumber) -> OpNumber {
+        self.op_gaps.resolve_op(op, self.op)
+    }
+
     /// If `op` is not of this cluster's history, returns the fields of the error
     /// [`LostHistory`](crate::client::CallError::LostHistory). A request that deletes the data before an op
     /// must refuse such an op, because it may be above data that the caller has not seen.
     ///
     /// The op after the last restored one is valid: its caller has seen nothing that was lost.
     pub fn find_lost_history(&self, op: OpNumber) -> Option<OpGap> {
-        self.op_gaps.find_parting(op, self.op).filter(|gap| op != gap.restored_op + 1)
+        self.op_gaps.find_parting_before(op, self.op).filter(|gap| op != gap.restored_op + 1)
     }
 
     /// Returns whether the request may delete data: its caller is an operator, or release 0.1.0 wrote it.

@@ -21,7 +21,8 @@ impl Ledger {
     ) -> Result<(), Refusal> {
         let is_in_range = match edit {
             HistoryWrite::Delete(DeletionRequest { op, .. }) => {
-                *op <= context.op.0 && context.find_lost_history(OpNumber(*op)).is_none()
+                let op = context.resolve_op(OpNumber(*op));
+                op <= context.op && context.find_lost_history(op).is_none()
             }
             HistoryWrite::LegacyDelete(cut) => cut.op <= context.op.0,
             HistoryWrite::StoreResults(_) => true,
@@ -75,6 +76,7 @@ impl Ledger {
     }
 
     fn delete_history(&mut self, context: &ApplyContext, mut request: DeletionRequest) {
+        request.op = context.resolve_op(OpNumber(request.op)).0;
         // Both ends of the ops that a restore skips name one position. The lower keeps the restored op readable.
         if request.op > self.edits.first_retained_op
             && let Some(gap) = context.find_lost_history(OpNumber(request.op - 1))

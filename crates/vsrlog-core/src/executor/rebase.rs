@@ -77,6 +77,7 @@ impl Rebase {
             |id: SessionId| if id.0 > self.common_op.0 { SessionId(id.0 + self.shift) } else { id };
         let entries = entries.renumber_after(self.head, convert_session);
         self.head = entries.get_head();
+        self.state.op_gaps.record_carried_op(self.head.op);
         if let Some(applied) = entries.slice_ops(self.state.applied.op, self.state.applied.op) {
             self.state.applied = applied.get_head();
         }

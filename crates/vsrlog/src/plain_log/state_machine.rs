@@ -276,13 +276,13 @@ impl StateMachine for PlainLog {
             Some(_) if !context.has_operator_permission() => Response::NotPermitted,
             Some((Request::CheckedTrim { first_op: op }, []))
                 if op != OpNumber(u64::MAX)
-                    && let Some(gap) = context.find_lost_history(op) =>
+                    && let Some(gap) = context.find_lost_history(context.resolve_op(op)) =>
             {
                 Response::LostHistory { op, restored_op: gap.restored_op, next_op: gap.next_op }
             }
             Some((Request::Trim { first_op } | Request::CheckedTrim { first_op }, [])) => {
                 let Summary { trimmed_op, last_op, .. } = &mut self.summary;
-                *trimmed_op = (first_op - 1).clamp(*trimmed_op, *last_op);
+                *trimmed_op = (context.resolve_op(first_op) - 1).clamp(*trimmed_op, *last_op);
                 Response::Done
             }
             Some((Request::SetRetention(retention), [])) => {

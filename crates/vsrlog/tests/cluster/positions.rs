@@ -6,8 +6,8 @@ use std::sync::Arc;
 use vsrlog::backup::{BackupOptions, Repository, Survivors, create_backup, restore_backup};
 use vsrlog::testing::{TestCluster, find_free_address};
 use vsrlog::{
-    CallError, Client, ClientError, Config, Connector, OpNumber, Position, Replica, ReplicaId,
-    ReplicaLocation,
+    CallError, Client, ClientError, Config, Connector, LogClient, OpNumber, PlainLog, Position,
+    Replica, ReplicaId, ReplicaLocation,
 };
 use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange};
 use vsrlog_core::session::Registration;
@@ -149,4 +149,53 @@ async fn unconfirmed_entries_of_a_lone_survivor_get_new_ops() {
     let requests = read_requests(&client, kept_op.into(), 21).await;
     assert!(requests[0].0 == kept_op && requests[1].0 > kept_op + (1 << 40), "{requests:?}");
     assert_eq!(get_count(&client.read("").await.unwrap()), 21);
+}
+
+/// The bound of the trim is beyond the log, or the trim and its bound are not recorded as committed.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_keeps_a_trim_whose_bound_is_in_its_gap() {
+    for is_commit_recorded in [true, false] {
+        let mut cluster = TestCluster::start(1, PlainLog::default).unwrap();
+        LogClient::new(cluster.connect_client().await.unwrap()).append("a").await.unwrap();
+        cluster.stop_all_replicas().unwrap();
+        let mut directory = cluster.get_data_directory(ReplicaId(0)).to_owned();
+        let old_directory = directory.with_extension("old");
+        let mut copy = std::process::Command::new("cp");
+        assert!(copy.arg("-R").args([&directory, &old_directory]).status().unwrap().success());
+        cluster.start_stopped_replicas().unwrap();
+        let log = LogClient::new(cluster.connect_operator().await.unwrap());
+        let trimmed_op = log.append("b").await.unwrap().op;
+        log.append("c").await.unwrap();
+        log.trim(trimmed_op + if is_commit_recorded { 1_000 } else { 1 }).await.unwrap();
+        log.append("d").await.unwrap();
+        cluster.stop_all_replicas().unwrap();
+        if !is_commit_recorded {
+            append_unconfirmed_entries(&directory, &old_directory);
+            directory = old_directory;
+        }
+
+        let [backup, target] = ["backup", "new"].map(|name| cluster.get_directory().join(name));
+        create_backup(cluster.get_config(), directory, &backup, &Default::default()).unwrap();
+        let repository = Repository::open(backup).unwrap();
+        let (config, _) = restore_backup(&repository, None, target, &create_locations(1)).unwrap();
+        let _replica =
+            Replica::start(&config, ReplicaId(0), Default::default(), PlainLog::default()).unwrap();
+
+        let log = LogClient::new(connect_client(&config).await);
+        let first_op = log.get_bounds().await.unwrap().first_op;
+        let record = log.subscribe(first_op).next_record().await.unwrap();
+        assert_eq!(record.body, if is_commit_recorded { "d" } else { "c" });
+    }
+}
+
+/// Extends the log in `target` with the later entries of `source`, and records none as committed.
+fn append_unconfirmed_entries(source: &Path, target: &Path) {
+    let identity = vsrlog::read_log(target).unwrap().get_identity().unwrap().clone();
+    let open_disk = |path| Arc::new(FileDisk::open(path).unwrap());
+    let mut storage = Storage::open(open_disk(target), &identity, &Default::default()).unwrap();
+    let mut log = vsrlog_storage::LogIterator::open(open_disk(source)).unwrap();
+    log.seek_to_op(storage.stored_state.head.op + 1);
+    let entries = EntryRange::new(Vec::<Entry>::from_iter(log.map(Result::unwrap))).unwrap();
+    let operation = WriteOperation::Append { entries, commit: storage.stored_state.commit };
+    storage.writer.write_batch(&mut [WriteCommand { id: 1, operation }].into()).unwrap();
 }
