@@ -54,6 +54,10 @@ pub enum StorageError {
     #[error("the data directory holds another program's data, which {expected} cannot read")]
     UnrecognizedData { expected: StateMachineName },
     #[error(
+        "the data directory is of release 0.1.0, which stored no name, and {expected} cannot tell whether the requests in it are its own; nothing was changed, so if they are, start once with --adopt-directory or ReplicaOptions::adopt_directory"
+    )]
+    UnknownOwner { expected: StateMachineName },
+    #[error(
         "the migration of the records of release 0.1.0 needs {required_bytes} free bytes, and the disk has {available_bytes}; nothing was changed, so add space, or trim records with that release"
     )]
     NoMigrationSpace { required_bytes: u64, available_bytes: u64 },

@@ -24,6 +24,9 @@ pub struct Arguments {
     /// requests can be lost.
     #[arg(long)]
     trust_disk: bool,
+    /// Confirm that a data directory of release 0.1.0 belongs to this program, if its content cannot show that.
+    #[arg(long)]
+    adopt_directory: bool,
     #[command(flatten)]
     process: ProcessArguments,
 }
@@ -43,7 +46,11 @@ pub(crate) fn run_command<S: StateMachine + Send + 'static>(
     create_state_machine: impl FnOnce() -> anyhow::Result<S>,
 ) -> anyhow::Result<()> {
     let (config, id) = (arguments.config.load_config()?, ReplicaId(arguments.replica));
-    let options = ReplicaOptions { trust_disk: arguments.trust_disk, ..ReplicaOptions::default() };
+    let options = ReplicaOptions {
+        trust_disk: arguments.trust_disk,
+        adopt_directory: arguments.adopt_directory,
+        ..ReplicaOptions::default()
+    };
     run_process(config, id, options, create_state_machine()?, &arguments.process)
 }
 

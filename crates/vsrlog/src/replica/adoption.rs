@@ -15,25 +15,38 @@ use crate::plain_log::{PlainLog, compute_migration_space};
 const MAX_SAMPLED_REQUEST_COUNT: usize = 1000;
 /// Clients could send anything, so one request in this many suffices.
 const MAX_REQUESTS_PER_RECOGNIZED: usize = 3;
+/// Stands for another program's request. A state machine that accepts it cannot recognize its own.
+const FOREIGN_REQUEST: &[u8] =
+    b"\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff is no program's request \xff";
 
-/// Fails if `disk` has no name, and content that `state_machine` does not recognize. It never writes.
+/// Whose data a directory holds.
+enum Owner {
+    ThisProgram,
+    OtherProgram,
+    Unknown,
+}
+
+/// Fails if `disk` has no name, and content that `state_machine` does not recognize. If it cannot tell, the operator
+/// must confirm that with `adopt_directory`. It never writes.
 pub(super) fn check_unnamed_directory<S: StateMachine>(
     disk: Arc<dyn Disk>,
     name: StateMachineName,
     state_machine: &mut S,
+    adopt_directory: bool,
 ) -> Result<(), StorageError> {
     let metadata = DirectoryMetadata::read_from(Arc::clone(&disk))?;
     if !metadata.state_machine.is_empty() {
         return Ok(());
     }
-    let is_recognized = match judge_checkpoint(&metadata, state_machine) {
-        Some(is_recognized) => is_recognized,
+    let owner = match judge_checkpoint(&metadata, state_machine) {
+        Some(owner) => owner,
         None => judge_requests(Arc::clone(&disk), state_machine)?,
     };
-    if !is_recognized {
-        return Err(StorageError::UnrecognizedData { expected: name });
+    match owner {
+        Owner::OtherProgram => Err(StorageError::UnrecognizedData { expected: name }),
+        Owner::Unknown if !adopt_directory => Err(StorageError::UnknownOwner { expected: name }),
+        Owner::Unknown | Owner::ThisProgram => check_migration_space(&*disk, &metadata),
     }
-    check_migration_space(&*disk, &metadata)
 }
 
 /// Fails if the next checkpoints have no space to move the blocks of a plain log. No trim could help then, because
@@ -71,11 +84,11 @@ fn open_checkpoint(metadata: &DirectoryMetadata) -> Option<Checkpoint> {
 fn judge_checkpoint(
     metadata: &DirectoryMetadata,
     state_machine: &mut impl StateMachine,
-) -> Option<bool> {
+) -> Option<Owner> {
     let checkpoint = open_checkpoint(metadata)?;
     match state_machine.check_data(StoredData::Checkpoint(&checkpoint)) {
-        Ok(()) => Some(true),
-        Err(CheckpointError::Fatal(_)) => Some(false),
+        Ok(()) => Some(Owner::ThisProgram),
+        Err(CheckpointError::Fatal(_)) => Some(Owner::OtherProgram),
         Err(_) => None,
     }
 }
@@ -83,9 +96,9 @@ fn judge_checkpoint(
 fn judge_requests<S: StateMachine>(
     disk: Arc<dyn Disk>,
     state_machine: &mut S,
-) -> Result<bool, StorageError> {
+) -> Result<Owner, StorageError> {
     let log = match LogIterator::open(disk) {
-        Err(StorageError::NotFormatted) => return Ok(true),
+        Err(StorageError::NotFormatted) => return Ok(Owner::ThisProgram),
         result => result?,
     };
     // Damage is for the replica to repair.
@@ -102,5 +115,13 @@ fn judge_requests<S: StateMachine>(
         recognized_count +=
             usize::from(!is_foreign && state_machine.check_data(get_data()).is_ok());
     }
-    Ok(request_count <= recognized_count * MAX_REQUESTS_PER_RECOGNIZED)
+    Ok(if request_count > recognized_count * MAX_REQUESTS_PER_RECOGNIZED {
+        Owner::OtherProgram
+    } else if request_count > 0
+        && state_machine.check_data(StoredData::Request(FOREIGN_REQUEST)).is_ok()
+    {
+        Owner::Unknown
+    } else {
+        Owner::ThisProgram
+    })
 }

@@ -186,9 +186,7 @@ async fn unnamed_plain_log_is_refused_by_a_state_machine_without_a_validator() {
     drop(Replica::start(&config, FIRST, Default::default(), PlainLog::default()).unwrap());
 }
 
-/// Known issue: without a name or a checkpoint, only a validator can recognize another program's requests.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "another program opened the directory")]
 async fn unnamed_typed_service_is_refused_by_a_state_machine_without_a_validator() {
     let mut cluster = TestCluster::start(1, Sum::<1>::default).unwrap();
     let client = TypedClient::<Sum<1>>::new(cluster.connect_client().await.unwrap());
@@ -199,8 +197,27 @@ async fn unnamed_typed_service_is_refused_by_a_state_machine_without_a_validator
     let directory = create_directory();
     let config = restore_without_name(&cluster, directory.path());
 
-    let result = Replica::start(&config, FIRST, Default::default(), RequestCounter::default());
-    assert!(result.is_err(), "another program opened the directory");
+    expect_refusal(&config, RequestCounter::default(), "--adopt-directory");
+    Replica::start(&config, FIRST, Default::default(), Sum::<1>::default()).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn state_machine_without_a_validator_adopts_its_unnamed_directory_with_the_option() {
+    let mut cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let client = cluster.connect_client().await.unwrap();
+    client.submit("request").await.unwrap();
+    let directory = create_directory();
+    let config = restore_without_name(&cluster, directory.path());
+    cluster.stop_all_replicas().unwrap();
+    expect_refusal(&config, RequestCounter::default(), "--adopt-directory");
+
+    for adopt_directory in [true, false] {
+        let options = vsrlog::ReplicaOptions { adopt_directory, ..Default::default() };
+        let _replica = Replica::start(&config, FIRST, options, RequestCounter::default()).unwrap();
+        let client =
+            Connector::new(&config, create_client_options()).unwrap().connect().await.unwrap();
+        assert_eq!(crate::fixture::get_count(&client.read("").await.unwrap()), 1);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
