@@ -8,4 +8,4 @@
 - **Test:** `required_log::offline_backups_keep_the_unrecorded_commits_of_a_lagging_replica_in_either_order`, and
   `backups_drop_an_unconfirmed_suffix_of_an_earlier_view_before_a_gap` for entries that a view change has discarded.
 - **Cost:** A backup of a lagging replica may read one piece of the log.
-- **Not covered:** If the gap contains a view change, nothing shows whether those entries were committed, so the backups omit them.
+- **Later:** Entries that nothing confirms [must be named](unconfirmed-ops-need-an-option.md).

@@ -7,6 +7,4 @@
 - **Fix:** The writer records the commit number before a reset.
 - **Test:** `required_log::preserved_log_has_the_entries_that_were_not_recorded_as_committed`. It does not force that race, and passed before the fix.
 - **Cost:** None.
-- **Not covered:** If the primary's view history no longer has the view of those entries, after 128 views or its own state transfer, nothing shows
-  whether a view change discarded them. They adjoin a gap that the import declares, so an export reports them as missing.
-  `preserved_log_has_unrecorded_commits_of_a_view_that_the_primary_has_forgotten` is expected to fail.
+- **Later:** Entries that nothing confirms [must be named](unconfirmed-ops-need-an-option.md).

@@ -6,4 +6,4 @@
 - **Fix:** A whole log is committed if another log starts with a later committed entry of the same view.
 - **Test:** `required_log::new_cluster_gets_the_unrecorded_commits_of_a_lagging_replica`.
 - **Cost:** None.
-- **Not covered:** After a view change within the gap, nothing shows that those entries are committed.
+- **Later:** Entries that nothing confirms [must be named](unconfirmed-ops-need-an-option.md).

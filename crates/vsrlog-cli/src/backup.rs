@@ -11,6 +11,7 @@ use vsrlog::backup::{
     BackupError, BackupOptions, BackupVerification, Repository, create_backup, prune_backups_for,
     restore_backup_with_archive,
 };
+use vsrlog::op_ranges::parse_op_range;
 use vsrlog::{Client, Config, OpNumber, ReplicaId, Role, StateMachine, View};
 
 use crate::arguments::{CLIENT_LOG_FILTER, TIMEOUT_VARIABLE, create_connector};
@@ -64,6 +65,9 @@ pub struct CreateArguments {
     /// Also read all backups, replace what is missing or damaged, and fail if damage remains.
     #[arg(long)]
     repair: bool,
+    /// Omit these ops if they await an import and are not known to be committed.
+    #[arg(long, value_name = "OP|FIRST-LAST", value_delimiter = ',', value_parser = parse_op_range)]
+    skip_ops: Vec<RangeInclusive<OpNumber>>,
     /// How long to wait for the cluster's answer.
     #[arg(long, value_name = "MS", env = TIMEOUT_VARIABLE, default_value_t = 10_000)]
     timeout_ms: u32,
@@ -149,6 +153,7 @@ fn run_create<S: StateMachine>(arguments: &CreateArguments) -> anyhow::Result<St
         (arguments.source.config.load_config()?, arguments.source.find_path()?);
     let mut options = BackupOptions::default().with_state_machine::<S>();
     (options.rate_mib_s, options.repairs) = (arguments.rate_mib_s, arguments.repair);
+    options.skipped_ops.clone_from(&arguments.skip_ops);
     if !arguments.offline {
         let connector = create_connector(&config, STATUS_TIMEOUT)?;
         let timeout = Duration::from_millis(arguments.timeout_ms.into());

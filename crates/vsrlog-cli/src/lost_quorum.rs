@@ -3,12 +3,14 @@
 
 use std::collections::BTreeSet;
 use std::io::Write;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use vsrlog::backup::Survivors;
-use vsrlog::{ReplicaId, StateMachine};
+use vsrlog::op_ranges::parse_op_range;
+use vsrlog::{OpNumber, ReplicaId, StateMachine};
 
 use crate::address_probe::probe_address;
 use crate::arguments::ConfigArguments;
@@ -36,6 +38,9 @@ pub struct Arguments {
     /// an import and cannot be kept.
     #[arg(long)]
     allow_history_loss: bool,
+    /// Omit these ops if they await an import and are not known to be committed.
+    #[arg(long, value_name = "OP|FIRST-LAST", value_delimiter = ',', value_parser = parse_op_range)]
+    skip_ops: Vec<RangeInclusive<OpNumber>>,
     /// How long to wait for answers from the old cluster.
     #[arg(long, value_name = "MS", default_value_t = 5_000, value_parser = clap::value_parser!(u32).range(1..))]
     timeout_ms: u32,
@@ -49,7 +54,8 @@ pub(crate) fn run_command<S: StateMachine>(arguments: &Arguments) -> anyhow::Res
     let configured = config.iter_replicas().map(|(id, it)| (id, it.address.clone())).collect();
     check_replicas_are_stopped(&configured, timeout)?;
     let mut survivors = Survivors::read_directories(&config, &arguments.data_directories)?
-        .with_state_machine::<S>();
+        .with_state_machine::<S>()
+        .with_skipped_ops(arguments.skip_ops.clone());
     check_replicas_are_stopped(&(&survivors.list_member_addresses() - &configured), timeout)?;
     let locations = arguments.layout.to_locations(Some(survivors.list_locations()))?;
     std::io::stdout().write_all(format_report(&survivors).as_bytes())?;

@@ -66,6 +66,15 @@ impl LogIterator {
         Ok(self.create_reader_with_preserved_log()?.preserved_logs.list_ops())
     }
 
+    /// Returns the ops at the end of each preserved log and of the current one that are not recorded as committed.
+    pub fn read_unconfirmed_ops(&self) -> Result<Vec<RangeInclusive<OpNumber>>, StorageError> {
+        let mut ranges =
+            self.create_reader_with_preserved_log()?.preserved_logs.list_unconfirmed_ops();
+        let StoredState { commit, head, .. } = self.stored_state;
+        ranges.extend((commit < head.op).then(|| commit + 1..=head.op));
+        Ok(ranges)
+    }
+
     /// Reads the preserved ops, and returns those that are damaged.
     pub fn list_damaged_preserved_ops(
         &self,

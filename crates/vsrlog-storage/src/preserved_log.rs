@@ -243,6 +243,13 @@ impl PreservedLogs {
         ranges
     }
 
+    /// Returns the ops that followed the commit number of each log at its reset.
+    pub(crate) fn list_unconfirmed_ops(&self) -> Vec<RangeInclusive<OpNumber>> {
+        let logs = self.lock_logs();
+        let anchors = logs.iter().filter_map(|log| Some(&log.superblock.as_ref()?.anchor));
+        anchors.map(|it| it.commit + 1..=it.head.op).filter(|ops| !ops.is_empty()).collect()
+    }
+
     pub(crate) fn contains_op(&self, op: OpNumber) -> bool {
         self.find_log(op).is_some()
     }

@@ -218,6 +218,12 @@ impl LogWriter {
         self.reader.preserved_logs.list_ops()
     }
 
+    /// Returns the ops that followed the [preserved ones](Self::list_preserved_ops), and were not recorded as committed.
+    /// They cannot be read.
+    pub fn list_unconfirmed_ops(&self) -> Vec<RangeInclusive<OpNumber>> {
+        self.reader.preserved_logs.list_unconfirmed_ops()
+    }
+
     /// Frees the range of [preserved ops](Self::list_preserved_ops) that starts at `first_op`, if any.
     pub fn discard_preserved_log(&mut self, first_op: OpNumber) -> Result<(), StorageError> {
         let segments = self.reader.preserved_logs.remove_log(&*self.reader.disk, first_op)?;

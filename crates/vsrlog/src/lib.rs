@@ -26,6 +26,7 @@ mod create;
 pub mod files;
 mod log_reader;
 mod objects;
+pub mod op_ranges;
 mod peer_addresses;
 mod plain_log;
 mod random;

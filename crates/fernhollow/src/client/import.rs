@@ -126,6 +126,7 @@ impl Importer<'_> {
                 LogBatch::MissingBefore(first_op) => {
                     self.submit_transfers(next_op - 1).await?;
                     self.first_op = first_op.0.min(last_op + 1);
+                    reader.check_omission(OpNumber(next_op)..=OpNumber(self.first_op - 1)).await?;
                     let ops = ExportRange { first_op: self.first_op, last_op: 0 };
                     self.client.submit_edit(Import { ops, transfers: Vec::new() }.encode()).await?;
                 }
@@ -274,6 +275,7 @@ pub(super) fn is_import_blocked(error: &LedgerError) -> bool {
             CallError::NotPermitted { .. }
                 | CallError::Timeout { last_rejection: Some(RejectionReason::DiskFull), .. }
         )) | LedgerError::LogUnavailable { .. }
+            | LedgerError::UnconfirmedOps { .. }
             | LedgerError::NoImportSpace { .. }
             | LedgerError::Replay(_)
     )
@@ -291,7 +293,7 @@ impl LedgerClient {
     }
 
     /// Like [`LedgerClient::import_log`], but if no member returns an op of `skipped_ops`, it omits the rest of that
-    /// range for ever. Use it for entries that have no intact copy.
+    /// range for ever. Use it for entries that have no intact copy, or that are not known to be committed.
     pub async fn import_log_skipping(
         &self,
         skipped_ops: &[RangeInclusive<OpNumber>],

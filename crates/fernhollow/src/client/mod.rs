@@ -108,6 +108,18 @@ pub enum LedgerError {
         /// The error of the read.
         cause: Box<ClientError>,
     },
+    /// [`LedgerClient::import_log`] stopped before ops that only a lagging member had, and not as committed.
+    #[error(
+        "ops {first_op}-{last_op} of the log of release 0.1.0 cannot be imported: replica {replica} had not recorded them as committed, and the other members have trimmed them; run `import-log --skip-ops {first_op}-{last_op}` to omit them for ever"
+    )]
+    UnconfirmedOps {
+        /// The member.
+        replica: ReplicaId,
+        /// The first of the ops.
+        first_op: OpNumber,
+        /// The last of them.
+        last_op: OpNumber,
+    },
     /// [`LedgerClient::import_log`] stopped before transfers that full disks do not admit.
     #[error(
         "the disks are too full to import the transfers of release 0.1.0 from op {op} on; add space or delete that history, and repeat the import"
@@ -151,6 +163,7 @@ impl LedgerError {
             | Self::FutureTime { .. }
             | Self::Replay(_)
             | Self::LogUnavailable { .. }
+            | Self::UnconfirmedOps { .. }
             | Self::NoImportSpace { .. }
             | Self::Reply(ReplyError::Refused(_)) => Execution::NotExecuted,
             Self::OldIdLookup { .. }

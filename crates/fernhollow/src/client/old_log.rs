@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::mpsc;
 use std::time::Duration;
 
+use vsrlog::op_ranges::find_uncovered_ops;
 use vsrlog::{CallError, Client, ClientError, Execution, OpNumber, Record, Subscription};
 
 use super::LedgerError;
@@ -67,6 +68,26 @@ impl<'a> OldLogReader<'a> {
         first_error.map_or(Ok(()), Err)?;
         self.subscription = client.subscribe(lowest_op);
         Ok(LogBatch::MissingBefore(lowest_op))
+    }
+
+    /// Fails if a member had one of `missing_ops` without knowing whether it was committed, unless it is skipped.
+    pub(super) async fn check_omission(
+        &self,
+        missing_ops: RangeInclusive<OpNumber>,
+    ) -> Result<(), LedgerError> {
+        if find_uncovered_ops(missing_ops.clone(), self.skipped_ops).is_none() {
+            return Ok(());
+        }
+        for replica in self.client.get_membership().await?.iter_replicas() {
+            for ops in self.client.get_status(replica).await?.unconfirmed_ops {
+                let ops = *ops.start().max(missing_ops.start())..=*ops.end().min(missing_ops.end());
+                if let Some(ops) = find_uncovered_ops(ops, self.skipped_ops) {
+                    let (first_op, last_op) = ops.into_inner();
+                    return Err(LedgerError::UnconfirmedOps { replica, first_op, last_op });
+                }
+            }
+        }
+        Ok(())
     }
 }
 

@@ -7,6 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use fernhollow::{Ledger, LedgerClient, LedgerError};
+use vsrlog::op_ranges::parse_op_range;
 use vsrlog::{CallError, ClientError, Config, OpNumber, ReplicaId};
 use vsrlog_cli::ClientArguments;
 
@@ -23,13 +24,6 @@ pub(crate) struct Arguments {
     /// Omit these ops for ever if no member returns them. `verify` lists a replica's damaged ops.
     #[arg(long, value_name = "OP|FIRST-LAST", value_delimiter = ',', value_parser = parse_op_range)]
     skip_ops: Vec<RangeInclusive<OpNumber>>,
-}
-
-fn parse_op_range(text: &str) -> anyhow::Result<RangeInclusive<OpNumber>> {
-    let (first, last) = text.split_once('-').unwrap_or((text, text));
-    let ops = OpNumber(first.parse()?)..=OpNumber(last.parse()?);
-    anyhow::ensure!(!ops.is_empty(), "the first op {first} is above the last op {last}");
-    Ok(ops)
 }
 
 pub(crate) fn run_command(arguments: &Arguments) -> anyhow::Result<()> {

@@ -11,8 +11,11 @@ use vsrlog::backup::{
     BackupOptions, create_backup, prune_backups, prune_backups_for, restore_backup,
 };
 use vsrlog::{OpNumber, PlainLog, ReplicaId, ReplicaLocation, Wait, read_log};
+use vsrlog_core::checkpoint::{ChunkStore, Manifest};
+use vsrlog_core::entry::EntryRange;
+use vsrlog_core::storage::{DurableState, WriteCommand, WriteOperation};
 use vsrlog_harness::SmallFileSystem;
-use vsrlog_storage::{FileDisk, LogIterator, RESERVE_DIRECTORY_NAME};
+use vsrlog_storage::{DirectoryMetadata, FileDisk, LogIterator, RESERVE_DIRECTORY_NAME, Storage};
 
 use crate::disk_format::{ROUND_SIZE, open_history_fixture, parse_lines, remove_operator_key};
 use crate::fixture::{
@@ -283,4 +286,63 @@ fn import_fails_after_its_timeout_if_the_disk_has_no_space_for_a_checkpoint() {
     disk.remove_filler().unwrap();
     wait_until("the disk has space", || forced.find_full_replica().is_none().then_some(()));
     assert!(operator.import_log().wait().unwrap());
+}
+
+/// Returns a cluster with the state of `source`, whose replica got that by a state transfer. Its earlier log ended
+/// at `op`, which it had not recorded as committed.
+fn copy_with_unconfirmed_op(source: &TestCluster, op: OpNumber) -> TestCluster {
+    let open_disk =
+        |it: &TestCluster| Arc::new(FileDisk::open(&it.config.replicas[0].data_directory).unwrap());
+    let entries = Vec::from_iter(LogIterator::open(open_disk(source)).unwrap().map(Result::unwrap));
+    let entries = EntryRange::new(entries).unwrap();
+    let DirectoryMetadata { checkpoint, chunks, .. } =
+        DirectoryMetadata::read_from(open_disk(source)).unwrap();
+    let cluster = TestCluster::create(1);
+    let disk = open_disk(&cluster);
+    let identity = DirectoryMetadata::read_from(disk.clone()).unwrap().identity.unwrap();
+    let mut storage = Storage::open(disk, &identity, &Default::default()).unwrap();
+    for id in Manifest::load_from(&*chunks, checkpoint.manifest).unwrap().iter_chunks() {
+        storage.chunks.write_chunk(id, &chunks.read_chunk(id).unwrap()).unwrap();
+    }
+    storage.chunks.sync_chunks().unwrap();
+    storage.writer.set_last_required_op(OpNumber(u64::MAX));
+    let head = entries.get_head();
+    let create_append = |first_op, last_op, commit| {
+        entries
+            .slice_ops(first_op, last_op)
+            .map(|entries| WriteOperation::Append { entries, commit })
+    };
+    let state = DurableState { view: head.view, ..Default::default() };
+    let operations = [
+        Some(WriteOperation::SaveMembership(identity.membership, state)),
+        create_append(OpNumber(1), op, op - 1),
+        Some(WriteOperation::ResetLog(checkpoint)),
+        Some(WriteOperation::SaveCheckpoint(checkpoint)),
+        create_append(checkpoint.head.op + 1, head.op, head.op),
+    ];
+    for operation in operations.into_iter().flatten() {
+        let mut queue = std::collections::VecDeque::from([WriteCommand { id: 1, operation }]);
+        while !queue.is_empty() {
+            storage.writer.write_batch(&mut queue).unwrap();
+        }
+    }
+    while storage.writer.run_idle_step().unwrap() {}
+    cluster
+}
+
+#[test]
+fn import_omits_unconfirmed_ops_only_if_they_are_named() {
+    let (source, expected) = open_history_fixture("whole");
+    let op = get_op(&expected[ROUND_SIZE]);
+    let cluster = copy_with_unconfirmed_op(&source, OpNumber(op));
+    let _processes = cluster.start_replicas();
+    let command = format!("import-log --skip-ops {op}-{op}");
+    for _ in 0..2 {
+        expect_error(&mut cluster.build_client_command("import-log"), &command);
+    }
+
+    cluster.run_client(&command);
+
+    let transfers = parse_lines(&cluster.run_client(&format!("export --to-op {}", op - 1)));
+    assert_eq!(transfers, expected[..ROUND_SIZE]);
 }

@@ -47,6 +47,9 @@ pub struct ReplicaStatus {
     pub damaged_op_count: u64,
     /// An op before the gap in its log that a read has found damaged. No peer repairs it.
     pub damaged_preserved_op: Option<OpNumber>,
+    /// The last ops that it had before each gap in a required log, if it does not know whether they were committed.
+    /// A subscriber finds them trimmed.
+    pub unconfirmed_ops: Vec<std::ops::RangeInclusive<OpNumber>>,
     /// The number of chunks of its checkpoint that are known to be damaged and not yet repaired.
     pub damaged_chunk_count: usize,
     /// Its log holds the ops after this one. While the state machine requires them, a state transfer can leave a gap.
@@ -228,6 +231,7 @@ impl Replica {
             applied_op: self.apply_feed.get_applied_op(),
             damaged_op_count: self.log.count_damaged_ops(),
             damaged_preserved_op: self.local_reads.damaged_preserved_op,
+            unconfirmed_ops: self.list_unconfirmed_ops(),
             damaged_chunk_count: self.chunk_repair.count_missing(),
             trimmed_op: self.get_lowest_trimmed_op(),
             checkpoint: *self.log.get_checkpoint(),

@@ -22,7 +22,7 @@ use zerocopy::IntoBytes;
 
 use super::catalog::{Catalog, LogPiece};
 use super::parallel::run_in_parallel;
-use super::required_log::RequiredOpReader;
+use super::required_log::{RequiredOpReader, check_unconfirmed_ops};
 use super::sources::{
     find_segment_numbers, iter_segments_after, open_checkpoint, read_directories,
 };
@@ -52,6 +52,8 @@ pub struct BackupOptions {
     /// [`BackupError::RequiredLogMissing`] if a member may have required ops that the backup lacks. If this is
     /// empty and the state machine is named, the call reads the members' data directories that are on this machine.
     pub trimmed_ops: Vec<(ReplicaId, Option<OpNumber>)>,
+    /// The ops that may be omitted although they would cause [`BackupError::UnconfirmedOpsOmitted`].
+    pub skipped_ops: Vec<RangeInclusive<OpNumber>>,
     pub(super) required_op_reader: Option<RequiredOpReader>,
 }
 
@@ -62,6 +64,7 @@ impl Default for BackupOptions {
             commit: None,
             repairs: false,
             trimmed_ops: Vec::new(),
+            skipped_ops: Vec::new(),
             required_op_reader: None,
         }
     }
@@ -236,6 +239,8 @@ impl Backup<'_> {
         let trimmed_op = log.get_stored_state().trimmed_op;
         let mut catalog = self.repository.catalog.clone();
         let mut previous_suffix = catalog.take_unconfirmed_pieces();
+        let suffix_ends = previous_suffix.first().zip(previous_suffix.last());
+        let previous_suffix_ops = suffix_ends.map(|(first, last)| first.first_op..=last.head.op);
         // The source has trimmed at least the start of that suffix, so it cannot replace it.
         if let Some((first, last)) = previous_suffix.first().zip(previous_suffix.last())
             && first.first_op <= trimmed_op
@@ -279,6 +284,17 @@ impl Backup<'_> {
         let suffix = self.select_suffix(&mut log, committed, previous_suffix)?;
         catalog.first_unconfirmed_op = suffix.first().map(|piece| piece.first_op);
         catalog.log_pieces.extend(suffix);
+        if let Some(reader) = self.source.options.required_op_reader {
+            // This precedes the save, after which the previous suffix is gone.
+            check_unconfirmed_ops(
+                reader,
+                self.repository.contents.to_reader(),
+                &catalog.checkpoints.last().copied().unwrap_or_default(),
+                &Vec::from_iter(previous_suffix_ops.into_iter().chain([commit + 1..=head.op])),
+                catalog.log_pieces.iter().map(|piece| piece.first_op..=piece.head.op).collect(),
+                &self.source.options.skipped_ops,
+            )?;
+        }
         self.repository.catalog = catalog;
         self.repository.save_catalog()?;
         if self.source.options.repairs {

@@ -13,6 +13,7 @@ use super::copy::confirms_entry;
 use super::merged_log::{APPEND_BYTES, SourceLog};
 use super::restore::BoxedLog;
 use super::{BackupError, create_storage_error};
+use crate::op_ranges::find_uncovered_ops;
 
 /// Consecutive committed entries, from any directories.
 pub(super) struct EarlierLog {
@@ -60,6 +61,10 @@ impl EarlierLog {
 
     pub(super) fn get_first_op(&self) -> OpNumber {
         *self.ops.start()
+    }
+
+    pub(super) fn get_ops(&self) -> RangeInclusive<OpNumber> {
+        self.ops.clone()
     }
 
     pub(super) fn to_entries(&self) -> BoxedLog<'static> {
@@ -132,19 +137,18 @@ impl Iterator for LogPart {
     }
 }
 
-/// Returns the first op up to `last_op` that a source retains or preserves, intact or not, and that `kept_logs` lack,
+/// Returns the first op up to `last_op` that a source retains or preserves, intact or not, and that is not in `kept_ops`,
 /// with that source's path.
 pub(super) fn find_first_omitted_op<'a>(
     sources: &[SourceLog<'a>],
     last_op: OpNumber,
-    kept_logs: &[EarlierLog],
+    kept_ops: &[RangeInclusive<OpNumber>],
 ) -> Result<Option<(OpNumber, &'a Path)>, BackupError> {
     let mut first_ops = Vec::new();
     for source in sources {
         for ops in list_retained_ops(source, last_op)? {
-            let kept_log = kept_logs.iter().find(|log| log.ops.contains(ops.start()));
-            let op = kept_log.map_or(*ops.start(), |log| *log.ops.end() + 1);
-            first_ops.extend(ops.contains(&op).then_some((op, source.path)));
+            first_ops
+                .extend(find_uncovered_ops(ops, kept_ops).map(|it| (*it.start(), source.path)));
         }
     }
     Ok(first_ops.into_iter().min())

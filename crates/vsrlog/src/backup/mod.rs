@@ -117,6 +117,12 @@ pub enum BackupError {
          may have; add its data directory, or pass --allow-history-loss"
     )]
     RequiredLogUnknown { replica: ReplicaId, last_op: OpNumber },
+    #[error(
+        "ops {first_op}-{last_op} await an import and would be omitted, because a lagging replica had not recorded \
+         them as committed and no other log confirms them; add a replica whose log has them, or pass --skip-ops \
+         {first_op}-{last_op}"
+    )]
+    UnconfirmedOpsOmitted { first_op: OpNumber, last_op: OpNumber },
     #[error("op {0} does not continue the log before it")]
     BrokenChain(OpNumber),
     #[error(

@@ -1,5 +1,6 @@
 //! The log before a checkpoint that the state machine still requires, because the checkpoint lacks its data.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointDescriptor, CheckpointError, ChunkStore};
@@ -10,6 +11,7 @@ use vsrlog_core::types::{OpNumber, ReplicaId};
 use super::sources::open_checkpoint;
 use super::{BackupError, BackupOptions, Repository};
 use crate::PlainLog;
+use crate::op_ranges::find_uncovered_ops;
 
 /// [`StateMachine::read_last_required_op`].
 pub(super) type RequiredOpReader = fn(&Checkpoint) -> Result<OpNumber, CheckpointError>;
@@ -108,6 +110,52 @@ pub(super) fn is_log_required(
         Err(CheckpointError::Unavailable(_)) => Ok(true),
         op => Ok(trimmed_op < op?),
     }
+}
+
+/// Fails if `checkpoint` requires one of `unconfirmed_ops` that is in neither `kept_ops` nor `skipped_ops`. The last
+/// are original ops, and the others stored ones.
+pub(super) fn check_unconfirmed_ops(
+    read_required_op: RequiredOpReader,
+    chunks: Arc<dyn ChunkStore>,
+    checkpoint: &CheckpointDescriptor,
+    unconfirmed_ops: &[RangeInclusive<OpNumber>],
+    mut kept_ops: Vec<RangeInclusive<OpNumber>>,
+    skipped_ops: &[RangeInclusive<OpNumber>],
+) -> Result<(), BackupError> {
+    kept_ops.extend(to_stored_ranges(Arc::clone(&chunks), checkpoint, skipped_ops)?);
+    let find_omitted_ops = |last_op: OpNumber| {
+        let mut ranges = unconfirmed_ops.iter();
+        ranges.find_map(|ops| find_uncovered_ops(*ops.start()..=last_op.min(*ops.end()), &kept_ops))
+    };
+    if find_omitted_ops(checkpoint.head.op).is_none() {
+        return Ok(());
+    }
+    let required_op =
+        match read_stored_required_op(read_required_op, Arc::clone(&chunks), checkpoint) {
+            Err(CheckpointError::Unavailable(_)) => checkpoint.head.op,
+            op => op?.min(checkpoint.head.op),
+        };
+    let Some(ops) = find_omitted_ops(required_op) else { return Ok(()) };
+    let gaps = OpGaps::load_from(chunks, checkpoint)?;
+    let [first_op, last_op] = [ops.start(), ops.end()].map(|&op| gaps.to_original_op(op));
+    Err(BackupError::UnconfirmedOpsOmitted { first_op, last_op })
+}
+
+/// Converts `ranges` of original ops to the stored ops of the cluster that took `checkpoint`.
+pub(super) fn to_stored_ranges(
+    chunks: Arc<dyn ChunkStore>,
+    checkpoint: &CheckpointDescriptor,
+    ranges: &[RangeInclusive<OpNumber>],
+) -> Result<Vec<RangeInclusive<OpNumber>>, CheckpointError> {
+    // The checkpoint may be damaged, so it is read only if necessary.
+    if ranges.is_empty() {
+        return Ok(Vec::new());
+    }
+    let gaps = OpGaps::load_from(chunks, checkpoint)?;
+    Ok(ranges
+        .iter()
+        .map(|it| gaps.to_stored_op(*it.start())..=gaps.to_stored_op(*it.end()))
+        .collect())
 }
 
 fn read_stored_required_op(

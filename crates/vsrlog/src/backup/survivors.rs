@@ -8,6 +8,7 @@
 //! Each entry, chunk and segment comes from any directory with an intact copy.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -22,7 +23,9 @@ use vsrlog_storage::StorageError;
 use super::earlier_log::{EarlierLog, find_first_omitted_op};
 use super::layout::{Layout, find_location};
 use super::merged_log::{MergedLog, SourceLog};
-use super::required_log::{RequiredOpReader, assume_required_op, is_log_required};
+use super::required_log::{
+    RequiredOpReader, assume_required_op, check_unconfirmed_ops, is_log_required, to_stored_ranges,
+};
 use super::restore::{State, lacks_space};
 use super::sources::{read_directories, require_archive_marker};
 use super::{BackupError, check_cluster, create_storage_error};
@@ -56,6 +59,7 @@ pub struct Survivors {
     proposed_memberships: Vec<Membership>,
     required_op_reader: Option<RequiredOpReader>,
     allows_history_loss: bool,
+    skipped_ops: Vec<RangeInclusive<OpNumber>>,
 }
 
 impl Survivors {
@@ -122,6 +126,7 @@ impl Survivors {
             proposed_memberships,
             required_op_reader: None,
             allows_history_loss: false,
+            skipped_ops: Vec::new(),
         })
     }
 
@@ -135,6 +140,12 @@ impl Survivors {
     /// cannot keep.
     pub fn with_history_loss_allowed(self) -> Self {
         Self { allows_history_loss: true, ..self }
+    }
+
+    /// Lets a new cluster omit the required ops among `skipped_ops` that it cannot keep. Only this permits it for those
+    /// that [are not known to be committed](BackupError::UnconfirmedOpsOmitted).
+    pub fn with_skipped_ops(self, skipped_ops: Vec<RangeInclusive<OpNumber>>) -> Self {
+        Self { skipped_ops, ..self }
     }
 
     /// Returns what each directory holds.
@@ -218,6 +229,11 @@ impl Survivors {
         let roles = Layout::new(&self.config, Some(&self.membership)).select_roles(locations);
         let absent_member = (self.membership.iter_replicas())
             .find(|&id| self.survivors.iter().all(|it| it.replica != id));
+        let mut unconfirmed_ops = Vec::new();
+        for SourceLog { path, entries } in &sources {
+            unconfirmed_ops
+                .extend(entries.read_unconfirmed_ops().map_err(create_storage_error(path))?);
+        }
         let mut result = Err(BackupError::NoUsableSurvivor);
         // An earlier checkpoint may name deleted segments, but does not need the latest ones.
         for &checkpoint in self.log.checkpoints.iter().rev() {
@@ -235,7 +251,22 @@ impl Survivors {
                     }
                 }
             }
-            if let Some((op, path)) = find_first_omitted_op(&sources, trimmed_op, &earlier_logs)?
+            let mut kept_ops = Vec::from_iter(earlier_logs.iter().map(EarlierLog::get_ops));
+            kept_ops.push(trimmed_op + 1..=self.log.head.op);
+            if self.required_op_reader.is_some() {
+                let (chunks, kept_ops, skipped_ops) =
+                    (chunks.clone(), kept_ops.clone(), &self.skipped_ops);
+                check_unconfirmed_ops(
+                    reader,
+                    chunks,
+                    &checkpoint,
+                    &unconfirmed_ops,
+                    kept_ops,
+                    skipped_ops,
+                )?;
+            }
+            kept_ops.extend(to_stored_ranges(chunks.clone(), &checkpoint, &self.skipped_ops)?);
+            if let Some((op, path)) = find_first_omitted_op(&sources, trimmed_op, &kept_ops)?
                 && !self.allows_history_loss
                 && is_required(op)?
             {

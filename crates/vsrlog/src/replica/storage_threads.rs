@@ -98,7 +98,8 @@ pub(super) fn run_writer(
         };
         if preserved_ops != writer.list_preserved_ops() {
             preserved_ops = writer.list_preserved_ops();
-            protocol.send_event(Event::LogPreserved(preserved_ops.clone()));
+            let (ops, unconfirmed_ops) = (preserved_ops.clone(), writer.list_unconfirmed_ops());
+            protocol.send_event(Event::LogPreserved { ops, unconfirmed_ops });
         }
         match result {
             Ok(Some(id)) => protocol.send_event(Event::WriteCompleted(id)),

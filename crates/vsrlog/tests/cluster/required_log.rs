@@ -58,6 +58,7 @@ impl<const LAST_OP: u64> StateMachine for LogImporter<LAST_OP> {
 }
 
 const LAGGING: ReplicaId = ReplicaId(2);
+const ALL_OPS: RangeInclusive<OpNumber> = OpNumber(1)..=OpNumber(u64::MAX);
 
 /// Returns a stopped cluster in which only `LAGGING` and `retaining` have the first op, that op, and an op that
 /// `LAGGING` has missed.
@@ -131,7 +132,7 @@ fn force_new_cluster(
     let mut survivors = Survivors::read_directories(cluster.get_config(), &paths)?
         .with_state_machine::<LogImporter>();
     if allows_history_loss {
-        survivors = survivors.with_history_loss_allowed();
+        survivors = survivors.with_history_loss_allowed().with_skipped_ops(vec![ALL_OPS]);
     }
     let locations = survivors.list_locations();
     survivors.create_cluster(cluster.get_directory().join(format!("forced-{ids:?}")), &locations)
@@ -181,11 +182,18 @@ async fn preserved_log_has_the_entries_that_were_not_recorded_as_committed() {
     check_unrecorded_commits(0).await;
 }
 
-/// A known issue: nothing shows whether a view change discarded those entries.
+/// Nothing shows whether a view change discarded those entries.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the preserved log lacks the committed op")]
-async fn preserved_log_has_unrecorded_commits_of_a_view_that_the_primary_has_forgotten() {
+async fn status_names_the_unrecorded_commits_of_a_view_that_the_primary_has_forgotten() {
     check_unrecorded_commits(600).await;
+}
+
+#[track_caller]
+fn get_unconfirmed_ops<T>(result: Result<T, BackupError>) -> RangeInclusive<OpNumber> {
+    match result.map(drop) {
+        Err(BackupError::UnconfirmedOpsOmitted { first_op, last_op }) => first_op..=last_op,
+        result => panic!("the result is {result:?}, expected UnconfirmedOpsOmitted"),
+    }
 }
 
 async fn check_unrecorded_commits(min_view: u32) {
@@ -220,6 +228,20 @@ async fn check_unrecorded_commits(min_view: u32) {
     commit_checkpoint(&client, &replicas).await;
     let result = client.subscribe(last_op).with_replica(LAGGING).next_record().await;
     let is_trimmed = matches!(result, Err(ClientError::Call(CallError::Trimmed { .. })));
+    let unconfirmed_ops = client.get_status(LAGGING).await.unwrap().unconfirmed_ops;
+    if min_view > 0 {
+        assert!(is_trimmed, "{result:?}");
+        assert!(
+            matches!(&unconfirmed_ops[..], [ops] if *ops.end() == last_op),
+            "{unconfirmed_ops:?}"
+        );
+        drop(replicas);
+        let result = force_new_cluster(&cluster, &[0, 1, 2], false);
+        assert_eq!(unconfirmed_ops, [get_unconfirmed_ops(result)]);
+        let restarted = start_importer(cluster.get_config(), LAGGING, &last_required_op);
+        return assert_eq!(restarted.get_status().unconfirmed_ops, unconfirmed_ops);
+    }
+    assert_eq!(unconfirmed_ops, []);
     assert!(!is_trimmed, "the preserved log lacks the committed op {last_op}");
     let record = result.unwrap();
     assert_eq!((record.position.op, &record.body[..]), (last_op, &b"c"[..]));
@@ -304,9 +326,10 @@ async fn offline_backups_keep_the_unrecorded_commits_of_a_lagging_replica_in_eit
     let read_log = |id| vsrlog::read_log(cluster.get_data_directory(ReplicaId(id))).unwrap();
     let last_op = missed_op - 1;
     extend_lagging_log(&cluster, ReplicaId(1), last_op, OpNumber(0));
-    let options = BackupOptions::default().with_state_machine::<LogImporter>();
+    let mut options = BackupOptions::default().with_state_machine::<LogImporter>();
     // A view change since `last_op` leaves no proof that it is committed.
     let has_one_view = read_log(2).get_head().view == read_log(0).get_head().view;
+    options.skipped_ops.extend((!has_one_view).then_some(ALL_OPS));
     for ids in [[2, 0], [0, 2]] {
         let backup = cluster.get_directory().join(format!("backup-{ids:?}"));
         for id in ids {
@@ -356,7 +379,16 @@ async fn backups_drop_an_unconfirmed_suffix_of_an_earlier_view_before_a_gap() {
         ("last", [&directory, &divergent_directory]),
     ] {
         let backup = cluster.get_directory().join(name);
+        let mut options = options.clone();
         for source in sources {
+            if source == sources[1] {
+                let attempt_backup =
+                    || create_backup(cluster.get_config(), source, &backup, &options);
+                let ops = get_unconfirmed_ops(attempt_backup());
+                assert_eq!(ops, last_op + 1..=last_op + 3, "{name}");
+                assert_eq!(get_unconfirmed_ops(attempt_backup()), ops, "{name}");
+                options.skipped_ops.push(ops);
+            }
             match create_backup(cluster.get_config(), source, &backup, &options) {
                 Err(BackupError::RequiredLogMissing { .. }) => {}
                 result => drop(result.unwrap()),
@@ -371,6 +403,43 @@ async fn backups_drop_an_unconfirmed_suffix_of_an_earlier_view_before_a_gap() {
 
         assert_eq!(list_log_ranges(&restored)[0], OpNumber(1)..=last_op, "{name}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_cluster_omits_unconfirmed_ops_only_if_they_are_named() {
+    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    cluster.get_config_mut().storage.log_retention_mib = 0;
+    cluster.start_stopped_replicas().unwrap();
+    let client = cluster.connect_operator().await.unwrap();
+    submit_requests(&cluster, &client).await;
+    cluster.stop_replica(LAGGING).unwrap();
+    let last_op = append_unconfirmed_session(cluster.get_data_directory(LAGGING), 2) + 3;
+    let view = vsrlog::read_log(cluster.get_data_directory(LAGGING)).unwrap().get_head().view;
+    while cluster.iter_replicas().any(|(_, it)| it.get_status().head.view <= view) {
+        // A failed handover is repeated.
+        let _ = client.hand_over_primary(None).await;
+    }
+    while cluster.iter_replicas().any(|(_, it)| it.get_status().trimmed_op < last_op + 10) {
+        take_checkpoint(&cluster, client.submit(vec![0; 256 << 10]).await.unwrap().op).await;
+    }
+    cluster.stop_all_replicas().unwrap();
+    let create_cluster = |skipped_ops| {
+        let paths = [0, 1, 2].map(|id| cluster.get_data_directory(ReplicaId(id)).into());
+        let survivors = Survivors::read_directories(cluster.get_config(), &paths).unwrap();
+        let (directory, locations) =
+            (cluster.get_directory().join("forced"), survivors.list_locations());
+        let survivors = survivors.with_state_machine::<LogImporter>().with_history_loss_allowed();
+        survivors.with_skipped_ops(skipped_ops).create_cluster(directory, &locations)
+    };
+
+    let ops = get_unconfirmed_ops(create_cluster(Vec::new()));
+
+    assert_eq!(
+        get_unconfirmed_ops(create_cluster(vec![*ops.start()..=last_op - 1])),
+        last_op..=last_op
+    );
+    let config = create_cluster(vec![ops.clone()]).unwrap();
+    assert_eq!(list_log_ranges(&config)[0], OpNumber(1)..=*ops.start() - 1);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

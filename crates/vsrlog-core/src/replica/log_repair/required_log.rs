@@ -7,19 +7,41 @@
 
 use std::ops::RangeInclusive;
 
+use crate::op_gaps::NO_GAPS;
 use crate::replica::Replica;
 use crate::replica::queries::local_reads::LocalReads;
 use crate::storage::ReadOutcome;
 use crate::types::OpNumber;
 
 impl Replica {
-    /// Records the `ranges` of trimmed ops that storage can still read. Call it at the start, and for a reset before
-    /// reporting its completion.
-    pub fn handle_log_preserved(&mut self, ranges: Vec<RangeInclusive<OpNumber>>) {
+    /// Records the `ranges` of trimmed ops that storage can still read, and the `unconfirmed_ops` that followed them. Call
+    /// it at the start, and for a reset before reporting its completion.
+    pub fn handle_log_preserved(
+        &mut self,
+        ranges: Vec<RangeInclusive<OpNumber>>,
+        unconfirmed_ops: Vec<RangeInclusive<OpNumber>>,
+    ) {
         self.has_new_events = true;
         let is_preserved = |op| ranges.iter().any(|ops| ops.contains(&op));
         self.local_reads.damaged_preserved_op.take_if(|op| !is_preserved(*op));
         self.local_reads.preserved_ops = ranges;
+        self.local_reads.unconfirmed_ops = unconfirmed_ops;
+    }
+
+    /// Returns [`ReplicaStatus::unconfirmed_ops`](crate::ReplicaStatus::unconfirmed_ops).
+    pub(in crate::replica) fn list_unconfirmed_ops(&self) -> Vec<RangeInclusive<OpNumber>> {
+        let LocalReads { unconfirmed_ops, pending_unconfirmed_ops, op_gaps, .. } =
+            &self.local_reads;
+        let gaps = op_gaps.as_ref().unwrap_or(&NO_GAPS);
+        (unconfirmed_ops.iter().chain(pending_unconfirmed_ops).cloned())
+            .chain(self.find_end_of_missed_ops().map(|_| self.get_uncommitted_ops()))
+            .filter(|ops| !ops.is_empty())
+            .map(|ops| gaps.to_original_op(*ops.start())..=gaps.to_original_op(*ops.end()))
+            .collect()
+    }
+
+    fn get_uncommitted_ops(&self) -> RangeInclusive<OpNumber> {
+        self.log.get_commit() + 1..=self.log.get_head().op
     }
 
     /// Returns the ranges that storage has preserved, and those that its incomplete resets may preserve.
@@ -58,6 +80,7 @@ impl Replica {
     pub(in crate::replica) fn expect_preserved_log(&mut self) {
         if self.has_required_log() {
             self.local_reads.pending_preserved_ops.push(self.get_committed_ops());
+            self.local_reads.pending_unconfirmed_ops.push(self.get_uncommitted_ops());
         }
     }
 
@@ -65,6 +88,7 @@ impl Replica {
     pub(in crate::replica) fn resolve_pending_preservation(&mut self) {
         if self.log.get_synced_op() >= self.log.get_trimmed_op() {
             self.local_reads.pending_preserved_ops.clear();
+            self.local_reads.pending_unconfirmed_ops.clear();
         }
     }
 

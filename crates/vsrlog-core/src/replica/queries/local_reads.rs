@@ -88,6 +88,9 @@ pub(in crate::replica) struct LocalReads {
     pub(in crate::replica) preserved_ops: Vec<RangeInclusive<OpNumber>>,
     /// The required ops that storage has until it completes its resets, and may then add to `preserved_ops`.
     pub(in crate::replica) pending_preserved_ops: Vec<RangeInclusive<OpNumber>>,
+    /// The ops that followed those of `preserved_ops` and of `pending_preserved_ops` at the reset.
+    pub(in crate::replica) unconfirmed_ops: Vec<RangeInclusive<OpNumber>>,
+    pub(in crate::replica) pending_unconfirmed_ops: Vec<RangeInclusive<OpNumber>>,
     /// The first op of the last read of the preserved log, until that read returns entries.
     unanswered_op: Option<OpNumber>,
     /// The op of the last read of the preserved log that found damage, until a read returns it.
