@@ -250,6 +250,11 @@ impl TieredStore {
         Ok(())
     }
 
+    /// Reads the file of segment `id`, and returns whether it has every block.
+    pub fn verify_segment(&self, id: SegmentId, pace: PaceFn<'_>) -> Result<bool, CheckpointError> {
+        Ok(self.list_missing_pieces(id, pace)?.is_empty())
+    }
+
     /// Creates the file of segment `id` if necessary, and returns the pieces that it lacks.
     pub(super) fn prepare_copy(
         &self,

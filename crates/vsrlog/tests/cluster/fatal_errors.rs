@@ -31,6 +31,8 @@ pub(crate) enum Fault {
     ChunkError(io::ErrorKind),
     /// Writes of chunks subtract their blocks from this count, and block while it is 0.
     ChunkBlockLimit(usize),
+    /// The next write of this many bytes or more to a file with this prefix reports success and is lost.
+    LostWrite(&'static str, usize),
 }
 
 pub(crate) type FaultSwitch = Arc<Mutex<Option<Fault>>>;
@@ -88,7 +90,15 @@ impl Disk for FaultyDisk {
                 *self.fault.lock().unwrap() = None;
                 Err(io::Error::new(kind, "injected error"))
             }
-            None | Some(Fault::ChunkError(_)) => self.inner.write_blocks(name, first_block, blocks),
+            Some(Fault::LostWrite(prefix, size))
+                if name.starts_with(prefix) && size_of_val(blocks) >= size =>
+            {
+                *self.fault.lock().unwrap() = None;
+                Ok(())
+            }
+            None | Some(Fault::ChunkError(_) | Fault::LostWrite(..)) => {
+                self.inner.write_blocks(name, first_block, blocks)
+            }
             Some(Fault::Error(kind)) => Err(io::Error::new(kind, "injected error")),
             Some(Fault::Hang) => {
                 while self.fault.lock().unwrap().is_some() {

@@ -21,6 +21,7 @@ mod membership;
 mod new_replica_certificates;
 mod plain_log;
 mod positions;
+mod read_back;
 mod read_network;
 mod read_priority;
 mod readiness;

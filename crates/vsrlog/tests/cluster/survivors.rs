@@ -56,7 +56,7 @@ pub(crate) async fn submit_requests(cluster: &Cluster, client: &Client) -> Vec<(
     requests
 }
 
-pub(crate) async fn take_checkpoint(cluster: &Cluster, op: OpNumber) {
+pub(crate) async fn take_checkpoint<S>(cluster: &TestCluster<S>, op: OpNumber) {
     cluster.connect_operator().await.unwrap().request_checkpoint().await.unwrap();
     let is_saved = |(_, it): (_, &Replica)| it.get_status().checkpoint.head.op >= op;
     wait_until("the checkpoint is saved", || cluster.iter_replicas().all(is_saved)).await;

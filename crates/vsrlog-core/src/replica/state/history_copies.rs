@@ -74,6 +74,18 @@ impl Replica {
         (trimmed_op < last_op).then(|| trimmed_op + 1)
     }
 
+    /// Returns the linked members that are expected to write the checkpoint that this replica captures now.
+    pub fn find_checkpointing_peers(&self) -> ReplicaSet {
+        let checkpoint_op = self.log.get_checkpoint().head.op;
+        let peers = self.peers.iter_linked().filter(|&(id, heartbeat)| {
+            self.membership.contains(id)
+                && !heartbeat.lacks_history
+                && heartbeat.checkpoint.head.op >= checkpoint_op
+                && HistorySummary::from(heartbeat.history).can_compute_segments
+        });
+        peers.map(|(id, _)| id).collect()
+    }
+
     /// Returns the number of `holders` that know of no lost segment.
     pub(super) fn count_lossless_copies(&self, holders: ReplicaSet) -> usize {
         let peers = self.peers.iter_linked().map(|(id, it)| (id, it.lacks_history));

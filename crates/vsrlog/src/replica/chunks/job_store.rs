@@ -14,12 +14,14 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use vsrlog_core::checkpoint::{CheckpointError, ChunkId, ChunkStore, MAX_CHUNK_SIZE};
-use vsrlog_core::history_store::SegmentId;
+use vsrlog_core::history_store::{PaceFn, SegmentId};
 use vsrlog_core::types::OpNumber;
 
+use super::read_back::{is_assigned_reader, verify_copy};
 use super::{ManagedStore, Pacer, StoreContext};
 
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_WRITE_ATTEMPT_COUNT: usize = 3;
 const MAX_QUEUED_CHUNK_COUNT: usize = 16;
 
 type QueuedChunk = Option<(ChunkId, Vec<u8>)>;
@@ -67,25 +69,46 @@ impl Job {
         let mut pacer = Pacer::for_checkpoint(*checkpoint_rate_mib_s, disk_load);
         let (mut written_bytes, mut next_log_time) = (0, Instant::now() + LOG_INTERVAL);
         for (id, bytes) in chunks.iter().flatten() {
-            let mut pace = |size| {
-                pacer.wait_for_budget(lifecycle, size);
-                written_bytes += size as u64;
-            };
-            if let Some(segment) = SegmentId::from_chunk_id(id) {
-                self.store.check_active()?;
-                self.store.context.store.write_segment(segment, &bytes, &mut pace)?;
-            } else {
-                if !self.store.contains_chunk(id) {
-                    pace(bytes.len());
-                }
-                self.store.write_chunk(id, &bytes)?;
+            if id.is_segment() || !self.store.contains_chunk(id) {
+                written_bytes += bytes.len() as u64;
             }
+            self.write_verified(id, &bytes, &mut |size| pacer.wait_for_budget(lifecycle, size))?;
             if Instant::now() >= next_log_time {
                 next_log_time = Instant::now() + LOG_INTERVAL;
                 self.log_progress(written_bytes, "writing a checkpoint");
             }
         }
         Ok(written_bytes)
+    }
+
+    /// Writes chunk or segment `id`. If this replica is its assigned reader, repeats that until it reads back intact.
+    fn write_verified(
+        &self,
+        id: ChunkId,
+        bytes: &[u8],
+        pace: PaceFn<'_>,
+    ) -> Result<(), CheckpointError> {
+        let StoreContext { lifecycle, store, disk_load, .. } = &*self.store.context;
+        for _ in 0..MAX_WRITE_ATTEMPT_COUNT {
+            if let Some(segment) = SegmentId::from_chunk_id(id) {
+                self.store.check_active()?;
+                store.write_segment(segment, bytes, pace)?;
+            } else {
+                if !self.store.contains_chunk(id) {
+                    pace(bytes.len());
+                }
+                self.store.write_chunk(id, bytes)?;
+            }
+            if !is_assigned_reader(id, lifecycle.replica, disk_load.get_checkpointing_peers())
+                || verify_copy(store, id, pace)?
+            {
+                return Ok(());
+            }
+            let (replica, op) = (lifecycle.replica.0, self.op.0);
+            tracing::warn!(replica, op, chunk = %id, "the disk does not return what a checkpoint has written");
+        }
+        // The replica keeps its log, and repeats the job later.
+        Err(CheckpointError::Cancelled)
     }
 
     fn log_progress(&self, written_bytes: u64, message: &str) {

@@ -7,6 +7,7 @@
 
 mod job_store;
 mod pacer;
+mod read_back;
 mod read_pool;
 
 use std::cell::Cell;

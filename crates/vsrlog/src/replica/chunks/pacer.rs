@@ -3,11 +3,11 @@
 //! The rate is a base rate plus a multiple of the log's rate: the faster the log grows, the sooner
 //! the next checkpoint is due. `journal/checkpoint-pacing.md` has the measurements.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use vsrlog_core::types::OpNumber;
+use vsrlog_core::types::{OpNumber, ReplicaSet};
 use vsrlog_core::{DiskStatus, ReplicaStatus, WaitReason};
 
 use crate::replica::lifecycle::Lifecycle;
@@ -37,6 +37,7 @@ pub(in crate::replica) struct DiskLoad {
     /// The first op of a preserved log that may be discarded, or 0.
     discardable_op: AtomicU64,
     disk_status: Mutex<Option<DiskStatus>>,
+    checkpointing_peers: AtomicU32,
 }
 
 impl DiskLoad {
@@ -78,6 +79,14 @@ impl DiskLoad {
 
     pub(in crate::replica) fn set_disk_status(&self, status: DiskStatus) {
         *self.disk_status.lock().unwrap_or_else(PoisonError::into_inner) = Some(status);
+    }
+
+    pub(super) fn get_checkpointing_peers(&self) -> ReplicaSet {
+        zerocopy::transmute!(self.checkpointing_peers.load(Ordering::Relaxed))
+    }
+
+    pub(in crate::replica) fn set_checkpointing_peers(&self, peers: ReplicaSet) {
+        self.checkpointing_peers.store(zerocopy::transmute!(peers), Ordering::Relaxed);
     }
 
     pub(in crate::replica) fn set_log_rate(&self, bytes_per_s: u64) {
