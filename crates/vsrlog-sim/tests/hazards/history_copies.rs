@@ -220,9 +220,7 @@ fn replica_computes_a_segment_that_is_damaged_everywhere_before_it_discards_its_
     cluster.wait_until(|cluster| cluster.select_stored_segments(A, &[id]) == [id]);
 }
 
-/// A known issue: no replica knows of the damage when the transfer replaces the entries.
 #[test]
-#[should_panic(expected = "the segment is not recomputed")]
 fn transfer_keeps_the_log_of_a_segment_whose_damage_is_undetected() {
     let options = ClusterOptions { zones: vec![0], spare_zones: vec![0], ..create_options(false) };
     let (mut cluster, client) = start_with_history(options);
@@ -242,7 +240,12 @@ fn transfer_keeps_the_log_of_a_segment_whose_damage_is_undetected() {
     cluster.run_for_timeouts(256);
 
     assert!(cluster.get_status(B).transfer_count > 0);
-    assert_eq!(cluster.select_stored_segments(A, &[id]), [id], "the segment is not recomputed");
+    assert_eq!(cluster.select_stored_segments(B, &[id]), [id], "the segment is not recomputed");
+    let is_repaired = |cluster: &Cluster| cluster.select_stored_segments(A, &[id]) == [id];
+    assert!(
+        cluster.run_until(Duration::from_secs(120), is_repaired),
+        "the scrubber finds no source"
+    );
 }
 
 #[test]

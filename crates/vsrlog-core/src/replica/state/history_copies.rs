@@ -3,11 +3,16 @@
 //! Only a current report proves a copy, and only a report proves its absence. A replica that is silent, or
 //! has not read its holdings yet, counts as no copy and may have the last one.
 
+use std::time::Duration;
+
 use crate::history_store::HistorySummary;
 use crate::operator::{ChangeRefusal, MembershipChange};
 use crate::quorum::Membership;
 use crate::replica::Replica;
 use crate::types::{OpNumber, ReplicaId, ReplicaSet};
+
+/// A replay or a checkpoint that makes no progress for this long may hang, and only a state transfer can replace it.
+const COMPUTATION_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Replica {
     /// Returns the summary for this replica's heartbeat.
@@ -94,19 +99,31 @@ impl Replica {
             .count()
     }
 
-    /// Returns whether this replica is still computing segments from its log while no peer reports an
-    /// intact history. A state transfer would discard that log, so it waits.
-    pub(super) fn may_be_computing_last_copy(&self) -> bool {
-        let can_compute = !self.is_history_unknown()
+    /// Returns whether this replica is still computing checkpoints from its log, and may thus have the last source of a
+    /// chunk or a segment. A state transfer would discard that log, so it waits.
+    ///
+    /// That holds if no peer reports an intact history. It also holds if a replication quorum does, because the
+    /// transfer then resets the log before it has read their copies. In between, commits may be waiting for this
+    /// replica, and the transfer fetches the segments first.
+    pub(super) fn may_be_computing_last_copy(&mut self) -> bool {
+        let can_compute = self.log.is_complete()
+            && !self.state_transfer.is_active()
             && self.describe_history().can_compute_segments
             && !self.checkpoints.is_executor_blocked()
             && !self.checkpoints.is_job_blocked();
-        let has_work = self.apply_feed.get_applied_op() < self.log.get_commit()
-            || self.checkpoints.is_job_advancing();
-        can_compute
-            && has_work
-            && self.may_have_history()
-            && self.count_lossless_copies(self.find_history_holders(None)) == 0
+        let applied_op = self.apply_feed.get_applied_op().max(self.log.get_checkpoint().head.op);
+        let has_work = applied_op < self.log.get_commit() || self.checkpoints.is_job_advancing();
+        if !can_compute || !has_work {
+            return false;
+        }
+        let holders = self.find_history_holders(None);
+        let voter_count = self.membership.count_voters(holders.iter().filter(|&id| id != self.id));
+        let (now, progress) = (self.get_now(), [applied_op, self.log.get_checkpoint().head.op]);
+        self.history.last_progress.take_if(|(previous, _)| *previous != progress);
+        let (_, progress_at) = *self.history.last_progress.get_or_insert((progress, now));
+        voter_count >= self.membership.get_replication_quorum()
+            && now - progress_at < COMPUTATION_TIMEOUT
+            || self.may_have_history() && self.count_lossless_copies(holders) == 0
     }
 
     fn may_have_history(&self) -> bool {

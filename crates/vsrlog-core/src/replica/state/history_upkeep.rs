@@ -37,6 +37,8 @@ pub(in crate::replica) struct HistoryUpkeep {
     /// That of the checkpoint that the executor has last adopted.
     root: Arc<HistoryRoot>,
     is_restoring: bool,
+    /// The applied op and the checkpoint's op while a state transfer waits for them, and since when they are unchanged.
+    pub(super) last_progress: Option<([OpNumber; 2], Instant)>,
     /// Whether `status` describes a checkpoint from before the last restore.
     is_outdated: bool,
     lanes: [Lane; HistoryLane::ALL.len()],
