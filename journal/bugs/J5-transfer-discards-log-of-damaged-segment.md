@@ -7,8 +7,4 @@
   entries and saved their checkpoint, or cannot. The peers then repair their segments from it.
 - **Test:** `replica_computes_a_segment_that_is_damaged_everywhere_before_it_discards_its_log`.
 - **Cost:** Such a transfer begins later, by the time that applying the old log takes.
-- **Not covered:** Damage to all R copies that none of their holders has found yet, and entries that the replica does not know to be
-  committed, or has while it is still restoring its own checkpoint.
-  `transfer_keeps_the_log_of_a_segment_whose_damage_is_undetected` is expected to fail.
-- **Why that stays:** A replica can act only on a verification that precedes its discard, and all copies can be damaged between the two.
-  Verifying before each trim, transfer and removal would shorten that interval. Only keeping the whole log would remove it.
+- **Later:** The transfer [also waits if the damage is undetected](../verification-before-discards.md).

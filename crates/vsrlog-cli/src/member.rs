@@ -266,6 +266,18 @@ impl Operator<'_> {
         self.remove_members(&[old]).await
     }
 
+    /// Removes the standby `id`, and says why if that takes long.
+    async fn remove_standby(&self, id: ReplicaId) -> anyhow::Result<Membership> {
+        let mut removal = std::pin::pin!(self.client.remove_standby(id));
+        if let Ok(result) = tokio::time::timeout(PROGRESS_INTERVAL, &mut removal).await {
+            return Ok(result?);
+        }
+        print_line(&format!(
+            "Replica {id}: its removal waits until the remaining copies are verified"
+        ))?;
+        Ok(removal.await?)
+    }
+
     async fn remove_members(&mut self, ids: &[ReplicaId]) -> anyhow::Result<()> {
         let mut file = self.lock_config().await?;
         file.config.merge_members(&self.membership, &file.get_directory());
@@ -282,7 +294,7 @@ impl Operator<'_> {
             ids.iter().copied().filter(|&id| self.membership.is_voter(id)).collect();
         self.change_voters(&[], &voters).await?;
         for &id in ids {
-            self.membership = self.client.remove_standby(id).await?;
+            self.membership = self.remove_standby(id).await?;
             let mut file = self.lock_config().await?;
             ensure!(!self.membership.contains(id), "another command has added replica {id} again");
             file.config.merge_members(&self.membership, &file.get_directory());
@@ -341,6 +353,9 @@ fn add_remedy(error: anyhow::Error) -> anyhow::Error {
         ) => "pass --allow-single-point-of-failure to accept that",
         Some(ChangeRefusal::HistoryNotCopied { .. } | ChangeRefusal::LogNotImported { .. }) => {
             "if its disk is gone or its copy is permanently damaged, pass --allow-history-loss"
+        }
+        Some(ChangeRefusal::CopiesNotVerified { .. }) => {
+            "--allow-history-loss omits that verification"
         }
         Some(ChangeRefusal::VotersLackHistory { .. }) => {
             "if no copy is left, pass --allow-history-loss"

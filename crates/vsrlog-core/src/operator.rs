@@ -109,6 +109,11 @@ pub enum ChangeRefusal {
     )]
     LogNotImported { replica: ReplicaId },
     #[error(
+        "before a removal the primary reads the copies that remain, and it has verified only {verified_bytes} bytes \
+         and has {missing_bytes} to copy: see `status` for damage or a failing archive, and repeat the command"
+    )]
+    CopiesNotVerified { verified_bytes: u64, missing_bytes: u64 },
+    #[error(
         "rollbacks could undo this rollback tolerance unless more members store it: start and connect the \
          replicas {:?}, or remove and erase them", replicas.iter().map(|replica| replica.0).collect::<Vec<_>>()
     )]

@@ -54,7 +54,7 @@ pub(super) fn record_archived(state: &mut SharedState, entry: &SegmentEntry) {
 }
 
 impl HistoryWorker {
-    pub(super) const ARCHIVE_TASKS: [Task; 10] = [
+    pub(super) const ARCHIVE_TASKS: [Task; 11] = [
         Self::adopt_archive_hint,
         Self::identify_archive,
         Self::delete_objects,
@@ -63,6 +63,7 @@ impl HistoryWorker {
         Self::replace_damaged_object,
         Self::upload_segment,
         Self::repeat_failed_read,
+        Self::check_copy,
         Self::probe_archive,
         Self::scrub_object,
     ];
@@ -321,10 +322,22 @@ impl HistoryWorker {
     fn check_object(&self, step: &mut Step<'_>, number: u64) -> Result<Option<u64>, StepOutcome> {
         let entry = step.history.find_segment(number)?;
         let Some(SegmentEntry { id, .. }) = entry else { return Ok(None) };
-        if !Piece::cover_segment(id).matches_bytes(&self.read_whole_object(step, id)?.0) {
-            self.store.lock_state().record_damaged_object(number);
-        }
+        self.verify_object(step, id)?;
         Ok(Some(id.get_object_size()))
+    }
+
+    /// Reads the object of segment `id`, records damage, and returns whether it is intact.
+    pub(super) fn verify_object(
+        &self,
+        step: &mut Step<'_>,
+        id: SegmentId,
+    ) -> Result<bool, ArchiveError> {
+        let is_intact =
+            Piece::cover_segment(id).matches_bytes(&self.read_whole_object(step, id)?.0);
+        if !is_intact {
+            self.store.lock_state().record_damaged_object(id.number);
+        }
+        Ok(is_intact)
     }
 
     /// Reads the object of segment `number`, after an upload if it is missing or damaged. If `is_lost`, it

@@ -13,7 +13,7 @@ use super::worker::{HistoryWorker, MAX_PROBED_COUNT, Step, StepOutcome, Task, Ta
 const PROBED_FILE_COUNT: usize = 4;
 
 impl HistoryWorker {
-    pub(super) const LOCAL_TASKS: [Task; 10] = [
+    pub(super) const LOCAL_TASKS: [Task; 11] = [
         Self::adopt_root,
         Self::apply_deletion,
         Self::divide_budget,
@@ -23,6 +23,7 @@ impl HistoryWorker {
         Self::copy_newest_segment,
         Self::repair_segment,
         Self::copy_older_segment,
+        Self::check_copy,
         Self::scrub_segment,
     ];
 

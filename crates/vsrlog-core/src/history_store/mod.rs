@@ -14,6 +14,7 @@
 
 mod archive;
 mod archive_tasks;
+mod copy_check;
 mod holdings;
 mod index;
 mod local_tasks;
@@ -32,6 +33,7 @@ mod worker;
 mod writer;
 
 pub use archive::{Archive, ArchiveError};
+pub(crate) use copy_check::{CopyCheck, IntactCopy};
 pub use index::{HistoryLimits, HistoryRoot};
 pub(crate) use node_cache::NodeCache;
 pub use reader::{History, HistoryChunk};

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::archive::ArchiveError;
+use super::copy_check::{CopyCheck, IntactCopy};
 use super::holdings::Position;
 use super::index::HistoryRoot;
 use super::node_cache::NodeCache;
@@ -113,6 +114,7 @@ pub struct HistoryCommand {
     pub(crate) has_archive_error: bool,
     pub(crate) is_disk_full: bool,
     pub(crate) may_scrub: bool,
+    pub(crate) copy_check: Option<CopyCheck>,
     /// Whether no peer has supplied the pieces that the previous step lacked.
     pub(crate) has_fetch_failed: bool,
     /// The segment of such a piece, if the peers have lost it, and are not merely unreachable.
@@ -126,6 +128,11 @@ pub(crate) enum StepOutcome {
     Progressed,
     /// The scrubber has covered this many bytes, or has ended its pass.
     Scrubbed(Option<u64>),
+    /// The command's `copy_check` has succeeded.
+    Checked {
+        copy: IntactCopy,
+        size_bytes: u64,
+    },
     /// The step needs these pieces from peers.
     Missing(Vec<ChunkId>),
     /// The local disk is full.
@@ -226,8 +233,8 @@ impl HistoryWorker {
 
     /// Performs one step.
     pub fn handle_command(&mut self, command: &HistoryCommand, pace: PaceFn<'_>) -> HistoryEvent {
-        let (is_local, has_archive) =
-            (command.lane == HistoryLane::Local, self.store.archive.is_some());
+        let is_local = command.lane == HistoryLane::Local && command.root.count_segments() > 0;
+        let has_archive = self.store.archive.is_some();
         if command.has_fetch_failed {
             // The task gets a second attempt, with the archive as its source.
             self.prefers_archive = is_local && has_archive && !self.prefers_archive;
@@ -248,7 +255,9 @@ impl HistoryWorker {
         let generation = self.store.lock_state().generation;
         let mut step = Step { command, history, pace, generation, has_reached_archive: false };
         let mut outcome = match command.lane {
-            HistoryLane::Local => self.run_first_task(&Self::LOCAL_TASKS, &mut step),
+            HistoryLane::Local if is_local => self.run_first_task(&Self::LOCAL_TASKS, &mut step),
+            // Without a history there are only chunks, and no holdings to keep.
+            HistoryLane::Local => self.run_first_task(&[Self::check_copy], &mut step),
             _ if !has_archive || !self.has_adopted(&command.root) => StepOutcome::Idle,
             HistoryLane::Archive => self.run_first_task(&Self::ARCHIVE_TASKS, &mut step),
             HistoryLane::Lookahead(_) => self.archive_ahead(&mut step).unwrap_or_else(|it| it),

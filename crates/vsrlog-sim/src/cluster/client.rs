@@ -8,7 +8,9 @@ use vsrlog_core::client::{
 };
 use vsrlog_core::entry::Body;
 use vsrlog_core::message::{CLIENT, Message, Payload, StatusQuery};
-use vsrlog_core::operator::{OperatorCommand, encode_command};
+use vsrlog_core::operator::{
+    ChangeRefusal, OperatorCommand, OperatorError, decode_result, encode_command,
+};
 use vsrlog_core::quorum::MAX_REPLICA_COUNT;
 use vsrlog_core::types::{
     ClientAddress, ClientIdentity, ClientRole, ConnectionId, Instant, OpNumber, ReplicaId,
@@ -21,6 +23,9 @@ use crate::checker::history::CallKind;
 use crate::network::{ClientId, MAX_CLIENT_COUNT, Node};
 use crate::random::RngExt;
 use crate::state_machine::{CallId, MIN_PAYLOAD_SIZE, State, decode_reply, encode_call};
+
+/// Bounds the repetitions of a removal whose verification does not end.
+const MAX_OPERATOR_RETRY_COUNT: u32 = 256;
 
 /// The sizes and the timeout of a call.
 #[derive(Clone, Copy, Debug)]
@@ -83,6 +88,8 @@ pub(super) struct ClientHost {
     connections: [Option<ConnectionId>; MAX_REPLICA_COUNT],
     /// The earliest scheduled [`Event::ClientTimer`].
     timer: Option<Instant>,
+    /// The last operator command, and how often it may still be repeated.
+    operator_request: Option<(Message, u32)>,
 }
 
 impl Cluster {
@@ -165,7 +172,8 @@ impl Cluster {
         self.start_call(client, Some(target), options)
     }
 
-    /// Sends `command` from `client` to `replica`, once. Only the first client is an operator.
+    /// Sends `command` from `client` to `replica`, and repeats it only while that verifies the copies for a removal.
+    /// Only the first client is an operator.
     pub fn send_operator_command(
         &mut self,
         client: ClientId,
@@ -180,6 +188,7 @@ impl Cluster {
         let payload = Payload::OperatorRequest(StatusQuery { query_id: u64::MAX }, body);
         let (epoch, view) = (self.get_membership().get_epoch(), Default::default());
         let message = Message { epoch, view, sender: CLIENT, receiver: replica, payload };
+        self.clients[client.0].operator_request = Some((message.clone(), MAX_OPERATOR_RETRY_COUNT));
         self.send_message(client, replica, message);
     }
 
@@ -253,6 +262,7 @@ impl Cluster {
             pending_calls: BTreeMap::new(),
             connections: [None; MAX_REPLICA_COUNT],
             timer: None,
+            operator_request: None,
         }
     }
 
@@ -364,6 +374,15 @@ impl Cluster {
     }
 
     pub(super) fn deliver_to_client(&mut self, client: ClientId, message: Message) {
+        if let Payload::OperatorResponse(_, body) = &message.payload
+            && let Err(OperatorError::ChangeRefused(ChangeRefusal::CopiesNotVerified { .. })) =
+                decode_result(body.get_bytes())
+            && let Some((request, retry_count @ 1..)) = &mut self.clients[client.0].operator_request
+        {
+            *retry_count -= 1;
+            let request = request.clone();
+            self.send_message(client, request.receiver, request);
+        }
         self.drive_client(client, |client, now| client.handle_message(now, message));
     }
 

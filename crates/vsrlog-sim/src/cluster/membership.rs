@@ -41,7 +41,7 @@ impl Cluster {
         }
     }
 
-    /// Sends `change` from `client` to `replica`, once.
+    /// Sends `change` from `client` to `replica`, like [`Cluster::send_operator_command`].
     pub fn request_membership_change(
         &mut self,
         client: ClientId,

@@ -350,3 +350,21 @@ fn replica_reports_its_required_log_until_storage_has_reset_it() {
     cluster.wait_for_convergence();
     assert!(cluster.get_status(C).trimmed_op > head_op);
 }
+
+#[test]
+fn removal_first_repairs_a_segment_whose_damage_is_undetected() {
+    let mut options =
+        ClusterOptions { zones: vec![0], spare_zones: vec![0], ..create_options(false) };
+    options.protocol.scrub_interval_ms = 3_600_000;
+    let (mut cluster, _) = start_with_history(options);
+    cluster.commit_membership(&[A], &[B]);
+    cluster.wait_until(|cluster| get_history(cluster, A).copy_count == 2);
+    cluster.run_for_timeouts(16);
+    let id = find_record_segment(&cluster);
+    cluster.get_disk(A).flip_bit(&format_history_file_name(id.number), 99);
+
+    let removal = cluster.create_change(&[A], &[]);
+    assert!(try_change(&mut cluster, removal));
+
+    assert_eq!(cluster.select_stored_segments(A, &[id]), [id], "the last intact copy is removed");
+}

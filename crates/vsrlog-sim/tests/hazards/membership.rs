@@ -94,6 +94,8 @@ fn every_voter_is_replaced_under_load_without_a_timeout() {
                 view_count + usize::from(!voters.contains(&primary))
             );
             cluster.wait_for_convergence();
+            // The promotion is requested only once, so it must not overtake the standby's heartbeat.
+            cluster.commit_request(client);
         }
         cluster.wait_until(|cluster| !cluster.is_running(old));
         assert!(matches!(cluster.find_fatal_error(old), Some(FatalError::Removed { .. })));

@@ -3,6 +3,7 @@
 //! Each states a goal, and proposes the next membership until a quorum confirms one that meets it.
 //! A call may therefore be repeated after any error, and concurrent ones do not undo each other.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
@@ -248,19 +249,20 @@ impl Client {
     }
 
     /// Sends the command for the current membership until there is none. A refusal that a view change or
-    /// a short lag can cause is final only at the timeout.
+    /// a short lag can cause is final only at the timeout, which starts again while a removal's verification advances.
     async fn repeat_command(
         &self,
         create_command: impl Fn(&Membership) -> Result<Option<OperatorCommand>, ClientError>,
     ) -> Result<Membership, ClientError> {
-        let deadline = Instant::now() + self.timeout;
+        let (mut deadline, mut last_progress) = (Instant::now() + self.timeout, None);
         // The epoch of the first attempt that was accepted or got no answer.
         let mut pending_epoch = None;
         let error = loop {
-            let ReplicaStatus { membership, primary, .. } = match self.find_current_status().await {
-                Ok(status) => status,
-                Err(error) => break error,
-            };
+            let ReplicaStatus { membership, primary, view, .. } =
+                match self.find_current_status().await {
+                    Ok(status) => status,
+                    Err(error) => break error,
+                };
             let command = match create_command(&membership) {
                 Ok(Some(command)) => command,
                 Ok(None) => return Ok(membership),
@@ -272,6 +274,13 @@ impl Client {
                 result.err().unwrap_or(ClientError::NoNewEpoch { epoch, timeout: self.timeout });
             if error.get_execution() != Execution::NotExecuted {
                 pending_epoch.get_or_insert(epoch);
+            }
+            if let ClientError::Operator(OperatorError::ChangeRefused(refusal)) = &error
+                && let ChangeRefusal::CopiesNotVerified { verified_bytes, missing_bytes } = *refusal
+                && let progress = Some((view, verified_bytes, Reverse(missing_bytes)))
+                && progress > last_progress
+            {
+                (deadline, last_progress) = (Instant::now() + self.timeout, progress);
             }
             if !is_temporary(&error) {
                 // A permanent refusal applies to every attempt in its epoch.
@@ -308,6 +317,7 @@ fn is_temporary(error: &ClientError) -> bool {
                             | NotReady { .. }
                             | NoLiveQuorum { .. }
                             | HistoryNotCopied { .. }
+                            | ChangeRefusal::CopiesNotVerified { .. }
                             | ChangeRefusal::VotersLackHistory { .. }
                             | ChangeRefusal::NoLinkedSuccessor
                             | ChangeRefusal::ToleranceNeedsMembers { .. }

@@ -61,7 +61,9 @@ impl Replica {
                 result = Ok(next);
             }
         }
-        self.queue_membership(result?);
+        let next = result?;
+        self.check_removal_is_verified(&next, &change)?;
+        self.queue_membership(next);
         Ok(OperatorReply::ChangeMembership)
     }
 

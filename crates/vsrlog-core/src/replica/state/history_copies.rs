@@ -134,6 +134,20 @@ impl Replica {
             || summaries.any(|it| it.lineage.segment_count > 0)
     }
 
+    /// Refuses to remove a member until this replica has read the copies that remain, unless the loss is allowed.
+    pub(in crate::replica) fn check_removal_is_verified(
+        &mut self,
+        next: &Membership,
+        change: &MembershipChange,
+    ) -> Result<(), ChangeRefusal> {
+        let removed =
+            ReplicaSet::from_iter(self.membership.iter_replicas().filter(|&id| !next.contains(id)));
+        if change.allows_history_loss || removed.count_replicas() == 0 {
+            return Ok(());
+        }
+        self.verify_remaining_copies(removed)
+    }
+
     /// Refuses to remove a member or to change the voters, unless a replication quorum of the `next`
     /// voters holds the history or `change` waives that.
     pub(in crate::replica) fn check_history_copies(

@@ -1,16 +1,19 @@
 //! Drives the [`HistoryWorker`](crate::history_store::HistoryWorker)s.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use crate::checkpoint::ChunkId;
-use crate::history_store::{HistoryCommand, HistoryEvent, HistoryLane, HistoryRoot};
+use crate::history_store::{CopyCheck, HistoryCommand, HistoryEvent, HistoryLane, HistoryRoot};
 use crate::history_store::{HistoryStatus, HistorySummary, Lineage, SegmentSources, StepOutcome};
 use crate::message::Role;
+use crate::operator::ChangeRefusal;
 use crate::replica::Replica;
 use crate::replica::action::{Action, FatalError, TraceEvent};
 use crate::replica::state::chunks::ChunkFetcher;
+use crate::replica::state::removal_check::RemovalCheck;
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
 /// The pause of a lane without work, and after an error, in suspicion timeouts.
@@ -25,6 +28,7 @@ const MAX_DEMANDED_COUNT: usize = 256;
 struct Lane {
     /// The root of the running step.
     running_root: Option<Arc<HistoryRoot>>,
+    running_check: Option<CopyCheck>,
     next_step_at: Instant,
     next_scrub_at: Instant,
     fetcher: ChunkFetcher,
@@ -47,6 +51,7 @@ pub(in crate::replica) struct HistoryUpkeep {
     pub(in crate::replica) summary: HistorySummary,
     status: HistoryStatus,
     archive_error: Option<String>,
+    removal_check: Option<RemovalCheck>,
 }
 
 impl HistoryUpkeep {
@@ -102,6 +107,12 @@ impl Replica {
                 let pause_ms = bytes.map_or(self.config.scrub_interval_ms, |it| it * 1000 / rate);
                 lane.next_scrub_at = now + Duration::from_millis(pause_ms);
             }
+            StepOutcome::Checked { copy, size_bytes } => {
+                let check = lane.running_check.expect("the step had a copy_check");
+                if let Some(removal_check) = &mut history.removal_check {
+                    removal_check.record_intact(check, copy, size_bytes);
+                }
+            }
             StepOutcome::Missing(ids) => {
                 ids.into_iter().for_each(|id| _ = lane.fetcher.add_chunk(id, now));
             }
@@ -139,7 +150,60 @@ impl Replica {
             let has_archive = self.history.status.archived_bytes.is_some();
             let lanes = if has_archive { &HistoryLane::ALL[..] } else { &[HistoryLane::Local] };
             lanes.iter().for_each(|&lane| self.advance_lane(lane));
+        } else if self.find_copy_check().is_some() {
+            self.advance_lane(HistoryLane::Local);
         }
+    }
+
+    /// Returns the next read for a requested removal, and its lane.
+    fn find_copy_check(&self) -> Option<(HistoryLane, CopyCheck)> {
+        let check = self.history.removal_check.as_ref();
+        let check =
+            check.filter(|it| !it.has_expired(self.get_now()) && !self.is_history_unknown())?;
+        check.find_next_read(self.log.get_checkpoint().find_manifest(), &self.history.summary)
+    }
+
+    /// Begins or continues the [`RemovalCheck`] for `members`, and fails until it has ended.
+    pub(super) fn verify_remaining_copies(
+        &mut self,
+        members: ReplicaSet,
+    ) -> Result<(), ChangeRefusal> {
+        let (now, missing_bytes) = (self.get_now(), self.history.status.missing_bytes);
+        self.history.removal_check.take_if(|it| it.members != members || it.has_expired(now));
+        if self.is_history_unknown() {
+            return Err(ChangeRefusal::CopiesNotVerified { verified_bytes: 0, missing_bytes });
+        }
+        let numbers = members.iter().map(|member| self.find_possible_segments(member));
+        let numbers =
+            numbers.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default();
+        let HistoryUpkeep { removal_check, lanes, summary, .. } = &mut self.history;
+        let check = removal_check.get_or_insert_with(|| {
+            lanes[HistoryLane::Local.to_index()].next_step_at = Instant(0);
+            RemovalCheck::new(members, numbers, now)
+        });
+        check.requested_at = now;
+        match check.find_next_read(self.log.get_checkpoint().find_manifest(), summary) {
+            Some(_) => Err(ChangeRefusal::CopiesNotVerified {
+                verified_bytes: check.verified_bytes,
+                missing_bytes,
+            }),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the segments of this replica's history that `member` may have or can compute. Without a report, it is
+    /// taken to have evicted as much as this replica, because the archive can be too large to read.
+    fn find_possible_segments(&self, member: ReplicaId) -> Range<u64> {
+        let heartbeat = self.peers.iter_last_heartbeats().find(|&(id, _)| id == member);
+        let summary = heartbeat.map(|(_, it)| HistorySummary::from(it.history));
+        let summary =
+            summary.filter(|it| it.lineage.segment_count > 0).unwrap_or(self.history.summary);
+        // A member that stopped long ago has none of the segments that were archived since.
+        let end = match summary.lineage.segment_count {
+            count if count < self.history.summary.evicted_end => count,
+            _ => self.history.root.count_segments(),
+        };
+        summary.get_dropped_end()..end
     }
 
     /// Returns false if `fetcher` has failed.
@@ -226,12 +290,16 @@ impl Replica {
             has_archive_error: self.history.archive_error.is_some(),
             is_disk_full: self.disk_space.is_full(),
             may_scrub: now >= next_scrub_at,
+            copy_check: self
+                .find_copy_check()
+                .and_then(|(lane, check)| (lane == name).then_some(check)),
             has_fetch_failed,
             lost_number,
             root: Arc::clone(&root),
         };
         let lane = &mut self.history.lanes[index];
         (lane.running_root, lane.has_fetch_failed) = (Some(root), false);
+        lane.running_check = command.copy_check;
         self.actions.push_back(Action::History(command));
     }
 

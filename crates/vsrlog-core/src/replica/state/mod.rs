@@ -6,4 +6,5 @@ pub(super) mod determinism;
 pub(super) mod disk_space;
 pub(super) mod history_copies;
 pub(super) mod history_upkeep;
+mod removal_check;
 pub(super) mod state_transfer;
