@@ -23,5 +23,5 @@ check_dependencies "$test_tools|$server_parts" -p vsrlog-python
 check_dependencies "$test_tools" -p fernhollow --no-default-features --features cli
 check_dependencies "$test_tools" -p vsrlog-cli
 
-cargo clippy --locked -p fernhollow --no-default-features -- -D warnings
-cargo clippy --locked -p fernhollow --no-default-features --features cli -- -D warnings
+cargo clippy --profile lint --locked -p fernhollow --no-default-features -- -D warnings
+cargo clippy --profile lint --locked -p fernhollow --no-default-features --features cli -- -D warnings

@@ -1,4 +1,5 @@
 import json
+import os
 import subprocess
 from pathlib import Path
 
@@ -11,6 +12,9 @@ from vsrlog.ledger import DEBITS_MUST_NOT_EXCEED_CREDITS, Account, LedgerClient
 
 @pytest.fixture(scope="session")
 def executables():
+    """The paths of the programs by name. They are built unless BIN_DIR names their directory."""
+    if directory := os.environ.get("BIN_DIR"):
+        return {name: str(Path(directory, name).resolve()) for name in ("fernhollow", "vsrlog")}
     command = ["cargo", "build", "--workspace", "--bins", "--locked", "--message-format=json"]
     output = subprocess.check_output(command, cwd=Path(__file__).parent)
     paths = [json.loads(line).get("executable") for line in output.splitlines()]

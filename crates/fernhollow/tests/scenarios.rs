@@ -21,7 +21,8 @@ const CHECKPOINT_ARGUMENTS: [&str; 3] = [
     "--cluster=segment_size_mib=1",
 ];
 
-/// The files of one run. Only one exists at a time, because a run takes two cores by itself.
+/// The files of one run. A run takes two cores, so a process has only one at a time. nextest starts
+/// several processes, within the limits of `.config/nextest.toml`.
 struct Fixture {
     directory: TempDir,
     _guard: MutexGuard<'static, ()>,

@@ -70,7 +70,7 @@ for patch in "${patches[@]}"; do
     if [[ -n $test_name ]]; then
         has_test_result "$test_name" ok
         git apply "$patch"
-        result=test
+        result="test"
         has_test_result "$test_name" FAILED || { result=SURVIVED; failure_count=$((failure_count + 1)); }
         git apply --reverse "$patch"
         printf '%-48s %8s  %s\n' "$(basename "$patch" .patch)" "$result" "$test_name"
