@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::fmt;
+use std::num::NonZeroU64;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +11,9 @@ use bytes::Bytes;
 
 use crate::age::TimeSteps;
 use crate::checkpoint::{Checkpoint, CheckpointError, Snapshot};
+use crate::entry::Body;
 use crate::format::{CURRENT_FORMAT, FIRST_FORMAT};
+use crate::message::split_requests;
 use crate::op_gaps::{NO_GAPS, OpGap, OpGaps};
 use crate::quorum::INITIAL_VERSION;
 use crate::types::{ClientIdentity, ClientRole, OpNumber, Timestamp};
@@ -113,6 +116,15 @@ impl ApplyContext {
 /// Takes a request and the active version, and returns the reason why the request is invalid. See
 /// [`StateMachine::get_request_validator`].
 pub type RequestValidator = fn(request: &[u8], version: u32) -> Result<(), String>;
+
+/// A validator and the identity of its code.
+#[derive(Clone, Copy, Debug)]
+pub struct IdentifiedValidator {
+    /// The result of [`StateMachine::get_request_validator`].
+    pub function: RequestValidator,
+    /// Replicas with equal ids must accept the same requests. The primary asks the others before it admits one.
+    pub id: NonZeroU64,
+}
 
 /// Selects the requests that may read a checkpoint. See [`StateMachine::get_request_selector`].
 ///
@@ -265,6 +277,7 @@ pub trait StateMachine {
     /// The primary calls it before it admits a request: for up to 8 KiB in a protocol step, where it must
     /// be fast, and for more on the thread that applies requests. A refused
     /// request is replaced with the empty one, which [`StateMachine::apply`] must answer with an error.
+    /// While replicas run different binaries, one replica of each must accept the request too.
     /// Every replica calls it before each `apply` of a nonempty request, and stops if that is refused.
     fn get_request_validator(&self) -> Option<RequestValidator> {
         None
@@ -428,6 +441,16 @@ pub(crate) fn validate_request(
 ) -> Result<(), String> {
     catch_unwind(|| validator.map_or(Ok(()), |validator| validator(request, version)))
         .unwrap_or_else(|panic| Err(format!("the validator panicked: {}", describe_panic(&*panic))))
+}
+
+/// Returns the body of the `ValidationResult` for the `ValidationQuery` whose body is `requests`.
+pub(crate) fn validate_requests(
+    validator: Option<RequestValidator>,
+    requests: &Body,
+    version: u32,
+) -> Body {
+    let is_valid = |request| validate_request(validator, request, version).is_ok();
+    Body::new(Vec::from_iter(split_requests(requests).map(is_valid).map(u8::from)))
 }
 
 /// Returns the message of a caught panic.

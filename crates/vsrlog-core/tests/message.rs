@@ -89,6 +89,7 @@ fn create_samples() -> Vec<Message> {
         head_view: View(2),
         head_epoch: Epoch(2),
         supported_version: 3,
+        validator_id: 4,
         heard: ReplicaSet(3),
         linked: ReplicaSet(1),
         body_sources: ReplicaSet(4),
@@ -203,6 +204,11 @@ fn create_samples() -> Vec<Message> {
         Payload::ForwardedRejection(ForwardedRejection { token: 1, reason: RejectionReason::Lost }),
         Payload::ForwardedRegistration(ForwardedRegistration { token: 1, registered }),
         Payload::Commit(Commit { op }),
+        Payload::ValidationQuery(ValidationQuery { version: 2 }, body.clone()),
+        Payload::ValidationResult(
+            ValidationResult { query_checksum: body.get_checksum(), validator_id: 4 },
+            body.clone(),
+        ),
         Payload::Register(Register { nonce, previous_session: Default::default() }),
         Payload::Request(
             Request { session, number, acknowledged: number - 1, retry_count: 0 },

@@ -56,6 +56,8 @@ pub enum ExecutorCommand {
     /// Validates requests that the primary has not admitted yet. Overtakes blocked commands. The results
     /// hold for entries with `timestamp` or a later one.
     Validate { version: u32, timestamp: Timestamp, bodies: Vec<Body> },
+    /// Validates the `requests` of a `ValidationQuery`. Overtakes blocked commands.
+    ValidateForPrimary { version: u32, requests: Body },
     /// Prepares a request that is in the log, ahead of its `Apply`.
     Prepare(Entry),
     /// Answers `query` from the current state.
@@ -89,6 +91,8 @@ pub enum ExecutorEvent {
         results: BTreeMap<Checksum, bool>,
         failed_reads: Vec<FailedRead>,
     },
+    /// The answer to [`ExecutorCommand::ValidateForPrimary`], with the body of the `ValidationResult`.
+    ValidatedForPrimary { query_checksum: Checksum, results: Body },
     /// The state machine has returned another selector for a finished or restored checkpoint.
     RequestSelectorChanged(Option<RequestSelector>),
     /// Precedes `SessionsLoaded` if a restart would read data without field names, which a checkpoint replaces.

@@ -36,6 +36,7 @@ use crate::op_gaps::{NO_GAPS, OpGaps};
 use crate::quorum::{INITIAL_VERSION, Membership};
 use crate::state_machine::{
     ApplyContext, RequestSelector, StateMachine, UnsupportedVersion, apply_request, is_deletion,
+    validate_requests,
 };
 use crate::types::{Checksum, ClientAddress, ClientIdentity, OpNumber, ReplicaId, SessionId};
 
@@ -137,6 +138,13 @@ impl<S: StateMachine> Executor<S> {
             ExecutorCommand::Validate { version, timestamp, bodies } => {
                 let event = self.validate_new_requests(&bodies, version, timestamp);
                 return emit(ExecutorOutput::Event(event));
+            }
+            ExecutorCommand::ValidateForPrimary { version, requests } => {
+                let validator = self.state_machine.get_request_validator();
+                return emit(ExecutorOutput::Event(ExecutorEvent::ValidatedForPrimary {
+                    query_checksum: requests.get_checksum(),
+                    results: validate_requests(validator, &requests, version),
+                }));
             }
             // The damaged chunk may not be part of the new checkpoint, and peers may have freed it.
             ExecutorCommand::FinishCheckpoint(_) => self.blocked_commands.push_front(command),
@@ -240,8 +248,10 @@ impl<S: StateMachine> Executor<S> {
                 self.report_adopted(emit);
                 emit(self.state.report_applied());
             }
-            ExecutorCommand::Resume | ExecutorCommand::Probe | ExecutorCommand::Validate { .. } => {
-            }
+            ExecutorCommand::Resume
+            | ExecutorCommand::Probe
+            | ExecutorCommand::Validate { .. }
+            | ExecutorCommand::ValidateForPrimary { .. } => {}
         }
         Ok(())
     }

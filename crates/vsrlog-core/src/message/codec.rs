@@ -143,6 +143,8 @@ impl Message {
                 | Payload::OperatorRequest(_, body)
                 | Payload::OperatorResponse(_, body)
                 | Payload::Submissions(_, body)
+                | Payload::ValidationQuery(_, body)
+                | Payload::ValidationResult(_, body)
                 | Payload::Request(_, body)
                 | Payload::Read(_, body)
                 | Payload::StaleRead(_, body)
@@ -276,6 +278,8 @@ define_commands! {
         ForwardedRequest = 24,
         PrepareHeader = 25,
         Submissions = 50,
+        ValidationQuery = 56,
+        ValidationResult = 57,
         Request = 65,
         Read = 67,
         StaleRead = 70,

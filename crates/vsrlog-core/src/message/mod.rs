@@ -10,12 +10,14 @@ mod forwarding;
 mod header;
 mod packed;
 mod replica;
+mod validation;
 
 pub use client::*;
 pub use codec::EncodedMessages;
 pub use forwarding::*;
 pub use header::{DecodeError, HEADER_SIZE, Header, MAX_BODY_SIZE, PROTOCOL_VERSION};
 pub use replica::*;
+pub use validation::*;
 
 use crate::entry::{Body, EntryRange};
 use crate::history::ViewHistory;
@@ -79,6 +81,8 @@ pub enum Payload {
     FenceCommitted(ForwardingFence),
     ForwardedRejection(ForwardedRejection),
     ForwardedRegistration(ForwardedRegistration),
+    ValidationQuery(ValidationQuery, Body),
+    ValidationResult(ValidationResult, Body),
     // From a client.
     Register(Register),
     Request(Request, Body),
@@ -151,6 +155,7 @@ impl Payload {
             | Self::ForwardingFence(_)
             | Self::ForwardedRequest(..)
             | Self::PrepareHeader(..)
+            | Self::ValidationQuery(..)
             | Self::BodyFence(_) => Lane::Replication,
             Self::ReplicationFence(_) => Lane::Replication,
             Self::Prepare(..) | Self::Chunk(..) | Self::BulkFence(_) => Lane::Bulk,
@@ -159,6 +164,7 @@ impl Payload {
             | Self::FenceCommitted(_)
             | Self::ForwardedRejection(_)
             | Self::ForwardedRegistration(_)
+            | Self::ValidationResult(..)
             | Self::DoViewChange(..)
             | Self::ConfirmVote(_)
             | Self::ConfirmVoteOk(_)

@@ -306,16 +306,105 @@ async fn added_reply_field_causes_no_lasting_divergence() {
     .await;
 }
 
-/// An open bug: replicas do not compare their request types, so the old one stops at this request.
+const UPGRADED: ReplicaId = ReplicaId(0);
+
+trait Value: PartialEq + Serialize + DeserializeOwned + Send + 'static {}
+impl<T: PartialEq + Serialize + DeserializeOwned + Send + 'static> Value for T {}
+
+fn upgrade_replica<Old: Value, New: Value>(cluster: &mut TestCluster<Count<Old>>, id: ReplicaId) {
+    cluster.stop_replica(id).unwrap();
+    cluster.start_replica_with(id, ReplicaOptions::default(), Count::<New>::default()).unwrap();
+    cluster.wait_until_ready().unwrap();
+}
+
+async fn make_upgraded_primary<Old: Value>(cluster: &TestCluster<Count<Old>>) {
+    cluster.connect_operator().await.unwrap().hand_over_primary(Some(UPGRADED)).await.unwrap();
+}
+
+/// Upgrades each replica from the request type `Old`, which cannot represent `new_request`.
+async fn check_rolling_upgrade<Old: Value, New: Value>(old_request: New, new_request: New) {
+    let mut cluster = TestCluster::start(3, Count::<Old>::default).unwrap();
+    let client = TypedClient::<Count<New>>::new(cluster.connect_client().await.unwrap());
+    for id in (0..3).map(ReplicaId) {
+        let (refused_call, call) = (client.submit(&new_request), client.submit(&old_request));
+        let error = refused_call.await.expect_err("the request was admitted");
+        assert!(matches!(error, ClientError::Encoding(_)), "{error}");
+        assert_eq!(error.get_execution(), Execution::NotExecuted);
+        call.await.unwrap();
+        upgrade_replica::<Old, New>(&mut cluster, id);
+        make_upgraded_primary(&cluster).await;
+    }
+    client.submit(&new_request).await.unwrap();
+    for id in (0..3).map(ReplicaId) {
+        assert_eq!(client.read_from(id, &()).await.unwrap().value, 4);
+    }
+}
+
 #[tokio::test]
-#[should_panic(expected = "the request was admitted")]
 async fn new_variant_without_a_new_version_is_refused_while_a_replica_lacks_it() {
-    let mut cluster = TestCluster::create(3, Count::<NewerRequest>::default).unwrap();
-    let (old_id, options) = (ReplicaId(2), ReplicaOptions::default());
-    cluster.start_replica_with(old_id, options, Count::<Request>::default()).unwrap();
-    cluster.start_stopped_replicas().unwrap();
+    check_rolling_upgrade::<Request, _>(NewerRequest::Add(1), NewerRequest::Clear).await;
+}
+
+#[tokio::test]
+async fn new_field_of_a_large_tagged_request_is_refused_while_a_replica_lacks_it() {
+    #[derive(PartialEq, Serialize, Deserialize)]
+    #[serde(tag = "type")]
+    enum Original {
+        Add { text: String },
+    }
+    #[derive(PartialEq, Serialize, Deserialize)]
+    #[serde(tag = "type")]
+    enum Extended {
+        Add {
+            text: String,
+            #[serde(default, skip_serializing_if = "Option::is_none")]
+            priority: Option<u8>,
+        },
+    }
+    let create_request = |priority| Extended::Add { text: "x".repeat(100_000), priority };
+    check_rolling_upgrade::<Original, _>(create_request(None), create_request(Some(5))).await;
+}
+
+#[tokio::test]
+async fn new_tuple_field_and_wider_integer_are_refused_while_a_replica_lacks_them() {
+    #[derive(PartialEq, Serialize, Deserialize)]
+    struct Extended(u8, u8, #[serde(default, skip_serializing_if = "Option::is_none")] Option<u8>);
+    check_rolling_upgrade::<(u8, u8), _>(Extended(1, 2, None), Extended(1, 2, Some(3))).await;
+    check_rolling_upgrade::<u32, _>(1, u64::MAX).await;
+}
+
+#[tokio::test]
+async fn running_replica_protects_a_stopped_one_with_the_same_binary() {
+    let mut cluster = TestCluster::start(3, Count::<Request>::default).unwrap();
+    upgrade_replica::<_, NewerRequest>(&mut cluster, UPGRADED);
+    make_upgraded_primary(&cluster).await;
+    cluster.stop_replica(ReplicaId(2)).unwrap();
     let client = TypedClient::<Count<NewerRequest>>::new(cluster.connect_client().await.unwrap());
-    client.read_from(old_id, &()).await.unwrap();
+    client.submit(&NewerRequest::Clear).await.expect_err("the request was admitted");
+    client.submit(&NewerRequest::Add(1)).await.unwrap();
+
+    cluster.start_stopped_replicas().unwrap();
+
+    assert_eq!(client.read_from(ReplicaId(2), &()).await.unwrap().value, 1);
+}
+
+#[tokio::test]
+async fn last_old_replica_that_missed_a_new_variant_stops_alone_and_can_be_upgraded() {
+    let mut cluster = TestCluster::start(3, Count::<Request>::default).unwrap();
+    for id in [UPGRADED, ReplicaId(1)] {
+        upgrade_replica::<_, NewerRequest>(&mut cluster, id);
+    }
+    make_upgraded_primary(&cluster).await;
+    let old_id = ReplicaId(2);
     cluster.stop_replica(old_id).unwrap();
-    assert!(client.submit(&NewerRequest::Clear).await.is_err(), "the request was admitted");
+    let client = TypedClient::<Count<NewerRequest>>::new(cluster.connect_client().await.unwrap());
+    client.submit(&NewerRequest::Clear).await.unwrap();
+
+    cluster.start_stopped_replicas().unwrap();
+
+    let error = wait_for_error(&mut cluster, old_id).await;
+    assert!(matches!(error, ReplicaError::IncompatibleRequest { .. }), "{error}");
+    client.submit(&NewerRequest::Clear).await.unwrap();
+    upgrade_replica::<_, NewerRequest>(&mut cluster, old_id);
+    assert_eq!(client.read_from(old_id, &()).await.unwrap().value, 2);
 }

@@ -23,9 +23,11 @@ use crate::executor::{ExecutorCommand, FailedRead};
 use crate::message::{
     BundleReader, Forwarded, ForwardedRegistration, ForwardedRejection, ForwardedRequest,
     ForwardingFence, Payload, Register, Registered, RejectionReason, Request, Submission,
+    ValidationQuery,
 };
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::replica::action::{Action, TraceEvent};
+use crate::replica::ingress::peer_validation::PeerValidation;
 use crate::replica::ingress::sessions::Sessions;
 use crate::replica::ingress::validation::{StepContext, Validation, Verdict};
 use crate::replica::replication::batch_timer::BatchTimer;
@@ -119,6 +121,7 @@ pub(in crate::replica) struct Admission {
     is_reconfiguring: bool,
     /// Whether the `EpochStart` entry may be appended.
     is_epoch_confirmed: bool,
+    pub(super) peer_validation: PeerValidation,
 }
 
 impl Admission {
@@ -242,6 +245,7 @@ impl Replica {
                 .push_back(Action::Execute(ExecutorCommand::LoadSessions { view: self.view }));
         }
         let mut admission = std::mem::take(&mut primary.admission);
+        self.advance_peer_validation(&mut admission);
         admission.pipeline.release_through(self.get_processed_op());
         if has_clock_quorum {
             self.repeat_data_check(&mut admission);
@@ -274,6 +278,22 @@ impl Replica {
         }
     }
 
+    fn advance_peer_validation(&mut self, admission: &mut Admission) {
+        let Admission { sessions: Some(sessions), queue, peer_validation, .. } = admission else {
+            return;
+        };
+        let requests = queue.iter().filter_map(|(_, item)| item.find_body());
+        let peers = self.list_peer_validators();
+        if let Some((body, receivers)) =
+            peer_validation.poll_query(requests, &peers, &self.membership, self.get_now())
+        {
+            let query = ValidationQuery { version: sessions.active_version };
+            for receiver in receivers.iter() {
+                self.send_to_replica(receiver, Payload::ValidationQuery(query, body.clone()));
+            }
+        }
+    }
+
     fn send_answer(&mut self, entry_point: ReplicaId, answer: Payload) {
         if entry_point == self.id {
             self.handle_primary_answer(answer);
@@ -296,6 +316,7 @@ impl Replica {
             next_membership,
             is_reconfiguring,
             is_epoch_confirmed,
+            peer_validation,
             ..
         } = admission
         else {
@@ -365,6 +386,8 @@ impl Replica {
             && pipeline.get_bytes() + batch.bytes < max_pipeline_bytes
             && batch.bytes < self.get_send_room_bytes()
             && self.can_admit_entry(checkpoint_schedule)
+            && (queue.front().and_then(|(_, item)| item.find_body()))
+                .is_none_or(|request| peer_validation.find_verdict(request).is_some())
         {
             let op = batch.head.op + 1;
             let mut waiter = None;
@@ -402,7 +425,12 @@ impl Replica {
             } else {
                 break;
             };
-            if let Some(content) = content {
+            if let Some(mut content) = content {
+                if content.kind == EntryKind::Request
+                    && peer_validation.find_verdict(&content.body) == Some(false)
+                {
+                    content = refuse_request(content);
+                }
                 checkpoint_schedule
                     .record_entry(ENTRY_HEADER_SIZE + content.body.get_bytes().len());
                 self.push_entry(&mut batch, content, pipeline);

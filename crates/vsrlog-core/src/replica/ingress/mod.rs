@@ -4,6 +4,8 @@ pub(super) mod drain_window;
 pub(super) mod entry_point;
 pub(super) mod fair_queue;
 pub(super) mod flow_control;
+pub(super) mod peer_validation;
 pub(super) mod recommendation;
 pub(super) mod sessions;
 pub(super) mod validation;
+pub(super) mod validation_service;

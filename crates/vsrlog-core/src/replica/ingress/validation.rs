@@ -19,7 +19,7 @@ use crate::state_machine::{RequestSelector, RequestValidator, validate_request};
 use crate::types::{Checksum, Instant, ReplicaId, ReplicaSet, Timestamp};
 
 /// The total size of the requests that one protocol step validates.
-const MAX_INLINE_BYTES: usize = 8 << 10;
+pub(super) const MAX_INLINE_BYTES: usize = 8 << 10;
 /// A command ends with the request that reaches this size, so that its first one does not wait for long.
 const MAX_COMMAND_BYTES: usize = 1 << 20;
 

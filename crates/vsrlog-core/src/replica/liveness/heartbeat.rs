@@ -54,6 +54,7 @@ impl Replica {
             processed_op: self.get_processed_op(),
             trimmed_op: self.log.get_trimmed_op(),
             last_required_op: self.disk_space.last_required_op,
+            validator_id: self.validation_service.get_validator_id(),
             checkpoint: *self.log.get_checkpoint(),
             pinned_manifest: pinned.manifest,
             pinned_head: pinned.head,

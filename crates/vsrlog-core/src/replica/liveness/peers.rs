@@ -157,6 +157,14 @@ impl Peers {
         self.linked
     }
 
+    /// Returns the last heartbeat of `replica` at any age, and the running time of its arrival.
+    pub(in crate::replica) fn find_last_heartbeat(
+        &self,
+        replica: ReplicaId,
+    ) -> Option<(&Heartbeat, Instant)> {
+        self.find_peer(replica).map(|peer| (&peer.heartbeat, peer.heard_at))
+    }
+
     /// Returns the last heartbeat of `replica` if it is recent.
     pub(in crate::replica) fn find_heartbeat(&self, replica: ReplicaId) -> Option<&Heartbeat> {
         self.find_peer(replica).filter(|_| self.heard.contains(replica)).map(|peer| &peer.heartbeat)

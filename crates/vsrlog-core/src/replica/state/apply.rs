@@ -92,6 +92,9 @@ impl Replica {
             ExecutorEvent::LastRequiredOpChanged(op) => self.disk_space.last_required_op = op,
             // If this replica is no longer the primary, its successor gets the same reports.
             ExecutorEvent::FirstFormatFound => drop(self.request_checkpoint()),
+            ExecutorEvent::ValidatedForPrimary { query_checksum, results } => {
+                self.send_validation_result(query_checksum, results)
+            }
             ExecutorEvent::UncapturedDeletionFound => self.record_inherited_deletion(),
             ExecutorEvent::RepliesRepeated { retry_count, answered } => {
                 self.handle_replies_repeated(retry_count, &answered)
