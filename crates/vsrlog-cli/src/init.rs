@@ -101,7 +101,8 @@ pub(crate) fn print_new_cluster(directory: &Path, config: &Config) -> anyhow::Re
     for (id, replica) in config.replicas.iter().enumerate() {
         writeln!(output, "  replica {id}: {}, zone {}", replica.address, replica.zone)?;
     }
-    if let Some(ArchiveConfig { url, local_budget_mib, .. }) = &config.archive {
+    if let Some(archive @ ArchiveConfig { local_budget_mib, .. }) = &config.archive {
+        let url = archive.describe_url();
         writeln!(output, "  archive: {url}, above {local_budget_mib} MiB of local history")?;
     }
     writeln!(output, "Run all replicas here with: {}", format_command("cluster", directory))?;

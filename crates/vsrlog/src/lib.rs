@@ -73,6 +73,8 @@ pub use crate::client::{
 };
 pub use vsrlog_transport::ThreadClass;
 
+#[doc(hidden)]
+pub use crate::config::parse_toml;
 pub use crate::config::{
     ArchiveConfig, Config, ConfigError, NetworkConfig, ReplicaConfig, StorageConfig,
 };

@@ -29,6 +29,7 @@ mod records;
 mod release_fixture;
 mod releases;
 mod roles;
+mod secrets;
 mod store_fixture;
 mod suspension;
 mod upgrade;

@@ -47,8 +47,8 @@ pub enum ScenarioError {
         source: std::io::Error,
     },
     /// The text is not TOML, or has an unknown key or a value of the wrong type.
-    #[error(transparent)]
-    Syntax(#[from] toml::de::Error),
+    #[error("{0}")]
+    Syntax(String),
     /// A value is out of range, or a key is missing or does not apply.
     #[error("`{key}` {problem}")]
     Invalid {
@@ -213,7 +213,7 @@ impl Scenario {
 
     /// Parses and validates the text of a scenario file.
     pub fn parse(text: &str) -> Result<Self, ScenarioError> {
-        let scenario: Self = toml::from_str(text)?;
+        let scenario: Self = vsrlog::parse_toml(text.as_bytes()).map_err(ScenarioError::Syntax)?;
         scenario.validate()?;
         Ok(scenario)
     }

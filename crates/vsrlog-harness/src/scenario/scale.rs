@@ -43,7 +43,10 @@ impl Scale {
 
         let mut scaled = scenario.clone();
         for assignment in &self.cluster {
-            scaled.cluster.extend(assignment.parse::<toml::Table>()?);
+            scaled.cluster.extend(
+                vsrlog::parse_toml::<toml::Table>(assignment.as_bytes())
+                    .map_err(ScenarioError::Syntax)?,
+            );
         }
         scaled.replicas = scenario.replicas.min(self.max_replicas.unwrap_or(usize::MAX));
         scaled.validate_replica_count()?;

@@ -1,10 +1,13 @@
 //! Reads PEM files, and the fields of certificates that operators need.
+//!
+//! Any of these files may hold a private key, and the errors of both PEM parsers quote their input. So no error
+//! here includes the text of theirs.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
+use std::{fs, io};
 
-use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::pem::{Error as PemError, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use x509_parser::time::ASN1Time;
 
@@ -13,6 +16,7 @@ use super::{CertificateError, Identity};
 /// How long before the expiry of a long-lived certificate the warnings start.
 pub(super) const WARNING_PERIOD: Duration = Duration::from_secs(90 * 86_400);
 const CERTIFICATE_TAG: &str = "CERTIFICATE";
+const BEGIN_MARKER: &str = "-----BEGIN";
 
 /// PEM text, and the path by which errors refer to it.
 #[derive(Clone, PartialEq, Eq)]
@@ -23,6 +27,10 @@ pub(super) struct PemFile {
 
 impl PemFile {
     pub(super) fn read(path: &Path) -> Result<Self, CertificateError> {
+        if path.to_string_lossy().contains(BEGIN_MARKER) {
+            let source = io::Error::new(io::ErrorKind::InvalidInput, "expected the path of a file");
+            return Err(CertificateError::Read { path: "(PEM text)".into(), source });
+        }
         let bytes = fs::read(path)
             .map_err(|source| CertificateError::Read { path: path.into(), source })?;
         // Text that was pasted from YAML or a terminal is indented or padded.
@@ -41,7 +49,7 @@ impl PemFile {
     /// Returns at least one certificate.
     pub(super) fn parse_certificates(&self) -> Result<Vec<Certificate>, CertificateError> {
         let certificates: Vec<_> = CertificateDer::pem_slice_iter(self.text.as_bytes())
-            .map(|der| Certificate::parse(der.map_err(|error| error.to_string())?))
+            .map(|der| Certificate::parse(der.map_err(|error| describe_pem_error(&error))?))
             .collect::<Result<_, _>>()
             .map_err(|reason| self.report_malformed("certificate", reason))?;
         if certificates.is_empty() {
@@ -53,9 +61,9 @@ impl PemFile {
     pub(super) fn parse_private_key(&self) -> Result<PrivateKeyDer<'static>, CertificateError> {
         PrivateKeyDer::from_pem_slice(self.text.as_bytes()).map_err(|error| {
             let reason = if self.text.contains("ENCRYPTED") {
-                "it is encrypted; remove the passphrase with `openssl pkey`".to_owned()
+                "it is encrypted; remove the passphrase with `openssl pkey`"
             } else {
-                error.to_string()
+                describe_pem_error(&error)
             };
             self.report_malformed("private key", reason)
         })
@@ -68,6 +76,18 @@ impl PemFile {
     ) -> CertificateError {
         let (path, reason) = (self.path.clone(), reason.to_string());
         CertificateError::Malformed { path, expected, reason }
+    }
+}
+
+fn describe_pem_error(error: &PemError) -> &'static str {
+    match error {
+        PemError::IllegalSectionStart { .. } | PemError::MissingSectionEnd { .. } => {
+            "a section needs a BEGIN line and a matching END line; check that the file is complete and \
+             has its line breaks"
+        }
+        PemError::Base64Decode(_) => "a section is not valid base64",
+        PemError::NoItemsFound => "it has no such section",
+        _ => "a section cannot be decoded",
     }
 }
 
@@ -102,8 +122,9 @@ impl Certificate {
     /// Returns, as PEM, the sections of a file that are not certificates, such as a private key.
     pub fn load_other_sections(path: impl AsRef<Path>) -> Result<String, CertificateError> {
         let file = PemFile::read(path.as_ref())?;
-        let sections =
-            pem::parse_many(&file.text).map_err(|error| file.report_malformed("section", error))?;
+        let sections = pem::parse_many(&file.text).map_err(|_| {
+            file.report_malformed("section", "its BEGIN line, END line or base64 text is invalid")
+        })?;
         Ok(sections.iter().filter(|it| it.tag() != CERTIFICATE_TAG).map(encode_section).collect())
     }
 

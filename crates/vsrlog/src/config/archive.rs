@@ -1,12 +1,14 @@
 //! The optional `[archive]` table.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use super::tuning::check_range;
 use crate::objects::Location;
 
 /// The object store to which replicas move old history.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 #[non_exhaustive]
 pub struct ArchiveConfig {
@@ -26,14 +28,29 @@ impl ArchiveConfig {
         Self { url: url.into(), local_budget_mib, previous_cluster_ids: Vec::new() }
     }
 
+    /// Returns `url` without credentials, for messages.
+    pub fn describe_url(&self) -> String {
+        Location::parse(self.url.as_ref()).map_or_else(|reason| reason, |it| it.to_string())
+    }
+
     /// Checks both values.
     pub(crate) fn parse_location(&self) -> Result<Location, String> {
         check_range("archive.local_budget_mib", self.local_budget_mib, 1..=1 << 40)?;
         match Location::parse(self.url.as_ref()) {
             Ok(Location::Directory(path)) if path.is_relative() => {
-                Err(format!("archive.url is {path:?}, expected a URL or an absolute path"))
+                // It may be a connection string, or a URL with credentials and without its scheme.
+                Err("archive.url is a relative path, expected a URL or an absolute path".to_owned())
             }
             result => result.map_err(|reason| format!("archive.url: {reason}")),
         }
+    }
+}
+
+impl fmt::Debug for ArchiveConfig {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        (formatter.debug_struct("ArchiveConfig"))
+            .field("url", &self.describe_url())
+            .field("local_budget_mib", &self.local_budget_mib)
+            .finish_non_exhaustive()
     }
 }

@@ -24,6 +24,7 @@ use vsrlog_core::types::{ClusterId, Epoch, ReplicaId};
 use self::address::Address;
 pub(crate) use self::address::{check_address, resolve_address};
 pub use self::archive::ArchiveConfig;
+pub use self::syntax::parse_toml;
 pub use self::tuning::{NetworkConfig, StorageConfig};
 use crate::CONFIG_FILE_NAME;
 use crate::files::replace_file;

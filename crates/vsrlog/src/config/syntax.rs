@@ -1,4 +1,7 @@
-//! From the bytes of a configuration file to values, with errors of one line that quote the file.
+//! From the bytes of a configuration file to values, with errors of one line.
+//!
+//! The file may be a key or a list of credentials that was passed by mistake, or have a secret in a value. So an
+//! error quotes only a part of its line.
 
 use std::borrow::Cow;
 use std::path::PathBuf;
@@ -8,16 +11,45 @@ use serde::{Deserialize, Deserializer};
 
 const MAX_QUOTED_CHARACTER_COUNT: usize = 100;
 
-pub(super) fn parse_toml<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
+/// Parses the `bytes` of a TOML file. An error names the line, and quotes no secret.
+pub fn parse_toml<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
     let text = decode_text(bytes)?;
     toml::from_str(&text).map_err(|error| {
-        let message = error.message().trim().replace('\n', "; ");
+        let message = redact_message(error.message().trim()).replace('\n', "; ");
         // A missing key of the top level has an empty span at the start.
         let Some(span) = error.span().filter(|span| span.end > 0) else { return message };
         let line_index = text.bytes().take(span.start).filter(|&byte| byte == b'\n').count();
         let line = text.lines().nth(line_index).unwrap_or_default();
-        format!("line {} (`{}`): {message}", line_index + 1, quote_line(line))
+        let excerpt = redact_line(line).map(|it| format!(" (`{}`)", quote_line(&it)));
+        format!("line {}{}: {message}", line_index + 1, excerpt.unwrap_or_default())
     })
+}
+
+/// Returns the part of `line` that cannot be a secret: the name of a table, or a key with the start of its value.
+/// That is the whole value only if it has no letter.
+fn redact_line(line: &str) -> Option<String> {
+    let is_name = |text: &str| {
+        text.chars()
+            .all(|it| matches!(it, 'a'..='z' | '_' | '.' | '[' | ']') || !it.is_ascii_graphic())
+    };
+    let Some((key, value)) = line.split_once('=') else {
+        return (line.starts_with('[') && is_name(line)).then(|| line.to_owned());
+    };
+    is_name(key).then(|| match value.contains(char::is_alphabetic) {
+        true => {
+            format!("{key}={}...", value.split(char::is_alphanumeric).next().unwrap_or_default())
+        }
+        false => line.to_owned(),
+    })
+}
+
+/// Removes the value from serde's message for a string in place of another type.
+fn redact_message(message: &str) -> String {
+    const PREFIX: &str = "invalid type: string";
+    match message.strip_prefix(PREFIX).and_then(|it| it.rsplit_once(", expected")) {
+        Some((_, expected)) => format!("{PREFIX}, expected{expected}"),
+        None => message.to_owned(),
+    }
 }
 
 /// Makes invisible characters visible, because a pasted no-break space is a common cause of an error.
@@ -38,6 +70,10 @@ pub(super) fn deserialize_path<'a, D: Deserializer<'a>>(input: D) -> Result<Path
     }
     if path.starts_with(['~', '$']) {
         return Err(Error::custom("`~` and variables are not expanded; write the whole path"));
+    }
+    // The error of a read would quote the path. The second marker is the first one in base64.
+    if ["-----BEGIN", "LS0tLS1CRUdJT"].iter().any(|marker| path.contains(marker)) {
+        return Err(Error::custom("the value is PEM text, expected the path of a file"));
     }
     Ok(path.into())
 }

@@ -127,7 +127,7 @@ fn errors_name_the_file_the_key_and_the_value() {
         (append("[archive]\nurl = 'a'\nlocal_budget_mib = 1"), "a URL or an absolute path"),
         (append("[archive]\nurl = 's4://a'\nlocal_budget_mib = 1"), "archive.url: the URL has"),
         (append("[network]\nsocket_buffer_bytes = 576"), "network.socket_buffer_bytes is 576"),
-        (replace("data/first", "~/data"), r#"line 6 (`data_directory = "~/data"`): `~` and"#),
+        (replace("data/first", "~/data"), r#"line 6 (`data_directory = "~/...`): `~` and"#),
         (replace("data/first", ""), "the path is empty"),
         (replace("zone = 1", "zone =\u{a0}1"), r"line 10 (`zone =\u{a0}1`)"),
         (replace("zone = 1", "zone = '1'"), "`zone = '1'`): invalid type: string"),

@@ -1,5 +1,6 @@
 //! Where objects are stored: a directory, or a prefix in a bucket.
 
+use std::fmt;
 use std::path::{Path, PathBuf};
 
 use url::Url;
@@ -18,7 +19,7 @@ const ENDPOINT_VARIABLES: [&str; 7] = [
     "GOOGLE_BASE_URL",
 ];
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub(crate) enum Location {
     Directory(PathBuf),
     /// An `s3://`, `gs://` or `az://` URL.
@@ -46,7 +47,10 @@ impl Location {
                  credentials and other settings come from the environment"
             ));
         }
-        if !url.username().is_empty() || url.password().is_some() || url.fragment().is_some() {
+        // A password that starts with a slash is parsed as an empty port and a path.
+        let has_password = url.password().is_some()
+            || text.contains(&format!("//{}:/", url.authority())) && url.path().contains('@');
+        if !url.username().is_empty() || has_password || url.fragment().is_some() {
             return Err("the URL has a user, a password or a fragment, expected none".to_owned());
         }
         if scheme == "file" {
@@ -94,6 +98,20 @@ impl Location {
     }
 }
 
+/// Omits the user and the password of the endpoint.
+impl fmt::Display for Location {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}", self.to_path().display())?;
+        self.find_endpoint().map_or(Ok(()), |endpoint| write!(formatter, " at {endpoint}"))
+    }
+}
+
+impl fmt::Debug for Location {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -122,6 +140,7 @@ mod tests {
             ("s3://127.0.0.1:9000/a", "no bucket name"),
             ("s3://bucket/a//b", "empty path segment"),
             ("s3://user:hidden@bucket", "a password"),
+            ("s3://user:/hidden@bucket", "a password"),
             ("s3://bucket?secret_access_key=hidden", "\"secret_access_key\""),
             ("s3://bucket?endpoint=127.0.0.1:9000", "expected http"),
             ("gs://bucket?region=a", "\"region\""),

@@ -8,6 +8,7 @@ mod cloud;
 mod conditional;
 mod location;
 mod lock;
+mod redaction;
 mod root_identity;
 mod segments;
 mod staged_files;
@@ -33,6 +34,7 @@ use vsrlog_transport::ThreadClass;
 
 pub(crate) use self::location::Location;
 pub(crate) use self::lock::WriterLock;
+use self::redaction::redact_secrets;
 use self::root_identity::RootIdentity;
 pub(crate) use self::segments::SegmentObjects;
 use crate::files::create_private_directory;
@@ -109,7 +111,8 @@ impl ObjectStorage {
             Location::Directory(path) => Backend::Directory(path.clone()),
             Location::Bucket(url) => {
                 let prefix = Path::from_url_path(url.path()).expect("the location was validated");
-                let client = cloud::create_client(url).map_err(to_error)?;
+                let client =
+                    cloud::create_client(url).map_err(|it| to_error(redact_secrets(&it)))?;
                 Backend::Bucket(Arc::new(PrefixStore::new(client, prefix)))
             }
         };
@@ -329,5 +332,5 @@ fn describe_error(error: &(dyn std::error::Error + 'static)) -> String {
     if let Some(cause) = root_cause.map(ToString::to_string).filter(|it| !text.contains(it)) {
         text = format!("{text}: {cause}");
     }
-    text.split_whitespace().collect::<Vec<_>>().join(" ")
+    redact_secrets(&text).split_whitespace().collect::<Vec<_>>().join(" ")
 }
