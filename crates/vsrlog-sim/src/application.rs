@@ -99,6 +99,7 @@ pub(crate) trait Guest {
     fn apply_call(&mut self, context: &ApplyContext, call: CallId, prepared: Option<Prepared>);
     fn answer_call(&mut self, call: CallId, version: u64);
     fn prepare_call(&mut self, call: CallId) -> Option<Prepared>;
+    fn prepare_capture(&mut self, context: &ApplyContext);
     /// Returns the number of the checkpoint, and a function that writes it.
     fn capture_state(&mut self) -> (usize, Box<dyn FnOnce() + Send>);
     fn finish_checkpoint(&mut self);
@@ -164,11 +165,17 @@ struct TypedGuest<S> {
     tables: Arc<Mutex<Tables<S>>>,
 }
 
+impl<S: StateMachine> TypedGuest<S> {
+    /// The simulator upgrades its own state machine, to versions that the application may lack.
+    fn limit_version(&self, mut context: ApplyContext) -> ApplyContext {
+        context.version = context.version.min(self.state_machine.get_version());
+        context
+    }
+}
+
 impl<S: StateMachine + 'static> Guest for TypedGuest<S> {
     fn apply_call(&mut self, context: &ApplyContext, call: CallId, prepared: Option<Prepared>) {
-        // The simulator upgrades its own state machine, to versions that the application may lack.
-        let context = &mut { *context };
-        context.version = context.version.min(self.state_machine.get_version());
+        let context = &self.limit_version(*context);
         let tables = &mut *lock_tables(&self.tables);
         let (request, (checkpoint, _)) =
             (&tables.inputs[call.0], &tables.checkpoints[self.checkpoint_number]);
@@ -200,6 +207,10 @@ impl<S: StateMachine + 'static> Guest for TypedGuest<S> {
     fn prepare_call(&mut self, call: CallId) -> Option<Prepared> {
         let request = lock_tables(&self.tables).inputs[call.0].clone();
         self.state_machine.prepare(&request)
+    }
+
+    fn prepare_capture(&mut self, context: &ApplyContext) {
+        self.state_machine.prepare_capture(&self.limit_version(*context));
     }
 
     fn capture_state(&mut self) -> (usize, Box<dyn FnOnce() + Send>) {

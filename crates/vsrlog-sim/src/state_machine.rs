@@ -210,6 +210,10 @@ impl StateMachine for HashChain {
         self.encode_reply(query)
     }
 
+    fn prepare_capture(&mut self, context: &ApplyContext) {
+        self.guest.iter_mut().for_each(|guest| guest.prepare_capture(context));
+    }
+
     fn capture(&mut self) -> Box<dyn Snapshot> {
         assert!(self.captured_changes.is_empty(), "capture before the last snapshot is written");
         self.captured_changes = std::mem::take(&mut self.changes);

@@ -224,3 +224,84 @@ fn simulator_refutes_a_wrong_assumption_reproducibly() {
     assert!(error.message.contains("more requests executed than possible"), "{error}");
     assert_eq!(run_seeds(error.seed..error.seed + 1), error);
 }
+
+/// Counts requests. Its checkpoint has only the count that `prepare_capture` has flushed.
+#[derive(Default)]
+struct BufferedCounter {
+    flushed_count: u64,
+    pending_count: u64,
+    last_op: vsrlog::OpNumber,
+    has_random_flush: bool,
+}
+
+impl BufferedCounter {
+    fn record_op(&mut self, context: &ApplyContext) {
+        assert!(std::mem::replace(&mut self.last_op, context.op) < context.op, "an op is reused");
+    }
+}
+
+impl StateMachine for BufferedCounter {
+    fn get_name() -> &'static str {
+        "buffered-counter"
+    }
+
+    fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
+        self.record_op(context);
+        // The random flush must be the only defect.
+        self.pending_count += u64::from(!self.has_random_flush);
+        self.read(request)
+    }
+
+    fn read(&self, _query: &[u8]) -> Vec<u8> {
+        (self.flushed_count + self.pending_count).to_le_bytes().to_vec()
+    }
+
+    fn prepare_capture(&mut self, context: &ApplyContext) {
+        self.record_op(context);
+        assert_eq!(context.caller, Default::default());
+        self.flushed_count += std::mem::take(&mut self.pending_count);
+        if self.has_random_flush {
+            self.flushed_count += Rng::new().u64(..1 << 32);
+        }
+    }
+
+    fn capture(&mut self) -> Box<dyn Snapshot> {
+        vsrlog::capture_value(self.flushed_count)
+    }
+
+    fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
+        let (flushed_count, has_random_flush) = (checkpoint.read_value()?, self.has_random_flush);
+        *self = Self { flushed_count, has_random_flush, ..Self::default() };
+        Ok(())
+    }
+}
+
+struct Increments;
+
+impl Workload<BufferedCounter> for Increments {
+    fn create_request(&mut self, _rng: &mut Rng) -> Vec<u8> {
+        vec![1]
+    }
+
+    fn create_query(&mut self, _rng: &mut Rng) -> Vec<u8> {
+        Vec::new()
+    }
+}
+
+#[test]
+fn conformance_check_calls_prepare_capture() {
+    for (has_random_flush, expected) in [(false, None), (true, Some(Rule::Determinism))] {
+        let create_counter = || BufferedCounter { has_random_flush, ..Default::default() };
+        let result = check_conformance(1, create_counter, Increments);
+        assert_eq!(result.as_ref().err().map(|error| error.rule), expected, "{result:?}");
+    }
+}
+
+#[test]
+fn simulator_calls_prepare_capture() {
+    for has_random_flush in [false, true] {
+        let create_counter = move || BufferedCounter { has_random_flush, ..Default::default() };
+        let result = simulate_application(0..10, create_counter, || Increments);
+        assert_eq!(result.is_err(), has_random_flush, "{result:?}");
+    }
+}

@@ -184,11 +184,12 @@ impl<S: StateMachine> Run<S> {
             workload.record_answer(&query, Ok(Reply { op: context.op, body: answer.clone() }));
             let mut checkpoint_root = None;
             if self.rng.usize(..CHECKPOINT_PERIOD) == 0 {
-                let snapshot = self.state_machine.capture();
+                let snapshot = self.capture_state(&context);
                 checkpoint_root = Some(self.write_snapshot(snapshot)?);
                 self.finish_checkpoint()?;
             }
             script.push(Step { context, request, reply, query, answer, checkpoint_root });
+            context.op = context.op + u64::from(checkpoint_root.is_some());
         }
         Ok(())
     }
@@ -224,7 +225,7 @@ impl<S: StateMachine> Run<S> {
             }
             let Some(root) = step.checkpoint_root else { continue };
             self.finish_checkpoint()?;
-            self.snapshot = Some((self.state_machine.capture(), root));
+            self.snapshot = Some((self.capture_state(&step.context), root));
             if self.rule != Rule::DelayedCheckpoint {
                 self.finish_checkpoint()?;
             }
@@ -242,10 +243,14 @@ impl<S: StateMachine> Run<S> {
 
     /// Leaves the state of a replica whose work a state transfer supersedes.
     fn disturb_state(&mut self, later_steps: &[Step]) -> Result<(), String> {
+        let mut checkpoint_op_count = 0;
         for (index, step) in later_steps.iter().take(CHECKPOINT_PERIOD).enumerate() {
-            self.apply_request(&step.context, &step.request)?;
+            let mut context = step.context;
+            context.op = context.op + checkpoint_op_count;
+            self.apply_request(&context, &step.request)?;
             if index == CHECKPOINT_PERIOD / 2 && self.rng.bool() {
-                drop(self.state_machine.capture());
+                drop(self.capture_state(&context));
+                checkpoint_op_count += 1;
             }
         }
         Ok(())
@@ -286,6 +291,14 @@ impl<S: StateMachine> Run<S> {
         let Self { state_machine, checkpoint, store, rule, .. } = self;
         let answer = || answer_query(state_machine, query, checkpoint);
         Ok(store.repeat_call(*rule, "prefetch_query or defer_read", answer)?.into())
+    }
+
+    /// Captures at a checkpoint's entry that follows the request with `request_context`.
+    fn capture_state(&mut self, request_context: &ApplyContext) -> Box<dyn Snapshot> {
+        let mut context = *request_context;
+        (context.op, context.caller) = (context.op + 1, Default::default());
+        self.state_machine.prepare_capture(&context);
+        self.state_machine.capture()
     }
 
     fn write_snapshot(&mut self, mut snapshot: Box<dyn Snapshot>) -> Result<ChunkId, String> {
