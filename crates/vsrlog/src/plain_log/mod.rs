@@ -7,6 +7,7 @@
 mod blocks;
 mod client;
 mod format;
+mod migration;
 mod spans;
 mod state_machine;
 #[cfg(test)]
@@ -19,8 +20,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use vsrlog_core::types::OpNumber;
 
-pub(crate) use self::blocks::compute_migration_space;
 pub use self::client::{Append, LogClient};
+pub(crate) use self::migration::compute_migration_space;
 pub use self::state_machine::PlainLog;
 
 const NAME: &str = "vsrlog";

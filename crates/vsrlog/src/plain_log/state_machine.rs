@@ -15,11 +15,12 @@ use vsrlog_core::format::{FIRST_FORMAT, FOURTH_FORMAT};
 use vsrlog_core::state_machine::{ApplyContext, ReadJob, StateMachine, StoredData};
 use vsrlog_core::types::{OpNumber, Timestamp};
 
-use super::blocks::{Block, list_first_format_spans, read_block, write_blocks};
+use super::blocks::{Block, NANOSECONDS_PER_MS, read_block, write_blocks};
 use super::format::{
     FRAME_HEADER_SIZE, Frame, MAX_APPEND_BYTES, Query, Request, Response, decode_message,
     encode_message, take_record,
 };
+use super::migration::list_first_format_spans;
 use super::spans::{PRECISION_DIVISOR, Span, Spans};
 use super::{LogBounds, Retention};
 use crate::Position;
@@ -28,7 +29,6 @@ use crate::Position;
 const BLOCK_BYTES: usize = 512 << 10;
 /// The longest duration of a new span. It bounds the error of a retention by age that is set later.
 const MAX_OPEN_SPAN_MS: u64 = 1_000;
-const NANOSECONDS_PER_MS: u64 = 1_000_000;
 
 /// The state machine of a plain log. Use it with a [`LogClient`](super::LogClient).
 ///
@@ -51,6 +51,8 @@ pub struct PlainLog {
     removed_op: Option<OpNumber>,
     /// The last op in a captured block.
     captured_op: OpNumber,
+    /// Those of the last captured or restored checkpoint.
+    captured_spans: Vec<Span>,
     /// Mapping and unmapping the memory of a whole checkpoint interval would delay replies.
     spare_buffers: Vec<Vec<u8>>,
     /// The last op in a block of a finished checkpoint.
@@ -345,8 +347,9 @@ impl StateMachine for PlainLog {
         let first_index = self.count_blocks_through(self.captured_op);
         let new_blocks: Vec<Block> = self.blocks.range(first_index..).cloned().collect();
         self.captured_op = self.summary.last_op;
+        let previous_spans = std::mem::replace(&mut self.captured_spans, state.spans.clone());
         Box::new(move |writer: &mut CheckpointWriter<'_>| {
-            write_blocks(writer, &new_blocks, state.summary.trimmed_op)?;
+            write_blocks(writer, &previous_spans, &new_blocks, state.summary.trimmed_op)?;
             match writer.get_format() {
                 FIRST_FORMAT => writer.write_value(&state.summary),
                 _ => writer.write_value(&state),
@@ -368,24 +371,22 @@ impl StateMachine for PlainLog {
     }
 
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
-        let StoredState { summary, spans, last_record_count, removed_op } =
-            if checkpoint.has_first_format_value() {
-                let spans = list_first_format_spans(checkpoint);
-                StoredState {
-                    summary: checkpoint.read_value()?,
-                    spans,
-                    last_record_count: None,
-                    removed_op: None,
-                }
-            } else {
-                checkpoint.read_value()?
-            };
+        let StoredState { summary, spans, last_record_count, removed_op } = if checkpoint
+            .has_first_format_value()
+        {
+            let summary: Summary = checkpoint.read_value()?;
+            let spans = list_first_format_spans(checkpoint, summary.trimmed_op, summary.last_op)?;
+            StoredState { summary, spans, last_record_count: None, removed_op: None }
+        } else {
+            checkpoint.read_value()?
+        };
         let (captured_op, stored_op) = (summary.last_op, summary.last_op);
         *self = Self {
             summary,
             last_record_count,
             removed_op,
             captured_op,
+            captured_spans: spans.clone(),
             stored_op,
             ..Self::default()
         };

@@ -7,6 +7,7 @@ use vsrlog_core::format::{CURRENT_FORMAT, FIRST_FORMAT};
 use vsrlog_core::state_machine::{ApplyContext, StateMachine};
 use vsrlog_core::types::{OpNumber, Timestamp};
 
+use super::blocks::compose_key;
 use super::format::{Frame, Query, Request, Response, decode_message, encode_message, encode_size};
 use super::{LogBounds, PlainLog, Retention};
 use crate::Position;
@@ -20,7 +21,12 @@ struct Driver {
     records: Vec<(OpNumber, usize)>,
     /// Whether each checkpoint is followed by a restart.
     restarts: bool,
+    /// The ordinary chunks and those of the history that a wrapper adds to the next checkpoint.
+    wrapper_keys: Vec<u128>,
+    wrapper_history_keys: Vec<u128>,
 }
+
+const WRAPPER_CHUNK: &[u8] = b"the state of a wrapper";
 
 fn create_record(op: OpNumber, size: usize) -> Vec<u8> {
     let record = vec![op.0 as u8; size];
@@ -30,8 +36,8 @@ fn create_record(op: OpNumber, size: usize) -> Vec<u8> {
 impl Driver {
     fn new(format: u32, restarts: bool) -> Self {
         let checkpoint = Checkpoint::new(Arc::new(MemoryChunkStore::default()));
-        let (log, op, records) = Default::default();
-        Self { log, checkpoint, format, op, records, restarts }
+        let (log, op, records, wrapper_keys, wrapper_history_keys) = Default::default();
+        Self { log, checkpoint, format, op, records, restarts, wrapper_keys, wrapper_history_keys }
     }
 
     fn apply_request(&mut self, request: &Request, payload: &[u8]) {
@@ -53,6 +59,12 @@ impl Driver {
         let mut writer = CheckpointWriter::new(&self.checkpoint);
         writer.set_format(self.format);
         self.log.capture().write_to(&mut writer).unwrap();
+        for key in self.wrapper_keys.drain(..) {
+            writer.write_chunk(key, WRAPPER_CHUNK).unwrap();
+        }
+        for key in self.wrapper_history_keys.drain(..) {
+            writer.write_history_chunk(key, self.op.0, WRAPPER_CHUNK).unwrap();
+        }
         let root;
         (self.checkpoint, root) = writer.finish_checkpoint().unwrap();
         self.log.finish_checkpoint();
@@ -214,4 +226,54 @@ fn fetch_fails_exactly_if_a_record_from_its_position_on_is_removed() {
             }
         }
     }
+}
+
+/// Returns keys before, between and after those that the blocks of a [`Driver`] can have.
+fn list_wrapper_keys() -> Vec<u128> {
+    let list_keys = |op| {
+        let key = compose_key(OpNumber(op), op * 1_000);
+        [compose_key(OpNumber(op), 0), key - 256, key + 9, key + 256]
+    };
+    [0, 1].into_iter().chain((1..200).flat_map(list_keys)).chain([u128::MAX]).collect()
+}
+
+#[test]
+fn chunks_of_a_wrapper_are_not_moved_removed_counted_or_read_as_blocks() {
+    for (first_format, restarts) in [
+        (CURRENT_FORMAT, false),
+        (CURRENT_FORMAT, true),
+        (FIRST_FORMAT, false),
+        (FIRST_FORMAT, true),
+    ] {
+        let run_log = |keys: Vec<u128>| {
+            let mut driver = Driver::new(first_format, restarts);
+            driver.wrapper_keys.clone_from(&keys);
+            driver.write_first_format();
+            let mut bounds = vec![driver.get_bounds()];
+            driver.format = CURRENT_FORMAT;
+            driver.wrapper_history_keys.clone_from(&keys);
+            for first_op in (25..70).step_by(5).map(OpNumber) {
+                driver.append_records([300_000, 1, 900_000]);
+                driver.apply_request(&Request::Trim { first_op }, &[]);
+                driver.take_checkpoint();
+                driver.check_records();
+                bounds.push(driver.get_bounds());
+            }
+            assert!(driver.checkpoint.iter_chunks(0..=u128::MAX).map(|it| it.0).eq(keys));
+            bounds
+        };
+        assert_eq!(run_log(list_wrapper_keys()), run_log(Vec::new()));
+    }
+}
+
+#[test]
+fn fetch_of_a_block_that_a_wrapper_has_replaced_fails() {
+    let mut driver = Driver::new(CURRENT_FORMAT, false);
+    driver.append_records([400_000; 3]);
+    driver.wrapper_history_keys.push(compose_key(OpNumber(2), 2_000));
+    driver.take_checkpoint();
+    let query = encode_message(&Query::Fetch(OpNumber(2).into()), &[]);
+    let job = driver.log.defer_read(&query, &driver.checkpoint).unwrap().unwrap();
+    let error = job().map(drop).unwrap_err().to_string();
+    assert!(error.contains("no block with op 2"), "{error}");
 }
