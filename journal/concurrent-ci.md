@@ -25,4 +25,6 @@ The first run shared 32 cores with seven other builds, at a load average of 80 t
 compiling the tests took 1,500 CPU-seconds. The wheel took 970 from scratch, and running the Rust tests about 3,400.
 
 Of 1,800 tests, `request_overtakes_a_flood_of_valid_requests_that_arrived_before_it` failed: it waited 120 s for a reply
-to its flood. Its client never resends a request.
+to its flood. The first guess, a dropped request that its client never resends, was wrong. In 4 of 48 traced runs all replies arrived,
+but some before the status reply that the test waited for, which discarded them. The backup had kept acknowledging after
+SIGSTOP was sent, because a process stops only once one of its threads handles the signal. The test now waits for the stop with `waitpid`.

@@ -1,5 +1,6 @@
 //! Clients that flood a replica or never read do not stop another client, or delay it for long.
 
+use rustix::process::{Pid, WaitOptions, waitpid};
 use vsrlog::ReplicaId;
 use vsrlog_core::message::{Payload, Read, Request, StatusQuery};
 use vsrlog_core::types::OpNumber;
@@ -88,6 +89,10 @@ async fn request_overtakes_a_flood_of_valid_requests_that_arrived_before_it() {
     });
 
     processes.set_paused(1 - primary, true);
+    // SIGSTOP is asynchronous. Until it takes effect, requests commit, and `wait_until_handled` would
+    // discard their replies.
+    let backup_pid = Pid::from_raw(processes.get_process_id(1 - primary).unwrap() as i32).unwrap();
+    assert!(waitpid(Some(backup_pid), WaitOptions::UNTRACED).unwrap().unwrap().1.stopped());
     let body = create_append(RECORD_SIZE);
     (1..=FLOOD_COUNT).for_each(|number| flooder.send_request(flood_session, number, 0, &body));
     flooder.wait_until_handled();
