@@ -83,6 +83,8 @@ pub struct ProtocolConfig {
     /// The size by which that interval may be exceeded while the previous checkpoint is being written.
     /// The primary admits these entries more and more slowly.
     pub max_checkpoint_overrun_bytes: usize,
+    /// How long a restarted sole voter, or both of two, wait for a peer with a later membership before they vote.
+    pub membership_check_ms: u64,
     /// How long a replica keeps a checkpoint for a peer that it no longer hears.
     pub checkpoint_lease_ms: u64,
     /// The number of committed views whose first op is remembered.
@@ -127,6 +129,7 @@ impl Default for ProtocolConfig {
             transfer_window_bytes: 4 * MIB,
             checkpoint_interval_bytes: 256 * MIB,
             max_checkpoint_overrun_bytes: 128 * MIB,
+            membership_check_ms: 2_000,
             checkpoint_lease_ms: 60_000,
             max_history_views: 16,
             scrub_bytes_per_s: 4 * MIB,
@@ -198,6 +201,7 @@ impl ProtocolConfig {
             transfer_window_bytes: 1, MAX_BYTES;
             checkpoint_interval_bytes: 1, MAX_BYTES;
             max_checkpoint_overrun_bytes: 1, MAX_BYTES;
+            membership_check_ms: 0, ONE_DAY_MS;
             checkpoint_lease_ms: 1, ONE_DAY_MS;
             max_history_views: 1, 1024;
             scrub_bytes_per_s: 1, MAX_BYTES;

@@ -9,7 +9,8 @@ use vsrlog_core::{Action, Now, Replica, ReplicaOptions, WaitReason};
 
 use MemberRole::{Standby, Voter};
 
-const RUN_DURATION_MS: u64 = 2000;
+/// The default `membership_check_ms` is half of this.
+const RUN_DURATION_MS: u64 = 4000;
 
 fn create_now(time_ms: u64) -> Now {
     Now { monotonic: Instant(time_ms * 1_000_000), wall: Timestamp(time_ms * 1_000_000) }

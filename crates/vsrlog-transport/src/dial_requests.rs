@@ -3,6 +3,10 @@
 //! The lower id dials, but it has no address for a replica that was added without its knowledge, or that was
 //! removed. So a replica without a link to a lower one sends it *dial requests*: connections that end after
 //! the greeting, which has the sender's address. The link itself is dialed and authenticated as always.
+//!
+//! A former sole voter with an old directory must be reached within its `membership_check_ms`. So a request starts
+//! soon after the last heartbeat, although the connection of a killed process times out only after 5 s, and it is
+//! repeated without a backoff until it is answered.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -11,7 +15,9 @@ use vsrlog_core::quorum::MAX_REPLICA_COUNT;
 use vsrlog_core::types::ReplicaId;
 
 /// The time without a link before the first request, and between requests.
-const REQUEST_INTERVAL: Duration = Duration::from_secs(2);
+const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
+/// The time between the packets of a request. The link may be silent only because its path is congested.
+pub(crate) const REQUEST_PING_INTERVAL: Duration = Duration::from_millis(50);
 /// A requested address is dialed for this long after the last request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -48,7 +54,7 @@ impl DialRequests {
 
     pub(crate) fn set_connected(&mut self, replica: ReplicaId, is_connected: bool) {
         if let Some(peer) = self.0.get_mut(replica.to_index()) {
-            (peer.is_connected, peer.request_time) = (is_connected, None);
+            peer.is_connected = is_connected;
         }
     }
 
@@ -62,10 +68,11 @@ impl DialRequests {
         &mut self,
         now: Instant,
         own_id: ReplicaId,
+        is_heard: impl Fn(ReplicaId) -> bool,
     ) -> Vec<(ReplicaId, RequestAction)> {
         let own_address = self.0[own_id.to_index()].address;
         let poll_peer = |(id, peer): (ReplicaId, &mut Peer)| match id < own_id {
-            true => Some((id, peer.poll_request(now, own_address?)?)),
+            true => Some((id, peer.poll_request(now, own_address?, is_heard(id))?)),
             false => Some((id, peer.poll_dialing(now)?)),
         };
         (0..).map(ReplicaId).zip(&mut self.0).filter_map(poll_peer).collect()
@@ -73,8 +80,17 @@ impl DialRequests {
 }
 
 impl Peer {
-    fn poll_request(&mut self, now: Instant, own_address: SocketAddr) -> Option<RequestAction> {
-        let address = self.address.filter(|_| !self.is_connected)?;
+    fn poll_request(
+        &mut self,
+        now: Instant,
+        own_address: SocketAddr,
+        is_heard: bool,
+    ) -> Option<RequestAction> {
+        if self.is_connected && is_heard {
+            self.request_time = None;
+            return None;
+        }
+        let address = self.address?;
         let request_time = self.request_time.get_or_insert(now + REQUEST_INTERVAL);
         (now >= *request_time).then(|| {
             *request_time = now + REQUEST_INTERVAL;
@@ -95,6 +111,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn silent_connection_gets_a_request_before_it_times_out() {
+        let (mut requests, start) = (DialRequests::default(), Instant::now());
+        let ([lower, own_id], address) = ([0, 1].map(ReplicaId), ([127, 0, 0, 1], 1).into());
+        [lower, own_id].into_iter().for_each(|id| requests.set_address(id, Some(address)));
+        requests.set_connected(lower, true);
+        for (index, is_heard) in (0..).zip([true, true, false, true, false]) {
+            assert_eq!(
+                requests.poll_actions(start + REQUEST_INTERVAL * index, own_id, |_| is_heard),
+                []
+            );
+        }
+        let expected = [(lower, RequestAction::SendRequest { address, own_address: address })];
+        assert_eq!(
+            requests.poll_actions(start + REQUEST_INTERVAL * 5, own_id, |_| false),
+            expected
+        );
+    }
+
+    #[test]
     fn request_overrides_no_address_and_expires_only_without_a_connection() {
         let (mut requests, now) = (DialRequests::default(), Instant::now());
         let [own_id, known, unknown] = [0, 1, 2].map(ReplicaId);
@@ -103,12 +138,12 @@ mod tests {
         requests.record_request(now, known, address);
         requests.record_request(now, unknown, address);
         let expected = [(unknown, RequestAction::StartDialing(address))];
-        assert_eq!(requests.poll_actions(now, own_id), expected);
+        assert_eq!(requests.poll_actions(now, own_id, |_| true), expected);
 
         requests.set_connected(unknown, true);
-        assert_eq!(requests.poll_actions(now + REQUEST_TIMEOUT, own_id), []);
+        assert_eq!(requests.poll_actions(now + REQUEST_TIMEOUT, own_id, |_| true), []);
         requests.set_connected(unknown, false);
         let expected = [(unknown, RequestAction::StopDialing)];
-        assert_eq!(requests.poll_actions(now + REQUEST_TIMEOUT, own_id), expected);
+        assert_eq!(requests.poll_actions(now + REQUEST_TIMEOUT, own_id, |_| true), expected);
     }
 }

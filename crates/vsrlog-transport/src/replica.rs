@@ -280,12 +280,17 @@ impl ReplicaTransport {
         validity.and_then(|()| self.start_dialing(replica, address))
     }
 
-    /// Asks the lower replicas that are not connected to dial this one, and dials the higher ones that have
-    /// asked and have no address. Call it at least once per second.
-    pub fn process_dial_requests(&self) -> Result<(), TransportError> {
+    /// Asks the lower replicas that are not connected, or for which `is_heard` returns false, to dial this one. Dials
+    /// the higher ones that have asked and have no address. Call it at least ten times per second.
+    pub fn process_dial_requests(
+        &self,
+        is_heard: impl Fn(ReplicaId) -> bool,
+    ) -> Result<(), TransportError> {
         let mut requests = lock_requests(&self.dial_requests);
         let mut result = Ok(());
-        for (replica, action) in requests.poll_actions(Instant::now(), self.routing_table.replica) {
+        for (replica, action) in
+            requests.poll_actions(Instant::now(), self.routing_table.replica, is_heard)
+        {
             match action {
                 RequestAction::SendRequest { address, own_address } => {
                     self.send_dial_request(replica, address, own_address)

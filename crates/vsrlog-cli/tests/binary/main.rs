@@ -30,6 +30,7 @@ mod release_fixture;
 mod releases;
 mod roles;
 mod secrets;
+mod sole_voter;
 mod store_fixture;
 mod suspension;
 mod upgrade;

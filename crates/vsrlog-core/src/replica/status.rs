@@ -210,6 +210,11 @@ pub enum WaitReason {
          --trust-disk if its directory is certainly current"
     )]
     MembershipCheck { replica: ReplicaId },
+    #[error(
+        "the data directory has at most two voters, so the replica waits for protocol.membership_check_ms \
+         in case the cluster has grown since"
+    )]
+    UnknownPeers,
 }
 
 impl Replica {
@@ -262,6 +267,9 @@ impl Replica {
         }
         if let Some(replica) = self.iter_unchecked_replicas().next() {
             return Some(WaitReason::MembershipCheck { replica });
+        }
+        if self.is_awaiting_unknown_peers() {
+            return Some(WaitReason::UnknownPeers);
         }
         if self.disk_space.is_full() {
             return Some(self.find_quorum_wait().unwrap_or(WaitReason::DiskFull));

@@ -163,7 +163,11 @@ fn single_replica_continues_through_a_short_jump_of_either_clock() {
 #[test]
 fn one_of_two_replicas_restarts_with_a_wrong_clock() {
     for (wrong, offset_ms) in [(A, YEAR_MS), (A, -YEAR_MS), (B, YEAR_MS), (B, -YEAR_MS)] {
-        let (mut cluster, client) = start_replicas(2);
+        // Two clocks that disagree cannot measure a total outage, so this one must take no time.
+        let mut options = create_options(2);
+        options.protocol.membership_check_ms = 0;
+        let (mut cluster, client) = start_with_options(options);
+        cluster.run_for_timeouts(2);
         cluster.run_for(SECOND * 5);
         cluster.set_wall_clock_offset(wrong, offset_ms);
         cluster.restart_replica(wrong);

@@ -61,6 +61,7 @@ fn silent_member_with_the_last_copy_is_removed_only_if_the_loss_is_allowed() {
     // This boot of the primary has never heard A.
     cluster.crash_replica(A);
     cluster.restart_replica(B);
+    cluster.wait_until(|cluster| cluster.find_primary() == Some(B));
     assert!(!try_change(&mut cluster, removal.clone()));
 
     assert!(try_change(&mut cluster, MembershipChange { allows_history_loss: true, ..removal }));

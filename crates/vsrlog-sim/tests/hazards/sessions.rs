@@ -21,7 +21,12 @@ fn add_clone(cluster: &mut Cluster, original: ClientId) -> ClientId {
 
 fn start_with_zones(zones: Vec<u8>) -> (Cluster, ClientId) {
     let session_timeout_ms = SESSION_TIMEOUT.as_millis() as u64;
-    let protocol = ProtocolConfig { session_timeout_ms, ..ClusterOptions::default().protocol };
+    let protocol = ProtocolConfig {
+        // Sessions age only while a primary serves, so a restart of a sole voter must take no time.
+        membership_check_ms: 0,
+        session_timeout_ms,
+        ..ClusterOptions::default().protocol
+    };
     start_with_options(ClusterOptions { zones, protocol, ..Default::default() })
 }
 

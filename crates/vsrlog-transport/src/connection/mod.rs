@@ -40,6 +40,7 @@ use vsrlog_core::types::ClientIdentity;
 use crate::body_pool::BodyPool;
 use crate::certificates::{Certificate, Identity};
 use crate::congestion::{get_path_signals, has_open_window};
+use crate::dial_requests::REQUEST_PING_INTERVAL;
 use crate::error::ConnectionError;
 use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner, ReplicaProcess};
 use crate::path_mtu::{PacketSizer, QuicConfig};
@@ -472,7 +473,12 @@ impl Connection {
                 }
                 // An acceptor does not probe, because the peer's address may be forged.
                 if self.target.is_some() && now >= *ping_at {
-                    *ping_at = now + context.profile.get_max_probe_interval();
+                    let request =
+                        self.owner.process.and_then(|it| it.requested_address.decode_address());
+                    *ping_at = match request {
+                        Some(_) if !is_peer_heard => now + REQUEST_PING_INTERVAL,
+                        _ => now + context.profile.get_max_probe_interval(),
+                    };
                     self.send_ping(true);
                 }
             }

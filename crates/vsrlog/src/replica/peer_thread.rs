@@ -30,7 +30,7 @@ pub(super) fn follow_membership(
                 Some(Err(error)) => tracing::error!(replica, peer = peer.0, "cannot dial: {error}"),
             }
         }
-        if let Err(error) = transport.process_dial_requests() {
+        if let Err(error) = transport.process_dial_requests(is_linked) {
             tracing::error!(replica, "cannot dial a replica that requested it: {error}");
         }
         let (epoch, version) = (membership.get_epoch(), membership.get_version());

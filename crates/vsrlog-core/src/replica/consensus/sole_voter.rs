@@ -8,18 +8,25 @@
 //! An empty replica may have lost a disk that has a later epoch. It counts only if a primary has admitted it on its
 //! current disk: no later epoch existed then, and the disk has every later one in which it has voted or acknowledged.
 //!
+//! A restored machine has an old configuration file too, which names no peer. So a restarted replica also waits for
+//! `membership_check_ms`, in which any running peer that has it as a member connects and shows its later epoch.
+//!
 //! One of two voters waits likewise while both are unverified: a later epoch may tolerate the rollback of both disks.
+
+use std::time::Duration;
 
 use crate::message::{Message, Payload, Standing};
 use crate::replica::{Replica, ReplicaOptions};
-use crate::storage::StoredState;
-use crate::types::{BootId, ReplicaId, ReplicaSet};
+use crate::storage::{DurableState, StoredState};
+use crate::types::{BootId, Instant, ReplicaId, ReplicaSet};
 
 #[derive(Clone, Debug)]
 pub(in crate::replica) struct SoleVoterCheck {
     configured_replicas: ReplicaSet,
     /// The replicas that this boot has heard without a later epoch.
     responders: ReplicaSet,
+    /// The running time at which the wait for unknown peers began. The first boot of a directory has no such wait.
+    wait_started_at: Option<Instant>,
     /// An earlier boot that wrote this disk, or zero.
     previous_boot_id: BootId,
     /// A resumption replaces the standing `Trusted`, and must not undo its waiver of this check.
@@ -31,6 +38,8 @@ impl SoleVoterCheck {
         Self {
             configured_replicas: options.configured_replicas,
             responders: ReplicaSet::default(),
+            wait_started_at: (stored.durable_state != DurableState::default())
+                .then_some(Instant(0)),
             previous_boot_id: stored.durable_state.record_id,
             is_disk_trusted: options.trust_disk,
         }
@@ -64,8 +73,14 @@ impl Replica {
             }
     }
 
+    pub(in crate::replica) fn is_awaiting_unknown_peers(&self) -> bool {
+        let timeout = Duration::from_millis(self.config.membership_check_ms);
+        self.sole_voter_check.wait_started_at.is_some_and(|start| self.get_now() < start + timeout)
+            && self.may_have_outdated_quorum()
+    }
+
     pub(in crate::replica) fn is_membership_checked(&self) -> bool {
-        self.iter_unchecked_replicas().next().is_none()
+        self.iter_unchecked_replicas().next().is_none() && !self.is_awaiting_unknown_peers()
     }
 
     /// Returns whether the latest admitted boot of this replica ran on this disk.
@@ -77,6 +92,10 @@ impl Replica {
 
     /// Only heartbeats count, because a replica whose membership is a placeholder sends none.
     pub(in crate::replica) fn record_sender_epoch(&mut self, message: &Message) {
+        // The sender's membership takes another round trip, in which the wait must not end.
+        if message.epoch > self.membership.get_epoch() && self.is_awaiting_unknown_peers() {
+            self.sole_voter_check.wait_started_at = Some(self.get_now());
+        }
         if let Payload::Heartbeat(heartbeat) = &message.payload
             && (heartbeat.standing != Standing::Empty || heartbeat.is_disk_admitted)
             && !self.is_membership_checked()

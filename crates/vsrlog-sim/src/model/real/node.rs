@@ -105,10 +105,11 @@ fn create_boots_heartbeat(
 }
 
 fn create_options(membership: &Membership, id: ReplicaId) -> ReplicaOptions {
-    let (membership, config) = (membership.clone(), ProtocolConfig::default());
+    // No time passes in the model.
+    let config = ProtocolConfig { membership_check_ms: 0, ..ProtocolConfig::default() };
     ReplicaOptions {
         id,
-        membership,
+        membership: membership.clone(),
         address: None,
         configured_replicas: Default::default(),
         state_machine_version: INITIAL_VERSION,
