@@ -10,9 +10,10 @@ use vsrlog_core::client::{CallError, Execution};
 use vsrlog_core::message::RejectionReason;
 use vsrlog_core::operator::OperatorError;
 use vsrlog_core::typed::EncodingError;
-use vsrlog_core::types::{Epoch, ReplicaId, StateMachineName, View};
+use vsrlog_core::types::{Epoch, ReplicaId, StateMachineName, Timestamp, View};
 use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
 
+use super::Position;
 use crate::config::ConfigError;
 
 /// A client's failure. [`ClientError::get_execution`] says whether a request took effect.
@@ -79,6 +80,13 @@ pub enum ClientError {
         "no replica accepted a connection within {timeout:?}; tried UDP addresses {addresses:?}"
     )]
     Unreachable { timeout: Duration, addresses: Vec<SocketAddr> },
+    /// The log does not have the record that [`Subscription::skip_consumed_record`](super::Subscription) names.
+    #[error(
+        "the log has no record at position {position} with timestamp {} ns; it was rolled back or \
+         restored after that record was consumed",
+        timestamp.0
+    )]
+    ConsumedRecordMissing { position: Position, timestamp: Timestamp },
     /// The status of `replica` is of another version; `message` is the parse error.
     #[error("cannot parse the status of replica {replica}: {message}")]
     InvalidStatus { replica: ReplicaId, message: String },

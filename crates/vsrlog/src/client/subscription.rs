@@ -126,6 +126,8 @@ pub struct Subscription {
     fetch_position: Position,
     /// The position after the returned records, which a restore keeps if it keeps those.
     consumed_position: Position,
+    /// The record that must be the first one, and is not returned.
+    expected_record: Option<(Position, Timestamp)>,
     buffer: VecDeque<Record>,
 }
 
@@ -136,6 +138,7 @@ impl Subscription {
             source,
             fetch_position: from.max(OpNumber(1).into()),
             consumed_position: from.max(OpNumber(1).into()),
+            expected_record: None,
             buffer: VecDeque::new(),
         }
     }
@@ -146,9 +149,25 @@ impl Subscription {
         Self { poller: Poller::new(client, Some(replica), TimeLimit::Silence), ..self }
     }
 
+    /// Skips the record at this new subscription's position, which the caller has consumed with `timestamp`.
+    ///
+    /// If the log has another record there, or none, each call fails with [`ClientError::ConsumedRecordMissing`]
+    /// once the log has reached that op. That detects a rollback of all disks, after which ops are used again. A
+    /// trimmed record is not compared.
+    ///
+    /// # Panics
+    ///
+    /// If the subscription has already fetched records.
+    pub fn skip_consumed_record(self, timestamp: Timestamp) -> Self {
+        assert!(self.buffer.is_empty(), "the subscription has already fetched records");
+        Self { expected_record: Some((self.fetch_position, timestamp)), ..self }
+    }
+
     /// Returns the position from which a new subscription would return the same records.
     pub fn get_position(&self) -> Position {
-        if self.source.skips_trimmed_ops {
+        if let Some((position, _)) = self.expected_record {
+            return position.to_next();
+        } else if self.source.skips_trimmed_ops {
             return self.consumed_position;
         }
         self.buffer.front().map_or(self.fetch_position, |record| record.position)
@@ -180,20 +199,41 @@ impl Subscription {
         let Source { create_question, decode_reply, .. } = self.source;
         while self.buffer.is_empty() {
             let position = self.fetch_position;
-            let reply = match ready!(self.poller.poll_reply(context, &create_question(position))) {
-                Ok(reply) => reply,
+            let reply = ready!(self.poller.poll_reply(context, &create_question(position)));
+            let mut records = Vec::new();
+            let last_op = match reply.and_then(|reply| decode_reply(reply, &mut records)) {
+                Ok(last_op) => last_op,
+                Err(ClientError::Call(CallError::Trimmed { .. }))
+                    if self.expected_record.is_some() =>
+                {
+                    let next = self.get_position();
+                    (self.fetch_position, self.consumed_position) = (next, next);
+                    self.expected_record = None;
+                    continue;
+                }
                 Err(error) => {
                     self.fetch_position = position.skip_gap(error)?;
                     continue;
                 }
             };
-            let mut records = Vec::new();
-            self.fetch_position = (decode_reply(reply, &mut records)? + 1).into();
+            self.fetch_position = (last_op + 1).into();
             self.buffer = records.into();
             self.buffer.drain(..self.buffer.partition_point(|record| record.position < position));
+            self.remove_expected_record()?;
             self.poller.start_attempt(&create_question(self.fetch_position));
         }
         Poll::Ready(Ok(()))
+    }
+
+    fn remove_expected_record(&mut self) -> Result<(), ClientError> {
+        let Some((position, timestamp)) = self.expected_record else { return Ok(()) };
+        if self.buffer.pop_front().map(|it| (it.position, it.timestamp)) != self.expected_record {
+            self.buffer.clear();
+            self.fetch_position = position;
+            return Err(ClientError::ConsumedRecordMissing { position, timestamp });
+        }
+        (self.consumed_position, self.expected_record) = (position.to_next(), None);
+        Ok(())
     }
 }
 

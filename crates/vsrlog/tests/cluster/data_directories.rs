@@ -41,7 +41,7 @@ impl<const NAME_INDEX: usize> TypedStateMachine for Sum<NAME_INDEX> {
     }
 }
 
-fn copy_directory(source: &Path, target: &Path) {
+pub(crate) fn copy_directory(source: &Path, target: &Path) {
     fs::create_dir_all(target).unwrap();
     for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
         // A running replica renames its spare segments.

@@ -15,6 +15,7 @@ use vsrlog_core::storage::{WriteCommand, WriteOperation};
 use vsrlog_core::types::{RequestNumber, SessionId};
 use vsrlog_storage::{FileDisk, Storage};
 
+use crate::data_directories::copy_directory;
 use crate::fixture::{
     RequestCounter, create_client_options, create_directory, get_count, wait_until,
 };
@@ -198,4 +199,45 @@ fn append_unconfirmed_entries(source: &Path, target: &Path) {
     let entries = EntryRange::new(Vec::<Entry>::from_iter(log.map(Result::unwrap))).unwrap();
     let operation = WriteOperation::Append { entries, commit: storage.stored_state.commit };
     storage.writer.write_batch(&mut [WriteCommand { id: 1, operation }].into()).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn consumed_record_from_before_a_rollback_of_all_disks_is_an_error() {
+    let (mut cluster, snapshots) =
+        (TestCluster::start(3, PlainLog::default).unwrap(), create_directory());
+    let directories: Vec<_> = (cluster.get_config().iter_replica_ids())
+        .map(|id| {
+            (cluster.get_data_directory(id).to_owned(), snapshots.path().join(id.to_string()))
+        })
+        .collect();
+    let log = LogClient::new(cluster.connect_client().await.unwrap());
+    log.append_batch(["first", "second"]).await.unwrap();
+    cluster.stop_all_replicas().unwrap();
+    directories.iter().for_each(|(directory, snapshot)| copy_directory(directory, snapshot));
+    cluster.start_stopped_replicas().unwrap();
+    let lost = log.subscribe(log.append("lost").await.unwrap()).next_record().await.unwrap();
+    let kept = log.subscribe(OpNumber(1)).next_record().await.unwrap();
+    log.get_client().close().await;
+    cluster.stop_all_replicas().unwrap();
+    for (directory, snapshot) in &directories {
+        std::fs::remove_dir_all(directory).unwrap();
+        copy_directory(snapshot, directory);
+    }
+    cluster.start_stopped_replicas().unwrap();
+    let log = LogClient::new(cluster.connect_operator().await.unwrap());
+    while log.append("new").await.unwrap() <= lost.position {}
+    let resume =
+        |it: &vsrlog::Record| log.subscribe(it.position).skip_consumed_record(it.timestamp);
+
+    let mut subscription = resume(&lost);
+    for _ in 0..2 {
+        let result = subscription.next_record().await;
+        assert!(matches!(result, Err(ClientError::ConsumedRecordMissing { .. })), "{result:?}");
+    }
+    assert_eq!(resume(&kept).next_record().await.unwrap().body, "second");
+
+    let trimmed = log.subscribe(log.append("trimmed").await.unwrap()).next_record().await.unwrap();
+    log.trim(log.append("last").await.unwrap().op).await.unwrap();
+    let primary = cluster.wait_until_ready().unwrap();
+    assert_eq!(resume(&trimmed).with_replica(primary).next_record().await.unwrap().body, "last");
 }

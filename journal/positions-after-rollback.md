@@ -1,0 +1,17 @@
+# Detecting a position from before a rollback of all disks
+
+**Problem.** If every disk returns to a snapshot, the replicas see a power loss at that snapshot, and use the later ops again. A consumer that resumed at its stored
+position silently skipped two new records. Only the consumer has evidence of the lost history.
+
+| Option | Result |
+|---|---|
+| Skip to a random op after each total restart, as `restore` does | The write-ahead log needs consecutive ops, and a restore renumbers it offline. That would change the log's format. |
+| A checksum of the entry in `Position` | The plain log's blocks keep no entry checksums, so it would change their format too. |
+| The timestamp in `Position` | It needs no change to the log. But `Position` is a public pair in Rust and Python, `OP.INDEX` on the command line, and two columns in users' databases. An append's reply has no timestamp, so its position would no longer equal that of its record. |
+| Bits of a checksum in `Position::index` | An op can have 2 million records, which leaves 11 bits, and the index would no longer be one. |
+| The consumer passes the timestamp of its last record | Chosen. Each record already has one in nanoseconds, and the check is local to the client. |
+
+`Subscription::skip_consumed_record` fetches the consumed record again, compares its position and timestamp, and drops it.
+
+**Not detected.** A plain `subscribe(position)`, a subscription that stays open during the rollback, and a consumed record that is trimmed. Python, `tail` and the ledger's export have no such
+method, but return the timestamps that the same comparison needs.
