@@ -119,7 +119,7 @@ fn create_samples() -> Vec<Message> {
         stalled_entry_points: ReplicaSet(0b1001),
         has_fast_vote_quorum: true,
         has_preserved_log: true,
-        is_view_held: true,
+        stall_handover_count: 1,
         is_disk_admitted: true,
         history: Default::default(),
         max_checkpoint_interval_bytes: 1 << 20,

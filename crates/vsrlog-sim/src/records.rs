@@ -21,7 +21,7 @@ pub struct HistoryOptions {
     pub deleted_count: u64,
     /// Whether the cluster has an archive.
     pub has_archive: bool,
-    /// Whether [`CallOptions::checks_history`](crate::CallOptions::checks_history) has an effect.
+    /// Whether only a request with [`checks_history`](crate::CallOptions::checks_history) reads a record.
     pub has_request_selector: bool,
     /// The result of `get_last_required_op`. The simulated storage trims regardless.
     pub last_required_op: u64,

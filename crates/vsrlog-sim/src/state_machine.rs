@@ -303,7 +303,9 @@ impl StateMachine for HashChain {
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
         let (counts, seed) = ((self.stored_count, self.state.version), self.state.digest);
-        self.history.map_or(Ok(()), |it| it.check_resident_record(checkpoint, counts, seed))?;
+        let history =
+            self.history.filter(|it| !it.has_request_selector || has_flag(request, CHECKS_HISTORY));
+        history.map_or(Ok(()), |it| it.check_resident_record(checkpoint, counts, seed))?;
         self.prefetched_cell = self.read_cell(request, checkpoint)?;
         Ok(())
     }

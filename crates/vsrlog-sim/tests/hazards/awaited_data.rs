@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use vsrlog_core::client::CallError;
-use vsrlog_core::message::{Payload, RejectionReason};
+use vsrlog_core::message::{Payload, RejectionReason, ViewChangeReason};
 use vsrlog_core::types::{ReplicaId, View};
 use vsrlog_sim::{A, B, C, CallId, CallOptions, ClientId, Cluster, ClusterOptions};
 use vsrlog_sim::{HistoryOptions, LinkState, Stage};
 use vsrlog_storage::format_history_file_name;
 
-use crate::history::start_with_history;
+use crate::history::{replace_replica, start_with_history};
 use crate::script::*;
+use crate::stalled_quorums::hand_over_to;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -79,4 +80,64 @@ fn only_other_sessions_overtake_a_request_during_its_read() {
     let [first_op, second_op] = calls.map(|call| cluster.wait_for_answer(call).op);
     assert!([other_op, first_op, second_op].is_sorted());
     assert_eq!((cluster.get_status(B).view, cluster.list_senders(rejections)), (View(1), vec![]));
+}
+
+#[test]
+fn primary_hands_over_if_its_read_for_the_only_request_hangs() {
+    let (mut cluster, [client, _]) = start_with_two_clients();
+    cluster.run_for_timeouts(64);
+    cluster.stall_stage(A, Stage::Apply);
+
+    let call = submit_checked_request(&mut cluster, client);
+    cluster.wait_for_answer(call);
+
+    assert_eq!(cluster.count_started_views(), 2);
+    assert_eq!(cluster.get_status(B).view_reason, ViewChangeReason::ReplicationStalled);
+}
+
+/// The other client's requests commit meanwhile, so each primary lags behind its backups.
+#[test]
+fn handovers_end_if_the_read_for_one_request_is_slow_on_every_primary() {
+    const READ_DURATION: Duration = Duration::from_secs(5);
+    let (mut cluster, [client, other_client]) = start_with_two_clients();
+    let (mut reader, mut read_end) = (A, cluster.get_time() + READ_DURATION);
+    cluster.stall_stage(reader, Stage::Apply);
+
+    let call = submit_checked_request(&mut cluster, client);
+    while cluster.get_time() < read_end {
+        assert!(cluster.get_result(call).is_none(), "no primary has finished the read\n{cluster}");
+        cluster.submit_request(other_client);
+        let has_successor = |it: &Cluster| it.find_primary().is_some_and(|id| id != reader);
+        if cluster.run_until(Duration::from_millis(200), has_successor) {
+            cluster.resume_stage(reader, Stage::Apply);
+            (reader, read_end) =
+                (cluster.find_primary().unwrap(), cluster.get_time() + READ_DURATION);
+            cluster.stall_stage(reader, Stage::Apply);
+        }
+    }
+    cluster.resume_stage(reader, Stage::Apply);
+
+    cluster.wait_for_answer(call);
+    assert_eq!(cluster.count_started_views(), 3);
+}
+
+#[test]
+fn primary_that_is_copying_the_history_hands_over_only_if_a_request_needs_it() {
+    let (mut cluster, [client, other_client]) = start_with_two_clients();
+    cluster.drop_packets(
+        |packet| matches!(&packet.message.payload, Payload::Chunk(it, _) if it.id.is_piece()),
+    );
+    replace_replica(&mut cluster, C);
+    cluster.run_for_timeouts(16);
+    cluster.set_link(client, A, LinkState::Up);
+    let read = cluster.start_read(client, A);
+    cluster.wait_for_answer(read);
+    hand_over_to(&mut cluster, client, C);
+    cluster.run_for_timeouts(128);
+    assert_eq!(cluster.find_primary(), Some(C));
+
+    let call = submit_checked_request(&mut cluster, other_client);
+    cluster.wait_for_answer(call);
+
+    assert_ne!(cluster.find_primary(), Some(C));
 }

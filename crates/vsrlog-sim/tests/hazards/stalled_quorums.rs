@@ -285,7 +285,7 @@ fn view_with_another_reason_allows_no_second_handover_for_slow_links() {
     assert_eq!(cluster.count_started_views(), 3, "{cluster}");
 }
 
-fn hand_over_to(cluster: &mut Cluster, client: ClientId, successor: ReplicaId) {
+pub(crate) fn hand_over_to(cluster: &mut Cluster, client: ClientId, successor: ReplicaId) {
     let (primary, view_count) = (cluster.find_primary().unwrap(), cluster.count_started_views());
     let view = cluster.get_status(primary).view;
     let command = OperatorCommand::Handover { view, successor: Some(successor) };
@@ -360,7 +360,6 @@ fn primary_hands_over_if_its_links_become_slow_after_a_congestion_of_all_links()
 }
 
 #[test]
-#[should_panic(expected = "the primary has slow links")]
 fn successor_hands_over_if_its_links_are_slow_from_the_start() {
     let (mut cluster, client) = start_with_entry_point(E);
     let slow_replicas = [A, B, C];
@@ -474,7 +473,6 @@ fn transfer_omits_a_lost_segment_after_an_attempt_at_an_unavailable_checkpoint()
 }
 
 #[test]
-#[should_panic(expected = "the large request fails with has_small_requests = true")]
 fn primary_with_slow_links_hands_over_although_small_requests_commit() {
     for has_small_requests in [false, true] {
         let (mut cluster, client) = start_with_entry_point(E);

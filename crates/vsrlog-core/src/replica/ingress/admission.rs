@@ -105,6 +105,8 @@ pub(in crate::replica) struct Admission {
     queue: VecDeque<(ReplicaId, QueueItem)>,
     held: HeldItems,
     queued_bytes: [usize; MAX_REPLICA_COUNT],
+    /// When each entry point's last submission arrived.
+    arrival_times: [Instant; MAX_REPLICA_COUNT],
     batch_timer: BatchTimer,
     /// The answers that wait for the commit of an op, in ascending order, and their entry points.
     answers: VecDeque<(OpNumber, ReplicaId, Payload)>,
@@ -141,6 +143,20 @@ impl Admission {
 
     pub(in crate::replica) fn has_queued_submissions(&self) -> bool {
         !self.queue.is_empty() || !self.held.items.is_empty()
+    }
+
+    /// Returns when the last submission of `entry_point` arrived, unless one of them is still queued.
+    pub(in crate::replica) fn find_last_arrival_time(
+        &self,
+        entry_point: ReplicaId,
+    ) -> Option<Instant> {
+        let index = entry_point.to_index();
+        (*self.queued_bytes.get(index)? == 0).then(|| self.arrival_times[index])
+    }
+
+    /// Returns since when a request has waited for stored data from another replica.
+    pub(in crate::replica) fn find_data_wait_start(&self) -> Option<Instant> {
+        self.validation.awaited_data.find_wait_start()
     }
 
     /// Takes the executor's answer to a `Validate` command with the version and the timestamp in `parameters`.
@@ -201,10 +217,12 @@ impl Replica {
     pub(in crate::replica) fn queue_forwarded(&mut self, entry_point: ReplicaId, item: Forwarded) {
         let max_bytes = self.get_max_window_bytes();
         if let Phase::Primary(primary) = &mut self.phase
-            && let Admission { queue, queued_bytes, batch_timer, .. } = &mut primary.admission
+            && let Admission { queue, queued_bytes, arrival_times, batch_timer, .. } =
+                &mut primary.admission
             && queued_bytes[entry_point.to_index()] < max_bytes
         {
             queued_bytes[entry_point.to_index()] += item.submission.get_size();
+            arrival_times[entry_point.to_index()] = self.clock.get_running_time();
             batch_timer.record_item(&item.submission);
             queue.push_back((entry_point, QueueItem::Submission(item)));
         }

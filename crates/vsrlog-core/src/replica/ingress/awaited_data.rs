@@ -26,6 +26,7 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 struct AwaitedRequest {
     body: Body,
     failed_read: FailedRead,
+    first_attempt_at: Instant,
     retried_at: Instant,
 }
 
@@ -56,6 +57,11 @@ impl AwaitedData {
         self.find_index(request).map(|index| self.requests[index].failed_read)
     }
 
+    /// Returns since when the oldest request has been awaited.
+    pub(super) fn find_wait_start(&self) -> Option<Instant> {
+        self.requests.iter().map(|it| it.first_attempt_at).min()
+    }
+
     /// Records an attempt to admit `body`. Returns whether the data of `failed_read` is lost, given the
     /// `other_members`. Otherwise the request is awaited.
     pub(super) fn record_attempt(
@@ -77,7 +83,12 @@ impl AwaitedData {
             None if is_lost || self.requests.len() == MAX_REQUEST_COUNT => {}
             None => {
                 let body = body.clone();
-                self.requests.push_back(AwaitedRequest { body, failed_read, retried_at: now });
+                self.requests.push_back(AwaitedRequest {
+                    body,
+                    failed_read,
+                    first_attempt_at: now,
+                    retried_at: now,
+                });
             }
         }
         is_lost

@@ -68,11 +68,6 @@ impl Replica {
         self.find_flow_control().is_some_and(|it| it.window.get_unconfirmed_bytes() >= LOADED_BYTES)
     }
 
-    /// Returns whether this is a primary with entries that a replication quorum has not received.
-    pub(in crate::replica) fn has_entries_in_transit(&self) -> bool {
-        self.find_flow_control().is_some_and(|it| it.window.get_unconfirmed_bytes() > 0)
-    }
-
     /// Returns the backups to which the primary sends new entries.
     pub(in crate::replica) fn iter_streamed_backups(
         &self,

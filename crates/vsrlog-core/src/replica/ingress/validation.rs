@@ -63,7 +63,7 @@ pub(in crate::replica) struct Validation {
     /// The version and the timestamp of that command. A request can need other data at an earlier timestamp.
     checked_version: u32,
     checked_timestamp: Timestamp,
-    awaited_data: AwaitedData,
+    pub(super) awaited_data: AwaitedData,
 }
 
 impl Validation {

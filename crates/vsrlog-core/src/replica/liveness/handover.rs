@@ -90,28 +90,36 @@ impl Replica {
         if self.find_offer().is_some() {
             return;
         }
+        let stall = self.find_successor_for_stall();
+        match stall {
+            Some(_) => self.stall_backoff.record_stall(now),
+            None => self.stall_backoff.record_progress(
+                now,
+                started_at,
+                self.config.get_health_timeout(),
+            ),
+        }
         if self.is_shutting_down() {
             if let Some(successor) = self.find_best_successor(|_| true) {
                 self.offer_view(successor, ViewChangeReason::PrimaryShutdown);
             }
-        } else if let Some((successor, reason)) = self.find_better_primary() {
+        } else if let Some((successor, reason)) = stall.or_else(|| self.find_better_primary()) {
             let interval = self.get_handover_interval();
             let (delay, event) = match reason {
                 // The score of interruptions has taken its time, and the next one would end a delay.
                 ViewChangeReason::PrimaryFlapping => {
                     (Duration::ZERO, TraceEvent::YieldedForFlapping)
                 }
-                ViewChangeReason::PrimaryImpaired => {
-                    (self.peers.get_timeout() * 2, TraceEvent::YieldedForImpairment)
-                }
-                // After an outage, the entries get this long to arrive.
-                ViewChangeReason::ReplicationStalled => {
-                    (self.config.get_health_timeout(), TraceEvent::YieldedForImpairment)
+                _ if stall.is_some() => {
+                    (self.compute_stall_delay(reason), TraceEvent::YieldedForImpairment)
                 }
                 _ => (interval, TraceEvent::YieldedForDistance),
             };
             let outranked_since = *self.handover.outranked_since.get_or_insert(now);
             if now - outranked_since >= delay && now - started_at >= interval {
+                if stall.is_some() {
+                    self.stall_backoff.record_handover(self.view);
+                }
                 self.trace_event(event);
                 self.offer_view(successor, reason);
             }

@@ -224,12 +224,6 @@ impl Replica {
         self.has_stalled(self.health.commits)
     }
 
-    /// Returns whether this primary has no requests, and has committed nothing for the health timeout.
-    pub(super) fn are_commits_idle(&self) -> bool {
-        !self.has_pending_requests()
-            && self.get_now() - self.health.commits.advanced_at >= self.config.get_health_timeout()
-    }
-
     fn has_pending_requests(&self) -> bool {
         matches!(&self.phase, Phase::Primary(primary)
             if primary.admission.has_queued_submissions() || self.log.get_head().op > self.log.get_commit())

@@ -102,7 +102,7 @@ impl Replica {
             is_backlogged: self.is_backlogged(),
             has_fast_vote_quorum: self.has_fast_vote_quorum(),
             has_preserved_log: self.has_preserved_log(),
-            is_view_held: self.is_view_held(),
+            stall_handover_count: self.stall_backoff.get_handover_count(),
             is_disk_admitted: self.is_disk_admitted(),
         }
     }
@@ -191,10 +191,11 @@ impl Replica {
         self.compare_results(sender, heartbeat);
         self.detect_false_suspicion(sender, heartbeat.boot_id);
         if view == self.view {
-            self.learn_view_reason(heartbeat.view_reason, heartbeat.is_view_held);
+            self.learn_view_reason(heartbeat.view_reason);
             self.handle_prepare_ok(sender, heartbeat.acknowledged_op);
             if heartbeat.role == Role::Primary {
                 self.record_primary_heard(sender);
+                self.stall_backoff.set_handover_count(heartbeat.stall_handover_count);
             }
             if sender == self.get_primary()
                 && previous_head_op.is_some_and(|op| op != heartbeat.head_op)

@@ -5,5 +5,6 @@ pub(super) mod heartbeat;
 pub(super) mod idle;
 pub(super) mod peers;
 pub(super) mod placement;
+pub(super) mod progress;
 pub(super) mod round_trips;
 pub(super) mod view_reason;

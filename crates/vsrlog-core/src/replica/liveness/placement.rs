@@ -25,10 +25,6 @@ const MIN_DISTANCE_MARGIN_US: u32 = 700;
 const LOAD_DISTANCE_US: u32 = 6_000;
 /// The utilization of the executor is averaged over this many `lag_timeout_ms`.
 const UTILIZATION_TIMEOUTS: u32 = 4;
-/// Stalled replication counts as resolved after this many health timeouts without a repetition.
-const STALL_HOLD_TIMEOUTS: u32 = 30;
-/// A stall has ended if the primary has none for this many health timeouts.
-const STALL_CHECK_TIMEOUTS: u32 = 2;
 
 /// Each interruption adds to a score, which decreases by one per `handover_interval_ms`. A short
 /// interruption is one that ends before the suspicion timeout.
@@ -52,22 +48,28 @@ pub(in crate::replica) struct Placement {
     quorum_silence: Duration,
     /// When the score of interruptions reaches zero.
     stable_at: Instant,
-    /// When the last handover for stalled replication counts as resolved. Later views do not reset it.
-    stall_hold_deadline: Instant,
-    /// For a new stall, a primary yields no earlier than this long after `stall_ended_at`. It doubles with
-    /// each such handover while the view is held.
-    stall_backoff: Duration,
-    /// When this replica last had a stall while the view was held.
-    last_stall_at: Instant,
-    /// When the time without a stall began that preceded this replica's last new stall.
-    stall_ended_at: Option<Instant>,
 }
 
-/// The reasons against a primary, in descending order of weight. Lower is better.
+/// The reasons against a primary that delay commits, in descending order of weight. Lower is better.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Penalty {
+pub(super) struct Impairments {
     is_lagging: bool,
     lacks_space: bool,
+}
+
+impl Impairments {
+    pub(super) fn new(heartbeat: &Heartbeat) -> Self {
+        Self {
+            is_lagging: heartbeat.is_lagging || heartbeat.standing != Standing::Verified,
+            lacks_space: !heartbeat.has_space,
+        }
+    }
+}
+
+/// All reasons against a primary, in descending order of weight. Lower is better.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Penalty {
+    impairments: Impairments,
     is_behind: bool,
     lacks_history: bool,
     is_unstable: bool,
@@ -79,19 +81,17 @@ impl Penalty {
     fn new(heartbeat: &Heartbeat, min_distance_us: u32) -> Self {
         let is_distant = is_clearly_nearer(min_distance_us, heartbeat.distance_us);
         Self {
-            is_lagging: heartbeat.is_lagging || heartbeat.standing != Standing::Verified,
-            lacks_space: !heartbeat.has_space,
+            impairments: Impairments::new(heartbeat),
             is_behind: heartbeat.load == Load::Behind,
-            lacks_history: !HistorySummary::from(heartbeat.history).is_complete,
+            lacks_history: !has_history(heartbeat),
             is_unstable: heartbeat.is_unstable,
             distance_us: if is_distant { heartbeat.distance_us } else { 0 },
         }
     }
+}
 
-    /// Returns the reasons that delay commits.
-    fn get_impairments(self) -> Self {
-        Self { is_lagging: self.is_lagging, lacks_space: self.lacks_space, ..Self::default() }
-    }
+pub(super) fn has_history(heartbeat: &Heartbeat) -> bool {
+    HistorySummary::from(heartbeat.history).is_complete
 }
 
 fn is_clearly_nearer(distance_us: u32, other_distance_us: u32) -> bool {
@@ -106,9 +106,6 @@ impl Replica {
     pub(super) fn update_placement(&mut self) {
         self.update_lag();
         self.update_utilization();
-        if self.is_view_held() && self.is_replication_stalled() {
-            self.record_repeated_stall();
-        }
         let peer_count = self.membership.get_replication_quorum() - 1;
         let silence = self.peers.compute_silence(self.get_now(), peer_count);
         let previous_silence = std::mem::replace(&mut self.placement.quorum_silence, silence);
@@ -155,6 +152,12 @@ impl Replica {
 
     pub(in crate::replica) fn is_lagging(&self) -> bool {
         self.placement.lag >= Duration::from_millis(self.config.lag_timeout_ms) || self.is_blocked()
+    }
+
+    /// Returns whether this replica has synced the ops by which it lags, and can apply them.
+    pub(super) fn is_only_executor_behind(&self) -> bool {
+        !self.is_blocked()
+            && self.placement.lag_mark.is_some_and(|(op, _)| op <= self.log.get_synced_op())
     }
 
     /// Returns whether applying waits for an entry or a chunk.
@@ -255,83 +258,15 @@ impl Replica {
         best.map(|(replica, _)| replica)
     }
 
-    /// Returns whether nothing commits because entries do not reach the backups, or requests this primary.
-    fn is_replication_stalled(&self) -> bool {
-        self.are_commits_stalled() && self.has_entries_in_transit()
-            || self.are_commits_idle() && self.is_forwarding_stalled()
-    }
-
-    /// Records that the current view follows a handover for stalled replication.
-    pub(super) fn record_stall_handover(&mut self) {
-        self.placement.stall_backoff = if self.is_view_held() {
-            self.placement.stall_backoff.saturating_mul(2)
-        } else {
-            self.get_stall_check_duration()
-        };
-        self.restart_stall_hold();
-    }
-
-    fn get_stall_check_duration(&self) -> Duration {
-        self.config.get_health_timeout() * STALL_CHECK_TIMEOUTS
-    }
-
-    fn record_repeated_stall(&mut self) {
-        if let Phase::Primary(primary) = &self.phase {
-            let (now, ended_at) =
-                (self.get_now(), self.placement.last_stall_at.max(primary.started_at));
-            if now - ended_at >= self.get_stall_check_duration() {
-                self.placement.stall_ended_at = Some(ended_at);
-            }
-            self.placement.last_stall_at = now;
-        }
-        self.restart_stall_hold();
-    }
-
-    /// Returns whether this view has had a time without a stall, so that the current one may have another cause.
-    /// If all links are slow, the backoff outgrows the interval between two requests, which ends the handovers.
-    fn can_yield_for_new_stall(&self) -> bool {
-        let Placement { stall_ended_at, stall_backoff, .. } = self.placement;
-        let Phase::Primary(primary) = &self.phase else { return false };
-        stall_ended_at.is_some_and(|time| {
-            time >= primary.started_at && self.get_now() - time >= stall_backoff
-        })
-    }
-
-    fn restart_stall_hold(&mut self) {
-        self.placement.stall_hold_deadline =
-            self.get_now() + self.config.get_health_timeout() * STALL_HOLD_TIMEOUTS;
-    }
-
-    /// Returns whether an earlier view ended with stalled replication, and that may not be resolved. If all
-    /// links are slow, each further handover would discard the entries in transit, and none would commit.
-    pub(super) fn is_view_held(&self) -> bool {
-        self.get_now() < self.placement.stall_hold_deadline
-    }
-
-    /// Returns a backup that would do clearly better than this primary, and the reason.
+    /// Returns a backup that is clearly more stable or nearer than this primary, and the reason.
     pub(super) fn find_better_primary(&self) -> Option<(ReplicaId, ViewChangeReason)> {
-        let own_heartbeat = self.describe_self();
-        let rate = |heartbeat: &Heartbeat| Penalty::new(heartbeat, u32::MAX);
-        let own_impairments = rate(&own_heartbeat).get_impairments();
-        let is_flawless = |it: &Heartbeat| rate(it) == Penalty::default() && it.load == Load::Light;
-        let (successor, reason) = if own_impairments != Penalty::default() {
-            // In an overloaded cluster the primary always falls behind, and so would its successor.
-            let is_overloaded = self.has_space
-                && !self.is_blocked()
-                && self.placement.lag_mark.is_some_and(|(op, _)| op <= self.log.get_synced_op());
-            let is_better = |it: &Heartbeat| {
-                rate(it).get_impairments() < own_impairments
-                    && (!is_overloaded || it.load == Load::Light)
-            };
-            (self.find_best_successor(is_better), ViewChangeReason::PrimaryImpaired)
-        } else if self.is_replication_stalled()
-            && (!self.is_view_held() || self.can_yield_for_new_stall())
-        {
-            let is_unimpaired = |it: &Heartbeat| rate(it).get_impairments() == Penalty::default();
-            (self.find_best_successor(is_unimpaired), ViewChangeReason::ReplicationStalled)
-        } else if self.exceeds_score(FLAPPING_SCORE) {
+        let is_flawless = |it: &Heartbeat| {
+            Penalty::new(it, u32::MAX) == Penalty::default() && it.load == Load::Light
+        };
+        let (successor, reason) = if self.exceeds_score(FLAPPING_SCORE) {
             (self.find_best_successor(is_flawless), ViewChangeReason::PrimaryFlapping)
-        } else if self.is_view_held() {
+        } else if self.stall_backoff.get_handover_count() > 0 {
+            // The nearer replica may be one that has stalled.
             return None;
         } else {
             // Peers announce upper estimates, so noise in the samples never causes a handover.
@@ -343,7 +278,7 @@ impl Replica {
             // A replica with fewer links omits a peer from its distance.
             let is_nearer = |it: &Heartbeat| {
                 is_clearly_nearer(it.distance_us, distance_us)
-                    && it.linked.count_replicas() >= own_heartbeat.linked.count_replicas()
+                    && it.linked.count_replicas() >= self.peers.get_linked().count_replicas()
             };
             let is_better =
                 |it: &Heartbeat| is_flawless(it) && is_nearer(it) && !self.is_view_pinned();

@@ -55,18 +55,14 @@ impl Replica {
         };
         self.view_reason =
             ViewReason { reason: ViewChangeReason::Unknown, pending_report: Some(report) };
-        self.learn_view_reason(reason, true);
+        self.learn_view_reason(reason);
     }
 
-    /// Adopts `reason` for the current view, unless that has one. A replica may learn it long after the view
-    /// change, so a stall counts only if it `is_recent`.
-    pub(super) fn learn_view_reason(&mut self, reason: ViewChangeReason, is_recent: bool) {
+    /// Adopts `reason` for the current view, unless that has one.
+    pub(super) fn learn_view_reason(&mut self, reason: ViewChangeReason) {
         if self.view_reason.reason == ViewChangeReason::Unknown && reason != self.view_reason.reason
         {
             self.view_reason.reason = reason;
-            if reason == ViewChangeReason::ReplicationStalled && is_recent {
-                self.record_stall_handover();
-            }
             let report = self.view_reason.pending_report.take();
             self.actions.extend(
                 report.map(|it| Action::ReportViewChange(ViewChangeReport { reason, ..it })),

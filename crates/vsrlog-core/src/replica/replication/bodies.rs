@@ -235,7 +235,10 @@ impl Replica {
                     self.handle_prepare(sender, view, prepare, &entries)
                 }
                 StreamItem::Fence(fence) => self.handle_fence(sender, view, fence),
-                StreamItem::Header(AwaitedBody { prepare, header, .. }) => {
+                StreamItem::Header(AwaitedBody { prepare, header, entry_point, .. }) => {
+                    if self.bodies.stalled_entry_points.contains(entry_point) {
+                        self.bodies.stalled_entry_points.remove(entry_point);
+                    }
                     match stored.and_then(|it| Entry::from_parts(header, it.body).ok()) {
                         Some(entry) => {
                             self.trace_event(TraceEvent::JoinedBody);
@@ -297,15 +300,6 @@ impl Replica {
             Duration::from_millis(self.config.suspicion_timeout_ms) * STALL_REPORT_TIMEOUTS;
         let own_id = (self.get_forwarding_delay() >= max_delay).then_some(self.id);
         self.bodies.stalled_entry_points = peers.chain(own_id).collect();
-    }
-
-    /// Returns whether a request has reached a second backup and not this primary. So the slow link is not
-    /// only that of its entry point.
-    pub(in crate::replica) fn is_forwarding_stalled(&self) -> bool {
-        self.iter_other_replicas().any(|peer| {
-            let heartbeat = self.peers.find_heartbeat_in_view(peer, self.view);
-            heartbeat.is_some_and(|it| it.stalled_entry_points.iter().any(|id| id != peer))
-        })
     }
 
     /// Asks the entry points whose bodies are late to answer behind all that they have queued. A body

@@ -37,6 +37,8 @@ struct Slot {
     item: Forwarded,
     charge: Option<Charge>,
     sent_at: Instant,
+    /// The same for the first view in which it was sent.
+    first_sent_at: Option<Instant>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -87,7 +89,7 @@ impl ForwardingStream {
         let token = self.get_end_token();
         self.total_bytes += submission.get_size();
         let item = Forwarded { token, identity, submission };
-        self.slots.push_back(Some(Slot { item, charge, sent_at: Instant(0) }));
+        self.slots.push_back(Some(Slot { item, charge, sent_at: Instant(0), first_sent_at: None }));
         token
     }
 
@@ -120,6 +122,7 @@ impl ForwardingStream {
         self.next_token = slot.as_ref().map_or(end_token, |slot| slot.item.token + 1);
         slot.map(|slot| {
             slot.sent_at = now;
+            slot.first_sent_at.get_or_insert(now);
             &slot.item
         })
     }
@@ -200,13 +203,15 @@ impl Replica {
         self.get_now() < self.entry_point.stream.backlogged_until
     }
 
-    /// Returns for how long the primary has not confirmed the first submission that it was sent.
+    /// Returns for how long the first submission has been sent and unconfirmed, in this view and earlier ones.
     pub(super) fn get_forwarding_delay(&self) -> Duration {
         let stream = &self.entry_point.stream;
-        let is_unconfirmed = stream.position == (self.membership.get_epoch(), self.view)
-            && (stream.confirmed_token + 1..stream.next_token).contains(&stream.first_token);
         match stream.slots.front() {
-            Some(Some(first)) if is_unconfirmed => self.get_now() - first.sent_at,
+            Some(&Some(Slot { first_sent_at: Some(time), .. }))
+                if stream.confirmed_token < stream.first_token =>
+            {
+                self.get_now() - time
+            }
             _ => Duration::ZERO,
         }
     }

@@ -168,7 +168,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn can_capture(&self) -> bool {
+    pub(in crate::replica) fn can_capture(&self) -> bool {
         matches!(self.checkpoints.stage, Stage::Idle) && !self.checkpoints.is_collecting
     }
 
