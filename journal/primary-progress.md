@@ -18,3 +18,9 @@ that for lag had none. Since other sessions [overtake a slow read](awaited-data.
 The cost: six replicas whose links are all slow hand over three times, where they did once. Within a minute of a handover, the second slow disk of three replicas takes 2 s instead of 0.5 s.
 
 A primary with a new disk took 20 s to fetch the blocks of 8,000 scattered ids, at a transfer rate of 16 MiB/s. It therefore also yields to a backup with the whole history once a request has waited 2 s.
+
+## The timeout of a view change
+
+A view change that needed a disk with writes of 10 s never finished, because its timeout was at most 6 s and each attempt queued more writes. A prototype quadrupled the timeout at every expiry.
+That also lengthens it for attempts that fail through loss or a partition, so a stuck candidate afterwards could cost as long as the fault had lasted. The timeout now grows without a bound only
+while the heartbeats show that no quorum of fast disks exists. In all other cases its bound fell from 6 s to 2 s.

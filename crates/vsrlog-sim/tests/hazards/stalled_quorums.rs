@@ -198,9 +198,7 @@ fn view_change_finishes_if_it_needs_one_disk_with_writes_of_seconds() {
     check_view_change_with_slow_disk(3_000);
 }
 
-/// A known issue: the timeout of a view change has an upper bound.
 #[test]
-#[should_panic(expected = "no request has committed")]
 fn view_change_finishes_if_it_needs_one_disk_that_stalls_at_each_write() {
     check_view_change_with_slow_disk(10_000);
 }
@@ -213,6 +211,21 @@ fn check_view_change_with_slow_disk(write_time_ms: u32) {
 
     let has_committed = (0..3).any(|_| try_commit_request(&mut cluster, client));
     assert!(has_committed, "no request has committed in 90 s");
+}
+
+#[test]
+fn cluster_commits_with_two_disks_that_stall_at_each_write_and_restarted_voters() {
+    for (zones, restarted) in
+        [(&[0, 1, 2, 3, 4][..], &[A, D][..]), (&[0, 0, 1, 1, 2, 2], &[A, D, E])]
+    {
+        let (mut cluster, client) = start_with_zones(zones);
+        slow_writes(&mut cluster, &[B, C], 10_000);
+
+        restarted.iter().for_each(|&replica| cluster.restart_replica(replica));
+
+        let has_committed = (0..3).any(|_| try_commit_request(&mut cluster, client));
+        assert!(has_committed, "no request has committed in 90 s\n{cluster}");
+    }
 }
 
 fn start_with_entry_point(entry_point: ReplicaId) -> (Cluster, ClientId) {

@@ -12,25 +12,14 @@ use std::time::Duration;
 use crate::message::{Heartbeat, Role, Standing, StartView, ViewChangeReason};
 use crate::quorum::VoteSummary;
 use crate::replica::action::TraceEvent;
+use crate::replica::liveness::view_change_timer::{BaseTimeouts, ViewChangeTimer};
 use crate::replica::{Phase, Replica};
 use crate::types::{BootId, Instant, OpNumber, ReplicaId, ReplicaSet};
-
-/// A view change times out after at most `2.pow(MAX_BACKOFF_EXPONENT)` suspicion timeouts, plus the time
-/// for [`AWAITED_WRITE_COUNT`] writes.
-const MAX_BACKOFF_EXPONENT: u32 = 5;
-/// After a replica has synced the view number, a peer may still have to sync it and the boot records.
-const AWAITED_WRITE_COUNT: u32 = 2;
 
 #[derive(Clone, Debug, Default)]
 pub(in crate::replica) struct Election {
     complaint: Option<ViewChangeReason>,
-    /// The number of views entered since one was seen to commit its `ViewStart`.
-    attempt_count: u32,
-    /// When the view was entered or its view change last moved entries. `None` in the boot's view.
-    progress_at: Option<Instant>,
-    /// When the view was entered, and how long the sync of its number has taken.
-    entered_at: Instant,
-    view_sync_time: Duration,
+    timer: ViewChangeTimer,
     /// Since when this replica has had a quorum of complaints.
     evidence_since: Option<Instant>,
     /// Since when the primary has had a damaged entry that is not committed.
@@ -56,9 +45,7 @@ impl Election {
 
     pub(in crate::replica) fn record_new_view(&mut self, now: Instant) {
         self.complaint = None;
-        self.attempt_count = self.attempt_count.saturating_add(1);
-        self.progress_at = Some(now);
-        (self.entered_at, self.view_sync_time) = (now, Duration::ZERO);
+        self.timer.record_new_view(now);
         self.evidence_since = None;
         self.damaged_since = None;
     }
@@ -71,7 +58,7 @@ impl Replica {
         if self.is_heartbeat_due {
             self.update_placement();
             if self.is_view_start_committed() {
-                self.election.attempt_count = 0;
+                self.election.timer.record_commit();
             }
             self.update_offer();
             self.accept_offer();
@@ -85,9 +72,9 @@ impl Replica {
         // Right after a boot, heartbeats do not yet show every candidate, so all of them wait once more.
         let (now, is_boot_view) = (
             self.get_now(),
-            self.election.progress_at.is_none() && self.find_view_start().is_none(),
+            self.election.timer.is_boot_view() && self.find_view_start().is_none(),
         );
-        let better_count = self.count_better_candidates(self.election.attempt_count);
+        let better_count = self.count_better_candidates(self.election.timer.get_attempt_count());
         // The evidence must reach a distant candidate, and its proposal must return.
         let turn = (self.peers.get_timeout() / 3).max(self.peers.get_resend_interval());
         let delay = turn * (better_count + u32::from(is_boot_view));
@@ -152,17 +139,13 @@ impl Replica {
                 }
                 resignation.or(is_silent.then_some(ViewChangeReason::PrimarySilent))
             }
-            Phase::Observer | Phase::Voter(_) => match self.election.progress_at {
-                None => Some(ViewChangeReason::Boot),
-                Some(_) => {
-                    let is_silent =
-                        primary_id != self.id && !self.peers.get_heard().contains(primary_id);
-                    self.measure_view_sync();
-                    let has_failed = is_silent
-                        || self.get_view_change_idle_time() >= self.get_view_change_timeout();
-                    resignation.or(has_failed.then_some(ViewChangeReason::ViewChangeFailed))
-                }
-            },
+            _ if self.election.timer.is_boot_view() => Some(ViewChangeReason::Boot),
+            Phase::Observer | Phase::Voter(_) => {
+                let is_silent =
+                    primary_id != self.id && !self.peers.get_heard().contains(primary_id);
+                let has_failed = self.poll_view_change_expired() || is_silent;
+                resignation.or(has_failed.then_some(ViewChangeReason::ViewChangeFailed))
+            }
         };
         if complaint.is_some() && !self.election.is_complaining() {
             let is_primary = self.get_role() == Role::Primary;
@@ -175,34 +158,34 @@ impl Replica {
         self.election.complaint = complaint;
     }
 
-    /// Counts the sync of the view number as progress, unless the disk is stalled.
-    fn measure_view_sync(&mut self) {
+    fn poll_view_change_expired(&mut self) -> bool {
+        let (now, timeouts) = (self.get_now(), self.get_base_timeouts());
         if self.log.get_synced_view() != self.view && !self.is_disk_stalled() {
-            self.election.view_sync_time = self.get_now() - self.election.entered_at;
-            self.record_view_change_progress();
+            self.election.timer.record_view_sync(now);
         }
+        let (vote_count, quorum) = self.count_linked_votes(true, |_| true);
+        if vote_count >= quorum && !self.has_fast_vote_quorum() {
+            // After each write, a disk takes `lag_timeout_ms` to count as slow again.
+            let lag_timeout = Duration::from_millis(self.config.lag_timeout_ms);
+            self.election.timer.record_needed_disk(now + lag_timeout + timeouts.suspicion * 2);
+        }
+        self.election.timer.poll_expired(now, timeouts)
     }
 
-    /// Assumes that the peers' disks are as slow as this replica's. So V replicas with fast disks do not
-    /// wait for a slow candidate, and fewer cannot end a view change that needs a slow disk. If the
-    /// longest backoff has not sufficed, assumes the slowest disk that is not stalled.
-    fn get_view_change_timeout(&self) -> Duration {
-        let backoff = 1 << self.election.attempt_count.clamp(1, MAX_BACKOFF_EXPONENT);
-        let mut write_time = self.config.get_health_timeout();
-        if self.election.attempt_count <= MAX_BACKOFF_EXPONENT {
-            write_time = write_time.min(self.election.view_sync_time);
+    fn get_base_timeouts(&self) -> BaseTimeouts {
+        BaseTimeouts {
+            suspicion: self.peers.get_timeout(),
+            health: self.config.get_health_timeout(),
         }
-        self.peers.get_timeout() * backoff + write_time * AWAITED_WRITE_COUNT
     }
 
     /// Defers the timeout of the view change, because entries are moving or a write is in progress.
     pub(in crate::replica) fn record_view_change_progress(&mut self) {
-        let now = self.get_now();
-        self.election.progress_at = self.election.progress_at.map(|_| now);
+        self.election.timer.record_progress(self.clock.get_running_time());
     }
 
     pub(in crate::replica) fn get_view_change_idle_time(&self) -> Duration {
-        self.get_now() - self.election.progress_at.unwrap_or_default()
+        self.election.timer.get_idle_time(self.get_now())
     }
 
     /// Adapts the timeout when a suspected primary is heard again, in whatever view.
@@ -291,7 +274,7 @@ impl Replica {
     pub(in crate::replica) fn is_restarted_voter_awaited(&self, voters: ReplicaSet) -> bool {
         let supporters = (self.peers.iter_linked())
             .filter(|&(id, it)| it.standing == Standing::Verified || voters.contains(id));
-        self.get_now() - self.election.entered_at < self.get_view_change_timeout() / 2
+        self.election.timer.is_in_first_half(self.get_now(), self.get_base_timeouts())
             && self.is_recovery_blocked_by_disk(supporters.map(|(id, _)| id).collect())
     }
 

@@ -7,4 +7,5 @@ pub(super) mod peers;
 pub(super) mod placement;
 pub(super) mod progress;
 pub(super) mod round_trips;
+mod view_change_timer;
 pub(super) mod view_reason;
