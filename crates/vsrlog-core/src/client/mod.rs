@@ -37,7 +37,7 @@ pub use self::topology::Topology;
 use crate::entry::{Body, MAX_PAYLOAD_SIZE};
 use crate::message::{LogTrimmed, LostHistory, Message, Payload, ReadReply, RejectionReason};
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
-use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet, SessionId};
+use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet, SessionId, View};
 
 /// The limits and timers of a client. Each call counts as its size plus one message header.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -126,6 +126,8 @@ pub struct Client {
     queries: Vec<QueryQueue>,
     /// The replica to which the unanswered requests were sent.
     entry_point: ReplicaId,
+    /// The last recommendation that the queries have followed, and its view.
+    recommendation: (View, ReplicaSet),
     next_call_id: CallId,
     /// When to look for calls whose deadline has passed.
     next_expiry_scan: Option<Instant>,
@@ -147,6 +149,7 @@ impl Client {
         let next_call_id = CallId(context.rng.u64(..1 << 62));
         Self {
             entry_point: context.router.get_entry_point(),
+            recommendation: (View(0), context.router.get_recommended_replicas()),
             context,
             requests: RequestPipeline::default(),
             reservations: Reservations::default(),
@@ -426,6 +429,10 @@ impl Client {
             Payload::StatusReply(query, body) | Payload::OperatorResponse(query, body) => {
                 self.complete_query(query.query_id, to_reply(OpNumber(0), body));
             }
+            Payload::ViewNotice(notice) if notice.entry_points.replicas.count_replicas() > 0 => {
+                self.follow_router();
+                self.follow_recommendation(message.view);
+            }
             Payload::MembershipNotice(_, body) => {
                 if let Some(membership) = Membership::decode(body.get_bytes()) {
                     context.router.learn_membership(membership);
@@ -599,6 +606,19 @@ impl Client {
             self.requests.resend_all(&mut self.context);
             let queue = self.queries.last_mut().expect("`ReadTarget::Any` has a queue");
             queue.follow_entry_point(&mut self.context, previous);
+        }
+    }
+
+    /// Moves the queries after a recommendation that was sent in `view`.
+    fn follow_recommendation(&mut self, view: View) {
+        let (previous_view, previous) = self.recommendation;
+        let recommended = self.get_recommended_replicas();
+        self.recommendation = (view.max(previous_view), recommended);
+        let excluded = ReplicaSet(previous.0 & !recommended.0);
+        if view > previous_view || excluded.count_replicas() > 0 {
+            for queue in &mut self.queries {
+                queue.follow_recommendation(&mut self.context, excluded);
+            }
         }
     }
 

@@ -6,6 +6,9 @@
 //! A read is not repeated while a replica reports progress, because a second answer would take bandwidth from
 //! the first, and a second job would take a thread. If that replica becomes silent, another one is asked too.
 //!
+//! No read waits for its retry timer after a failover. It moves when the primary announces a new view, or stops
+//! recommending its replica, as requests do.
+//!
 //! An operator's command has an effect, so it is sent once. A refusal then proves that it did not execute,
 //! and without an answer its outcome is unknown.
 //!
@@ -159,8 +162,17 @@ impl Query {
             context.router.record_query_target(replica);
             self.retry_time = context.draw_retry_time(0, 0);
         } else {
+            let was_rejected = self.receiver.is_some_and(|it| !self.pending_receivers.contains(it));
             self.retry_count = self.retry_count.saturating_add(1);
             self.send_attempt(context, target);
+            // That replica is probably down. It is asked because the recommendation may be outdated.
+            let recommended = context.router.get_recommended_replicas();
+            if was_rejected
+                && target == ReadTarget::Any
+                && self.receiver.is_some_and(|it| !recommended.contains(it))
+            {
+                self.retry_time = context.draw_resume_time(0);
+            }
         }
     }
 
@@ -306,8 +318,7 @@ impl QueryQueue {
         }
         query.remove_receiver(sender);
         if query.kind.is_poll() {
-            let (execution, last_rejection) = (Execution::NotExecuted, Some(rejection.reason));
-            self.complete_call(context, id, Err(CallError::Timeout { execution, last_rejection }));
+            self.reject_poll(context, id, rejection.reason);
         } else if query.receiver == Some(sender) {
             query.retry_time = context.draw_resume_time(query.retry_count);
             self.earliest_retry_time = self.earliest_retry_time.min(Some(query.retry_time));
@@ -330,6 +341,30 @@ impl QueryQueue {
                 && query.find_progress(context).is_none();
             is_stalled_read || query.receiver.is_none_or(|it| it == previous)
         });
+    }
+
+    /// Handles a recommendation of a new view, or one that has `excluded` replicas.
+    pub(super) fn follow_recommendation(&mut self, context: &mut Context, excluded: ReplicaSet) {
+        let (target, recommended) = (self.target, context.router.get_recommended_replicas());
+        let may_answer = |replica| target != ReadTarget::Any || recommended.contains(replica);
+        self.restart_queries(context, |query, context| {
+            matches!(query.kind, QueryKind::Read)
+                && !query.pending_receivers.iter().any(may_answer)
+                && query.find_progress(context).is_none()
+        });
+        let stalled_polls = self.in_flight.values().filter(|query| {
+            query.kind.is_poll()
+                && query.receiver.is_some_and(|it| excluded.contains(it))
+                && query.find_progress(context).is_none()
+        });
+        for id in Vec::from_iter(stalled_polls.map(|query| query.call.id)) {
+            self.reject_poll(context, id, RejectionReason::ReadUnavailable);
+        }
+    }
+
+    fn reject_poll(&mut self, context: &mut Context, id: CallId, reason: RejectionReason) {
+        let (execution, last_rejection) = (Execution::NotExecuted, Some(reason));
+        self.complete_call(context, id, Err(CallError::Timeout { execution, last_rejection }));
     }
 
     fn restart_queries(

@@ -908,3 +908,53 @@ fn transfer_in_progress_postpones_retries_and_new_requests_until_it_stops() {
     (0..4).for_each(|_| fixture.advance_to_deadline());
     assert_eq!(fixture.take_requests()[..2], [(0, 1), (0, 2)]);
 }
+
+/// Rejects the last read at its receiver.
+fn reject_last_read(fixture: &mut Fixture) {
+    let Some(&(receiver, Payload::Read(read, _))) = fixture.sent.last() else {
+        panic!("the last message is no read: {:?}", fixture.sent)
+    };
+    let (reason, session) = (RejectionReason::ReadUnavailable, SessionId(0));
+    let rejection = Rejection { reason, session, id: read.read_id };
+    fixture.deliver_from(receiver, 1, Payload::Rejection(rejection));
+}
+
+#[test]
+fn read_that_was_retried_at_the_crashed_primary_moves_at_the_notice_of_the_next_view() {
+    let mut fixture = Fixture::new(ClientConfig::default(), 1);
+    fixture.deliver_notice(0, 2, 0b111);
+    fixture.start_read(ReadTarget::Any);
+    reject_last_read(&mut fixture);
+    fixture.advance_to_deadline();
+    assert_eq!(fixture.take_receivers(), [0, 1]);
+
+    [0, 2].into_iter().for_each(|sender| fixture.deliver_notice(sender, 3, 0b101));
+
+    assert_eq!(fixture.take_receivers(), [0]);
+}
+
+#[test]
+fn rejected_read_does_not_wait_for_a_replica_that_is_not_recommended() {
+    let mut fixture = Fixture::new(ClientConfig::default(), 1);
+    fixture.deliver_notice(0, 3, 0b101);
+    fixture.start_read(ReadTarget::Any);
+
+    reject_last_read(&mut fixture);
+    (0..2).for_each(|_| fixture.advance_to_deadline());
+
+    assert_eq!(fixture.take_receivers(), [0, 1, 2]);
+    assert!(fixture.now - Instant(0) < ClientConfig::default().retry_timeout);
+}
+
+#[test]
+fn poll_ends_when_its_replica_is_no_longer_recommended() {
+    let mut fixture = Fixture::new(ClientConfig::default(), 1);
+    let (now, deadline) = (fixture.now, fixture.now + CALL_TIMEOUT);
+    let polls = [1, 2].map(|replica| {
+        fixture.client.read_entries(now, (ReplicaId(replica), OpNumber(1)), deadline).unwrap()
+    });
+
+    fixture.deliver_notice(0, 3, 0b101);
+
+    assert_eq!(polls.map(|id| fixture.results.contains_key(&id)), [true, false]);
+}

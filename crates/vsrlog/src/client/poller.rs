@@ -27,6 +27,8 @@ const CHECK_INTERVAL: Duration = MIN_ATTEMPT_TIMEOUT;
 const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// A caller that is later than this after a timer has not been waiting for it.
 const MAX_WAKE_DELAY: Duration = Duration::from_millis(100);
+/// The time for which a further attempt at a replica that is not recommended delays the next one.
+const UNRECOMMENDED_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(20);
 /// The delay after a refusal. It doubles with each one, up to [`MIN_ATTEMPT_TIMEOUT`].
 const MIN_BACKOFF: Duration = Duration::from_millis(5);
 
@@ -234,13 +236,14 @@ impl Poller {
         let (driver, now) = (&self.client.owner.driver, Instant::now());
         let Exchange { attempts, next_attempt_time, backoff, wait } = &mut self.exchange;
         let is_last_attempt = self.last_replica == Some(replica);
-        attempts.remove(&replica);
+        let is_overdue =
+            attempts.remove(&replica).is_some_and(|it| now - it.start_time >= MIN_ATTEMPT_TIMEOUT);
         if let Err(ClientError::Call(CallError::Timeout { last_rejection, .. })) = result {
             wait.last_rejection = last_rejection;
         }
         let delay = match result {
             Ok(_) => {
-                driver.poll_router.record_reply(!is_last_attempt);
+                driver.poll_router.record_reply(is_overdue && !is_last_attempt);
                 self.last_replica = Some(replica);
                 return Some(result);
             }
@@ -321,7 +324,12 @@ impl Poller {
             Some(_) if is_reply_expected => {
                 return Ok(Some(wake_time.min(now + PROGRESS_CHECK_INTERVAL)));
             }
-            Some(replica) => self.ask_replica(replica, question),
+            Some(replica) => {
+                self.ask_replica(replica, question);
+                if self.pinned_replica.is_none() && !cluster.recommended.contains(replica) {
+                    self.exchange.next_attempt_time = Some(now + UNRECOMMENDED_ATTEMPT_TIMEOUT);
+                }
+            }
             None => return Ok(Some(wake_time)),
         }
         Ok(None)
