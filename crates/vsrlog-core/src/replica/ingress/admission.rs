@@ -297,10 +297,11 @@ impl Replica {
     }
 
     fn advance_peer_validation(&mut self, admission: &mut Admission) {
-        let Admission { sessions: Some(sessions), queue, peer_validation, .. } = admission else {
+        let Admission { sessions: Some(sessions), queue, held, peer_validation, .. } = admission
+        else {
             return;
         };
-        let requests = queue.iter().filter_map(|(_, item)| item.find_body());
+        let requests = held.items.iter().chain(&*queue).filter_map(|(_, item)| item.find_body());
         let peers = self.list_peer_validators();
         if let Some((body, receivers)) =
             peer_validation.poll_query(requests, &peers, &self.membership, self.get_now())
