@@ -166,6 +166,9 @@ fn copy_range(
 
 /// Overwrites `count` distinct random used blocks in the `directory` of a stopped replica, or all of
 /// them if there are fewer, with random bytes.
+///
+/// One copy of the superblock stays intact, because a replica without one refuses to start
+/// until an operator moves its directory.
 pub(crate) fn corrupt_blocks(
     directory: &Path,
     count: usize,
@@ -179,12 +182,23 @@ pub(crate) fn corrupt_blocks(
         first_indexes.push(block_count);
         block_count += (range.blocks.end - range.blocks.start) as usize;
     }
-    let mut blocks = Block::allocate_zeroed(1);
-    for index in rand::seq::index::sample(rng, block_count, count.min(block_count)) {
+    let is_superblock = |range: &UsedBlocks| SUPERBLOCK_FILE_NAMES.contains(&&*range.file_name);
+    let superblock_ranges = ranges.iter().filter(|range| is_superblock(range));
+    let mut intact_superblock_count =
+        superblock_ranges.flat_map(|range| range.blocks.clone()).count();
+    // The additional index replaces the last block of the superblock.
+    let indexes = rand::seq::index::sample(rng, block_count, (count + 1).min(block_count));
+    let selected = indexes.iter().filter_map(|index| {
         let range_index = first_indexes.partition_point(|&first_index| first_index <= index) - 1;
         let (range, offset) = (&ranges[range_index], index - first_indexes[range_index]);
+        intact_superblock_count -= usize::from(is_superblock(range));
+        let is_last_copy = is_superblock(range) && intact_superblock_count == 0;
+        (!is_last_copy).then_some((&range.file_name, range.blocks.start + offset as u64))
+    });
+    let mut blocks = Block::allocate_zeroed(1);
+    for (file_name, block) in selected.take(count) {
         rng.fill_bytes(blocks.as_mut_bytes());
-        disk.write_blocks(&range.file_name, range.blocks.start + offset as u64, &blocks)?;
+        disk.write_blocks(file_name, block, &blocks)?;
     }
     Ok(())
 }

@@ -130,6 +130,22 @@ async fn corruption_changes_only_used_blocks_of_the_log_and_the_chunks() {
     assert!(contents.iter().any(|content| matches!(content, BlockContent::Chunk(_))));
 }
 
+#[tokio::test]
+async fn corruption_of_all_used_blocks_leaves_one_copy_of_the_superblock() {
+    let parent = tempfile::tempdir().unwrap();
+    let (config, replica, _client) = start_replica(parent.path()).await;
+    replica.shutdown().unwrap();
+    let directory = &config.replicas[0].data_directory;
+    let read_superblocks =
+        || SUPERBLOCK_FILE_NAMES.map(|name| fs::read(directory.join(name)).unwrap()).concat();
+    let original = read_superblocks();
+    corrupt_blocks(directory, 1 << 30, &mut SmallRng::seed_from_u64(1)).unwrap();
+
+    let damaged = read_superblocks();
+    let pairs = original.chunks(BLOCK_SIZE).zip(damaged.chunks(BLOCK_SIZE));
+    assert_eq!(pairs.filter(|(before, after)| before == after).count(), 1);
+}
+
 #[test]
 fn directory_can_be_erased_and_replaced() {
     let parent = tempfile::tempdir().unwrap();
