@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use vsrlog_core::message::{Heartbeat, Lane, Message};
+use vsrlog_core::message::{Lane, Message, Payload};
 use vsrlog_core::types::Instant;
 
 use crate::network::{Node, Packet};
@@ -68,8 +68,9 @@ pub(crate) struct Bandwidth {
 
 /// Returns the bytes that `message` takes on a link.
 pub(crate) fn compute_wire_bytes(message: &Message) -> u64 {
-    let is_heartbeat = message.payload.get_lane() == Lane::Heartbeat;
-    (message.estimate_size() + if is_heartbeat { size_of::<Heartbeat>() } else { 0 }) as u64
+    let heartbeat_bytes =
+        if let Payload::Heartbeat(it) = &message.payload { it.encode_body().len() } else { 0 };
+    (message.estimate_size() + heartbeat_bytes) as u64
 }
 
 fn get_flow_id(packet: &Packet) -> FlowId {
@@ -97,10 +98,10 @@ impl Bandwidth {
         let is_idle = !self.flows.contains_key(&id);
         let flow = self.flows.entry(id).or_default();
         if id.2 == Lane::Heartbeat as usize && flow.packets.len() == MAX_QUEUED_HEARTBEAT_COUNT {
-            flow.packets.remove(1);
-        } else {
-            flow.queued_bytes += compute_wire_bytes(&packet.message);
+            let dropped = flow.packets.remove(1).expect("the queue is full");
+            flow.queued_bytes -= compute_wire_bytes(&dropped.message);
         }
+        flow.queued_bytes += compute_wire_bytes(&packet.message);
         flow.packets.push_back(packet);
         is_idle.then_some(id)
     }

@@ -5,6 +5,7 @@ use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 use super::header::{DecodeError, FIELDS_SIZE, HEADER_SIZE, Header, PROTOCOL_VERSION};
 use super::packed::{pack_entries, unpack_entries};
+use super::sparse::expand_heartbeat;
 use super::{Message, Payload};
 use crate::entry::{Body, Entry, EntryRange};
 use crate::history::ViewHistory;
@@ -192,7 +193,7 @@ macro_rules! define_commands {
                 $(Payload::$history(fields, history) => {
                     ($history_command, &[], concatenate(&[fields.as_bytes(), history.as_bytes()]))
                 })*
-                Payload::Heartbeat(fields) => ($heartbeat_command, &[], concatenate(&[fields.as_bytes()])),
+                Payload::Heartbeat(fields) => ($heartbeat_command, &[], BodySource::Owned(Body::new(fields.encode_body()))),
                 $(Payload::$range(fields, entries) => {
                     ($range_command, encode_fields(fields), BodySource::Entries(entries))
                 })*
@@ -220,7 +221,8 @@ macro_rules! define_commands {
                     Ok(Payload::$history(fields, ViewHistory::decode(history)?))
                 })*
                 $heartbeat_command => {
-                    let (fields, remainder) = decode_body_fields(header, bytes)?;
+                    let bytes = expand_heartbeat(bytes)?;
+                    let (fields, remainder) = decode_body_fields(header, &bytes)?;
                     require_empty(remainder)?;
                     Ok(Payload::Heartbeat(fields))
                 }

@@ -10,6 +10,7 @@ mod forwarding;
 mod header;
 mod packed;
 mod replica;
+mod sparse;
 mod validation;
 
 pub use client::*;
