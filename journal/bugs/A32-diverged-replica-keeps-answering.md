@@ -1,4 +1,4 @@
-# A32: a diverged replica kept answering after another's restart (partly fixed)
+# A32: a diverged replica kept answering after another's restart
 
 - **Found by:** a model that read the manual.
 - **Symptom:** with a nondeterministic state machine, one of three replicas differed from the other two. It did not stop, because one of those had restarted.
@@ -6,6 +6,4 @@
 - **Fix:** heartbeats name the restored checkpoint. A replica whose own state went through that checkpoint knows that the sender has not copied the difference, and counts it.
 - **Test:** `diverged_replica_is_stopped_by_a_majority_with_a_restarted_replica`, which was expected to fail before.
 - **Cost:** 40 bytes in each heartbeat.
-- **Still open (J42):** the deciding replica is down, or has restored a checkpoint from after the difference. Two independent results then differ, and nothing shows which is right.
-  Refusing all requests would also stop clusters whose replies differ only in the order of a map, so the divergence is reported.
-  `one_of_two_differing_replicas_stops_while_the_third_is_down` is expected to fail.
+- **The rest:** without a deciding replica, the cluster now refuses clients; see `protocol-4-diverged-replicas-keep-answering.md`.

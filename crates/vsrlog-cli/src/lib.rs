@@ -44,6 +44,7 @@ mod cluster;
 mod handover;
 mod init;
 mod inspect;
+mod keep_state;
 mod line_queue;
 mod locked_config;
 mod lost_quorum;
@@ -104,6 +105,8 @@ pub enum OperatorCommand {
     Handover(handover::Arguments),
     /// Set log time to the replicas' wall clocks, after wrong clocks have been corrected.
     ResetTime(reset_time::Arguments),
+    /// After the replicas' results have diverged, keep the state of one and discard the others.
+    KeepState(keep_state::Arguments),
     /// Add, replace, remove, promote and demote replicas of the running cluster.
     #[command(subcommand)]
     Member(member::Command),
@@ -148,6 +151,7 @@ impl OperatorCommand {
             Self::Status(arguments) => status::run_command(arguments),
             Self::Handover(arguments) => handover::run_command(&arguments),
             Self::ResetTime(arguments) => reset_time::run_command(&arguments),
+            Self::KeepState(arguments) => keep_state::run_command(&arguments),
             Self::Member(command) => member::run_command(&command),
             Self::Certificate(command) => certificate::run_command(command),
             Self::Inspect(arguments) => inspect::run_inspect(&arguments),

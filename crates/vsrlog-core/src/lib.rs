@@ -31,13 +31,15 @@ pub mod storage;
 pub mod typed;
 pub mod types;
 pub mod value;
+pub mod verdict;
 pub mod workload;
 
 pub use config::ProtocolConfig;
 pub use executor::{DeferredRead, Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
 pub use replica::{
-    Action, CertificateExpiry, ClockStatus, ClockWarning, DiskStatus, Divergence, FatalError,
+    Action, CertificateExpiry, ClockStatus, ClockWarning, DiskStatus, FatalError,
     MAX_PREPARED_COUNT, Now, Replica, ReplicaOptions, ReplicaStatus, TraceEvent, TransferProgress,
     ViewChangeReport, WaitReason,
 };
 pub use restart_record::RestartRecord;
+pub use verdict::Divergence;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::quorum::{Durability, InvalidMembership, Member};
-use crate::types::{Epoch, ReplicaId, Timestamp, View};
+use crate::types::{Epoch, OpNumber, ReplicaId, Timestamp, View};
 
 /// A command for one replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +33,8 @@ pub enum OperatorCommand {
     },
     /// Asks the primary to append a checkpoint entry before one is due.
     TakeCheckpoint,
+    /// Ends a divergence: every other replica adopts the state of the receiver.
+    KeepState,
 }
 
 /// The members of the next epoch.
@@ -142,6 +144,11 @@ pub enum OperatorReply {
     },
     /// The primary appends the entry once its previous checkpoint is finished, unless its view ends first.
     TakeCheckpoint,
+    /// The replica announces the choice, and the others adopt its state when they hear of it.
+    KeepState {
+        /// The op of the kept checkpoint.
+        op: OpNumber,
+    },
 }
 
 /// Why a replica refuses an [`OperatorCommand`].
@@ -176,6 +183,12 @@ pub enum OperatorError {
         offset_ms / 1_000
     )]
     OperatorClockDiffers { offset_ms: i64 },
+    #[error("replica {replica} knows of no divergence, so there is no state to discard")]
+    NoDivergence { replica: ReplicaId },
+    #[error("a majority has outvoted replica {replica}, so its state cannot be kept")]
+    OutvotedState { replica: ReplicaId },
+    #[error("replica {replica} has no complete checkpoint of its state at op {min_op} or later")]
+    CheckpointRequired { replica: ReplicaId, min_op: OpNumber },
 }
 
 /// The answer to an [`OperatorCommand`].

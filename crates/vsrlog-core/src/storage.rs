@@ -12,6 +12,7 @@ use crate::history::ViewHistory;
 use crate::message::BootRecord;
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::types::{BootId, OpNumber, View};
+use crate::verdict::VerdictRecord;
 
 /// The protocol state that is stored outside the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -22,6 +23,8 @@ pub struct DurableState {
     pub is_empty: bool,
     /// An op up to which the state on this disk agreed with that of its peers, or was copied from them.
     pub shared_op: OpNumber,
+    /// Whether the state on this disk differs from that of its peers.
+    pub verdict: VerdictRecord,
     /// The only [`RestartRecord`](crate::RestartRecord) that may match this disk, or zero.
     pub record_id: BootId,
     /// The latest known admission of each replica.

@@ -62,7 +62,14 @@ pub enum Nondeterminism {
     Replies,
     /// Every snapshot has an additional chunk, which a restore ignores.
     Snapshots,
+    /// Like `Replies`, but the error shows only in checkpoints and in the history.
+    State,
+    /// Like `Replies`, but only after a restore, and with the same error on every host.
+    Restore,
 }
+
+/// An error with this bit shows in replies.
+const REPLY_ERROR_BIT: u64 = 1;
 
 /// The nondeterminism of a host, with a nonzero value that no other host has.
 pub(crate) type Deviation = Rc<Cell<Option<(Nondeterminism, u64)>>>;
@@ -74,8 +81,9 @@ type Changes = BTreeMap<u128, Option<u64>>;
 #[derive(Default)]
 pub(crate) struct HashChain {
     state: State,
-    /// Nonzero after [`Nondeterminism::Replies`].
+    /// Nonzero once the state is wrong.
     error: u64,
+    has_restored: bool,
     /// The changes since the last capture, and those of the snapshot that is being written.
     changes: Changes,
     captured_changes: Changes,
@@ -120,7 +128,17 @@ impl HashChain {
     }
 
     pub(crate) fn is_deviant(&self) -> bool {
-        self.error != 0
+        self.error & REPLY_ERROR_BIT != 0
+    }
+
+    /// Returns the error that the next request leaves in the state.
+    fn compute_error(&self) -> u64 {
+        match self.deviation.get() {
+            Some((Nondeterminism::Replies, value)) => value | REPLY_ERROR_BIT,
+            Some((Nondeterminism::State, value)) => value.max(2) & !REPLY_ERROR_BIT,
+            Some((Nondeterminism::Restore, _)) if self.has_restored => REPLY_ERROR_BIT,
+            _ => self.error,
+        }
     }
 
     fn find_deviation(&self, kind: Nondeterminism) -> Option<u64> {
@@ -193,7 +211,7 @@ impl StateMachine for HashChain {
         // Values repeat, so that keys share chunks and freed chunks are written again.
         let value = (digest >> 32) % 32;
         self.changes.insert(u128::from(digest % CELL_COUNT), (value >= 6).then_some(value));
-        self.error = self.find_deviation(Nondeterminism::Replies).unwrap_or(self.error);
+        self.error = self.compute_error();
         if let Some(guest) = &mut self.guest {
             guest.apply_call(context, get_call(request), self.guest_value.take());
         }
@@ -258,7 +276,7 @@ impl StateMachine for HashChain {
         self.history = self.history.map(|it| HistoryOptions { deleted_count, ..it });
         (self.stored_deleted_count, self.captured_deleted_count) = (deleted_count, deleted_count);
         (self.state, self.error) = (State { version, digest }, error);
-        (self.stored_count, self.captured_count) = (version, version);
+        (self.stored_count, self.captured_count, self.has_restored) = (version, version, true);
         if let Some(guest) = &mut self.guest {
             guest.restore_state(get_word(&checkpoint.read_chunk(GUEST_KEY)?, 0) as usize);
         }

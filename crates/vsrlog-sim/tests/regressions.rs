@@ -144,7 +144,7 @@ fn wrong_replica_and_its_copy_do_not_outvote_the_correct_one() {
     let mut cluster = Cluster::start(options.with_checkpoints());
     let client = cluster.add_client();
     cluster.erase_disk(C);
-    cluster.set_nondeterminism(B, Some(Nondeterminism::Replies));
+    cluster.set_nondeterminism(B, Some(Nondeterminism::State));
     cluster.commit_checkpoint(client, &[A, B]);
     cluster.run_for(cluster.get_suspicion_timeout());
     cluster.cut_links(&[A], &[C]);
@@ -430,7 +430,7 @@ fn copies_that_agreed_before_a_member_was_added_do_not_outvote_it() {
     cluster.wait_for_convergence();
     cluster.commit_membership(&[A], &[B]);
     cluster.wait_for_convergence();
-    cluster.set_nondeterminism(A, Some(Nondeterminism::Replies));
+    cluster.set_nondeterminism(A, Some(Nondeterminism::State));
     cluster.commit_checkpoint(client, &[A, B]);
     cluster.wait_for_convergence();
     cluster.crash_replica(B);
@@ -460,7 +460,7 @@ fn copies_that_agreed_with_a_member_do_not_outvote_its_old_disk() {
     let op = cluster.commit_request(client).op;
     cluster.wait_for_convergence();
     let image = cluster.copy_disk(B);
-    cluster.set_nondeterminism(A, Some(Nondeterminism::Replies));
+    cluster.set_nondeterminism(A, Some(Nondeterminism::State));
     cluster.commit_checkpoint(client, &[A, B]);
     cluster.erase_disk(B);
     // Without this entry, B and C have to copy the wrong state.

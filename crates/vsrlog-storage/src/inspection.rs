@@ -9,6 +9,7 @@ use std::sync::Arc;
 use vsrlog_core::checkpoint::{CheckpointDescriptor, ChunkStore};
 use vsrlog_core::history_store::SegmentFiles;
 use vsrlog_core::types::StateMachineName;
+use vsrlog_core::verdict::VerdictRecord;
 
 use crate::chunks::DiskChunkStore;
 use crate::disk::Disk;
@@ -34,6 +35,8 @@ pub struct DirectoryMetadata {
     pub state_machine: StateMachineName,
     /// The latest checkpoint, which is at op 0 if there is none.
     pub checkpoint: CheckpointDescriptor,
+    /// Whether the replica's state differs from that of its peers.
+    pub verdict: VerdictRecord,
     /// The chunks, for reading.
     pub chunks: Arc<dyn ChunkStore>,
     /// The segments of the history, for reading.
@@ -51,6 +54,7 @@ impl DirectoryMetadata {
         let (files, superblock) = read_superblock(&*disk)?;
         let (chunks, has_all_index_copies) = DiskChunkStore::open_read_only(Arc::clone(&disk))?;
         Ok(Self {
+            verdict: superblock.as_ref().map(|it| it.state.verdict).unwrap_or_default(),
             checkpoint: superblock
                 .as_ref()
                 .map(|it| it.anchor.start.checkpoint)

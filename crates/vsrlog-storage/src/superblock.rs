@@ -13,6 +13,7 @@ use vsrlog_core::storage::DurableState;
 use vsrlog_core::types::{
     BootId, Checksum, ClusterId, OpNumber, ReplicaId, StateMachineName, View,
 };
+use vsrlog_core::verdict::VerdictRecord;
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
 use crate::disk::{
@@ -76,7 +77,10 @@ struct Header {
     /// Written as zero. Some directories of format 3 have other values.
     ignored: u32,
     /// Like `reserved` it is zero, and a binary that gives it no meaning refuses other values.
-    unassigned: [u8; 160],
+    unassigned: [u8; 80],
+    verdict: VerdictRecord,
+    /// The same.
+    unassigned_end: [u8; 40],
 }
 
 /// A synced state of the log.
@@ -155,6 +159,7 @@ impl Superblock {
             is_empty: state.is_empty.into(),
             start: anchor.start,
             shared_op: state.shared_op,
+            verdict: state.verdict,
             record_id: state.record_id,
             boot_record_count: boot_records.len() as u32,
             state_machine: *state_machine,
@@ -182,7 +187,13 @@ impl Superblock {
             let stored = header.format_version;
             return Err(StorageError::UnsupportedVersion { stored, supported: FORMAT_VERSION });
         }
-        if header.reserved.iter().chain(&header.unassigned).any(|&byte| byte != 0) {
+        if header
+            .reserved
+            .iter()
+            .chain(&header.unassigned)
+            .chain(&header.unassigned_end)
+            .any(|&byte| byte != 0)
+        {
             return Err(StorageError::UnsupportedFeature("reserved field"));
         }
         let history_size = header.history_run_count as usize * size_of::<ViewRun>();
@@ -212,6 +223,7 @@ impl Superblock {
                 view,
                 is_empty: header.is_empty != 0,
                 shared_op: header.shared_op,
+                verdict: header.verdict,
                 record_id: header.record_id,
                 boot_records,
             },

@@ -10,7 +10,7 @@ use fixture::{RequestCounter, create_directory, wait_until};
 use vsrlog::testing::TestCluster;
 use vsrlog::{ApplyContext, Checkpoint, CheckpointError, ReplicaId, Snapshot, StateMachine};
 
-/// Replies with a value that differs between replicas.
+/// Replies to an empty request with a value that differs between replicas.
 struct LocalValue(u8);
 
 impl StateMachine for LocalValue {
@@ -22,8 +22,8 @@ impl StateMachine for LocalValue {
         self.read(request)
     }
 
-    fn read(&self, _query: &[u8]) -> Vec<u8> {
-        vec![self.0]
+    fn read(&self, query: &[u8]) -> Vec<u8> {
+        Vec::from_iter(query.is_empty().then_some(self.0))
     }
 
     fn capture(&mut self) -> Box<dyn Snapshot> {
@@ -56,6 +56,9 @@ async fn events_are_logged_and_repeated_ones_are_limited() {
     client.submit("").await.unwrap();
     let count_errors = || count_lines(&["ERROR", "is not deterministic: replies", "replica=0"]);
     wait_until("the divergence is logged", || count_errors() > 0).await;
+    cluster.connect_operator().await.unwrap().keep_state(ReplicaId(2)).await.unwrap();
+    wait_until("its end is logged", || count_lines(&["results agree again", "replica=0"]) > 0)
+        .await;
 
     cluster.stop_replica(ReplicaId(2)).unwrap();
     while cluster.iter_replicas().any(|(_, replica)| replica.get_status().trimmed_op.0 < 20) {

@@ -59,6 +59,7 @@ fn register_status(registry: &mut Registry, status: &ReplicaStatus) {
         ("damaged_chunks", "The chunks that await repair", status.damaged_chunk_count as u64),
         ("waiting_for_checkpoint", "Whether the next checkpoint waits for the previous one", status.is_waiting_for_checkpoint.into()),
         ("diverged", "Whether the replicas' results differ", status.divergence.is_some().into()),
+        ("state_refused", "Whether it refuses clients because of a divergence", status.is_state_refused.into()),
         ("transfer_remaining_bytes", "What its state transfer has yet to fetch", transfer_bytes),
         ("disk_bytes", "The size of the file system of its data directory", disk.total_bytes),
         ("disk_available_bytes", "The free space of that file system", disk.available_bytes),

@@ -140,6 +140,9 @@ fn describe_rejection(reason: &Option<RejectionReason>) -> &'static str {
         Some(RejectionReason::DataUnavailable) => {
             " (the primary waits for stored data from another member or the archive)"
         }
+        Some(RejectionReason::Diverged | RejectionReason::ReadDiverged) => {
+            " (the replicas' states have diverged: an operator must choose one with `keep-state`)"
+        }
         Some(RejectionReason::ReadUnavailable) => " (the replica cannot serve reads now)",
         Some(RejectionReason::OpNotReached) => " (the replica has not reached the requested op)",
         Some(RejectionReason::ReadRunning) => " (the replica is still computing the answer)",

@@ -450,6 +450,7 @@ impl Client {
                     self.handle_data_in_transit(now, message.sender);
                 }
                 RejectionReason::ReadUnavailable
+                | RejectionReason::ReadDiverged
                 | RejectionReason::OpNotReached
                 | RejectionReason::ReadRunning
                 | RejectionReason::AnswerInTransit => {

@@ -322,7 +322,10 @@ impl QueryQueue {
         } else if query.receiver == Some(sender) {
             query.retry_time = context.draw_resume_time(query.retry_count);
             self.earliest_retry_time = self.earliest_retry_time.min(Some(query.retry_time));
-            self.last_rejection = Some(RejectionReason::ReadUnavailable);
+            self.last_rejection = Some(match rejection.reason {
+                RejectionReason::OpNotReached => RejectionReason::ReadUnavailable,
+                reason => reason,
+            });
         }
     }
 

@@ -371,6 +371,7 @@ impl RequestPipeline {
                 RejectionReason::Overloaded
                 | RejectionReason::LogFull
                 | RejectionReason::DiskFull
+                | RejectionReason::Diverged
                 | RejectionReason::DataUnavailable,
                 Some(index),
             ) => {

@@ -205,6 +205,10 @@ pub enum RejectionReason {
     AnswerInTransit = 15,
     /// [`Request`]: the primary is fetching stored data that it needs. Retry after a delay.
     DataUnavailable = 16,
+    /// [`Register`] or [`Request`]: the replica's state differs from that of a peer. Retry after a delay.
+    Diverged = 17,
+    /// [`Read`] or [`StaleRead`]: the same. Retry, here or at another replica.
+    ReadDiverged = 18,
 }
 
 define_wire_struct! {

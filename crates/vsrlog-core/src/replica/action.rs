@@ -7,10 +7,10 @@ use crate::executor::ExecutorCommand;
 use crate::history_store::HistoryCommand;
 use crate::message::Message;
 use crate::replica::liveness::view_reason::ViewChangeReport;
-use crate::replica::state::determinism::Divergence;
 use crate::state_machine::UnsupportedVersion;
 use crate::storage::{ReadCommand, WriteCommand};
 use crate::types::{ConnectionId, Epoch, ReplicaId};
+use crate::verdict::Divergence;
 
 /// An effect. A message is yielded only when everything that it promises is already synced, so the
 /// caller may send it at once. Only the order among writes, among executor commands, and after
@@ -58,7 +58,10 @@ pub enum Action {
 #[non_exhaustive]
 pub enum FatalError {
     /// The state machine is not deterministic, and a majority has other results than this replica.
-    #[error("this replica disagrees with a majority, and must be erased before it restarts: {0}")]
+    #[error(
+        "this replica disagrees with a majority, and must be erased unless the majority's build starts on \
+         its data directory: {0}"
+    )]
     Diverged(Divergence),
     /// A checkpoint cannot be written or read, and no peer can help.
     #[error("checkpoint failed: {0}")]
@@ -253,4 +256,8 @@ define_trace_events! {
     ArchiveFailed,
     /// A majority had other replies or another checkpoint than this replica.
     Diverged,
+    /// The verdict on the state, or the op up to which it is shared, was saved.
+    SavedVerdict,
+    /// An operator chose this replica's state.
+    KeptState,
 }

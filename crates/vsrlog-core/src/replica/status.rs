@@ -10,8 +10,9 @@ use crate::entry::LogHead;
 use crate::history_store::HistoryStatus;
 use crate::message::{Role, Standing, ViewChangeReason};
 use crate::quorum::Membership;
-use crate::replica::{ClockStatus, DiskStatus, Divergence, Phase, Replica, TransferProgress};
+use crate::replica::{ClockStatus, DiskStatus, Phase, Replica, TransferProgress};
 use crate::types::{BootId, OpNumber, ReplicaId, View};
+use crate::verdict::Divergence;
 
 /// The state of one replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,8 +67,12 @@ pub struct ReplicaStatus {
     pub transfer_count: u64,
     /// Where the history is, if the state machine has written one.
     pub history: Option<HistoryStatus>,
-    /// Set if the replicas' results differ and no majority agrees.
+    /// Set if the replicas' results differ and no majority has decided between them.
     pub divergence: Option<Divergence>,
+    /// Whether it refuses reads, or requests too, because its state may be wrong.
+    pub is_state_refused: bool,
+    /// The op of the checkpoint that an operator last kept, once it has adopted that state. Otherwise 0.
+    pub kept_op: OpNumber,
     /// The replicas with which it exchanges heartbeats in both directions.
     pub linked_replicas: Vec<ReplicaId>,
     /// The number of `RequestRange` messages that it has sent since it started.
@@ -197,8 +202,20 @@ pub enum WaitReason {
     Behind { synced_op: OpNumber, applied_op: OpNumber, commit: OpNumber },
     #[error("the replica was demoted for being unreachable, and has not been promoted yet")]
     Demoted,
-    #[error("the replicas' replies differ, and no majority agrees")]
+    #[error(
+        "the replicas' replies differ and no majority can decide, so requests and reads are refused: \
+         correct the state machine, and choose a replica with `keep-state`"
+    )]
     Diverged,
+    #[error(
+        "the replica refuses reads, because its checkpoint differs from that of a majority that has \
+         restored later ones: correct the state machine, and choose a replica with `keep-state`"
+    )]
+    CheckpointDiverged,
+    #[error("the replica was outvoted, and must compute the majority's replies up to op {op}")]
+    Outvoted { op: OpNumber },
+    #[error("the replica waits for a peer with the state that `keep-state` chose at op {op}")]
+    KeptState { op: OpNumber },
     #[error("the replica is shutting down or has stopped")]
     Stopped,
     #[error("the replica's protocol thread does not respond, so its status is outdated")]
@@ -246,6 +263,8 @@ impl Replica {
             transfer_count: self.state_transfer.begun_count,
             history: self.get_history_status(),
             divergence: self.determinism.find_divergence(),
+            is_state_refused: !self.determinism.can_answer_reads(),
+            kept_op: self.determinism.get_record().kept_op,
             linked_replicas: self.peers.get_linked().iter().collect(),
             repair_request_count: self.repair.sent_request_count,
             repair_response_count: self.repair.received_range_count,
@@ -278,6 +297,7 @@ impl Replica {
             .then_some(WaitReason::DiskStalled)
             .or_else(|| self.find_quorum_wait())
             .or_else(|| self.find_local_wait())
+            .or_else(|| self.find_divergence_wait())
             .or_else(|| self.find_executor_wait())
             .or_else(|| self.find_service_wait())
             .or_else(|| self.find_member_wait())
@@ -288,6 +308,7 @@ impl Replica {
     pub(super) fn is_serving(&self) -> bool {
         matches!(self.phase, Phase::Primary(_))
             && self.find_space_refusal().is_none()
+            && self.determinism.can_answer_requests()
             && !self.is_confirmation_overdue()
             && !self.checkpoints.is_executor_blocked()
             && self.find_quorum_wait().is_none()
@@ -334,8 +355,6 @@ impl Replica {
                     (self.log.get_synced_op(), self.apply_feed.get_applied_op());
                 WaitReason::Behind { synced_op, applied_op, commit: self.known_commit }
             })
-        } else if matches!(self.determinism.find_divergence(), Some(Divergence::Replies { .. })) {
-            Some(WaitReason::Diverged)
         } else {
             self.membership.is_demoted(self.id).then_some(WaitReason::Demoted)
         }

@@ -8,6 +8,7 @@ use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointJob, Checkpointer}
 use vsrlog_core::checkpoint::{ChunkCommand, ChunkId, ChunkStore, ChunkWorker};
 use vsrlog_core::entry::EntryKind;
 use vsrlog_core::history_store::{HistoryLane, HistoryWorker, TieredStore};
+use vsrlog_core::operator::OperatorCommand;
 use vsrlog_core::types::{OpNumber, ReplicaId};
 use vsrlog_storage::{BLOCK_SIZE, CHUNK_FILE_NAME, Storage};
 
@@ -126,6 +127,15 @@ impl Cluster {
         self.trace(Node::from(replica), format_args!("has the nondeterminism {kind:?}"));
         let deviation = kind.map(|kind| (kind, self.rng.u64(1..)));
         self.hosts[replica.to_index()].deviation.set(deviation);
+    }
+
+    /// Sends the commands of one attempt of `keep-state` for `replica`, from the operator's client.
+    pub fn send_keep_state(&mut self, replica: ReplicaId) {
+        let operator = self.iter_clients().next().expect("the cluster has a client");
+        self.send_operator_command(operator, replica, &OperatorCommand::KeepState);
+        if let Some(primary) = self.find_primary() {
+            self.send_operator_command(operator, primary, &OperatorCommand::TakeCheckpoint);
+        }
     }
 
     /// Returns the error with which `replica` has stopped itself, unless it has booted since.

@@ -1,14 +1,19 @@
 //! The faults that concern checkpoints: damaged chunks, replicas that fall behind the trimmed log,
 //! and nondeterministic state machines.
 
-use vsrlog_core::FatalError;
 use vsrlog_core::types::ReplicaId;
+use vsrlog_core::{FatalError, TraceEvent};
 
 use super::Driver;
 use super::faults::{Fault, FaultEnd};
-use crate::cluster::Stage;
+use crate::cluster::{Cluster, Stage};
 use crate::random::RngExt;
 use crate::state_machine::Nondeterminism;
+
+/// An operator may have to choose again, because the kept state was lost before a peer had copied it.
+const MAX_KEEP_STATE_COUNT: u64 = 4;
+/// The suspicion timeouts for which an operator repeats `keep-state`.
+const KEEP_STATE_TIMEOUTS: u32 = 64;
 
 impl Driver {
     /// Damages some chunks of the checkpoint of `replica`, on one or several replicas.
@@ -48,6 +53,7 @@ impl Driver {
         let Some(replica) = self.parameters.nondeterministic_replica else { return };
         let kind = self.rng.draw_element(&[Nondeterminism::Replies, Nondeterminism::Snapshots]);
         self.cluster.set_nondeterminism(replica, Some(kind));
+        self.record_mark("fault: StartedNondeterminism");
         self.schedule_end(FaultEnd::RestoreDeterminism(replica));
         // Another replica falls behind, and then reaches only the wrong state.
         if let Some(other) = self.rng.choice(self.list_other_replicas(&[replica]))
@@ -62,6 +68,34 @@ impl Driver {
             );
             self.schedule_bursts(Fault::Calls, duration);
         }
+    }
+
+    /// If a replica of `group` refuses clients because of a divergence, runs `keep-state` for any of them and
+    /// returns true.
+    pub(super) fn end_dispute(&mut self, group: &[ReplicaId]) -> bool {
+        if !group.iter().any(|&id| self.cluster.get_status(id).is_state_refused) {
+            return false;
+        }
+        self.record_mark("liveness: OperatorKeptState");
+        let coverage = self.cluster.get_coverage();
+        assert!(
+            coverage.count_mark("fault: StartedNondeterminism") > 0,
+            "a deterministic state is refused\n{}",
+            self.cluster
+        );
+        if coverage.count_mark("liveness: OperatorKeptState") > MAX_KEEP_STATE_COUNT {
+            return false;
+        }
+        let count_choices = |it: &Cluster| it.get_coverage().count_event(TraceEvent::KeptState);
+        let (replica, choice_count) = (self.rng.draw_element(group), count_choices(&self.cluster));
+        for _ in 0..KEEP_STATE_TIMEOUTS {
+            self.cluster.send_keep_state(replica);
+            let timeout = self.cluster.get_suspicion_timeout();
+            if self.cluster.run_until(timeout, |it| count_choices(it) > choice_count) {
+                break;
+            }
+        }
+        true
     }
 
     pub(super) fn is_outvoted(&self, replica: ReplicaId) -> bool {

@@ -1,8 +1,13 @@
-//! Replicas whose states have diverged, without a majority that stops either.
+//! Replicas whose states have diverged, the verdicts on them, and `keep-state`.
 
-use vsrlog_core::TraceEvent;
-use vsrlog_core::message::Payload;
-use vsrlog_sim::{A, B, C, Cluster, ClusterOptions, HistoryOptions, Nondeterminism, Stage};
+use vsrlog_core::client::{CallError, ReadTarget};
+use vsrlog_core::message::{Payload, RejectionReason};
+use vsrlog_core::operator::OperatorCommand;
+use vsrlog_core::types::ReplicaId;
+use vsrlog_core::{FatalError, TraceEvent, WaitReason};
+use vsrlog_sim::{
+    A, B, C, CallOptions, ClientId, Cluster, ClusterOptions, HistoryOptions, Nondeterminism, Stage,
+};
 use vsrlog_storage::Disk;
 
 use crate::history::{commit_checkpoints, create_options};
@@ -17,7 +22,7 @@ fn repairable_checkpoint_is_not_replaced_by_a_diverged_one_with_a_lost_segment()
     cluster.commit_checkpoint(client, &[A, B, C]);
     cluster.crash_replica(C);
     // Only the primary A uploads its variant of the segment.
-    cluster.set_nondeterminism(A, Some(Nondeterminism::Replies));
+    cluster.set_nondeterminism(A, Some(Nondeterminism::State));
     cluster.commit_checkpoint(client, &[A, B]);
     cluster.run_for_timeouts(16);
     let [archived, lost] = [A, B].map(|replica| *cluster.list_segments(replica).last().unwrap());
@@ -54,7 +59,7 @@ fn transfer_of_a_diverged_checkpoint_keeps_the_saved_segments_until_it_is_saved(
     let (mut cluster, client) = start_with_options(options);
     cluster.commit_checkpoint(client, &[A, B, C]);
     cluster.crash_replica(C);
-    cluster.set_nondeterminism(B, Some(Nondeterminism::Replies));
+    cluster.set_nondeterminism(B, Some(Nondeterminism::State));
     commit_checkpoints(&mut cluster, client, &[A, B], 3);
     cluster.run_for_timeouts(16);
     let [fetched, saved] = [A, B].map(|replica| cluster.list_segments(replica));
@@ -94,7 +99,7 @@ fn diverged_replica_is_stopped_by_a_majority_with_a_restarted_replica() {
     let (mut cluster, client) = start_with_options(options.with_checkpoints());
     cluster.commit_checkpoint(client, &[A, B, C]);
     cluster.crash_replica(C);
-    cluster.set_nondeterminism(B, Some(Nondeterminism::Replies));
+    cluster.set_nondeterminism(B, Some(Nondeterminism::State));
     cluster.run_for_timeouts(1);
     cluster.stall_stage(A, Stage::Checkpoint);
     cluster.commit_checkpoint(client, &[B]);
@@ -110,16 +115,265 @@ fn diverged_replica_is_stopped_by_a_majority_with_a_restarted_replica() {
     assert!(!cluster.is_running(B), "the diverged replica is still running");
 }
 
-#[test]
-#[should_panic(expected = "the diverged replica is still running")]
-fn one_of_two_differing_replicas_stops_while_the_third_is_down() {
+/// Starts three replicas that have run through one checkpoint.
+fn start_with_checkpoint() -> (Cluster, ClientId) {
     let options = ClusterOptions { zones: vec![0, 1, 2], ..Default::default() };
-    let (mut cluster, client) = start_with_options(options.with_checkpoints());
+    let mut options = options.with_checkpoints();
+    // No checkpoint becomes due by size.
+    options.protocol.checkpoint_interval_bytes = 1 << 20;
+    options.storage.log_retention = 1 << 30;
+    let (mut cluster, client) = start_with_options(options);
+    take_checkpoint(&mut cluster, client, &[A, B, C]);
+    (cluster, client)
+}
+
+/// Commits a request and a checkpoint, and waits until `replicas` have compared that.
+fn take_checkpoint(cluster: &mut Cluster, client: ClientId, replicas: &[ReplicaId]) {
+    let op = cluster.commit_request(client).op;
+    let command = OperatorCommand::TakeCheckpoint;
+    cluster.send_operator_command(client, cluster.find_primary().unwrap(), &command);
+    cluster.wait_until(|it| replicas.iter().all(|&id| it.get_status(id).checkpoint.head.op > op));
+    cluster.run_for_timeouts(2);
+}
+
+fn restart_replicas(cluster: &mut Cluster, replicas: &[ReplicaId]) {
+    replicas.iter().for_each(|&replica| cluster.crash_replica(replica));
+    replicas.iter().for_each(|&replica| cluster.restart_replica(replica));
+    cluster.run_for_timeouts(16);
+}
+
+/// Lets the running replicas apply a request, which need not be answered.
+fn apply_request(cluster: &mut Cluster, client: ClientId) {
+    let timeout = cluster.get_suspicion_timeout() * 8;
+    cluster.submit_request_with(client, CallOptions { timeout, ..Default::default() });
+    cluster.run_for_timeouts(16);
+}
+
+#[track_caller]
+fn assert_disputed(cluster: &mut Cluster, client: ClientId, replicas: &[ReplicaId]) {
+    for &replica in replicas {
+        assert!(cluster.is_running(replica), "replica {replica} has stopped");
+        let status = cluster.get_status(replica);
+        assert_eq!((status.wait_reason, status.is_serving), (Some(WaitReason::Diverged), false));
+    }
+    let options =
+        CallOptions { timeout: cluster.get_suspicion_timeout() * 8, ..Default::default() };
+    let mut calls = vec![(cluster.submit_request_with(client, options), RejectionReason::Diverged)];
+    for &replica in replicas {
+        let call = cluster.start_read_with(client, ReadTarget::Replica(replica), options);
+        calls.push((call, RejectionReason::ReadDiverged));
+    }
+    cluster.run_for_timeouts(16);
+    for (call, reason) in calls {
+        let result = cluster.get_result(call);
+        assert!(
+            matches!(&result, Some(Err(CallError::Timeout { last_rejection, .. })) if *last_rejection == Some(reason)),
+            "{result:?} is no timeout after {reason:?}"
+        );
+    }
+}
+
+#[track_caller]
+fn assert_serving(cluster: &mut Cluster, client: ClientId, replicas: &[ReplicaId]) {
+    cluster.commit_request(client);
+    cluster.run_for_timeouts(16);
+    for &replica in replicas {
+        let status = cluster.get_status(replica);
+        assert_eq!((status.wait_reason, status.divergence), (None, None), "replica {replica}");
+        let call = cluster.start_read(client, replica);
+        cluster.wait_for_answer(call);
+    }
+}
+
+#[track_caller]
+fn assert_outvoted(cluster: &Cluster, replica: ReplicaId) {
+    let error = cluster.find_fatal_error(replica);
+    assert!(matches!(error, Some(FatalError::Diverged(_))), "replica {replica} has {error:?}");
+}
+
+fn keep_state(cluster: &mut Cluster, replica: ReplicaId) {
+    for _ in 0..2 {
+        cluster.send_keep_state(replica);
+        cluster.run_for_timeouts(8);
+    }
+}
+
+/// Returns a cluster in which B differs from A while C is down.
+fn start_dispute_of_two() -> (Cluster, ClientId) {
+    let (mut cluster, client) = start_with_checkpoint();
     cluster.crash_replica(C);
     cluster.set_nondeterminism(B, Some(Nondeterminism::Replies));
-    cluster.commit_checkpoint(client, &[A, B]);
+    apply_request(&mut cluster, client);
+    cluster.set_nondeterminism(B, None);
+    (cluster, client)
+}
+
+/// Returns a cluster in which A and B have the same error, because they have restored a checkpoint.
+fn start_dispute_with_restored_majority() -> (Cluster, ClientId) {
+    let (mut cluster, client) = start_with_checkpoint();
+    for replica in [A, B] {
+        cluster.set_nondeterminism(replica, Some(Nondeterminism::Restore));
+        restart_replicas(&mut cluster, &[replica]);
+    }
+    apply_request(&mut cluster, client);
+    (cluster, client)
+}
+
+#[test]
+fn two_differing_replicas_refuse_clients_until_the_third_decides() {
+    let (mut cluster, client) = start_dispute_of_two();
+    assert_disputed(&mut cluster, client, &[A, B]);
+
+    restart_replicas(&mut cluster, &[C]);
+
+    assert_outvoted(&cluster, B);
+    assert_serving(&mut cluster, client, &[A, C]);
+}
+
+#[test]
+fn restored_majority_does_not_outvote_a_replica_that_ran_through_its_checkpoint() {
+    let (mut cluster, client) = start_dispute_with_restored_majority();
+    assert_disputed(&mut cluster, client, &[A, B, C]);
+
+    [A, B].into_iter().for_each(|replica| cluster.set_nondeterminism(replica, None));
+    keep_state(&mut cluster, C);
+
+    assert_eq!([A, B, C].map(|replica| cluster.get_status(replica).transfer_count), [1, 1, 0]);
+    assert_serving(&mut cluster, client, &[A, B, C]);
+}
+
+#[test]
+fn dispute_outlasts_restarts() {
+    let (mut cluster, client) = start_dispute_with_restored_majority();
+    let command = OperatorCommand::TakeCheckpoint;
+    cluster.send_operator_command(client, cluster.find_primary().unwrap(), &command);
+    cluster.run_for_timeouts(8);
+
+    for replicas in [&[C][..], &[A], &[A, B, C]] {
+        restart_replicas(&mut cluster, replicas);
+        assert_disputed(&mut cluster, client, &[A, B, C]);
+    }
+
+    // The two that remain agree with each other.
+    [A, B, C].into_iter().for_each(|replica| cluster.crash_replica(replica));
+    [A, B].into_iter().for_each(|replica| cluster.restart_trusted(replica));
+    cluster.run_for_timeouts(16);
+    assert_disputed(&mut cluster, client, &[A, B]);
+}
+
+#[test]
+fn replica_that_was_down_or_erased_adopts_the_kept_state() {
+    let (mut cluster, client) = start_dispute_of_two();
+    keep_state(&mut cluster, B);
+    let kept = cluster.get_status(B).clone();
+    assert_eq!((cluster.get_status(A).checkpoint, kept.transfer_count), (kept.checkpoint, 0));
+
+    for is_erased in [false, true] {
+        if is_erased {
+            cluster.erase_disk(C);
+        }
+        restart_replicas(&mut cluster, &[C]);
+        let status = cluster.get_status(C);
+        assert_eq!((status.kept_op, status.transfer_count), (kept.kept_op, 1));
+        assert_serving(&mut cluster, client, &[A, B, C]);
+    }
+    restart_replicas(&mut cluster, &[A, B, C]);
+    assert_serving(&mut cluster, client, &[A, B, C]);
+}
+
+#[test]
+fn keep_state_has_no_effect_without_a_divergence() {
+    let (mut cluster, client) = start_with_checkpoint();
+
+    keep_state(&mut cluster, B);
+
+    assert_eq!(cluster.count_event(TraceEvent::KeptState), 0);
+    assert_serving(&mut cluster, client, &[A, B, C]);
+}
+
+#[test]
+fn outvoted_checkpoint_does_not_start_without_peers() {
+    let (mut cluster, client) = start_with_checkpoint();
+    cluster.set_nondeterminism(B, Some(Nondeterminism::State));
+    take_checkpoint(&mut cluster, client, &[A, C]);
+    cluster.wait_until(|cluster| !cluster.is_running(B));
+    cluster.set_nondeterminism(B, None);
+    [A, C].into_iter().for_each(|replica| cluster.crash_replica(replica));
+
+    restart_replicas(&mut cluster, &[B]);
+
+    assert_outvoted(&cluster, B);
+}
+
+#[test]
+fn outvoted_replica_with_an_earlier_checkpoint_returns_only_with_the_replies_of_the_majority() {
+    let (mut cluster, client) = start_with_checkpoint();
+    cluster.set_nondeterminism(B, Some(Nondeterminism::Replies));
+    apply_request(&mut cluster, client);
+    assert_outvoted(&cluster, B);
+
+    // This resets the checksum, so no peer shows the difference any more.
+    restart_replicas(&mut cluster, &[A, B, C]);
+    assert_outvoted(&cluster, B);
+
+    cluster.set_nondeterminism(B, None);
+    restart_replicas(&mut cluster, &[B]);
+    assert_serving(&mut cluster, client, &[A, B, C]);
+}
+
+#[test]
+fn outvoted_replica_is_no_source_of_a_transfer() {
+    let (mut cluster, client) = start_with_checkpoint();
+    cluster.set_nondeterminism(B, Some(Nondeterminism::State));
+    let rule = cluster.drop_packets(match_packets!(Payload::Heartbeat(_), |it| {
+        it.destination == B && it.message.sender == C
+    }));
+    take_checkpoint(&mut cluster, client, &[A, B, C]);
+    // B stops only once its verdict is synced.
+    cluster.stall_stage(B, Stage::Write);
+    cluster.remove_rule(rule);
+    cluster.wait_until(|cluster| cluster.get_status(B).is_state_refused);
+
+    cluster.crash_replica(A);
+    assert!(cluster.corrupt_chunk(C, cluster.get_status(C).checkpoint.manifest));
+    cluster.restart_replica(C);
+    cluster.run_for_timeouts(64);
+
+    assert!(cluster.is_running(B));
+    assert_eq!(cluster.get_status(C).transfer_count, 0);
+}
+
+#[test]
+fn replica_whose_checkpoint_differs_from_a_restored_majority_refuses_only_reads() {
+    let (mut cluster, client) = start_with_checkpoint();
+    [A, B].into_iter().for_each(|replica| restart_replicas(&mut cluster, &[replica]));
+    cluster.set_nondeterminism(C, Some(Nondeterminism::Snapshots));
+
+    take_checkpoint(&mut cluster, client, &[A, B, C]);
+
+    let reasons = [A, B, C].map(|replica| cluster.get_status(replica).wait_reason);
+    assert_eq!(reasons, [None, None, Some(WaitReason::CheckpointDiverged)]);
+    cluster.set_nondeterminism(C, None);
+    take_checkpoint(&mut cluster, client, &[A, B, C]);
+    assert_serving(&mut cluster, client, &[A, B, C]);
+}
+
+/// The replaced disk runs through every checkpoint, so its peers cannot outvote it.
+#[test]
+fn replay_with_other_replies_on_a_replaced_disk_does_not_stop_the_majority() {
+    let mut options =
+        ClusterOptions { zones: vec![0, 1, 2], ..Default::default() }.with_checkpoints();
+    options.storage.log_retention = 1 << 30;
+    let (mut cluster, client) = start_with_options(options);
+    take_checkpoint(&mut cluster, client, &[A, B, C]);
+    [A, B].into_iter().for_each(|replica| restart_replicas(&mut cluster, &[replica]));
+    cluster.erase_disk(C);
+    cluster.set_nondeterminism(C, Some(Nondeterminism::Replies));
+
+    restart_replicas(&mut cluster, &[C]);
+    cluster.commit_request(client);
     cluster.run_for_timeouts(16);
 
-    assert!(cluster.get_status(A).divergence.is_some());
-    assert!(!cluster.is_running(B), "the diverged replica is still running");
+    let reasons = [A, B, C].map(|replica| cluster.get_status(replica).wait_reason);
+    assert_eq!(reasons, [None, None, Some(WaitReason::Diverged)]);
 }

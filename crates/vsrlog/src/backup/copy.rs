@@ -142,6 +142,10 @@ impl Source<'_> {
         let identity =
             metadata.identity.as_ref().ok_or_else(|| to_error(StorageError::NotFormatted))?;
         check_cluster(self.data_directory, identity.cluster, self.config.cluster_id)?;
+        if let Some(verdict) = metadata.verdict.find_verdict() {
+            let data_directory = self.data_directory.to_owned();
+            return Err(BackupError::Diverged { data_directory, verdict });
+        }
         Ok(metadata)
     }
 
@@ -295,6 +299,8 @@ impl Backup<'_> {
                 &self.source.options.skipped_ops,
             )?;
         }
+        // The replica may have been outvoted since its checkpoint was copied.
+        self.source.read_metadata()?;
         self.repository.catalog = catalog;
         self.repository.save_catalog()?;
         if self.source.options.repairs {

@@ -32,6 +32,7 @@ use std::time::{Duration, Instant};
 use vsrlog_core::checkpoint::CheckpointError;
 use vsrlog_core::history_store::SegmentId;
 use vsrlog_core::types::{ClusterId, OpNumber, ReplicaId};
+use vsrlog_core::verdict::Verdict;
 use vsrlog_storage::StorageError;
 
 pub use self::catalog::RestoreRange;
@@ -66,6 +67,8 @@ pub enum BackupError {
     Config(#[from] ConfigError),
     #[error(transparent)]
     Create(#[from] CreateError),
+    #[error("cannot use the data directory {}: {verdict}", data_directory.display())]
+    Diverged { data_directory: PathBuf, verdict: Verdict },
     #[error("{} holds no backup", .0.display())]
     NoBackup(PathBuf),
     #[error("{} is neither empty nor a backup directory", .0.display())]

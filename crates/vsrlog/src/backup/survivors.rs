@@ -18,6 +18,7 @@ use vsrlog_core::op_gaps::OpGaps;
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::state_machine::StateMachine;
 use vsrlog_core::types::{OpNumber, ReplicaId};
+use vsrlog_core::verdict::Verdict;
 use vsrlog_storage::StorageError;
 
 use super::earlier_log::{EarlierLog, find_first_omitted_op};
@@ -83,6 +84,14 @@ impl Survivors {
                     path.clone(),
                 ));
             }
+            match reader.metadata.verdict.find_verdict() {
+                // Without a quorum, an operator chooses a state by naming only its directory.
+                Some(Verdict::Disputed(_)) if data_directories.len() == 1 => {}
+                Some(verdict) => {
+                    return Err(BackupError::Diverged { data_directory: path.clone(), verdict });
+                }
+                None => {}
+            }
             // Any directory can supply a segment, so the best log counts even if its history is incomplete.
             let verification = reader.verify_live_data()?;
             survivors.push(Survivor {
@@ -96,12 +105,14 @@ impl Survivors {
             readers.push(reader);
         }
         let chunks = read_directories(readers.iter().map(|reader| &reader.metadata), None)?;
+        let kept_op = readers.iter().map(|reader| reader.metadata.verdict.kept_op).max();
         let mut checkpoints = Vec::new();
         for (survivor, reader) in survivors.iter().zip(&readers) {
             let checkpoint = reader.get_checkpoint();
             let is_usable = survivor.restorable_head.is_some()
                 || verify_checkpoint(&*chunks, &checkpoint)?.1.is_empty();
-            checkpoints.push(is_usable.then_some(checkpoint));
+            let is_superseded = Some(reader.metadata.verdict.kept_op) < kept_op;
+            checkpoints.push((is_usable && !is_superseded).then_some(checkpoint));
         }
         let mut sources = list_sources(&survivors, &mut readers);
         let mut proposed_memberships = Vec::new();

@@ -10,7 +10,7 @@ use vsrlog_core::message::Role;
 use vsrlog_core::operator::{OperatorCommand, OperatorError, OperatorReply};
 use vsrlog_core::operator::{decode_result, encode_command};
 use vsrlog_core::quorum::Membership;
-use vsrlog_core::types::{ReplicaId, Timestamp, View};
+use vsrlog_core::types::{OpNumber, ReplicaId, Timestamp, View};
 
 use super::driver::CallKind;
 use super::membership::{RETRY_INTERVAL, STATUS_TIMEOUT};
@@ -116,6 +116,26 @@ impl Client {
                 Err(ClientError::Operator(OperatorError::NotPrimary { .. }))
                     if Instant::now() < deadline => {}
                 result => return result.map(drop),
+            }
+        }
+    }
+
+    /// Ends a [divergence](ReplicaStatus::divergence): every other replica discards its state, now or when it
+    /// returns, and fetches that of `replica`. Returns the op of the kept checkpoint, and does not wait for
+    /// the transfers. It fails, and discards nothing, if `replica` knows of no divergence.
+    pub async fn keep_state(&self, replica: ReplicaId) -> Result<OpNumber, ClientError> {
+        let start_time = Instant::now();
+        loop {
+            match self.send_operator_command(replica, &OperatorCommand::KeepState).await {
+                Ok(OperatorReply::KeepState { op }) => return Ok(op),
+                Ok(_) => return Err(OperatorError::InvalidEncoding.into()),
+                Err(ClientError::Operator(OperatorError::CheckpointRequired { .. }))
+                    if start_time.elapsed() < self.timeout.max(VIEW_TIMEOUT) =>
+                {
+                    self.request_checkpoint().await?;
+                    self.sleep_for(RETRY_INTERVAL).await;
+                }
+                Err(error) => return Err(error),
             }
         }
     }

@@ -348,7 +348,11 @@ impl Poller {
             let is_waiting_for_op = self.pinned_replica.is_some()
                 && matches!(
                     wait.last_rejection,
-                    Some(RejectionReason::OpNotReached | RejectionReason::ReadUnavailable)
+                    Some(
+                        RejectionReason::OpNotReached
+                            | RejectionReason::ReadUnavailable
+                            | RejectionReason::ReadDiverged
+                    )
                 )
                 && duration < self.get_wait_duration() / 2;
             progress = progress.or(report.filter(|_| !is_waiting_for_op));

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::Receiver;
 use vsrlog_core::storage::StoredState;
 use vsrlog_core::types::ReplicaId;
+use vsrlog_core::verdict::Divergence;
 use vsrlog_core::{ReplicaStatus, TraceEvent, TransferProgress, ViewChangeReport};
 use vsrlog_transport::ReplicaEvent;
 
@@ -186,8 +187,9 @@ fn log_checkpoint_changes(previous: &ReplicaStatus, status: &ReplicaStatus) {
     } else if damaged_chunk_count == 0 && previous.damaged_chunk_count > 0 {
         tracing::info!(replica, "all damaged chunks are repaired or replaced");
     }
+    let get_kind = |it: Option<Divergence>| it.as_ref().map(std::mem::discriminant);
     match divergence {
-        _ if divergence == previous.divergence => {}
+        _ if get_kind(divergence) == get_kind(previous.divergence) => {}
         Some(divergence) => {
             tracing::error!(replica, "the state machine is not deterministic: {divergence}")
         }

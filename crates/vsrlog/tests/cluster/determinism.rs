@@ -1,8 +1,9 @@
 //! State machines that give different results on different replicas.
 
 use std::collections::HashMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use vsrlog::backup::{BackupError, BackupOptions, Survivors, create_backup};
 use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
 use vsrlog::{
     ApplyContext, Checkpoint, CheckpointError, Client, Divergence, FatalError, ReplicaError,
@@ -105,7 +106,7 @@ async fn replica_with_other_replies_than_the_majority_stops_and_names_the_ops() 
 }
 
 #[tokio::test]
-async fn replies_without_a_majority_are_reported_by_every_replica() {
+async fn replies_without_a_majority_stop_all_answers_until_one_state_is_kept() {
     let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
     cluster
         .start_stopped_replicas_with(|id| HashedCounts { local_value: id.0, ..Default::default() })
@@ -119,5 +120,54 @@ async fn replies_without_a_majority_are_reported_by_every_replica() {
         })
         .await;
     }
+    let short_timeout_client =
+        cluster.connect_client().await.unwrap().with_timeout(Duration::from_secs(2));
+    for error in [short_timeout_client.submit("").await, short_timeout_client.read("").await] {
+        let error = error.unwrap_err().to_string();
+        assert!(error.contains("keep-state"), "{error}");
+    }
+    client.keep_state(ReplicaId(1)).await.unwrap_err();
+
+    let operator = cluster.connect_operator().await.unwrap();
+    let kept_op = operator.keep_state(ReplicaId(1)).await.unwrap();
+
     assert_count(&cluster, &client, 1).await;
+    client.submit("").await.unwrap();
+    for (_, replica) in cluster.iter_replicas() {
+        wait_until("the replica is ready with the kept state", || {
+            let status = replica.get_status();
+            status.kept_op == kept_op && status.is_ready() && status.divergence.is_none()
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn outvoted_directory_neither_starts_nor_enters_a_backup_or_a_new_cluster() {
+    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    let create_machine = |id: ReplicaId| HashedCounts {
+        counts: HashMap::from([(vec![id.0 / 2], 0)]),
+        local_value: 0,
+    };
+    cluster.start_stopped_replicas_with(create_machine).unwrap();
+    let operator = cluster.connect_operator().await.unwrap();
+    assert_count(&cluster, &operator, 0).await;
+    operator.request_checkpoint().await.unwrap();
+    let error = wait_for_error(&mut cluster, ReplicaId(2)).await;
+    assert!(matches!(error, ReplicaError::Fatal(FatalError::Diverged(_))), "{error}");
+    cluster.stop_all_replicas().unwrap();
+
+    let config = cluster.get_config().clone();
+    let directories: Vec<_> = config.replicas.iter().map(|it| it.data_directory.clone()).collect();
+    let location = directories[0].with_extension("backup");
+    for result in [
+        create_backup(&config, &directories[2], &location, &BackupOptions::default()).map(drop),
+        Survivors::read_directories(&config, &directories).map(drop),
+        Survivors::read_directories(&config, &directories[2..]).map(drop),
+    ] {
+        assert!(matches!(result, Err(BackupError::Diverged { .. })), "{result:?}");
+    }
+    create_backup(&config, &directories[0], &location, &BackupOptions::default()).unwrap();
+    let error = cluster.start_stopped_replicas_with(|_| HashedCounts::default()).unwrap_err();
+    assert!(error.to_string().contains("disagrees with a majority"), "{error}");
 }

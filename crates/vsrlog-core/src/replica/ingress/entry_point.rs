@@ -128,6 +128,9 @@ impl Replica {
         if client.identity.get_role() < ClientRole::Client {
             return self.reject_subject(client.connection, key.0, RejectionReason::NotPermitted);
         }
+        if !self.determinism.can_answer_requests() && !matches!(submission, Submission::Close(_)) {
+            return self.reject_subject(client.connection, key.0, RejectionReason::Diverged);
+        }
         if let Submission::Request(request, _) = submission
             && request.retry_count > 0
         {
@@ -198,7 +201,7 @@ impl Replica {
 
     /// Has the executor answer those of `entries` that are pending here. They go to it next.
     pub(in crate::replica) fn route_replies(&mut self, entries: &EntryRange) {
-        if self.standing != Standing::Verified {
+        if self.standing != Standing::Verified || !self.determinism.can_answer_requests() {
             return;
         }
         let now = self.get_now();

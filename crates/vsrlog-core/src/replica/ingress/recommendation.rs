@@ -82,6 +82,8 @@ impl Replica {
         let mut backlogged = ReplicaSet::default();
         let heartbeats = (self.peers.iter_linked().chain([(self.id, &own_heartbeat)]))
             .filter(|(_, heartbeat)| heartbeat.standing == Standing::Verified);
+        let refusing = heartbeats.clone().filter(|(_, it)| self.determinism.is_sender_refusing(it));
+        let refusing: ReplicaSet = refusing.map(|(replica, _)| replica).collect();
         let mut ops: Vec<OpNumber> = heartbeats.clone().map(|(_, it)| it.processed_op).collect();
         ops.sort_unstable();
         let median_op = ops[ops.len() / 2];
@@ -114,7 +116,7 @@ impl Replica {
             let record = &mut records[replica.to_index()];
             let is_slow =
                 slow.contains(replica) && (may_exclude || !entry_points.replicas.contains(replica));
-            if !working.contains(replica) || is_slow {
+            if !working.contains(replica) || is_slow || refusing.contains(replica) {
                 if !entry_points.replicas.contains(replica) {
                     record.changed_at = now;
                 }

@@ -169,6 +169,7 @@ impl Replica {
                 self.request_time_reset(operator_time)
             }
             Ok(OperatorCommand::TakeCheckpoint) => self.request_checkpoint(),
+            Ok(OperatorCommand::KeepState) => self.keep_own_state(),
             Err(error) => Err(error),
         };
         let response = Payload::OperatorResponse(query, Body::new(encode_result(&result)));

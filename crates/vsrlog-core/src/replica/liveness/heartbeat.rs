@@ -61,8 +61,8 @@ impl Replica {
             history: self.describe_history().into(),
             lacks_history: self.lacks_history(),
             reply_marks: self.determinism.get_own_marks(),
-            unanimous_op: self.determinism.get_unanimous_op(),
-            restored_manifest: self.determinism.get_restored_manifest(),
+            origin: self.determinism.get_origin(),
+            verdict: self.determinism.get_record(),
             head_view: head.view,
             head_epoch: head.epoch,
             supported_version: self.epochs.supported_version,
@@ -88,6 +88,7 @@ impl Replica {
             is_unstable: self.is_unstable(),
             is_urgent: self.get_now() < self.heartbeats.urgent_until
                 || self.election.is_complaining()
+                || self.determinism.is_outvoted()
                 || self.find_view_start().is_none(),
             complaint_reason: (offer.map(|offer| offer.reason))
                 .unwrap_or(self.election.find_complaint().unwrap_or_default()),

@@ -13,12 +13,10 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::entry::{Body, EntryRange};
-use crate::executor::ExecutorCommand;
 use crate::message::{CheckOp, LostHistory, StaleRead, Standing};
 use crate::message::{LogTrimmed, Payload, ReadReply, RejectionReason, RequestEntries};
 use crate::op_gaps::{OpGap, OpGaps};
 use crate::replica::Replica;
-use crate::replica::action::Action;
 use crate::replica::log::Reader;
 use crate::types::{ConnectionId, Instant, OpNumber, SessionId};
 
@@ -239,11 +237,9 @@ impl Replica {
 
     fn execute_stale_reads(&mut self) {
         let polls = self.local_reads.stale_reads.take_ready(self.apply_feed.get_sent_op());
-        self.actions.extend(polls.into_iter().map(
-            |Poll { connection, read_id, query, .. }| {
-                Action::Execute(ExecutorCommand::Read { connection, read_id, query })
-            },
-        ));
+        for Poll { connection, read_id, query, .. } in polls {
+            self.execute_read(connection, read_id, query);
+        }
     }
 
     fn send_cached_entries(&mut self, last_op: OpNumber) {

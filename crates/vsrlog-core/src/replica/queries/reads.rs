@@ -13,11 +13,9 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 use crate::entry::Body;
-use crate::executor::ExecutorCommand;
 use crate::message::{Payload, Read, ReadIndex, RejectionReason, RequestReadIndex};
 use crate::message::{Standing, ViewConfirmation};
 use crate::quorum::MAX_REPLICA_COUNT;
-use crate::replica::action::Action;
 use crate::replica::{Phase, Replica, ResendTimer};
 use crate::types::{ConnectionId, OpNumber, ReplicaId, ReplicaSet, SessionId};
 
@@ -240,11 +238,7 @@ impl Replica {
     fn answer_read(&mut self, read: PendingRead, op: OpNumber) {
         match read {
             PendingRead::Client { connection, read_id, query } => {
-                self.actions.push_back(Action::Execute(ExecutorCommand::Read {
-                    connection,
-                    read_id,
-                    query,
-                }));
+                self.execute_read(connection, read_id, query)
             }
             PendingRead::Backup { replica, request } => {
                 self.read_budget.release_read(None, 0);

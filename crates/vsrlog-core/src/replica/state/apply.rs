@@ -118,6 +118,7 @@ impl Replica {
             ExecutorEvent::Applied { latest, periodic } => {
                 self.apply_feed.applied_op = latest.op;
                 self.apply_feed.window.release_through(latest.op);
+                self.determinism.check_applied_mark(latest);
                 self.determinism.set_own_marks(latest, periodic);
             }
             ExecutorEvent::CheckpointAdopted(history) => self.handle_checkpoint_adopted(history),
@@ -148,8 +149,12 @@ impl Replica {
     }
 
     pub(in crate::replica) fn advance_apply_feed(&mut self) {
-        self.determinism.has_joined_view |= self.is_view_start_committed();
+        if let Some((start, _)) = self.find_view_start().filter(|_| self.is_view_start_committed())
+        {
+            self.determinism.record_joined_view(start.view_start_op);
+        }
         let commit = self.log.get_commit();
+        let commit = self.determinism.find_check_op().map_or(commit, |op| op.min(commit));
         while self.apply_feed.sent_op < commit
             && self.apply_feed.window.get_bytes() < self.config.max_queue_bytes
             && (!self.apply_feed.is_waiting_for_checkpoint() || self.can_capture())
@@ -180,6 +185,7 @@ impl Replica {
                 Some(op) => op - 1,
                 None => entries.get_last_op(),
             };
+            let last_op = last_op.min(commit);
             self.apply_feed.held_entries = entries.slice_ops(last_op + 1, commit);
             if let Some(entries) = entries.slice_ops(next_op, last_op) {
                 self.send_entries(entries);

@@ -195,6 +195,7 @@ impl Replica {
             return None;
         }
         if !self.log.is_complete()
+            || self.determinism.is_superseded()
             || self.chunk_repair.get_idle_time(self.get_now()) >= self.get_stall_timeout()
         {
             return Some(OpNumber(1));
@@ -211,16 +212,21 @@ impl Replica {
         // Another checkpoint at the op of the saved one has diverged, and its segments overwrite the saved
         // ones. If the peer lacks one, it may be lost, while the saved state may still be repaired.
         let saved_op = self.log.get_checkpoint().head.op;
-        let heartbeats = self.peers.iter_linked().map(|(_, heartbeat)| heartbeat);
-        let mut usable: Vec<_> = heartbeats
+        let heartbeats = (self.peers.iter_linked().map(|(_, heartbeat)| heartbeat))
+            .filter(|heartbeat| self.determinism.is_usable_source(heartbeat));
+        let mut usable: Vec<_> = (heartbeats.clone())
             .filter(|it| it.checkpoint.head.op != saved_op || !it.lacks_history)
             .map(|heartbeat| heartbeat.checkpoint)
             .filter(|checkpoint| {
                 checkpoint.head.op >= required_op && checkpoint != self.log.get_checkpoint()
             })
             .collect();
-        let get_rank =
-            |checkpoint: &CheckpointDescriptor| (checkpoint.head.op, checkpoint.manifest);
+        // Of several checkpoints at one op, that of a single replica is the likeliest to be wrong.
+        let get_rank = |checkpoint: &CheckpointDescriptor| {
+            let holders = (heartbeats.clone())
+                .filter(|it| it.checkpoint == *checkpoint && it.verdict.find_verdict().is_none());
+            (checkpoint.head.op, holders.count(), checkpoint.manifest)
+        };
         usable.sort_by_key(get_rank);
         // After a failure, the checkpoints take turns until a newer one appears. A chunk of the
         // latest may be lost everywhere, and an earlier one and the log can compute it again.
@@ -271,6 +277,7 @@ impl Replica {
             self.extend_log_to(checkpoint);
         }
         self.trace_event(TraceEvent::BeganStateTransfer);
+        self.determinism.record_transfer(checkpoint.manifest);
         let state = &mut self.state_transfer;
         (state.abandoned, state.highest_op) = (None, state.highest_op.max(op));
         state.begun_count += u64::from(

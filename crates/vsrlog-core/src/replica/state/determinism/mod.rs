@@ -1,0 +1,494 @@
+//! Detects a state machine that gives different results on different replicas.
+//!
+//! Heartbeats carry a running checksum of all replies, and the root of the latest manifest. Each replica
+//! judges only its own state, and stores its [`Verdict`]:
+//!
+//! - It is *outvoted* if a majority has another result, and one of that majority has run through every
+//!   checkpoint that it has run through. It stops. If its checkpoint precedes the difference, a later boot
+//!   replays the log, and is cleared by reaching the majority's checksum.
+//! - Its state is *disputed* if replies differ and it can neither be outvoted nor outvote the others. It
+//!   refuses requests and reads until a majority decides, the parties agree, or an operator keeps one state.
+//! - Checkpoints may differ in their encoding alone, so that is only reported. A replica whose checkpoint
+//!   differs from that of a majority which cannot outvote it is disputed too, and refuses only reads.
+//!
+//! An operator's choice is identified by the op of the kept checkpoint. A replica that hears of a later choice
+//! than its own is *superseded*: it refuses clients until it has the checkpoint of a peer with that choice.
+//!
+//! A new release may encode replies differently, and replicas replay different parts of the log with it. So
+//! the first view after a restart of all replicas resets the checksum, and earlier ops give no verdict.
+
+mod enforcement;
+mod reports;
+
+use std::collections::VecDeque;
+
+use self::reports::{MAX_COMPARED_OPS, Report, Reports, Source, Tally};
+use crate::checkpoint::{CheckpointDescriptor, ChunkId};
+use crate::message::{Heartbeat, ReplyMark, StateOrigin};
+use crate::quorum::{MAX_REPLICA_COUNT, Membership};
+use crate::storage::StoredState;
+use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
+use crate::verdict::{Dispute, Divergence, Verdict, VerdictRecord};
+
+/// What is known of either replies or checkpoints.
+#[derive(Clone, Copy, Debug, Default)]
+struct Agreement {
+    agreed_op: OpNumber,
+    /// The first op after `agreed_op` without an agreeing majority.
+    split_op: Option<OpNumber>,
+}
+
+impl Agreement {
+    fn record_tally<T: Copy + Eq>(&mut self, tally: &Tally<T>) {
+        if tally.find_confirmation().is_some() {
+            self.agreed_op = self.agreed_op.max(tally.op);
+        } else if tally.has_quorum && tally.has_difference() {
+            self.split_op = self.split_op.or(Some(tally.op));
+        }
+        self.split_op = self.split_op.filter(|&op| op > self.agreed_op);
+    }
+}
+
+/// The comparison of one replica's results with those of its peers.
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct Determinism {
+    own_id: ReplicaId,
+    /// Under load, replicas report the same periodic marks. When idle, the same latest one.
+    own_marks: [ReplyMark; 2],
+    marks: [Reports<u64>; 2],
+    manifests: Reports<ChunkId>,
+    replies: Agreement,
+    checkpoints: Agreement,
+    origin: StateOrigin,
+    /// Whether the state was never restored, or has been confirmed since.
+    is_independent: bool,
+    /// The latest checkpoints of the current state: the restored one, and those captured since.
+    own_manifests: VecDeque<ChunkId>,
+    /// The checkpoint that the disk had at the boot.
+    boot_manifest: ChunkId,
+    /// The op of the last checkpoint that was copied from a peer, or else the stored shared op.
+    copied_op: OpNumber,
+    /// See [`DurableState::shared_op`](crate::storage::DurableState).
+    saved_shared_op: OpNumber,
+    verdict: Option<Verdict>,
+    /// Whether [`Verdict::Outvoted`] applies to the state of this boot, and not only to that of an earlier one.
+    must_stop: bool,
+    stop_at: Option<Instant>,
+    peer_verdicts: [Option<Verdict>; MAX_REPLICA_COUNT],
+    /// The last op at which each peer had the same replies.
+    matched_ops: [OpNumber; MAX_REPLICA_COUNT],
+    /// The last op at which a majority without a verdict had the same replies.
+    undisputed_op: OpNumber,
+    /// See [`VerdictRecord::kept_op`].
+    kept_op: OpNumber,
+    /// The highest `kept_op` of any replica.
+    latest_kept_op: OpNumber,
+    /// The checkpoint with `latest_kept_op` that a state transfer fetches.
+    kept_manifest: Option<ChunkId>,
+    /// The record and the shared op of the last write.
+    written: (VerdictRecord, OpNumber),
+}
+
+impl Determinism {
+    pub(in crate::replica) fn new(own_id: ReplicaId, stored: &StoredState) -> Self {
+        let (record, shared_op) = (stored.durable_state.verdict, stored.durable_state.shared_op);
+        let must_stop = record.find_outvoted_checkpoint(stored.checkpoint.head.op).is_some();
+        Self {
+            own_id,
+            is_independent: true,
+            boot_manifest: stored.checkpoint.manifest,
+            copied_op: shared_op,
+            saved_shared_op: shared_op,
+            verdict: record.find_verdict(),
+            must_stop,
+            stop_at: must_stop.then_some(Instant(0)),
+            kept_op: record.kept_op,
+            latest_kept_op: record.kept_op,
+            written: (record, shared_op),
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn set_own_marks(&mut self, latest: ReplyMark, periodic: ReplyMark) {
+        self.own_marks = [latest, periodic];
+    }
+
+    /// Confirms or clears the verdict of an earlier boot if `latest` is the mark at its op.
+    pub(super) fn check_applied_mark(&mut self, latest: ReplyMark) {
+        if let Some(Verdict::Outvoted { reply_checksum, .. }) = self.verdict
+            && self.find_check_op() == Some(latest.op)
+            && !self.must_stop
+        {
+            if latest.checksum as u32 == reply_checksum {
+                self.verdict = None;
+            } else {
+                self.must_stop = true;
+            }
+        }
+    }
+
+    /// Returns the op after which nothing is applied, because the replica was outvoted at it.
+    pub(super) fn find_check_op(&self) -> Option<OpNumber> {
+        let Verdict::Outvoted { divergence, .. } = self.verdict? else { return None };
+        Some(divergence.get_last_op())
+    }
+
+    pub(super) fn record_restore(&mut self, checkpoint: CheckpointDescriptor) {
+        let (manifest, op) = (checkpoint.manifest, checkpoint.head.op);
+        self.origin = StateOrigin {
+            restored_manifest: manifest,
+            restored_op: op,
+            matched_op: OpNumber(0),
+            ..self.origin
+        };
+        (self.own_marks, self.is_independent) = (Default::default(), false);
+        self.remove_reports(self.own_id);
+        self.own_manifests.clear();
+        self.record_own_manifest(manifest);
+        if manifest != self.boot_manifest {
+            self.copied_op = op;
+            // The outvoted state of an earlier boot is replaced.
+            self.verdict.take_if(|it| matches!(it, Verdict::Outvoted { .. }) && !self.must_stop);
+        }
+        if self.kept_manifest == Some(manifest) {
+            self.adopt_kept_state(self.latest_kept_op);
+        }
+    }
+
+    pub(super) fn record_own_manifest(&mut self, manifest: ChunkId) {
+        if manifest != ChunkId::default() {
+            self.own_manifests.truncate(MAX_COMPARED_OPS);
+            self.own_manifests.push_front(manifest);
+        }
+    }
+
+    /// Records that a state transfer fetches `manifest` from a [usable source](Self::is_usable_source).
+    pub(super) fn record_transfer(&mut self, manifest: ChunkId) {
+        self.kept_manifest = self.is_superseded().then_some(manifest);
+    }
+
+    /// Records that this process is in a view whose `ViewStart` entry at `op` is committed.
+    pub(super) fn record_joined_view(&mut self, op: OpNumber) {
+        if self.origin.joined_op == OpNumber(0) {
+            self.origin.joined_op = op;
+        }
+    }
+
+    /// Discards the confirmation and the reports, in which the new member had no part.
+    pub(in crate::replica) fn record_member_addition(&mut self) {
+        (self.marks, self.manifests) = Default::default();
+        self.is_independent = self.origin.restored_manifest == ChunkId::default();
+    }
+
+    /// Declares the current state correct, because it descends from the kept checkpoint at `op`.
+    fn adopt_kept_state(&mut self, op: OpNumber) {
+        assert!(op >= self.latest_kept_op);
+        if !self.must_stop {
+            (self.kept_op, self.latest_kept_op) = (op, op);
+            (self.verdict, self.kept_manifest, self.peer_verdicts) = Default::default();
+            (self.marks, self.manifests) = Default::default();
+            (self.replies.split_op, self.checkpoints.split_op) = (None, None);
+        }
+    }
+
+    fn remove_reports(&mut self, replica: ReplicaId) {
+        self.marks.iter_mut().for_each(|marks| marks.remove_replica(replica));
+        self.manifests.remove_replica(replica);
+    }
+
+    pub(in crate::replica) fn is_independent(&self) -> bool {
+        self.is_independent
+    }
+
+    pub(in crate::replica) fn get_origin(&self) -> StateOrigin {
+        self.origin
+    }
+
+    pub(in crate::replica) fn get_own_marks(&self) -> [ReplyMark; 2] {
+        self.own_marks
+    }
+
+    pub(in crate::replica) fn get_record(&self) -> VerdictRecord {
+        VerdictRecord::new(self.kept_op, self.verdict)
+    }
+
+    pub(in crate::replica) fn get_saved_shared_op(&self) -> OpNumber {
+        self.saved_shared_op
+    }
+
+    fn get_shared_op(&self) -> OpNumber {
+        self.copied_op.max(self.checkpoints.agreed_op)
+    }
+
+    /// Returns whether the record or the shared op has changed since the last call, and must be saved.
+    fn poll_unsaved_change(&mut self) -> bool {
+        let current = (self.get_record(), self.saved_shared_op);
+        std::mem::replace(&mut self.written, current) != current
+    }
+
+    /// Returns whether a view that this replica starts resets the checksum of the replies. That would hide
+    /// the difference on which a dispute rests.
+    pub(in crate::replica) fn can_reset_reply_checksum(&self) -> bool {
+        self.origin.joined_op == OpNumber(0) && self.find_disputed_replies().is_none()
+    }
+
+    pub(in crate::replica) fn is_outvoted(&self) -> bool {
+        matches!(self.verdict, Some(Verdict::Outvoted { .. }))
+    }
+
+    pub(in crate::replica) fn is_superseded(&self) -> bool {
+        self.kept_op < self.latest_kept_op
+    }
+
+    /// Returns whether the sender of `heartbeat` is neither outvoted nor superseded.
+    pub(super) fn is_usable_source(&self, heartbeat: &Heartbeat) -> bool {
+        heartbeat.verdict.kept_op >= self.latest_kept_op
+            && !matches!(heartbeat.verdict.find_verdict(), Some(Verdict::Outvoted { .. }))
+    }
+
+    /// Returns whether `heartbeat` shows that its sender refuses requests or reads.
+    pub(in crate::replica) fn is_sender_refusing(&self, heartbeat: &Heartbeat) -> bool {
+        !self.is_usable_source(heartbeat) || heartbeat.verdict.find_verdict().is_some()
+    }
+
+    pub(in crate::replica) fn can_answer_requests(&self) -> bool {
+        !self.is_outvoted() && !self.is_superseded() && self.find_disputed_replies().is_none()
+    }
+
+    pub(in crate::replica) fn can_answer_reads(&self) -> bool {
+        self.verdict.is_none() && self.can_answer_requests()
+    }
+
+    /// Returns the difference from a peer that is not resolved.
+    pub(in crate::replica) fn find_divergence(&self) -> Option<Divergence> {
+        let describe_replies =
+            |last_op| Divergence::Replies { first_op: self.replies.agreed_op + 1, last_op };
+        let describe_checkpoint =
+            |last_op| Divergence::Checkpoint { first_op: self.checkpoints.agreed_op + 1, last_op };
+        match self.verdict {
+            Some(Verdict::Disputed(Dispute { divergence, .. }))
+            | Some(Verdict::Outvoted { divergence, .. }) => Some(divergence),
+            None => (self.find_disputed_replies())
+                .or(self.replies.split_op.map(describe_replies))
+                .or(self.checkpoints.split_op.map(describe_checkpoint)),
+        }
+    }
+
+    fn find_dispute(&self) -> Option<Dispute> {
+        let Verdict::Disputed(dispute) = self.verdict? else { return None };
+        Some(dispute)
+    }
+
+    /// Returns the replies that this replica disputes, or a peer. This replica may lag, or may have copied the
+    /// state of a party, so it ignores a peer's dispute only if a majority has none.
+    fn find_disputed_replies(&self) -> Option<Divergence> {
+        let find_replies = |verdict: &Option<Verdict>| match verdict {
+            Some(Verdict::Disputed(it)) if it.divergence.is_in_replies() => Some(it.divergence),
+            _ => None,
+        };
+        let mut of_peers = self.peer_verdicts.iter().filter_map(find_replies);
+        find_replies(&self.verdict).or(of_peers.find(|it| it.get_last_op() > self.undisputed_op))
+    }
+
+    /// Forgets the disputes of the peers that are not among `heard`.
+    fn expire_peer_disputes(&mut self, heard: ReplicaSet) {
+        for (id, verdict) in (0..).map(ReplicaId).zip(&mut self.peer_verdicts) {
+            verdict.take_if(|it| matches!(it, Verdict::Disputed(_)) && !heard.contains(id));
+        }
+    }
+
+    /// Compares the results in `heartbeat`, which may be this replica's own, with those of others.
+    /// `saved` is this replica's checkpoint.
+    fn record_heartbeat(
+        &mut self,
+        sender: ReplicaId,
+        heartbeat: &Heartbeat,
+        saved: &CheckpointDescriptor,
+        membership: &Membership,
+    ) {
+        if !self.record_sender_verdict(sender, heartbeat) {
+            return;
+        }
+        let origin = heartbeat.origin;
+        // The stored value matters only in comparison with such an op, so it is rarely written.
+        if (self.saved_shared_op + 1..=self.get_shared_op()).contains(&origin.unanimous_op) {
+            self.saved_shared_op = self.get_shared_op();
+        }
+        let describe_source = |op| Source {
+            replica: sender,
+            is_independent: heartbeat.is_state_independent,
+            is_disputed: heartbeat.verdict.find_verdict().is_some(),
+            has_matched_majority: origin.matched_op > OpNumber(0),
+            is_replayed: !(OpNumber(1)..=op).contains(&origin.joined_op),
+            unanimous_op: origin.unanimous_op,
+            restored_op: origin.restored_op,
+            restored_manifest: origin.restored_manifest,
+        };
+        for (index, ReplyMark { op, checksum }) in heartbeat.reply_marks.into_iter().enumerate() {
+            let source = describe_source(op);
+            if !source.is_replayed && !self.is_outvoted() {
+                self.marks[index].insert_report(op, Report { value: checksum, source });
+                if let Some(tally) = self.marks[index].find_tally(op, self.own_id, membership) {
+                    self.judge_replies(&tally, membership);
+                }
+            }
+        }
+        let Some(value) = heartbeat.checkpoint.find_manifest() else { return };
+        let op = heartbeat.checkpoint.head.op;
+        let mut source = describe_source(op);
+        // A transferred checkpoint equals that of its source even if snapshots are not deterministic.
+        if !heartbeat.is_checkpoint_captured {
+            (source.is_independent, source.restored_manifest) = Default::default();
+        }
+        self.manifests.insert_report(op, Report { value, source });
+        if let Some(tally) = self.manifests.find_tally(op, self.own_id, membership)
+            && !self.is_outvoted()
+        {
+            self.judge_checkpoints(&tally, saved);
+        }
+    }
+
+    /// Records the verdict and the operator's choice in `heartbeat`, and returns whether its results are
+    /// comparable with this replica's.
+    fn record_sender_verdict(&mut self, sender: ReplicaId, heartbeat: &Heartbeat) -> bool {
+        let (kept_op, verdict) = (heartbeat.verdict.kept_op, heartbeat.verdict.find_verdict());
+        if kept_op > self.latest_kept_op {
+            (self.latest_kept_op, self.kept_manifest) = (kept_op, None);
+        }
+        let is_usable = self.is_usable_source(heartbeat);
+        if is_usable
+            && self.is_superseded()
+            && self.own_manifests.contains(&heartbeat.checkpoint.manifest)
+        {
+            self.adopt_kept_state(kept_op);
+        }
+        if sender != self.own_id {
+            let verdict = verdict.filter(|_| kept_op == self.kept_op);
+            let previous = std::mem::replace(&mut self.peer_verdicts[sender.to_index()], verdict);
+            if !is_usable && previous != verdict {
+                // The next heartbeats show any difference that remains without the sender.
+                self.remove_reports(sender);
+                (self.replies.split_op, self.checkpoints.split_op) = (None, None);
+            }
+        }
+        is_usable && !self.is_superseded()
+    }
+
+    /// Returns the op since which one state of a majority must have run to outvote this replica. A restart
+    /// during a dispute does not raise it.
+    fn get_defended_op(&self) -> OpNumber {
+        let own_op = self.origin.restored_op;
+        self.find_dispute().map_or(own_op, |dispute| dispute.restored_op.min(own_op))
+    }
+
+    fn judge_replies(&mut self, tally: &Tally<u64>, membership: &Membership) {
+        let (op, value) = (tally.op, tally.own.value);
+        let has_majority = tally.is_majority(tally.iter_equal());
+        if has_majority && self.origin.matched_op == OpNumber(0) {
+            self.origin.matched_op = op;
+        }
+        for source in tally.iter_equal() {
+            let matched_op = &mut self.matched_ops[source.replica.to_index()];
+            *matched_op = op.max(*matched_op);
+        }
+        // No request follows the last reset, so any two states have this checksum.
+        if value == 0 {
+            return;
+        }
+        self.replies.record_tally(tally);
+        if tally.is_majority(tally.iter_equal().filter(|it| !it.is_disputed)) {
+            self.undisputed_op = self.undisputed_op.max(op);
+        }
+        let matched_ops = tally.iter_differing().map(|it| self.matched_ops[it.replica.to_index()]);
+        let first_op = op.min(matched_ops.min().unwrap_or_default() + 1);
+        let divergence = Divergence::Replies { first_op, last_op: op };
+        if let Some(other) = tally.find_opposing_value(self.get_shared_op(), &self.own_manifests)
+            && tally.has_run_since(other, self.get_defended_op())
+        {
+            return self.set_outvoted(divergence, other as u32);
+        }
+
+        // A state that has differed ever since its restore results from a replay, perhaps by another build.
+        // Clients got the replies of the majority, so it does not stop that majority.
+        let opponents = tally.iter_differing().filter(|it| it.has_matched_majority);
+        let restored_op =
+            opponents.clone().map(|it| it.restored_op).fold(self.get_defended_op(), Ord::min);
+        let can_decide = tally.has_run_since(value, restored_op);
+        let is_confirmed = tally.find_confirmation().is_some();
+        // Only an opponent can tell whether an unconfirmed majority counts against it.
+        let is_contested = !is_confirmed && opponents.clone().any(|it| it.is_disputed);
+        if tally.has_difference() && (!has_majority || !can_decide || is_contested) {
+            let parties = opponents.map(|it| it.replica).chain([self.own_id]).collect();
+            return self.add_dispute(Dispute { divergence, restored_op, parties });
+        }
+
+        let Some(Dispute { divergence, parties, .. }) = self.find_dispute() else { return };
+        let is_party_settled = |id: ReplicaId| {
+            tally.iter_equal().any(|it| it.replica == id)
+                || !membership.contains(id)
+                || matches!(self.peer_verdicts[id.to_index()], Some(Verdict::Outvoted { .. }))
+        };
+        let is_unopposed = opponents.count() == 0;
+        let do_parties_agree = is_unopposed
+            && (has_majority || tally.iter_equal().count() > 1)
+            && parties.iter().all(is_party_settled);
+        let is_decided = can_decide && (is_confirmed || do_parties_agree);
+        // The peers have ended the dispute while this replica was down.
+        let is_outdated = is_unopposed && self.undisputed_op > divergence.get_last_op();
+        if divergence.is_in_replies()
+            && op >= divergence.get_last_op()
+            && (is_decided || is_outdated)
+        {
+            (self.verdict, self.replies.split_op) = (None, None);
+        }
+    }
+
+    fn judge_checkpoints(&mut self, tally: &Tally<ChunkId>, saved: &CheckpointDescriptor) {
+        let (op, defended_op) = (tally.op, self.get_defended_op());
+        let is_saved = tally.own.value == saved.manifest;
+        if let Some(other) = tally.find_opposing_value(self.get_shared_op(), &self.own_manifests)
+            && is_saved
+        {
+            let first_op = op.min(self.checkpoints.agreed_op + 1);
+            let divergence = Divergence::Checkpoint { first_op, last_op: op };
+            if tally.has_run_since(other, defended_op) {
+                return self.set_outvoted(divergence, 0);
+            }
+            let parties = [self.own_id].into_iter().collect();
+            return self.add_dispute(Dispute { divergence, restored_op: defended_op, parties });
+        }
+        self.checkpoints.record_tally(tally);
+        if let Some(unanimous_op) = tally.find_confirmation()
+            && !self.is_independent
+            && is_saved
+            && self.own_manifests.front() == Some(&saved.manifest)
+        {
+            (self.is_independent, self.origin.unanimous_op) = (true, unanimous_op);
+        }
+        if let Some(Dispute { divergence: Divergence::Checkpoint { last_op, .. }, .. }) =
+            self.find_dispute()
+            && op >= last_op
+            && tally.is_majority(tally.iter_equal())
+        {
+            self.verdict = None;
+        }
+    }
+
+    fn set_outvoted(&mut self, divergence: Divergence, reply_checksum: u32) {
+        self.verdict = Some(Verdict::Outvoted { divergence, reply_checksum });
+        self.must_stop = true;
+    }
+
+    /// Begins `dispute`, or merges it into the current one.
+    fn add_dispute(&mut self, mut dispute: Dispute) {
+        assert!(!self.is_outvoted());
+        if let Some(current) = self.find_dispute() {
+            if current.divergence.is_in_replies() || !dispute.divergence.is_in_replies() {
+                dispute.divergence = current.divergence;
+            }
+            dispute.restored_op = dispute.restored_op.min(current.restored_op);
+            dispute.parties.0 |= current.parties.0;
+        }
+        self.verdict = Some(Verdict::Disputed(dispute));
+    }
+}

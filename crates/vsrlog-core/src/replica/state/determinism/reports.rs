@@ -1,0 +1,144 @@
+//! The results that replicas have reported for recent ops, and the majorities among them.
+//!
+//! A restored state may be a copy of another replica's, and would repeat its error. It therefore
+//! counts towards a majority only after its checkpoint has equalled those of an independent
+//! majority, or of all replicas. Otherwise a wrong replica and its copies would stop the correct one.
+//! A new member may have the only correct state, so its addition requires that confirmation again.
+//! So may a member whose disk is rolled back: an agreement of all replicas proves nothing about the
+//! ops before it, and does not count against a replica that has computed those ops again. Its own
+//! checkpoint does not show that after a restart, so the superblock records how far the state was shared.
+//!
+//! Any state counts against a replica that had the checkpoint from which it was restored, because it
+//! cannot have copied a difference between the two.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::checkpoint::ChunkId;
+use crate::quorum::{MAX_REPLICA_COUNT, Membership};
+use crate::types::{OpNumber, ReplicaId};
+
+/// The number of recent ops for which reports are kept.
+pub(super) const MAX_COMPARED_OPS: usize = 64;
+
+/// A result, and what its heartbeat said about the state that produced it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Report<T> {
+    pub(super) value: T,
+    pub(super) source: Source,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Source {
+    pub(super) replica: ReplicaId,
+    pub(super) is_independent: bool,
+    pub(super) is_disputed: bool,
+    pub(super) has_matched_majority: bool,
+    /// Whether the op precedes the first view of the process, so that another release may have executed it.
+    pub(super) is_replayed: bool,
+    pub(super) unanimous_op: OpNumber,
+    pub(super) restored_op: OpNumber,
+    pub(super) restored_manifest: ChunkId,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Reports<T> {
+    by_op: BTreeMap<OpNumber, [Option<Report<T>>; MAX_REPLICA_COUNT]>,
+}
+
+impl<T: Copy> Reports<T> {
+    pub(super) fn insert_report(&mut self, op: OpNumber, report: Report<T>) {
+        let reports = self.by_op.entry(op).or_insert([None; MAX_REPLICA_COUNT]);
+        reports[report.source.replica.to_index()] = Some(report);
+        if self.by_op.len() > MAX_COMPARED_OPS {
+            self.by_op.pop_first();
+        }
+    }
+
+    pub(super) fn remove_replica(&mut self, replica: ReplicaId) {
+        self.by_op.values_mut().for_each(|reports| reports[replica.to_index()] = None);
+    }
+
+    /// Returns the members' reports for `op`, if they include one of `own_id`. A standby applies the same log,
+    /// so its results count like a voter's.
+    pub(super) fn find_tally(
+        &self,
+        op: OpNumber,
+        own_id: ReplicaId,
+        membership: &Membership,
+    ) -> Option<Tally<T>> {
+        let by_replica = self.by_op.get(&op)?;
+        let own = by_replica[own_id.to_index()]?;
+        let reports: Vec<_> =
+            membership.iter_replicas().filter_map(|id| by_replica[id.to_index()]).collect();
+        let member_count = membership.get_members().len();
+        // The voters may answer clients although most members, being standbys, are down.
+        let voter_count = membership.count_voters(reports.iter().map(|it| it.source.replica));
+        let has_quorum =
+            2 * reports.len() > member_count || voter_count >= membership.get_view_change_quorum();
+        Some(Tally { op, own, has_quorum, reports, member_count })
+    }
+}
+
+/// The reports for one op, from the perspective of one replica.
+pub(super) struct Tally<T> {
+    pub(super) op: OpNumber,
+    pub(super) own: Report<T>,
+    /// Whether a majority of the members or a quorum of the voters has reported.
+    pub(super) has_quorum: bool,
+    reports: Vec<Report<T>>,
+    member_count: usize,
+}
+
+impl<T: Copy + Eq> Tally<T> {
+    pub(super) fn iter_supporters(&self, value: T) -> impl Iterator<Item = &Source> + Clone {
+        self.reports.iter().filter(move |it| it.value == value).map(|it| &it.source)
+    }
+
+    pub(super) fn iter_equal(&self) -> impl Iterator<Item = &Source> + Clone {
+        self.iter_supporters(self.own.value)
+    }
+
+    pub(super) fn iter_differing(&self) -> impl Iterator<Item = &Source> + Clone {
+        self.reports.iter().filter(|it| it.value != self.own.value).map(|it| &it.source)
+    }
+
+    pub(super) fn has_difference(&self) -> bool {
+        self.iter_differing().next().is_some()
+    }
+
+    pub(super) fn is_majority<'a>(&self, sources: impl Iterator<Item = &'a Source>) -> bool {
+        2 * sources.count() > self.member_count
+    }
+
+    /// Returns whether a state with `value` was computed through every checkpoint after `op`. Otherwise
+    /// `value` may result from something that a restore omits.
+    pub(super) fn has_run_since(&self, value: T, op: OpNumber) -> bool {
+        self.iter_supporters(value).any(|it| it.restored_op <= op)
+    }
+
+    /// If an independent majority or every member has the own value, returns the op after which that
+    /// confirms the state.
+    pub(super) fn find_confirmation(&self) -> Option<OpNumber> {
+        let independent = self.iter_equal().filter(|it| it.is_independent);
+        if self.is_majority(independent.clone()) {
+            return independent.map(|it| it.unanimous_op).max();
+        }
+        (self.iter_equal().count() == self.member_count).then_some(self.op)
+    }
+
+    /// Returns the other value of a majority that cannot have copied it. The own state was copied at, or has
+    /// been agreed up to, `shared_op`, and descends from `own_manifests`.
+    pub(super) fn find_opposing_value(
+        &self,
+        shared_op: OpNumber,
+        own_manifests: &VecDeque<ChunkId>,
+    ) -> Option<T> {
+        let is_counted = |it: &&Source| {
+            !it.is_replayed
+                && (it.is_independent && it.unanimous_op <= shared_op
+                    || own_manifests.contains(&it.restored_manifest))
+        };
+        (self.reports.iter().map(|it| it.value).filter(|&value| value != self.own.value))
+            .find(|&value| self.is_majority(self.iter_supporters(value).filter(is_counted)))
+    }
+}

@@ -1,0 +1,130 @@
+//! What a replica has concluded about its own state from the results of its peers. It stores the
+//! conclusion in its superblock, and announces it in its heartbeats.
+
+use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::types::{OpNumber, ReplicaSet};
+
+/// A difference between replicas that applied the same log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+#[non_exhaustive]
+#[expect(missing_docs, reason = "the messages describe the variants")]
+pub enum Divergence {
+    #[error(
+        "replies differ between replicas for a request in ops {first_op} to {last_op}: \
+         StateMachine::apply may depend only on the state, its context and the request; look for \
+         clocks, random numbers, HashMap iteration, state that restore does not rebuild, and \
+         different builds"
+    )]
+    Replies { first_op: OpNumber, last_op: OpNumber },
+    #[error(
+        "the checkpoint at op {last_op} differs between replicas, through a change in ops \
+         {first_op} to {last_op}: a snapshot must write the same bytes on every replica; look for a \
+         serialized HashMap or HashSet, caches or local times in the snapshot, and different builds"
+    )]
+    Checkpoint { first_op: OpNumber, last_op: OpNumber },
+}
+
+impl Divergence {
+    /// Returns the op at which the results were compared.
+    pub(crate) fn get_last_op(self) -> OpNumber {
+        let (Self::Replies { last_op, .. } | Self::Checkpoint { last_op, .. }) = self;
+        last_op
+    }
+
+    pub(crate) fn is_in_replies(self) -> bool {
+        matches!(self, Self::Replies { .. })
+    }
+}
+
+/// Why a replica's state cannot be relied on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Verdict {
+    /// Its results differ from those of a peer, and nothing shows which are right.
+    #[error("no replica can be outvoted, so run `keep-state` to choose one: {}", .0.divergence)]
+    Disputed(Dispute),
+    /// A majority has other results.
+    #[error("a majority has outvoted its state: {divergence}")]
+    Outvoted {
+        /// What differs.
+        divergence: Divergence,
+        /// For [`Divergence::Replies`], the low bits of the majority's checksum at its last op.
+        reply_checksum: u32,
+    },
+}
+
+/// The data of [`Verdict::Disputed`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Dispute {
+    /// What differs.
+    pub divergence: Divergence,
+    /// The earliest op at which one of `parties` had restored its state. A majority decides the dispute only
+    /// if one of its states was restored at this op or earlier.
+    pub restored_op: OpNumber,
+    /// The replica, and the peers that differed from it.
+    pub parties: ReplicaSet,
+}
+
+/// The encoding of an optional [`Verdict`], together with the operator's last choice of a state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct VerdictRecord {
+    /// The op of the last checkpoint that an operator has kept and from which the state descends, or zero.
+    pub kept_op: OpNumber,
+    first_op: OpNumber,
+    last_op: OpNumber,
+    restored_op: OpNumber,
+    /// [`Dispute::parties`], or the `reply_checksum` of [`Verdict::Outvoted`].
+    parties_or_checksum: u32,
+    kind: u16,
+    is_in_replies: u16,
+}
+
+impl VerdictRecord {
+    const NO_VERDICT: u16 = 0;
+    const DISPUTED: u16 = 1;
+    const OUTVOTED: u16 = 2;
+
+    /// Encodes `verdict`.
+    pub fn new(kept_op: OpNumber, verdict: Option<Verdict>) -> Self {
+        let (kind, divergence, restored_op, parties_or_checksum) = match verdict {
+            None => return Self { kept_op, ..Self::default() },
+            Some(Verdict::Disputed(Dispute { divergence, restored_op, parties })) => {
+                (Self::DISPUTED, divergence, restored_op, parties.0)
+            }
+            Some(Verdict::Outvoted { divergence, reply_checksum }) => {
+                (Self::OUTVOTED, divergence, OpNumber(0), reply_checksum)
+            }
+        };
+        let (Divergence::Replies { first_op, last_op }
+        | Divergence::Checkpoint { first_op, last_op }) = divergence;
+        let is_in_replies = divergence.is_in_replies().into();
+        Self { kept_op, first_op, last_op, restored_op, parties_or_checksum, kind, is_in_replies }
+    }
+
+    /// Decodes the verdict. An unknown kind counts as [`Verdict::Outvoted`].
+    pub fn find_verdict(&self) -> Option<Verdict> {
+        let Self { first_op, last_op, restored_op, parties_or_checksum, .. } = *self;
+        let divergence = match self.is_in_replies {
+            0 => Divergence::Checkpoint { first_op, last_op },
+            _ => Divergence::Replies { first_op, last_op },
+        };
+        match self.kind {
+            Self::NO_VERDICT => None,
+            Self::DISPUTED => {
+                let parties = ReplicaSet(parties_or_checksum);
+                Some(Verdict::Disputed(Dispute { divergence, restored_op, parties }))
+            }
+            _ => Some(Verdict::Outvoted { divergence, reply_checksum: parties_or_checksum }),
+        }
+    }
+
+    /// Returns the divergence if the replica was outvoted, and its checkpoint at `checkpoint_op` contains the
+    /// difference. No replay can correct such a directory, so it must not start.
+    pub fn find_outvoted_checkpoint(&self, checkpoint_op: OpNumber) -> Option<Divergence> {
+        let Verdict::Outvoted { divergence, .. } = self.find_verdict()? else { return None };
+        (!divergence.is_in_replies() || checkpoint_op >= self.last_op).then_some(divergence)
+    }
+}
