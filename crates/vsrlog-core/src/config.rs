@@ -80,7 +80,10 @@ pub struct ProtocolConfig {
     pub transfer_window_bytes: usize,
     /// The size of the entries between two checkpoints.
     pub checkpoint_interval_bytes: usize,
-    /// The size by which that interval may be exceeded while the previous checkpoint is being written.
+    /// The number of ops after which a checkpoint is due although `checkpoint_interval_bytes` is not reached.
+    /// That happens at most once a minute.
+    pub checkpoint_interval_ops: u64,
+    /// The size by which `checkpoint_interval_bytes` may be exceeded while the previous checkpoint is being written.
     /// The primary admits these entries more and more slowly.
     pub max_checkpoint_overrun_bytes: usize,
     /// How long a restarted sole voter, or both of two, wait for a peer with a later membership before they vote.
@@ -97,6 +100,14 @@ pub struct ProtocolConfig {
     /// freed. It is set from the configuration of the archive.
     #[serde(skip)]
     pub history_budget_bytes: Option<u64>,
+    /// A replay of the ops up to this one may give other results than before. The error of such a replay
+    /// names the value.
+    pub accepted_replay_op: u64,
+    /// Whether a replay is compared with the earlier results, and checkpoints are also taken at a shutdown and
+    /// after a delay. A replica sets it unless its state machine
+    /// [has fixed logic](crate::state_machine::StateMachine::has_fixed_logic). See `journal/replay-check.md`.
+    #[serde(skip)]
+    pub checks_replay: bool,
 }
 
 impl Default for ProtocolConfig {
@@ -128,6 +139,7 @@ impl Default for ProtocolConfig {
             repair_window_bytes: 2 * MIB,
             transfer_window_bytes: 4 * MIB,
             checkpoint_interval_bytes: 256 * MIB,
+            checkpoint_interval_ops: 100_000,
             max_checkpoint_overrun_bytes: 128 * MIB,
             membership_check_ms: 2_000,
             checkpoint_lease_ms: 60_000,
@@ -135,6 +147,8 @@ impl Default for ProtocolConfig {
             scrub_bytes_per_s: 4 * MIB,
             scrub_interval_ms: 60_000,
             history_budget_bytes: None,
+            accepted_replay_op: 0,
+            checks_replay: false,
         }
     }
 }
@@ -200,6 +214,7 @@ impl ProtocolConfig {
             repair_window_bytes: 1, MAX_BYTES;
             transfer_window_bytes: 1, MAX_BYTES;
             checkpoint_interval_bytes: 1, MAX_BYTES;
+            checkpoint_interval_ops: 1, u64::MAX;
             max_checkpoint_overrun_bytes: 1, MAX_BYTES;
             membership_check_ms: 0, ONE_DAY_MS;
             checkpoint_lease_ms: 1, ONE_DAY_MS;

@@ -38,8 +38,8 @@ pub use config::ProtocolConfig;
 pub use executor::{DeferredRead, Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
 pub use replica::{
     Action, CertificateExpiry, ClockStatus, ClockWarning, DiskStatus, FatalError,
-    MAX_PREPARED_COUNT, Now, Replica, ReplicaOptions, ReplicaStatus, TraceEvent, TransferProgress,
-    ViewChangeReport, WaitReason,
+    MAX_PREPARED_COUNT, Now, ReplayMismatch, Replica, ReplicaOptions, ReplicaStatus, TraceEvent,
+    TransferProgress, ViewChangeReport, WaitReason,
 };
 pub use restart_record::RestartRecord;
 pub use verdict::Divergence;

@@ -32,7 +32,7 @@ pub struct ApplyContext {
     pub timestamp: Timestamp,
     /// The active version of the state machine (see [`StateMachine::get_version`]).
     pub version: u32,
-    /// The format of the library's replicated state: 1 for an entry that release 0.1.0 wrote, and else 2 to 5.
+    /// The format of the library's replicated state: 1 for an entry that release 0.1.0 wrote, and else 2 to 6.
     pub format: u32,
     /// The primary's limit on the history that a replica keeps on its own disk, if it has one. A state
     /// machine should [release](crate::checkpoint::CheckpointWriter::release_history_before) what exceeds it.
@@ -229,6 +229,17 @@ pub trait StateMachine {
     /// That checkpoint has no field names, so a later change of a type could misread it. By default, the
     /// cluster therefore replaces it before it admits a request.
     fn supports_first_format() -> bool
+    where
+        Self: Sized,
+    {
+        false
+    }
+
+    /// Returns whether every build gives the same results for the same log, as the library's plain log does.
+    ///
+    /// By default a replica compares its replay with the earlier results, and takes checkpoints at a shutdown
+    /// and when it is idle. An application whose code can change must keep that default.
+    fn has_fixed_logic() -> bool
     where
         Self: Sized,
     {

@@ -6,6 +6,8 @@
 
 use std::ops::RangeInclusive;
 
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
 use crate::checkpoint::CheckpointDescriptor;
 use crate::entry::{EntryRange, LogHead};
 use crate::history::ViewHistory;
@@ -14,11 +16,27 @@ use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::types::{BootId, OpNumber, View};
 use crate::verdict::VerdictRecord;
 
+/// A checksum of the replies up to an op, which a replay of the log must reach again.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout,
+)]
+#[repr(C)]
+pub struct StoredReplyMark {
+    /// The last op that it covers, or zero.
+    pub op: OpNumber,
+    /// The checksum.
+    pub checksum: u64,
+    /// The start of the manifest's hash in the saved checkpoint. The mark is valid only with that checkpoint.
+    pub manifest_hash: u64,
+}
+
 /// The protocol state that is stored outside the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DurableState {
     /// The highest view that the replica has entered.
     pub view: View,
+    /// A recent checksum of the replies.
+    pub reply_mark: StoredReplyMark,
     /// Whether the replica has lost synced data and not yet recovered. It then never votes.
     pub is_empty: bool,
     /// An op up to which the state on this disk agreed with that of its peers, or was copied from them.

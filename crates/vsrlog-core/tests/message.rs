@@ -56,6 +56,7 @@ fn create_samples() -> Vec<Message> {
     let read_index_request = RequestReadIndex { boot_id, round: 3 };
     let (standing, id) = (Standing::Unverified, ChunkId::compute(b"body"));
     let heartbeat = Heartbeat {
+        replay: Default::default(),
         token: 77,
         witness_round: 5,
         echo_witness_round: 6,

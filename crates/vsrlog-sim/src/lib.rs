@@ -48,7 +48,7 @@ pub use driver::{Report, Verbosity, run_seed};
 pub use network::{ClientId, LinkState, MAX_CLIENT_COUNT, NetworkOptions, Node, Packet, RuleId};
 pub use records::HistoryOptions;
 pub use runner::{Failure, Summary, check_seed, check_seeds};
-pub use state_machine::{CallId, MIN_PAYLOAD_SIZE, Nondeterminism, State};
+pub use state_machine::{CallId, ChangedLogic, MIN_PAYLOAD_SIZE, Nondeterminism, State};
 use vsrlog_core::types::ReplicaId;
 
 /// Replica 0, in the first of the default zones. The primary of view 1.

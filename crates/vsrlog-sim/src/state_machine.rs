@@ -71,6 +71,15 @@ pub enum Nondeterminism {
 /// An error with this bit shows in replies.
 const REPLY_ERROR_BIT: u64 = 1;
 
+/// A way in which a new binary gives other results for the requests from before its boot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChangedLogic {
+    /// Only checkpoints show the difference.
+    State,
+    /// The replies and the history show it too.
+    Replies,
+}
+
 /// The nondeterminism of a host, with a nonzero value that no other host has.
 pub(crate) type Deviation = Rc<Cell<Option<(Nondeterminism, u64)>>>;
 
@@ -84,6 +93,10 @@ pub(crate) struct HashChain {
     /// Nonzero once the state is wrong.
     error: u64,
     has_restored: bool,
+    /// The change of this binary, and the last op that it affects.
+    pub(crate) changed_logic: Option<(ChangedLogic, OpNumber)>,
+    /// Whether that change has affected the state.
+    pub(crate) is_rewritten: bool,
     /// The changes since the last capture, and those of the snapshot that is being written.
     changes: Changes,
     captured_changes: Changes,
@@ -117,6 +130,13 @@ impl HashChain {
 
     pub(crate) fn with_history(self, history: Option<HistoryOptions>) -> Self {
         Self { history, ..self }
+    }
+
+    pub(crate) fn with_changed_logic(
+        self,
+        changed_logic: Option<(ChangedLogic, OpNumber)>,
+    ) -> Self {
+        Self { changed_logic, ..self }
     }
 
     pub(crate) fn take_lacked_pieces(&self) -> Vec<ChunkId> {
@@ -212,6 +232,10 @@ impl StateMachine for HashChain {
         let value = (digest >> 32) % 32;
         self.changes.insert(u128::from(digest % CELL_COUNT), (value >= 6).then_some(value));
         self.error = self.compute_error();
+        if let Some((change, _)) = self.changed_logic.filter(|&(_, op)| context.op <= op) {
+            self.is_rewritten = true;
+            self.error |= u64::from(change == ChangedLogic::Replies);
+        }
         if let Some(guest) = &mut self.guest {
             guest.apply_call(context, get_call(request), self.guest_value.take());
         }
@@ -240,7 +264,9 @@ impl StateMachine for HashChain {
         let deleted_count = history.map_or(0, |it| it.deleted_count);
         self.captured_deleted_count = deleted_count;
         let versions = std::mem::replace(&mut self.captured_count, version)..version;
-        let deviation = self.find_deviation(Nondeterminism::Snapshots).unwrap_or(error);
+        let deviation = self
+            .find_deviation(Nondeterminism::Snapshots)
+            .unwrap_or(error | u64::from(self.is_rewritten));
         let (guest_number, mut write_guest) =
             self.guest.as_mut().map(|it| it.capture_state()).unzip();
         Box::new(move |writer: &mut CheckpointWriter<'_>| {
@@ -272,6 +298,7 @@ impl StateMachine for HashChain {
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
         // A failed restore may leave any state behind, so this one leaves a wrong one.
         (self.state, self.changes, self.captured_changes) = Default::default();
+        self.is_rewritten = false;
         let [version, digest, error, deleted_count] = checkpoint.read_value()?;
         self.history = self.history.map(|it| HistoryOptions { deleted_count, ..it });
         (self.stored_deleted_count, self.captured_deleted_count) = (deleted_count, deleted_count);

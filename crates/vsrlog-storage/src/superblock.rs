@@ -9,7 +9,7 @@ use vsrlog_core::entry::LogHead;
 use vsrlog_core::history::{ViewHistory, ViewRun};
 use vsrlog_core::message::BootRecord;
 use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Membership};
-use vsrlog_core::storage::DurableState;
+use vsrlog_core::storage::{DurableState, StoredReplyMark};
 use vsrlog_core::types::{
     BootId, Checksum, ClusterId, OpNumber, ReplicaId, StateMachineName, View,
 };
@@ -80,7 +80,8 @@ struct Header {
     unassigned: [u8; 80],
     verdict: VerdictRecord,
     /// The same.
-    unassigned_end: [u8; 40],
+    unassigned_end: [u8; 16],
+    reply_mark: StoredReplyMark,
 }
 
 /// A synced state of the log.
@@ -163,6 +164,7 @@ impl Superblock {
             record_id: state.record_id,
             boot_record_count: boot_records.len() as u32,
             state_machine: *state_machine,
+            reply_mark: state.reply_mark,
             ..Header::new_zeroed()
         };
 
@@ -220,6 +222,7 @@ impl Superblock {
             identity: ReplicaIdentity { cluster, replica, membership },
             state_machine: header.state_machine,
             state: DurableState {
+                reply_mark: header.reply_mark,
                 view,
                 is_empty: header.is_empty != 0,
                 shared_op: header.shared_op,

@@ -96,7 +96,9 @@ impl StateMachine for Histogram {
             };
             match fault {
                 Fault::SerializesHashMap => {
-                    writer.write_value(&(total, HashMap::<_, _>::from_iter(counts)))
+                    let keys = HashMap::<_, _>::from_iter(counts.clone()).into_keys();
+                    writer.write_chunk(0, &Vec::from_iter(keys))?;
+                    writer.write_value(&(total, counts))
                 }
                 Fault::ClearsSnapshotAfterSuccess if is_written => Ok(()),
                 Fault::ClearsSnapshotAfterSuccess => {

@@ -174,9 +174,17 @@ fn interrupted_transfer_names_the_id_with_which_it_executes_once() {
     let primary = cluster.wait_until_ready(&processes, 2);
     cluster.create_initial_balance();
     let initial_balance = cluster.get_balance("2");
-    let client = vsrlog::Wait::wait(cluster.connect_client());
-    let get_head_op =
-        || vsrlog::Wait::wait(client.get_status(vsrlog::ReplicaId(primary as u8))).unwrap().head.op;
+    let client =
+        vsrlog::Wait::wait(vsrlog::Client::connect(&cluster.config.to_operator_config())).unwrap();
+    let get_status =
+        || vsrlog::Wait::wait(client.get_status(vsrlog::ReplicaId(primary as u8))).unwrap();
+    let get_head_op = || get_status().head.op;
+    // Otherwise the checkpoint of the idle cluster could be the next entry.
+    let last_op = get_head_op();
+    vsrlog::Wait::wait(client.request_checkpoint()).unwrap();
+    wait_until("the checkpoint is saved", || {
+        (get_status().checkpoint.head.op > last_op).then_some(())
+    });
 
     processes.set_paused(1 - primary, true);
     let (arguments, head_op) = ("transfer --from 1 --to 2 --amount 5", get_head_op());

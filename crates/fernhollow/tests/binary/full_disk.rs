@@ -151,6 +151,10 @@ impl StateMachine for DelayedLedger {
         self.ledger.read(query)
     }
 
+    fn has_fixed_logic() -> bool {
+        true
+    }
+
     fn capture(&mut self) -> Box<dyn Snapshot> {
         unreachable!("the requests are smaller than the checkpoint interval")
     }

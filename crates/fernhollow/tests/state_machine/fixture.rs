@@ -17,7 +17,7 @@ use vsrlog::{
 
 use crate::store::TestStore;
 
-pub(crate) const CURRENT_FORMAT: u32 = 5;
+pub(crate) const CURRENT_FORMAT: u32 = 6;
 pub(crate) const PERIOD_MS: u64 = 4_096;
 pub(crate) const DAY_MS: u64 = 86_400_000;
 /// The start of a period in 2027.

@@ -38,6 +38,11 @@ pub struct ChunkId {
 }
 
 impl ChunkId {
+    /// Returns the first 8 bytes of the hash, which tell chunks apart unless an attacker has chosen them.
+    pub(crate) fn get_hash_prefix(&self) -> u64 {
+        u64::from_le_bytes(self.hash.as_chunks().0[0])
+    }
+
     /// Computes the name of the chunk with content `bytes`.
     pub fn compute(bytes: &[u8]) -> Self {
         Self { hash: blake3::hash(bytes).into(), size: bytes.len() as u64 }

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use super::manifest::{Manifest, Section, store_bytes, store_pinned_bytes};
 use super::reader::Checkpoint;
 use super::store::{CheckpointError, ChunkId};
-use crate::format::CURRENT_FORMAT;
+use crate::format::{CURRENT_FORMAT, SIXTH_FORMAT};
 use crate::history_store::HistoryWriter;
 use crate::value::SetEncoding;
 
@@ -33,7 +33,8 @@ impl<F: FnMut(&mut CheckpointWriter<'_>) -> Result<(), CheckpointError> + Send> 
 
 /// Returns a snapshot that consists of `value`, which [`Checkpoint::read_value`] reads back.
 ///
-/// Its serialization must be deterministic: use `BTreeMap` and `BTreeSet`, not their hashed forms.
+/// Its serialization must be deterministic. A `HashMap` or a `HashSet` is stored in a fixed order, unless
+/// `flatten`, `into` or `with` hides its type.
 /// It is verified as by [`CheckpointWriter::write_value`].
 pub fn capture_value<T: PartialEq + Serialize + DeserializeOwned + Send + 'static>(
     value: T,
@@ -83,7 +84,9 @@ impl<'a> CheckpointWriter<'a> {
         &mut self,
         value: &T,
     ) -> Result<(), CheckpointError> {
-        self.write_comparable_value(value, SetEncoding::Tagged)
+        let encoding =
+            if self.format >= SIXTH_FORMAT { SetEncoding::Sorted } else { SetEncoding::Tagged };
+        self.write_comparable_value(value, encoding)
     }
 
     /// Adds or replaces the chunk under `key`. `bytes` has at most [`MAX_CHUNK_SIZE`](super::MAX_CHUNK_SIZE)

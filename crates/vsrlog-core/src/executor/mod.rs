@@ -263,7 +263,8 @@ impl<S: StateMachine> Executor<S> {
             emit(ExecutorOutput::Event(ExecutorEvent::RequestSelectorChanged(selector)));
         }
         let history = Arc::clone(&self.checkpoint.manifest.history);
-        emit(ExecutorOutput::Event(ExecutorEvent::CheckpointAdopted(history)));
+        let chunk_bytes = self.checkpoint.manifest.iter_chunks().map(|id| id.size).sum();
+        emit(ExecutorOutput::Event(ExecutorEvent::CheckpointAdopted { history, chunk_bytes }));
     }
 
     fn report_required_op(&mut self, emit: &mut impl FnMut(ExecutorOutput)) {

@@ -9,6 +9,7 @@ mod codec;
 mod forwarding;
 mod header;
 mod packed;
+mod replay;
 mod replica;
 mod sparse;
 mod validation;
@@ -17,6 +18,7 @@ pub use client::*;
 pub use codec::EncodedMessages;
 pub use forwarding::*;
 pub use header::{DecodeError, HEADER_SIZE, Header, MAX_BODY_SIZE, PROTOCOL_VERSION};
+pub use replay::*;
 pub use replica::*;
 pub use validation::*;
 

@@ -7,6 +7,7 @@ use crate::executor::ExecutorCommand;
 use crate::history_store::HistoryCommand;
 use crate::message::Message;
 use crate::replica::liveness::view_reason::ViewChangeReport;
+use crate::replica::state::replay_check::ReplayMismatch;
 use crate::state_machine::UnsupportedVersion;
 use crate::storage::{ReadCommand, WriteCommand};
 use crate::types::{ConnectionId, Epoch, ReplicaId};
@@ -63,6 +64,9 @@ pub enum FatalError {
          its data directory: {0}"
     )]
     Diverged(Divergence),
+    /// This binary gives other results for committed requests than the one that first executed them.
+    #[error(transparent)]
+    ReplayMismatch(ReplayMismatch),
     /// A checkpoint cannot be written or read, and no peer can help.
     #[error("checkpoint failed: {0}")]
     Checkpoint(String),
@@ -236,6 +240,12 @@ define_trace_events! {
     ResumedCheckpoint,
     /// A checkpoint was written again, because its save had stalled.
     RewroteCheckpoint,
+    /// A checkpoint of a replay equalled that of a peer, or saved checkpoints cover every replayed request.
+    ConfirmedReplay,
+    /// The state after a replay was accepted, because no peer could supply a comparison.
+    AcceptedUncomparedReplay,
+    /// A replay gave other results than the earlier execution.
+    RefusedReplay,
     /// The executor had to wait for a chunk.
     ExecutorBlocked,
     /// A read found a damaged chunk.

@@ -200,6 +200,11 @@ pub enum WaitReason {
         "the replica is behind: it has synced op {synced_op} and applied op {applied_op} of {commit}"
     )]
     Behind { synced_op: OpNumber, applied_op: OpNumber, commit: OpNumber },
+    #[error(
+        "the replica answers once a checkpoint has shown that its replay of the log gave the state of \
+         its peers"
+    )]
+    ReplayCheck,
     #[error("the replica was demoted for being unreachable, and has not been promoted yet")]
     Demoted,
     #[error(
@@ -343,7 +348,7 @@ impl Replica {
 
     /// Returns why a cluster that commits cannot rely on this replica.
     fn find_member_wait(&self) -> Option<WaitReason> {
-        if self.is_shutting_down() {
+        if self.is_shutting_down() || self.shutdown_checkpoint.is_some() {
             Some(WaitReason::Stopped)
         } else if !self.is_current() {
             let is_cut_off =
@@ -355,6 +360,8 @@ impl Replica {
                     (self.log.get_synced_op(), self.apply_feed.get_applied_op());
                 WaitReason::Behind { synced_op, applied_op, commit: self.known_commit }
             })
+        } else if !self.replay_check.is_finished() {
+            Some(WaitReason::ReplayCheck)
         } else {
             self.membership.is_demoted(self.id).then_some(WaitReason::Demoted)
         }

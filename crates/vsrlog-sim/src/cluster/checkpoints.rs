@@ -240,6 +240,7 @@ impl Cluster {
         let (name, host) = (Node::from(replica), &self.hosts[replica.to_index()]);
         let is_justified = match error {
             FatalError::Diverged(_) => self.protocol.has_deviated(replica),
+            FatalError::ReplayMismatch(_) => self.may_fail_replay(replica),
             FatalError::Removed { epoch } => {
                 self.coverage.record_mark("host: Removed");
                 !self.protocol.log.epochs.get_membership(epoch).contains(replica)

@@ -25,6 +25,7 @@ mod links;
 mod local_reads;
 pub(crate) mod membership;
 mod options;
+mod replay;
 
 use std::fmt;
 use std::time::Duration;

@@ -8,7 +8,7 @@ use super::Driver;
 use super::faults::{Fault, FaultEnd};
 use crate::cluster::{Cluster, Stage};
 use crate::random::RngExt;
-use crate::state_machine::Nondeterminism;
+use crate::state_machine::{ChangedLogic, Nondeterminism};
 
 /// An operator may have to choose again, because the kept state was lost before a peer had copied it.
 const MAX_KEEP_STATE_COUNT: u64 = 4;
@@ -47,6 +47,23 @@ impl Driver {
         }
         // The calls continue afterwards, so that checkpoints advance during the transfer.
         self.schedule_bursts(Fault::Calls, duration * 3 / 2);
+    }
+
+    /// Selects the binary for the next boot of `replica`.
+    pub(super) fn draw_changed_logic(&mut self, replica: ReplicaId) {
+        if self.cluster.get_options().protocol.checks_replay {
+            let change = self.rng.draw_element(&[ChangedLogic::State, ChangedLogic::Replies]);
+            self.cluster.set_changed_logic(replica, self.rng.draw_chance(0.25).then_some(change));
+        }
+    }
+
+    pub(super) fn revert_changed_logic(&mut self) {
+        for replica in self.cluster.iter_replicas() {
+            self.cluster.set_changed_logic(replica, None);
+            if self.cluster.has_changed_logic(replica) {
+                self.cluster.kill_replica(replica);
+            }
+        }
     }
 
     pub(super) fn start_nondeterminism(&mut self) {

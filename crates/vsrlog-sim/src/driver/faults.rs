@@ -376,6 +376,7 @@ impl Driver {
             memory.schedule_power_loss(self.rng.draw_scaled(0, 64));
         }
         let trust_disk = self.rng.draw_chance(self.parameters.trust_disk_probability);
+        self.draw_changed_logic(replica);
         let unreadable_prefix = self.draw_unreadable_prefix();
         self.cluster.get_disk(replica).set_unreadable_prefix(unreadable_prefix);
         let result = self.cluster.boot_replica(replica, trust_disk);

@@ -121,6 +121,7 @@ fn start_with_checkpoint() -> (Cluster, ClientId) {
     let mut options = options.with_checkpoints();
     // No checkpoint becomes due by size.
     options.protocol.checkpoint_interval_bytes = 1 << 20;
+    options.protocol.checks_replay = true;
     options.storage.log_retention = 1 << 30;
     let (mut cluster, client) = start_with_options(options);
     take_checkpoint(&mut cluster, client, &[A, B, C]);

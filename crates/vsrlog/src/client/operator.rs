@@ -107,7 +107,7 @@ impl Client {
     }
 
     /// Asks for a checkpoint now, and does not wait for it. Only a checkpoint frees the space of deleted
-    /// history, and otherwise one is taken only after `protocol.checkpoint_interval_bytes` of requests.
+    /// history, and otherwise the next one may be hours away.
     pub async fn request_checkpoint(&self) -> Result<(), ClientError> {
         let deadline = Instant::now() + VIEW_TIMEOUT;
         loop {

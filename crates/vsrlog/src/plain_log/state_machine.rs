@@ -239,6 +239,10 @@ impl StateMachine for PlainLog {
         true
     }
 
+    fn has_fixed_logic() -> bool {
+        true
+    }
+
     fn check_data(&mut self, data: StoredData<'_>) -> Result<(), CheckpointError> {
         match data {
             StoredData::Request(request) => (decode_message::<Request>(request).map(drop))

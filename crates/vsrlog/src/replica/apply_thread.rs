@@ -217,7 +217,7 @@ pub(super) fn run_executor(
                     // A restore supersedes the running job, and frees the chunks that it reads.
                     job_store.cancel_calls();
                 }
-                ExecutorEvent::CheckpointAdopted(_) => store.set_restoring(false),
+                ExecutorEvent::CheckpointAdopted { .. } => store.set_restoring(false),
                 ExecutorEvent::LastRequiredOpChanged(op) => {
                     context.disk_load.set_last_required_op(op)
                 }

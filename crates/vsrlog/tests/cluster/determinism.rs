@@ -38,11 +38,11 @@ impl StateMachine for HashedCounts {
     }
 
     fn capture(&mut self) -> Box<dyn Snapshot> {
-        vsrlog::capture_value(self.counts.clone())
+        vsrlog::capture_value(Vec::from_iter(self.counts.clone()))
     }
 
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
-        checkpoint.read_value().map(|counts| self.counts = counts)
+        checkpoint.read_value::<Vec<_>>().map(|counts| self.counts = HashMap::from_iter(counts))
     }
 }
 

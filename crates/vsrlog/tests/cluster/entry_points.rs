@@ -110,8 +110,9 @@ impl PinnedClient {
             _ => None,
         });
         let (session, number, acknowledged) = (session.await, RequestNumber(1), RequestNumber(0));
+        // Only a retry gets the reply to a request that executed during the check of a replay.
         let request = Payload::Request(
-            Request { session, number, acknowledged, retry_count: 0 },
+            Request { session, number, acknowledged, retry_count: 1 },
             Body::new(request),
         );
         let body = self.send_payload(request, |answer, sent| match (answer, sent) {
@@ -139,7 +140,10 @@ async fn lagging_entry_point_forwards_requests_unchanged() {
     let guard = APPLY_LOCK.lock().await;
     let standby = cluster.add_standby(0).await.unwrap();
     let get_applied_op = |replica| cluster.get_replica(replica).get_status().applied_op;
-    let last_op = client.submit(encode_input(&NewerRequest::Add(1)).unwrap()).await.unwrap().op;
+    let op = client.submit(encode_input(&NewerRequest::Add(1)).unwrap()).await.unwrap().op;
+    let get_checkpoint_op = || cluster.get_replica(PRIMARY).get_status().checkpoint.head.op;
+    wait_until("the idle primary has a checkpoint", || get_checkpoint_op() > op).await;
+    let last_op = get_checkpoint_op();
     let submit_request = async |nonce, request| {
         PinnedClient::connect(cluster.get_config(), standby).submit_request(nonce, request).await
     };

@@ -236,35 +236,36 @@ async fn damaged_superblock_is_rewritten_while_the_replica_runs() {
     }
 }
 
-struct PanickingMachine;
+#[derive(Default)]
+struct PanickingMachine(RequestCounter);
 
 impl StateMachine for PanickingMachine {
     fn get_name() -> &'static str {
         "test"
     }
 
-    fn apply(&mut self, _context: &ApplyContext, request: &[u8]) -> Vec<u8> {
+    fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         assert!(request.is_empty(), "unexpected request");
-        Vec::new()
+        self.0.apply(context, request)
     }
 
     fn read(&self, query: &[u8]) -> Vec<u8> {
         assert!(query.is_empty(), "unexpected query");
-        Vec::new()
+        self.0.read(query)
     }
 
     fn capture(&mut self) -> Box<dyn Snapshot> {
-        vsrlog::capture_value(())
+        self.0.capture()
     }
 
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
-        checkpoint.read_value()
+        self.0.restore(checkpoint)
     }
 }
 
 #[tokio::test]
 async fn panic_in_apply_names_the_op_and_a_fixed_machine_resumes() {
-    let mut cluster = TestCluster::start(1, || PanickingMachine).unwrap();
+    let mut cluster = TestCluster::start(1, PanickingMachine::default).unwrap();
     let client = cluster.connect_client().await.unwrap();
     client.submit("").await.unwrap();
     let call = client.submit("request");
@@ -279,7 +280,7 @@ async fn panic_in_apply_names_the_op_and_a_fixed_machine_resumes() {
 
 #[tokio::test]
 async fn panic_in_read_names_the_method() {
-    let mut cluster = TestCluster::start(1, || PanickingMachine).unwrap();
+    let mut cluster = TestCluster::start(1, PanickingMachine::default).unwrap();
     let client = cluster.connect_client().await.unwrap();
     let op = client.submit("").await.unwrap().op;
     let call = client.read("query");

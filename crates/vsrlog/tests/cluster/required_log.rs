@@ -19,7 +19,7 @@ use vsrlog_storage::{DirectoryMetadata, FileDisk, LogIterator, Storage};
 
 use crate::fixture::{RequestCounter, wait_until};
 use crate::positions::append_unconfirmed_session;
-use crate::survivors::{damage_entry, submit_requests, take_checkpoint};
+use crate::survivors::{FixedCounter, damage_entry, submit_requests, take_checkpoint};
 
 /// Its checkpoints require the ops up to `LAST_OP`.
 struct LogImporter<const LAST_OP: u64 = { u64::MAX }> {
@@ -69,10 +69,10 @@ async fn create_lagging_cluster(
     if let Some(id) = retaining {
         // The other two replicas must restart without it.
         cluster.get_config_mut().protocol.rollback_tolerance = 0;
-        cluster.start_replica(id).unwrap();
+        cluster.start_replica_with(id, Default::default(), FixedCounter::default()).unwrap();
     }
     cluster.get_config_mut().storage.log_retention_mib = 0;
-    cluster.start_stopped_replicas().unwrap();
+    cluster.start_stopped_replicas_with(|_| FixedCounter::default()).unwrap();
     let client = cluster.connect_client().await.unwrap();
     let first_op = submit_requests(&cluster, &client).await[0].0;
     cluster.stop_replica(LAGGING).unwrap();

@@ -27,6 +27,43 @@ use crate::positions::{
 
 type Cluster = TestCluster<RequestCounter>;
 
+/// A `RequestCounter` that gets no checkpoint at a shutdown or when it is idle.
+#[derive(Default)]
+pub(crate) struct FixedCounter(RequestCounter);
+
+impl vsrlog::StateMachine for FixedCounter {
+    fn get_name() -> &'static str {
+        RequestCounter::get_name()
+    }
+
+    fn has_fixed_logic() -> bool {
+        true
+    }
+
+    fn apply(&mut self, context: &vsrlog::ApplyContext, request: &[u8]) -> Vec<u8> {
+        self.0.apply(context, request)
+    }
+
+    fn read(&self, query: &[u8]) -> Vec<u8> {
+        self.0.read(query)
+    }
+
+    fn capture(&mut self) -> Box<dyn vsrlog::Snapshot> {
+        self.0.capture()
+    }
+
+    fn restore(&mut self, checkpoint: &vsrlog::Checkpoint) -> Result<(), vsrlog::CheckpointError> {
+        self.0.restore(checkpoint)
+    }
+}
+
+/// Starts a cluster whose chunk files hold only the checkpoints that the test requests.
+fn start_with_requested_checkpoints() -> Cluster {
+    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    cluster.start_stopped_replicas_with(|_| FixedCounter::default()).unwrap();
+    cluster
+}
+
 fn flip_bit(path: &Path, offset: u64) {
     let (file, mut byte) = (File::options().read(true).write(true).open(path).unwrap(), [0]);
     file.read_exact_at(&mut byte, offset).unwrap();
@@ -95,7 +132,7 @@ async fn new_clusters_retain_the_log_before_the_checkpoint() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn each_entry_and_chunk_comes_from_any_directory_with_an_intact_copy() {
-    let mut cluster = TestCluster::start(3, RequestCounter::default).unwrap();
+    let mut cluster = start_with_requested_checkpoints();
     let client = cluster.connect_client().await.unwrap();
     let mut expected = submit_requests(&cluster, &client).await;
     take_checkpoint(&cluster, expected[2].0).await;
@@ -162,7 +199,7 @@ async fn commit_of_a_divergent_log_does_not_confirm_the_selected_suffix() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn log_reader_fails_if_the_original_ops_are_unknown() {
-    let mut cluster = TestCluster::start(3, RequestCounter::default).unwrap();
+    let mut cluster = start_with_requested_checkpoints();
     let op = submit_requests(&cluster, &cluster.connect_client().await.unwrap()).await[2].0;
     cluster.stop_all_replicas().unwrap();
     let (survivors, directory) = (read_survivors(&cluster, [0, 1]), create_directory());

@@ -165,7 +165,10 @@ impl Replica {
     /// Without this lookup the retry is still forwarded, and a fence makes the client repeat it.
     fn queue_retry(&mut self, retry: Retry) {
         let EntryPoint { retries, retry_count, .. } = &mut self.entry_point;
-        if self.standing == Standing::Verified && *retry_count < self.config.max_pipeline_ops {
+        if self.standing == Standing::Verified
+            && self.replay_check.is_finished()
+            && *retry_count < self.config.max_pipeline_ops
+        {
             *retry_count += 1;
             retries.push(retry);
         }
@@ -202,6 +205,9 @@ impl Replica {
     /// Has the executor answer those of `entries` that are pending here. They go to it next.
     pub(in crate::replica) fn route_replies(&mut self, entries: &EntryRange) {
         if self.standing != Standing::Verified || !self.determinism.can_answer_requests() {
+            return;
+        }
+        if !self.replay_check.is_finished() {
             return;
         }
         let now = self.get_now();

@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use crate::message::{
-    CLIENT, EntryPoints, Heartbeat, Payload, Standing, ViewChangeReason, ViewNotice,
+    CLIENT, EntryPoints, Heartbeat, Payload, ReplayStage, Standing, ViewChangeReason, ViewNotice,
 };
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::action::{Action, TraceEvent};
@@ -88,7 +88,12 @@ impl Replica {
         ops.sort_unstable();
         let median_op = ops[ops.len() / 2];
         // The primary measures the lag, because a replica that receives nothing does not know of its own.
-        for (replica, &Heartbeat { processed_op, is_lagging, is_backlogged, .. }) in heartbeats {
+        for (replica, &Heartbeat { processed_op, is_lagging, is_backlogged, replay, .. }) in
+            heartbeats
+        {
+            if replay.stage != ReplayStage::Finished {
+                continue;
+            }
             let mark = &mut records[replica.to_index()].lag_mark;
             mark.take_if(|&mut (op, _)| op <= processed_op || !was_adopted);
             *mark = mark.or((processed_op < median_op).then_some((median_op, now)));

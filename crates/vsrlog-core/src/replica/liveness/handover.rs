@@ -40,9 +40,8 @@ pub(in crate::replica) struct Handover {
 }
 
 impl Replica {
-    /// Makes this replica hand over if it is the primary, and refuse to become it again. Keep
-    /// driving the replica until [`Replica::is_ready_to_stop`].
-    pub fn begin_shutdown(&mut self) {
+    /// Makes this replica hand over if it is the primary, and refuse to become it again.
+    pub(in crate::replica) fn begin_shutdown_handover(&mut self) {
         if !self.is_shutting_down() {
             let deadline = self.get_now() + self.peers.get_timeout() * SHUTDOWN_TIMEOUTS;
             self.handover.shutdown_deadline = Some(deadline);
@@ -100,7 +99,7 @@ impl Replica {
             ),
         }
         if self.is_shutting_down() {
-            if let Some(successor) = self.find_best_successor(|_| true) {
+            if let Some(successor) = self.find_best_successor(|it| !it.replay.is_shutting_down) {
                 self.offer_view(successor, ViewChangeReason::PrimaryShutdown);
             }
         } else if let Some((successor, reason)) = stall.or_else(|| self.find_better_primary()) {

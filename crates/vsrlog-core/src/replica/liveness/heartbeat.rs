@@ -58,6 +58,7 @@ impl Replica {
             checkpoint: *self.log.get_checkpoint(),
             pinned_manifest: pinned.manifest,
             pinned_head: pinned.head,
+            replay: self.describe_replay(),
             history: self.describe_history().into(),
             lacks_history: self.lacks_history(),
             reply_marks: self.determinism.get_own_marks(),
@@ -161,6 +162,8 @@ impl Replica {
                     wall_time,
                     start_time: self.clock.get_start_time(),
                     steady_time,
+                    replay: (self.replay_check)
+                        .add_echo(description.replay, self.peers.find_heartbeat(replica)),
                     ..description
                 };
                 self.send_to_replica(replica, Payload::Heartbeat(Box::new(heartbeat)));

@@ -175,7 +175,9 @@ impl Replica {
 
     pub(in crate::replica) fn advance_local_reads(&mut self) {
         if self.can_answer_polls() {
-            self.execute_stale_reads();
+            if self.replay_check.is_finished() {
+                self.execute_stale_reads();
+            }
             self.send_cached_entries(self.log.get_commit());
             self.start_subscriber_read();
         } else if self.has_preserved_log() {

@@ -64,6 +64,7 @@ impl Replica {
         };
         is_serving
             && self.log.is_complete()
+            && (connection.is_none() || self.replay_check.is_finished())
             && self.read_budget.reserve_read(connection, query_bytes, self.config.max_queue_bytes)
     }
 

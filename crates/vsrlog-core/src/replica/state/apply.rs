@@ -26,6 +26,12 @@ pub(in crate::replica) struct ApplyFeed {
     previewed_ops: VecDeque<OpNumber>,
     /// The size of the entries sent since the last `Checkpoint` entry.
     bytes_since_checkpoint: usize,
+    /// The last `Checkpoint` entry that was sent or restored.
+    last_checkpoint_op: OpNumber,
+    /// The last request that was sent since the last restore.
+    last_request_op: OpNumber,
+    /// When the first and the last request after `last_checkpoint_op` were sent.
+    uncaptured_times: Option<(Instant, Instant)>,
     /// The restores that the executor has not seen yet. Until it has, its reports are of a state
     /// that is being replaced.
     unseen_restore_count: usize,
@@ -48,6 +54,18 @@ impl ApplyFeed {
 
     pub(super) fn get_bytes_since_checkpoint(&self) -> usize {
         self.bytes_since_checkpoint
+    }
+
+    pub(super) fn get_last_checkpoint_op(&self) -> OpNumber {
+        self.last_checkpoint_op
+    }
+
+    pub(super) fn get_last_request_op(&self) -> OpNumber {
+        self.last_request_op
+    }
+
+    pub(super) fn find_uncaptured_times(&self) -> Option<(Instant, Instant)> {
+        self.uncaptured_times
     }
 
     pub(in crate::replica) fn get_session_tick_time(&self) -> Instant {
@@ -118,10 +136,11 @@ impl Replica {
             ExecutorEvent::Applied { latest, periodic } => {
                 self.apply_feed.applied_op = latest.op;
                 self.apply_feed.window.release_through(latest.op);
-                self.determinism.check_applied_mark(latest);
-                self.determinism.set_own_marks(latest, periodic);
+                self.record_reply_marks(latest, periodic);
             }
-            ExecutorEvent::CheckpointAdopted(history) => self.handle_checkpoint_adopted(history),
+            ExecutorEvent::CheckpointAdopted { history, chunk_bytes } => {
+                self.handle_checkpoint_adopted(history, chunk_bytes)
+            }
             ExecutorEvent::Blocked(error) => self.handle_executor_blocked(error),
         }
     }
@@ -135,6 +154,7 @@ impl Replica {
     pub(super) fn restore_executor(&mut self, checkpoint: CheckpointDescriptor) {
         self.apply_feed = ApplyFeed {
             sent_op: checkpoint.head.op,
+            last_checkpoint_op: checkpoint.head.op,
             unseen_restore_count: self.apply_feed.unseen_restore_count + 1,
             session_tick_at: self.get_now(),
             request_selector: self.apply_feed.request_selector.take(),
@@ -145,6 +165,8 @@ impl Replica {
         }
         self.determinism.record_restore(checkpoint);
         self.local_reads.has_restored = true;
+        self.replay_check.record_restore(&checkpoint);
+        self.reply_marks.record_restore();
         self.actions.push_back(Action::Execute(ExecutorCommand::Restore(checkpoint)));
     }
 
@@ -186,6 +208,8 @@ impl Replica {
                 None => entries.get_last_op(),
             };
             let last_op = last_op.min(commit);
+            let mark_op = self.replay_check.find_mark_op().filter(|&op| op >= next_op);
+            let last_op = mark_op.map_or(last_op, |op| op.min(last_op));
             self.apply_feed.held_entries = entries.slice_ops(last_op + 1, commit);
             if let Some(entries) = entries.slice_ops(next_op, last_op) {
                 self.send_entries(entries);
@@ -217,12 +241,23 @@ impl Replica {
     fn send_entries(&mut self, entries: EntryRange) {
         assert!(entries.get_last_op() <= self.log.get_commit());
         self.send_previews();
+        let now = self.get_now();
         let (feed, bytes) = (&mut self.apply_feed, entries.compute_encoded_size());
         let is_checkpoint = entries[0].get_header().kind == EntryKind::Checkpoint;
         feed.sent_op = entries.get_last_op();
         feed.window.push_range(feed.sent_op, bytes);
         feed.bytes_since_checkpoint =
             if is_checkpoint { 0 } else { feed.bytes_since_checkpoint + bytes };
+        let request_ops = (entries.iter().rev().map(|entry| entry.get_header()))
+            .filter(|header| matches!(header.kind, EntryKind::Request | EntryKind::RefusedRequest))
+            .map(|header| header.op);
+        if is_checkpoint {
+            (feed.last_checkpoint_op, feed.uncaptured_times) = (feed.sent_op, None);
+        } else if let Some(op) = request_ops.clone().next() {
+            feed.last_request_op = op;
+            feed.uncaptured_times.get_or_insert((now, now)).1 = now;
+        }
+        self.replay_check.record_requests(request_ops);
         self.route_replies(&entries);
         self.actions.push_back(Action::Execute(ExecutorCommand::Apply(entries)));
         if is_checkpoint {

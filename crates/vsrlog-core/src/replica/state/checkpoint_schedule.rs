@@ -8,6 +8,9 @@
 //! Admission then slows down continuously, so that the load adapts to the checkpoints without a gap in
 //! replies. At `max_checkpoint_overrun_bytes` the entry is appended anyway: the primary's executor
 //! waits at it, and a peer that has finished takes over. `journal/bounded-memory.md` has the figures.
+//!
+//! A low load never reaches that distance, so the entry also follows the count of ops and the time. A
+//! request that a checkpoint covers is never replayed, and so no later binary can change its result.
 
 use std::time::Duration;
 
@@ -20,6 +23,20 @@ use crate::types::{Instant, OpNumber};
 /// The share of `max_checkpoint_overrun_bytes` that is admitted without delay.
 const UNDELAYED_OVERRUN_SHARE: f64 = 1.0 / 16.0;
 
+/// The time without a request after which the cluster is idle.
+const IDLE_DELAY: Duration = Duration::from_millis(100);
+/// The shortest time from one checkpoint to that of an idle cluster.
+const MIN_IDLE_INTERVAL: Duration = Duration::from_secs(1);
+/// The highest average rate of those checkpoints, if each one rewrites the whole state.
+const IDLE_BYTES_PER_S: u64 = 64 << 10;
+/// A cluster that is never idle takes them this many times less often.
+const BUSY_INTERVAL_FACTOR: u32 = 10;
+/// What a checkpoint costs if it ends a segment of the history, which stays a file and an object for good.
+const SEGMENT_COST_BYTES: u64 = 16 << 20;
+/// The shortest time from one checkpoint to that for `checkpoint_interval_ops`. A high load reaches
+/// `checkpoint_interval_bytes` earlier, so it gets no additional checkpoint.
+const MIN_OP_COUNT_INTERVAL: Duration = Duration::from_secs(60);
+
 #[derive(Clone, Debug, Default)]
 pub(in crate::replica) struct CheckpointSchedule {
     /// The last `Checkpoint` entry of this view, or 0.
@@ -31,6 +48,8 @@ pub(in crate::replica) struct CheckpointSchedule {
     is_requested: bool,
     /// Whether a deletion of an earlier view awaits the entry. The operator's request ended with that view.
     has_inherited_deletion: bool,
+    /// Whether the cluster is shutting down, so that no request may follow its last checkpoint.
+    is_paused: bool,
 }
 
 impl CheckpointSchedule {
@@ -39,7 +58,7 @@ impl CheckpointSchedule {
     }
 
     pub(in crate::replica) fn record_checkpoint(&mut self, op: OpNumber) {
-        *self = Self { last_checkpoint_op: op, ..Self::default() };
+        *self = Self { last_checkpoint_op: op, is_paused: self.is_paused, ..Self::default() };
     }
 }
 
@@ -60,6 +79,9 @@ impl Replica {
     /// The allowed overrun is a hyperbola in time: half of it is admitted within `lag_timeout_ms`, and
     /// the rest within 15 times that.
     pub(in crate::replica) fn can_admit_entry(&self, schedule: &CheckpointSchedule) -> bool {
+        if schedule.is_paused {
+            return false;
+        }
         let (interval_bytes, max_overrun_bytes) = self.get_checkpoint_limits();
         let Some(overrun_bytes) = schedule.uncaptured_bytes.checked_sub(interval_bytes) else {
             return true;
@@ -92,11 +114,43 @@ impl Replica {
             .any(|(_, it)| !it.has_space && !it.is_disk_full() && it.checkpoint.head.op >= saved_op)
     }
 
+    /// Returns the cost of a checkpoint that rewrites the state of the last one.
+    pub(super) fn estimate_checkpoint_bytes(&self) -> u64 {
+        self.checkpoints.chunk_bytes + u64::from(self.history.has_segments()) * SEGMENT_COST_BYTES
+    }
+
+    /// Returns the request after which this replica's replay or shutdown needs a `Checkpoint` entry, or zero.
+    pub(super) fn get_own_uncaptured_op(&self) -> OpNumber {
+        let replay_op = self.replay_check.find_uncaptured_op(self.apply_feed.get_sent_op());
+        replay_op.max(self.find_shutdown_op()).unwrap_or_default()
+    }
+
+    fn is_checkpoint_awaited(&self) -> bool {
+        let peer_ops = self.peers.iter_linked().map(|(_, it)| it.replay.uncaptured_op);
+        peer_ops.fold(self.get_own_uncaptured_op(), OpNumber::max)
+            > self.apply_feed.get_last_checkpoint_op()
+    }
+
+    /// Returns whether the requests after the last checkpoint are so many or so old that another one is due.
+    fn is_replay_too_long(&self) -> bool {
+        let (now, feed) = (self.get_now(), &self.apply_feed);
+        let Some((first_time, last_time)) = feed.find_uncaptured_times() else { return false };
+        let age = now - self.checkpoints.adopted_at;
+        let op_count = feed.get_sent_op().count_since(feed.get_last_checkpoint_op());
+        let interval = Duration::from_secs(self.estimate_checkpoint_bytes() / IDLE_BYTES_PER_S)
+            .max(MIN_IDLE_INTERVAL);
+        let is_old = now - last_time >= IDLE_DELAY && age >= interval
+            || age.min(now - first_time) >= interval * BUSY_INTERVAL_FACTOR;
+        is_old && self.config.checks_replay
+            || op_count >= self.config.checkpoint_interval_ops && age >= MIN_OP_COUNT_INTERVAL
+    }
+
     /// Returns whether the primary appends a `Checkpoint` entry now. A full log or disk needs one early.
     pub(in crate::replica) fn poll_checkpoint_due(
         &mut self,
         schedule: &mut CheckpointSchedule,
     ) -> bool {
+        schedule.is_paused = self.is_shutdown_final();
         let is_previous_captured = self.apply_feed.get_sent_op() >= schedule.last_checkpoint_op;
         if is_previous_captured {
             // This includes the entries of earlier views.
@@ -104,12 +158,14 @@ impl Replica {
                 schedule.uncaptured_bytes.max(self.apply_feed.get_bytes_since_checkpoint());
         }
         let (interval_bytes, max_overrun_bytes) = self.get_checkpoint_limits();
-        let is_urgent = schedule.is_requested
+        let is_urgent = self.is_checkpoint_awaited()
+            || self.is_replay_too_long()
             || schedule.has_inherited_deletion && self.history.has_segments()
             || self.find_space_refusal().is_some()
             || self.is_checkpoint_needed_by_peer();
         let due_bytes = if is_urgent { 1 } else { interval_bytes };
-        if schedule.uncaptured_bytes >= due_bytes && is_previous_captured && self.can_capture() {
+        let is_due = schedule.is_requested || schedule.uncaptured_bytes >= due_bytes;
+        if is_due && is_previous_captured && self.can_capture() {
             return true;
         }
         if schedule.uncaptured_bytes >= interval_bytes + max_overrun_bytes {
@@ -126,6 +182,7 @@ impl Replica {
     /// be if it were the primary.
     pub(in crate::replica) fn is_waiting_for_checkpoint(&self) -> bool {
         self.apply_feed.is_waiting_for_checkpoint()
+            || self.checkpoints.is_job_advancing() && self.is_shutdown_final()
             || self.apply_feed.get_bytes_since_checkpoint() >= self.get_checkpoint_interval_bytes()
                 && !self.can_capture()
     }

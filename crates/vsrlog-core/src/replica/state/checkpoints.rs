@@ -1,4 +1,4 @@
-//! The life cycle of this replica's checkpoints: capture, write, save, adopt, collect.
+//! The life cycle of this replica's checkpoints: capture, write, compare, save, adopt, collect.
 //!
 //! One checkpoint passes through these stages at a time. That gives the two orderings on which the
 //! stored state depends: the superblock names a checkpoint only after its chunks are synced, and
@@ -27,6 +27,8 @@ enum Stage {
     Idle,
     /// The executor captures the state and the checkpointer writes it.
     Writing { blocker: Option<Blocker> },
+    /// The checkpoint is from a replay, and waits for the decision of `replay_check`.
+    Comparing { descriptor: CheckpointDescriptor, manifest: Arc<Manifest>, written_at: Instant },
     /// The superblock is being updated with the written checkpoint.
     Saving { manifest: Arc<Manifest>, started_at: Instant },
     /// The checkpointer drops the snapshot.
@@ -58,6 +60,9 @@ pub(in crate::replica) struct Checkpoints {
     is_collecting: bool,
     /// The manifest that was the saved one when the last collection began.
     collected_manifest: ChunkId,
+    /// When the executor last adopted a checkpoint, and the size of that one without its history.
+    pub(super) adopted_at: Instant,
+    pub(super) chunk_bytes: u64,
     /// The checkpoints that this boot has captured and saved.
     pub(in crate::replica) completed_count: u64,
     /// The latest checkpoint that this boot has captured and written.
@@ -71,7 +76,10 @@ impl Checkpoints {
 
     /// Returns whether a captured checkpoint is being written or saved, and nothing blocks it.
     pub(super) fn is_job_advancing(&self) -> bool {
-        matches!(self.stage, Stage::Writing { blocker: None } | Stage::Saving { .. })
+        matches!(
+            self.stage,
+            Stage::Writing { blocker: None } | Stage::Comparing { .. } | Stage::Saving { .. }
+        )
     }
 
     pub(super) fn is_job_blocked(&self) -> bool {
@@ -80,6 +88,10 @@ impl Checkpoints {
 
     pub(super) fn is_job_out_of_space(&self) -> bool {
         matches!(self.stage, Stage::Writing { blocker: Some(Blocker::Space { .. }) })
+    }
+
+    pub(super) fn find_uncompared(&self) -> Option<CheckpointDescriptor> {
+        if let Stage::Comparing { descriptor, .. } = self.stage { Some(descriptor) } else { None }
     }
 
     pub(super) fn is_installing(&self) -> bool {
@@ -104,10 +116,13 @@ impl Replica {
                 return self.actions.push_back(Action::Stop(FatalError::Checkpoint(message)));
             }
             (Some(Stage::Writing { .. }), Some(Ok((descriptor, manifest)))) => {
-                self.checkpoints.captured = Some(descriptor);
-                self.determinism.record_own_manifest(descriptor.manifest);
-                self.log.save_checkpoint(descriptor, &mut self.actions);
-                Stage::Saving { manifest, started_at: self.get_now() }
+                if self.replay_check.is_finished() {
+                    self.save_captured_checkpoint(descriptor);
+                    Stage::Saving { manifest, started_at: self.get_now() }
+                } else {
+                    self.is_heartbeat_due = true;
+                    Stage::Comparing { descriptor, manifest, written_at: self.get_now() }
+                }
             }
             (Some(Stage::Writing { .. }), Some(Err(error))) => {
                 Stage::Writing { blocker: self.find_blocker(error) }
@@ -123,6 +138,25 @@ impl Replica {
             }
             (_, None) => return,
         };
+    }
+
+    fn save_captured_checkpoint(&mut self, descriptor: CheckpointDescriptor) {
+        self.checkpoints.captured = Some(descriptor);
+        self.determinism.record_own_manifest(descriptor.manifest);
+        self.replay_check.record_checkpoint(&descriptor, true);
+        self.log.save_checkpoint(descriptor, &mut self.actions);
+    }
+
+    /// Ends the comparison. Its duration counts as a stall of the save, unless a peer `has_copy` of the chunks.
+    pub(super) fn save_compared_checkpoint(&mut self, has_copy: bool) {
+        let Stage::Comparing { descriptor, manifest, written_at } =
+            std::mem::take(&mut self.checkpoints.stage)
+        else {
+            unreachable!("only a written checkpoint is compared");
+        };
+        self.save_captured_checkpoint(descriptor);
+        let started_at = if has_copy { self.get_now() } else { written_at };
+        self.checkpoints.stage = Stage::Saving { manifest, started_at };
     }
 
     /// Handles a report of the chunk worker.
@@ -196,11 +230,17 @@ impl Replica {
 
     /// Saves and restores a checkpoint whose chunks have been fetched and synced.
     pub(super) fn install_checkpoint(&mut self, descriptor: CheckpointDescriptor) {
+        self.replay_check.record_transfer();
         self.log.save_checkpoint(descriptor, &mut self.actions);
         self.checkpoints.stage = Stage::Installing;
     }
 
-    pub(super) fn handle_checkpoint_adopted(&mut self, history: Arc<HistoryRoot>) {
+    pub(super) fn handle_checkpoint_adopted(
+        &mut self,
+        history: Arc<HistoryRoot>,
+        chunk_bytes: u64,
+    ) {
+        (self.checkpoints.adopted_at, self.checkpoints.chunk_bytes) = (self.get_now(), chunk_bytes);
         self.history.adopt_root(history);
         // The executor retries a blocked command by itself, and reports any damage again.
         self.checkpoints.executor_blocker = None;

@@ -7,4 +7,7 @@ pub(super) mod disk_space;
 pub(super) mod history_copies;
 pub(super) mod history_upkeep;
 mod removal_check;
+pub(super) mod replay;
+pub(super) mod replay_check;
+pub(super) mod shutdown_checkpoint;
 pub(super) mod state_transfer;

@@ -203,6 +203,9 @@ impl Replica {
         if let Some(op) = self.find_op_after_full_log() {
             return Some(op);
         }
+        if let Some(op) = self.replay_check.find_required_op() {
+            return Some(op);
+        }
         // Damage to applied entries is harmless: the next checkpoint makes them obsolete.
         self.repair.find_stalled_damage().filter(|&op| op > self.apply_feed.get_sent_op())
     }

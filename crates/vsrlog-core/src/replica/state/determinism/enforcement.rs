@@ -26,6 +26,10 @@ impl Replica {
     pub(in crate::replica) fn advance_verdict(&mut self) {
         if self.determinism.poll_unsaved_change() {
             self.trace_event(TraceEvent::SavedVerdict);
+            // The next boot must compute the replies of the majority, and not those of this one.
+            if self.determinism.is_outvoted() {
+                self.reply_marks.stored = Default::default();
+            }
             self.save_state();
         }
         if let Some(Verdict::Outvoted { divergence, .. }) = self.determinism.verdict

@@ -1,0 +1,61 @@
+//! The part of a heartbeat with which replicas check each other's replays.
+
+use zerocopy::{Immutable, IntoBytes, TryFromBytes};
+
+use super::define_wire_struct;
+use crate::types::OpNumber;
+
+/// How far a process has shown that its replay of the log gives the earlier results.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable)]
+#[repr(u8)]
+pub enum ReplayStage {
+    /// The check has ended, and the replica answers clients.
+    #[default]
+    Finished = 0,
+    /// The replay has not reached the op of the stored reply checksum.
+    CheckingReplies = 1,
+    /// The replay has another checksum at that op.
+    RepliesDiffer = 2,
+    /// The state has not been compared with that of a peer.
+    CheckingState = 3,
+}
+
+/// How a process got a checkpoint.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable)]
+#[repr(u8)]
+pub enum CheckpointOrigin {
+    /// It has not had the checkpoint, or no longer has its manifest's hash.
+    #[default]
+    Unknown = 0,
+    /// It restored the checkpoint, or captured it in its own replay.
+    Inherited = 1,
+    /// It captured the checkpoint after it had joined the cluster.
+    Captured = 2,
+}
+
+define_wire_struct! {
+    /// The sender's replay, and its answer about the receiver's.
+    #[derive(Default)]
+    ReplayReport {
+        /// The commit number at which the sender's process joined the cluster, or zero.
+        joined_op: OpNumber,
+        /// The sender needs a `Checkpoint` entry after this op, unless it is zero.
+        uncaptured_op: OpNumber,
+        /// The op of the checkpoint that the sender has written and not compared, or zero.
+        compared_op: OpNumber,
+        /// The `compared_op` of the receiver's last heartbeat.
+        echo_op: OpNumber,
+        /// The start of the manifest's hash in the checkpoint that the sender saved at `echo_op`.
+        echo_hash: u64,
+        /// How the sender got that checkpoint.
+        echo_origin: CheckpointOrigin,
+        /// The stage of the sender's replay.
+        stage: ReplayStage,
+        /// Whether the sender knows that replicas differ without a majority.
+        has_divergence: bool,
+        /// Whether the sender has begun an orderly shutdown.
+        is_shutting_down: bool,
+        /// Zero.
+        reserved: [u8; 4],
+    }
+}

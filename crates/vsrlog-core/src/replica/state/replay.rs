@@ -1,0 +1,141 @@
+//! Connects the check of a replay (see `replay_check`) to the replica, and stores the reply checksum for
+//! the check after the next start.
+
+use std::time::Duration;
+
+use crate::message::{ReplayReport, ReplyMark, Standing};
+use crate::replica::Replica;
+use crate::replica::action::{Action, FatalError, TraceEvent};
+use crate::replica::state::replay_check::{ReplayDecision, ReplayInputs};
+use crate::storage::StoredReplyMark;
+use crate::types::Instant;
+
+/// The time between two saves of a changing checksum. It is random, so that the replicas of a quorum do not
+/// write their superblocks at the same time.
+const SAVE_INTERVAL_MS: std::ops::RangeInclusive<u64> = 500..=1000;
+/// A higher `lag_timeout_ms` must not prolong the restart of a cluster that lacks one replica.
+const MAX_WITNESS_TIMEOUT_MS: u64 = 400;
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct ReplyMarks {
+    /// The executor's latest mark, and its latest periodic one.
+    applied: [ReplyMark; 2],
+    /// The mark in the last write of the superblock.
+    pub(in crate::replica) stored: StoredReplyMark,
+    next_save_at: Instant,
+}
+
+impl ReplyMarks {
+    pub(in crate::replica) fn new(stored: StoredReplyMark) -> Self {
+        Self { stored, ..Self::default() }
+    }
+
+    pub(super) fn record_restore(&mut self) {
+        self.applied = Default::default();
+    }
+}
+
+impl Replica {
+    pub(super) fn record_reply_marks(&mut self, latest: ReplyMark, periodic: ReplyMark) {
+        self.reply_marks.applied = [latest, periodic];
+        self.determinism.check_applied_mark(latest);
+        self.replay_check.record_applied(latest, self.get_now());
+        if self.replay_check.is_finished() {
+            self.determinism.set_own_marks(latest, periodic);
+        }
+    }
+
+    pub(in crate::replica) fn advance_replay_check(&mut self) {
+        if self.replay_check.is_finished() {
+            return self.save_reply_mark();
+        }
+        // The executor still has the state that the saved checkpoint replaces.
+        if self.checkpoints.is_installing() {
+            return;
+        }
+        match self.decide_replay_step() {
+            ReplayDecision::Wait | ReplayDecision::Fetch(_) => {}
+            ReplayDecision::Save { is_confirmed } => {
+                self.trace_replay_result(is_confirmed);
+                self.save_compared_checkpoint(is_confirmed);
+            }
+            ReplayDecision::Finish { is_confirmed } => {
+                self.trace_replay_result(is_confirmed);
+                self.replay_check.finish_check();
+                let [latest, periodic] = self.reply_marks.applied;
+                self.record_reply_marks(latest, periodic);
+                self.is_heartbeat_due = true;
+            }
+            // A state transfer replaces the replayed state.
+            ReplayDecision::Stop(_) if self.determinism.is_superseded() => {}
+            ReplayDecision::Stop(mismatch) => {
+                self.trace_event(TraceEvent::RefusedReplay);
+                self.actions.push_back(Action::Stop(FatalError::ReplayMismatch(mismatch)));
+            }
+        }
+    }
+
+    fn trace_replay_result(&mut self, is_confirmed: bool) {
+        self.trace_event(match is_confirmed {
+            true => TraceEvent::ConfirmedReplay,
+            false => TraceEvent::AcceptedUncomparedReplay,
+        });
+    }
+
+    /// Returns how long a replay or a shutdown waits for a silent peer.
+    pub(super) fn get_witness_timeout(&self) -> Duration {
+        let timeout_ms = self.config.lag_timeout_ms.min(MAX_WITNESS_TIMEOUT_MS);
+        Duration::from_millis(timeout_ms).max(self.peers.get_timeout())
+    }
+
+    fn decide_replay_step(&mut self) -> ReplayDecision {
+        let (now, max_age) = (self.get_now(), self.get_witness_timeout());
+        let has_quorum = self.is_view_start_committed() && self.find_quorum_wait().is_none();
+        let is_verified = has_quorum && self.standing == Standing::Verified;
+        let inputs = ReplayInputs {
+            now,
+            config: &self.config,
+            witness_timeout: max_age,
+            last_heartbeats: self.peers.iter_last_heartbeats().map(|(_, it)| it).collect(),
+            recent_heartbeats: self.peers.iter_recent(now, max_age).collect(),
+            peer_count: self.iter_other_replicas().count(),
+            has_quorum,
+            verified_commit: is_verified.then_some(self.known_commit),
+            sent_op: self.apply_feed.get_sent_op(),
+            saved_op: self.log.get_checkpoint().head.op,
+            written: self.checkpoints.find_uncompared(),
+            is_transferring: self.state_transfer.is_active(),
+        };
+        self.replay_check.decide_step(&inputs)
+    }
+
+    fn save_reply_mark(&mut self) {
+        let (now, [ReplyMark { op, checksum }, _]) = (self.get_now(), self.reply_marks.applied);
+        let (saved, stored) = (self.log.get_checkpoint(), self.reply_marks.stored);
+        let manifest_hash = saved.manifest.get_hash_prefix();
+        // A checksum that a `ViewStart` entry has reset covers no reply.
+        if self.config.checks_replay
+            && !self.determinism.is_outvoted()
+            && now >= self.reply_marks.next_save_at
+            && self.apply_feed.get_last_request_op().min(op) > saved.head.op
+            && checksum != 0
+            && (checksum, manifest_hash) != (stored.checksum, stored.manifest_hash)
+        {
+            let interval_ms =
+                fastrand::Rng::with_seed(now.0 ^ self.boot_id.0).u64(SAVE_INTERVAL_MS);
+            self.reply_marks.next_save_at = now + Duration::from_millis(interval_ms);
+            self.reply_marks.stored = StoredReplyMark { op, checksum, manifest_hash };
+            self.save_state();
+        }
+    }
+
+    pub(in crate::replica) fn describe_replay(&self) -> ReplayReport {
+        ReplayReport {
+            uncaptured_op: self.get_own_uncaptured_op(),
+            compared_op: self.checkpoints.find_uncompared().unwrap_or_default().head.op,
+            has_divergence: self.determinism.find_divergence().is_some(),
+            is_shutting_down: self.shutdown_checkpoint.is_some(),
+            ..self.replay_check.create_report()
+        }
+    }
+}

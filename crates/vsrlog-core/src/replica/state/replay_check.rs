@@ -1,0 +1,369 @@
+//! Decides whether a replay of the log has given the earlier results.
+//!
+//! A new binary with other logic would rewrite acknowledged state when it applies the requests after its
+//! checkpoint again. Until the check has finished, the replica therefore answers no client, reports no
+//! results to `determinism`, and saves a checkpoint only after a comparison. A failed check thus leaves
+//! nothing on the disk or at a peer, and the previous binary starts again.
+//!
+//! There are two kinds of evidence. The superblock has a recent checksum of this replica's own replies.
+//! And a *witness*, which is a peer that joined the cluster earlier, can capture its state at the same op.
+//!
+//! Bytes from a process that has ended may differ only in their encoding. If a peer's checkpoint
+//! covers such a difference, the replica discards its replay and fetches that checkpoint.
+//! `journal/replay-check.md` has the alternatives.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::checkpoint::CheckpointDescriptor;
+use crate::config::ProtocolConfig;
+use crate::message::{CheckpointOrigin, Heartbeat, ReplayReport, ReplayStage, ReplyMark, Standing};
+use crate::storage::{StoredReplyMark, StoredState};
+use crate::types::{Instant, OpNumber};
+
+/// The number of its latest checkpoints about which a process answers its peers.
+const MAX_RECORDED_CHECKPOINTS: usize = 4096;
+
+/// A replay of the log has given other results than the earlier execution.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the replay of ops {first_op} to {last_op} gives {}; the data directory is intact, so start the \
+     previous binary. A change of logic needs a new state machine version, and a change of encoding an \
+     orderly shutdown of all replicas. If the binary is unchanged, the state machine is not \
+     deterministic; protocol.accepted_replay_op = {last_op} accepts the new results",
+    if *.has_other_replies { "other replies than before the restart" } else { "another state than the running replicas have" }
+)]
+#[non_exhaustive]
+pub struct ReplayMismatch {
+    /// The first op that may differ.
+    pub first_op: OpNumber,
+    /// The op at which the results were compared.
+    pub last_op: OpNumber,
+    /// Whether the replies differ from this replica's own. Otherwise the checkpoint differs from its peers'.
+    pub has_other_replies: bool,
+}
+
+/// What the check reads of the replica.
+pub(super) struct ReplayInputs<'a> {
+    pub(super) now: Instant,
+    pub(super) config: &'a ProtocolConfig,
+    pub(super) witness_timeout: Duration,
+    /// The last heartbeat of each peer, and those of them that are younger than `witness_timeout`.
+    pub(super) last_heartbeats: Vec<&'a Heartbeat>,
+    pub(super) recent_heartbeats: Vec<&'a Heartbeat>,
+    pub(super) peer_count: usize,
+    /// Whether the replica is in a view that can commit.
+    pub(super) has_quorum: bool,
+    /// The cluster's commit number, if the replica is verified in such a view.
+    pub(super) verified_commit: Option<OpNumber>,
+    pub(super) sent_op: OpNumber,
+    pub(super) saved_op: OpNumber,
+    /// The checkpoint that is written and not saved.
+    pub(super) written: Option<CheckpointDescriptor>,
+    pub(super) is_transferring: bool,
+}
+
+/// What the replica does next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ReplayDecision {
+    Wait,
+    /// Save the written checkpoint.
+    Save {
+        is_confirmed: bool,
+    },
+    /// Answer clients.
+    Finish {
+        is_confirmed: bool,
+    },
+    /// Replace the state with a peer's checkpoint at this op or a later one.
+    Fetch(OpNumber),
+    Stop(ReplayMismatch),
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct CheckpointRecord {
+    op: OpNumber,
+    hash: u64,
+    origin: CheckpointOrigin,
+}
+
+impl CheckpointRecord {
+    fn new(checkpoint: &CheckpointDescriptor, is_captured: bool, joined_op: OpNumber) -> Self {
+        let op = checkpoint.head.op;
+        let origin = match is_captured && (OpNumber(1)..op).contains(&joined_op) {
+            true => CheckpointOrigin::Captured,
+            false => CheckpointOrigin::Inherited,
+        };
+        Self { op, hash: checkpoint.manifest.get_hash_prefix(), origin }
+    }
+
+    /// Returns what `heartbeat` says about the sender's checkpoint at `op`.
+    fn find_in(heartbeat: &Heartbeat, op: OpNumber) -> Option<Self> {
+        let Heartbeat { checkpoint, is_checkpoint_captured, replay, .. } = heartbeat;
+        if checkpoint.head.op == op {
+            return Some(Self::new(checkpoint, *is_checkpoint_captured, replay.joined_op));
+        }
+        (replay.echo_op == op).then_some(Self {
+            op,
+            hash: replay.echo_hash,
+            origin: replay.echo_origin,
+        })
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct ReplayCheck {
+    stage: ReplayStage,
+    /// The checksum of the previous process.
+    expected_mark: Option<ReplyMark>,
+    /// Later ops are new requests, whose results `determinism` compares.
+    joined_op: Option<OpNumber>,
+    /// The last replayed request since the last restore.
+    last_request_op: OpNumber,
+    /// The last time at which a witness was heard, or its silence proved nothing.
+    witness_heard_at: Option<Instant>,
+    /// When the replies were found to differ, or the first checkpoint since the last confirmed one was written.
+    waiting_since: Option<Instant>,
+    /// The op of the last [`ReplayDecision::Fetch`], while that decision holds.
+    required_op: Option<OpNumber>,
+    /// The checkpoints that this process has saved or restored, the latest first.
+    records: VecDeque<CheckpointRecord>,
+}
+
+impl ReplayCheck {
+    pub(in crate::replica) fn new(stored: &StoredState, config: &ProtocolConfig) -> Self {
+        let StoredReplyMark { op, checksum, manifest_hash } = stored.durable_state.reply_mark;
+        // The checksum continues that of a checkpoint, and a transfer may have replaced that one.
+        let is_valid = manifest_hash == stored.checkpoint.manifest.get_hash_prefix()
+            && op > stored.checkpoint.head.op.max(OpNumber(config.accepted_replay_op))
+            && op <= stored.head.op;
+        let stage = match (config.checks_replay, is_valid) {
+            (false, _) => ReplayStage::Finished,
+            (true, true) => ReplayStage::CheckingReplies,
+            (true, false) => ReplayStage::CheckingState,
+        };
+        let expected_mark = is_valid.then_some(ReplyMark { op, checksum });
+        Self { stage, expected_mark, ..Self::default() }
+    }
+
+    pub(in crate::replica) fn is_finished(&self) -> bool {
+        self.stage == ReplayStage::Finished
+    }
+
+    pub(super) fn finish_check(&mut self) {
+        (self.stage, self.required_op) = (ReplayStage::Finished, None);
+    }
+
+    /// Returns the op at which a batch of the executor must end, so that it reports its checksum there.
+    pub(super) fn find_mark_op(&self) -> Option<OpNumber> {
+        self.expected_mark.filter(|_| self.stage == ReplayStage::CheckingReplies).map(|it| it.op)
+    }
+
+    /// Returns the lowest op of a peer's checkpoint that would replace the replay.
+    pub(super) fn find_required_op(&self) -> Option<OpNumber> {
+        self.required_op
+    }
+
+    /// Records that the executor gets the requests at `descending_ops`.
+    pub(super) fn record_requests(&mut self, mut descending_ops: impl Iterator<Item = OpNumber>) {
+        if !self.is_finished()
+            && let Some(op) = descending_ops.find(|&op| self.joined_op.is_none_or(|it| op <= it))
+        {
+            self.last_request_op = op;
+        }
+    }
+
+    pub(super) fn record_applied(&mut self, mark: ReplyMark, now: Instant) {
+        if self.find_mark_op() == Some(mark.op) {
+            (self.stage, self.waiting_since) = match self.expected_mark == Some(mark) {
+                true => (ReplayStage::CheckingState, None),
+                false => (ReplayStage::RepliesDiffer, Some(now)),
+            };
+        }
+    }
+
+    pub(super) fn record_restore(&mut self, checkpoint: &CheckpointDescriptor) {
+        (self.last_request_op, self.waiting_since, self.required_op) = Default::default();
+        self.record_checkpoint(checkpoint, false);
+    }
+
+    /// Records that a peer's checkpoint replaces the state whose replies the stored checksum covers.
+    pub(super) fn record_transfer(&mut self) {
+        if !self.is_finished() {
+            (self.stage, self.expected_mark) = (ReplayStage::CheckingState, None);
+        }
+    }
+
+    pub(super) fn record_checkpoint(
+        &mut self,
+        checkpoint: &CheckpointDescriptor,
+        is_captured: bool,
+    ) {
+        self.records.truncate(MAX_RECORDED_CHECKPOINTS - 1);
+        let joined_op = self.joined_op.unwrap_or_default();
+        self.records.push_front(CheckpointRecord::new(checkpoint, is_captured, joined_op));
+    }
+
+    /// Returns the request after which the comparison needs a checkpoint. A replica asks only at the end
+    /// of its replay, so that one that fails earlier causes no work for its peers.
+    pub(super) fn find_uncaptured_op(&self, sent_op: OpNumber) -> Option<OpNumber> {
+        let is_needed = self.stage == ReplayStage::CheckingState
+            && self.witness_heard_at.is_some()
+            && self.joined_op.is_some_and(|op| sent_op >= op);
+        is_needed.then_some(self.last_request_op)
+    }
+
+    pub(super) fn create_report(&self) -> ReplayReport {
+        let joined_op = self.joined_op.unwrap_or_default();
+        ReplayReport { joined_op, stage: self.stage, ..ReplayReport::default() }
+    }
+
+    /// Adds to `report` the answer to the last heartbeat of its `receiver`.
+    pub(in crate::replica) fn add_echo(
+        &self,
+        report: ReplayReport,
+        receiver: Option<&Heartbeat>,
+    ) -> ReplayReport {
+        let echo_op = receiver.map(|it| it.replay.compared_op).unwrap_or_default();
+        // The answer about a later op is still to come.
+        if echo_op == OpNumber(0) || self.records.front().is_none_or(|it| it.op < echo_op) {
+            return report;
+        }
+        let record = self.records.iter().find(|it| it.op == echo_op).copied().unwrap_or_default();
+        ReplayReport { echo_op, echo_hash: record.hash, echo_origin: record.origin, ..report }
+    }
+
+    pub(super) fn decide_step(&mut self, inputs: &ReplayInputs<'_>) -> ReplayDecision {
+        assert!(!self.is_finished());
+        let mark_op = self.expected_mark.unwrap_or_default().op;
+        self.joined_op = self.joined_op.or(inputs.verified_commit.map(|op| op.max(mark_op)));
+        let has_witness = inputs.recent_heartbeats.iter().any(|it| self.is_witness(it));
+        if has_witness || self.witness_heard_at.is_some() && !inputs.has_quorum {
+            self.witness_heard_at = Some(inputs.now);
+        }
+        let decision = match (self.stage, inputs.written) {
+            (ReplayStage::RepliesDiffer, _) => self.judge_other_replies(inputs),
+            (_, Some(checkpoint)) => self.judge_checkpoint(&checkpoint, inputs),
+            (ReplayStage::CheckingState, None) => self.judge_state(inputs),
+            _ => ReplayDecision::Wait,
+        };
+        self.required_op = if let ReplayDecision::Fetch(op) = decision { Some(op) } else { None };
+        decision
+    }
+
+    /// Returns whether the sender of `heartbeat` has answered from the replayed state, and can capture it.
+    fn is_witness(&self, heartbeat: &Heartbeat) -> bool {
+        heartbeat.replay.stage == ReplayStage::Finished
+            && self.joined_op.is_none_or(|op| heartbeat.replay.joined_op < op)
+            && heartbeat.standing == Standing::Verified
+            && heartbeat.has_space
+            && !heartbeat.is_lagging
+            && !heartbeat.is_disk_stalled
+    }
+
+    /// Returns whether the cluster runs without a witness. A replica that is cut off cannot know that.
+    fn lacks_witness(&self, inputs: &ReplayInputs<'_>) -> bool {
+        let silence = inputs.now - self.witness_heard_at.unwrap_or_default();
+        let has_heard_all = inputs.recent_heartbeats.len() >= inputs.peer_count;
+        inputs.has_quorum
+            && (silence >= inputs.witness_timeout
+                || has_heard_all && self.witness_heard_at.is_none())
+    }
+
+    /// Returns whether nothing more can be learned about this replay. A replica that has matched no checksum
+    /// of its own depends on those of its peers, which probably run the same binary.
+    fn lacks_evidence(&self, inputs: &ReplayInputs<'_>) -> bool {
+        let has_stage =
+            |heartbeats: &[&Heartbeat], stage| heartbeats.iter().any(|it| it.replay.stage == stage);
+        let awaits_peer = has_stage(&inputs.recent_heartbeats, ReplayStage::CheckingReplies)
+            && inputs.now - Instant(0) < inputs.config.get_health_timeout()
+            || has_stage(&inputs.recent_heartbeats, ReplayStage::RepliesDiffer);
+        self.stage == ReplayStage::CheckingState
+            && self.lacks_witness(inputs)
+            && (self.expected_mark.is_some() || !awaits_peer)
+    }
+
+    fn judge_state(&self, inputs: &ReplayInputs<'_>) -> ReplayDecision {
+        let Some(joined_op) = self.joined_op else { return ReplayDecision::Wait };
+        if inputs.sent_op >= joined_op && self.last_request_op <= inputs.saved_op {
+            ReplayDecision::Finish { is_confirmed: true }
+        } else if self.lacks_evidence(inputs)
+            && inputs.recent_heartbeats.iter().all(|it| it.checkpoint.head.op <= inputs.saved_op)
+        {
+            ReplayDecision::Finish { is_confirmed: false }
+        } else {
+            ReplayDecision::Wait
+        }
+    }
+
+    fn judge_other_replies(&self, inputs: &ReplayInputs<'_>) -> ReplayDecision {
+        let last_op = self.expected_mark.expect("the replies were compared with it").op;
+        let heartbeats = &inputs.recent_heartbeats;
+        let has_executed = |it: &&Heartbeat| {
+            it.replay.stage == ReplayStage::Finished && it.replay.joined_op < last_op
+        };
+        let is_running_elsewhere = heartbeats.iter().any(has_executed);
+        if !is_running_elsewhere && heartbeats.iter().any(|it| it.checkpoint.head.op >= last_op) {
+            return ReplayDecision::Fetch(last_op);
+        }
+        let delay = inputs.now - self.waiting_since.expect("the comparison has set it");
+        let may_hear_more =
+            heartbeats.len() < inputs.peer_count && delay < inputs.config.get_health_timeout();
+        if !is_running_elsewhere && (may_hear_more || inputs.is_transferring) {
+            return ReplayDecision::Wait;
+        }
+        let first_op = inputs.saved_op + 1;
+        ReplayDecision::Stop(ReplayMismatch { first_op, last_op, has_other_replies: true })
+    }
+
+    fn judge_checkpoint(
+        &mut self,
+        checkpoint: &CheckpointDescriptor,
+        inputs: &ReplayInputs<'_>,
+    ) -> ReplayDecision {
+        let (op, hash) = (checkpoint.head.op, checkpoint.manifest.get_hash_prefix());
+        let records = (inputs.last_heartbeats.iter())
+            .filter_map(|it| CheckpointRecord::find_in(it, op))
+            .filter(|it| it.origin != CheckpointOrigin::Unknown);
+        let delay = inputs.now - *self.waiting_since.get_or_insert(inputs.now);
+        // A full log waits for this checkpoint, so every wait for a peer ends.
+        let has_timed_out = delay >= Duration::from_millis(inputs.config.checkpoint_lease_ms);
+        if records.clone().any(|it| it.hash == hash) {
+            self.waiting_since = None;
+            return ReplayDecision::Save { is_confirmed: true };
+        }
+        let captured = records.clone().filter(|it| it.origin == CheckpointOrigin::Captured);
+        let peer_hash = captured.clone().next().map(|it| it.hash);
+        // Snapshots that differ among the peers prove nothing about this one.
+        let do_peers_differ = captured.clone().any(|it| Some(it.hash) != peer_hash)
+            || inputs.recent_heartbeats.iter().any(|it| it.replay.has_divergence);
+        let is_accepted = inputs.saved_op.0 < inputs.config.accepted_replay_op;
+        if do_peers_differ && self.stage == ReplayStage::CheckingState || is_accepted {
+            return ReplayDecision::Save { is_confirmed: false };
+        }
+        let is_answer_pending = |it: &&Heartbeat| {
+            CheckpointRecord::find_in(it, op).is_none()
+                && (it.checkpoint.head.op > op || self.is_witness(it))
+        };
+        if inputs.recent_heartbeats.iter().any(is_answer_pending) && !has_timed_out {
+            return ReplayDecision::Wait;
+        }
+        if peer_hash.is_some() && !do_peers_differ {
+            let (first_op, last_op) = (inputs.saved_op + 1, op);
+            return ReplayDecision::Stop(ReplayMismatch {
+                first_op,
+                last_op,
+                has_other_replies: false,
+            });
+        }
+        let is_different = records.count() > 0;
+        let has_source = inputs.recent_heartbeats.iter().any(|it| it.checkpoint.head.op >= op);
+        if has_source && (is_different || inputs.is_transferring || !has_timed_out) {
+            ReplayDecision::Fetch(op)
+        } else if has_timed_out || !is_different && self.lacks_evidence(inputs) {
+            ReplayDecision::Save { is_confirmed: false }
+        } else {
+            ReplayDecision::Wait
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! The checkpoint that precedes the handover of an orderly shutdown, so that the next binary replays nothing.
+//!
+//! A shutdown is *final* if the remaining replicas cannot commit. The primary then admits nothing more, so
+//! one checkpoint covers every executed request. Any other shutdown leaves peers with which the next process
+//! compares its replay. It takes a checkpoint only if that is small, and never pauses the cluster.
+
+use std::time::Duration;
+
+use crate::message::{Heartbeat, ReplayStage};
+use crate::replica::Replica;
+use crate::types::{Instant, OpNumber};
+
+/// The largest checkpoint that a shutdown requests unless it is final.
+const MAX_OPTIONAL_CHECKPOINT_BYTES: u64 = 8 << 20;
+/// It ends before a container runtime's kill after 10 s.
+const MAX_DELAY: Duration = Duration::from_secs(8);
+
+#[derive(Clone, Copy, Debug)]
+pub(in crate::replica) struct ShutdownCheckpoint {
+    started_at: Instant,
+    /// The same in machine time, which heartbeats echo.
+    announced_at: Instant,
+    /// The request that a checkpoint should cover if the shutdown is not final, or zero.
+    optional_op: OpNumber,
+}
+
+impl Replica {
+    /// Begins an orderly shutdown: a checkpoint, and then a handover if this replica is the primary. Keep
+    /// driving the replica until [`Replica::is_ready_to_stop`].
+    pub fn begin_shutdown(&mut self) {
+        if !self.config.checks_replay {
+            self.begin_shutdown_handover();
+        } else if self.shutdown_checkpoint.is_none() {
+            let bytes = self.estimate_checkpoint_bytes()
+                + self.apply_feed.get_bytes_since_checkpoint() as u64;
+            let is_small = bytes <= MAX_OPTIONAL_CHECKPOINT_BYTES;
+            self.shutdown_checkpoint = Some(ShutdownCheckpoint {
+                started_at: self.get_now(),
+                announced_at: self.clock.get_machine_time().monotonic,
+                optional_op: if is_small {
+                    self.apply_feed.get_last_request_op()
+                } else {
+                    OpNumber(0)
+                },
+            });
+            (self.is_heartbeat_due, self.has_new_events) = (true, true);
+        }
+    }
+
+    pub(in crate::replica) fn advance_shutdown_checkpoint(&mut self) {
+        if let Some(shutdown) = self.shutdown_checkpoint
+            && !self.is_shutting_down()
+            && !self.must_delay_shutdown(shutdown)
+        {
+            self.begin_shutdown_handover();
+        }
+    }
+
+    /// Returns whether replicas are shutting down without which nothing commits.
+    pub(super) fn is_shutdown_final(&self) -> bool {
+        let peers = self.peers.iter_linked().map(|(id, it)| (id, it.replay.is_shutting_down));
+        let replicas = peers.chain([(self.id, self.shutdown_checkpoint.is_some())]);
+        if !replicas.clone().any(|(_, is_leaving)| is_leaving) {
+            return false;
+        }
+        let mut remaining = replicas.filter(|&(_, is_leaving)| !is_leaving).map(|(id, _)| id);
+        let weight = self.membership.compute_weight(remaining.clone());
+        weight < self.membership.get_replication_quorum()
+            || weight < self.membership.get_view_change_quorum()
+                && !remaining.any(|id| id == self.get_primary())
+    }
+
+    /// Returns the request after which this replica's shutdown needs a checkpoint.
+    pub(super) fn find_shutdown_op(&self) -> Option<OpNumber> {
+        let shutdown = self.shutdown_checkpoint?;
+        let is_final = self.is_shutdown_final();
+        Some(if is_final { self.apply_feed.get_last_request_op() } else { shutdown.optional_op })
+    }
+
+    fn can_save_checkpoint(&self) -> bool {
+        self.replay_check.is_finished()
+            && self.has_space
+            && self.log.is_complete()
+            && !self.is_disk_stalled()
+            && !self.checkpoints.is_job_blocked()
+            && !self.checkpoints.is_executor_blocked()
+            && (!self.is_executor_stalled() || self.apply_feed.is_waiting_for_checkpoint())
+    }
+
+    fn must_delay_shutdown(&self, shutdown: ShutdownCheckpoint) -> bool {
+        let delay = self.get_now() - shutdown.started_at;
+        if delay >= MAX_DELAY || !self.can_save_checkpoint() {
+            return false;
+        }
+        let (feed, saved_op) = (&self.apply_feed, self.log.get_checkpoint().head.op);
+        if self.find_quorum_wait().is_some() {
+            // No entry can follow, but a committed `Checkpoint` entry needs no peer.
+            return feed.get_last_checkpoint_op() > saved_op
+                || feed.get_sent_op() < self.log.get_commit();
+        }
+        let heartbeats = self.peers.iter_linked().map(|(_, heartbeat)| heartbeat);
+        let mut remaining = heartbeats.clone().filter(|it| !it.replay.is_shutting_down).peekable();
+        let is_last_witness = remaining.peek().is_some()
+            && remaining.all(|it| it.replay.stage != ReplayStage::Finished);
+        if is_last_witness {
+            return true;
+        }
+        let is_saved =
+            feed.get_last_request_op() <= saved_op && feed.get_sent_op() == self.log.get_head().op;
+        let is_recent = delay < self.get_witness_timeout();
+        if self.is_shutdown_final() {
+            // A peer takes the checkpoint only if it learns that the entry is committed.
+            let is_awaited = heartbeats.clone().any(|it| it.commit < saved_op);
+            let working =
+                self.peers.iter_linked().filter(|(_, it)| it.has_space && !it.is_disk_stalled);
+            let can_commit = self.count_voters_with_self(working.map(|(id, _)| id))
+                >= self.membership.get_replication_quorum();
+            return !is_saved && can_commit || is_awaited && is_recent;
+        }
+        // Of two replicas that shut down at the same time, at least one learns of the other.
+        let has_echoed =
+            |it: &Heartbeat| it.echo_boot_id == self.boot_id && it.echo >= shutdown.announced_at;
+        !is_saved
+            && is_recent
+            && (saved_op < shutdown.optional_op || !heartbeats.clone().all(has_echoed))
+    }
+}

@@ -1,0 +1,72 @@
+//! Binaries with changed logic, and the check that their replay reaches neither a client nor the disk.
+
+use vsrlog_core::storage::{StoredState, WriteOperation};
+use vsrlog_core::types::{OpNumber, ReplicaId};
+use vsrlog_core::{Action, TraceEvent};
+
+use super::Cluster;
+use crate::network::Node;
+use crate::state_machine::{ChangedLogic, HashChain};
+
+impl Cluster {
+    /// Gives the next boot of `replica`, and no later one, a binary with `change`.
+    ///
+    /// If that process accepts its replay without a comparison, which the guarantees allow, it is killed.
+    pub fn set_changed_logic(&mut self, replica: ReplicaId, change: Option<ChangedLogic>) {
+        self.hosts[replica.to_index()].changed_logic = change;
+    }
+
+    /// Returns the change for a boot from `stored`, and an op that was executed before that boot.
+    pub(super) fn take_changed_logic(
+        &mut self,
+        replica: ReplicaId,
+        stored: &StoredState,
+    ) -> Option<(ChangedLogic, OpNumber)> {
+        let change = self.hosts[replica.to_index()].changed_logic.take()?;
+        let commit = self.find_primary().map(|it| self.get_status(it).commit).unwrap_or_default();
+        let op = commit.max(stored.commit).max(stored.durable_state.reply_mark.op);
+        self.trace(Node::from(replica), format_args!("has changed {change:?} through op {op}"));
+        Some((change, op))
+    }
+
+    fn find_state_machine(&self, replica: ReplicaId) -> Option<&HashChain> {
+        self.hosts[replica.to_index()].process.as_ref().map(|it| it.executor.get_state_machine())
+    }
+
+    pub(crate) fn has_changed_logic(&self, replica: ReplicaId) -> bool {
+        self.find_state_machine(replica).is_some_and(|it| it.changed_logic.is_some())
+    }
+
+    fn is_state_rewritten(&self, replica: ReplicaId) -> bool {
+        self.find_state_machine(replica).is_some_and(|it| it.is_rewritten)
+    }
+
+    pub(super) fn may_fail_replay(&self, replica: ReplicaId) -> bool {
+        self.is_state_rewritten(replica)
+            || self.iter_replicas().any(|it| self.protocol.has_deviated(it))
+    }
+
+    pub(super) fn check_replay_answer(&self, replica: ReplicaId) {
+        let name = Node::from(replica);
+        assert!(!self.is_state_rewritten(replica), "{name} answers from a rewritten state");
+    }
+
+    /// Checks `action`, and returns whether the process continues.
+    pub(super) fn check_replay_action(&mut self, replica: ReplicaId, action: &Action) -> bool {
+        match action {
+            _ if !self.has_changed_logic(replica) => {}
+            Action::Trace(TraceEvent::AcceptedUncomparedReplay) => {
+                self.coverage.record_mark("host: AcceptedChangedLogic");
+                return false;
+            }
+            Action::Write(command) => {
+                if let WriteOperation::SaveCheckpoint(checkpoint) = &command.operation {
+                    let is_rewritten = self.protocol.checkpoints.is_deviant(checkpoint);
+                    assert!(!is_rewritten, "{} saves a rewritten state", Node::from(replica));
+                }
+            }
+            _ => {}
+        }
+        true
+    }
+}

@@ -1,0 +1,249 @@
+//! Restarts with a binary whose logic has changed, and the checkpoints that shorten a replay.
+
+use std::time::Duration;
+
+use vsrlog_core::entry::EntryKind;
+use vsrlog_core::types::ReplicaId;
+use vsrlog_core::{FatalError, TraceEvent, WaitReason};
+use vsrlog_sim::{A, B, C, ChangedLogic, ClientId, Cluster, ClusterOptions, HistoryOptions, Stage};
+
+use crate::script::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn create_options(replica_count: u8) -> ClusterOptions {
+    let mut options = ClusterOptions { zones: (0..replica_count).collect(), ..Default::default() };
+    options.protocol.checks_replay = true;
+    options
+}
+
+/// Starts a cluster whose history makes a checkpoint too costly for idle periods and ordinary shutdowns.
+/// A request follows its checkpoint, and every replica has stored the checksum of the reply.
+fn start_with_large_state(replica_count: u8) -> (Cluster, ClientId) {
+    let history = Some(HistoryOptions::default());
+    let (mut cluster, client) =
+        start_with_options(ClusterOptions { history, ..create_options(replica_count) });
+    cluster.run_for(2 * SECOND);
+    cluster.commit_request(client);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(count_checkpoints(&cluster), 1);
+    (cluster, client)
+}
+
+fn count_checkpoints(cluster: &Cluster) -> usize {
+    cluster.count_committed_entries(EntryKind::Checkpoint)
+}
+
+fn restart_replicas(cluster: &mut Cluster, replicas: &[ReplicaId], change: Option<ChangedLogic>) {
+    for &replica in replicas {
+        cluster.set_changed_logic(replica, change);
+        cluster.restart_process(replica);
+    }
+}
+
+/// Returns the duration of the shutdown.
+#[track_caller]
+fn shut_down_replicas(cluster: &mut Cluster, replicas: &[ReplicaId]) -> Duration {
+    let start = cluster.get_time();
+    replicas.iter().for_each(|&replica| cluster.shut_down_replica(replica));
+    let have_stopped = |it: &Cluster| replicas.iter().all(|&replica| !it.is_running(replica));
+    assert!(cluster.run_until(10 * SECOND, have_stopped), "{cluster}");
+    cluster.get_time() - start
+}
+
+#[track_caller]
+fn wait_for_mismatch(cluster: &mut Cluster, replica: ReplicaId, has_other_replies: bool) {
+    assert!(cluster.run_until(5 * SECOND, |it| !it.is_running(replica)), "{cluster}");
+    let error = cluster.find_fatal_error(replica);
+    assert!(
+        matches!(error, Some(FatalError::ReplayMismatch(it)) if it.has_other_replies == has_other_replies),
+        "{error:?}"
+    );
+}
+
+#[track_caller]
+fn assert_all_answer(cluster: &mut Cluster, client: ClientId) {
+    let answer = cluster.commit_request(client);
+    cluster.assert_state(client, answer);
+    assert!(cluster.iter_replicas().all(|it| cluster.is_running(it)), "{cluster}");
+}
+
+#[test]
+fn changed_state_stops_beside_running_peers_and_the_previous_binary_starts() {
+    for (replica_count, replica) in [(3, A), (3, C), (2, B)] {
+        let (mut cluster, client) = start_with_large_state(replica_count);
+        restart_replicas(&mut cluster, &[replica], Some(ChangedLogic::State));
+        wait_for_mismatch(&mut cluster, replica, false);
+
+        restart_replicas(&mut cluster, &[replica], None);
+        assert_all_answer(&mut cluster, client);
+        assert_eq!(cluster.count_event(TraceEvent::BeganStateTransfer), 0);
+    }
+}
+
+#[test]
+fn replica_answers_nothing_and_acknowledges_until_its_state_is_compared() {
+    let (mut cluster, client) = start_with_large_state(3);
+    cluster.stall_stage(A, Stage::Checkpoint);
+    cluster.stall_stage(B, Stage::Checkpoint);
+    restart_replicas(&mut cluster, &[C], Some(ChangedLogic::State));
+    cluster.start_read(client, C);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_status(C).wait_reason, Some(WaitReason::ReplayCheck));
+
+    cluster.kill_replica(B);
+    cluster.commit_request(client);
+    // Silent peers are not absent ones.
+    cluster.partition_replicas(&[]);
+    cluster.run_for(3 * SECOND);
+    cluster.heal_links();
+    cluster.resume_stage(A, Stage::Checkpoint);
+    wait_for_mismatch(&mut cluster, C, false);
+}
+
+#[test]
+fn replay_is_compared_at_a_checkpoint_that_the_peers_have_replaced() {
+    for change in [None, Some(ChangedLogic::State)] {
+        let (mut cluster, client) = start_with_options(create_options(3));
+        cluster.kill_replica(C);
+        for _ in 0..3 {
+            cluster.commit_request(client);
+            cluster.run_for(2 * SECOND);
+        }
+        assert_eq!(count_checkpoints(&cluster), 3);
+
+        restart_replicas(&mut cluster, &[C], change);
+        match change {
+            None => assert_all_answer(&mut cluster, client),
+            Some(_) => wait_for_mismatch(&mut cluster, C, false),
+        }
+        assert_eq!(cluster.count_event(TraceEvent::BeganStateTransfer), 0);
+    }
+}
+
+#[test]
+fn changed_replies_stop_every_replica_after_all_were_killed() {
+    for replicas in [&[A][..], &[A, B, C]] {
+        let (mut cluster, client) = start_with_large_state(replicas.len() as u8);
+        restart_replicas(&mut cluster, replicas, Some(ChangedLogic::Replies));
+        replicas.iter().for_each(|&replica| wait_for_mismatch(&mut cluster, replica, true));
+
+        restart_replicas(&mut cluster, replicas, None);
+        assert_all_answer(&mut cluster, client);
+    }
+}
+
+/// The difference may be one of encoding, because no running process has executed those requests.
+#[test]
+fn lagging_replica_fetches_the_checkpoint_that_its_peers_have_restored() {
+    for change in [ChangedLogic::State, ChangedLogic::Replies] {
+        let (mut cluster, client) = start_with_large_state(3);
+        cluster.kill_replica(C);
+        cluster.commit_request(client);
+        shut_down_replicas(&mut cluster, &[A, B]);
+
+        restart_replicas(&mut cluster, &[A, B, C], Some(change));
+        assert_all_answer(&mut cluster, client);
+        assert_eq!(cluster.get_status(C).transfer_count, 1);
+        assert!(cluster.read_whole_history(C));
+    }
+}
+
+#[test]
+fn orderly_shutdown_under_load_leaves_no_executed_request_to_replay() {
+    let orders: [&[&[ReplicaId]]; 4] =
+        [&[&[A]], &[&[A, B, C]], &[&[A], &[B], &[C]], &[&[C], &[B], &[A]]];
+    for order in orders {
+        let replicas = order.concat();
+        let (mut cluster, client) = start_with_large_state(replicas.len() as u8);
+        let calls: Vec<_> = (0..2000).map(|_| cluster.submit_request(client)).collect();
+        cluster.wait_for_answer(calls[0]);
+        for group in order {
+            assert!(shut_down_replicas(&mut cluster, group) < SECOND);
+        }
+
+        let answers = calls
+            .iter()
+            .filter_map(|&call| cluster.get_result(call)?.as_ref().ok().map(|it| it.op));
+        let last_op = answers.max().unwrap();
+        restart_replicas(&mut cluster, &replicas, None);
+        let covering =
+            replicas.iter().filter(|&&it| cluster.get_status(it).checkpoint.head.op > last_op);
+        assert!(covering.count() > replicas.len() / 2, "{order:?}: {cluster}");
+    }
+}
+
+#[test]
+fn rolling_restart_takes_a_checkpoint_at_shutdown_only_of_a_small_state() {
+    let (mut cluster, client) = start_with_options(create_options(3));
+    for replica in [A, B, C] {
+        shut_down_replicas(&mut cluster, &[replica]);
+        restart_replicas(&mut cluster, &[replica], Some(ChangedLogic::Replies));
+        assert_all_answer(&mut cluster, client);
+    }
+
+    let (mut cluster, _) = start_with_large_state(3);
+    assert!(shut_down_replicas(&mut cluster, &[C]) < cluster.get_suspicion_timeout());
+    cluster.run_for(SECOND);
+    assert_eq!(count_checkpoints(&cluster), 1);
+}
+
+#[test]
+fn shutdown_ends_without_a_quorum_and_with_a_hung_disk() {
+    let (mut cluster, _) = start_with_large_state(3);
+    cluster.kill_replica(B);
+    cluster.kill_replica(C);
+    assert!(shut_down_replicas(&mut cluster, &[A]) < SECOND / 2);
+
+    for (replica_count, stage, max_s) in [
+        (3, Stage::Write, 1),
+        (3, Stage::Checkpoint, 1),
+        (1, Stage::Write, 3),
+        (1, Stage::Checkpoint, 9),
+    ] {
+        let (mut cluster, _) = start_with_options(create_options(replica_count));
+        cluster.stall_stage(A, stage);
+        assert!(shut_down_replicas(&mut cluster, &[A]) < max_s * SECOND, "{stage:?}");
+    }
+}
+
+#[test]
+fn rate_of_idle_checkpoints_follows_their_cost() {
+    let clusters =
+        [(start_with_options(create_options(1)), 200..=300), (start_with_large_state(1), 2..=2)];
+    for ((mut cluster, client), expected_counts) in clusters {
+        for _ in 0..1500 {
+            cluster.commit_request(client);
+            cluster.run_for(SECOND / 5);
+        }
+        let count = count_checkpoints(&cluster);
+        assert!(expected_counts.contains(&count), "{count} checkpoints in 300 s");
+
+        cluster.run_for(30 * SECOND);
+        assert!(count_checkpoints(&cluster) <= count + 1);
+    }
+}
+
+#[test]
+fn small_state_gets_a_checkpoint_under_a_continuous_load() {
+    let (mut cluster, client) = start_with_options(create_options(1));
+    for _ in 0..300 {
+        cluster.commit_request(client);
+        cluster.run_for(SECOND / 20);
+    }
+    assert_eq!(count_checkpoints(&cluster), 1);
+}
+
+#[test]
+fn checkpoint_follows_the_count_of_ops_once_a_minute() {
+    let mut options = ClusterOptions { zones: vec![0], ..Default::default() };
+    options.protocol.checkpoint_interval_ops = 100;
+    let (mut cluster, client) = start_with_options(options);
+    for (request_count, duration_s, expected_count) in
+        [(50, 70, 0), (50, 1, 1), (300, 50, 1), (0, 10, 2)]
+    {
+        cluster.commit_requests(client, request_count);
+        cluster.run_for(duration_s * SECOND);
+        assert_eq!(count_checkpoints(&cluster), expected_count);
+    }
+}

@@ -1,0 +1,40 @@
+# Checking a replay
+
+## The problem
+
+A restart applies the requests after the checkpoint again. With other logic, that rewrote a balance of 100 to 93 on every replica
+([protocol-5](bugs/protocol-5-changed-logic-rewrites-state.md)). Three facts constrain a fix. The replies may be empty. A state can be
+read only through `capture`, which every replica must call at the same op. And a compatible release may encode equal results as other bytes.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A stored checksum of the replies | Kept, but it misses empty replies. It costs one or two writes of the superblock per second under load, at random times. |
+| That checksum in the log | Not built. One wrong primary would stop every later replay, and so would a new encoding on a lagging replica. |
+| A digest of the state without a checkpoint | Not built. It costs the same encoding, and an incremental `capture` cannot be called outside the agreed ops. |
+| A checkpoint at every shutdown | Only up to 8 MiB. Under load, requests follow it anyway, so a large one would only double the checkpoints of a rolling restart. |
+| A checkpoint at the shutdown that ends the quorum | Kept for any size, with admission paused, for at most 8 s. |
+| Comparing a checkpoint with running peers | Kept. It precedes the save, because the previous binary would otherwise restore the wrong state. It costs at most one checkpoint per restart, for which the replica is not ready. |
+| Stopping at every difference | Rejected: a lagging replica of a compatible release differs from the checkpoint that its peers restored. It fetches that one. |
+| Fetching at every difference | Rejected: it would copy the state of a single wrong peer, and hide the changed logic. |
+
+Idle checkpoints are spaced by the size of the last one, at 64 KiB/s, and not by its duration, which is noisy and unknown after a start.
+A state of 100 MiB is thus rewritten at most every 27 minutes. Each checkpoint of a history leaves a segment, so that counts as 16 MiB, or 256 s.
+The plain log is exempt, because the log's format selects its logic.
+
+A plain limit of 100,000 ops would give 150,000 single transfers per second a checkpoint every 0.7 s. The count therefore applies only a
+minute after the previous checkpoint, which that load never reaches.
+
+## What failed
+
+- The first draft accepted a replay as soon as no peer had run longer. A lagging replica then answered before it reached its peers' checkpoint.
+- 48 more bytes in each heartbeat filled a simulated link of 250 KB/s. Heartbeats now omit their zero words.
+- A requested checkpoint was skipped directly after an idle one, so a caller that waited for a new one hung. It is now always taken.
+- With checkpoints of small states, two of three replicas would agree on the order of a small `HashMap` by chance. Format 6 sorts it.
+- Two tests restarted with a state machine that gave other replies, and were refused.
+
+## What remains
+
+Guarantee 13 states the window. A release that only changes the encoding of its replies is refused after a kill, because bytes cannot show that
+the results are equal. A correct replica stops if its only running peer has a wrong state that nobody has noticed.
