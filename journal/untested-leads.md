@@ -12,7 +12,6 @@ Independent testers and reviewers (models) noted these by reading, or saw them o
 | Archive | A trace twice showed the unlink of a local segment while a rename in the archive was unsynced, probably that of another segment. |
 | Clients | datapath-5 had no reply for 43 s in one of six runs. 400 clients took 16 s to reconnect after a pause. A subscription with a backlog timed out beside 4,000 idle ones. |
 | Links | Replicas never linked at a round trip of 1.4 s. |
-| Restarts | A superseded standby process that still runs may confirm an old epoch to a rolled-back only voter, because `record_sender_epoch` precedes the check of its boot. |
 | Handovers | `has_fast_vote_quorum` may forbid a handover that needs the vote of a full primary, with six voters of which two are down. |
 | Health | On a saturated machine, a hung disk ended readiness only after 5.7 s, and a moved directory stopped its replica after 3.6 s. |
 | Commands | A repeated `set-rollback-tolerance 1` fails while a member is down, although the value is stored. `append` fails on a nonblocking standard input. `force-new-cluster` once asked for `--allow-history-loss` just after a `trim`. |

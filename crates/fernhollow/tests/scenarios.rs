@@ -260,10 +260,8 @@ fn answers_survive_a_restart_of_the_primary_during_the_loss_of_a_zone() {
     run_scaled_scenario("restart_during_zone_loss", 6, 2);
 }
 
-/// Without `storage.uses_restart_record`, which is off by default, no view starts until the zone returns.
-/// That is 14 s after the kill of the primary in this run.
+/// The zone returns only 14 s after the kill of the primary in this run.
 #[test]
-#[should_panic(expected = "commit_gap_ms exceeds the scenario's limit")]
 fn replies_resume_after_a_restart_of_the_primary_during_the_loss_of_a_zone() {
     let report = run_scaled_scenario("restart_during_zone_loss", 30, 2);
     let scenario = Scenario::load(&get_scenario_path("restart_during_zone_loss")).unwrap();

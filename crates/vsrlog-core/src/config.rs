@@ -11,6 +11,8 @@ const MIB: usize = 1 << 20;
 const ONE_DAY_MS: u64 = 86_400_000;
 
 pub(crate) const DEFAULT_ROLLBACK_TOLERANCE: usize = 1;
+/// The highest rollback tolerance. Two disks that are rolled back together can accept each other's shutdown markers.
+pub const MAX_ROLLBACK_TOLERANCE: usize = 1;
 
 /// The tunable values of a replica. Give every replica of a cluster the same ones.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,7 +44,7 @@ pub struct ProtocolConfig {
     /// The running time after an outage or a jump of log time before that counts toward the age of
     /// data. Wrong clocks that are corrected within it delete nothing.
     pub clock_jump_grace_ms: u64,
-    /// The number of disks that may be silently rolled back at the same time.
+    /// The number of disks that may be silently rolled back at the same time: 0 or 1.
     /// It applies only until the membership stores one.
     pub rollback_tolerance: usize,
     /// The largest request or query.

@@ -41,5 +41,5 @@ pub use replica::{
     MAX_PREPARED_COUNT, Now, ReplayMismatch, Replica, ReplicaOptions, ReplicaStatus, TraceEvent,
     TransferProgress, ViewChangeReport, WaitReason,
 };
-pub use restart_record::RestartRecord;
+pub use restart_record::{DiskEvidence, RestartRecord};
 pub use verdict::Divergence;

@@ -121,8 +121,7 @@ pub enum ChangeRefusal {
     )]
     ToleranceNeedsMembers { replicas: Vec<ReplicaId> },
     #[error(
-        "the rollback tolerance can be at most {max_tolerance} with these voters, because more rollbacks \
-         could lose a commit: set a lower value with `member set-rollback-tolerance`"
+        "the rollback tolerance can be at most {max_tolerance}, because more rollbacks could lose a commit"
     )]
     ToleranceTooHigh { max_tolerance: usize },
 }

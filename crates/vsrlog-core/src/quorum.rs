@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::message::Standing;
 use crate::types::{Epoch, ReplicaId, ReplicaSet, View};
@@ -198,6 +199,18 @@ impl std::fmt::Display for Durability {
     }
 }
 
+/// What the voters of a view must include for the vote of a resumed replica to count in full.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout,
+)]
+#[repr(C)]
+pub struct VoteConditions {
+    /// A view-change quorum of this epoch, in which its log ended when it was last verified.
+    pub epoch: Epoch,
+    /// These replicas.
+    pub required_peers: ReplicaSet,
+}
+
 /// What a vote contributes to a quorum.
 #[derive(Clone, Copy, Debug)]
 pub struct VoteSummary {
@@ -205,6 +218,8 @@ pub struct VoteSummary {
     pub replica: ReplicaId,
     /// Its standing.
     pub standing: Standing,
+    /// Its conditions, if it is resumed.
+    pub conditions: VoteConditions,
     /// The epoch of the last entry in its log.
     pub head_epoch: Epoch,
 }
@@ -465,9 +480,12 @@ impl Membership {
         let votes = votes
             .filter(move |it| it.standing != Standing::Empty && electorate.contains(it.replica));
         let replicas: ReplicaSet = votes.clone().map(|vote| vote.replica).collect();
-        let unverified: ReplicaSet = (votes.clone())
-            .filter_map(|vote| (vote.standing == Standing::Unverified).then_some(vote.replica))
-            .collect();
+        let is_unverified = |vote: &VoteSummary| match vote.standing {
+            Standing::Resumed => !self.are_conditions_met(vote.conditions, replicas),
+            standing => standing == Standing::Unverified,
+        };
+        let unverified: ReplicaSet =
+            votes.clone().filter(is_unverified).map(|vote| vote.replica).collect();
         let count_among = |electorate: Electorate| {
             let rollback_weight =
                 electorate.compute_rollback_weight(unverified, rollback_tolerance);
@@ -478,6 +496,18 @@ impl Membership {
             (weight, quorum) if weight < quorum && !has_epoch_started => (weight, quorum),
             _ => count_among(self.0.current),
         }
+    }
+
+    /// Returns whether `replicas` meet `conditions`, given that they are a view-change quorum of this epoch. The
+    /// voters of the epochs before the previous one are unknown.
+    pub fn are_conditions_met(&self, conditions: VoteConditions, replicas: ReplicaSet) -> bool {
+        let previous = self.0.previous;
+        let has_quorum = match self.get_epoch().0.checked_sub(conditions.epoch.0) {
+            Some(0) => true,
+            Some(1) => previous.compute_weight(replicas) >= previous.compute_vote_quorum(0),
+            _ => false,
+        };
+        has_quorum && conditions.required_peers.iter().all(|peer| replicas.contains(peer))
     }
 
     /// Returns the number of voters that confirm the end of this epoch in a view that continues. Like

@@ -13,6 +13,7 @@ use crate::entry::{EntryRange, LogHead};
 use crate::history::ViewHistory;
 use crate::message::BootRecord;
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
+use crate::restart_record::DiskEvidence;
 use crate::types::{BootId, OpNumber, View};
 use crate::verdict::VerdictRecord;
 
@@ -43,7 +44,7 @@ pub struct DurableState {
     pub shared_op: OpNumber,
     /// Whether the state on this disk differs from that of its peers.
     pub verdict: VerdictRecord,
-    /// The only [`RestartRecord`](crate::RestartRecord) that may match this disk, or zero.
+    /// The boot that wrote this state, or zero.
     pub record_id: BootId,
     /// The latest known admission of each replica.
     pub boot_records: [BootRecord; MAX_REPLICA_COUNT],
@@ -71,6 +72,8 @@ pub struct StoredState {
     pub damaged_ranges: Vec<RangeInclusive<OpNumber>>,
     /// Whether an incomplete or damaged last write was discarded.
     pub has_discarded_tail: bool,
+    /// The last shutdown marker that was written, or the default. The replica decides whether it is still valid.
+    pub shutdown_marker: DiskEvidence,
 }
 
 impl StoredState {

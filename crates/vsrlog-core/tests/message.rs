@@ -9,6 +9,7 @@ use vsrlog_core::entry::{
 };
 use vsrlog_core::history::ViewHistory;
 use vsrlog_core::message::*;
+use vsrlog_core::quorum::VoteConditions;
 use vsrlog_core::types::*;
 
 const CLUSTER: ClusterId = ClusterId([7; 16]);
@@ -50,16 +51,13 @@ fn create_samples() -> Vec<Message> {
         primary_boot_id: boot_id,
         voter_boot_id: BootId(1),
         nonce: 2,
-        unproven_replicas: ReplicaSet(5),
-        reserved: [0; 4],
     };
     let read_index_request = RequestReadIndex { boot_id, round: 3 };
     let (standing, id) = (Standing::Unverified, ChunkId::compute(b"body"));
+    let conditions = VoteConditions { epoch: Epoch(5), required_peers: ReplicaSet(6) };
     let heartbeat = Heartbeat {
         replay: Default::default(),
-        token: 77,
-        witness_round: 5,
-        echo_witness_round: 6,
+        conditions,
         boots: [record; 15],
         boot_id,
         sent_at: Instant(1),
@@ -139,6 +137,7 @@ fn create_samples() -> Vec<Message> {
         commit: op,
         standing,
         has_discarded_tail: true,
+        conditions,
         reserved: [0; 6],
     };
     let registered = Registered {
@@ -159,7 +158,7 @@ fn create_samples() -> Vec<Message> {
             Box::new(StartView { view_start_op: op, voter_boot_ids: [boot_id; 15] }),
             history,
         ),
-        Payload::Recovery(Recovery { boot_id, record, standing, reserved: [0; 7] }),
+        Payload::Recovery(Recovery { boot_id, record }),
         Payload::RecoveryResponse(RecoveryResponse {
             boot_id,
             record,

@@ -320,7 +320,7 @@ fn assert_replaced_boot_loses_full_vote(proof: DiskProof, uptime_ms: u64, standi
 #[test]
 fn replaced_resumed_boot_loses_its_full_vote() {
     assert_replaced_boot_loses_full_vote(DiskProof::RestartRecord, 100, Standing::Resumed);
-    assert_replaced_boot_loses_full_vote(DiskProof::RestartRecord, 0, Standing::Unverified);
+    assert_replaced_boot_loses_full_vote(DiskProof::RestartRecord, 0, Standing::Resumed);
 }
 
 #[test]

@@ -159,6 +159,23 @@ fn erased_standby_confirms_no_epoch_after_a_further_restart() {
     assert_wait_for_second_replica(&replicas[0]);
 }
 
+/// The first process of the standby keeps running, and may have missed the growth that its successor took part in.
+#[test]
+fn superseded_standby_confirms_no_epoch() {
+    let ([voter, superseded], _) = start_copy_to_standby();
+    let empty_state = DurableState { is_empty: true, ..Default::default() };
+    let successor =
+        restart_replica(create_options(1, &[Voter, Voter], 2), empty_state, RUN_DURATION_MS);
+    let [voter_state, _] = run_replicas(&mut [voter, successor], RUN_DURATION_MS);
+
+    let time_ms = 2 * RUN_DURATION_MS;
+    let mut replicas =
+        [restart_replica(create_options_with_standby(0), voter_state, time_ms), superseded];
+    run_replicas(&mut replicas, time_ms);
+
+    assert_wait_for_second_replica(&replicas[0]);
+}
+
 #[test]
 fn one_trusted_disk_of_two_voters_waives_the_check_for_both() {
     let mut replicas = [0, 1].map(|id| {

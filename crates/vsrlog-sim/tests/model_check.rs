@@ -98,12 +98,6 @@ fn coarse_model_of_four_replicas_in_two_zones_is_safe_without_a_larger_quorum() 
 }
 
 #[test]
-fn two_rollbacks_are_safe_with_a_tolerance_of_two() {
-    let options = create_options(Detail::Merged, [6, 1, 1], Some(3));
-    assert_safe(&ModelOptions { rollback_tolerance: 2, ..options });
-}
-
-#[test]
 fn random_walks_of_up_to_nine_replicas_are_safe() {
     for replica_count in 1..=9 {
         for detail in [Detail::Stepwise, Detail::Merged] {
@@ -265,43 +259,56 @@ fn tie_breakers_are_safe_only_with_a_joint_weight_that_raises_the_total() {
     }
 }
 
-/// `bounds` are the numbers of replicas, of those that restart, of restarts and of view changes.
-fn run_resumption_check(bounds: [u8; 4], removed_rule: Option<ResumptionRule>) -> Report {
-    let [replica_count, restarting_count, max_restart_count, max_view_count] = bounds;
+/// `bounds` are the numbers of zones, of replicas that restart, and of restarts.
+fn run_resumption_check(
+    voters: &str,
+    bounds: [u8; 3],
+    removed_rule: Option<ResumptionRule>,
+) -> Report {
+    let [zone_count, restarting_count, max_restart_count] = bounds;
+    let voter_sets = voters.split(',').map(|it| it.parse().unwrap()).collect();
     let options = ResumptionOptions {
-        replica_count,
+        voter_sets,
+        zone_count,
         restarting_count,
         max_restart_count,
-        max_view_count,
+        walk_count: None,
         removed_rule,
     };
     let report = check_resumption(&options, 1, None);
-    println!("{options:?}: {report}");
+    println!("{voters} {bounds:?} {removed_rule:?}: {report}");
     report
 }
 
 #[test]
 fn resumed_replicas_have_current_disks() {
-    for bounds in [[3, 2, 2, 1], [3, 2, 3, 0], [3, 1, 4, 1], [6, 1, 2, 0]] {
-        assert!(run_resumption_check(bounds, None).is_complete, "{bounds:?}");
+    for (voters, bounds) in [("ABC", [1, 1, 3]), ("ABC", [1, 2, 2]), ("ABCDEF", [3, 1, 3])] {
+        assert!(run_resumption_check(voters, bounds, None).is_complete, "{voters} {bounds:?}");
     }
 }
 
 #[test]
+fn resumed_replicas_have_current_disks_across_membership_changes() {
+    for voters in ["ABCD,ABC", "ABC,ABCD", "ABC,AD", "ABC,BCD"] {
+        assert!(run_resumption_check(voters, [1, 1, 2], None).is_complete, "{voters}");
+    }
+}
+
+/// The unit tests of the model have the two counterexamples that are too long for a search.
+#[test]
 fn every_rule_of_resumption_is_necessary() {
-    for (rule, bounds) in [
-        (ResumptionRule::RecordBeforeSend, [3, 1, 1, 0]),
-        (ResumptionRule::DiskHoldsRecord, [3, 1, 1, 0]),
-        (ResumptionRule::Witnesses, [3, 1, 2, 0]),
-        (ResumptionRule::WitnessQuorum, [6, 1, 2, 0]),
-        (ResumptionRule::RevokeOnProbe, [3, 1, 2, 0]),
-        (ResumptionRule::RevokeOnConfirmation, [3, 1, 2, 1]),
-        (ResumptionRule::HoldOnlyIfProven, [3, 1, 2, 0]),
-        (ResumptionRule::RecordId, [3, 2, 4, 0]),
-        (ResumptionRule::RevokeWithoutProof, [3, 2, 4, 0]),
-        (ResumptionRule::SecondRound, [3, 2, 4, 1]),
+    for (rule, voters, bounds) in [
+        (ResumptionRule::DiskHoldsRecord, "ABC", [1, 1, 1]),
+        (ResumptionRule::LatestAdmission, "ABC", [1, 1, 2]),
+        (ResumptionRule::MarkerNeedsEvidence, "ABC", [1, 1, 2]),
+        (ResumptionRule::RequiredPeer, "ABC", [1, 1, 2]),
+        (ResumptionRule::MarkerReplacesRecord, "ABC", [1, 1, 2]),
+        (ResumptionRule::RecordKeepsRequiredPeer, "ABC", [1, 1, 3]),
+        (ResumptionRule::PreviousQuorum, "ABCD,ABC", [1, 1, 2]),
+        (ResumptionRule::HeardBeforeAdmission, "ABC,AD", [1, 1, 2]),
+        (ResumptionRule::EvidenceExpires, "ABCD,ABC,ABC", [1, 1, 2]),
     ] {
-        let counterexample = run_resumption_check(bounds, Some(rule)).counterexample;
+        let counterexample = run_resumption_check(voters, bounds, Some(rule)).counterexample;
         assert_eq!(
             counterexample.map(|it| it.property),
             Some(RESUMED_DISKS_ARE_CURRENT),

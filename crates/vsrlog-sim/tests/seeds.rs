@@ -37,7 +37,10 @@ fn fixed_seeds_pass_and_reach_every_rare_branch() {
         "overload: Drained",
         "boot: DuringStateTransfer",
         "boot: RolledBackWithRecord",
+        "boot: ResumedFromMarker",
+        "boot: ResumedWithOldDisk",
         "fault: ReturnedToOldDisk",
+        "liveness: RebootedQuorumAfterShutdown",
         "liveness: RestartedProcessesOfQuorum",
     ] {
         assert!(summary.coverage.count_mark(mark) > 0, "no seed reached {mark}");

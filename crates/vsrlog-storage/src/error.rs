@@ -65,6 +65,11 @@ pub enum StorageError {
     WrongZone { stored: u8, expected: u8 },
     #[error(transparent)]
     StateMachineTooOld(UnsupportedVersion),
+    #[error(
+        "the cluster stores a rollback tolerance of {stored}, and this release provides at most {supported}; the \
+         directory is unchanged. To accept {supported}, set storage.accepts_lower_rollback_tolerance = true"
+    )]
+    RollbackToleranceTooHigh { stored: u8, supported: u8 },
     #[error("the data directory has format version {stored}; this binary supports {supported}")]
     UnsupportedVersion { stored: u32, supported: u32 },
     #[error("the superblock's {0} requires a newer binary")]

@@ -62,6 +62,8 @@ pub struct StorageOptions {
     pub max_history_run_count: usize,
     /// A directory whose membership has a higher state machine version is refused. Default: none is.
     pub max_state_machine_version: u32,
+    /// A directory whose membership has a higher rollback tolerance is refused. Default: none is.
+    pub max_rollback_tolerance: u8,
     /// The name to store. A directory with entries and another name is refused. Default: the stored one.
     pub state_machine: Option<StateMachineName>,
     /// A directory of a member in another zone is refused. Default: none is.
@@ -86,6 +88,7 @@ impl Default for StorageOptions {
             max_request_size: 0,
             max_history_run_count: 128,
             max_state_machine_version: u32::MAX,
+            max_rollback_tolerance: u8::MAX,
             state_machine: None,
             zone: None,
             salt: None,

@@ -5,6 +5,7 @@
 //! leaves one file intact, and a completed update survives the loss of any three copies. The valid
 //! copy with the highest sequence number is current.
 
+use vsrlog_core::DiskEvidence;
 use vsrlog_core::entry::LogHead;
 use vsrlog_core::history::{ViewHistory, ViewRun};
 use vsrlog_core::message::BootRecord;
@@ -76,8 +77,10 @@ struct Header {
     boot_record_count: u32,
     /// Written as zero. Some directories of format 3 have other values.
     ignored: u32,
+    /// Zero before version 4.
+    shutdown_marker: DiskEvidence,
     /// Like `reserved` it is zero, and a binary that gives it no meaning refuses other values.
-    unassigned: [u8; 80],
+    unassigned: [u8; 8],
     verdict: VerdictRecord,
     /// The same.
     unassigned_end: [u8; 16],
@@ -123,6 +126,7 @@ pub(crate) struct Superblock {
     pub(crate) identity: ReplicaIdentity,
     pub(crate) state_machine: StateMachineName,
     pub(crate) state: DurableState,
+    pub(crate) shutdown_marker: DiskEvidence,
     pub(crate) salt: u64,
     pub(crate) anchor: Anchor,
 }
@@ -130,7 +134,7 @@ pub(crate) struct Superblock {
 impl Superblock {
     /// Returns one copy, padded to whole blocks.
     pub(crate) fn encode_copy(&self, sequence: u64) -> Result<Vec<Block>, StorageError> {
-        let Self { identity, state_machine, state, salt, anchor } = self;
+        let Self { identity, state_machine, state, shutdown_marker, salt, anchor } = self;
         let run_count = anchor.history.get_runs().len();
         let membership = identity.membership.encode();
         let last_record = state.boot_records.iter().rposition(|it| *it != BootRecord::default());
@@ -165,6 +169,7 @@ impl Superblock {
             boot_record_count: boot_records.len() as u32,
             state_machine: *state_machine,
             reply_mark: state.reply_mark,
+            shutdown_marker: *shutdown_marker,
             ..Header::new_zeroed()
         };
 
@@ -230,6 +235,7 @@ impl Superblock {
                 record_id: header.record_id,
                 boot_records,
             },
+            shutdown_marker: header.shutdown_marker,
             salt,
             anchor: Anchor {
                 position,

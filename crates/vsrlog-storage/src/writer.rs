@@ -11,6 +11,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use vsrlog_core::DiskEvidence;
 use vsrlog_core::checkpoint::CheckpointDescriptor;
 use vsrlog_core::entry::{Entry, EntryRange, LogHead};
 use vsrlog_core::storage::{DiskState, DurableState, LogSpace, WriteCommand, WriteOperation};
@@ -189,6 +190,15 @@ impl LogWriter {
             writer.is_superblock_dirty |= std::mem::take(&mut writer.has_unsaved_commit)
                 || anchor.position != writer.saved_position;
             writer.flush_superblock()
+        })
+    }
+
+    /// Syncs `marker` in the superblock, whose anchor then covers every completed write. Call it after the
+    /// replica's last step. It needs no free space.
+    pub fn save_shutdown_marker(&mut self, marker: DiskEvidence) -> Result<(), StorageError> {
+        self.run_guarded(|writer| {
+            (writer.superblock.shutdown_marker, writer.is_superblock_dirty) = (marker, true);
+            writer.flush_superblock().map(drop)
         })
     }
 

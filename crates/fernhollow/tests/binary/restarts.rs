@@ -9,12 +9,6 @@ use crate::fixture::{TestCluster, expect_success, wait_until};
 
 const TRANSFER: &str = "transfer --from 1 --to 2 --amount 1";
 
-fn create_cluster() -> TestCluster {
-    let mut cluster = TestCluster::create(3);
-    cluster.edit_config(|config| config.storage.uses_restart_record = true);
-    cluster
-}
-
 /// Replaces the content of `target`, which keeps its inode as after the restoration of a snapshot.
 fn copy_content(source: &Path, target: &Path) {
     std::fs::create_dir_all(target).unwrap();
@@ -59,7 +53,7 @@ fn assert_rollback_is_detected(cluster: &TestCluster, processes: &ReplicaProcess
 
 #[test]
 fn majority_continues_unattended_after_restarts_of_its_processes() {
-    let cluster = create_cluster();
+    let cluster = TestCluster::create(3);
     let processes = cluster.start_replicas();
     cluster.create_initial_balance();
     processes.kill_replica(2);
@@ -78,7 +72,7 @@ fn majority_continues_unattended_after_restarts_of_its_processes() {
 
 #[test]
 fn old_copy_of_a_disk_on_a_running_machine_needs_the_extra_vote() {
-    let cluster = create_cluster();
+    let cluster = TestCluster::create(3);
     let processes = cluster.start_replicas();
     cluster.create_initial_balance();
     let copy = copy_first_directory(&cluster, &processes);
@@ -91,7 +85,7 @@ fn old_copy_of_a_disk_on_a_running_machine_needs_the_extra_vote() {
 /// Another runtime directory stands for another machine. The first record then matches the old copy.
 #[test]
 fn return_to_an_old_disk_and_its_record_needs_the_extra_vote() {
-    let mut cluster = create_cluster();
+    let mut cluster = TestCluster::create(3);
     let processes = cluster.start_replicas();
     cluster.create_initial_balance();
     let copy = copy_first_directory(&cluster, &processes);

@@ -152,8 +152,6 @@ define_trace_events! {
     VerifiedByViewChange,
     /// The replica became verified through recovery.
     VerifiedByRecovery,
-    /// The replica proved that its disk is current, after a restart of only its process.
-    Resumed,
     /// An empty replica completed recovery.
     RecoveredFromEmpty,
     /// A replica that started without a membership received one.

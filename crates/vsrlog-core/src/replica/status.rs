@@ -144,8 +144,9 @@ pub enum WaitReason {
     Votes { vote_count: usize, required_count: usize },
     #[error(
         "a new view needs {required_count} votes because restarted replicas cannot prove that \
-         their disks are current, and {vote_count} are reachable: start or reconnect another \
-         replica, or restart each unverified one with --trust-disk if its disk is certainly current"
+         their disks are current, as after a power loss, and {vote_count} are reachable: start or \
+         reconnect another replica, or restart each unverified one with --trust-disk if its disk is \
+         certainly current"
     )]
     VotesAfterRestart { vote_count: usize, required_count: usize },
     #[error(
@@ -237,6 +238,12 @@ pub enum WaitReason {
          in case the cluster has grown since"
     )]
     UnknownPeers,
+    #[error(
+        "replica {replica} was shut down while only a majority was running, and needs replica {peer} or one \
+         more vote to prove that its disk is current: start or reconnect replica {peer}, or restart replica \
+         {replica} with --trust-disk if its disk is certainly current"
+    )]
+    RequiredPeer { replica: ReplicaId, peer: ReplicaId },
 }
 
 impl Replica {
@@ -376,7 +383,8 @@ impl Replica {
         let (vote_count, required_count) = self.count_reachable_votes();
         if vote_count < required_count {
             return Some(if vote_count >= self.membership.get_view_change_quorum() {
-                WaitReason::VotesAfterRestart { vote_count, required_count }
+                self.find_required_peer_wait()
+                    .unwrap_or(WaitReason::VotesAfterRestart { vote_count, required_count })
             } else {
                 WaitReason::Votes { vote_count, required_count }
             });

@@ -225,8 +225,16 @@ fn create_status() -> ReplicaStatus {
 }
 
 fn create_vote(boot_id: u64, standing: Standing) -> DoViewChange {
-    let (head, commit, has_discarded_tail, reserved) = Default::default();
-    DoViewChange { boot_id: BootId(boot_id), head, commit, standing, has_discarded_tail, reserved }
+    let (head, commit, has_discarded_tail, reserved, conditions) = Default::default();
+    DoViewChange {
+        boot_id: BootId(boot_id),
+        head,
+        commit,
+        standing,
+        has_discarded_tail,
+        reserved,
+        conditions,
+    }
 }
 
 fn check_sent_payload(payload: Payload) {
@@ -280,6 +288,7 @@ fn start_view_with_two_votes(is_confirmed: bool) {
         &start,
         LogHead::default(),
         &EpochChecker::new(&create_membership(&ZONES)),
+        &mut PromiseChecker::default(),
     );
 }
 
@@ -402,8 +411,8 @@ fn trimming_without_a_checkpoint_is_caught() {
         .check_trimmed_op(A, OpNumber(1));
 }
 
-/// A promises op 3 of `promised_view`, resets its log to op 2 of view 1 in view 3, and is resumed with that log.
-fn resume_after_log_reset(promised_view: u32) {
+/// A promises op 3 of `promised_view`, resets its log to op 2 of view 1 in view 3, and boots with that log.
+fn is_outdated_after_log_reset(promised_view: u32) -> bool {
     let (mut log, [start, head]) = create_log(&ZONES);
     let parent = match promised_view {
         1 => head,
@@ -418,18 +427,16 @@ fn resume_after_log_reset(promised_view: u32) {
     status.view = View(3);
     let operation = WriteOperation::ResetLog(CheckpointDescriptor { head, ..Default::default() });
     checker.check_step(&status, &[Action::Write(WriteCommand { id: 1, operation })], &log);
-    checker.record_boot(A, &StoredState { head, ..Default::default() }, Epoch(0));
-    status.standing = Standing::Resumed;
-    checker.check_step(&status, &[], &log);
+    checker.record_boot(A, BootId(2), &StoredState { head, ..Default::default() }, Epoch(0));
+    checker.is_outdated(BootId(2))
 }
 
 #[test]
 fn log_reset_to_another_branch_ends_a_promise() {
-    resume_after_log_reset(2);
+    assert!(!is_outdated_after_log_reset(2));
 }
 
 #[test]
-#[should_panic(expected = "although it has promised")]
 fn log_reset_to_a_prefix_of_a_promise_is_caught() {
-    resume_after_log_reset(1);
+    assert!(is_outdated_after_log_reset(1));
 }

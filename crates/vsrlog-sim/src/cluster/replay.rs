@@ -41,6 +41,13 @@ impl Cluster {
         self.find_state_machine(replica).is_some_and(|it| it.is_rewritten)
     }
 
+    /// Changed logic has no effect on the ops that a restored checkpoint covers.
+    fn may_rewrite_state(&self, replica: ReplicaId) -> bool {
+        let change = self.find_state_machine(replica).and_then(|it| it.changed_logic);
+        self.is_state_rewritten(replica)
+            || change.is_some_and(|(_, op)| op > self.get_status(replica).checkpoint.head.op)
+    }
+
     pub(super) fn may_fail_replay(&self, replica: ReplicaId) -> bool {
         self.is_state_rewritten(replica)
             || self.iter_replicas().any(|it| self.protocol.has_deviated(it))
@@ -55,7 +62,9 @@ impl Cluster {
     pub(super) fn check_replay_action(&mut self, replica: ReplicaId, action: &Action) -> bool {
         match action {
             _ if !self.has_changed_logic(replica) => {}
-            Action::Trace(TraceEvent::AcceptedUncomparedReplay) => {
+            Action::Trace(TraceEvent::AcceptedUncomparedReplay)
+                if self.may_rewrite_state(replica) =>
+            {
                 self.coverage.record_mark("host: AcceptedChangedLogic");
                 return false;
             }

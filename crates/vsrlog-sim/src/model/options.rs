@@ -3,6 +3,7 @@
 use std::fmt;
 
 use clap::{Args, ValueEnum};
+use vsrlog_core::config::MAX_ROLLBACK_TOLERANCE;
 use vsrlog_core::quorum::{MAX_VOTER_COUNT, Membership};
 use vsrlog_core::types::Epoch;
 
@@ -142,7 +143,7 @@ impl ModelOptions {
             ("zone_count", self.zone_count, 1, self.replica_count),
             ("max_view", self.max_view.into(), 1, MAX_VIEW.into()),
             ("max_request_count", self.max_request_count.into(), 0, MAX_REQUEST_COUNT.into()),
-            ("rollback_tolerance", self.rollback_tolerance, 0, MAX_VOTER_COUNT),
+            ("rollback_tolerance", self.rollback_tolerance, 0, MAX_ROLLBACK_TOLERANCE),
         ];
         ranges.into_iter().try_for_each(|(name, value, min, max)| {
             let is_valid = (min..=max).contains(&value);

@@ -41,7 +41,7 @@ fn find_violation<M: Model>(model: &M, state: &M::State) -> Option<&'static str>
 }
 
 /// Replays `steps` up to the first violation. The checker may have continued past it.
-fn create_counterexample<M>(model: &M, steps: Vec<M::Action>) -> Counterexample
+pub(super) fn create_counterexample<M>(model: &M, steps: Vec<M::Action>) -> Counterexample
 where
     M: DescribeStep<Action: Copy>,
 {

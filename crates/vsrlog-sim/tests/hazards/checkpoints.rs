@@ -193,6 +193,7 @@ fn interrupt_every_disk_operation(
             return cluster;
         }
 
+        cluster.crash_replica(D);
         cluster.restart_replica(D);
 
         let status = cluster.get_status(D);

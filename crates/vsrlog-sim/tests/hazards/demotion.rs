@@ -353,15 +353,13 @@ fn cluster_continues_with_two_erased_and_two_restarted_replicas() {
 
 /// A slow shutdown of all replicas demotes the first ones, or ends within their demotion.
 #[test]
-fn cluster_with_a_rollback_tolerance_of_two_restarts_after_a_staggered_shutdown() {
+fn cluster_restarts_after_a_staggered_shutdown() {
     let mut demotion_count = 0;
     for interval_ms in (0..500).step_by(20) {
         let (mut cluster, client) = start_with_protocol(ProtocolConfig {
-            rollback_tolerance: 2,
             demotion_timeout_ms: SHORT_DEMOTION_TIMEOUT_MS,
             ..Default::default()
         });
-        cluster.wait_until(|cluster| cluster.get_membership().find_rollback_tolerance() == Some(2));
         cluster.wait_for_convergence();
         for replica in [F, E, D, C, B, A] {
             cluster.crash_replica(replica);
@@ -369,12 +367,7 @@ fn cluster_with_a_rollback_tolerance_of_two_restarts_after_a_staggered_shutdown(
         }
         demotion_count += cluster.count_event(TraceEvent::DemotedVoter);
 
-        let view_count = cluster.count_started_views();
-        [B, C, D, E, F].into_iter().for_each(|replica| cluster.restart_replica(replica));
-        cluster.run_for_timeouts(32);
-        assert_eq!(cluster.count_started_views(), view_count, "interval_ms {interval_ms}");
-
-        cluster.restart_replica(A);
+        ALL.into_iter().for_each(|replica| cluster.restart_replica(replica));
         cluster.commit_request(client);
         cluster.wait_until(|cluster| cluster.get_membership().get_voter_count() == 6);
     }

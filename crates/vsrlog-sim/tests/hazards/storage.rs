@@ -108,6 +108,8 @@ fn s03_cluster_waits_for_a_commit_that_is_damaged_in_the_last_write_of_two_holde
     cluster.partition_replicas(&[&[A, B, C]]);
     let answer = cluster.commit_request(client);
     ALL.into_iter().for_each(|replica| cluster.crash_replica(replica));
+    // A message in flight would tell the next boots that the entry is committed.
+    cluster.run_for_timeouts(1);
     [A, B].into_iter().for_each(|replica| cluster.corrupt_entry(replica, answer.op));
     cluster.heal_links();
     [A, B, D, E, F].into_iter().for_each(|replica| cluster.restart_replica(replica));
@@ -210,9 +212,13 @@ fn check_boot_after_damage(
 
     damage_disk(&cluster, &old_image, &location);
 
-    for _ in 0..2 {
+    // Only the first boot has a restart record.
+    let is_intact = expected_standing == Standing::Unverified;
+    for expected in
+        [if is_intact { Standing::Resumed } else { expected_standing }, expected_standing]
+    {
         cluster.restart_replica(D);
-        assert_eq!(cluster.get_status(D).standing, expected_standing);
+        assert_eq!(cluster.get_status(D).standing, expected);
     }
     cluster.wait_for_convergence();
     // The empty mark is removed by one more write.
@@ -289,6 +295,7 @@ fn s07_power_loss_at_every_disk_operation_of_a_boot_and_a_truncation_is_survived
             }
             interrupted_recovery_count += 1;
         }
+        cluster.crash_replica(D);
         cluster.restart_replica(D);
 
         assert_eq!(cluster.get_status(D).standing, Standing::Unverified);

@@ -10,6 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointError, ChunkStore};
+use vsrlog_core::config::MAX_ROLLBACK_TOLERANCE;
 use vsrlog_core::entry::{EntryRange, LogHead};
 use vsrlog_core::executor::Rebase;
 use vsrlog_core::history_store::{SegmentId, TieredStore};
@@ -261,7 +262,7 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
         let mut head = LogHead::default();
         let config = create_cluster_with(directory, locations, voter_count, |config| {
             config.protocol = previous.protocol.clone();
-            limit_rollback_tolerance(config, roles)?;
+            limit_rollback_tolerance(config);
             config.storage = previous.storage.clone();
             config.network = previous.network.clone();
             let archive = configure_archive(config, previous, self.inherits_archive)?;
@@ -342,15 +343,13 @@ fn create_membership(
     Ok(Membership::from_members(epoch, members).expect("the members were valid"))
 }
 
-/// Lowers the previous cluster's `rollback_tolerance` in `config` to the limit of the new voters.
-fn limit_rollback_tolerance(config: &mut Config, roles: &[MemberRole]) -> Result<(), BackupError> {
-    let limit = create_membership(config, roles, Epoch(0))?.get_tolerance_limit();
-    let previous = config.protocol.rollback_tolerance;
+/// Lowers a `rollback_tolerance` in `config` that only an earlier release supported.
+fn limit_rollback_tolerance(config: &mut Config) {
+    let (previous, limit) = (config.protocol.rollback_tolerance, MAX_ROLLBACK_TOLERANCE);
     if previous > limit {
-        tracing::warn!("the new voters provide a rollback_tolerance of {limit}, not of {previous}");
+        tracing::warn!("the new cluster has a rollback_tolerance of {limit}, not of {previous}");
         config.protocol.rollback_tolerance = limit;
     }
-    Ok(())
 }
 
 /// Gives `config` the archive of `previous`. Returns it, unless it is an inherited directory that may be unmounted.

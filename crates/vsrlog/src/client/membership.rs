@@ -127,11 +127,11 @@ impl Client {
     /// Stores the number of disks that may be silently rolled back at the same time, which replaces
     /// [`ProtocolConfig::rollback_tolerance`](crate::ProtocolConfig) on every replica. A higher value needs so many
     /// members that `tolerance` rollbacks cannot undo it, and is not proposed until they answer this client.
-    /// The maximum is 2, which needs at least four voters and three copies of each commit.
+    /// The maximum is 1.
     pub async fn set_rollback_tolerance(&self, tolerance: u8) -> Result<Membership, ClientError> {
         let deadline = Instant::now() + self.timeout;
         let current = self.get_membership().await?;
-        (current.check_tolerance_limit(tolerance.into()))
+        Membership::check_tolerance_limit(tolerance.into())
             .map_err(|refusal| ClientError::Operator(refusal.into()))?;
         let previous = match current.find_rollback_tolerance() {
             None => crate::ProtocolConfig::default().rollback_tolerance,

@@ -18,6 +18,7 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use vsrlog_core::ProtocolConfig;
+use vsrlog_core::config::MAX_ROLLBACK_TOLERANCE;
 use vsrlog_core::quorum::{MAX_REPLICA_COUNT, MAX_VOTER_COUNT, Member, MemberRole, Membership};
 use vsrlog_core::types::{ClusterId, Epoch, ReplicaId};
 
@@ -199,23 +200,12 @@ impl Config {
         self.create_membership().map_err(ConfigError::InvalidValue)
     }
 
-    /// Fails if the voters of `membership` cannot provide `protocol.rollback_tolerance`, unless a stored value that
-    /// they can provide replaces it.
-    pub(crate) fn check_rollback_tolerance(
-        &self,
-        membership: &Membership,
-    ) -> Result<(), ConfigError> {
-        let (tolerance, limit) =
-            (self.protocol.rollback_tolerance, membership.get_tolerance_limit());
-        let stored = membership.find_rollback_tolerance().map_or(tolerance, usize::from);
-        if tolerance.min(stored) <= limit {
-            return Ok(());
-        }
-        Err(ConfigError::InvalidValue(format!(
-            "protocol.rollback_tolerance = {tolerance}, but the voters in the data directory provide at most \
-             {limit}, because more rollbacks could lose a commit; set it to {limit} on every replica. If voters \
-             are demoted, run `member set-rollback-tolerance` after their promotion"
-        )))
+    /// Fails if a replica cannot provide `protocol.rollback_tolerance`. Files with such a value still load, because
+    /// backups of earlier releases contain them.
+    pub(crate) fn check_rollback_tolerance(&self) -> Result<(), ConfigError> {
+        let (tolerance, range) = (self.protocol.rollback_tolerance, 0..=MAX_ROLLBACK_TOLERANCE);
+        tuning::check_range("protocol.rollback_tolerance", tolerance, range)
+            .map_err(ConfigError::InvalidValue)
     }
 
     /// Resolves the address that `replica` binds. It may block on DNS.

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use tokio::sync::SetOnce;
+use vsrlog_core::DiskEvidence;
 pub(crate) use vsrlog_core::state_machine::describe_panic;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_storage::StorageError;
@@ -33,6 +34,8 @@ pub(super) struct Lifecycle {
     /// Never sent on. Dropping it wakes every sleeping thread.
     stop_sender: Mutex<Option<Sender<()>>>,
     stop_receiver: Receiver<()>,
+    /// What the writer syncs last. It is set before the stop is requested.
+    shutdown_marker: OnceLock<DiskEvidence>,
     first_error: OnceLock<ReplicaError>,
     stopped_signal: OnceLock<()>,
     async_stopped_signal: SetOnce<()>,
@@ -51,6 +54,7 @@ impl Lifecycle {
             name_conflict: OnceLock::new(),
             stop_sender: Mutex::new(Some(stop_sender)),
             stop_receiver,
+            shutdown_marker: OnceLock::new(),
             first_error: OnceLock::new(),
             stopped_signal: OnceLock::new(),
             async_stopped_signal: SetOnce::new(),
@@ -102,13 +106,21 @@ impl Lifecycle {
         self.is_shutting_down.load(Ordering::Relaxed)
     }
 
+    pub(super) fn set_shutdown_marker(&self, marker: DiskEvidence) {
+        self.shutdown_marker.set(marker).expect("a replica shuts down once");
+    }
+
+    pub(super) fn find_shutdown_marker(&self) -> Option<DiskEvidence> {
+        self.shutdown_marker.get().copied()
+    }
+
     pub(super) fn request_stop(&self) {
-        self.is_stopping.store(true, Ordering::Relaxed);
+        self.is_stopping.store(true, Ordering::Release);
         self.stop_sender.lock().unwrap_or_else(PoisonError::into_inner).take();
     }
 
     pub(super) fn is_stopping(&self) -> bool {
-        self.is_stopping.load(Ordering::Relaxed)
+        self.is_stopping.load(Ordering::Acquire)
     }
 
     /// Returns a channel that becomes disconnected when a stop is requested.

@@ -47,14 +47,6 @@ pub(super) fn log_ignored_tolerance(
         let message = "protocol.rollback_tolerance is ignored; use `member set-rollback-tolerance`";
         tracing::warn!(replica = id.0, configured, stored, "{message}");
     }
-    let limit = membership.get_tolerance_limit();
-    if let Some(stored) = membership.find_rollback_tolerance()
-        && usize::from(stored) > limit
-    {
-        let message =
-            "an earlier release stored a rollback tolerance above the limit; only the limit holds";
-        tracing::error!(replica = id.0, stored, limit, "{message}");
-    }
 }
 
 pub(super) fn log_link_event(id: ReplicaId, event: &ReplicaEvent) {

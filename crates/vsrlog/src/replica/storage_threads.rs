@@ -115,8 +115,12 @@ pub(super) fn run_writer(
         match writer.run_idle_step() {
             Ok(true) => {}
             Err(error) if !error.is_retryable() => return Err(error),
-            _ => return Ok(()),
+            _ => break,
         }
+    }
+    match lifecycle.find_shutdown_marker().map(|marker| writer.save_shutdown_marker(marker)) {
+        Some(Err(error)) if !error.is_retryable() => Err(error),
+        _ => Ok(()),
     }
 }
 

@@ -27,6 +27,7 @@ mod read_priority;
 mod readiness;
 mod replication;
 mod required_log;
+mod restarts;
 mod retained_log;
 mod roles;
 mod snapshot_failures;

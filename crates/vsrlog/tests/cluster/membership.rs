@@ -271,43 +271,48 @@ async fn rollback_tolerance_of_one_configuration_file_binds_all_replicas_until_i
     let mut cluster = TestCluster::create(6, RequestCounter::default).unwrap();
     // The expected quorums are those of six voters, however long the replicas take to stop in turn.
     cluster.get_config_mut().protocol.demotion_timeout_ms = 0;
+    cluster.start_replica(ReplicaId(3)).unwrap();
+    cluster.get_config_mut().protocol.rollback_tolerance = 0;
     cluster.start_stopped_replicas().unwrap();
-    let primary = cluster.wait_until_ready().unwrap();
-    let backup = ReplicaId((primary.0 + 1) % 6);
-    cluster.stop_replica(backup).unwrap();
-    cluster.get_config_mut().protocol.rollback_tolerance = 2;
-    cluster.start_replica(backup).unwrap();
-    cluster.get_config_mut().protocol.rollback_tolerance = 1;
-    let have_all = |cluster: &TestCluster<_>, expected| {
-        let mut statuses = cluster.iter_replicas().map(|(_, replica)| replica.get_status());
-        statuses
-            .all(|it| it.is_ready() && it.membership.find_rollback_tolerance() == Some(expected))
+    cluster.wait_until_ready().unwrap();
+    let restart_four_replicas = |cluster: &mut TestCluster<_>| {
+        for (id, tolerance) in (0..).map(ReplicaId).zip([0, 0, 0, 1]) {
+            cluster.get_config_mut().protocol.rollback_tolerance = tolerance;
+            cluster.start_replica(id).unwrap();
+        }
     };
-    wait_until("the membership stores the value", || have_all(&cluster, 2)).await;
 
-    // With the configured value, five restarted replicas would start a view.
+    // With the value of the other files, four restarted replicas would start a view.
     let _runtime_directory = reboot_machines(&mut cluster);
-    (0..5).for_each(|id| cluster.start_replica(ReplicaId(id)).unwrap());
-    wait_until("a replica waits for six votes", || {
-        let reasons = cluster.iter_replicas().filter_map(|(_, it)| it.get_status().wait_reason);
-        reasons
-            .into_iter()
-            .any(|it| matches!(it, vsrlog::WaitReason::VotesAfterRestart { required_count: 6, .. }))
+    restart_four_replicas(&mut cluster);
+    wait_until("all replicas wait for five votes", || {
+        cluster.iter_replicas().map(|(_, it)| it.get_status().wait_reason).all(|it| {
+            matches!(it, Some(vsrlog::WaitReason::VotesAfterRestart { required_count: 5, .. }))
+        })
     })
     .await;
-    cluster.start_replica(ReplicaId(5)).unwrap();
-    cluster.connect_operator().await.unwrap().set_rollback_tolerance(1).await.unwrap();
-    wait_until("every replica has the new value", || have_all(&cluster, 1)).await;
+    cluster.start_stopped_replicas().unwrap();
+    cluster.connect_operator().await.unwrap().set_rollback_tolerance(0).await.unwrap();
+    wait_until("every replica has the new value", || {
+        let mut statuses = cluster.iter_replicas().map(|(_, replica)| replica.get_status());
+        statuses.all(|it| it.is_ready() && it.head.epoch == Epoch(1) && it.synced_op == it.head.op)
+    })
+    .await;
     let _runtime_directory = reboot_machines(&mut cluster);
-    (0..5).for_each(|id| cluster.start_replica(ReplicaId(id)).unwrap());
-    cluster.connect_client().await.unwrap().submit("five suffice").await.unwrap();
+    restart_four_replicas(&mut cluster);
+    cluster.connect_client().await.unwrap().submit("four suffice").await.unwrap();
 }
 
-/// Starts `voter_count` voters, and stops two backups, whose ids it returns.
+async fn store_tolerance_of_zero(cluster: &TestCluster<RequestCounter>) {
+    cluster.connect_operator().await.unwrap().set_rollback_tolerance(0).await.unwrap();
+}
+
+/// Starts `voter_count` voters with a rollback tolerance of 0, and stops two backups, whose ids it returns.
 async fn start_and_stop_two(voter_count: u8) -> (TestCluster<RequestCounter>, [ReplicaId; 2]) {
     let mut cluster = TestCluster::create(voter_count, RequestCounter::default).unwrap();
     cluster.get_config_mut().protocol.demotion_timeout_ms = 0;
     cluster.start_stopped_replicas().unwrap();
+    store_tolerance_of_zero(&cluster).await;
     let primary = cluster.wait_until_ready().unwrap();
     let stopped = [1, 2].map(|offset| ReplicaId((primary.0 + offset) % voter_count));
     stopped.into_iter().for_each(|id| cluster.stop_replica(id).unwrap());
@@ -341,6 +346,7 @@ async fn rollback_tolerance_that_two_hung_disks_do_not_store_is_not_reported_as_
         cluster.start_replica_with(id, options, RequestCounter::default()).unwrap();
     }
     let operator = cluster.connect_operator().await.unwrap();
+    store_tolerance_of_zero(&cluster).await;
     let primary = cluster.wait_until_ready().unwrap();
     let set_faults = |fault| {
         for offset in [1, 2] {
@@ -350,13 +356,13 @@ async fn rollback_tolerance_that_two_hung_disks_do_not_store_is_not_reported_as_
 
     set_faults(Some(Fault::Hang));
     let short_timeout_operator = operator.with_timeout(std::time::Duration::from_secs(2));
-    let result = short_timeout_operator.set_rollback_tolerance(2).await;
+    let result = short_timeout_operator.set_rollback_tolerance(1).await;
     set_faults(None);
 
     let error = result.unwrap_err();
     let tolerance = operator.get_membership().await.unwrap().find_rollback_tolerance();
     println!("the stored tolerance is {tolerance:?} after the error: {error}");
-    assert!(tolerance.is_none() || error.get_execution() == vsrlog::Execution::Unknown);
+    assert!(tolerance == Some(0) || error.get_execution() == vsrlog::Execution::Unknown);
 }
 
 /// A rollback can reach the epoch in which the stopped standbys were voters.
@@ -367,32 +373,32 @@ async fn rollback_tolerance_is_not_raised_without_former_voters() {
     operator.change_voters(&[], &stopped, true).await.unwrap();
 
     let short_timeout_operator = operator.with_timeout(std::time::Duration::from_secs(2));
-    short_timeout_operator.set_rollback_tolerance(2).await.unwrap_err();
-    assert_eq!(operator.get_membership().await.unwrap().find_rollback_tolerance(), None);
+    short_timeout_operator.set_rollback_tolerance(1).await.unwrap_err();
+    assert_eq!(operator.get_membership().await.unwrap().find_rollback_tolerance(), Some(0));
 
     cluster.start_stopped_replicas().unwrap();
-    let epoch = operator.set_rollback_tolerance(2).await.unwrap().get_epoch();
+    let epoch = operator.set_rollback_tolerance(1).await.unwrap().get_epoch();
     assert_heads_in_epoch(&cluster, &operator, epoch).await;
 }
 
-/// Two stopped voters of five, and two that return to earlier snapshots, are a quorum under a tolerance of 1.
+/// Two stopped voters of five, and one that returns to an earlier snapshot, are a quorum under a tolerance of 0.
 #[tokio::test(flavor = "multi_thread")]
 async fn rollback_tolerance_is_raised_only_if_that_many_rollbacks_cannot_undo_it() {
     let (mut cluster, stopped) = start_and_stop_two(5).await;
     let operator = cluster.connect_operator().await.unwrap();
     let short_timeout_operator = operator.with_timeout(std::time::Duration::from_secs(2));
 
-    short_timeout_operator.set_rollback_tolerance(2).await.unwrap_err();
-    assert_eq!(operator.get_membership().await.unwrap().find_rollback_tolerance(), None);
+    short_timeout_operator.set_rollback_tolerance(1).await.unwrap_err();
+    assert_eq!(operator.get_membership().await.unwrap().find_rollback_tolerance(), Some(0));
 
-    cluster.start_replica(stopped[0]).unwrap();
-    let epoch = operator.set_rollback_tolerance(2).await.unwrap().get_epoch();
+    cluster.start_stopped_replicas().unwrap();
+    let epoch = operator.set_rollback_tolerance(1).await.unwrap().get_epoch();
     assert_heads_in_epoch(&cluster, &operator, epoch).await;
 
     // A repetition cannot know that the first call has completed. Lowering the value needs no further voter.
     cluster.stop_replica(stopped[0]).unwrap();
-    short_timeout_operator.set_rollback_tolerance(2).await.unwrap_err();
-    operator.set_rollback_tolerance(1).await.unwrap();
+    short_timeout_operator.set_rollback_tolerance(1).await.unwrap_err();
+    operator.set_rollback_tolerance(0).await.unwrap();
 }
 
 /// The suspicion timeout keeps the stopped backups linked, so only the client can notice them.
@@ -401,6 +407,7 @@ async fn rollback_tolerance_is_not_stored_before_the_primary_notices_stopped_mem
     let mut cluster = TestCluster::create(5, RequestCounter::default).unwrap();
     cluster.get_config_mut().protocol.suspicion_timeout_ms = 3_000;
     cluster.start_stopped_replicas().unwrap();
+    store_tolerance_of_zero(&cluster).await;
     let primary = cluster.wait_until_ready().unwrap();
     let operator = cluster.connect_operator().await.unwrap();
     operator.get_membership().await.unwrap();
@@ -408,9 +415,9 @@ async fn rollback_tolerance_is_not_stored_before_the_primary_notices_stopped_mem
     stopped.into_iter().for_each(|id| cluster.stop_replica(id).unwrap());
 
     let short_timeout_operator = operator.with_timeout(std::time::Duration::from_secs(2));
-    let error = short_timeout_operator.set_rollback_tolerance(2).await.unwrap_err();
+    let error = short_timeout_operator.set_rollback_tolerance(1).await.unwrap_err();
 
-    assert_eq!(operator.get_membership().await.unwrap().find_rollback_tolerance(), None);
+    assert_eq!(operator.get_membership().await.unwrap().find_rollback_tolerance(), Some(0));
     assert_eq!(error.get_execution(), vsrlog::Execution::NotExecuted, "{error}");
 }
 
@@ -474,8 +481,8 @@ async fn removed_replica_with_the_highest_id_stops_when_it_returns() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn rollback_tolerance_that_covers_every_copy_of_a_commit_is_refused() {
-    for (voter_count, tolerance) in [(1, 2), (2, 2), (3, 2), (6, 3)] {
+async fn rollback_tolerance_above_one_is_refused() {
+    for (voter_count, tolerance) in [(1, 2), (2, 2), (3, 2), (6, 2)] {
         let cluster = TestCluster::start(voter_count, RequestCounter::default).unwrap();
         let operator = cluster.connect_operator().await.unwrap();
 

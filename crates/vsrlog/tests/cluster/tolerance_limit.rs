@@ -1,4 +1,4 @@
-//! Rollback tolerances that the voters cannot provide, from a configuration file or from an earlier release.
+//! Rollback tolerances above 1, from a configuration file or from an earlier release.
 
 use std::sync::Arc;
 
@@ -38,71 +38,48 @@ async fn wait_for_tolerance(cluster: &TestCluster<RequestCounter>, expected: u8)
     .await;
 }
 
+/// Returns the error of a start, and asserts that it has not changed the directory.
+fn expect_refused_start(cluster: &mut TestCluster<RequestCounter>) -> String {
+    let checksums = compute_checksums(cluster.get_data_directory(ReplicaId(0)));
+    let error = cluster.start_replica(ReplicaId(0)).unwrap_err().to_string();
+    assert_eq!(compute_checksums(cluster.get_data_directory(ReplicaId(0))), checksums);
+    error
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn configured_tolerance_above_the_limit_stops_the_start() {
-    let create_cluster = |count| TestCluster::create(count, RequestCounter::default).unwrap();
-    let cases =
-        [(create_cluster(3), 2), (create_cluster(6), 3), (create_with_stored_tolerance(3, 2), 2)];
-    for (mut cluster, tolerance) in cases {
-        cluster.get_config_mut().protocol.rollback_tolerance = tolerance;
-
-        let error = cluster.start_replica(ReplicaId(0)).unwrap_err().to_string();
-
-        assert!(error.contains(&format!("protocol.rollback_tolerance = {tolerance}")), "{error}");
-        assert!(error.contains(&format!("at most {}", tolerance - 1)), "{error}");
-        cluster.get_config_mut().protocol.rollback_tolerance = tolerance - 1;
-        cluster.start_stopped_replicas().unwrap();
-        commit_requests(&cluster.connect_client().await.unwrap(), 0, 1).await;
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn configured_tolerance_is_ignored_beside_a_valid_stored_one_and_in_an_empty_directory() {
-    let mut cluster = create_with_stored_tolerance(3, 1);
+    let mut cluster = TestCluster::create(6, RequestCounter::default).unwrap();
     cluster.get_config_mut().protocol.rollback_tolerance = 2;
-    cluster.start_stopped_replicas().unwrap();
-    cluster.wait_until_ready().unwrap();
 
-    cluster.erase_replica(ReplicaId(2)).unwrap();
-    cluster.start_stopped_replicas().unwrap();
+    let error = expect_refused_start(&mut cluster);
 
-    cluster.wait_until_ready().unwrap();
-    wait_for_tolerance(&cluster, 1).await;
+    assert!(error.contains("protocol.rollback_tolerance is 2, expected 0 to 1"), "{error}");
+    cluster.get_config_mut().protocol.rollback_tolerance = 1;
+    cluster.start_stopped_replicas().unwrap();
+    commit_requests(&cluster.connect_client().await.unwrap(), 0, 1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn stored_tolerance_that_covers_every_copy_of_a_commit_is_lowered() {
-    for (voter_count, stored, expected) in [(1, 2, 1), (3, 2, 1), (6, 4, 2), (7, 5, 3)] {
+async fn stored_tolerance_above_the_limit_is_lowered_only_after_an_operator_accepts_that() {
+    for (voter_count, stored) in [(1, 2), (3, 2), (6, 2), (7, 3), (9, 4)] {
         let mut cluster = create_with_stored_tolerance(voter_count, stored);
+        let error = expect_refused_start(&mut cluster);
+        assert!(error.contains(&format!("rollback tolerance of {stored}")), "{error}");
+        assert!(error.contains("storage.accepts_lower_rollback_tolerance = true"), "{error}");
 
+        cluster.get_config_mut().storage.accepts_lower_rollback_tolerance = true;
         cluster.start_stopped_replicas().unwrap();
 
-        wait_for_tolerance(&cluster, expected).await;
+        wait_for_tolerance(&cluster, 1).await;
         commit_requests(&cluster.connect_client().await.unwrap(), 0, 1).await;
     }
 }
 
-/// A known issue: three rollbacks can revive an earlier epoch with three voters.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the reported tolerance 3 is not guaranteed")]
-async fn seven_voters_report_only_a_guaranteed_tolerance() {
-    let mut cluster = create_with_stored_tolerance(7, 3);
-    cluster.start_stopped_replicas().unwrap();
-    cluster.wait_until_ready().unwrap();
-
-    let client = cluster.connect_client().await.unwrap();
-    let membership = client.get_membership().await.unwrap();
-
-    let tolerance = usize::from(membership.find_rollback_tolerance().unwrap());
-    let is_guaranteed = tolerance <= membership.get_tolerance_limit();
-    assert!(is_guaranteed, "the reported tolerance {tolerance} is not guaranteed");
-}
-
-/// Seven voters keep a stored 3, because it enlarges their vote quorums.
 #[tokio::test(flavor = "multi_thread")]
 async fn dead_voter_is_replaced_under_a_stored_tolerance_of_three() {
-    for (voter_count, expected) in [(6, 2), (7, 3)] {
+    for voter_count in [6, 7] {
         let mut cluster = create_with_stored_tolerance(voter_count, 3);
+        cluster.get_config_mut().storage.accepts_lower_rollback_tolerance = true;
         cluster.start_stopped_replicas().unwrap();
         let dead = cluster.stop_primary().unwrap();
 
@@ -112,29 +89,30 @@ async fn dead_voter_is_replaced_under_a_stored_tolerance_of_three() {
         operator.replace_voter(dead, added, false).await.unwrap();
         operator.remove_standby(dead).await.unwrap();
 
-        wait_for_tolerance(&cluster, expected).await;
+        wait_for_tolerance(&cluster, 1).await;
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn restored_cluster_with_fewer_voters_gets_the_highest_tolerance_that_they_provide() {
-    let mut cluster = create_with_stored_tolerance(5, 2);
+async fn backup_with_a_tolerance_of_two_restores_a_cluster_with_one() {
+    let mut cluster = TestCluster::create(5, RequestCounter::default).unwrap();
     cluster.start_stopped_replicas().unwrap();
     commit_requests(&cluster.connect_client().await.unwrap(), 0, 1).await;
     cluster.wait_until_ready().unwrap();
     cluster.stop_all_replicas().unwrap();
+    cluster.get_config_mut().protocol.rollback_tolerance = 2;
     let directory = create_directory();
     let (source, backup) = (cluster.get_data_directory(ReplicaId(0)), directory.path().join("b"));
     create_backup(cluster.get_config(), source, &backup, &Default::default()).unwrap();
     let repository = Repository::open(backup).unwrap();
 
-    for (voter_count, expected) in [(3, 1), (5, 2)] {
+    for voter_count in [3, 5] {
         let create_location = |zone| ReplicaLocation::new(find_free_address().unwrap(), zone);
         let locations: Vec<_> = (0..voter_count).map(create_location).collect();
         let target = directory.path().join(voter_count.to_string());
         let (config, _) = restore_backup(&repository, None, target, &locations).unwrap();
 
-        assert_eq!(config.protocol.rollback_tolerance, expected);
+        assert_eq!(config.protocol.rollback_tolerance, 1);
         Replica::start(&config, ReplicaId(0), Default::default(), RequestCounter::default())
             .unwrap();
     }

@@ -21,6 +21,9 @@ use crate::types::{BootId, Checksum, ReplicaId, View};
 #[derive(Clone, Debug, Default)]
 pub(in crate::replica) struct Boots {
     records: [BootRecord; MAX_REPLICA_COUNT],
+    /// The records of the last issued write with a new admission, and of the last one that is known to be synced.
+    written_records: [BootRecord; MAX_REPLICA_COUNT],
+    synced_records: [BootRecord; MAX_REPLICA_COUNT],
     checksum: u64,
     /// Whether `records` has an admission that no issued write contains.
     is_save_due: bool,
@@ -32,7 +35,7 @@ pub(in crate::replica) struct Boots {
 
 impl Boots {
     pub(in crate::replica) fn new(records: [BootRecord; MAX_REPLICA_COUNT]) -> Self {
-        let mut boots = Self { records, ..Self::default() };
+        let mut boots = Self { records, synced_records: records, ..Self::default() };
         boots.update_checksum();
         boots
     }
@@ -46,7 +49,7 @@ impl Boots {
     /// Records that the write with `write_id` contains the records.
     pub(in crate::replica) fn record_write(&mut self, write_id: u64) {
         if std::mem::take(&mut self.is_save_due) {
-            self.pending_write_id = Some(write_id);
+            (self.pending_write_id, self.written_records) = (Some(write_id), self.records);
         }
     }
 
@@ -59,8 +62,22 @@ impl Boots {
         self.records
     }
 
+    pub(super) fn get_synced_records(&self) -> [BootRecord; MAX_REPLICA_COUNT] {
+        self.synced_records
+    }
+
     pub(super) fn get_record(&self, replica: ReplicaId) -> BootRecord {
         self.records[replica.to_index()]
+    }
+
+    /// Returns whether `message` is a heartbeat that relies on an admission which another boot's has replaced.
+    pub(in crate::replica) fn is_sender_replaced(&self, message: &Message) -> bool {
+        let Payload::Heartbeat(heartbeat) = &message.payload else { return false };
+        let (latest, claimed) =
+            (self.get_record(message.sender), heartbeat.boots[message.sender.to_index()]);
+        matches!(heartbeat.standing, Standing::Verified | Standing::Empty)
+            && latest > claimed
+            && ![claimed.boot_id, heartbeat.boot_id].contains(&latest.boot_id)
     }
 }
 
@@ -96,8 +113,8 @@ impl Replica {
                 self.actions.push_back(Action::Stop(FatalError::Replaced));
                 return false;
             }
-            if ![self.boot_id, previous.boot_id].contains(&record.boot_id) {
-                self.handle_other_boot(record.boot_id);
+            if record.boot_id != previous.boot_id {
+                self.handle_own_admission(record.boot_id);
             }
             self.recovery = Default::default();
         } else if record.boot_id != previous.boot_id && self.get_primary() != self.id {
@@ -130,6 +147,7 @@ impl Replica {
     /// Records that the admissions of every write up to `last_id` are synced.
     pub(in crate::replica) fn complete_boot_record_writes(&mut self, last_id: u64) {
         if self.boots.pending_write_id.take_if(|id| *id <= last_id).is_some() {
+            self.boots.synced_records = self.boots.written_records;
             self.record_view_change_progress();
             for message in std::mem::take(&mut self.boots.deferred_messages).into_values() {
                 self.handle_replica_message(message);
@@ -160,8 +178,7 @@ impl Replica {
     /// At a candidate, admits the confirmed `boot_id` if it may replace another boot of `replica`, and returns whether it may.
     pub(super) fn admit_replacing_boot(&mut self, replica: ReplicaId, boot_id: BootId) -> bool {
         let latest = self.boots.get_record(replica);
-        // Without any record the voters are unverified, and those that miss `StartView` stay so.
-        let is_replacing = latest.boot_id != boot_id && self.boots.checksum != 0;
+        let is_replacing = latest.boot_id != boot_id;
         if is_replacing {
             self.admit_boot(replica, boot_id, latest);
         }

@@ -155,6 +155,7 @@ impl Replica {
         let summarize_vote = |(&replica, Vote { fields, .. }): (&ReplicaId, &Vote)| VoteSummary {
             replica,
             standing: fields.standing,
+            conditions: fields.conditions,
             head_epoch: fields.head.epoch,
         };
         let votes = votes.iter().map(summarize_vote);
@@ -195,20 +196,15 @@ impl Replica {
         let mut confirmed_votes = votes.clone();
         let first_round = candidate.first_round.unwrap_or(*confirmed);
         confirmed_votes.retain(|&it, _| confirmed.contains(it) && first_round.contains(it));
-        let unproven_replicas = self.select_unproven(votes);
         // A late vote restarts the confirmation, see below.
         if self.is_vote_quorum(&confirmed_votes)
             && !self.is_restarted_voter_awaited(confirmed_votes.keys().copied().collect())
         {
-            self.revoke_tokens(unproven_replicas);
             // The voters must know of a replaced boot before its successor counts, so they confirm again.
             let mut needs_second_round = false;
             for (&voter, vote) in &confirmed_votes {
                 needs_second_round |= self.admit_replacing_boot(voter, vote.fields.boot_id);
             }
-            // A voter that revokes a token may return to an old record, and pass as resumed until its
-            // own tokens are revoked. A second round shows a moment at which all revocations held.
-            needs_second_round |= unproven_replicas.count_replicas() > 1;
             if needs_second_round && candidate.first_round.is_none() {
                 let votes = std::mem::take(votes);
                 candidate.begin_confirmation(votes);
@@ -238,19 +234,9 @@ impl Replica {
                 voter_boot_id: vote.fields.boot_id,
                 nonce: candidate.nonce,
                 boots_checksum: self.get_boots_checksum(),
-                unproven_replicas,
-                reserved: [0; 4],
             };
             self.send_to_replica(voter, Payload::ConfirmVote(confirmation));
         }
-    }
-
-    /// Returns the replicas that a view with `votes` would verify, and that are not resumed.
-    fn select_unproven(&self, votes: &Votes) -> ReplicaSet {
-        let standings = votes.iter().map(|(&replica, vote)| (replica, vote.fields.standing));
-        (standings.chain([(self.id, self.standing)]))
-            .filter_map(|(replica, standing)| (!standing.is_proven()).then_some(replica))
-            .collect()
     }
 
     /// Selects the log with the highest head viewstamp. It holds every committed entry: some voter

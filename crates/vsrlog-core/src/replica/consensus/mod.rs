@@ -10,4 +10,3 @@ pub(super) mod rollback_tolerance;
 pub(super) mod sole_voter;
 pub(super) mod target;
 pub(super) mod view_change;
-pub(super) mod witnesses;

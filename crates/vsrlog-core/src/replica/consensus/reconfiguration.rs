@@ -35,6 +35,18 @@ pub(in crate::replica) struct MemberHealth {
     unfit_at: [Instant; MAX_REPLICA_COUNT],
 }
 
+impl MemberHealth {
+    /// Iterates over the replicas that this boot or one of its peers has heard within `duration` before `now`.
+    pub(super) fn iter_heard_within(
+        &self,
+        now: Instant,
+        duration: Duration,
+    ) -> impl Iterator<Item = ReplicaId> {
+        let times = (0..).map(ReplicaId).zip(self.heard_at);
+        times.filter(move |&(_, time)| time > Instant(0) && now - time < duration).map(|(id, _)| id)
+    }
+}
+
 impl Replica {
     pub(in crate::replica) fn request_membership_change(
         &mut self,
@@ -47,15 +59,6 @@ impl Replica {
         // `LowerDurability` comes last, so that `allows_fewer_copies` waives nothing else.
         if matches!(result, Ok(_) | Err(ChangeRefusal::LowerDurability { .. })) {
             let next = check(true)?;
-            // With an equal limit, as in a replacement, the tolerance holds afterwards if it did before.
-            if let Some(tolerance) = next.find_rollback_tolerance()
-                && next.get_effective_tolerance_limit()
-                    != self.membership.get_effective_tolerance_limit()
-            {
-                // An earlier release may have stored a value with which rollbacks can undo this change.
-                self.membership.check_tolerance_limit(tolerance.into())?;
-                next.check_tolerance_limit(tolerance.into())?;
-            }
             self.check_history_copies(&next, &change)?;
             if change.allows_fewer_copies {
                 result = Ok(next);

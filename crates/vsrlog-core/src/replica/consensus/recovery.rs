@@ -13,7 +13,6 @@
 use crate::message::{Payload, Recovery, RecoveryResponse, Standing};
 use crate::replica::action::TraceEvent;
 use crate::replica::{Phase, Replica, ResendTimer};
-use crate::storage::StoredState;
 use crate::types::{OpNumber, ReplicaId, ReplicaSet, View};
 
 /// The answers of the current view. Answers from lower views do not count, and one from a higher
@@ -26,14 +25,6 @@ pub(in crate::replica) struct RecoveryProgress {
     resend_timer: ResendTimer,
 }
 
-pub(in crate::replica) fn get_boot_standing(stored: &StoredState, trust_disk: bool) -> Standing {
-    match (stored.durable_state.is_empty, trust_disk) {
-        (true, _) => Standing::Empty,
-        (false, true) => Standing::Trusted,
-        (false, false) => Standing::Unverified,
-    }
-}
-
 impl Replica {
     pub(in crate::replica) fn handle_recovery(
         &mut self,
@@ -41,9 +32,6 @@ impl Replica {
         view: View,
         recovery: Recovery,
     ) {
-        if self.resumption.is_probe_outdated(sender, &recovery) {
-            return;
-        }
         if self.standing == Standing::Verified && self.has_weight() && !self.is_epoch_pending() {
             self.merge_boot_record(sender, recovery.record);
             // A boot that has seen this view has no successor of which the primary is unaware.
@@ -55,9 +43,6 @@ impl Replica {
             }
             let (record, boots_checksum) =
                 (self.boots.get_record(sender), self.get_boots_checksum());
-            if !recovery.standing.is_proven() && record.admits_boot(recovery.boot_id, self.view) {
-                self.revoke_tokens([sender].into_iter().collect());
-            }
             // The head includes unsynced entries: the prober may have acknowledged them already.
             let is_primary = matches!(self.phase, Phase::Primary(_));
             let head_op = if is_primary { self.log.get_head().op } else { OpNumber(0) };
@@ -130,7 +115,6 @@ impl Replica {
 
     fn become_verified(&mut self) {
         let was_empty = self.standing == Standing::Empty;
-        self.end_resumption();
         self.standing = Standing::Verified;
         self.has_discarded_tail = false;
         self.is_heartbeat_due = true;
@@ -140,10 +124,22 @@ impl Replica {
         }
     }
 
+    /// Returns whether enough replicas that may be verified are linked to this one or to a relay.
+    fn can_reach_recovery_quorum(&self) -> bool {
+        let reachable = self.peers.iter_linked().flat_map(|(id, it)| it.linked.iter().chain([id]));
+        let may_answer = |&id: &ReplicaId| {
+            id != self.id
+                && self.peers.find_heartbeat(id).is_none_or(|it| it.standing == Standing::Verified)
+        };
+        self.membership.compute_weight(reachable.filter(may_answer))
+            >= self.membership.get_recovery_quorum()
+    }
+
     fn send_probes(&mut self) {
         let (now, interval) = (self.get_now(), self.peers.get_resend_interval());
         if matches!(self.phase, Phase::Backup(_))
-            && !self.is_proof_pending()
+            // An admission would end a resumption that waits for peers, and the next view may need that vote.
+            && (self.get_vote_standing() == self.standing || self.can_reach_recovery_quorum())
             && self.recovery.resend_timer.poll_due(now, interval)
         {
             for replica in self.iter_awaited_replicas(self.recovery.responders) {
@@ -152,8 +148,6 @@ impl Replica {
                     Payload::Recovery(Recovery {
                         boot_id: self.boot_id,
                         record: self.boots.get_record(self.id),
-                        standing: self.standing,
-                        reserved: [0; 7],
                     }),
                 );
             }

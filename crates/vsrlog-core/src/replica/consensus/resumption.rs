@@ -1,109 +1,124 @@
-//! How a restarted process proves that its disk is current, so that its vote counts in full.
+//! When the vote of a restarted replica counts in full.
 //!
-//! The proof has two parts, and a replica that passes both is *resumed*:
+//! A replica is *resumed* if it boots with [`DiskEvidence`], until it learns of the admission of a boot that the
+//! evidence does not cover. A boot is admitted before any of its promises counts, and the voters of a view confirm
+//! with equal admissions (see `boots`). So it suffices that the quorum has one peer that helped to admit such a boot:
 //!
-//! - *The disk has lost nothing that was promised on this machine.* The [`RestartRecord`] is updated
-//!   after each write and before the messages that depend on it, and the disk must match it.
-//! - *Nothing was promised elsewhere.* The replica may have run on another machine, or without the
-//!   record, and then returned to its old disk. So each peer issues it a *token*, and revokes that before
-//!   it helps to verify a boot that is not resumed. Those helpers intersect every view-change quorum, so
-//!   no such boot was verified if a quorum still issues the tokens in the record.
+//! - A boot without evidence is admitted by so many peers that every quorum has one.
+//! - Two boots from copies of one shutdown marker may each be admitted by only V - 1 peers. Those intersect if the
+//!   total weight is even. With an odd one, the marker names a peer that both quorums must contain.
+//! - These are quorums of the evidence's epoch. In the next epoch the voters must contain one too, and in later
+//!   epochs the evidence is void. [`Membership::are_conditions_met`](crate::quorum::Membership) has the rule.
 //!
-//! A resumed replica is otherwise unverified: it catches up before it acknowledges or answers. The proof ends
-//! if a boot on another disk is admitted meanwhile.
+//! A resumed replica is otherwise unverified: it catches up before it acknowledges or answers.
 
-use crate::message::{Heartbeat, Recovery, Standing};
-use crate::quorum::{MAX_REPLICA_COUNT, VoteSummary};
-use crate::replica::action::{Action, TraceEvent};
-use crate::replica::consensus::witnesses::Witnesses;
-use crate::replica::{Phase, Replica};
-use crate::restart_record::{RestartRecord, Tokens};
+use std::time::Duration;
+
+use crate::message::{Heartbeat, Standing};
+use crate::quorum::{VoteConditions, VoteSummary};
+use crate::replica::action::Action;
+use crate::replica::consensus::boots::Boots;
+use crate::replica::log::Log;
+use crate::replica::{Phase, Replica, ReplicaOptions, WaitReason};
+use crate::restart_record::{DiskEvidence, RestartRecord, get_admission_rank};
 use crate::storage::StoredState;
-use crate::types::{BootId, Epoch, Instant, ReplicaId, ReplicaSet};
+use crate::types::{BootId, ReplicaId, ReplicaSet};
 
-/// Probes wait this many suspicion timeouts for the proof. A delayed heartbeat of a witness's earlier boot hides
-/// its current boot for one.
-const PROOF_TIMEOUTS: u32 = 2;
-
-/// A record that matches the disk, and the peers that have confirmed their tokens in it.
-#[derive(Clone, Debug)]
-struct Claim {
-    /// The epoch of the log's head at the boot.
-    head_epoch: Epoch,
-    witnesses: Witnesses,
-    probe_deadline: Option<Instant>,
-}
+/// Replicas that stop within this time of each other name no required peer, so any majority of them can restart
+/// with their records.
+const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub(in crate::replica) struct Resumption {
+    boot_id: BootId,
+    /// The last boot that wrote the durable state of this disk, or zero.
+    previous_boot_id: BootId,
+    /// Whether a write of `boot_id` has been issued.
+    is_boot_id_saved: bool,
     record: RestartRecord,
-    is_record_changed: bool,
-    /// Whether the disk has the record's id, or a write of it has been issued.
-    is_id_saved: bool,
-    claim: Option<Claim>,
-    /// The last token of each peer. They enter the record once this boot is verified or resumed.
-    received_tokens: Tokens,
-    token_count: u64,
-    /// The last boot of each peer that was heard as verified or resumed.
-    proven_boot_ids: [BootId; MAX_REPLICA_COUNT],
+    is_record_saved: bool,
+    /// This replica, and the peers with data that have sent their admissions after they heard this boot.
+    heard_replicas: ReplicaSet,
 }
 
 impl Resumption {
-    pub(in crate::replica) fn new(
-        record: Option<RestartRecord>,
-        stored: &StoredState,
-        epoch: Epoch,
-        boot_id: BootId,
-    ) -> Self {
-        let record = record.filter(|record| record.matches_disk(stored, epoch));
-        let (witnesses, probe_deadline) = Default::default();
-        let head_epoch = stored.head.epoch;
-        let claim = Claim { head_epoch, witnesses, probe_deadline };
-        let mut new_record = RestartRecord { id: boot_id, ..RestartRecord::default() };
-        new_record.recent_boot_ids[0] = stored.durable_state.record_id;
-        let mut own_record = record.unwrap_or(new_record);
-        own_record.recent_boot_ids.rotate_right(1);
-        own_record.recent_boot_ids[0] = boot_id;
+    pub(in crate::replica) fn new(options: &ReplicaOptions, stored: &StoredState) -> Self {
+        let ReplicaOptions { id, boot_id, restart_record, .. } = *options;
+        let admitted_boot_id = stored.durable_state.boot_records[id.to_index()].boot_id;
+        let recorded_evidence = restart_record
+            .filter(|record| record.matches_disk(stored, options.membership.get_epoch()))
+            .map(|record| record.evidence);
+        // A boot syncs its admission before its first promise, which invalidates all earlier evidence for its disk.
+        let evidence = (recorded_evidence.into_iter().chain([stored.shutdown_marker]))
+            .find(|evidence| evidence.covers_boot(admitted_boot_id));
+        let mut record = RestartRecord::default();
+        if let Some(evidence) = evidence {
+            record.evidence = evidence;
+            record.evidence.add_boot(boot_id, admitted_boot_id);
+        }
         Self {
-            record: own_record,
-            is_record_changed: true,
-            is_id_saved: record.is_some(),
-            claim: record.map(|_| claim),
-            received_tokens: record.map(|it| it.held_tokens).unwrap_or_default(),
-            token_count: 0,
-            proven_boot_ids: Default::default(),
+            boot_id,
+            previous_boot_id: stored.durable_state.record_id,
+            is_boot_id_saved: false,
+            record,
+            is_record_saved: false,
+            heard_replicas: [id].into_iter().collect(),
         }
     }
 
-    /// Returns the id for a write of the durable state.
-    pub(in crate::replica) fn save_record_id(&mut self) -> BootId {
-        self.is_id_saved = true;
-        self.record.id
-    }
-
-    /// Returns whether the boot of `peer` has been verified or resumed since it sent `probe`. An answer would
-    /// revoke a token that is in its record.
-    pub(super) fn is_probe_outdated(&self, peer: ReplicaId, probe: &Recovery) -> bool {
-        !probe.standing.is_proven() && self.proven_boot_ids[peer.to_index()] == probe.boot_id
-    }
-
-    pub(in crate::replica) fn get_witness_round(&self) -> u32 {
-        self.claim.as_ref().map_or(0, |claim| claim.witnesses.get_round())
-    }
-
-    /// Returns whether `peer` has no token, so that a heartbeat is due.
-    pub(in crate::replica) fn is_token_due(&self, peer: ReplicaId) -> bool {
-        self.record.issued_tokens.0[peer.to_index()] == 0
-    }
-
-    /// Returns the token for a heartbeat to `peer`. No token is issued twice.
-    pub(in crate::replica) fn issue_token(&mut self, peer: ReplicaId, boot_id: BootId) -> u64 {
-        if self.is_token_due(peer) {
-            self.token_count += 1;
-            self.record.issued_tokens.0[peer.to_index()] = boot_id.0.wrapping_add(self.token_count);
-            self.is_record_changed = true;
+    pub(in crate::replica) fn get_boot_standing(
+        &self,
+        stored: &StoredState,
+        trust_disk: bool,
+    ) -> Standing {
+        if stored.durable_state.is_empty {
+            Standing::Empty
+        } else if trust_disk {
+            Standing::Trusted
+        } else if self.record.evidence.covers_boot(self.boot_id) {
+            Standing::Resumed
+        } else {
+            Standing::Unverified
         }
-        self.record.issued_tokens.0[peer.to_index()]
+    }
+
+    pub(in crate::replica) fn get_conditions(&self) -> VoteConditions {
+        self.record.evidence.conditions
+    }
+
+    /// Records that a write of the durable state has been issued.
+    pub(in crate::replica) fn record_state_write(&mut self) {
+        self.is_boot_id_saved = true;
+    }
+
+    /// Call it after the admissions of `heartbeat` are merged.
+    pub(in crate::replica) fn record_heartbeat(
+        &mut self,
+        sender: ReplicaId,
+        heartbeat: &Heartbeat,
+    ) {
+        if heartbeat.echo_boot_id == self.boot_id && heartbeat.standing != Standing::Empty {
+            self.heard_replicas.insert(sender);
+        }
+    }
+
+    /// Brings the record up to date, and returns whether it must be saved.
+    fn update_record(&mut self, standing: Standing, log: &Log, boots: &Boots) -> bool {
+        let (previous, record) = (self.record, &mut self.record);
+        (record.epoch, record.view) = (log.get_synced_epoch(), log.get_synced_view());
+        record.checkpoint_op = log.get_checkpoint().head.op;
+        record.admission_ranks = boots.get_synced_records().map(get_admission_rank);
+        // An op before the view history precedes `ViewStart`, so its acknowledgement commits nothing.
+        let synced_op = log.get_synced_op();
+        if let Some(view) = log.get_history().find_view(synced_op) {
+            (record.head_view, record.head_op) = (view, synced_op);
+        }
+        record.evidence = match standing {
+            Standing::Verified => DiskEvidence::new(self.boot_id, log.get_head().epoch),
+            Standing::Resumed => record.evidence,
+            Standing::Unverified | Standing::Trusted | Standing::Empty => DiskEvidence::default(),
+        };
+        !std::mem::replace(&mut self.is_record_saved, true) || *record != previous
     }
 }
 
@@ -113,43 +128,88 @@ impl Replica {
         &self.resumption.record
     }
 
-    /// Call it before helping to verify boots of `peers` that are not resumed.
-    pub(super) fn revoke_tokens(&mut self, peers: ReplicaSet) {
-        for (token, id) in self.resumption.record.issued_tokens.0.iter_mut().zip(0..) {
-            if peers.contains(ReplicaId(id)) {
-                *token = 0;
-                (self.resumption.is_record_changed, self.is_heartbeat_due) = (true, true);
-            }
+    /// Returns whether a shutdown marker is worth its required peer, if it has one: the running replicas need
+    /// the vote of this one. Nothing here affects safety.
+    pub fn needs_shutdown_marker(&self) -> bool {
+        let running_replicas =
+            self.member_health.iter_heard_within(self.get_now(), MIN_OUTAGE_DURATION);
+        !self.needs_required_peer()
+            || self.membership.compute_weight(running_replicas)
+                <= self.membership.get_view_change_quorum()
+    }
+
+    fn needs_required_peer(&self) -> bool {
+        !self.membership.get_total_weight().is_multiple_of(2)
+            && self.resumption.get_conditions().required_peers == ReplicaSet::default()
+    }
+
+    /// Returns the last record of this boot, unless it cannot have a shutdown marker. The host saves it in place
+    /// of the restart record, and then stores its evidence as the marker. No step may follow.
+    pub fn create_shutdown_record(&self) -> Option<RestartRecord> {
+        let mut record = self.resumption.record;
+        if !record.evidence.covers_boot(self.boot_id)
+            || record.evidence.conditions.epoch != self.membership.get_epoch()
+        {
+            return None;
+        }
+        if self.needs_required_peer() {
+            let peers = self.peers.get_linked().iter().filter(|&id| self.membership.is_voter(id));
+            let peer = peers.min_by_key(|&id| id != self.get_primary())?;
+            record.evidence.conditions.required_peers.insert(peer);
+        }
+        Some(record)
+    }
+
+    /// Returns the standing of this replica's votes and heartbeats.
+    ///
+    /// The admission of this boot overwrites any that would refute its evidence, and the voters of the next epoch
+    /// alone may not know that one. So it claims nothing there until it has heard replicas that would.
+    pub(in crate::replica) fn get_vote_standing(&self) -> Standing {
+        let conditions = self.resumption.get_conditions();
+        let is_unchecked = self.standing == Standing::Resumed
+            && conditions.epoch != self.membership.get_epoch()
+            && !self.membership.are_conditions_met(conditions, self.resumption.heard_replicas);
+        if is_unchecked { Standing::Unverified } else { self.standing }
+    }
+
+    pub(in crate::replica) fn summarize_own_vote(&self) -> VoteSummary {
+        VoteSummary {
+            replica: self.id,
+            standing: self.get_vote_standing(),
+            conditions: self.resumption.get_conditions(),
+            head_epoch: self.log.get_head().epoch,
         }
     }
 
-    /// Returns whether the disk has the record's id, and otherwise writes it. A record of another machine
-    /// then no longer matches this disk, so the tokens in it, which miss later revocations, are not issued.
+    /// Returns the wait for a peer that a resumed replica within reach requires, if that peer is not linked.
+    pub(in crate::replica) fn find_required_peer_wait(&self) -> Option<WaitReason> {
+        let peers = self.peers.iter_linked().map(|(id, it)| (id, it.conditions));
+        let is_absent = |&id: &ReplicaId| id != self.id && !self.peers.get_linked().contains(id);
+        peers.chain([(self.id, self.resumption.get_conditions())]).find_map(|(replica, it)| {
+            let peer = it.required_peers.iter().find(is_absent)?;
+            Some(WaitReason::RequiredPeer { replica, peer })
+        })
+    }
+
+    /// Returns whether the disk has the id of this boot and all known admissions, and otherwise writes the id.
     pub(super) fn sync_record_id(&mut self) -> bool {
-        if !self.resumption.is_id_saved {
+        if !self.resumption.is_boot_id_saved {
             self.save_state();
         }
-        self.log.is_state_synced()
+        self.log.is_state_synced() && self.boots.is_synced()
     }
 
-    /// Call it before the standing becomes verified.
-    pub(super) fn end_resumption(&mut self) {
-        self.resumption.claim = None;
-        // The record may be an old one, which misses revocations.
-        if self.standing != Standing::Resumed {
-            self.revoke_tokens(ReplicaSet(u32::MAX));
-        }
-    }
-
-    /// Handles a new admission of `boot_id` as this replica, which is not verified. Unless that boot preceded
-    /// this one on its disk, it may make promises that the disk lacks.
-    pub(super) fn handle_other_boot(&mut self, boot_id: BootId) {
-        let Resumption { record, is_record_changed, claim, .. } = &mut self.resumption;
-        if record.recent_boot_ids.contains(&boot_id) {
-            return;
-        }
-        (record.held_tokens, *is_record_changed, *claim) = (Tokens::default(), true, None);
-        if matches!(self.standing, Standing::Resumed | Standing::Trusted) {
+    /// Handles the admission of `boot_id` in place of another boot of this replica. Unless that boot ran on this
+    /// disk, it may make promises that the disk lacks.
+    pub(super) fn handle_own_admission(&mut self, boot_id: BootId) {
+        let is_from_this_disk = match self.get_vote_standing() {
+            Standing::Resumed => self.resumption.record.evidence.covers_boot(boot_id),
+            Standing::Trusted => {
+                [self.boot_id, self.resumption.previous_boot_id].contains(&boot_id)
+            }
+            standing => return self.standing = standing,
+        };
+        if !is_from_this_disk {
             (self.standing, self.is_heartbeat_due) = (Standing::Unverified, true);
             // It must not confirm a vote that it sent with the previous standing.
             if matches!(self.phase, Phase::Voter(_)) {
@@ -158,79 +218,19 @@ impl Replica {
         }
     }
 
-    /// Returns whether probes wait for the proof, because their answers would revoke its tokens.
-    pub(super) fn is_proof_pending(&mut self) -> bool {
-        let (now, timeout) = (self.get_now(), self.peers.get_timeout() * PROOF_TIMEOUTS);
-        (self.resumption.claim.as_mut())
-            .is_some_and(|claim| now < *claim.probe_deadline.get_or_insert(now + timeout))
-    }
-
-    pub(in crate::replica) fn handle_token(&mut self, sender: ReplicaId, heartbeat: &Heartbeat) {
-        if heartbeat.standing.is_proven() {
-            self.resumption.proven_boot_ids[sender.to_index()] = heartbeat.boot_id;
-        }
-        let rollback_count = self.get_peer_rollback_count();
-        let Resumption { record, claim, received_tokens, .. } = &mut self.resumption;
-        // An older heartbeat may precede a revocation.
-        if heartbeat.echo_boot_id != self.boot_id || heartbeat.token == 0 {
-            return;
-        }
-        received_tokens.0[sender.to_index()] = heartbeat.token;
-        if let Some(claim) = claim
-            && record.held_tokens.0[sender.to_index()] == heartbeat.token
-        {
-            claim.witnesses.add_witness(sender, heartbeat, rollback_count);
-        }
-    }
-
-    /// Returns how many peers may be rolled back while this replica's own disk is.
-    fn get_peer_rollback_count(&self) -> usize {
-        self.get_rollback_tolerance().saturating_sub(1)
-    }
-
-    /// Call it before the step's votes and heartbeats are created.
+    /// Ends a resumption whose evidence no quorum accepts any more.
     pub(in crate::replica) fn advance_resumption(&mut self) {
-        if self.resumption.claim.as_ref().is_some_and(|claim| self.has_witness_quorum(claim)) {
-            self.trace_event(TraceEvent::Resumed);
-            (self.standing, self.resumption.claim) = (Standing::Resumed, None);
-            // A discarded write was not recorded, so it had not been acknowledged.
-            self.has_discarded_tail = false;
-            self.is_heartbeat_due = true;
+        let evidence_epoch = self.resumption.get_conditions().epoch;
+        if self.standing == Standing::Resumed
+            && self.membership.get_epoch().0.saturating_sub(evidence_epoch.0) > 1
+        {
+            self.standing = Standing::Unverified;
         }
-    }
-
-    /// The witnesses must be a quorum of each epoch in which another boot could have been verified, and
-    /// only the last two are known.
-    fn has_witness_quorum(&self, claim: &Claim) -> bool {
-        let summarize_vote = |replica| VoteSummary {
-            replica,
-            standing: Standing::Verified,
-            head_epoch: claim.head_epoch,
-        };
-        let is_quorum = |witnesses: ReplicaSet| {
-            let votes = witnesses.iter().chain([self.id]).map(summarize_vote);
-            let (weight, quorum) = self.membership.count_votes(votes, 0);
-            weight >= quorum && witnesses.count_replicas() > 0
-        };
-        claim.witnesses.has_quorum(self.get_peer_rollback_count(), is_quorum)
-            && self.membership.get_epoch().0.saturating_sub(claim.head_epoch.0) <= 1
     }
 
     /// Call it last in a step. It puts the record before every message of that step.
     pub(in crate::replica) fn update_restart_record(&mut self) {
-        let Resumption { record, is_record_changed, received_tokens, .. } = &mut self.resumption;
-        let previous = *record;
-        (record.epoch, record.view) = (self.log.get_synced_epoch(), self.log.get_synced_view());
-        record.checkpoint_op = self.log.get_checkpoint().head.op;
-        // An op before the view history precedes `ViewStart`, so its acknowledgement commits nothing.
-        let synced_op = self.log.get_synced_op();
-        if let Some(view) = self.log.get_history().find_view(synced_op) {
-            (record.head_view, record.head_op) = (view, synced_op);
-        }
-        if self.standing.is_proven() {
-            record.held_tokens = *received_tokens;
-        }
-        if std::mem::take(is_record_changed) || *record != previous {
+        if self.resumption.update_record(self.standing, &self.log, &self.boots) {
             self.actions.push_front(Action::SaveRestartRecord);
         }
     }

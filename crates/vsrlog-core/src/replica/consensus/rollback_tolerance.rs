@@ -1,22 +1,19 @@
-//! The number of disks that may be silently rolled back at the same time.
+//! The number of disks that may be silently rolled back at the same time: 1 by default, or 0.
 //!
 //! The next primary judges the votes, so a value that only some replicas have protects nothing. The
 //! membership therefore stores it. Until it does, each replica uses the highest configured value that it
-//! hears of, and the primary stores that value unless it is the default or cannot hold. It lowers a value of an
-//! earlier release that covers every copy of a commit.
+//! hears of, and the primary stores that value unless it is the default. It lowers a higher value of an earlier
+//! release, which the host accepts only with an operator's consent.
 
-use crate::config::DEFAULT_ROLLBACK_TOLERANCE;
+use crate::config::{DEFAULT_ROLLBACK_TOLERANCE, MAX_ROLLBACK_TOLERANCE};
 use crate::operator::{ChangeRefusal, OperatorReply, OperatorResult};
 use crate::quorum::{MemberRole, Membership, MembershipRecord};
 use crate::replica::Replica;
 use crate::types::{Epoch, ReplicaSet};
 
-/// Three rolled-back disks are a quorum of any earlier epoch with three voters. See `sole_voter` for fewer.
-const MAX_ROLLBACK_TOLERANCE: usize = 2;
-
 impl Replica {
     pub(in crate::replica) fn get_rollback_tolerance(&self) -> usize {
-        self.combine_rollback_tolerances(usize::max)
+        self.combine_rollback_tolerances(usize::max).min(MAX_ROLLBACK_TOLERANCE)
     }
 
     /// Returns the stored value, or else the known configured values, reduced with `combine`.
@@ -41,10 +38,9 @@ impl Replica {
     /// A value below the default is stored only if no voter, heard or not, can have a higher one.
     pub(super) fn propose_rollback_tolerance(&self) -> Option<Membership> {
         let tolerance = self.get_rollback_tolerance();
-        let effective_limit = self.membership.get_effective_tolerance_limit();
-        if self.membership.find_rollback_tolerance().is_some() && tolerance > effective_limit {
+        if self.membership.find_rollback_tolerance().is_some_and(|it| usize::from(it) > tolerance) {
             // This removes no protection, so it waits for no member.
-            return self.check_tolerance_change(effective_limit as u8).ok();
+            return self.check_tolerance_change(tolerance as u8).ok();
         }
         let are_all_heard = self.membership.get_members().iter().all(|it| {
             it.role == MemberRole::Standby
@@ -53,12 +49,12 @@ impl Replica {
         });
         let is_due = self.membership.find_rollback_tolerance().is_none()
             && tolerance != DEFAULT_ROLLBACK_TOLERANCE
-            && (tolerance > DEFAULT_ROLLBACK_TOLERANCE || are_all_heard);
+            && are_all_heard;
         is_due.then(|| self.create_membership_with_tolerance(tolerance as u8).ok())?
     }
 
     fn create_membership_with_tolerance(&self, tolerance: u8) -> Result<Membership, ChangeRefusal> {
-        self.membership.check_tolerance_limit(tolerance.into())?;
+        Membership::check_tolerance_limit(tolerance.into())?;
         let next = self.check_tolerance_change(tolerance)?;
         let writable = self.select_verified(|it| it.is_log_synced && !it.is_disk_stalled);
         next.check_tolerance_copies(self.combine_rollback_tolerances(usize::min), writable)?;
@@ -74,22 +70,9 @@ impl Replica {
 }
 
 impl Membership {
-    /// Returns the tolerance at which that many unverified voters need the votes of all voters. More rollbacks
-    /// can erase every copy of a commit or every confirmation of the end of this epoch, whatever the tolerance.
-    pub(super) fn get_effective_tolerance_limit(&self) -> usize {
-        // The confirmation quorum is at most R.
-        (self.get_confirmation_quorum() - 1).max(DEFAULT_ROLLBACK_TOLERANCE)
-    }
-
-    /// Returns the highest rollback tolerance that can be set with these voters.
-    pub fn get_tolerance_limit(&self) -> usize {
-        self.get_effective_tolerance_limit().min(MAX_ROLLBACK_TOLERANCE)
-    }
-
-    /// Fails if `tolerance` rollbacks can erase every copy of a commit, or every confirmation of the end of
-    /// this epoch. The default is accepted also for one voter, where it covers no rollback.
-    pub fn check_tolerance_limit(&self, tolerance: usize) -> Result<(), ChangeRefusal> {
-        let max_tolerance = self.get_tolerance_limit();
+    /// Fails if `tolerance` exceeds [`MAX_ROLLBACK_TOLERANCE`].
+    pub fn check_tolerance_limit(tolerance: usize) -> Result<(), ChangeRefusal> {
+        let max_tolerance = MAX_ROLLBACK_TOLERANCE;
         if tolerance > max_tolerance {
             return Err(ChangeRefusal::ToleranceTooHigh { max_tolerance });
         }

@@ -29,8 +29,6 @@ pub(in crate::replica) struct SoleVoterCheck {
     wait_started_at: Option<Instant>,
     /// An earlier boot that wrote this disk, or zero.
     previous_boot_id: BootId,
-    /// A resumption replaces the standing `Trusted`, and must not undo its waiver of this check.
-    is_disk_trusted: bool,
 }
 
 impl SoleVoterCheck {
@@ -41,7 +39,6 @@ impl SoleVoterCheck {
             wait_started_at: (stored.durable_state != DurableState::default())
                 .then_some(Instant(0)),
             previous_boot_id: stored.durable_state.record_id,
-            is_disk_trusted: options.trust_disk,
         }
     }
 }
@@ -60,13 +57,13 @@ impl Replica {
     fn may_have_outdated_quorum(&self) -> bool {
         let has_current_disk = |voter| {
             let heartbeat = self.peers.find_heartbeat(voter);
-            heartbeat.is_some_and(|it| it.standing.is_proven() || it.standing == Standing::Trusted)
+            heartbeat
+                .is_some_and(|it| matches!(it.standing, Standing::Verified | Standing::Trusted))
         };
         self.is_voter()
             && match (self.membership.get_voter_count(), self.standing) {
-                (1, Standing::Unverified) => true,
-                (1, Standing::Resumed) => !self.sole_voter_check.is_disk_trusted,
-                (2, Standing::Unverified) => {
+                (1, Standing::Unverified | Standing::Resumed) => true,
+                (2, Standing::Unverified | Standing::Resumed) => {
                     !self.membership.get_voters().iter().any(has_current_disk)
                 }
                 _ => false,

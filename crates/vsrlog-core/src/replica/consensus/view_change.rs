@@ -84,8 +84,10 @@ impl Replica {
             boot_id: self.boot_id,
             head: self.log.get_head(),
             commit: self.log.get_commit(),
-            standing: self.standing,
-            has_discarded_tail: self.has_discarded_tail,
+            conditions: self.resumption.get_conditions(),
+            standing: self.get_vote_standing(),
+            // The evidence of a resumed replica shows that the discarded write was not acknowledged.
+            has_discarded_tail: self.has_discarded_tail && self.standing != Standing::Resumed,
             reserved: [0; 6],
         })
     }
@@ -124,7 +126,6 @@ impl Replica {
         {
             let boot_id = confirmation.primary_boot_id;
             if *voter.confirmed_boot_id.get_or_insert(boot_id) == boot_id {
-                self.revoke_tokens(confirmation.unproven_replicas);
                 self.send_to_replica(sender, Payload::ConfirmVoteOk(confirmation));
             } else {
                 self.trace_event(TraceEvent::RefusedSecondPrimaryBoot);

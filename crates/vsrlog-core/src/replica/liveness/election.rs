@@ -298,14 +298,11 @@ impl Replica {
         has_own_vote: bool,
         can_vote: fn(&Heartbeat) -> bool,
     ) -> (usize, usize) {
-        let peers = (self.peers.iter_linked().filter(|(_, it)| can_vote(it)))
-            .map(|(id, it)| (id, it.standing, it.head_epoch));
-        let own = has_own_vote.then(|| (self.id, self.standing, self.log.get_head().epoch));
-        let votes = (peers.chain(own)).map(|(replica, standing, head_epoch)| VoteSummary {
-            replica,
-            standing,
-            head_epoch,
+        let peers = self.peers.iter_linked().filter(|(_, it)| can_vote(it));
+        let votes = peers.map(|(replica, &Heartbeat { standing, conditions, head_epoch, .. })| {
+            VoteSummary { replica, standing, conditions, head_epoch }
         });
+        let votes = votes.chain(has_own_vote.then(|| self.summarize_own_vote()));
         self.membership.count_votes(votes, self.get_rollback_tolerance())
     }
 

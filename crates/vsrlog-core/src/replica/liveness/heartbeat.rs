@@ -38,9 +38,7 @@ impl Replica {
             sent_at: Instant(0),
             echo: Instant(0),
             echo_boot_id: BootId(0),
-            token: 0,
-            witness_round: self.resumption.get_witness_round(),
-            echo_witness_round: 0,
+            conditions: self.resumption.get_conditions(),
             boots: self.boots.get_records(),
             wall_time: Timestamp(0),
             start_time: Timestamp(0),
@@ -77,7 +75,7 @@ impl Replica {
             distance_us: self
                 .peers
                 .compute_distance_us(peer_count, RoundTrips::find_upper_estimate),
-            standing: self.standing,
+            standing: self.get_vote_standing(),
             role: self.get_role(),
             is_complaining: self.election.is_complaining(),
             can_lead: self.can_lead(),
@@ -146,19 +144,13 @@ impl Replica {
         let receivers: ReplicaSet =
             self.iter_other_replicas().chain(self.iter_unchecked_replicas()).collect();
         for replica in receivers.iter() {
-            if is_for_all
-                || self.resumption.is_token_due(replica)
-                || self.peers.find_heartbeat(replica).is_some_and(|it| it.is_urgent)
-            {
+            if is_for_all || self.peers.find_heartbeat(replica).is_some_and(|it| it.is_urgent) {
                 let (echo, echo_boot_id) = self.peers.compute_echo(replica, &self.clock);
                 let (wall_time, steady_time) = (machine_time.wall, self.describe_steady_time());
                 let heartbeat = Heartbeat {
                     sent_at,
                     echo,
                     echo_boot_id,
-                    echo_witness_round: (self.peers.find_heartbeat(replica))
-                        .map_or(0, |it| it.witness_round),
-                    token: self.resumption.issue_token(replica, self.boot_id),
                     wall_time,
                     start_time: self.clock.get_start_time(),
                     steady_time,
@@ -188,7 +180,7 @@ impl Replica {
             self.require_ticks_until(self.get_now() + self.peers.get_idle_interval());
         }
         self.learn_commit(heartbeat.commit);
-        self.handle_token(sender, heartbeat);
+        self.resumption.record_heartbeat(sender, heartbeat);
         self.record_time_reset_count(heartbeat.time_reset_count);
         // A resignation is acted on at once, and not at the next tick.
         self.is_heartbeat_due |= heartbeat.role == Role::Primary && heartbeat.is_complaining;

@@ -136,6 +136,7 @@ impl EpochModel {
                     1 => message::Standing::Unverified,
                     _ => message::Standing::Verified,
                 },
+                conditions: Default::default(),
                 head_epoch: Epoch(0),
             };
             let (membership, voters) =

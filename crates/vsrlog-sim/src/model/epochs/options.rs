@@ -3,6 +3,8 @@
 use std::str::FromStr;
 
 use clap::{Args, ValueEnum};
+use vsrlog_core::quorum::MemberRole;
+use vsrlog_core::types::ReplicaId;
 
 use crate::model::state::{MAX_VIEW, ReplicaMask};
 
@@ -49,6 +51,21 @@ pub enum EpochRule {
 pub struct VoterSet {
     pub(super) voters: ReplicaMask,
     pub(super) demoted: ReplicaMask,
+}
+
+impl VoterSet {
+    /// Returns the number of replicas up to the last one in this set.
+    pub(in crate::model) fn count_replicas(self) -> usize {
+        (self.voters | self.demoted).ilog2() as usize + 1
+    }
+
+    pub(in crate::model) fn get_role(self, id: ReplicaId) -> MemberRole {
+        match (self.voters >> id.0 & 1, self.demoted >> id.0 & 1) {
+            (1, _) => MemberRole::Voter,
+            (_, 1) => MemberRole::Demoted,
+            _ => MemberRole::Standby,
+        }
+    }
 }
 
 impl FromStr for VoterSet {

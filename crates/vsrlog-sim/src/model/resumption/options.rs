@@ -2,50 +2,65 @@
 
 use clap::{Args, ValueEnum};
 
+use crate::model::VoterSet;
+
 pub(super) const MAX_REPLICA_COUNT: usize = 6;
 
 /// A safety rule of resumption. Each description says what happens without it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum ResumptionRule {
-    /// A promise may leave before the record has it.
-    RecordBeforeSend,
     /// A disk that is behind the record matches it.
     DiskHoldsRecord,
-    /// A disk matches a record although it has run under another one since.
-    RecordId,
-    /// A matching record suffices, without witnesses.
-    Witnesses,
-    /// One witness fewer suffices.
-    WitnessQuorum,
-    /// The answer to a probe revokes no token.
-    RevokeOnProbe,
-    /// The confirmation of a vote revokes no token.
-    RevokeOnConfirmation,
-    /// One round of confirmations suffices for several voters that are not resumed.
-    SecondRound,
-    /// A replica that is verified without a proof keeps issuing the tokens of its record.
-    RevokeWithoutProof,
-    /// An unverified replica records the tokens that it receives.
-    HoldOnlyIfProven,
+    /// A disk matches the record although it lacks the admission of a peer.
+    RecordCoversAdmissions,
+    /// Evidence counts although a voter knows a later admission.
+    LatestAdmission,
+    /// A replica without evidence writes a shutdown marker.
+    MarkerNeedsEvidence,
+    /// A marker names no peer, although the total weight is odd.
+    RequiredPeer,
+    /// The record that a shutdown leaves does not name the marker's peer.
+    MarkerReplacesRecord,
+    /// The record of a boot from a marker does not name the marker's peer.
+    RecordKeepsRequiredPeer,
+    /// Evidence of the previous epoch needs no quorum of that epoch.
+    PreviousQuorum,
+    /// Such evidence survives an admission before its replica has heard that quorum.
+    HeardBeforeAdmission,
+    /// Older evidence counts like that of the previous epoch.
+    EvidenceExpires,
+    /// Not a rule but an assumption: two disks may be rolled back at the same time.
+    RollbackLimit,
 }
 
-/// What one check of resumption explores.
+/// What one check of resumption explores. View changes are unlimited.
 #[derive(Args, Clone, Debug, PartialEq, Eq)]
 pub struct ResumptionOptions {
-    /// The number of replicas.
-    #[arg(long = "replicas", default_value_t = 3)]
-    #[arg(value_parser = clap::value_parser!(u8).range(2..=MAX_REPLICA_COUNT as i64))]
-    pub replica_count: u8,
-    /// The number of replicas that restart. The others only help.
-    #[arg(long = "restarting", default_value_t = 2)]
+    /// The voters of each epoch, such as `ABC,ABD`, from A to F. A lower-case letter is a demoted voter, and the
+    /// other replicas are standbys.
+    #[arg(long = "voters", required = true, value_delimiter = ',', value_parser = parse_voter_set)]
+    pub voter_sets: Vec<VoterSet>,
+    /// The number of zones, over which the replicas are spread in turn.
+    #[arg(long = "zones", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    pub zone_count: u8,
+    /// The number of replicas that restart, from A on. The others only help.
+    #[arg(long = "restarting", default_value_t = 1)]
     pub restarting_count: u8,
     /// The number of restarts of all replicas together.
-    #[arg(long = "restarts", default_value_t = 3)]
+    #[arg(long = "restarts", default_value_t = 2)]
     pub max_restart_count: u8,
-    /// The number of view changes that may begin.
-    #[arg(long = "views", default_value_t = 1)]
-    pub max_view_count: u8,
+    /// Take this many random walks, on one thread, instead of visiting every state.
+    #[arg(long = "walks")]
+    pub walk_count: Option<u64>,
     /// Remove this rule from the model.
     #[arg(long = "without")]
     pub removed_rule: Option<ResumptionRule>,
+}
+
+fn parse_voter_set(names: &str) -> Result<VoterSet, String> {
+    let set: VoterSet = names.parse()?;
+    if set.count_replicas() > MAX_REPLICA_COUNT {
+        return Err(format!("the voters are {names:?}, expected letters from A to F"));
+    }
+    Ok(set)
 }

@@ -1,99 +1,133 @@
-//! A state of the model of resumption.
+//! The state of the model of resumption.
 
-use std::fmt;
-
-use vsrlog_core::message::Standing;
+use vsrlog_core::types::{ReplicaId, ReplicaSet};
 
 use super::options::MAX_REPLICA_COUNT;
-use crate::model::state::ReplicaMask;
 
-/// A disk, or the part of a record that it is compared with.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Position {
-    /// Zero if there is no record.
-    pub(super) record_id: u8,
-    /// Whether it has the promise of this check.
-    pub(super) has_promise: bool,
+/// The rank of the latest known admission of each replica.
+pub(super) type Admissions = [u8; MAX_REPLICA_COUNT];
+
+/// States that a disk has every promise of the boots up to `admission`.
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub(super) struct Evidence {
+    pub(super) admission: u8,
+    pub(super) epoch: u8,
+    pub(super) required_peer: Option<ReplicaId>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
 pub(super) struct Record {
-    pub(super) position: Position,
-    pub(super) issued_tokens: [u8; MAX_REPLICA_COUNT],
-    pub(super) held_tokens: [u8; MAX_REPLICA_COUNT],
+    pub(super) disk_version: u8,
+    pub(super) evidence: Evidence,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) enum Proof {
-    /// The disk does not match a record.
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub(super) struct Disk {
+    pub(super) admissions: Admissions,
+    /// Identifies the set of promises on the disk.
+    pub(super) version: u8,
+    pub(super) head_epoch: u8,
+    pub(super) shutdown_marker: Option<Evidence>,
+    pub(super) is_empty: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub(super) enum Phase {
     #[default]
-    Missing,
-    /// It does, and these replicas have confirmed their tokens.
-    Claimed(ReplicaMask),
-    Resumed,
     Verified,
+    Stopped,
+    Started,
+    Admitted,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 pub(super) struct ReplicaState {
-    pub(super) disk: Position,
-    /// The records of the machine that runs it and of the other one.
-    pub(super) record: Record,
-    pub(super) other_record: Record,
-    pub(super) proof: Proof,
-    /// The replicas that have answered this boot's probe.
-    pub(super) responders: ReplicaMask,
-    /// Whether this boot has voted in the current view change.
-    pub(super) is_voter: bool,
-    /// Only the properties and the fault model read the remaining fields.
-    pub(super) has_promised: bool,
+    /// Whether the replica may restart. Otherwise only its admissions and its epoch change.
+    pub(super) can_restart: bool,
+    pub(super) phase: Phase,
+    pub(super) disk: Disk,
+    pub(super) snapshot: Disk,
+    pub(super) evidence: Option<Evidence>,
+    /// The records of the current machine and of the other one.
+    pub(super) records: [Option<Record>; 2],
+    /// The version of a disk with every promise, and the highest epoch of a promise.
+    pub(super) promised_version: u8,
+    pub(super) promised_epoch: u8,
+    pub(super) last_admission: u8,
     pub(super) is_rolled_back: bool,
 }
 
 impl ReplicaState {
-    pub(super) fn is_proven(&self) -> bool {
-        matches!(self.proof, Proof::Resumed | Proof::Verified)
+    pub(super) fn is_disk_current(&self) -> bool {
+        self.disk.version == self.promised_version
     }
 
-    pub(super) fn get_standing(&self) -> Standing {
-        match self.proof {
-            Proof::Missing | Proof::Claimed(_) => Standing::Unverified,
-            Proof::Resumed => Standing::Resumed,
-            Proof::Verified => Standing::Verified,
+    pub(super) fn save_record(&mut self) {
+        if self.can_restart && self.phase == Phase::Verified {
+            let (admission, epoch) = (self.last_admission, self.disk.head_epoch);
+            self.evidence = Some(Evidence { admission, epoch, required_peer: None });
+        }
+        self.records[0] =
+            self.evidence.map(|evidence| Record { disk_version: self.disk.version, evidence });
+    }
+
+    /// A disk that lacks an earlier promise stays outdated.
+    pub(super) fn make_promise(&mut self) {
+        if self.can_restart {
+            self.disk.version += u8::from(self.is_disk_current());
+            self.promised_version += 1;
+            self.promised_epoch = self.promised_epoch.max(self.disk.head_epoch);
+            self.save_record();
         }
     }
 }
 
-/// The last view change. Its votes are a quorum, and all of them must be confirmed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct ViewChange {
-    pub(super) voters: ReplicaMask,
-    pub(super) unproven: ReplicaMask,
-    pub(super) confirmed: ReplicaMask,
-    /// The view has started once this is zero.
-    pub(super) remaining_round_count: u8,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 pub(super) struct State {
-    pub(super) replicas: Vec<ReplicaState>,
-    pub(super) view_change: ViewChange,
+    pub(super) replicas: [ReplicaState; MAX_REPLICA_COUNT],
+    /// The epoch of the latest view, and what its primary knows.
+    pub(super) epoch: u8,
+    pub(super) primary_admissions: Admissions,
     pub(super) restart_count: u8,
-    pub(super) view_count: u8,
+    /// Limits the aborted admissions to one after each restart.
+    pub(super) has_aborted_admission: bool,
+    pub(super) has_counted_outdated_disk: bool,
 }
 
-impl fmt::Display for State {
-    /// Writes each replica's standing, and whether its disk and its record have the promise.
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.replicas.iter().zip('A'..).try_for_each(|(replica, name)| {
-            let [disk, record] =
-                [replica.disk, replica.record.position].map(|it| u8::from(it.has_promise));
-            write!(formatter, "{name}:{:?},disk {disk},record {record} ", replica.get_standing())
+impl State {
+    pub(super) fn merge_admissions(&self, replicas: ReplicaSet, initial: Admissions) -> Admissions {
+        replicas.iter().fold(initial, |merged, id| {
+            let admissions = self.replicas[id.to_index()].disk.admissions;
+            std::array::from_fn(|index| merged[index].max(admissions[index]))
         })
+    }
+
+    /// Replaces the admissions and versions of the replica at `index` with their ranks, which makes the state
+    /// space finite.
+    pub(super) fn compress_counters(&mut self, index: usize) {
+        let mut admissions = Vec::with_capacity(24);
+        admissions.push(&mut self.primary_admissions[index]);
+        for (holder_index, replica) in self.replicas.iter_mut().enumerate() {
+            let ReplicaState { disk, snapshot, evidence, records, last_admission, .. } = replica;
+            admissions.extend([&mut disk.admissions[index], &mut snapshot.admissions[index]]);
+            if holder_index == index {
+                let copies = [evidence, &mut disk.shutdown_marker, &mut snapshot.shutdown_marker];
+                admissions.extend(copies.into_iter().flatten().map(|it| &mut it.admission));
+                admissions
+                    .extend(records.iter_mut().flatten().map(|it| &mut it.evidence.admission));
+                admissions.push(last_admission);
+            }
+        }
+        replace_with_ranks(admissions);
+        let ReplicaState { disk, snapshot, records, promised_version, .. } =
+            &mut self.replicas[index];
+        let mut versions = vec![&mut disk.version, &mut snapshot.version, promised_version];
+        versions.extend(records.iter_mut().flatten().map(|it| &mut it.disk_version));
+        replace_with_ranks(versions);
     }
 }
 
-/// Returns the lowest value that is not zero and not in use. Only the equality of tokens and ids matters.
-pub(super) fn find_unused_value(used: &[u8]) -> u8 {
-    (1..).find(|value| !used.contains(value)).expect("few values are in use")
+fn replace_with_ranks(values: Vec<&mut u8>) {
+    let mask = values.iter().fold(0u64, |mask, value| mask | 1 << **value);
+    values.into_iter().for_each(|value| *value = (mask & ((1 << *value) - 1)).count_ones() as u8);
 }

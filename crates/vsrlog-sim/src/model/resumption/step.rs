@@ -1,298 +1,314 @@
 //! The steps of the model of resumption.
 
-use super::ResumptionModel;
-use super::options::ResumptionRule as Rule;
-use super::state::{Position, Proof, Record, ReplicaState, State, ViewChange, find_unused_value};
-use crate::model::search::DescribeStep;
-use crate::model::state::{ReplicaMask, iter_mask};
+use vsrlog_core::types::{ReplicaId, ReplicaSet};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Operation {
-    Restart {
-        is_moved: bool,
-        loses_record: bool,
-        disk: Position,
-    },
-    WritePromise,
-    RecordPromise,
-    SendPromise,
-    /// A heartbeat of this peer arrives.
-    ReceiveToken(usize),
-    /// This peer answers the replica's probe.
-    ReceiveAnswer(usize),
-    /// These replicas vote. The step's replica has no meaning.
-    BeginViewChange(ReplicaMask),
-    ConfirmVote,
-    BecomeVerified,
+use super::state::{Admissions, Disk, Evidence, Phase, ReplicaState, State};
+use super::{ResumptionModel, ResumptionRule as Rule};
+use crate::model::search::DescribeStep;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Machine {
+    Same,
+    Rebooted,
+    Other,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Step(usize, Operation);
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum DiskChoice {
+    Same,
+    Snapshot,
+    Erased,
+}
 
-impl DescribeStep for ResumptionModel {
-    fn describe_step(&self, before: &State, Step(index, operation): Step, after: &State) -> String {
-        let get_name = |index: usize| char::from(b'A' + index as u8);
-        let name = get_name(index);
-        let description = match operation {
-            Operation::Restart { is_moved, loses_record, disk } => [
-                (true, format!("{name} restarts").as_str()),
-                (is_moved, " on its other machine"),
-                (loses_record, " without a record"),
-                (disk != before.replicas[index].disk, " with an old disk"),
-            ]
-            .into_iter()
-            .filter_map(|(is_included, text)| is_included.then_some(text))
-            .collect(),
-            Operation::WritePromise => format!("{name} syncs a promise"),
-            Operation::RecordPromise => format!("{name} records a promise"),
-            Operation::SendPromise => format!("{name} sends the promise"),
-            Operation::ReceiveToken(peer) => format!("{name} gets a token of {}", get_name(peer)),
-            Operation::ReceiveAnswer(peer) => {
-                format!("{} answers the probe of {name}", get_name(peer))
-            }
-            Operation::BeginViewChange(voters) => {
-                format!("{} vote", iter_mask(voters).map(get_name).collect::<String>())
-            }
-            Operation::ConfirmVote => format!("{name} confirms its vote"),
-            Operation::BecomeVerified => format!("{name} becomes verified"),
-        };
-        format!("{description:<52} {after}")
-    }
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum LocalStep {
+    TakeSnapshot,
+    Promise,
+    /// Syncs an entry of the latest epoch, without any admission.
+    FollowEpoch,
+    Verify,
+    ShutDown {
+        required_peer: Option<ReplicaId>,
+    },
+    Restart(Machine, DiskChoice),
+}
+
+/// The replicas that admit boots.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Quorum {
+    ViewChange { epoch: u8, voters: ReplicaSet },
+    Recovery { id: ReplicaId, responders: ReplicaSet },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Step {
+    Local(ReplicaId, LocalStep),
+    Admit(Quorum),
+    /// The admission of `id` reaches only `peer`.
+    AbortAdmission {
+        quorum: Quorum,
+        id: ReplicaId,
+        peer: ReplicaId,
+    },
+    /// These replicas confirm the next epoch to the primary.
+    ContinueView(ReplicaSet),
+}
+
+fn iter_subsets(set: ReplicaSet) -> impl Iterator<Item = ReplicaSet> {
+    (1..=set.0).filter(move |subset| subset & !set.0 == 0).map(ReplicaSet)
 }
 
 impl ResumptionModel {
     pub(super) fn list_steps(&self, state: &State, steps: &mut Vec<Step>) {
-        self.list_promise_steps(&state.replicas[0], &mut |operation| {
-            steps.push(Step(0, operation))
-        });
-        for (index, replica) in state.replicas.iter().enumerate() {
-            let mut emit = |operation| steps.push(Step(index, operation));
-            let ViewChange { confirmed, remaining_round_count, .. } = state.view_change;
-            if replica.is_voter && remaining_round_count > 0 && confirmed >> index & 1 == 0 {
-                emit(Operation::ConfirmVote);
+        let verified = self.select_replicas(state, |it| it.phase == Phase::Verified);
+        let mut add_admissions = |quorum, admitted: ReplicaSet, peers: ReplicaSet| {
+            steps.push(Step::Admit(quorum));
+            for id in admitted.iter().filter(|_| !state.has_aborted_admission) {
+                steps.extend(peers.iter().map(|peer| Step::AbortAdmission { quorum, id, peer }));
             }
-            if index < self.options.restarting_count.into() {
-                self.list_restarts(state, index, &mut emit);
-                self.list_exchanges(state, index, &mut emit);
-            }
-        }
-        if state.view_count < self.options.max_view_count {
-            let is_minimal_quorum = |&voters: &ReplicaMask| {
-                let unproven_count = select_unproven(state, voters).count_ones() as usize;
-                voters.count_ones() as usize == self.membership.get_vote_quorum(unproven_count, 1)
-                    && unproven_count > 0
-            };
-            let quorums = (1..1 << state.replicas.len()).filter(is_minimal_quorum);
-            steps.extend(quorums.map(|voters| Step(0, Operation::BeginViewChange(voters))));
-        }
-    }
-
-    /// Returns whether the first replica could still forget its promise, or be resumed after it has.
-    pub(super) fn can_violate(&self, state: &State) -> bool {
-        let replica = &state.replicas[0];
-        state.restart_count < self.options.max_restart_count
-            || matches!(replica.proof, Proof::Claimed(_))
-                && replica.has_promised
-                && !replica.disk.has_promise
-    }
-
-    fn list_restarts(&self, state: &State, index: usize, emit: &mut impl FnMut(Operation)) {
-        if state.restart_count == self.options.max_restart_count {
-            return;
-        }
-        let replica = &state.replicas[index];
-        let can_roll_back = (state.replicas.iter().enumerate())
-            .all(|(other, it)| other == index || !it.is_rolled_back);
-        for (is_moved, record) in [(false, replica.record), (true, replica.other_record)] {
-            emit(Operation::Restart { is_moved, loses_record: true, disk: replica.disk });
-            emit(Operation::Restart { is_moved, loses_record: false, disk: replica.disk });
-            for has_promise in
-                [false, replica.disk.has_promise].into_iter().filter(|_| can_roll_back)
-            {
-                let disk = Position { has_promise, ..record.position };
-                emit(Operation::Restart { is_moved, loses_record: false, disk });
-            }
-        }
-    }
-
-    fn list_exchanges(&self, state: &State, index: usize, emit: &mut impl FnMut(Operation)) {
-        let replica = &state.replicas[index];
-        for peer in (0..state.replicas.len()).filter(|&peer| peer != index) {
-            if replica.is_proven() || !self.has_rule(Rule::HoldOnlyIfProven) {
-                emit(Operation::ReceiveToken(peer));
-            }
-            if !replica.is_proven() && state.replicas[peer].proof == Proof::Verified {
-                emit(Operation::ReceiveAnswer(peer));
-            }
-        }
-        let has_recovered =
-            replica.responders.count_ones() as usize >= self.membership.get_recovery_quorum();
-        let is_listed = replica.is_voter && state.view_change.remaining_round_count == 0;
-        // The verification of a resumed replica revokes nothing, so it needs no steps of its peers.
-        if replica.proof == Proof::Resumed || !replica.is_proven() && (has_recovered || is_listed) {
-            emit(Operation::BecomeVerified);
-        }
-    }
-
-    /// A resumed replica can make a promise too, by its vote.
-    fn list_promise_steps(&self, replica: &ReplicaState, emit: &mut impl FnMut(Operation)) {
-        if !replica.is_proven() {
-            return;
-        }
-        emit(Operation::WritePromise);
-        emit(Operation::RecordPromise);
-        let is_recorded =
-            replica.record.position.has_promise || !self.has_rule(Rule::RecordBeforeSend);
-        if replica.disk.has_promise && is_recorded {
-            emit(Operation::SendPromise);
-        }
-    }
-
-    pub(super) fn apply_step(&self, state: &State, Step(index, operation): Step) -> State {
-        let mut state = state.clone();
-        let replica = &mut state.replicas[index];
-        match operation {
-            Operation::Restart { is_moved, loses_record, disk } => {
-                self.restart_replica(replica, is_moved, loses_record, disk);
-                state.restart_count += 1;
-            }
-            Operation::WritePromise => replica.disk.has_promise = true,
-            Operation::RecordPromise => replica.record.position.has_promise = true,
-            Operation::SendPromise => replica.has_promised = true,
-            Operation::ReceiveToken(peer) => receive_token(&mut state, index, peer),
-            Operation::ReceiveAnswer(peer) => {
-                replica.responders |= 1 << peer;
-                if self.has_rule(Rule::RevokeOnProbe) {
-                    state.replicas[peer].record.issued_tokens[index] = 0;
+        };
+        let last_epoch = (state.epoch + 1).min(self.memberships.len() as u8 - 1);
+        for epoch in 0..=last_epoch {
+            let membership = self.get_membership(epoch);
+            let running = self.select_replicas(state, |it| {
+                it.phase != Phase::Stopped && !it.disk.is_empty && it.disk.head_epoch <= epoch
+            });
+            for voters in iter_subsets(ReplicaSet(running.0 & membership.get_electorate().0)) {
+                if membership.compute_weight(voters.iter()) >= membership.get_view_change_quorum()
+                    && self.is_vote_quorum(state, epoch, voters, ReplicaSet::default())
+                {
+                    add_admissions(
+                        Quorum::ViewChange { epoch, voters },
+                        ReplicaSet(voters.0 & !verified.0),
+                        voters,
+                    );
                 }
             }
-            Operation::BeginViewChange(voters) => self.begin_view_change(&mut state, voters),
-            Operation::ConfirmVote => self.confirm_vote(&mut state, index),
-            Operation::BecomeVerified => self.verify_replica(replica),
         }
-        self.collect_witnesses(&mut state);
-        discard_unusable_votes(&mut state);
-        state
+        let membership = self.get_membership(state.epoch);
+        let iter_verified_sets = |weight| {
+            let replicas = verified.iter().filter(|&id| membership.has_weight(id)).collect();
+            iter_subsets(replicas).filter(move |it| membership.compute_weight(it.iter()) == weight)
+        };
+        for id in self.select_replicas(state, |it| it.phase == Phase::Started).iter() {
+            for responders in iter_verified_sets(membership.get_recovery_quorum()) {
+                add_admissions(
+                    Quorum::Recovery { id, responders },
+                    [id].into_iter().collect(),
+                    responders,
+                );
+            }
+        }
+        if state.epoch < last_epoch {
+            steps.extend(
+                iter_verified_sets(membership.get_confirmation_quorum()).map(Step::ContinueView),
+            );
+        }
+        for id in membership.iter_replicas() {
+            self.list_local_steps(state, id, &mut |step| steps.push(Step::Local(id, step)));
+        }
+    }
+
+    fn list_local_steps(&self, state: &State, id: ReplicaId, emit: &mut dyn FnMut(LocalStep)) {
+        let replica = &state.replicas[id.to_index()];
+        if replica.phase == Phase::Verified && replica.disk.head_epoch < state.epoch {
+            emit(LocalStep::FollowEpoch);
+        }
+        match replica.phase {
+            Phase::Verified if replica.can_restart => emit(LocalStep::Promise),
+            Phase::Admitted => emit(LocalStep::Verify),
+            _ => {}
+        }
+        if !replica.can_restart || state.restart_count == self.options.max_restart_count {
+            return;
+        }
+        emit(LocalStep::TakeSnapshot);
+        if let Some(evidence) = self.find_marker_evidence(replica, id) {
+            let membership = self.get_membership(evidence.epoch);
+            if membership.get_total_weight().is_multiple_of(2)
+                || evidence.required_peer.is_some()
+                || !self.has_rule(Rule::RequiredPeer)
+            {
+                emit(LocalStep::ShutDown { required_peer: evidence.required_peer });
+            } else {
+                let peers = membership.get_voters().iter().filter(|&peer| peer != id);
+                peers.for_each(|peer| emit(LocalStep::ShutDown { required_peer: Some(peer) }));
+            }
+        }
+        let can_roll_back = !self.has_rule(Rule::RollbackLimit)
+            || self.select_replicas(state, |it| it.is_rolled_back).iter().all(|it| it == id);
+        for disk in [DiskChoice::Same, DiskChoice::Snapshot, DiskChoice::Erased] {
+            if disk != DiskChoice::Snapshot || can_roll_back {
+                let machines = [Machine::Same, Machine::Rebooted, Machine::Other];
+                machines.into_iter().for_each(|machine| emit(LocalStep::Restart(machine, disk)));
+            }
+        }
+    }
+
+    fn find_marker_evidence(&self, replica: &ReplicaState, id: ReplicaId) -> Option<Evidence> {
+        let Disk { admissions, head_epoch: epoch, is_empty, .. } = replica.disk;
+        let unproven =
+            Evidence { admission: admissions[id.to_index()], epoch, required_peer: None };
+        let is_allowed = !self.has_rule(Rule::MarkerNeedsEvidence) && !is_empty;
+        replica
+            .evidence
+            .or(is_allowed.then_some(unproven))
+            .filter(|_| replica.phase != Phase::Stopped)
+    }
+
+    pub(super) fn apply_step(&self, state: &State, step: Step) -> State {
+        let mut next = *state;
+        match step {
+            Step::Local(id, step) => self.apply_local_step(&mut next, id, step),
+            Step::Admit(quorum) => self.admit_boots(&mut next, quorum, None),
+            Step::AbortAdmission { quorum, id, peer } => {
+                self.admit_boots(&mut next, quorum, Some((id, peer)))
+            }
+            Step::ContinueView(replicas) => {
+                let admissions = state.merge_admissions(replicas, state.primary_admissions);
+                self.sync_quorum(&mut next, replicas, admissions, state.epoch + 1);
+            }
+        }
+        next
+    }
+
+    fn apply_local_step(&self, state: &mut State, id: ReplicaId, step: LocalStep) {
+        let replica = &mut state.replicas[id.to_index()];
+        match step {
+            LocalStep::TakeSnapshot => replica.snapshot = replica.disk,
+            LocalStep::Promise => replica.make_promise(),
+            LocalStep::FollowEpoch => {
+                replica.disk.head_epoch = state.epoch;
+                replica.make_promise();
+            }
+            LocalStep::Verify => {
+                (replica.phase, replica.is_rolled_back) = (Phase::Verified, false);
+                let version = replica.promised_version;
+                replica.disk =
+                    Disk { version, shutdown_marker: None, is_empty: false, ..replica.disk };
+                replica.make_promise();
+            }
+            LocalStep::ShutDown { required_peer } => {
+                let marker = self
+                    .find_marker_evidence(replica, id)
+                    .map(|it| Evidence { required_peer, ..it });
+                (replica.phase, replica.evidence, replica.disk.shutdown_marker) =
+                    (Phase::Stopped, marker, marker);
+                if self.has_rule(Rule::MarkerReplacesRecord) {
+                    replica.save_record();
+                }
+            }
+            LocalStep::Restart(machine, disk) => {
+                (state.restart_count, state.has_aborted_admission) =
+                    (state.restart_count + 1, false);
+                self.restart_replica(replica, id, machine, disk);
+            }
+        }
     }
 
     fn restart_replica(
         &self,
         replica: &mut ReplicaState,
-        is_moved: bool,
-        loses_record: bool,
-        disk: Position,
+        id: ReplicaId,
+        machine: Machine,
+        disk: DiskChoice,
     ) {
-        if is_moved {
-            std::mem::swap(&mut replica.record, &mut replica.other_record);
+        match machine {
+            Machine::Same => {}
+            Machine::Rebooted => replica.records[0] = None,
+            Machine::Other => replica.records.swap(0, 1),
         }
-        replica.is_rolled_back |= std::mem::replace(&mut replica.disk, disk) != disk;
-        let recorded = replica.record.position;
-        let is_matching = !loses_record
-            && recorded.record_id != 0
-            && (disk.record_id == recorded.record_id || !self.has_rule(Rule::RecordId))
-            && (disk.has_promise >= recorded.has_promise || !self.has_rule(Rule::DiskHoldsRecord));
-        if !is_matching {
-            let record_id =
-                find_unused_value(&[disk.record_id, replica.other_record.position.record_id]);
-            replica.record =
-                Record { position: Position { record_id, ..disk }, ..Record::default() };
-        }
-        replica.record.position.has_promise = disk.has_promise;
-        replica.proof = if is_matching { Proof::Claimed(0) } else { Proof::Missing };
-        (replica.responders, replica.is_voter) = (0, false);
-    }
-
-    fn begin_view_change(&self, state: &mut State, voters: ReplicaMask) {
-        let unproven = select_unproven(state, voters);
-        let has_second_round = unproven.count_ones() > 1 && self.has_rule(Rule::SecondRound);
-        let remaining_round_count = 1 + u8::from(has_second_round);
-        state.view_change = ViewChange { voters, unproven, confirmed: 0, remaining_round_count };
-        state.view_count += 1;
-        for (index, replica) in state.replicas.iter_mut().enumerate() {
-            replica.is_voter = voters >> index & 1 == 1;
-            if replica.is_voter {
-                replica.disk.record_id = replica.record.position.record_id;
+        match disk {
+            DiskChoice::Same => {}
+            DiskChoice::Snapshot => {
+                (replica.disk, replica.is_rolled_back) = (replica.snapshot, true)
             }
+            DiskChoice::Erased => replica.disk = Disk { is_empty: true, ..Disk::default() },
+        }
+        let record = replica.records[0].filter(|it| {
+            !replica.disk.is_empty
+                && (it.disk_version <= replica.disk.version
+                    || !self.has_rule(Rule::DiskHoldsRecord))
+        });
+        let mut candidates =
+            record.map(|it| it.evidence).into_iter().chain(replica.disk.shutdown_marker);
+        replica.evidence =
+            candidates.find(|it| it.admission >= replica.disk.admissions[id.to_index()]);
+        replica.phase = Phase::Started;
+        replica.save_record();
+        if !self.has_rule(Rule::RecordKeepsRequiredPeer) {
+            replica.records[0].iter_mut().for_each(|it| it.evidence.required_peer = None);
         }
     }
 
-    fn confirm_vote(&self, state: &mut State, index: usize) {
-        let State { replicas, view_change, .. } = state;
-        for peer in
-            iter_mask(view_change.unproven).filter(|_| self.has_rule(Rule::RevokeOnConfirmation))
-        {
-            replicas[index].record.issued_tokens[peer] = 0;
-        }
-        view_change.confirmed |= 1 << index;
-        if view_change.confirmed == view_change.voters {
-            view_change.confirmed = 0;
-            view_change.remaining_round_count -= 1;
-        }
-    }
-
-    fn verify_replica(&self, replica: &mut ReplicaState) {
-        if replica.proof != Proof::Resumed && self.has_rule(Rule::RevokeWithoutProof) {
-            replica.record.issued_tokens = Default::default();
-        }
-        replica.record.position.has_promise = replica.disk.has_promise || replica.has_promised;
-        replica.disk = replica.record.position;
-        (replica.proof, replica.responders, replica.is_rolled_back) = (Proof::Verified, 0, false);
-    }
-
-    /// A witness counts as early as it can. A replica whose heartbeats are lost instead only revokes more
-    /// tokens, and needs larger quorums.
-    fn collect_witnesses(&self, state: &mut State) {
-        let required_count = match self.has_rule(Rule::Witnesses) {
-            true => {
-                self.membership.get_view_change_quorum()
-                    - 1
-                    - usize::from(!self.has_rule(Rule::WitnessQuorum))
+    /// Admits the restarted replicas of `quorum`, or only the first replica of `abort` with its second as the peer.
+    fn admit_boots(
+        &self,
+        state: &mut State,
+        quorum: Quorum,
+        abort: Option<(ReplicaId, ReplicaId)>,
+    ) {
+        let before = *state;
+        let (epoch, replicas, known_admissions) = match quorum {
+            Quorum::ViewChange { epoch, voters } => {
+                let outdated = self.select_outdated(&before, epoch, voters);
+                state.has_counted_outdated_disk |= epoch < before.epoch
+                    || outdated.0 & voters.0 != 0
+                        && !self.is_vote_quorum(&before, epoch, voters, outdated);
+                (epoch, voters, Admissions::default())
             }
-            false => 0,
+            Quorum::Recovery { id, responders } => {
+                (before.epoch, responders.iter().chain([id]).collect(), before.primary_admissions)
+            }
         };
-        for index in 0..state.replicas.len() {
-            let Proof::Claimed(mut witnesses) = state.replicas[index].proof else { continue };
-            let held_tokens = state.replicas[index].record.held_tokens;
-            for (peer, witness) in state.replicas.iter().enumerate().filter(|it| it.0 != index) {
-                let token = witness.record.issued_tokens[index];
-                witnesses |= ReplicaMask::from(token != 0 && token == held_tokens[peer]) << peer;
+        let mut admissions = before.merge_admissions(replicas, known_admissions);
+        for id in replicas.iter().filter(|&id| abort.is_none_or(|it| it.0 == id)) {
+            let (replica, admission) =
+                (&mut state.replicas[id.to_index()], &mut admissions[id.to_index()]);
+            if replica.phase != Phase::Verified {
+                replica.last_admission += 1;
+                *admission = replica.last_admission;
+                let evidence = self.find_claimed_evidence(&before, id, epoch, replicas);
+                replica.evidence = evidence.map(|it| Evidence { admission: *admission, ..it });
+                replica.save_record();
             }
-            let is_proven = witnesses.count_ones() as usize >= required_count;
-            state.replicas[index].proof =
-                if is_proven { Proof::Resumed } else { Proof::Claimed(witnesses) };
+        }
+        match abort {
+            Some((_, peer)) => {
+                (state.replicas[peer.to_index()].disk.admissions, state.has_aborted_admission) =
+                    (admissions, true);
+            }
+            None => self.sync_quorum(state, replicas, admissions, epoch),
+        }
+    }
+
+    fn sync_quorum(
+        &self,
+        state: &mut State,
+        replicas: ReplicaSet,
+        admissions: Admissions,
+        epoch: u8,
+    ) {
+        (state.epoch, state.primary_admissions) = (epoch, admissions);
+        for id in replicas.iter() {
+            let replica = &mut state.replicas[id.to_index()];
+            let is_promise = replica.phase != Phase::Verified
+                || replica.disk.head_epoch != epoch
+                || replica.disk.admissions != admissions
+                    && self.has_rule(Rule::RecordCoversAdmissions);
+            (replica.disk.admissions, replica.disk.head_epoch) = (admissions, epoch);
+            if replica.phase == Phase::Started {
+                replica.phase = Phase::Admitted;
+            }
+            if is_promise {
+                replica.make_promise();
+            }
         }
     }
 }
 
-/// Forgets a view change that no step can depend on any more.
-fn discard_unusable_votes(state: &mut State) {
-    let State { replicas, view_change, .. } = state;
-    let ViewChange { voters, confirmed, remaining_round_count, .. } = *view_change;
-    if remaining_round_count == 0 {
-        *view_change = ViewChange::default();
-        replicas.iter_mut().for_each(|replica| replica.is_voter &= !replica.is_proven());
+impl DescribeStep for ResumptionModel {
+    fn describe_step(&self, _: &State, step: Step, _: &State) -> String {
+        format!("{step:?}")
     }
-    // Further confirmations of a view that cannot start would only revoke tokens.
-    let awaited = if remaining_round_count > 1 { voters } else { voters & !confirmed };
-    if remaining_round_count > 0 && iter_mask(awaited).any(|index| !replicas[index].is_voter) {
-        *view_change = ViewChange::default();
-        replicas.iter_mut().for_each(|replica| replica.is_voter = false);
-    }
-}
-
-fn select_unproven(state: &State, voters: ReplicaMask) -> ReplicaMask {
-    iter_mask(voters).filter(|&it| !state.replicas[it].is_proven()).map(|it| 1 << it).sum()
-}
-
-fn receive_token(state: &mut State, index: usize, peer: usize) {
-    let (holder, issuer) = (state.replicas[index], &mut state.replicas[peer]);
-    if issuer.record.issued_tokens[index] == 0 {
-        issuer.record.issued_tokens[index] = find_unused_value(&[
-            issuer.other_record.issued_tokens[index],
-            holder.record.held_tokens[peer],
-            holder.other_record.held_tokens[peer],
-        ]);
-    }
-    state.replicas[index].record.held_tokens[peer] =
-        state.replicas[peer].record.issued_tokens[index];
 }

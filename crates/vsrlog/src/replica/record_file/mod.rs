@@ -58,9 +58,6 @@ pub(super) struct RecordFile {
 impl RecordFile {
     /// Opens the file of `replica`, whose data directory is locked, or logs why it has none.
     pub(super) fn open_configured(config: &Config, replica: ReplicaId) -> Option<Self> {
-        if !config.storage.uses_restart_record {
-            return None;
-        }
         let directory = &config.storage.runtime_directory;
         let owner = format!("{}-{replica}", config.cluster_id);
         let data_directory = &config.replicas[replica.to_index()].data_directory;
@@ -68,7 +65,7 @@ impl RecordFile {
             tracing::warn!(
                 replica = replica.0,
                 "storage.runtime_directory {directory:?} is unusable, so a view change after a \
-                 restart of this process needs one more vote: {error}"
+                 crash of this process needs one more vote: {error}"
             );
         };
         Self::open(directory, &owner, data_directory).inspect_err(log_error).ok()

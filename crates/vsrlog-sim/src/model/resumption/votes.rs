@@ -1,0 +1,86 @@
+//! Which evidence a set of voters accepts, and whether they are a quorum.
+
+use vsrlog_core::message::Standing;
+use vsrlog_core::quorum::{VoteConditions, VoteSummary};
+use vsrlog_core::types::{Epoch, ReplicaId, ReplicaSet};
+
+use super::state::{Evidence, Phase, State};
+use super::{ResumptionModel, ResumptionRule as Rule};
+
+impl ResumptionModel {
+    fn get_conditions(&self, evidence: Evidence, epoch: u8) -> VoteConditions {
+        let evidence_epoch = match epoch.saturating_sub(evidence.epoch) {
+            1 if !self.has_rule(Rule::PreviousQuorum) => epoch,
+            2.. if !self.has_rule(Rule::EvidenceExpires) => epoch - 1,
+            _ => evidence.epoch,
+        };
+        let required_peers = evidence.required_peer.into_iter().collect();
+        VoteConditions { epoch: Epoch(evidence_epoch.into()), required_peers }
+    }
+
+    /// Returns the evidence that `id` still claims in `epoch` once it has the admissions of `replicas`.
+    pub(super) fn find_claimed_evidence(
+        &self,
+        state: &State,
+        id: ReplicaId,
+        epoch: u8,
+        replicas: ReplicaSet,
+    ) -> Option<Evidence> {
+        let evidence = state.replicas[id.to_index()].evidence?;
+        // In the worst case it has heard every replica that does not refute the evidence.
+        let heard_replicas = self.select_replicas(state, |it| {
+            !it.disk.is_empty
+                && (it.disk.admissions[id.to_index()] <= evidence.admission
+                    || !self.has_rule(Rule::LatestAdmission))
+        });
+        let conditions = self.get_conditions(evidence, epoch);
+        let is_checked = conditions.epoch == Epoch(epoch.into())
+            || self.get_membership(epoch).are_conditions_met(conditions, heard_replicas)
+            || !self.has_rule(Rule::HeardBeforeAdmission);
+        (is_checked && replicas.0 & !heard_replicas.0 == 0).then_some(evidence)
+    }
+
+    /// Returns whether `voters` start a view of `epoch`, if the votes of `distrusted` count as unverified.
+    pub(super) fn is_vote_quorum(
+        &self,
+        state: &State,
+        epoch: u8,
+        voters: ReplicaSet,
+        distrusted: ReplicaSet,
+    ) -> bool {
+        let summarize_vote = |id: ReplicaId| {
+            let replica = &state.replicas[id.to_index()];
+            let evidence = self.find_claimed_evidence(state, id, epoch, voters);
+            let standing = match evidence {
+                _ if replica.phase == Phase::Verified => Standing::Verified,
+                Some(_) if !distrusted.contains(id) => Standing::Resumed,
+                _ => Standing::Unverified,
+            };
+            let conditions = self.get_conditions(evidence.unwrap_or_default(), epoch);
+            VoteSummary {
+                replica: id,
+                standing,
+                conditions,
+                head_epoch: Epoch(replica.disk.head_epoch.into()),
+            }
+        };
+        let votes: Vec<VoteSummary> = voters.iter().map(summarize_vote).collect();
+        let (weight, quorum) = self.get_membership(epoch).count_votes(votes.iter().copied(), 1);
+        weight >= quorum
+    }
+
+    /// Returns the replicas that lack a promise on which a view of `epoch` with `voters` depends. A log that ends
+    /// in `epoch` supersedes the promises of earlier epochs.
+    pub(super) fn select_outdated(
+        &self,
+        state: &State,
+        epoch: u8,
+        voters: ReplicaSet,
+    ) -> ReplicaSet {
+        let has_head_in_epoch =
+            self.select_replicas(state, |it| it.disk.head_epoch == epoch).0 & voters.0 != 0;
+        self.select_replicas(state, |it| {
+            !it.is_disk_current() && (it.promised_epoch >= epoch || !has_head_in_epoch)
+        })
+    }
+}
