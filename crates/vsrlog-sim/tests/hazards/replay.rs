@@ -142,7 +142,11 @@ fn lagging_replica_fetches_the_checkpoint_that_its_peers_have_restored() {
         cluster.commit_request(client);
         shut_down_replicas(&mut cluster, &[A, B]);
 
+        // The view starts before C has a checkpoint to compare.
+        cluster.stall_stage(C, Stage::Checkpoint);
         restart_replicas(&mut cluster, &[A, B, C], Some(change));
+        cluster.run_for(SECOND);
+        cluster.resume_stage(C, Stage::Checkpoint);
         assert_all_answer(&mut cluster, client);
         assert_eq!(cluster.get_status(C).transfer_count, 1);
         assert!(cluster.read_whole_history(C));
