@@ -32,6 +32,7 @@ minute after the previous checkpoint, which that load never reaches.
 - 48 more bytes in each heartbeat filled a simulated link of 250 KB/s. Heartbeats now omit their zero words.
 - A requested checkpoint was skipped directly after an idle one, so a caller that waited for a new one hung. It is now always taken.
 - With checkpoints of small states, two of three replicas would agree on the order of a small `HashMap` by chance. Format 6 sorts it.
+- The fetch of a peer's checkpoint first waited 30 s for the replay to save its own, which it never does.
 - Two tests restarted with a state machine that gave other replies, and were refused.
 
 ## What remains

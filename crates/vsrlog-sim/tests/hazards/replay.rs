@@ -147,6 +147,7 @@ fn lagging_replica_fetches_the_checkpoint_that_its_peers_have_restored() {
         restart_replicas(&mut cluster, &[A, B, C], Some(change));
         cluster.run_for(SECOND);
         cluster.resume_stage(C, Stage::Checkpoint);
+        assert!(cluster.run_until(SECOND, |it| it.get_status(C).is_ready()), "{cluster}");
         assert_all_answer(&mut cluster, client);
         assert_eq!(cluster.get_status(C).transfer_count, 1);
         assert!(cluster.read_whole_history(C));

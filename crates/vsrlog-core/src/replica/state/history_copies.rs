@@ -123,6 +123,8 @@ impl Replica {
         let (_, progress_at) = *self.history.last_progress.get_or_insert((progress, now));
         voter_count >= self.membership.get_replication_quorum()
             && now - progress_at < COMPUTATION_TIMEOUT
+            // Such a replay saves no checkpoint, however long the transfer waits.
+            && self.replay_check.find_required_op().is_none()
             || self.may_have_history() && self.count_lossless_copies(holders) == 0
     }
 
