@@ -26,6 +26,9 @@ The plain log is exempt, because the log's format selects its logic.
 A plain limit of 100,000 ops would give 150,000 single transfers per second a checkpoint every 0.7 s. The count therefore applies only a
 minute after the previous checkpoint, which that load never reaches.
 
+A rolling upgrade of three replicas with 10 million accounts, under 150,000 transfers/s, took 13.6 s with a longest gap of 51 ms and no failed request.
+That is one run of a development build on a saturated machine, without a baseline.
+
 ## What failed
 
 - The first draft accepted a replay as soon as no peer had run longer. A lagging replica then answered before it reached its peers' checkpoint.
