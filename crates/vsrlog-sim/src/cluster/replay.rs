@@ -44,8 +44,7 @@ impl Cluster {
     /// Changed logic has no effect on the ops that a restored checkpoint covers.
     fn may_rewrite_state(&self, replica: ReplicaId) -> bool {
         let change = self.find_state_machine(replica).and_then(|it| it.changed_logic);
-        self.is_state_rewritten(replica)
-            || change.is_some_and(|(_, op)| op > self.get_status(replica).checkpoint.head.op)
+        change.is_some_and(|(_, op)| op > self.get_status(replica).checkpoint.head.op)
     }
 
     pub(super) fn may_fail_replay(&self, replica: ReplicaId) -> bool {
