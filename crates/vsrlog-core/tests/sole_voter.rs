@@ -171,6 +171,13 @@ fn superseded_standby_confirms_no_epoch() {
     let time_ms = 2 * RUN_DURATION_MS;
     let mut replicas =
         [restart_replica(create_options_with_standby(0), voter_state, time_ms), superseded];
+    // Its first heartbeat leaves before it learns of the successor from the voter.
+    replicas[1].handle_time(create_now(time_ms));
+    while let Some(action) = replicas[1].poll_action() {
+        if let Action::SendToReplica(_, message) = action {
+            replicas[0].handle_replica_message(message);
+        }
+    }
     run_replicas(&mut replicas, time_ms);
 
     assert_wait_for_second_replica(&replicas[0]);
