@@ -99,23 +99,29 @@ fn reply_may_contain_the_deepest_request() {
 }
 
 #[test]
-fn appended_tuple_field_with_a_default_is_accepted() {
-    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-    struct Extended(
-        u32,
-        u64,
-        #[serde(default, skip_serializing_if = "Option::is_none")] Option<u8>,
-    );
-    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+fn added_tuple_field_is_refused() {
+    // `serde` requires a default for each field after one with a default, so this may be an insertion.
+    #[derive(PartialEq, Serialize, Deserialize)]
+    struct Extended(u32, #[serde(default)] u64, #[serde(default)] u64);
+    #[derive(PartialEq, Serialize, Deserialize)]
     enum Variant {
         Ok(u8, u8, #[serde(default)] u8),
     }
-    assert_eq!(convert_value((1, 5)), Ok(Extended(1, 5, None)));
-    assert_eq!(convert_value(Ok::<_, ()>((1_u8, 5_u8))), Ok(Variant::Ok(1, 5, 0)));
-    assert_eq!(convert_value(Extended(1, 5, None)), Ok((1, 5)));
-    assert!(is_transferable([Extended(1, 5, None), Extended(1, 5, Some(2))]));
-    assert_refused::<(u32, u64)>(Extended(1, 5, Some(2)), "more elements");
-    assert_refused::<(u32, u64, Option<u8>)>((1, 5), "invalid length 2");
+    assert_refused::<Extended>((1, 5), "a tuple of 3 fields has only 2");
+    assert_refused::<Variant>(Ok::<_, ()>((1_u8, 5_u8)), "a tuple of 3 fields has only 2");
+    let stored = Tagged::Account(Terms { limit: (1, 5) });
+    assert_refused::<Tagged<Terms<Extended>>>(stored, "2 stored elements as 3");
+}
+
+#[test]
+fn omitted_tuple_field_is_refused_beside_a_nan() {
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
+    struct Bounds(
+        #[serde(default, skip_serializing_if = "Option::is_none")] Option<u64>,
+        #[serde(default, skip_serializing_if = "Option::is_none")] Option<u64>,
+    );
+    assert!(!is_storable((f64::NAN, Bounds(None, Some(5)))));
+    assert!(is_storable((f64::NAN, Bounds(Some(1), Some(5)))));
 }
 
 #[test]
@@ -144,6 +150,8 @@ fn client_ignores_a_new_field_unless_it_may_replace_an_own_one() {
     assert_refused::<WithDefault>(create_extended(1), "no field `currency`");
     assert_refused::<WithOmitted>(create_extended(1), "no field `currency`");
     assert_refused::<Either<Terms<u64>, ()>>(create_extended(1), "no field `currency`");
+    let moved_field = (create_extended(1), Terms { limit: 1 });
+    assert_refused::<(Terms<u64>, WithOmitted)>(moved_field, "no field `currency`");
 }
 
 #[test]

@@ -99,12 +99,7 @@ impl<'a> Comparison<'a> {
                 contents.map_or(Ok(()), |contents| self.check_child(Some(name), contents))
             }
             (Node::Sequence(elements), Node::Sequence(restored_elements)) => {
-                let kind =
-                    self.encoding.find_collection(restored).map(|collection| collection.kind);
-                // A tuple may have appended fields with a default.
-                if kind != Some(CollectionKind::Tuple) || restored_elements.len() < elements.len() {
-                    check_count(elements.len(), restored_elements.len())?;
-                }
+                check_count(elements.len(), restored_elements.len())?;
                 let indexes = self.match_keys(&elements, &restored_elements, (stored, restored))?;
                 elements.into_iter().zip(indexes).try_for_each(|(element, index)| {
                     self.check_value(element, restored_elements[index.ok_or_else(create_error)?])
@@ -142,15 +137,13 @@ impl<'a> Comparison<'a> {
                         continue;
                     }
                     // A field that a buffer of `serde` has dropped may select another `untagged` variant.
-                    if !self.allows_unknown_fields
-                        || !self.decoding.is_ignored(value)
-                        || self.encoding.has_skipped_fields(restored)
-                    {
+                    if !self.allows_unknown_fields || !self.decoding.is_ignored(value) {
                         return Err(create_field_error(name));
                     }
                     self.unknown_field = Some(name);
                 }
-                self.has_default_field |= added_values.iter().any(Option::is_some);
+                self.has_default_field |= added_values.iter().any(Option::is_some)
+                    || self.encoding.has_skipped_fields(restored);
                 Ok(())
             }
             _ => Err(create_error()),

@@ -9,6 +9,7 @@ use serde::{Deserialize, forward_to_deserialize_any};
 use super::aliases::NameTrace;
 use super::document::Position;
 use super::order::get_base_name;
+use super::tuple::TupleVisitor;
 use super::{BUFFERED_ELEMENT_BYTES, Limits, NEW_NAME, ValueError, find_name, tag};
 
 type Name = &'static str;
@@ -372,8 +373,8 @@ impl<'de> de::Deserializer<'de> for &mut Decoder<'de> {
         self.decode_strictly(&[tag::STRUCT, tag::MAP], visitor)
     }
 
-    fn deserialize_tuple<V: Visitor<'de>>(self, _: usize, visitor: V) -> Result<V::Value> {
-        self.decode_strictly(&[tag::SEQUENCE, tag::SET, tag::BYTE_SEQUENCE], visitor)
+    fn deserialize_tuple<V: Visitor<'de>>(self, length: usize, visitor: V) -> Result<V::Value> {
+        self.decode_any(TupleVisitor { visitor, length })
     }
 
     fn deserialize_tuple_struct<V: Visitor<'de>>(

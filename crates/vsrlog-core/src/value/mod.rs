@@ -18,6 +18,7 @@ mod second_format;
 #[cfg(test)]
 mod tests;
 mod trace;
+mod tuple;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;

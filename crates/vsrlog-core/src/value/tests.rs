@@ -285,10 +285,8 @@ fn tuple_that_skipped_a_field_is_an_error() {
     fn is_default<T: Default + PartialEq>(value: &T) -> bool {
         *value == T::default()
     }
-    assert!(encode_message(&Pair(0_u8, 1), Vec::new()).is_err());
-    assert!(encode_message(&Pair(0_u64, 1), Vec::new()).is_err());
-    assert!(verify_comparable_state(&Pair(0_u64, 1), encode(&Pair(0_u64, 1))).is_err());
-    assert!(verify_comparable_state(&Pair(0.0, f64::NAN), encode(&Pair(0.0, f64::NAN))).is_err());
+    assert_refused::<Pair<u8>>(Pair(0_u8, 1), "a tuple of 2 fields has only 1");
+    assert_refused::<Pair<u64>>(Pair(0_u64, 1), "a tuple of 2 fields has only 1");
     assert!(matches!(decode_value(&encode(&Pair(1_u8, 2))), Ok(Pair(1_u8, 2))));
 }
 

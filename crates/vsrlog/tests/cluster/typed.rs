@@ -366,10 +366,7 @@ async fn new_field_of_a_large_tagged_request_is_refused_while_a_replica_lacks_it
 }
 
 #[tokio::test]
-async fn new_tuple_field_and_wider_integer_are_refused_while_a_replica_lacks_them() {
-    #[derive(PartialEq, Serialize, Deserialize)]
-    struct Extended(u8, u8, #[serde(default, skip_serializing_if = "Option::is_none")] Option<u8>);
-    check_rolling_upgrade::<(u8, u8), _>(Extended(1, 2, None), Extended(1, 2, Some(3))).await;
+async fn wider_integer_is_refused_while_a_replica_lacks_it() {
     check_rolling_upgrade::<u32, _>(1, u64::MAX).await;
 }
 
