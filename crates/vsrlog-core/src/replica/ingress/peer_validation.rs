@@ -5,7 +5,8 @@
 //! per id. Equal ids cost nothing.
 //!
 //! A binary whose replicas are all silent is skipped, so that a rolling upgrade can stop the last of them.
-//! Those replicas may stop at a request when they return, so the others must be a quorum without them.
+//! Those replicas may stop at a request when they return, so the others must be able to change the view, and the
+//! running ones among them to commit.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -107,11 +108,11 @@ impl PeerValidation {
             return None;
         }
         self.is_required = true;
-        let running_peers = peers.iter().filter(|peer| now - peer.heard_at < PEER_TIMEOUT);
+        let is_running = |peer: &&PeerValidator| now - peer.heard_at < PEER_TIMEOUT;
+        let running_peers = peers.iter().filter(is_running);
         let running_replicas = running_peers.clone().map(|peer| peer.replica);
         self.unresponsive =
             running_replicas.filter(|&replica| self.unresponsive.contains(replica)).collect();
-        let quorum = membership.get_view_change_quorum().max(membership.get_replication_quorum());
         loop {
             if self.query.is_none() {
                 // A verdict ends with its request, because a binary may change before an equal one arrives.
@@ -137,9 +138,13 @@ impl PeerValidation {
                 unanswered.iter().for_each(|replica| self.unresponsive.insert(replica));
             }
             let answered = peers.iter().filter(|peer| query.has_result_for(peer));
+            let total_weight = membership.compute_weight(answered.clone().map(|peer| peer.replica));
+            let running_weight =
+                membership.compute_weight(answered.filter(is_running).map(|peer| peer.replica));
+            let can_skip_binaries = total_weight >= membership.get_view_change_quorum()
+                && running_weight >= membership.get_replication_quorum();
             if unanswered.iter().any(|replica| !self.unresponsive.contains(replica))
-                || peers.iter().any(|peer| !query.has_result_for(peer))
-                    && membership.compute_weight(answered.map(|peer| peer.replica)) < quorum
+                || !can_skip_binaries && peers.iter().any(|peer| !query.has_result_for(peer))
             {
                 let is_due = query.resend_timer.poll_due(now, timeout / SEND_COUNT);
                 return is_due.then(|| (query.body.clone(), unanswered));
@@ -200,6 +205,7 @@ mod tests {
 
         fn poll_query(&mut self) -> Option<(Body, ReplicaSet)> {
             let membership = Membership::new(Epoch(0), vec![0, 1, 2]).unwrap();
+            self.peers[0].heard_at = self.now;
             self.validation.poll_query(self.requests.iter(), &self.peers, &membership, self.now)
         }
 
@@ -246,6 +252,8 @@ mod tests {
             let mut fixture = Fixture::new([None, second_id, Some(7)]);
             assert_eq!(fixture.poll_verdicts(), [None; 2]);
             fixture.now = fixture.now + PEER_TIMEOUT * 10;
+            assert_eq!(fixture.poll_verdicts(), [None; 2], "a silent replica completes a quorum");
+            fixture.peers[1].heard_at = fixture.now;
             assert_eq!(fixture.poll_verdicts(), [expected; 2]);
         }
     }
@@ -255,7 +263,7 @@ mod tests {
         let mut fixture = Fixture::new([None, None, Some(7)]);
         fixture.poll_query().unwrap();
         fixture.now = fixture.now + PEER_TIMEOUT * 2;
-        fixture.peers[2].heard_at = fixture.now;
+        fixture.peers.iter_mut().for_each(|peer| peer.heard_at = fixture.now);
         let (probe, _) = fixture.poll_query().unwrap();
         assert_eq!(fixture.poll_verdicts(), [Some(true); 2]);
         fixture.requests = vec![Body::new(vec![3])];
