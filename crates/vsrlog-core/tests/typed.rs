@@ -714,6 +714,8 @@ fn stored_value_with_a_nan_is_compared_by_its_serialization() {
     assert!(is_storable(Order { hops: f32::NAN, labels: create_entries::<BTreeMap<_, _>>("ab") }));
     assert!(!is_storable((f64::NAN, SortedQueue(create_entries("ba")))));
     assert!(!is_storable((f64::NAN, Either::<u32, u64>::Second(1))));
+    let result = write_checkpoint(&(f64::NAN, SortedQueue(create_entries("ba"))), CURRENT_FORMAT);
+    assert!(result.is_err_and(|error| error.to_string().contains("total_cmp")));
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

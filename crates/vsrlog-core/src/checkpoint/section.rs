@@ -41,6 +41,7 @@ impl CheckpointWriter<'_> {
         value: &T,
         set_encoding: SetEncoding,
     ) -> Result<(), CheckpointError> {
+        self.incomparable_type = T::ne(value, value).then(type_name::<T>);
         self.write_verified(Section::Value, value, set_encoding, verify_comparable_state)
     }
 

@@ -48,6 +48,8 @@ pub struct CheckpointWriter<'a> {
     pub(super) manifest: Manifest,
     pub(crate) history: HistoryWriter,
     format: u32,
+    /// The type of a written value that does not equal itself.
+    pub(super) incomparable_type: Option<&'static str>,
 }
 
 impl<'a> CheckpointWriter<'a> {
@@ -59,6 +61,7 @@ impl<'a> CheckpointWriter<'a> {
             manifest: Manifest::clone(&previous.manifest),
             history,
             format: CURRENT_FORMAT,
+            incomparable_type: None,
         }
     }
 

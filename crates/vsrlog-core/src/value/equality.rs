@@ -9,8 +9,8 @@ use serde::de::DeserializeOwned;
 use super::decoder::{Decoder, DecodingTrace};
 use super::order::OrderCheck;
 use super::{
-    Limits, SetEncoding, ValueError, check_round_trip, compare_fingerprints, create_mismatch_error,
-    decode_losslessly, encode_with_sets, tag,
+    Limits, SetEncoding, ValueError, check_round_trip, compare_fingerprints, decode_losslessly,
+    encode_with_sets, tag,
 };
 
 /// Part of a reply, which replicas compare, so it must not change within a format.
@@ -80,7 +80,10 @@ fn verify_encoding<T: Serialize + DeserializeOwned + PartialEq>(
             "the value is decoded as another value according to `PartialEq`: {INEQUALITY_REMEDIES}"
         )));
     } else if bytes.starts_with(&[tag::UNORDERED]) {
-        return Err(create_mismatch_error());
+        return Err(ValueError::new(
+            "the value is decoded in another order, and does not equal itself, as with a NaN, so \
+             `PartialEq` cannot accept that order; implement it with `total_cmp`",
+        ));
     } else {
         // A value with a NaN equals no value, so only a `Serializer` can compare it.
         check_round_trip(original, &bytes, &decoded, &trace)?;
