@@ -56,6 +56,8 @@ const FOURTH_FORMAT: u32 = 4;
 /// From this format on, the ledger stores the times of all writes and the results of unfinished deletions, and keeps
 /// ids resident that are far above the window.
 pub(crate) const FIFTH_FORMAT: u32 = 5;
+/// From this format on, the index has wide hashes for the ids of crowded milliseconds.
+const SIXTH_FORMAT: u32 = 6;
 /// What one id of the window counts against the local disk budget. It typically takes 25 bytes, and
 /// the rest is for the ops that are released next.
 const RESIDENT_BYTES_PER_ID: u64 = 40;

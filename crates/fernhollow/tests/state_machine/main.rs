@@ -4,6 +4,7 @@ mod checkpoints;
 #[expect(dead_code, reason = "the binary uses the other conversions")]
 #[path = "../../src/commands/bench/conversion.rs"]
 mod conversion;
+mod crowded_ids;
 mod deletion;
 mod encoding;
 mod first_format;

@@ -33,6 +33,9 @@ pub(in crate::ledger) enum ChunkKind {
     Journal = 9,
     PastTotals = 10,
     WriteTimes = 11,
+    WideOpenIndex = 12,
+    WideDenseIndex = 13,
+    WideSparseIndex = 14,
 }
 
 impl ChunkKind {

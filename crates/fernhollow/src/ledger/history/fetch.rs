@@ -56,6 +56,7 @@ impl FetchedRecords {
         &mut self,
         ids: &[u128],
         is_resident: bool,
+        filter: &IdFilter,
         journal: &JournalState,
         checkpoint: &Checkpoint,
     ) -> Result<impl Iterator<Item = (u128, TransferRecord)> + use<>, CheckpointError> {
@@ -66,7 +67,8 @@ impl FetchedRecords {
             false => checkpoint.get_resident_history(),
         };
         let source = ChunkSource { checkpoint: checkpoint.clone(), history };
-        let records = find_records(&source, &mut self.chunk_cache, journal, ids)?;
+        let wide_ids = filter.list_wide_candidates(ids.iter().copied());
+        let records = find_records(&source, &mut self.chunk_cache, journal, ids, wide_ids)?;
         Ok(records.into_iter().map(|(record, _)| (record.id, record)))
     }
 }
@@ -123,7 +125,13 @@ impl IdHistory {
         });
         if !missing_ids.is_empty() {
             let is_resident = self.window.is_resident_after(window_move);
-            let records = fetched.read_records(&missing_ids, is_resident, journal, checkpoint)?;
+            let records = fetched.read_records(
+                &missing_ids,
+                is_resident,
+                &self.filter,
+                journal,
+                checkpoint,
+            )?;
             fetched.records.extend(records);
         }
         Ok(())
@@ -153,7 +161,8 @@ impl IdHistory {
         let (first_ids, other_ids) =
             missing_ids.split_at(missing_ids.len().min(FIRST_WARMED_ID_COUNT));
         for ids in [first_ids, other_ids].into_iter().filter(|ids| !ids.is_empty()) {
-            let records = self.fetched.read_records(ids, is_resident, journal, checkpoint)?;
+            let records =
+                self.fetched.read_records(ids, is_resident, &self.filter, journal, checkpoint)?;
             let answers = (ids.iter().map(|&id| (id, None)))
                 .chain(records.map(|(id, record)| (id, Some(record))))
                 .filter(|&(id, _)| times_ms.contains(&get_id_time_ms(id)));

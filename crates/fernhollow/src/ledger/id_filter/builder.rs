@@ -1,6 +1,6 @@
 //! Derives the filter of a checkpoint from that of the previous one, and decides which periods it covers.
 //!
-//! It covers the latest periods, as far as they fit in its size. While new ids arrive with earlier times
+//! Each part covers the latest periods, as far as they fit in its size. While new ids arrive with earlier times
 //! than those, it grows to cover them too, up to a multiple of that size.
 
 use std::cmp::Reverse;
@@ -11,11 +11,12 @@ use foldhash::HashMap;
 use rangemap::RangeSet;
 use vsrlog::{Checkpoint, CheckpointError};
 
-use super::IdFilter;
 use super::loader::load_runs;
 use super::run::{Precision, Run, compose_key};
+use super::wide_run::WideRun;
+use super::{FilterPart, FilterRun, IdFilter};
 use crate::ledger::history::{IdWindow, PERIOD_MS, Span, count_span_records, split_spans};
-use crate::ledger::journal::{JournalState, compute_hash};
+use crate::ledger::journal::{HashWidth, JournalState};
 
 const LATE_SIZE_MULTIPLE: usize = 4;
 /// One new id in this many may be earlier than the filter without making it grow.
@@ -40,7 +41,8 @@ fn convert_to_times_ms(periods: &Range<u64>) -> Range<u64> {
     periods.start * PERIOD_MS..periods.end * PERIOD_MS
 }
 
-/// The new ids of one period.
+/// The new narrow hashes of one period.
+#[derive(Default)]
 struct NewKeys {
     hashes: Vec<u32>,
     /// Each id time, and the end of its hashes.
@@ -48,11 +50,8 @@ struct NewKeys {
 }
 
 pub(in crate::ledger) struct FilterBuilder {
-    filter: IdFilter,
-    /// The number of ids that the filter holds unless ids are late.
-    size: usize,
-    late_start_period: u64,
-    new_periods: HashMap<u64, Run>,
+    narrow: PartBuilder<Run>,
+    wide: PartBuilder<WideRun>,
     new_keys: NewKeys,
 }
 
@@ -67,61 +66,16 @@ impl FilterBuilder {
         window: &IdWindow,
         late_start_ms: Option<u64>,
     ) -> Result<Self, CheckpointError> {
-        let mut builder = Self {
-            filter: filter.clone(),
+        let mut budget = Budget {
             size,
+            late_size: size.saturating_mul(LATE_SIZE_MULTIPLE),
             late_start_period: late_start_ms.map_or(u64::MAX, |time_ms| time_ms / PERIOD_MS),
-            new_periods: HashMap::default(),
-            new_keys: NewKeys { hashes: Vec::new(), ends: Vec::new() },
         };
-        let Range { start, end } = filter.covered_periods;
-        let (first_period, end_period) =
-            (window.start_ms / PERIOD_MS, window.end_ms / PERIOD_MS + 1);
-        // The later periods have no ids yet, except at a restore or after log time has gone back.
-        let later_periods = end.max(first_period).min(end_period)..end_period;
-        let loaded_start = builder.load_periods(checkpoint, journal, later_periods.clone(), 0)?;
-        if loaded_start > later_periods.start {
-            builder.set_covered_periods(loaded_start..end_period);
-            return Ok(builder);
-        }
-        let earlier_periods = first_period..start.max(first_period).min(loaded_start);
-        builder.set_covered_periods(earlier_periods.end..end_period);
-        builder.filter.covered_periods.start =
-            builder.load_periods(checkpoint, journal, earlier_periods, builder.count_keys())?;
-        Ok(builder)
-    }
-
-    fn set_covered_periods(&mut self, periods: Range<u64>) {
-        self.filter.periods.retain(|period, _| periods.contains(period));
-        self.filter.covered_periods = periods;
-    }
-
-    fn count_keys(&self) -> usize {
-        self.filter.periods.values().flatten().map(|run| run.count_keys()).sum()
-    }
-
-    /// Returns the number of keys up to which the filter covers `period` and all later ones.
-    fn get_max_key_count(&self, period: u64) -> usize {
-        let multiple = if period >= self.late_start_period { LATE_SIZE_MULTIPLE } else { 1 };
-        self.size.saturating_mul(multiple)
-    }
-
-    /// Loads the last of `periods`, as far as they fit beside `key_count` later keys. Returns the first one.
-    fn load_periods(
-        &mut self,
-        checkpoint: &Checkpoint,
-        journal: &JournalState,
-        periods: Range<u64>,
-        key_count: usize,
-    ) -> Result<u64, CheckpointError> {
-        // A period that was evicted for lack of room is not read only to be evicted again.
-        let get_max_count = |period| match self.get_max_key_count(period) {
-            max_count if key_count <= max_count / 2 => max_count - key_count,
-            _ => 0,
-        };
-        let (start, runs) = load_runs(checkpoint, journal, periods, get_max_count)?;
-        self.filter.periods.extend(runs.into_iter().map(|(it, run)| (it, vec![Arc::new(run)])));
-        Ok(start)
+        // The parts share their growth. The wide one has priority, because its reads have no locality.
+        let wide = PartBuilder::new(&filter.wide, budget, checkpoint, journal, window)?;
+        budget.late_size = budget.late_size.saturating_sub(wide.count_words()).max(size);
+        let narrow = PartBuilder::new(&filter.narrow, budget, checkpoint, journal, window)?;
+        Ok(Self { narrow, wide, new_keys: NewKeys::default() })
     }
 
     /// Adds the ascending `hashes` of the new ids with `id_time_ms`. The calls for one period are
@@ -129,15 +83,23 @@ impl FilterBuilder {
     #[inline]
     pub(in crate::ledger) fn add_hashes(
         &mut self,
+        width: HashWidth,
         id_time_ms: u64,
-        hashes: impl Iterator<Item = u32>,
+        hashes: impl ExactSizeIterator<Item = u64> + Clone,
     ) {
         let period = id_time_ms / PERIOD_MS;
+        if width == HashWidth::Wide {
+            if self.wide.filter.covered_periods.contains(&period) {
+                let run = self.wide.new_periods.entry(period).or_default();
+                run.append_section(id_time_ms, hashes.len(), hashes);
+            }
+            return;
+        }
         if self.new_keys.ends.last().is_some_and(|(time_ms, _)| time_ms / PERIOD_MS != period) {
             self.finish_period();
         }
-        if self.filter.covered_periods.contains(&period) {
-            self.new_keys.hashes.extend(hashes);
+        if self.narrow.filter.covered_periods.contains(&period) {
+            self.new_keys.hashes.extend(hashes.map(|hash| hash as u32));
             self.new_keys.ends.push((id_time_ms, self.new_keys.hashes.len()));
         }
     }
@@ -148,10 +110,12 @@ impl FilterBuilder {
         split_spans(spans, &mut parts);
         for spans in parts.chunk_by(|first, second| first.id_time_ms == second.id_time_ms) {
             for Span { page, indexes, .. } in spans {
-                hashes.extend(indexes.clone().map(|it| compute_hash(page.get_id(it.into()))));
+                let ids = indexes.clone().map(|index| page.get_id(index.into()));
+                hashes.extend(ids.map(|id| HashWidth::Narrow.compute_hash(id)));
             }
             hashes.sort_unstable();
-            self.add_hashes(spans[0].id_time_ms, hashes.drain(..));
+            self.add_hashes(HashWidth::Narrow, spans[0].id_time_ms, hashes.iter().copied());
+            hashes.clear();
         }
     }
 
@@ -166,7 +130,7 @@ impl FilterBuilder {
             hashes.map(move |&hash| compose_key(time_ms, hash))
         });
         let run = Run::from_keys(precision, hashes.len(), keys);
-        let replaced = self.new_periods.insert(first_time_ms / PERIOD_MS, run);
+        let replaced = self.narrow.new_periods.insert(first_time_ms / PERIOD_MS, run);
         assert!(replaced.is_none(), "the period of {first_time_ms} ms was added twice");
         hashes.clear();
     }
@@ -178,6 +142,93 @@ impl FilterBuilder {
         checkpoint_count: u64,
     ) -> IdFilter {
         self.finish_period();
+        self.wide.new_periods.values_mut().for_each(WideRun::free_spare_capacity);
+        IdFilter {
+            narrow: self.narrow.finish_part(journal, checkpoint_count),
+            wide: self.wide.finish_part(journal, checkpoint_count),
+        }
+    }
+}
+
+/// Bounds a part of the filter, in [words](FilterRun::count_words).
+#[derive(Clone, Copy)]
+struct Budget {
+    size: usize,
+    /// The size up to which it grows to cover the periods from `late_start_period` on.
+    late_size: usize,
+    late_start_period: u64,
+}
+
+struct PartBuilder<R> {
+    filter: FilterPart<R>,
+    budget: Budget,
+    new_periods: HashMap<u64, R>,
+}
+
+impl<R: FilterRun> PartBuilder<R> {
+    fn new(
+        filter: &FilterPart<R>,
+        budget: Budget,
+        checkpoint: &Checkpoint,
+        journal: &JournalState,
+        window: &IdWindow,
+    ) -> Result<Self, CheckpointError> {
+        let mut builder = Self {
+            filter: FilterPart { periods: filter.periods.clone(), ..FilterPart::default() },
+            budget,
+            new_periods: HashMap::default(),
+        };
+        let Range { start, end } = filter.covered_periods;
+        let (first_period, end_period) =
+            (window.start_ms / PERIOD_MS, window.end_ms / PERIOD_MS + 1);
+        // The later periods have no ids yet, except at a restore or after log time has gone back.
+        let later_periods = end.max(first_period).min(end_period)..end_period;
+        let loaded_start = builder.load_periods(checkpoint, journal, later_periods.clone(), 0)?;
+        if loaded_start > later_periods.start {
+            builder.set_covered_periods(loaded_start..end_period);
+            return Ok(builder);
+        }
+        let earlier_periods = first_period..start.max(first_period).min(loaded_start);
+        builder.set_covered_periods(earlier_periods.end..end_period);
+        builder.filter.covered_periods.start =
+            builder.load_periods(checkpoint, journal, earlier_periods, builder.count_words())?;
+        Ok(builder)
+    }
+
+    fn set_covered_periods(&mut self, periods: Range<u64>) {
+        self.filter.periods.retain(|period, _| periods.contains(period));
+        self.filter.covered_periods = periods;
+    }
+
+    fn count_words(&self) -> usize {
+        self.filter.periods.values().flatten().map(|run| run.count_words()).sum()
+    }
+
+    /// Returns the number of words up to which the filter covers `period` and all later ones.
+    fn get_max_word_count(&self, period: u64) -> usize {
+        let Budget { size, late_size, late_start_period } = self.budget;
+        if period >= late_start_period { late_size } else { size }
+    }
+
+    /// Loads the last of `periods`, as far as they fit beside `word_count` later words. Returns the first one.
+    fn load_periods(
+        &mut self,
+        checkpoint: &Checkpoint,
+        journal: &JournalState,
+        periods: Range<u64>,
+        word_count: usize,
+    ) -> Result<u64, CheckpointError> {
+        // A period that was evicted for lack of room is not read only to be evicted again.
+        let get_max_count = |period| match self.get_max_word_count(period) {
+            max_count if word_count <= max_count / 2 => max_count - word_count,
+            _ => 0,
+        };
+        let (start, runs) = load_runs(checkpoint, journal, periods, get_max_count)?;
+        self.filter.periods.extend(runs.into_iter().map(|(it, run)| (it, vec![Arc::new(run)])));
+        Ok(start)
+    }
+
+    fn finish_part(mut self, journal: &JournalState, checkpoint_count: u64) -> FilterPart<R> {
         for (period, run) in self.new_periods.drain() {
             let is_turn = (period + checkpoint_count).is_multiple_of(MERGE_STRIDE);
             add_run(self.filter.periods.entry(period).or_default(), run, is_turn);
@@ -186,13 +237,13 @@ impl FilterBuilder {
         let mut filter = self.filter;
         let mut unknown: RangeSet<u64> = RangeSet::new();
         let to_range = |times_ms: RangeInclusive<u64>| *times_ms.start()..times_ms.end() + 1;
-        unknown.extend(journal.iter_id_times_ms().map(to_range).filter(|it| !it.is_empty()));
+        unknown.extend(journal.iter_id_times_ms(R::WIDTH).map(to_range));
         filter.end_time_ms = unknown.last().map_or(0, |times_ms| times_ms.end);
         if !filter.covered_periods.is_empty() {
             unknown.remove(convert_to_times_ms(&filter.covered_periods));
         }
         // The loader does not read released chunks.
-        unknown.extend(journal.iter_released_times_ms().map(to_range));
+        unknown.extend(journal.iter_released_times_ms(R::WIDTH).map(to_range));
         filter.unknown_times_ms = unknown.into_iter().collect();
         filter
     }
@@ -200,10 +251,10 @@ impl FilterBuilder {
     fn evict_periods(&mut self) {
         let mut periods: Vec<_> = self.filter.periods.iter().collect();
         periods.sort_unstable_by_key(|&(&period, _)| Reverse(period));
-        let mut key_count = 0;
+        let mut word_count = 0;
         let evicted = periods.into_iter().find(|&(&period, runs)| {
-            key_count += runs.iter().map(|run| run.count_keys()).sum::<usize>();
-            key_count > self.get_max_key_count(period)
+            word_count += runs.iter().map(|run| run.count_words()).sum::<usize>();
+            word_count > self.get_max_word_count(period)
         });
         if let Some((&period, _)) = evicted {
             self.set_covered_periods(period + 1..self.filter.covered_periods.end);
@@ -213,11 +264,9 @@ impl FilterBuilder {
 
 /// Adds `run` to the `runs` of its period. It is merged with the small run of its precision, and at the
 /// period's turn also with the large one.
-fn add_run(runs: &mut Vec<Arc<Run>>, mut run: Run, is_turn: bool) {
-    let precision = run.get_precision();
-    let is_alike = |other: &Arc<Run>| other.get_precision() == precision;
-    while runs.iter().filter(|other| is_alike(other)).count() > usize::from(!is_turn) {
-        let index = runs.iter().rposition(is_alike).expect("it was counted");
+fn add_run<R: FilterRun>(runs: &mut Vec<Arc<R>>, mut run: R, is_turn: bool) {
+    while runs.iter().filter(|other| other.can_merge_run(&run)).count() > usize::from(!is_turn) {
+        let index = runs.iter().rposition(|it| it.can_merge_run(&run)).expect("it was counted");
         run = runs.remove(index).merge_run(&run);
     }
     runs.push(Arc::new(run));

@@ -8,9 +8,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use vsrlog::{Checkpoint, CheckpointError};
 
-use super::run::{Precision, Run, compose_key};
+use super::FilterRun;
 use crate::ledger::history::PERIOD_MS;
-use crate::ledger::journal::{ChunkSource, Fingerprint, IdChunk, JournalState, LISTED_GROUP_MS};
+use crate::ledger::journal::{
+    ChunkSource, Fingerprint, HashWidth, IdChunk, JournalState, LISTED_GROUP_MS,
+};
 use crate::table::run_in_parallel;
 
 const GROUP_PERIODS: u64 = LISTED_GROUP_MS / PERIOD_MS;
@@ -19,15 +21,16 @@ const GROUP_PERIODS: u64 = LISTED_GROUP_MS / PERIOD_MS;
 /// of that period or fewer ids. Returns the first period that was read, and the run of each that has ids.
 ///
 /// The filter can be recomputed, so an unavailable chunk only ends it early.
-pub(super) fn load_runs(
+pub(super) fn load_runs<R: FilterRun>(
     checkpoint: &Checkpoint,
     journal: &JournalState,
     periods: Range<u64>,
     get_max_count: impl Fn(u64) -> usize,
-) -> Result<(u64, Vec<(u64, Run)>), CheckpointError> {
+) -> Result<(u64, Vec<(u64, R)>), CheckpointError> {
     let history = checkpoint.get_resident_history();
     let source = ChunkSource { checkpoint: checkpoint.clone(), history };
-    let (start, chunks) = select_chunks(&source, journal, periods.clone(), get_max_count)?;
+    let (start, chunks) =
+        select_chunks(&source, journal, R::WIDTH, periods.clone(), get_max_count)?;
     let start = AtomicU64::new(start);
     let read_chunk = |fingerprints: &mut Vec<Fingerprint>, index: usize| {
         let chunk: &IdChunk = &chunks[index];
@@ -40,10 +43,7 @@ pub(super) fn load_runs(
         }
         let get_period = |fingerprint: &Fingerprint| fingerprint.id_time_ms / PERIOD_MS;
         let parts = fingerprints.chunk_by(|first, second| get_period(first) == get_period(second));
-        let build_run = |part: &[Fingerprint]| {
-            let keys = part.iter().map(|it| compose_key(it.id_time_ms, it.hash));
-            (get_period(&part[0]), Run::from_keys(Precision::Coarse, part.len(), keys))
-        };
+        let build_run = |part: &[Fingerprint]| (get_period(&part[0]), R::from_fingerprints(part));
         Ok::<Vec<_>, CheckpointError>(parts.map(build_run).collect())
     };
     let parts = run_in_parallel(chunks.len(), read_chunk)?;
@@ -58,7 +58,7 @@ pub(super) fn load_runs(
     let merge_period = |(): &mut (), _| {
         let next = period_parts.lock().expect("no load thread has panicked").pop_last();
         let (period, parts) = next.expect("each call has a period");
-        Ok::<_, CheckpointError>((period, Run::merge_runs(parts)))
+        Ok::<_, CheckpointError>((period, R::merge_runs(parts)))
     };
     Ok((start, run_in_parallel(period_count, merge_period)?))
 }
@@ -74,6 +74,7 @@ fn ignore_unavailable<T>(result: Result<T, CheckpointError>) -> Result<Option<T>
 fn select_chunks(
     source: &ChunkSource,
     journal: &JournalState,
+    width: HashWidth,
     Range { start, mut end }: Range<u64>,
     get_max_count: impl Fn(u64) -> usize,
 ) -> Result<(u64, Vec<IdChunk>), CheckpointError> {
@@ -81,7 +82,8 @@ fn select_chunks(
     while start < end && get_max_count(end - 1) > 0 {
         let group_start = start.max((end - 1) / GROUP_PERIODS * GROUP_PERIODS);
         let times_ms = group_start * PERIOD_MS..end * PERIOD_MS;
-        let Some(mut chunks) = ignore_unavailable(journal.list_id_chunks(source, times_ms))? else {
+        let Some(mut chunks) = ignore_unavailable(journal.list_id_chunks(source, width, times_ms))?
+        else {
             break;
         };
         chunks.sort_by_key(|chunk| Reverse(chunk.last_time_ms));

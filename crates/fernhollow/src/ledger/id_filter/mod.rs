@@ -3,10 +3,13 @@
 //! The filter has a fingerprint of each stored id of the latest periods. It is immutable: a snapshot
 //! derives the next one on its own thread, and a restore loads one from the index on disk. It never
 //! denies a stored id, so what it covers affects only speed. `journal/late-ids.md` has the figures.
+//!
+//! Each [`HashWidth`] has a part with its own periods, so current ids do not evict those of an earlier date.
 
 mod builder;
 mod loader;
 mod run;
+mod wide_run;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,18 +17,41 @@ use std::sync::Arc;
 use foldhash::HashMap;
 
 pub(super) use self::builder::{FilterBuilder, find_late_start_ms};
-use self::run::{Run, compose_key};
+use self::run::Run;
+use self::wide_run::WideRun;
 use super::history::PERIOD_MS;
-use super::journal::compute_hash;
+use super::journal::{Fingerprint, HashWidth};
 use crate::records::get_id_time_ms;
 
 /// The ids whose cache lines are prefetched together.
 const BURST_SIZE: usize = 64;
 
-#[derive(Clone, Default)]
-pub(super) struct IdFilter {
+/// An immutable set of fingerprints of one period.
+trait FilterRun: Sized + Send + Sync {
+    const WIDTH: HashWidth;
+
+    /// Creates a run of ascending `fingerprints` from the index on disk.
+    fn from_fingerprints(fingerprints: &[Fingerprint]) -> Self;
+
+    /// Returns its size in words of 4 bytes, which is about the number of its ids.
+    fn count_words(&self) -> usize;
+
+    fn can_merge_run(&self, other: &Self) -> bool;
+
+    /// Returns the union of two runs that [can be merged](FilterRun::can_merge_run).
+    fn merge_run(&self, other: &Self) -> Self;
+
+    /// Returns the union of one or more results of [`FilterRun::from_fingerprints`].
+    fn merge_runs(runs: Vec<Self>) -> Self;
+
+    /// Appends each id of `searches` whose run may have it to `matches`.
+    fn collect_matches(searches: &[(u128, &Self)], matches: &mut Vec<u128>);
+}
+
+/// The filter of the ids with one [`HashWidth`].
+struct FilterPart<R> {
     /// The runs of each covered period that has ids: for each precision, a large one and later a small one.
-    periods: HashMap<u64, Vec<Arc<Run>>>,
+    periods: HashMap<u64, Vec<Arc<R>>>,
     covered_periods: Range<u64>,
     /// The id times at which the checkpoint may have ids that `periods` lacks. They are disjoint, and ascend.
     unknown_times_ms: Vec<Range<u64>>,
@@ -33,41 +59,68 @@ pub(super) struct IdFilter {
     end_time_ms: u64,
 }
 
-impl IdFilter {
-    pub(super) fn get_end_time_ms(&self) -> u64 {
-        self.end_time_ms
+impl<R> Default for FilterPart<R> {
+    fn default() -> Self {
+        let (periods, covered_periods, unknown_times_ms) = Default::default();
+        Self { periods, covered_periods, unknown_times_ms, end_time_ms: 0 }
     }
+}
 
+impl<R> FilterPart<R> {
     #[inline(always)]
     fn is_unknown(&self, id_time_ms: u64) -> bool {
         let index = self.unknown_times_ms.partition_point(|times_ms| times_ms.end <= id_time_ms);
         self.unknown_times_ms.get(index).is_some_and(|times_ms| times_ms.start <= id_time_ms)
     }
 
+    /// Appends `id` to `candidates` if its time is unknown, and else to `searches` with each run of its period.
+    #[inline(always)]
+    fn plan_searches<'a>(
+        &'a self,
+        id: u128,
+        searches: &mut Vec<(u128, &'a R)>,
+        candidates: &mut Vec<u128>,
+    ) {
+        let id_time_ms = get_id_time_ms(id);
+        if self.is_unknown(id_time_ms) {
+            candidates.push(id);
+        } else if let Some(runs) = self.periods.get(&(id_time_ms / PERIOD_MS)) {
+            searches.extend(runs.iter().map(|run| (id, &**run)));
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct IdFilter {
+    narrow: FilterPart<Run>,
+    wide: FilterPart<WideRun>,
+}
+
+impl IdFilter {
+    /// Returns a time after that of each stored id.
+    pub(super) fn get_end_time_ms(&self) -> u64 {
+        self.narrow.end_time_ms.max(self.wide.end_time_ms)
+    }
+
     /// Returns those of `ids` that the checkpoint may have, in any order and possibly repeated.
     #[inline]
     pub(super) fn list_candidates(&self, ids: impl Iterator<Item = u128>) -> Vec<u128> {
-        let (mut candidates, mut searches) = (Vec::new(), Vec::new());
-        for id in ids.filter(|&id| get_id_time_ms(id) < self.end_time_ms) {
-            let id_time_ms = get_id_time_ms(id);
-            if self.is_unknown(id_time_ms) {
-                candidates.push(id);
-            } else if let Some(runs) = self.periods.get(&(id_time_ms / PERIOD_MS)) {
-                let key = compose_key(id_time_ms, compute_hash(id));
-                searches.extend(runs.iter().map(|run| (id, key, &**run)));
-            }
+        let (mut candidates, mut narrow_searches, mut wide_searches) = Default::default();
+        let end_time_ms = self.get_end_time_ms();
+        for id in ids.filter(|&id| get_id_time_ms(id) < end_time_ms) {
+            self.narrow.plan_searches(id, &mut narrow_searches, &mut candidates);
+            self.wide.plan_searches(id, &mut wide_searches, &mut candidates);
         }
-        let mut probes = Vec::new();
-        for searches in searches.chunks(BURST_SIZE) {
-            searches.iter().for_each(|&(_, key, run)| run.prefetch_directory(key));
-            probes.clear();
-            probes.extend(
-                searches.iter().filter_map(|(id, key, run)| Some((id, run.begin_probe(*key)?))),
-            );
-            probes.iter().for_each(|(_, probe)| probe.prefetch_prediction());
-            probes.iter_mut().for_each(|(_, probe)| probe.refine_prediction());
-            candidates.extend(probes.iter().filter(|(_, it)| it.finish_search()).map(|it| *it.0));
-        }
+        Run::collect_matches(&narrow_searches, &mut candidates);
+        WideRun::collect_matches(&wide_searches, &mut candidates);
+        candidates
+    }
+
+    /// Like [`IdFilter::list_candidates`], for the ids that the checkpoint may have with a wide hash.
+    pub(super) fn list_wide_candidates(&self, ids: impl Iterator<Item = u128>) -> Vec<u128> {
+        let (mut candidates, mut searches) = Default::default();
+        ids.for_each(|id| self.wide.plan_searches(id, &mut searches, &mut candidates));
+        WideRun::collect_matches(&searches, &mut candidates);
         candidates
     }
 }

@@ -1,11 +1,14 @@
-//! An immutable set of fingerprints of one period, at a little over 4 bytes each.
+//! An immutable set of the narrow fingerprints of one period, at a little over 4 bytes each.
 //!
 //! A *key* is an id's time within its period, and then 32 bits of its hash. The keys are sorted, a
 //! directory finds those of a millisecond, and their even distribution predicts the position of one.
 
 use std::ops::Range;
 
+use super::{BURST_SIZE, FilterRun};
 use crate::ledger::history::PERIOD_MS;
+use crate::ledger::journal::{Fingerprint, HashWidth};
+use crate::records::get_id_time_ms;
 use crate::table::prefetch;
 
 const PERIOD_BITS: u32 = PERIOD_MS.ilog2();
@@ -44,7 +47,7 @@ pub(super) struct Run {
 }
 
 /// A search whose cache misses overlap those of others.
-pub(super) struct Probe<'a> {
+struct Probe<'a> {
     /// The values of the key's bucket.
     values: &'a [u32],
     value: u32,
@@ -79,11 +82,11 @@ impl Run {
         Self { dropped_bits, bucket_shift, offsets: offsets.into(), values: values.into() }
     }
 
-    pub(super) fn get_precision(&self) -> Precision {
+    fn get_precision(&self) -> Precision {
         if self.dropped_bits == 0 { Precision::Fine } else { Precision::Coarse }
     }
 
-    pub(super) fn count_keys(&self) -> usize {
+    fn count_keys(&self) -> usize {
         self.values.len()
     }
 
@@ -93,7 +96,7 @@ impl Run {
     }
 
     /// Yields the keys in ascending order, with zeros for the dropped bits.
-    pub(super) fn iter_keys(&self) -> impl DoubleEndedIterator<Item = Key> {
+    fn iter_keys(&self) -> impl DoubleEndedIterator<Item = Key> {
         (0..self.offsets.len() - 1).flat_map(move |bucket| {
             let high_bits = (bucket as u64) << self.bucket_shift;
             let values = self.values[self.get_bucket(bucket)].iter();
@@ -101,8 +104,45 @@ impl Run {
         })
     }
 
-    /// Returns the union of two runs with the same precision.
-    pub(super) fn merge_run(&self, other: &Self) -> Self {
+    /// Starts loading what [`Run::begin_probe`] reads.
+    #[inline(always)]
+    fn prefetch_directory(&self, key: Key) {
+        prefetch(&self.offsets[(key >> self.dropped_bits >> self.bucket_shift) as usize]);
+    }
+
+    /// Returns `None` if the bucket of `key` is empty.
+    #[inline(always)]
+    fn begin_probe(&self, key: Key) -> Option<Probe<'_>> {
+        let (key, bucket_shift) = (key >> self.dropped_bits, self.bucket_shift);
+        let values = &self.values[self.get_bucket((key >> bucket_shift) as usize)];
+        let predicted_index = (key % (1 << bucket_shift) * values.len() as u64) >> bucket_shift;
+        let predicted_index = predicted_index as usize;
+        (!values.is_empty()).then_some(Probe {
+            values,
+            value: key as u32,
+            bucket_shift,
+            predicted_index,
+        })
+    }
+}
+
+impl FilterRun for Run {
+    const WIDTH: HashWidth = HashWidth::Narrow;
+
+    fn from_fingerprints(fingerprints: &[Fingerprint]) -> Self {
+        let keys = fingerprints.iter().map(|it| compose_key(it.id_time_ms, it.hash as u32));
+        Self::from_keys(Precision::Coarse, fingerprints.len(), keys)
+    }
+
+    fn count_words(&self) -> usize {
+        self.count_keys()
+    }
+
+    fn can_merge_run(&self, other: &Self) -> bool {
+        self.get_precision() == other.get_precision()
+    }
+
+    fn merge_run(&self, other: &Self) -> Self {
         let (mut first, mut second) = (self.iter_keys(), other.iter_keys());
         let mut heads = [first.next(), second.next()].map(|key| key.unwrap_or(Key::MAX));
         let key_count = self.count_keys() + other.count_keys();
@@ -113,8 +153,8 @@ impl Run {
         Self::from_keys(self.get_precision(), key_count, keys)
     }
 
-    /// Returns the union of one or more coarse `runs`, most of which follow one another.
-    pub(super) fn merge_runs(mut runs: Vec<Self>) -> Self {
+    /// Most of the `runs` follow one another.
+    fn merge_runs(mut runs: Vec<Self>) -> Self {
         runs.sort_by_cached_key(|run| run.iter_keys().next());
         let mut chains: Vec<(Option<Key>, Vec<Self>)> = Vec::new();
         for run in runs {
@@ -140,37 +180,35 @@ impl Run {
         runs.into_iter().reduce(|merged, run| merged.merge_run(&run)).expect("there is a run")
     }
 
-    /// Starts loading what [`Run::begin_probe`] reads.
-    #[inline(always)]
-    pub(super) fn prefetch_directory(&self, key: Key) {
-        prefetch(&self.offsets[(key >> self.dropped_bits >> self.bucket_shift) as usize]);
-    }
-
-    /// Returns `None` if the bucket of `key` is empty.
-    #[inline(always)]
-    pub(super) fn begin_probe(&self, key: Key) -> Option<Probe<'_>> {
-        let (key, bucket_shift) = (key >> self.dropped_bits, self.bucket_shift);
-        let values = &self.values[self.get_bucket((key >> bucket_shift) as usize)];
-        let predicted_index = (key % (1 << bucket_shift) * values.len() as u64) >> bucket_shift;
-        let predicted_index = predicted_index as usize;
-        (!values.is_empty()).then_some(Probe {
-            values,
-            value: key as u32,
-            bucket_shift,
-            predicted_index,
-        })
+    #[inline]
+    fn collect_matches(searches: &[(u128, &Self)], matches: &mut Vec<u128>) {
+        let mut probes = Vec::new();
+        for searches in searches.chunks(BURST_SIZE) {
+            let mut keys = [0; BURST_SIZE];
+            for (key, &(id, run)) in keys.iter_mut().zip(searches) {
+                *key = compose_key(get_id_time_ms(id), Self::WIDTH.compute_hash(id) as u32);
+                run.prefetch_directory(*key);
+            }
+            let searches = searches.iter().zip(&keys);
+            probes.clear();
+            probes
+                .extend(searches.filter_map(|((id, run), &key)| Some((id, run.begin_probe(key)?))));
+            probes.iter().for_each(|(_, probe)| probe.prefetch_prediction());
+            probes.iter_mut().for_each(|(_, probe)| probe.refine_prediction());
+            matches.extend(probes.iter().filter(|(_, it)| it.finish_search()).map(|it| *it.0));
+        }
     }
 }
 
 impl Probe<'_> {
     #[inline(always)]
-    pub(super) fn prefetch_prediction(&self) {
+    fn prefetch_prediction(&self) {
         prefetch(self.values.as_ptr().wrapping_add(self.predicted_index));
     }
 
     /// Corrects the prediction by the value that is there, and starts loading its surroundings.
     #[inline(always)]
-    pub(super) fn refine_prediction(&mut self) {
+    fn refine_prediction(&mut self) {
         let distance = i64::from(self.value) - i64::from(self.values[self.predicted_index]);
         let step = distance.wrapping_mul(self.values.len() as i64) >> self.bucket_shift;
         self.predicted_index =
@@ -182,7 +220,7 @@ impl Probe<'_> {
 
     /// Returns whether the run has the key.
     #[inline(always)]
-    pub(super) fn finish_search(&self) -> bool {
+    fn finish_search(&self) -> bool {
         let Self { values, value, .. } = *self;
         let Some(last_start) = values.len().checked_sub(WINDOW_SIZE) else {
             return values.contains(&value);

@@ -66,6 +66,22 @@ impl ChunkCache {
         Ok(cached.into_iter().filter_map(|bytes| bytes.or_else(|| results.next())).collect())
     }
 
+    /// Returns all of `chunk` and caches it, or `None` if a block of it is unavailable.
+    pub(super) fn load_chunk(
+        &mut self,
+        source: &ChunkSource,
+        chunk: StoredChunk,
+    ) -> Result<Option<Bytes>, CheckpointError> {
+        let key = chunk.get_key();
+        if !self.chunks.contains_key(&key) && !self.unloadable_keys.contains(&key) {
+            match source.read_chunks(&[chunk]) {
+                Err(CheckpointError::Unavailable(_)) => _ = self.unloadable_keys.insert(key),
+                result => self.insert_chunk(key, result?.swap_remove(0)),
+            }
+        }
+        Ok(self.chunks.get(&key).cloned())
+    }
+
     /// Counts one call for each chunk of `misses`, and returns those that reach the threshold.
     fn select_loads(&mut self, misses: &[(StoredChunk, Range<usize>)]) -> Vec<StoredChunk> {
         let (mut loads, mut counted_keys) = (Vec::new(), HashSet::default());

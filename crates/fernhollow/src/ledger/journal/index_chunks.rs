@@ -1,13 +1,14 @@
 //! The index from transfer ids to pages of the journal.
 //!
-//! An entry has the time of an id, 24 bits of its hash, its op and its page, in about 4 bytes. A match
-//! is only a candidate, which the page confirms. Id time is divided into *groups*, each of which has a
-//! few sorted *runs* of chunks:
+//! An entry has the time of an id, 24 or 44 [bits of its hash](super::hash_width), its op and its page, in
+//! about 4 or 6 bytes. A match is only a candidate, which the page confirms. Id time is divided into
+//! *groups*, each of which has a few sorted *runs* of chunks:
 //!
 //! | Bits of a key | 4 | 36, or 29 if sparse | 36 | 16 | 36, or 43 if sparse |
 //! |---|---|---|---|---|---|
 //! | Field | kind | group | run | index in the run | end of the last fingerprint |
 //!
+//! A key has 24 bits of a hash of either width.
 //! A chunk is a *directory*, which has the first fingerprint of each page, and then the pages.
 
 use std::ops::{Range, RangeInclusive};
@@ -17,20 +18,17 @@ use zerocopy::IntoBytes;
 
 use super::PAGE_SIZE;
 use super::chunk_cache::ChunkCache;
+use super::hash_width::HashWidth;
 use super::source::{ChunkSource, StoredChunk};
 use crate::ledger::checkpoint::{ChunkKind, Layout, build_format_error};
-use crate::ledger::digest::mix_bits;
 use crate::ledger::history::PERIOD_MS;
 use crate::records::get_id_time_ms;
 
-pub(super) const HASH_BITS: u32 = 24;
-/// The low bits of [`compute_hash`], which only the filter in memory has.
-pub(super) const DROPPED_HASH_BITS: u32 = u32::BITS - HASH_BITS;
+/// The bits of a hash in a key.
+const KEY_HASH_BITS: u32 = HashWidth::Narrow.count_stored_bits();
 /// The bits of a key between its group and its fingerprint.
 const POSITION_BITS: u32 = 52;
 const CHUNK_INDEX_BITS: u32 = 16;
-/// At most 15 bytes each, so they fit in a chunk.
-pub(super) const CHUNK_ENTRIES: usize = 1 << 16;
 const MAX_PAGE_ENTRIES: usize = 1 << 14;
 const DIRECTORY_ENTRY_SIZE: usize = size_of::<u64>();
 
@@ -38,31 +36,23 @@ const DIRECTORY_ENTRY_SIZE: usize = size_of::<u64>();
 pub(super) type Entry = [u64; 3];
 type EntryLayout = Layout<3>;
 
-#[inline(always)]
-pub(in crate::ledger) fn compute_hash(id: u128) -> u32 {
-    (mix_bits(id as u64 ^ mix_bits((id >> 64) as u64)) >> u32::BITS) as u32
-}
-
-/// Returns the time of `id`, followed by its hash.
-fn compute_fingerprint(id: u128) -> u128 {
-    u128::from(get_id_time_ms(id)) << HASH_BITS | u128::from(compute_hash(id) >> DROPPED_HASH_BITS)
-}
-
-/// A division of id time into groups. An id is in one tier, and a lookup searches all.
+/// A division of id time into groups. An id is in one tier, and a lookup searches all of a width.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct Tier {
     kind: ChunkKind,
     pub(super) group_ms: u64,
     pub(super) is_history: bool,
+    pub(super) width: HashWidth,
     pub(super) typical_entry_size: usize,
 }
 
 impl Tier {
     /// History chunks of one period each, for ids that arrive in order and at a high rate.
-    pub(super) const DENSE: Self = Self {
+    const DENSE: Self = Self {
         kind: ChunkKind::DenseIndex,
         group_ms: PERIOD_MS,
         is_history: true,
+        width: HashWidth::Narrow,
         typical_entry_size: 4,
     };
     /// Ordinary chunks of about 9 minutes each, for all other ids. Their runs are merged.
@@ -70,32 +60,70 @@ impl Tier {
         kind: ChunkKind::OpenIndex,
         group_ms: 128 * PERIOD_MS,
         is_history: false,
+        width: HashWidth::Narrow,
         typical_entry_size: 7,
     };
     /// History chunks for the runs of [`Tier::OPEN`] that are large, or whose group has left the window.
     pub(super) const SPARSE: Self =
         Self { kind: ChunkKind::SparseIndex, is_history: true, ..Self::OPEN };
 
-    pub(super) const ALL: [Self; 3] = [Self::DENSE, Self::SPARSE, Self::OPEN];
-
-    fn count_suffix_bits(self) -> u32 {
-        self.group_ms.ilog2() + HASH_BITS
+    /// Returns the dense, the sparse and the open tier of `width`.
+    pub(super) fn get_tiers(width: HashWidth) -> [Self; 3] {
+        let widen_tier = |tier, kind| Self { kind, width, typical_entry_size: 5, ..tier };
+        match width {
+            HashWidth::Narrow => [Self::DENSE, Self::SPARSE, Self::OPEN],
+            HashWidth::Wide => [
+                widen_tier(Self::DENSE, ChunkKind::WideDenseIndex),
+                widen_tier(Self::SPARSE, ChunkKind::WideSparseIndex),
+                widen_tier(Self::OPEN, ChunkKind::WideOpenIndex),
+            ],
+        }
     }
 
-    pub(super) fn get_suffix(self, value: u128) -> u64 {
-        value as u64 & ((1 << self.count_suffix_bits()) - 1)
+    pub(super) fn iter_all_tiers() -> impl Iterator<Item = Self> {
+        [HashWidth::Narrow, HashWidth::Wide].into_iter().flat_map(Self::get_tiers)
+    }
+
+    /// Returns the number of entries that always fit in a chunk: they have at most 15 bytes, or 17 if wide.
+    pub(super) fn get_chunk_capacity(self) -> usize {
+        match self.width {
+            HashWidth::Narrow => 1 << 16,
+            HashWidth::Wide => 1 << 15,
+        }
+    }
+
+    /// Returns the size of a *suffix*, which is a fingerprint without the bits of its group.
+    fn count_suffix_bits(self) -> u32 {
+        self.group_ms.ilog2() + self.width.count_stored_bits()
+    }
+
+    /// Returns the number of leading bits of a suffix that a key has.
+    fn count_key_bits(self) -> u32 {
+        self.group_ms.ilog2() + KEY_HASH_BITS
+    }
+
+    fn get_suffix(self, fingerprint: u128) -> u64 {
+        fingerprint as u64 & ((1 << self.count_suffix_bits()) - 1)
+    }
+
+    /// Returns the bounds of the last suffix in the chunk under `key`.
+    pub(super) fn get_last_suffix_bounds(self, key: u128) -> RangeInclusive<u64> {
+        let shift = self.count_suffix_bits() - self.count_key_bits();
+        let start = self.get_suffix(key << shift);
+        start..=start + ((1 << shift) - 1)
     }
 
     pub(super) fn compose_key(self, group: u64, run: u64, index: usize, suffix: u64) -> u128 {
         assert!(index < 1 << CHUNK_INDEX_BITS, "a run has {index} chunks");
         let position = (run << CHUNK_INDEX_BITS | index as u64) % (1 << POSITION_BITS);
         let prefix = u128::from(group) << POSITION_BITS | u128::from(position);
-        self.kind.compose_key(prefix << self.count_suffix_bits() | u128::from(suffix))
+        let leading_bits = suffix >> (self.count_suffix_bits() - self.count_key_bits());
+        self.kind.compose_key(prefix << self.count_key_bits() | u128::from(leading_bits))
     }
 
     /// Returns the group and the run of `key`.
     pub(super) fn split_key(self, key: u128) -> (u64, u64) {
-        let prefix = (key - self.kind.compose_key(0)) >> self.count_suffix_bits();
+        let prefix = (key - self.kind.compose_key(0)) >> self.count_key_bits();
         (
             (prefix >> POSITION_BITS) as u64,
             (prefix as u64 % (1 << POSITION_BITS)) >> CHUNK_INDEX_BITS,
@@ -103,7 +131,7 @@ impl Tier {
     }
 
     pub(super) fn get_keys(self, groups: RangeInclusive<u64>) -> RangeInclusive<u128> {
-        let group_key_count = 1 << (POSITION_BITS + self.count_suffix_bits());
+        let group_key_count = 1 << (POSITION_BITS + self.count_key_bits());
         self.compose_key(*groups.start(), 0, 0, 0)
             ..=self.compose_key(*groups.end(), 0, 0, 0) + (group_key_count - 1)
     }
@@ -120,7 +148,7 @@ impl Tier {
     }
 }
 
-/// Replaces `bytes` with the chunk of 1 to [`CHUNK_ENTRIES`] sorted `entries`.
+/// Replaces `bytes` with the chunk of 1 to [`Tier::get_chunk_capacity`] sorted `entries`.
 pub(super) fn encode_chunk(mut entries: &[Entry], bytes: &mut Vec<u8>) {
     let mut directory = Vec::new();
     bytes.clear();
@@ -163,17 +191,20 @@ struct ChunkSearch<'a> {
     fingerprints: &'a [u128],
 }
 
-/// Returns the op and the page index of each entry that matches one of `ids`, in ascending order and
-/// without repetitions. It reads directories, and then pages.
+/// Returns the op and the page index of each entry of `width` that matches one of `ids`, in ascending order
+/// and without repetitions. It reads directories, and then pages.
 pub(super) fn find_candidates(
     source: &ChunkSource,
     cache: &mut ChunkCache,
+    width: HashWidth,
     ids: &[u128],
 ) -> Result<Vec<[u64; 2]>, CheckpointError> {
+    let compute_fingerprint =
+        |id| width.compose_fingerprint(get_id_time_ms(id), width.compute_hash(id));
     let mut fingerprints: Vec<_> = ids.iter().map(|&id| compute_fingerprint(id)).collect();
     fingerprints.sort_unstable();
     fingerprints.dedup();
-    let searches = plan_chunk_searches(source, &fingerprints)?;
+    let searches = plan_chunk_searches(source, width, &fingerprints)?;
     let directory_ranges: Vec<_> =
         searches.iter().map(|it| (it.chunk, 0..get_directory_size(it.chunk.get_size()))).collect();
     let (mut page_searches, mut page_ranges) = (Vec::new(), Vec::new());
@@ -194,10 +225,11 @@ pub(super) fn find_candidates(
 
 fn plan_chunk_searches<'a>(
     source: &ChunkSource,
+    width: HashWidth,
     fingerprints: &'a [u128],
 ) -> Result<Vec<ChunkSearch<'a>>, CheckpointError> {
     let mut searches = Vec::new();
-    for tier in Tier::ALL {
+    for tier in Tier::get_tiers(width) {
         let get_group = |fingerprint: u128| (fingerprint >> tier.count_suffix_bits()) as u64;
         for group_fingerprints in fingerprints.chunk_by(|&a, &b| get_group(a) == get_group(b)) {
             let group = get_group(group_fingerprints[0]);
@@ -207,8 +239,9 @@ fn plan_chunk_searches<'a>(
                 // Equal fingerprints can continue in the next chunk.
                 let mut first_suffix = 0;
                 for &chunk in run_chunks {
-                    let last_suffix = tier.get_suffix(chunk.get_key());
-                    let suffixes = std::mem::replace(&mut first_suffix, last_suffix)..=last_suffix;
+                    let bounds = tier.get_last_suffix_bounds(chunk.get_key());
+                    let suffixes =
+                        std::mem::replace(&mut first_suffix, *bounds.start())..=*bounds.end();
                     let fingerprints = select_fingerprints(tier, group_fingerprints, suffixes);
                     if !fingerprints.is_empty() {
                         searches.push(ChunkSearch { tier, chunk, fingerprints });

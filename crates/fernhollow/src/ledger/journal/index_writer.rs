@@ -2,17 +2,17 @@
 //!
 //! Ids in time order at a high rate are written once, to the dense tier. All others enter the open tier,
 //! whose runs are merged until they move to the history. The window therefore bounds the ordinary chunks.
+//! Each [`HashWidth`] has its own tiers.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use vsrlog::{CheckpointError, CheckpointWriter};
 
-use super::index_chunks::{
-    CHUNK_ENTRIES, DROPPED_HASH_BITS, Entry, HASH_BITS, Tier, compute_hash, encode_chunk,
-    visit_entries,
-};
+use super::hash_width::{HashWidth, WidthSelector};
+use super::index_chunks::{Entry, Tier, encode_chunk, visit_entries};
 use crate::ledger::checkpoint::{KeySorter, select_first_merged_run};
-use crate::ledger::history::{Span, count_span_records, split_spans};
+use crate::ledger::history::{PERIOD_MS, Span, count_span_records, split_spans};
 use crate::ledger::id_filter::FilterBuilder;
 
 /// A period with fewer new records shares a run with its neighbors.
@@ -26,6 +26,8 @@ const TYPICAL_HEADER_SIZE: usize = 40;
 const MAX_MERGE_SIZE: usize = 16 << 20;
 /// A run with this many entries is not merged again.
 const SETTLED_ENTRY_COUNT: usize = 1 << 20;
+/// The bits of a sort key below its hash.
+const HASH_SHIFT: u32 = u64::BITS + u8::BITS;
 
 /// A history chunk has the last op of its entries as its stamp, or the value for its tier if that is higher.
 #[derive(Clone, Copy)]
@@ -49,13 +51,28 @@ pub(super) struct IndexWriter<'a> {
     bytes: Vec<u8>,
 }
 
-fn split_groups<'a, 'b>(
-    spans: &'a [Span<'b>],
+fn split_times<'a, 'b>(spans: &'a [Span<'b>]) -> impl Iterator<Item = &'a [Span<'b>]> {
+    spans.chunk_by(|first, second| first.id_time_ms == second.id_time_ms)
+}
+
+#[inline(always)]
+fn convert_to_entries(
     tier: Tier,
-) -> impl Iterator<Item = (u64, &'a [Span<'b>])> {
-    let get_group = move |span: &Span<'_>| span.id_time_ms / tier.group_ms;
-    (spans.chunk_by(move |first, second| get_group(first) == get_group(second)))
-        .map(move |spans| (get_group(&spans[0]), spans))
+    id_time_ms: u64,
+    sort_keys: &[u128],
+) -> impl Iterator<Item = Entry> {
+    let (width, time_ms) = (tier.width, id_time_ms % tier.group_ms);
+    sort_keys.iter().map(move |&key| {
+        let suffix = width.compose_fingerprint(time_ms, (key >> HASH_SHIFT) as u64) as u64;
+        [suffix, (key >> u8::BITS) as u64, (key as u8).into()]
+    })
+}
+
+/// The run that is being written.
+struct RunCursor {
+    tier: Tier,
+    group: u64,
+    chunk_count: usize,
 }
 
 impl<'a> IndexWriter<'a> {
@@ -70,88 +87,113 @@ impl<'a> IndexWriter<'a> {
     }
 
     /// Indexes `spans`, which are ordered by period, and moves the open groups below `window_start_ms` to the history.
+    /// Without a `selector`, all hashes are narrow. Returns the id times of the wide ones.
     pub(super) fn write_index(
         &mut self,
         writer: &mut CheckpointWriter<'_>,
         spans: &[Span<'_>],
+        selector: Option<WidthSelector>,
         window_start_ms: u64,
-    ) -> Result<(), CheckpointError> {
+    ) -> Result<Vec<RangeInclusive<u64>>, CheckpointError> {
         let first_open_group = window_start_ms / Tier::OPEN.group_ms;
-        let mut open_spans: BTreeMap<u64, Vec<&[Span<'_>]>> = BTreeMap::new();
+        let mut open_spans: BTreeMap<(HashWidth, u64), Vec<&[Span<'_>]>> = BTreeMap::new();
         if let Some(last_group) = first_open_group.checked_sub(1) {
-            for (key, _) in writer.get_previous().iter_chunks(Tier::OPEN.get_keys(0..=last_group)) {
-                open_spans.entry(Tier::OPEN.split_key(key).0).or_default();
+            for tier in Tier::iter_all_tiers().filter(|tier| !tier.is_history) {
+                for (key, _) in writer.get_previous().iter_chunks(tier.get_keys(0..=last_group)) {
+                    open_spans.entry((tier.width, tier.split_key(key).0)).or_default();
+                }
             }
         }
-        for (period, spans) in split_groups(spans, Tier::DENSE) {
+        let (mut parts, mut wide_times_ms) = (Vec::new(), Vec::new());
+        for spans in spans.chunk_by(|first, second| first.get_period() == second.get_period()) {
+            let period = spans[0].get_period();
+            split_spans(spans, &mut parts);
+            let width = selector.map_or(HashWidth::Narrow, |it| it.select_width(&parts));
+            if width == HashWidth::Wide {
+                wide_times_ms.push(parts[0].id_time_ms..=parts[parts.len() - 1].id_time_ms);
+            }
+            let [dense_tier, ..] = Tier::get_tiers(width);
             if count_span_records(spans) >= MIN_DENSE_RECORD_COUNT
-                && count_dense_runs(writer, period)? < MAX_DENSE_RUN_COUNT
+                && count_dense_runs(writer, dense_tier, period)? < MAX_DENSE_RUN_COUNT
             {
-                self.write_dense_run(writer, period, spans)?;
-            } else {
-                let group = spans[0].id_time_ms / Tier::OPEN.group_ms;
-                open_spans.entry(group).or_default().push(spans);
+                let cursor = &mut RunCursor { tier: dense_tier, group: period, chunk_count: 0 };
+                self.stream_entries(writer, cursor, &parts)?;
+                self.write_chunks(writer, cursor, self.entries.len())?;
+                continue;
             }
+            let group = spans[0].id_time_ms / Tier::OPEN.group_ms;
+            open_spans.entry((width, group)).or_default().push(spans);
         }
-        for (group, spans) in open_spans {
-            self.write_open_run(writer, group, &spans, group < first_open_group)?;
+        for ((width, group), spans) in open_spans {
+            self.write_open_run(writer, width, group, &spans, group < first_open_group)?;
         }
-        Ok(())
+        Ok(wide_times_ms)
     }
 
-    /// Appends the entries of `spans`, which have one id time, in order.
-    fn append_entries(&mut self, tier: Tier, spans: &[Span<'_>]) {
+    /// Fills `sort_keys` with the records of `spans`, which have one id time, and adds them to the filter.
+    fn sort_records(&mut self, width: HashWidth, spans: &[Span<'_>]) {
         self.sort_keys.clear();
+        self.sort_keys.reserve(count_span_records(spans));
         for Span { page, indexes, offset, .. } in spans {
             let page_indexes = &self.page_indexes[*offset as usize..][..indexes.len()];
             let records = page.iter_records(indexes.start.into()..indexes.end.into());
             self.sort_keys.extend(records.zip(page_indexes).map(|(record, &page_index)| {
-                u128::from(compute_hash(record.id)) << 72
-                    | u128::from(record.op) << 8
+                u128::from(width.compute_hash(record.id)) << HASH_SHIFT
+                    | u128::from(record.op) << u8::BITS
                     | u128::from(page_index)
             }));
         }
         self.sorter.sort_keys(&mut self.sort_keys);
-        let get_hash = |key: u128| (key >> 72) as u32;
-        self.filter.add_hashes(spans[0].id_time_ms, self.sort_keys.iter().copied().map(get_hash));
-        let time_bits = (spans[0].id_time_ms % tier.group_ms) << HASH_BITS;
-        self.entries.extend(self.sort_keys.iter().map(|&key| {
-            [
-                time_bits | u64::from(get_hash(key) >> DROPPED_HASH_BITS),
-                (key >> 8) as u64,
-                (key as u8).into(),
-            ]
-        }));
+        let hashes = self.sort_keys.iter().map(|key| (key >> HASH_SHIFT) as u64);
+        self.filter.add_hashes(width, spans[0].id_time_ms, hashes);
     }
 
-    /// Writes each chunk as soon as it is full, while its entries are in the processor's cache.
-    fn write_dense_run(
+    /// Appends the entries of `parts`, which have one id time each and are ordered by it, to a run. It writes each
+    /// chunk as soon as it is full, while its entries are in the processor's cache.
+    fn stream_entries(
         &mut self,
         writer: &mut CheckpointWriter<'_>,
-        period: u64,
-        spans: &[Span<'_>],
+        cursor: &mut RunCursor,
+        parts: &[Span<'_>],
     ) -> Result<(), CheckpointError> {
-        let (mut chunk_count, mut parts) = (0, Vec::new());
-        split_spans(spans, &mut parts);
-        for spans in parts.chunk_by(|first, second| first.id_time_ms == second.id_time_ms) {
-            self.append_entries(Tier::DENSE, spans);
-            let entry_count = self.entries.len() / CHUNK_ENTRIES * CHUNK_ENTRIES;
-            self.write_chunks(writer, Tier::DENSE, period, chunk_count, entry_count)?;
-            chunk_count += entry_count / CHUNK_ENTRIES;
+        let (tier, capacity) = (cursor.tier, cursor.tier.get_chunk_capacity());
+        for spans in split_times(parts) {
+            self.sort_records(tier.width, spans);
+            let mut start = 0;
+            while start < self.sort_keys.len() {
+                let end = self.sort_keys.len().min(start + capacity - self.entries.len());
+                let keys = &self.sort_keys[std::mem::replace(&mut start, end)..end];
+                self.entries.extend(convert_to_entries(tier, spans[0].id_time_ms, keys));
+                if self.entries.len() == capacity {
+                    self.write_chunks(writer, cursor, capacity)?;
+                }
+            }
         }
-        self.write_chunks(writer, Tier::DENSE, period, chunk_count, self.entries.len())
+        Ok(())
     }
 
     fn write_open_run(
         &mut self,
         writer: &mut CheckpointWriter<'_>,
+        width: HashWidth,
         group: u64,
         period_spans: &[&[Span<'_>]],
         is_expired: bool,
     ) -> Result<(), CheckpointError> {
+        let ([_, sparse_tier, open_tier], mut parts) = (Tier::get_tiers(width), Vec::new());
+        let record_count: usize = period_spans.iter().copied().map(count_span_records).sum();
+        // A merge would hold all new entries in memory. Narrow runs are merged anyway, as in earlier formats.
+        if width == HashWidth::Wide && record_count >= SETTLED_ENTRY_COUNT && !is_expired {
+            let cursor = &mut RunCursor { tier: sparse_tier, group, chunk_count: 0 };
+            for spans in period_spans {
+                split_spans(spans, &mut parts);
+                self.stream_entries(writer, cursor, &parts)?;
+            }
+            return self.write_chunks(writer, cursor, self.entries.len());
+        }
         let previous = writer.get_previous();
-        let chunks: Vec<_> = previous.iter_chunks(Tier::OPEN.get_keys(group..=group)).collect();
-        let get_run = |&(key, _): &(u128, usize)| Tier::OPEN.split_key(key).1;
+        let chunks: Vec<_> = previous.iter_chunks(open_tier.get_keys(group..=group)).collect();
+        let get_run = |&(key, _): &(u128, usize)| open_tier.split_key(key).1;
         let runs: Vec<_> =
             chunks.chunk_by(|first, second| get_run(first) == get_run(second)).collect();
         let first_merged_run = if is_expired {
@@ -160,44 +202,48 @@ impl<'a> IndexWriter<'a> {
             runs.len()
         } else {
             let sizes: Vec<_> = runs.iter().map(|run| run.iter().map(|it| it.1).sum()).collect();
-            let record_count: usize = period_spans.iter().copied().map(count_span_records).sum();
-            let new_size = TYPICAL_HEADER_SIZE + record_count * Tier::OPEN.typical_entry_size;
+            let new_size = TYPICAL_HEADER_SIZE + record_count * open_tier.typical_entry_size;
             select_first_merged_run(&sizes, new_size, MAX_MERGE_SIZE)
         };
         for &(key, _) in runs[first_merged_run..].iter().copied().flatten() {
             visit_entries(key, &previous.read_chunk(key)?, |entry| self.entries.push(entry))?;
             writer.remove_chunk(key);
         }
-        let mut parts = Vec::new();
         for spans in period_spans {
             split_spans(spans, &mut parts);
-            (parts.chunk_by(|first, second| first.id_time_ms == second.id_time_ms))
-                .for_each(|spans| self.append_entries(Tier::OPEN, spans));
+            for spans in split_times(&parts) {
+                self.sort_records(width, spans);
+                let id_time_ms = spans[0].id_time_ms;
+                self.entries.extend(convert_to_entries(open_tier, id_time_ms, &self.sort_keys));
+            }
         }
         // The stable sort merges sorted sequences instead of sorting them again.
         self.entries.sort_by_key(|&[fingerprint, ..]| fingerprint);
         let is_settled = is_expired || self.entries.len() >= SETTLED_ENTRY_COUNT;
-        let tier = if is_settled { Tier::SPARSE } else { Tier::OPEN };
-        self.write_chunks(writer, tier, group, 0, self.entries.len())
+        let tier = if is_settled { sparse_tier } else { open_tier };
+        self.write_chunks(
+            writer,
+            &mut RunCursor { tier, group, chunk_count: 0 },
+            self.entries.len(),
+        )
     }
 
-    /// Writes and removes the first `entry_count` entries, as the chunks of a run from `first_index` on.
+    /// Writes and removes the first `entry_count` entries, as the next chunks of a run.
     fn write_chunks(
         &mut self,
         writer: &mut CheckpointWriter<'_>,
-        tier: Tier,
-        group: u64,
-        first_index: usize,
+        cursor: &mut RunCursor,
         entry_count: usize,
     ) -> Result<(), CheckpointError> {
-        for (index, entries) in
-            (first_index..).zip(self.entries[..entry_count].chunks(CHUNK_ENTRIES))
-        {
+        let tier = cursor.tier;
+        for entries in self.entries[..entry_count].chunks(tier.get_chunk_capacity()) {
             encode_chunk(entries, &mut self.bytes);
-            let key = tier.compose_key(group, self.run, index, entries[entries.len() - 1][0]);
+            let last_suffix = entries[entries.len() - 1][0];
+            let key = tier.compose_key(cursor.group, self.run, cursor.chunk_count, last_suffix);
+            cursor.chunk_count += 1;
             if tier.is_history {
                 let min_stamp =
-                    if tier == Tier::DENSE { self.stamps.dense } else { self.stamps.sparse };
+                    if tier.group_ms == PERIOD_MS { self.stamps.dense } else { self.stamps.sparse };
                 let stamp = entries.iter().map(|&[_, op, _]| op).fold(min_stamp, u64::max);
                 writer.write_history_chunk(key, stamp, &self.bytes)?;
             } else {
@@ -209,10 +255,14 @@ impl<'a> IndexWriter<'a> {
     }
 }
 
-fn count_dense_runs(writer: &CheckpointWriter<'_>, period: u64) -> Result<usize, CheckpointError> {
+fn count_dense_runs(
+    writer: &CheckpointWriter<'_>,
+    tier: Tier,
+    period: u64,
+) -> Result<usize, CheckpointError> {
     let history = writer.get_previous().get_resident_history();
-    let chunks = history.iter_chunks(Tier::DENSE.get_keys(period..=period));
-    let mut runs = (chunks.map(|chunk| Ok(Tier::DENSE.split_key(chunk?.get_key()).1)))
+    let chunks = history.iter_chunks(tier.get_keys(period..=period));
+    let mut runs = (chunks.map(|chunk| Ok(tier.split_key(chunk?.get_key()).1)))
         .collect::<Result<Vec<_>, CheckpointError>>()?;
     runs.dedup();
     Ok(runs.len())

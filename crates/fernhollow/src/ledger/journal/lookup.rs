@@ -1,12 +1,15 @@
 //! Finds decided transfers by id.
 
+use std::ops::Range;
+
 use foldhash::{HashMap, HashSet};
-use vsrlog::CheckpointError;
+use vsrlog::{Bytes, CheckpointError};
 
 use super::index_chunks::find_candidates;
 use super::transfer_chunks::visit_records;
 use super::{
-    ChunkCache, ChunkSource, JournalState, JournalView, PAGE_SIZE, StoredChunk, resolve_records,
+    ChunkCache, ChunkSource, HashWidth, JournalState, JournalView, PAGE_SIZE, StoredChunk,
+    resolve_records,
 };
 use crate::decisions::TransferState;
 use crate::ledger::checkpoint::{ChunkKind, split_op_key};
@@ -14,12 +17,18 @@ use crate::ledger::first_format;
 use crate::ledger::history::FullRecord;
 use crate::records::get_id_time_ms;
 
-/// Returns the records of `source`, whose state is `journal`, that have one of `ids`, which ascend.
+/// A sample of the ids is worth reading whole chunks for if each of its ids leads to this many records.
+const MIN_RECORDS_PER_SAMPLE: usize = 16;
+const FIRST_SAMPLE_SIZE: usize = 4;
+
+/// Returns the records of `source`, whose state is `journal`, that have one of `ids`, which ascend. Only the
+/// `wide_ids` among them can have a wide hash.
 pub(in crate::ledger) fn find_records(
     source: &ChunkSource,
     cache: &mut ChunkCache,
     journal: &JournalState,
     ids: &[u128],
+    mut wide_ids: Vec<u128>,
 ) -> Result<Vec<FullRecord>, CheckpointError> {
     let mut records = Vec::new();
     if let Some(times_ms) = journal.first_format.map(|ids| ids.get_id_times_ms()) {
@@ -28,31 +37,110 @@ pub(in crate::ledger) fn find_records(
         let old_records = first_format::find_records(source, cache, &old_ids)?;
         records.extend(old_records.into_iter().map(|record| (record, None)));
     }
-    let (mut pages, mut latest_chunk) = (Vec::new(), None);
-    for [op, page_index] in find_candidates(source, cache, ids)? {
-        if latest_chunk.is_none_or(|chunk: StoredChunk| split_op_key(chunk.get_key()).0 < op) {
-            let mut chunks = source.iter_history_chunks(ChunkKind::Journal.get_keys_from_op(op));
-            latest_chunk = chunks.next().transpose()?;
-        }
-        // An entry can outlast its chunk. It then leads to a page without its id, or to none.
-        let start = page_index as usize * PAGE_SIZE;
-        if let Some(chunk) = latest_chunk.filter(|chunk| start < chunk.get_size()) {
-            pages.push((chunk, start..chunk.get_size().min(start + PAGE_SIZE)));
-        }
-    }
-    pages.sort_by_key(|(chunk, range)| (chunk.get_key(), range.start));
-    pages.dedup_by_key(|(chunk, range)| (chunk.get_key(), range.start));
-    if pages.is_empty() {
-        return Ok(records);
-    }
-    let low_halves: HashSet<_> = ids.iter().map(|&id| id as u64).collect();
-    for ((chunk, _), page) in pages.iter().zip(cache.read_ranges(source, &pages)?) {
-        let is_selected = |[_, _, id_low]: [u64; 3]| low_halves.contains(&id_low);
-        visit_records(chunk.get_key(), &page, is_selected, |record| {
-            records.extend(ids.binary_search(&record.0.id).is_ok().then_some(record));
-        })?;
-    }
+    let wide_times_ms = journal.wide_times_ms.as_ref();
+    wide_ids.retain(|&id| wide_times_ms.is_some_and(|it| it.contains(&get_id_time_ms(id))));
+    wide_ids.sort_unstable();
+    wide_ids.dedup();
+    let mut search = RecordSearch { source, cache, records: Vec::new() };
+    search.search_sampled_chunks(&mut wide_ids)?;
+    search.search_index(HashWidth::Wide, &wide_ids)?;
+    let mut other_ids = ids.to_vec();
+    search.remove_found_ids(&mut other_ids);
+    search.search_index(HashWidth::Narrow, &other_ids)?;
+    records.append(&mut search.records);
     Ok(records)
+}
+
+struct RecordSearch<'a> {
+    source: &'a ChunkSource,
+    cache: &'a mut ChunkCache,
+    /// Those that were found so far.
+    records: Vec<FullRecord>,
+}
+
+impl RecordSearch<'_> {
+    fn remove_found_ids(&self, ids: &mut Vec<u128>) {
+        let found_ids: HashSet<_> = self.records.iter().map(|(record, _)| record.id).collect();
+        ids.retain(|id| !found_ids.contains(id));
+    }
+
+    /// Returns the pages of the journal that the index of `width` names for `ids`, in ascending order.
+    fn find_pages(
+        &mut self,
+        width: HashWidth,
+        ids: &[u128],
+    ) -> Result<Vec<(StoredChunk, Range<usize>)>, CheckpointError> {
+        let Self { source, cache, .. } = self;
+        let (mut pages, mut latest_chunk) = (Vec::new(), None);
+        for [op, page_index] in find_candidates(source, cache, width, ids)? {
+            if latest_chunk.is_none_or(|chunk: StoredChunk| split_op_key(chunk.get_key()).0 < op) {
+                let mut chunks =
+                    source.iter_history_chunks(ChunkKind::Journal.get_keys_from_op(op));
+                latest_chunk = chunks.next().transpose()?;
+            }
+            // An entry can outlast its chunk. It then leads to a page without its id, or to none.
+            let start = page_index as usize * PAGE_SIZE;
+            if let Some(chunk) = latest_chunk.filter(|chunk| start < chunk.get_size()) {
+                pages.push((chunk, start..chunk.get_size().min(start + PAGE_SIZE)));
+            }
+        }
+        pages.sort_by_key(|(chunk, range)| (chunk.get_key(), range.start));
+        pages.dedup_by_key(|(chunk, range)| (chunk.get_key(), range.start));
+        Ok(pages)
+    }
+
+    /// Adds the records of `ids`, which ascend, from `parts`. Each is the key of a chunk, and pages of it.
+    fn collect_records(
+        &mut self,
+        parts: impl Iterator<Item = (u128, Bytes)>,
+        ids: &[u128],
+    ) -> Result<(), CheckpointError> {
+        let low_halves: HashSet<_> = ids.iter().map(|&id| id as u64).collect();
+        for (key, pages) in parts {
+            let is_selected = |[_, _, id_low]: [u64; 3]| low_halves.contains(&id_low);
+            visit_records(key, &pages, is_selected, |record| {
+                self.records.extend(ids.binary_search(&record.0.id).is_ok().then_some(record));
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Finds each of `ids`, which ascend, that the index of `width` has.
+    fn search_index(&mut self, width: HashWidth, ids: &[u128]) -> Result<(), CheckpointError> {
+        let pages = self.find_pages(width, ids)?;
+        if pages.is_empty() {
+            return Ok(());
+        }
+        let bytes = self.cache.read_ranges(self.source, &pages)?;
+        self.collect_records(pages.iter().map(|(chunk, _)| chunk.get_key()).zip(bytes), ids)
+    }
+
+    /// Finds and removes those of `wide_ids`, which ascend, that share a chunk of the journal with a sample.
+    ///
+    /// The ids of a crowded millisecond are scattered over all runs of its index, but a repeated batch
+    /// has its records in one or two chunks. The sample doubles for as long as it finds enough.
+    fn search_sampled_chunks(&mut self, wide_ids: &mut Vec<u128>) -> Result<(), CheckpointError> {
+        let mut sample_size = FIRST_SAMPLE_SIZE;
+        while let Some(max_remaining_count) =
+            wide_ids.len().checked_sub(sample_size * MIN_RECORDS_PER_SAMPLE)
+        {
+            let step = wide_ids.len().div_ceil(sample_size);
+            let sample: Vec<_> = wide_ids.iter().copied().step_by(step).collect();
+            let (mut pages, mut chunks) = (self.find_pages(HashWidth::Wide, &sample)?, Vec::new());
+            pages.dedup_by_key(|(chunk, _)| chunk.get_key());
+            for (chunk, _) in pages {
+                let bytes = self.cache.load_chunk(self.source, chunk)?;
+                chunks.extend(bytes.map(|bytes| (chunk.get_key(), bytes)));
+            }
+            self.collect_records(chunks.into_iter(), wide_ids)?;
+            self.remove_found_ids(wide_ids);
+            if wide_ids.len() > max_remaining_count {
+                break;
+            }
+            sample_size *= 2;
+        }
+        Ok(())
+    }
 }
 
 impl JournalView {
@@ -67,7 +155,13 @@ impl JournalView {
         freed_ids: &[u128],
     ) -> Result<Vec<TransferState>, CheckpointError> {
         let cache = &mut ChunkCache::default();
-        records.extend(find_records(&self.source, cache, &self.journal, missing_ids)?);
+        records.extend(find_records(
+            &self.source,
+            cache,
+            &self.journal,
+            missing_ids,
+            missing_ids.to_vec(),
+        )?);
         let mut transfers = resolve_records(&records, &self.fields, &self.journal);
         self.complete_lookups(&mut transfers)?;
         let mut transfers: HashMap<_, _> =

@@ -9,6 +9,7 @@ mod chunk_cache;
 mod deletion_results;
 mod edits;
 mod export;
+mod hash_width;
 mod id_chunks;
 mod index_chunks;
 mod index_writer;
@@ -31,14 +32,15 @@ pub(super) use self::balances::TransferAdder;
 pub(super) use self::chunk_cache::ChunkCache;
 use self::deletion_results::SampledOps;
 pub(super) use self::edits::{FormatSwitch, HistoryEdits, TimeReset, convert_to_id_end_ms};
+use self::hash_width::WidthSelector;
+pub(super) use self::hash_width::{HashWidth, WIDE_HASH_BITS};
 pub(super) use self::id_chunks::{Fingerprint, IdChunk, LISTED_GROUP_MS};
-pub(super) use self::index_chunks::compute_hash;
 use self::index_writer::{IndexWriter, MinStamps};
 pub(super) use self::lookup::find_records;
 use self::past_totals::CopySchedule;
 pub(super) use self::past_totals::write_copy;
 pub(super) use self::relocation::compute_max_copied_count;
-use self::residency::Residency;
+use self::residency::{Residency, join_ranges};
 pub(super) use self::source::{ChunkSource, StoredChunk};
 pub(super) use self::time_search::TimeSearch;
 pub(super) use self::view::{JournalView, resolve_records};
@@ -46,7 +48,7 @@ pub(super) use self::write_times::{WriteTime, WriteTimes};
 use super::first_format::FirstFormatIds;
 use super::history::{IdWindow, RecordRange, Span};
 use super::id_filter::{FilterBuilder, find_late_start_ms};
-use super::{FIFTH_FORMAT, FOURTH_FORMAT};
+use super::{FIFTH_FORMAT, FOURTH_FORMAT, SIXTH_FORMAT};
 
 /// The unit in which a lookup reads the index and the journal.
 const PAGE_SIZE: usize = 4_096;
@@ -69,6 +71,9 @@ pub(super) struct JournalState {
     write_times: WriteTimes,
     #[serde(default, skip_serializing_if = "SampledOps::is_empty")]
     sampled_ops: SampledOps,
+    /// Contains the time of each id with a wide hash.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    wide_times_ms: Option<RangeInclusive<u64>>,
     /// Derived from the checkpoint's edits. It is `None` until there is a checkpoint in the current format.
     #[serde(skip)]
     last_required_op: Option<u64>,
@@ -85,6 +90,7 @@ impl PartialEq for JournalState {
             late_start_ms,
             write_times,
             sampled_ops,
+            wide_times_ms,
             last_required_op: _,
         } = self;
         *last_op == other.last_op
@@ -94,6 +100,7 @@ impl PartialEq for JournalState {
             && *late_start_ms == other.late_start_ms
             && *write_times == other.write_times
             && *sampled_ops == other.sampled_ops
+            && *wide_times_ms == other.wide_times_ms
     }
 }
 
@@ -138,22 +145,43 @@ impl JournalState {
     }
 
     pub(super) fn may_be_released(&self, id_time_ms: u64) -> bool {
-        self.iter_released_times_ms().any(|times_ms| times_ms.contains(&id_time_ms))
+        self.residency.iter_released_times_ms().any(|times_ms| times_ms.contains(&id_time_ms))
     }
 
     pub(super) fn get_late_start_ms(&self) -> Option<u64> {
         self.late_start_ms
     }
 
-    /// Yields the id times for which [`JournalState::may_be_released`] holds.
-    pub(super) fn iter_released_times_ms(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
-        self.residency.iter_released_times_ms()
+    /// Returns the part of `times_ms` in which an id can have `width`.
+    fn restrict_times(
+        &self,
+        times_ms: RangeInclusive<u64>,
+        width: HashWidth,
+    ) -> Option<RangeInclusive<u64>> {
+        let bounds_ms = match width {
+            HashWidth::Narrow => &times_ms,
+            HashWidth::Wide => self.wide_times_ms.as_ref()?,
+        };
+        Some(*times_ms.start().max(bounds_ms.start())..=*times_ms.end().min(bounds_ms.end()))
+            .filter(|part| !part.is_empty())
     }
 
-    /// Yields ranges that together contain the time of each stored id.
-    pub(super) fn iter_id_times_ms(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
+    /// Yields the times of the ids with `width` for which [`JournalState::may_be_released`] holds.
+    pub(super) fn iter_released_times_ms(
+        &self,
+        width: HashWidth,
+    ) -> impl Iterator<Item = RangeInclusive<u64>> {
+        self.residency.iter_released_times_ms().filter_map(move |it| self.restrict_times(it, width))
+    }
+
+    /// Yields ranges that together contain the time of each stored id with `width`. None is empty.
+    pub(super) fn iter_id_times_ms(
+        &self,
+        width: HashWidth,
+    ) -> impl Iterator<Item = RangeInclusive<u64>> {
         (self.first_format.iter().map(FirstFormatIds::get_id_times_ms))
             .chain(self.residency.iter_id_times_ms())
+            .filter_map(move |times_ms| self.restrict_times(times_ms, width))
     }
 
     /// Returns the groups of accounts whose totals the checkpoint with `records` must copy.
@@ -191,11 +219,16 @@ impl JournalState {
             residency.update_legacy_intervals(written.summaries, window);
             MinStamps { dense: write_op, sparse: write_op }
         };
-        IndexWriter::new(&written.page_indexes, filter, checkpoint_count, stamps).write_index(
-            writer,
-            spans,
-            window.start_ms,
-        )?;
+        let selector = (writer.get_format() >= SIXTH_FORMAT).then(|| WidthSelector::new(records));
+        let wide_times_ms = IndexWriter::new(
+            &written.page_indexes,
+            filter,
+            checkpoint_count,
+            stamps,
+        )
+        .write_index(writer, spans, selector, window.start_ms)?;
+        self.wide_times_ms = (wide_times_ms.into_iter().chain(self.wide_times_ms.take()))
+            .reduce(|first, second| join_ranges(&first, &second));
         self.write_times.write_chunks(writer, changes.write_times, last_transfer_op)?;
         residency.relocate_pinned_ops(writer, window, self.last_op, next_op)?;
         self.last_op = write_op;

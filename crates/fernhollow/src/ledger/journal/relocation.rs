@@ -92,7 +92,7 @@ impl Relocation {
                 },
             )?;
         }
-        for tier in Tier::ALL.into_iter().filter(|tier| tier.is_history) {
+        for tier in Tier::iter_all_tiers().filter(|tier| tier.is_history) {
             for group in
                 BTreeSet::from_iter(periods.iter().map(|it| it * PERIOD_MS / tier.group_ms))
             {

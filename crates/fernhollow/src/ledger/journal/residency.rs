@@ -57,7 +57,10 @@ pub(super) struct Residency {
     pinned_ops: Vec<PinnedOps>,
 }
 
-fn join_ranges(first: &RangeInclusive<u64>, second: &RangeInclusive<u64>) -> RangeInclusive<u64> {
+pub(super) fn join_ranges(
+    first: &RangeInclusive<u64>,
+    second: &RangeInclusive<u64>,
+) -> RangeInclusive<u64> {
     *first.start().min(second.start())..=*first.end().max(second.end())
 }
 
