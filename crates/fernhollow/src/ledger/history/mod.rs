@@ -31,7 +31,7 @@ pub(super) use self::window::{FutureRecords, IdWindow, PERIOD_MS, RING_SIZE, Win
 pub(crate) use self::window::{MAX_LEAD_MS, WINDOW_MS};
 use super::id_filter::IdFilter;
 use crate::records::get_id_time_ms;
-use crate::table::{HashIndex, IdHash, prefetch};
+use crate::table::{CACHE_LINE_BYTES, HashIndex, IdHash, prefetch};
 
 /// The ids that the filter holds unless ids are late, as a multiple of the size of the id cache.
 const FILTER_SIZE_MULTIPLE: usize = 10;
@@ -210,8 +210,14 @@ impl IdHistory {
                         *index = generation.find_index(get_time_ms(item));
                     }
                 }
-                for (index, item) in indexes.iter().zip(items.clone()) {
-                    prefetch(index.locate_bucket(&self.pool.pages, get_id(item).1));
+                // Page walks overlap only in a tight loop. A full bucket continues in the next one.
+                let mut buckets = [std::ptr::null(); BURST_SIZE];
+                for ((bucket, index), item) in buckets.iter_mut().zip(&indexes).zip(items.clone()) {
+                    *bucket = index.locate_bucket(&self.pool.pages, get_id(item).1);
+                }
+                for &bucket in &buckets[..items.len()] {
+                    prefetch(bucket);
+                    prefetch(bucket.wrapping_add(CACHE_LINE_BYTES));
                 }
                 for (index, item) in indexes.iter().zip(items.clone()) {
                     let (id, hash) = get_id(item);
@@ -261,11 +267,21 @@ impl IdHistory {
         let generation = self.generations.back_mut().expect("the last one is never evicted");
         generation.insert_hashes(&mut self.pool, &runs, &hashes);
         runs.drain(..).for_each(|run| self.window.add_records(run.id_time_ms, run.id_count as u64));
-        self.end_generation(self.get_generation_size().max(MIN_GENERATION_RECORDS));
+        // Generations with the same id times would all be searched, so those end only at a capture.
+        if self.are_id_times_advancing() {
+            self.end_generation(self.get_generation_size().max(MIN_GENERATION_RECORDS));
+        }
         self.evict_records(self.cache_size);
         self.pool.release_evicted_indexes(hashes.len());
         hashes.clear();
         self.insertion_buffers = (hashes, runs);
+    }
+
+    /// Returns whether the last generation begins at a later id time than the one before it.
+    fn are_id_times_advancing(&self) -> bool {
+        let mut times_ms = self.generations.iter().rev().map(Generation::get_first_time_ms);
+        let last_time_ms = times_ms.next();
+        last_time_ms > times_ms.next()
     }
 
     fn get_generation_size(&self) -> usize {

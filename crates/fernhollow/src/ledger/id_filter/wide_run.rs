@@ -17,6 +17,7 @@ const MIN_BUCKET_SIZE: usize = 8;
 const WINDOW_SIZE: usize = 24;
 /// The bits of a hash that its value lacks.
 const HIGH_BITS: u32 = WIDE_HASH_BITS - u32::BITS;
+const TIME_WORD_COUNT: usize = PERIOD_MS as usize / 64;
 
 /// The hashes of one millisecond.
 #[derive(Clone, Copy)]
@@ -54,6 +55,8 @@ impl Section {
 pub(super) struct WideRun {
     /// In ascending order of time.
     sections: Vec<Section>,
+    /// For every 64 ms, a bit for each time that has a section, and the index of the first of those.
+    time_words: Box<[(u64, u16); TIME_WORD_COUNT]>,
     /// The index of the first value of each bucket, and then their count.
     offsets: Vec<u32>,
     /// The low 32 bits of each hash, in any order within a bucket.
@@ -64,7 +67,13 @@ pub(super) struct WideRun {
 
 impl Default for WideRun {
     fn default() -> Self {
-        Self { sections: Vec::new(), offsets: vec![0], values: Vec::new(), high_parts: Vec::new() }
+        Self {
+            sections: Vec::new(),
+            time_words: Box::new([(0, 0); TIME_WORD_COUNT]),
+            offsets: vec![0],
+            values: Vec::new(),
+            high_parts: Vec::new(),
+        }
     }
 }
 
@@ -77,7 +86,7 @@ impl WideRun {
         hash_count: usize,
         hashes: impl Iterator<Item = u64> + Clone,
     ) {
-        let Self { sections, offsets, values, high_parts } = self;
+        let Self { sections, time_words, offsets, values, high_parts } = self;
         let section = Section {
             time_ms: (id_time_ms % PERIOD_MS) as u16,
             bucket_bits: (hash_count / MIN_BUCKET_SIZE).max(1).ilog2() as u8,
@@ -88,6 +97,9 @@ impl WideRun {
             sections.last().is_none_or(|last| last.time_ms < section.time_ms),
             "id_time_ms {id_time_ms} does not ascend"
         );
+        let (time_bits, first_section) = &mut time_words[usize::from(section.time_ms / 64)];
+        *first_section = sections.len() as u16 - time_bits.count_ones() as u16;
+        *time_bits |= 1 << (section.time_ms % 64);
         sections.push(section);
         // The end offset of a bucket is first its size, and then the index of its next value.
         offsets.resize(section.get_buckets().end + 1, 0);
@@ -168,9 +180,11 @@ impl WideRun {
     }
 
     #[inline(always)]
-    fn find_section(&self, id_time_ms: u64) -> Option<Section> {
-        let time_ms = (id_time_ms % PERIOD_MS) as u16;
-        Some(self.sections[self.sections.binary_search_by_key(&time_ms, |it| it.time_ms).ok()?])
+    fn find_section(&self, id_time_ms: u64) -> Option<&Section> {
+        let (time_bits, first_section) = self.time_words[(id_time_ms % PERIOD_MS / 64) as usize];
+        let time_bit = 1 << (id_time_ms % 64);
+        let rank = (time_bits & (time_bit - 1)).count_ones() as usize;
+        (time_bits & time_bit != 0).then(|| &self.sections[usize::from(first_section) + rank])
     }
 }
 
@@ -187,8 +201,9 @@ impl FilterRun for WideRun {
     }
 
     fn count_words(&self) -> usize {
-        let Self { sections, offsets, values, high_parts } = self;
-        let other_size = size_of_val(&sections[..]) + size_of_val(&high_parts[..]);
+        let Self { sections, time_words, offsets, values, high_parts } = self;
+        let other_size =
+            size_of_val(&sections[..]) + size_of_val(&**time_words) + size_of_val(&high_parts[..]);
         offsets.len() + values.len() + other_size / size_of::<u32>()
     }
 
@@ -206,9 +221,13 @@ impl FilterRun for WideRun {
 
     fn collect_matches(searches: &[(u128, &Self)], matches: &mut Vec<u128>) {
         for searches in searches.chunks(BURST_SIZE) {
+            let mut sections = [None; BURST_SIZE];
+            for (section, &(id, run)) in sections.iter_mut().zip(searches) {
+                *section = run.find_section(get_id_time_ms(id)).inspect(|&it| prefetch(it));
+            }
             let (mut values, mut offsets) = ([0; BURST_SIZE], [&[0; 2]; BURST_SIZE]);
             for (index, &(id, run)) in searches.iter().enumerate() {
-                if let Some(section) = run.find_section(get_id_time_ms(id)) {
+                if let Some(section) = sections[index] {
                     let hash = Self::WIDTH.compute_hash(id);
                     let bounds = run.offsets[section.locate_bucket(hash)..].first_chunk();
                     (values[index], offsets[index]) =

@@ -51,6 +51,30 @@ pub(in crate::ledger) fn find_records(
     Ok(records)
 }
 
+/// Returns the pages of the journal that the index of `width` names for `ids`, in ascending order.
+fn find_pages(
+    source: &ChunkSource,
+    cache: &mut ChunkCache,
+    width: HashWidth,
+    ids: &[u128],
+) -> Result<Vec<(StoredChunk, Range<usize>)>, CheckpointError> {
+    let (mut pages, mut latest_chunk) = (Vec::new(), None);
+    for [op, page_index] in find_candidates(source, cache, width, ids)? {
+        if latest_chunk.is_none_or(|chunk: StoredChunk| split_op_key(chunk.get_key()).0 < op) {
+            let mut chunks = source.iter_history_chunks(ChunkKind::Journal.get_keys_from_op(op));
+            latest_chunk = chunks.next().transpose()?;
+        }
+        // An entry can outlast its chunk. It then leads to a page without its id, or to none.
+        let start = page_index as usize * PAGE_SIZE;
+        if let Some(chunk) = latest_chunk.filter(|chunk| start < chunk.get_size()) {
+            pages.push((chunk, start..chunk.get_size().min(start + PAGE_SIZE)));
+        }
+    }
+    pages.sort_by_key(|(chunk, range)| (chunk.get_key(), range.start));
+    pages.dedup_by_key(|(chunk, range)| (chunk.get_key(), range.start));
+    Ok(pages)
+}
+
 struct RecordSearch<'a> {
     source: &'a ChunkSource,
     cache: &'a mut ChunkCache,
@@ -62,31 +86,6 @@ impl RecordSearch<'_> {
     fn remove_found_ids(&self, ids: &mut Vec<u128>) {
         let found_ids: HashSet<_> = self.records.iter().map(|(record, _)| record.id).collect();
         ids.retain(|id| !found_ids.contains(id));
-    }
-
-    /// Returns the pages of the journal that the index of `width` names for `ids`, in ascending order.
-    fn find_pages(
-        &mut self,
-        width: HashWidth,
-        ids: &[u128],
-    ) -> Result<Vec<(StoredChunk, Range<usize>)>, CheckpointError> {
-        let Self { source, cache, .. } = self;
-        let (mut pages, mut latest_chunk) = (Vec::new(), None);
-        for [op, page_index] in find_candidates(source, cache, width, ids)? {
-            if latest_chunk.is_none_or(|chunk: StoredChunk| split_op_key(chunk.get_key()).0 < op) {
-                let mut chunks =
-                    source.iter_history_chunks(ChunkKind::Journal.get_keys_from_op(op));
-                latest_chunk = chunks.next().transpose()?;
-            }
-            // An entry can outlast its chunk. It then leads to a page without its id, or to none.
-            let start = page_index as usize * PAGE_SIZE;
-            if let Some(chunk) = latest_chunk.filter(|chunk| start < chunk.get_size()) {
-                pages.push((chunk, start..chunk.get_size().min(start + PAGE_SIZE)));
-            }
-        }
-        pages.sort_by_key(|(chunk, range)| (chunk.get_key(), range.start));
-        pages.dedup_by_key(|(chunk, range)| (chunk.get_key(), range.start));
-        Ok(pages)
     }
 
     /// Adds the records of `ids`, which ascend, from `parts`. Each is the key of a chunk, and pages of it.
@@ -107,7 +106,7 @@ impl RecordSearch<'_> {
 
     /// Finds each of `ids`, which ascend, that the index of `width` has.
     fn search_index(&mut self, width: HashWidth, ids: &[u128]) -> Result<(), CheckpointError> {
-        let pages = self.find_pages(width, ids)?;
+        let pages = find_pages(self.source, self.cache, width, ids)?;
         if pages.is_empty() {
             return Ok(());
         }
@@ -126,7 +125,9 @@ impl RecordSearch<'_> {
         {
             let step = wide_ids.len().div_ceil(sample_size);
             let sample: Vec<_> = wide_ids.iter().copied().step_by(step).collect();
-            let (mut pages, mut chunks) = (self.find_pages(HashWidth::Wide, &sample)?, Vec::new());
+            // Samples are scattered, so they must not make the cache load chunks of the index.
+            let (mut index_cache, mut chunks) = (ChunkCache::default(), Vec::new());
+            let mut pages = find_pages(self.source, &mut index_cache, HashWidth::Wide, &sample)?;
             pages.dedup_by_key(|(chunk, _)| chunk.get_key());
             for (chunk, _) in pages {
                 let bytes = self.cache.load_chunk(self.source, chunk)?;
