@@ -13,6 +13,8 @@ use crate::table::{HashIndex, IdHash, IndexPool, prefetch};
 
 /// The last range accepts later id times while it has fewer entries.
 const MIN_RANGE_ENTRIES: usize = 192;
+/// An index with more entries is not in the processor's cache.
+const MAX_CACHED_ENTRIES: usize = 1 << 15;
 /// Each new range releases this many evicted ones. Releasing thousands at once would pause `apply`.
 const RELEASES_PER_RANGE: usize = 16;
 
@@ -147,10 +149,15 @@ impl Generation {
                 let index = &mut self.indexes[position as usize];
                 index.reserve_entries(&mut pool.pages, index.count_entries() + run.id_count);
                 let run_hashes = hashes.split_off(..run.id_count).expect("each id has a hash");
-                for (number, &hash) in (self.numbers.end..).zip(run_hashes) {
-                    index.insert_row(&mut pool.pages, hash, number as u32);
+                for burst in run_hashes.chunks(BURST_SIZE) {
+                    if index.count_entries() > MAX_CACHED_ENTRIES {
+                        burst.iter().for_each(|&it| prefetch(index.locate_bucket(&pool.pages, it)));
+                    }
+                    for (number, &hash) in (self.numbers.end..).zip(burst) {
+                        index.insert_row(&mut pool.pages, hash, number as u32);
+                    }
+                    self.numbers.end += burst.len() as u64;
                 }
-                self.numbers.end += run.id_count as u64;
             }
         }
     }
