@@ -6,10 +6,11 @@
 
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
-use std::{hint, mem, thread};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::{hint, mem};
 
 use crate::error::TransportError;
+use crate::{PoolOptions, ThreadClass, ThreadPool};
 
 const POOLED_SIZES: RangeInclusive<usize> = 2 << 10..=2 << 20;
 const PAGE_SIZE: usize = 4096;
@@ -23,27 +24,18 @@ struct SizeClass {
 /// Keyed by capacity. All classes together hold at most about 80 MiB.
 type SizeClasses = Mutex<HashMap<usize, SizeClass>>;
 
-/// The background thread ends when the last clone is dropped.
 #[derive(Clone)]
 pub(crate) struct BodyPool {
     classes: Arc<SizeClasses>,
-    /// Holds each capacity at most once.
-    refills: mpsc::Sender<usize>,
+    /// It has at most one task for each capacity.
+    refills: Arc<ThreadPool>,
 }
 
 impl BodyPool {
     pub(crate) fn start() -> Result<Self, TransportError> {
-        let (refills, capacities) = mpsc::channel();
-        let pool = Self { classes: Arc::default(), refills };
-        let classes = pool.classes.clone();
-        thread::Builder::new()
-            .name("net-prefault".into())
-            .spawn(move || {
-                crate::ThreadClass::Compute.assign_current_thread();
-                capacities.iter().for_each(|capacity| refill_class(&classes, capacity));
-            })
-            .map_err(TransportError::Thread)?;
-        Ok(pool)
+        let options = PoolOptions::new("net-prefault", ThreadClass::Compute, 1).mark_optional();
+        let refills = Arc::new(ThreadPool::new(options).map_err(TransportError::Thread)?);
+        Ok(Self { classes: Arc::default(), refills })
     }
 
     /// Returns an empty buffer with room for `size` bytes and at most a quarter more. Never waits
@@ -60,7 +52,8 @@ impl BodyPool {
             && !mem::replace(&mut class.is_refilling, true);
         drop(classes);
         if needs_refill {
-            let _ = self.refills.send(capacity);
+            let classes = Arc::clone(&self.classes);
+            self.refills.queue_task(move || refill_class(&classes, capacity));
         }
         spare.unwrap_or_else(|| Vec::with_capacity(size))
     }
@@ -103,7 +96,7 @@ mod tests {
             for _ in 0..100 {
                 let buffer = pool.allocate_buffer(size);
                 assert!(buffer.is_empty() && (size..=size + size / 4).contains(&buffer.capacity()));
-                thread::yield_now();
+                std::thread::yield_now();
             }
         }
     }

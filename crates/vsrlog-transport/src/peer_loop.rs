@@ -8,8 +8,9 @@
 //! has nothing to do. It has one owner at a time, and its connection and the order of its messages are
 //! not affected. See `journal/event-loop.md`.
 
-use std::sync::mpsc;
-use std::thread::{self, JoinHandle};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
 use std::time::Instant;
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
@@ -18,7 +19,8 @@ use crate::driver::{Driver, NextStep};
 use crate::error::TransportError;
 use crate::replica::Sink;
 use crate::waker::Waker;
-use crate::worker::spawn_network_thread;
+use crate::worker::run_reporting_panic;
+use crate::{PoolOptions, ThreadClass, ThreadPool};
 
 /// Encrypting this many bytes for one peer takes about as long as a wake-up.
 const MIN_OFFLOADED_BYTES: usize = 64 << 10;
@@ -34,21 +36,28 @@ struct Peer {
 /// Passes drivers to the loop.
 #[derive(Clone)]
 pub(crate) struct PeerInbox {
-    /// With a peer that returns, the index of the sender thread that is now idle.
-    arrivals: Sender<(Peer, Option<usize>)>,
+    /// With each peer, whether it returns from a sender thread.
+    arrivals: Sender<(Peer, bool)>,
     pub(crate) waker: Waker,
 }
 
 impl PeerInbox {
     pub(crate) fn add_driver(&self, driver: Driver) {
-        self.push_peer(Peer { driver: Box::new(driver), next_step: NextStep::RunTurn }, None);
+        self.push_peer(Peer { driver: Box::new(driver), next_step: NextStep::RunTurn }, false);
     }
 
-    fn push_peer(&self, peer: Peer, sender_index: Option<usize>) {
+    fn push_peer(&self, peer: Peer, is_returning: bool) {
         // This fails if the loop has ended, and then closes the driver's socket.
-        let _ = self.arrivals.send((peer, sender_index));
+        let _ = self.arrivals.send((peer, is_returning));
         self.waker.wake_thread();
     }
+}
+
+/// What the sender threads share.
+struct SenderContext {
+    inbox: PeerInbox,
+    sink: Sink,
+    is_loop_dropped: AtomicBool,
 }
 
 /// The part of a [`ReplicaTransport`](crate::ReplicaTransport) that its user runs. One thread alternates
@@ -57,11 +66,12 @@ impl PeerInbox {
 pub struct PeerLoop {
     /// Those that are not on a sender thread.
     peers: Vec<Peer>,
-    arrivals: Receiver<(Peer, Option<usize>)>,
+    arrivals: Receiver<(Peer, bool)>,
     waker: Waker,
-    senders: Vec<(mpsc::Sender<Peer>, JoinHandle<()>)>,
-    /// Indexes into `senders`. The last one ran most recently.
-    idle_senders: Vec<usize>,
+    senders: ThreadPool,
+    sender_context: Arc<SenderContext>,
+    /// The number of peers that are on a sender thread.
+    offloaded_count: usize,
 }
 
 impl PeerLoop {
@@ -72,14 +82,15 @@ impl PeerLoop {
     ) -> Result<(Self, PeerInbox), TransportError> {
         let (arrival_sender, arrivals) = unbounded();
         let inbox = PeerInbox { arrivals: arrival_sender, waker: waker.clone() };
-        let start_sender = |index| {
-            let ((peer_sender, peers), inbox) = (mpsc::channel(), inbox.clone());
-            let run = move || run_sender(index, &peers, &inbox);
-            Ok((peer_sender, spawn_network_thread(format!("net-send-{index}"), sink.clone(), run)?))
-        };
-        let senders = (0..sender_count).map(start_sender).collect::<Result<_, TransportError>>()?;
-        let idle_senders = (0..sender_count).rev().collect();
-        Ok((Self { peers: Vec::new(), arrivals, waker, senders, idle_senders }, inbox))
+        let options = PoolOptions::new("net-send", ThreadClass::Interactive, sender_count);
+        let senders = ThreadPool::new(options.mark_optional()).map_err(TransportError::Thread)?;
+        let sender_context = Arc::new(SenderContext {
+            inbox: inbox.clone(),
+            sink: sink.clone(),
+            is_loop_dropped: AtomicBool::new(false),
+        });
+        let (peers, offloaded_count) = (Vec::new(), 0);
+        Ok((Self { peers, arrivals, waker, senders, sender_context, offloaded_count }, inbox))
     }
 
     /// Waits for packets, a timer of a connection, the transport's [`Waker`] or `deadline`, and then passes
@@ -122,19 +133,27 @@ impl PeerLoop {
         self.offload_peers(|peer| peer.driver.has_bulk_backlog());
     }
 
-    /// While all sender threads are busy, a peer stays and gets one turn per iteration of the loop.
+    /// Until a sender thread is idle or has started, a peer stays and gets one turn per iteration of the loop.
     fn offload_peers(&mut self, is_busy: impl Fn(&Peer) -> bool) {
-        for peer in self.peers.extract_if(.., |peer| is_busy(peer)).take(self.idle_senders.len()) {
-            let index = self.idle_senders.pop().expect("at most that many are taken");
-            // This fails only after a panic, which stops the replica.
-            let _ = self.senders[index].0.send(peer);
+        let busy_count = self.peers.iter().filter(|peer| is_busy(peer)).count();
+        if busy_count == 0 {
+            return;
+        }
+        let thread_count = self.senders.reserve_threads(self.offloaded_count + busy_count);
+        let idle_count = thread_count.saturating_sub(self.offloaded_count);
+        for peer in self.peers.extract_if(.., |peer| is_busy(peer)).take(idle_count) {
+            self.offloaded_count += 1;
+            let context = Arc::clone(&self.sender_context);
+            self.senders.queue_task(move || {
+                run_reporting_panic(&context.sink, || run_sender(peer, &context))
+            });
         }
     }
 
     fn take_arrivals(&mut self) {
-        for (peer, sender_index) in self.arrivals.try_iter() {
+        for (peer, is_returning) in self.arrivals.try_iter() {
             self.peers.push(peer);
-            self.idle_senders.extend(sender_index);
+            self.offloaded_count -= usize::from(is_returning);
         }
     }
 }
@@ -147,11 +166,8 @@ impl Peer {
 
 impl Drop for PeerLoop {
     fn drop(&mut self) {
-        for (peer_sender, thread) in self.senders.drain(..) {
-            drop(peer_sender);
-            // A panic has already been reported.
-            let _ = thread.join();
-        }
+        self.sender_context.is_loop_dropped.store(true, Ordering::Relaxed);
+        self.senders.stop_threads();
         self.take_arrivals();
         if !thread::panicking() {
             self.peers.iter_mut().for_each(|peer| peer.driver.stop_connections());
@@ -159,15 +175,12 @@ impl Drop for PeerLoop {
     }
 }
 
-fn run_sender(index: usize, peers: &mpsc::Receiver<Peer>, inbox: &PeerInbox) {
-    for mut peer in peers {
-        peer.next_step = peer.driver.finish_turn();
-        // The loop sends nothing to a busy thread, so only its end makes the channel ready.
-        while matches!(peer.next_step, NextStep::RunTurn)
-            && matches!(peers.try_recv(), Err(mpsc::TryRecvError::Empty))
-        {
-            peer.next_step = peer.driver.run_turn();
-        }
-        inbox.push_peer(peer, Some(index));
+fn run_sender(mut peer: Peer, context: &SenderContext) {
+    peer.next_step = peer.driver.finish_turn();
+    while matches!(peer.next_step, NextStep::RunTurn)
+        && !context.is_loop_dropped.load(Ordering::Relaxed)
+    {
+        peer.next_step = peer.driver.run_turn();
     }
+    context.inbox.push_peer(peer, true);
 }

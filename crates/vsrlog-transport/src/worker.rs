@@ -10,22 +10,15 @@ use crate::mailbox::{Command, Mailbox};
 use crate::replica::{ReplicaEvent, Sink};
 use crate::waker::Waker;
 
-/// Starts a thread that reports its panic to `sink`.
-pub(crate) fn spawn_network_thread(
-    name: String,
-    sink: Sink,
-    run: impl FnOnce() + Send + 'static,
-) -> Result<JoinHandle<()>, TransportError> {
-    let builder = thread::Builder::new().name(name.clone());
-    let run_guarded = move || {
-        if let Err(payload) = panic::catch_unwind(AssertUnwindSafe(run)) {
-            let message = payload.downcast_ref::<String>().map(String::as_str);
-            let message = message.or_else(|| payload.downcast_ref::<&str>().copied());
-            let message = message.unwrap_or("no message").into();
-            sink(ReplicaEvent::ThreadPanicked { thread: name, message });
-        }
-    };
-    builder.spawn(run_guarded).map_err(TransportError::Thread)
+/// Calls `run`, and reports its panic to `sink`.
+pub(crate) fn run_reporting_panic(sink: &Sink, run: impl FnOnce()) {
+    if let Err(payload) = panic::catch_unwind(AssertUnwindSafe(run)) {
+        let message = payload.downcast_ref::<String>().map(String::as_str);
+        let message = message.or_else(|| payload.downcast_ref::<&str>().copied());
+        let message = message.unwrap_or("no message").into();
+        let thread = thread::current().name().unwrap_or_default().into();
+        sink(ReplicaEvent::ThreadPanicked { thread, message });
+    }
 }
 
 /// A thread and the mailbox of its driver. Dropping it stops and joins the thread.
@@ -63,7 +56,9 @@ impl Worker {
                 next_step = if is_readable { driver.run_turn() } else { driver.finish_turn() };
             }
         };
-        self.thread = Some(spawn_network_thread(name, sink.clone(), run_driver)?);
+        let (builder, sink) = (thread::Builder::new().name(name), sink.clone());
+        let thread = builder.spawn(move || run_reporting_panic(&sink, run_driver));
+        self.thread = Some(thread.map_err(TransportError::Thread)?);
         Ok(())
     }
 }

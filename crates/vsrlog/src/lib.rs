@@ -71,7 +71,7 @@ pub use crate::client::{
     Call, Client, ClientError, ClientOptions, CoalescedCall, CoalescedReply, Coalescer, Connector,
     LongPoll, Position, Record, RequestEncoder, Subscription, TypedClient, TypedReply, Wait,
 };
-pub use vsrlog_transport::ThreadClass;
+pub use vsrlog_transport::{PoolOptions, ThreadClass, ThreadPool};
 
 #[doc(hidden)]
 pub use crate::config::parse_toml;

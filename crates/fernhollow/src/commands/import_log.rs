@@ -40,7 +40,7 @@ pub(crate) fn import_when_pending(ledger: Ledger, config: Config, id: ReplicaId)
     ledger.with_import_hook(move || {
         started.call_once(|| {
             let config = config.to_operator_config();
-            thread::spawn(move || {
+            let run_import = move || {
                 thread::sleep(REPLICA_DELAY * id.0.into());
                 match repeat_import(&config) {
                     Ok(()) => tracing::info!("the log of release 0.1.0 is imported"),
@@ -49,7 +49,10 @@ pub(crate) fn import_when_pending(ledger: Ledger, config: Config, id: ReplicaId)
                          because the log is not trimmed until then"
                     ),
                 }
-            });
+            };
+            if let Err(error) = thread::Builder::new().spawn(run_import) {
+                tracing::warn!("cannot start the import: {error}; run `fernhollow import-log`");
+            }
         });
     })
 }

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use crossbeam_channel::{Receiver, Sender, bounded};
-use vsrlog::{Bytes, ThreadClass};
+use vsrlog::{Bytes, PoolOptions, ThreadClass, ThreadPool};
 
 use super::accounts::{AccountDirectory, AccountTable};
 use super::batch::{FoundAccount, TransferBatch, find_accounts};
@@ -119,24 +119,19 @@ enum Progress {
 pub(super) struct Preparer {
     /// Batches whose buffers the next jobs reuse.
     spare_batches: Vec<TransferBatch>,
-    workers: Sender<Arc<Job>>,
+    workers: ThreadPool,
     worker_count: usize,
     hasher: IdHasher,
 }
 
 impl Preparer {
-    /// Starts the workers. They hash transfer ids with `hasher`.
+    /// Creates the pool of workers. They hash transfer ids with `hasher`.
     pub(super) fn start(hasher: IdHasher) -> io::Result<Self> {
         let core_count = thread::available_parallelism().map_or(1, NonZero::get);
         let worker_count = (core_count / CORES_PER_WORKER).clamp(1, MAX_WORKER_COUNT);
-        let (workers, jobs) = bounded::<Arc<Job>>(worker_count * MAX_QUEUED_JOB_COUNT);
-        for jobs in std::iter::repeat_n(jobs, worker_count) {
-            thread::Builder::new().name("ledger-prepare".into()).spawn(move || {
-                // A worker must not preempt the apply thread that wakes it.
-                ThreadClass::Compute.assign_current_thread();
-                jobs.iter().for_each(|job| job.advance_work(&job.decode_transfers()));
-            })?;
-        }
+        // A worker must not preempt the apply thread that wakes it.
+        let options = PoolOptions::new("ledger-prepare", ThreadClass::Compute, worker_count);
+        let workers = ThreadPool::new(options.mark_optional())?;
         Ok(Self { spare_batches: Vec::new(), workers, worker_count, hasher })
     }
 
@@ -165,7 +160,8 @@ impl Preparer {
         });
         for _ in 0..(id_count / MIN_ACCOUNTS_PER_THREAD).min(self.worker_count) {
             // If the workers are that far behind, the apply thread does the job.
-            let _ = self.workers.try_send(Arc::clone(&job));
+            let (job, max_count) = (Arc::clone(&job), self.worker_count * MAX_QUEUED_JOB_COUNT);
+            self.workers.offer_task(max_count, move || job.advance_work(&job.decode_transfers()));
         }
         PreparedBatch { progress: Progress::Running(job), directory, account_count }
     }
@@ -235,10 +231,10 @@ mod tests {
         };
 
         // This test is the only worker. It takes up the job, claims two shares, and finishes one.
-        let (workers, jobs) = bounded(1);
-        let mut preparer = Preparer { workers, ..Preparer::start(IdHasher::new()).unwrap() };
+        let mut preparer =
+            Preparer { worker_count: 0, ..Preparer::start(IdHasher::new()).unwrap() };
         let prepared = preparer.begin_batch(&request, &transfers, &table);
-        let job = jobs.try_recv().unwrap();
+        let Progress::Running(job) = &prepared.progress else { panic!("the batch has no job") };
         job.empty_batch.lock().unwrap().take().unwrap();
         job.claimed_share_count.store(2, Ordering::Relaxed);
         job.resolve_share(&transfers, 0);

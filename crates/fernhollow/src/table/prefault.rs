@@ -2,42 +2,45 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::{Arc, Weak, mpsc};
+use std::sync::Arc;
+use std::time::Duration;
+
+use vsrlog::{PoolOptions, ThreadClass, ThreadPool};
 
 use super::mapping::{HUGE_PAGE_BYTES, Mapping};
 
 /// The committed memory beyond the used part is a quarter of that, within these bounds.
 const MIN_LEAD_BYTES: usize = 2 * HUGE_PAGE_BYTES;
 const MAX_LEAD_BYTES: usize = 16 * HUGE_PAGE_BYTES;
+/// The lead hides a start of the thread.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns the size that should be committed while `used_bytes` are in use.
 pub(super) fn add_lead_bytes(used_bytes: usize) -> usize {
     used_bytes.saturating_add((used_bytes / 4).clamp(MIN_LEAD_BYTES, MAX_LEAD_BYTES))
 }
 
-/// Passes requests to a thread, which ends when this is dropped.
-pub(super) struct Prefaulter(mpsc::Sender<(Weak<Mapping>, Range<usize>)>);
+/// Passes requests to a thread, which exists only while a table grows.
+pub(super) struct Prefaulter(ThreadPool);
 
 impl Prefaulter {
     pub(super) fn start() -> io::Result<Self> {
-        let (requests, receiver) = mpsc::channel::<(Weak<Mapping>, Range<usize>)>();
-        std::thread::Builder::new().name("ledger-prefault".into()).spawn(move || {
-            for (mapping, bytes) in receiver {
-                // One huge page per call: the call holds the lock that every `mmap` of the process needs.
-                for offset in bytes.step_by(HUGE_PAGE_BYTES) {
-                    let Some(mapping) = mapping.upgrade() else { break };
-                    mapping.commit_huge_page(offset);
-                }
-            }
-        })?;
-        Ok(Self(requests))
+        let options = PoolOptions::new("ledger-prefault", ThreadClass::Compute, 1);
+        ThreadPool::new(options.mark_optional().with_idle_timeout(IDLE_TIMEOUT)).map(Self)
     }
 
     /// Commits `bytes` of `mapping`, which start at a huge page. It wakes the thread only if that has
     /// work, because it may preempt the caller.
     pub(super) fn commit_bytes(&self, mapping: &Arc<Mapping>, bytes: Range<usize>) {
         if !bytes.is_empty() {
-            self.0.send((Arc::downgrade(mapping), bytes)).expect("the thread has not panicked");
+            let mapping = Arc::downgrade(mapping);
+            self.0.queue_task(move || {
+                // One huge page per call: the call holds the lock that every `mmap` of the process needs.
+                for offset in bytes.step_by(HUGE_PAGE_BYTES) {
+                    let Some(mapping) = mapping.upgrade() else { break };
+                    mapping.commit_huge_page(offset);
+                }
+            });
         }
     }
 }

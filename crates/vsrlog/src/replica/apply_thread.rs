@@ -190,7 +190,7 @@ pub(super) fn run_executor(
     commands: &Receiver<ExecutorCommand>,
     checkpointer: &Sender<CheckpointerCommand>,
     clients: &ClientOutput,
-    query_pool: &QueryPool,
+    query_pool: &Arc<QueryPool>,
 ) -> Result<(), ReplicaError> {
     let StoreContext { lifecycle, protocol, disk_load, .. } = &**context;
     let tracker = CallTracker::default();

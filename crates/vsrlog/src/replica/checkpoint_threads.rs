@@ -4,17 +4,22 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::Receiver;
-use std::sync::{Arc, Once};
+use std::sync::{Arc, Mutex, Once};
+use std::time::Duration;
 
 use vsrlog_core::checkpoint::{CheckpointJob, Checkpointer, ChunkCommand, ChunkStore, ChunkWorker};
-use vsrlog_core::history_store::{HistoryCommand, HistoryWorker, TieredStore};
+use vsrlog_core::history_store::{HistoryCommand, HistoryLane, HistoryWorker, TieredStore};
 use vsrlog_core::types::OpNumber;
+use vsrlog_transport::{PoolOptions, ThreadClass};
 
 use super::ReplicaError;
 use super::chunks::Pacer;
-use super::lifecycle::{Lifecycle, describe_panic};
+use super::lifecycle::{Lifecycle, TaskPool, ThreadGroup, describe_panic};
 use super::protocol_host::Event;
 use super::protocol_runner::ProtocolRunner;
+
+/// No request waits for a lane, so a start of its thread costs no latency.
+const LANE_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) enum CheckpointerCommand {
     Write(CheckpointJob),
@@ -84,17 +89,41 @@ pub(super) fn run_chunk_worker(
     }
 }
 
-/// Runs one lane, which has at most one command at a time.
-pub(super) fn run_history_worker(
-    lifecycle: &Lifecycle,
-    store: Arc<TieredStore>,
-    mut pacer: Pacer,
-    commands: &Receiver<HistoryCommand>,
-    protocol: &ProtocolRunner,
-) {
-    let mut worker = HistoryWorker::new(store);
-    for command in commands.iter().take_while(|_| !lifecycle.is_stopping()) {
-        let event = worker.handle_command(&command, &mut |it| pacer.wait_for_budget(lifecycle, it));
-        protocol.send_event(Event::History(Box::new(event)));
+/// Runs the commands of one lane of the history, which has at most one at a time.
+pub(super) struct LaneRunner {
+    thread: TaskPool,
+    worker: Arc<Mutex<(HistoryWorker, Pacer)>>,
+    protocol: Arc<ProtocolRunner>,
+}
+
+impl LaneRunner {
+    pub(super) fn new(
+        lane: HistoryLane,
+        threads: &mut ThreadGroup,
+        store: &Arc<TieredStore>,
+        pacer: Pacer,
+        protocol: &Arc<ProtocolRunner>,
+    ) -> Result<Self, ReplicaError> {
+        let name = if lane == HistoryLane::Local { "history" } else { "archive" };
+        let options = PoolOptions::new(name, ThreadClass::Background, 1);
+        Ok(Self {
+            thread: threads.create_pool(options.with_idle_timeout(LANE_IDLE_TIMEOUT))?,
+            worker: Arc::new(Mutex::new((HistoryWorker::new(Arc::clone(store)), pacer))),
+            protocol: Arc::clone(protocol),
+        })
+    }
+
+    pub(super) fn queue_command(&self, command: HistoryCommand) {
+        let (worker, protocol) = (Arc::clone(&self.worker), Arc::clone(&self.protocol));
+        self.thread.queue_task(move |lifecycle| {
+            let (worker, pacer) =
+                &mut *worker.lock().expect("no command follows one that panicked");
+            if !lifecycle.is_stopping() {
+                let event =
+                    worker.handle_command(&command, &mut |it| pacer.wait_for_budget(lifecycle, it));
+                protocol.send_event(Event::History(Box::new(event)));
+            }
+            Ok(())
+        });
     }
 }

@@ -16,7 +16,7 @@ use vsrlog_core::DiskEvidence;
 pub(crate) use vsrlog_core::state_machine::describe_panic;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_storage::StorageError;
-use vsrlog_transport::{ConnectionError, ReplicaEvent, ThreadClass};
+use vsrlog_transport::{ConnectionError, PoolOptions, ReplicaEvent, ThreadClass, ThreadPool};
 
 use super::ReplicaError;
 
@@ -169,17 +169,76 @@ impl Lifecycle {
         self.request_stop();
         tracing::error!(replica = self.replica.0, "the replica stops: {error}");
     }
+
+    /// Calls `run`, and stops the replica if it fails or panics.
+    fn run_guarded(&self, run: impl FnOnce(&Self) -> Result<(), ReplicaError>) {
+        let result = catch_unwind(AssertUnwindSafe(|| run(self))).unwrap_or_else(|panic| {
+            let thread = thread::current().name().unwrap_or_default().to_owned();
+            Err(ReplicaError::ThreadPanic { thread, message: describe_panic(&*panic) })
+        });
+        if let Err(error) = result {
+            self.record_error(error);
+        }
+    }
+}
+
+/// A pool of a [`ThreadGroup`]. An error or a panic of a task stops the replica.
+#[derive(Clone)]
+pub(super) struct TaskPool {
+    lifecycle: Arc<Lifecycle>,
+    threads: Arc<ThreadPool>,
+}
+
+impl TaskPool {
+    /// See [`ThreadPool::queue_task`].
+    pub(super) fn queue_task(
+        &self,
+        run: impl FnOnce(&Lifecycle) -> Result<(), ReplicaError> + Send + 'static,
+    ) {
+        self.offer_task(usize::MAX, run);
+    }
+
+    /// See [`ThreadPool::offer_task`].
+    pub(super) fn offer_task(
+        &self,
+        max_queued_count: usize,
+        run: impl FnOnce(&Lifecycle) -> Result<(), ReplicaError> + Send + 'static,
+    ) {
+        let lifecycle = Arc::clone(&self.lifecycle);
+        self.threads.offer_task(max_queued_count, move || lifecycle.run_guarded(run));
+    }
 }
 
 /// Threads that are stopped and joined when the group is dropped.
 pub(super) struct ThreadGroup {
     lifecycle: Arc<Lifecycle>,
     threads: Vec<JoinHandle<()>>,
+    pools: Vec<Arc<ThreadPool>>,
+    stop_actions: Vec<Box<dyn FnOnce() + Send + Sync>>,
 }
 
 impl ThreadGroup {
     pub(super) fn new(lifecycle: &Arc<Lifecycle>) -> Self {
-        Self { lifecycle: Arc::clone(lifecycle), threads: Vec::new() }
+        let (threads, pools, stop_actions) = Default::default();
+        Self { lifecycle: Arc::clone(lifecycle), threads, pools, stop_actions }
+    }
+
+    /// Makes the group call `action` before it waits for its threads.
+    pub(super) fn add_stop_action(&mut self, action: impl FnOnce() + Send + Sync + 'static) {
+        self.stop_actions.push(Box::new(action));
+    }
+
+    /// Creates a pool whose threads have the name in `options` as their role.
+    pub(super) fn create_pool(
+        &mut self,
+        mut options: PoolOptions,
+    ) -> Result<TaskPool, ReplicaError> {
+        options.name = format!("vsr{}-{}", self.lifecycle.replica, options.name);
+        let thread = options.name.clone();
+        let to_error = |cause| ReplicaError::ThreadSpawn { thread, cause: Arc::new(cause) };
+        let threads = Arc::new(ThreadPool::new(options).map_err(to_error)?);
+        self.pools.push(Arc::clone(&threads));
+        Ok(TaskPool { lifecycle: Arc::clone(&self.lifecycle), threads })
     }
 
     /// Starts a thread named `vsr<replica>-<role>`. Linux shows the first 15 bytes of a name.
@@ -191,16 +250,9 @@ impl ThreadGroup {
     ) -> Result<(), ReplicaError> {
         let lifecycle = Arc::clone(&self.lifecycle);
         let name = format!("vsr{}-{role}", lifecycle.replica);
-        let thread = name.clone();
         let run_guarded = move || {
             class.assign_current_thread();
-            let result =
-                catch_unwind(AssertUnwindSafe(|| run(&lifecycle))).unwrap_or_else(|panic| {
-                    Err(ReplicaError::ThreadPanic { thread, message: describe_panic(&*panic) })
-                });
-            if let Err(error) = result {
-                lifecycle.record_error(error);
-            }
+            lifecycle.run_guarded(run);
         };
         let mut builder = thread::Builder::new().name(name.clone());
         // These threads recurse once for each level of the state's nesting.
@@ -228,9 +280,11 @@ impl ThreadGroup {
 impl Drop for ThreadGroup {
     fn drop(&mut self) {
         self.lifecycle.request_stop();
+        self.stop_actions.drain(..).for_each(|action| action());
         for thread in self.threads.drain(..) {
             // Each thread has already recorded its own panic.
             let _ = thread.join();
         }
+        self.pools.iter().for_each(|pool| pool.stop_threads());
     }
 }

@@ -1,21 +1,21 @@
 //! The threads that run deferred reads. Connections get equal time, and each occupies at most a third of
 //! the threads, so that a client whose reads wait for an archive does not hold back the others.
 //!
-//! A read goes to the idle thread with the lowest index. Each thread has a heap of its own, and the first
-//! touch of a huge page stalls its core, so no more threads should ever work than the load needs.
+//! A *worker* is a task of the pool that runs reads until none is waiting. A read goes to the idle worker with
+//! the lowest index, which also waits for the reads that cannot start yet.
 
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
-use crossbeam_channel::{Receiver, Sender, at, bounded, never, select};
+use crossbeam_channel::{Receiver, Sender, at, bounded, select};
 use vsrlog_core::{DeferredRead, ExecutorOutput, FatalError};
-use vsrlog_transport::ThreadClass;
+use vsrlog_transport::{PoolOptions, ThreadClass};
 
 use super::ReplicaError;
 use super::client_output::ClientOutput;
-use super::lifecycle::{Lifecycle, ThreadGroup, describe_panic};
+use super::lifecycle::{Lifecycle, TaskPool, ThreadGroup, describe_panic};
 use super::protocol_host::Event;
 use super::protocol_runner::ProtocolRunner;
 use super::read_progress::{ReadStage, StageGuard};
@@ -33,76 +33,91 @@ type QueuedRead = (DeferredRead, Option<StageGuard>);
 #[derive(Default)]
 struct State {
     reads: ReadQueue<QueuedRead>,
-    idle_threads: BTreeSet<usize>,
+    idle_workers: BTreeSet<usize>,
+    /// The workers that are queued or running in the pool.
+    started_workers: BTreeSet<usize>,
 }
 
 /// The executor bounds the number of reads.
 pub(super) struct QueryPool {
     state: Mutex<State>,
-    /// By thread.
+    /// By worker.
     wake_signals: Vec<(Sender<()>, Receiver<()>)>,
+    threads: TaskPool,
     clients: ClientOutput,
+    protocol: Arc<ProtocolRunner>,
 }
 
 impl QueryPool {
-    pub(super) fn start_threads(
+    pub(super) fn new(
         threads: &mut ThreadGroup,
         clients: &ClientOutput,
         protocol: &Arc<ProtocolRunner>,
     ) -> Result<Arc<Self>, ReplicaError> {
-        let wake_signals = (0..THREAD_COUNT).map(|_| bounded(1)).collect();
-        let pool =
-            Arc::new(Self { state: Mutex::default(), wake_signals, clients: clients.clone() });
-        for index in 0..THREAD_COUNT {
-            let (pool, protocol) = (Arc::clone(&pool), Arc::clone(protocol));
-            threads.spawn_thread(&format!("query{index}"), ThreadClass::Background, move |it| {
-                pool.run_reads(it, index, &protocol)
-            })?;
-        }
-        Ok(pool)
+        let options = PoolOptions::new("query", ThreadClass::Background, THREAD_COUNT);
+        Ok(Arc::new(Self {
+            state: Mutex::new(State {
+                idle_workers: (0..THREAD_COUNT).collect(),
+                ..State::default()
+            }),
+            wake_signals: (0..THREAD_COUNT).map(|_| bounded(1)).collect(),
+            threads: threads.create_pool(options)?,
+            clients: clients.clone(),
+            protocol: Arc::clone(protocol),
+        }))
     }
 
-    pub(super) fn queue_read(&self, read: DeferredRead) {
+    pub(super) fn queue_read(self: &Arc<Self>, read: DeferredRead) {
         let (connection, read_id) = (read.get_connection(), read.get_read_id());
         let stage = self.clients.read_progress.begin_stage(connection, read_id, ReadStage::Job);
         let mut state = self.lock_state();
         state.reads.push_read(Instant::now(), connection, (read, stage));
-        self.wake_thread(state);
+        self.wake_worker(state);
     }
 
-    fn wake_thread(&self, mut state: MutexGuard<'_, State>) {
+    fn wake_worker(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
         if state.reads.has_waiting_reads()
-            && let Some(index) = state.idle_threads.pop_first()
+            && let Some(index) = state.idle_workers.pop_first()
         {
+            let needs_start = state.started_workers.insert(index);
             drop(state);
-            let _ = self.wake_signals[index].0.try_send(());
+            if needs_start {
+                let pool = Arc::clone(self);
+                self.threads.queue_task(move |lifecycle| pool.run_reads(lifecycle, index));
+            } else {
+                let _ = self.wake_signals[index].0.try_send(());
+            }
         }
     }
 
-    /// Returns `None` when the replica stops.
-    fn wait_for_turn(&self, lifecycle: &Lifecycle, index: usize) -> Option<Turn<QueuedRead>> {
+    /// Returns `None` when the worker at `index` must end.
+    fn wait_for_turn(
+        self: &Arc<Self>,
+        lifecycle: &Lifecycle,
+        index: usize,
+    ) -> Option<Turn<QueuedRead>> {
         let can_start = |connection, running_count| {
             running_count < MAX_CONNECTION_THREAD_COUNT && self.clients.can_answer(connection)
         };
         while !lifecycle.is_stopping() {
             let (mut state, now) = (self.lock_state(), Instant::now());
-            state.idle_threads.remove(&index);
+            state.idle_workers.remove(&index);
             if let Some(turn) = state.reads.start_turn(now, can_start) {
-                self.wake_thread(state);
+                self.wake_worker(state);
                 return Some(turn);
             }
-            state.idle_threads.insert(index);
-            let is_first = state.idle_threads.first() == Some(&index);
-            let deadline = state.reads.get_deadline(now).filter(|_| is_first);
-            // Only the first idle thread waits for the deadline, so it must know of it.
-            if is_first {
-                drop(state);
-            } else {
-                self.wake_thread(state);
-            }
+            state.idle_workers.insert(index);
+            let is_first = state.idle_workers.first() == Some(&index);
+            let Some(deadline) = state.reads.get_deadline(now).filter(|_| is_first) else {
+                state.started_workers.remove(&index);
+                // Only the first idle worker waits for the deadline, so it must know of it.
+                self.wake_worker(state);
+                return None;
+            };
+            drop(state);
             select! {
                 recv(self.wake_signals[index].1) -> _ => {}
-                recv(deadline.map_or_else(never, at)) -> _ => {}
+                recv(at(deadline)) -> _ => {}
                 recv(lifecycle.get_stop_signal()) -> _ => {}
             }
         }
@@ -110,16 +125,15 @@ impl QueryPool {
     }
 
     fn run_reads(
-        &self,
+        self: &Arc<Self>,
         lifecycle: &Lifecycle,
         index: usize,
-        protocol: &ProtocolRunner,
     ) -> Result<(), ReplicaError> {
         let mut emit = |output| match output {
             ExecutorOutput::SendToClient(connection, message) => {
                 drop(self.clients.queue_message(connection, message));
             }
-            ExecutorOutput::Event(event) => protocol.send_event(Event::Executor(event)),
+            ExecutorOutput::Event(event) => self.protocol.send_event(Event::Executor(event)),
             _ => unreachable!("a deferred read yields {output:?}"),
         };
         while let Some(Turn { connection, read: (read, _stage), is_expired }) =

@@ -3,21 +3,24 @@
 //! The scan begins after the replay, or earlier if a peer or a subscriber asks for those ops. Their
 //! reads wait on this thread, so that they delay no others.
 
-use std::sync::Arc;
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use vsrlog_core::storage::ReadCommand;
 use vsrlog_core::types::OpNumber;
 use vsrlog_storage::{LogReader, StorageError};
+use vsrlog_transport::{PoolOptions, ThreadClass};
 
-use super::lifecycle::Lifecycle;
+use super::ReplicaError;
+use super::lifecycle::{Lifecycle, TaskPool, ThreadGroup};
 use super::paced_disk::PacedDisk;
 use super::protocol_host::Event;
 use super::protocol_runner::ProtocolRunner;
 use super::shared_status::SharedStatus;
 
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(super) struct RetainedLogScan {
     pub(super) reader: LogReader,
@@ -28,30 +31,66 @@ pub(super) struct RetainedLogScan {
 }
 
 impl RetainedLogScan {
-    /// Finishes the scan and performs the `commands` that need it. It ends with the reader's thread.
-    pub(super) fn run_scan(
-        mut self,
+    /// Starts the scan in `threads`, and returns the queue for the reads that need it.
+    pub(super) fn start_scan(
+        self,
+        threads: &mut ThreadGroup,
+        protocol: &Arc<ProtocolRunner>,
+    ) -> Result<ScanQueue, ReplicaError> {
+        let options = PoolOptions::new("scan", ThreadClass::Compute, 1);
+        let thread = threads.create_pool(options.with_idle_timeout(IDLE_TIMEOUT))?;
+        let (demand_sender, demand) = sync_channel(1);
+        let (reader, runner) = (Arc::new(Mutex::new(self.reader.clone())), Arc::clone(protocol));
+        thread.queue_task(move |lifecycle| {
+            (self.run_scan(lifecycle, &demand, &runner))
+                .map_err(|cause| lifecycle.convert_storage_error(cause))
+        });
+        Ok(ScanQueue { thread, demand_sender, reader, protocol: Arc::clone(protocol) })
+    }
+
+    /// Scans after the replay or the first `demand`. It ends with the reader's thread.
+    fn run_scan(
+        self,
         lifecycle: &Lifecycle,
-        commands: &Receiver<ReadCommand>,
+        demand: &Receiver<()>,
         protocol: &ProtocolRunner,
     ) -> Result<(), StorageError> {
-        let first_command = loop {
-            match commands.recv_timeout(STATUS_POLL_INTERVAL) {
-                Ok(command) => break Some(command),
+        loop {
+            match demand.recv_timeout(STATUS_POLL_INTERVAL) {
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
-                Err(_) if self.status.get_status().applied_op >= self.stored_commit => break None,
-                Err(_) => {}
+                Err(_) if self.status.get_status().applied_op < self.stored_commit => {}
+                _ => break,
             }
-        };
-        let result = self.reader.finish_scan(&self.disk);
-        if lifecycle.is_stopping() {
-            return Ok(());
         }
-        result?.into_iter().for_each(|ops| protocol.send_event(Event::LogDamaged(ops)));
-        for command in first_command.into_iter().chain(commands) {
-            protocol
-                .send_event(Event::ReadCompleted(command.id, self.reader.read_entries(&command)?));
+        let result = self.reader.finish_scan(&self.disk);
+        if !lifecycle.is_stopping() {
+            result?.into_iter().for_each(|ops| protocol.send_event(Event::LogDamaged(ops)));
         }
         Ok(())
+    }
+}
+
+/// Performs reads in order, after the scan.
+pub(super) struct ScanQueue {
+    thread: TaskPool,
+    demand_sender: SyncSender<()>,
+    reader: Arc<Mutex<LogReader>>,
+    protocol: Arc<ProtocolRunner>,
+}
+
+impl ScanQueue {
+    pub(super) fn queue_read(&self, command: ReadCommand) {
+        // This fails if the scan has already begun.
+        let _ = self.demand_sender.try_send(());
+        let (reader, protocol) = (Arc::clone(&self.reader), Arc::clone(&self.protocol));
+        self.thread.queue_task(move |lifecycle| {
+            if !lifecycle.is_stopping() {
+                let result =
+                    reader.lock().expect("a panic stops the replica").read_entries(&command);
+                let outcome = result.map_err(|cause| lifecycle.convert_storage_error(cause))?;
+                protocol.send_event(Event::ReadCompleted(command.id, outcome));
+            }
+            Ok(())
+        });
     }
 }

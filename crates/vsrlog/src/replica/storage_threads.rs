@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use vsrlog_core::storage::{LogSpace, ReadCommand, ReadOutcome, WriteCommand, WriteOperation};
@@ -16,6 +16,7 @@ use super::disk_forecast::DiskForecast;
 use super::lifecycle::Lifecycle;
 use super::protocol_host::Event;
 use super::protocol_runner::ProtocolRunner;
+use super::retained_log::ScanQueue;
 
 /// The time without commands after which the log is sealed.
 const IDLE_DELAY: Duration = Duration::from_millis(10);
@@ -161,15 +162,14 @@ pub(super) fn run_reader(
     mut reader: LogReader,
     mut pacers: ReadPacers,
     commands: &Receiver<ReadCommand>,
-    scan_commands: &Sender<ReadCommand>,
+    scan_queue: &ScanQueue,
     protocol: &ProtocolRunner,
     disk_load: &DiskLoad,
 ) -> Result<(), StorageError> {
     for command in commands.iter().take_while(|_| !lifecycle.is_stopping()) {
         if reader.needs_scan(command.first_op) {
             disk_load.mark_scan_awaited();
-            // That thread ends early only if the replica stops.
-            let _ = scan_commands.send(command);
+            scan_queue.queue_read(command);
             continue;
         }
         let outcome = reader.read_entries(&command)?;

@@ -12,7 +12,7 @@ use super::total_chunks::{GROUP_ACCOUNTS, read_group_totals};
 use crate::ledger::account_fields::{CHUNK_ACCOUNTS, FieldChunk, FieldTable};
 use crate::ledger::accounts::{AccountRow, AccountTable, StoredAccount};
 use crate::ledger::totals::{TotalLoader, TotalTable};
-use crate::table::{LoadBuffer, RowLoader, run_in_parallel};
+use crate::table::{LoadBuffer, RowLoader, run_in_parallel, start_or_defer};
 
 /// Loads the `account_count` accounts of `checkpoint` into empty tables. Returns the result of
 /// `read_more`, which runs while the hash table is filled.
@@ -26,18 +26,19 @@ pub(super) fn load_accounts<T>(
     let directory = account_table.get_directory().clone();
     let (fields_sender, fields_receiver) = std::sync::mpsc::channel::<FieldTable>();
     let (fields, more) = thread::scope(|scope| {
-        let insertions = scope.spawn(move || {
+        let finish_insertions = start_or_defer(scope, move || {
             directory.load_accounts(account_count, |loader| {
                 fields_receiver.into_iter().for_each(|fields| insert_accounts(&fields, loader));
             })
         });
-        let totals = scope.spawn(|| total_table.begin_load(account_count, GROUP_ACCOUNTS));
+        let finish_allocation =
+            start_or_defer(scope, || total_table.begin_load(account_count, GROUP_ACCOUNTS));
         let fields = read_fields(checkpoint, account_count);
         let fields = fields.inspect(move |fields| drop(fields_sender.send(fields.clone())))?;
-        let totals = totals.join().expect("a load thread panicked").map_err(build_memory_error)?;
+        let totals = finish_allocation().map_err(build_memory_error)?;
         read_totals(checkpoint, account_count, &totals)?;
         let more = read_more()?;
-        insertions.join().expect("a load thread panicked").map_err(build_memory_error)?;
+        finish_insertions().map_err(build_memory_error)?;
         Ok::<_, CheckpointError>((fields, more))
     })?;
     account_table.restore_fields(fields);

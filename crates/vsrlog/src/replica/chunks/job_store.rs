@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::panic::resume_unwind;
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -48,12 +48,10 @@ struct WriterThread {
 
 impl WriterThread {
     /// The thread inherits the caller's low priority.
-    fn start(job: Job) -> Result<Self, CheckpointError> {
+    fn start(job: Job) -> std::io::Result<Self> {
         let (chunks, receiver) = sync_channel(MAX_QUEUED_CHUNK_COUNT);
         let builder = thread::Builder::new().name("chunk-write".to_owned());
-        let handle = builder.spawn(move || job.write_chunks(&receiver)).map_err(|error| {
-            CheckpointError::Fatal(format!("cannot start the thread chunk-write: {error}"))
-        })?;
+        let handle = builder.spawn(move || job.write_chunks(receiver))?;
         Ok(Self { chunks, handle })
     }
 
@@ -64,11 +62,14 @@ impl WriterThread {
 }
 
 impl Job {
-    fn write_chunks(&self, chunks: &Receiver<QueuedChunk>) -> Result<u64, CheckpointError> {
+    fn write_chunks(
+        &self,
+        chunks: impl IntoIterator<Item = QueuedChunk>,
+    ) -> Result<u64, CheckpointError> {
         let StoreContext { lifecycle, checkpoint_rate_mib_s, disk_load, .. } = &*self.store.context;
         let mut pacer = Pacer::for_checkpoint(*checkpoint_rate_mib_s, disk_load);
         let (mut written_bytes, mut next_log_time) = (0, Instant::now() + LOG_INTERVAL);
-        for (id, bytes) in chunks.iter().flatten() {
+        for (id, bytes) in chunks.into_iter().flatten() {
             if id.is_segment() || !self.store.contains_chunk(id) {
                 written_bytes += bytes.len() as u64;
             }
@@ -162,9 +163,14 @@ impl ChunkStore for JobStore {
     }
 
     fn write_chunk(&self, id: ChunkId, bytes: &[u8]) -> Result<(), CheckpointError> {
-        let chunks = match &mut *self.lock_writer() {
-            Some(writer) => writer.chunks.clone(),
-            absent => absent.insert(WriterThread::start(self.job.clone())?).chunks.clone(),
+        let mut writer = self.lock_writer();
+        *writer = writer.take().or_else(|| WriterThread::start(self.job.clone()).ok());
+        let chunks = writer.as_ref().map(|it| it.chunks.clone());
+        drop(writer);
+        let Some(chunks) = chunks else {
+            // The process is at its limit on threads.
+            let result = self.job.write_chunks([Some((id, bytes.to_vec()))]);
+            return result.map(drop).inspect_err(|error| self.log_error(error));
         };
         // The thread ends early only after an error.
         let send_chunk = |chunk| chunks.send(chunk).is_ok();

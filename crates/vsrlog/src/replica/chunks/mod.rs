@@ -271,8 +271,7 @@ mod tests {
         let disk = Arc::new(FileDisk::open(directory).unwrap());
         let storage = DirectoryMetadata::read_from(disk).unwrap();
         let class = crate::ThreadClass::Interactive;
-        let mut start_pool =
-            || ReadPool::start_threads(&lifecycle, &mut threads, class, 0).unwrap();
+        let mut start_pool = || ReadPool::new(&lifecycle, &mut threads, class, 0).unwrap();
         let store = ManagedStore::new(&Arc::new(StoreContext {
             store: Arc::new(TieredStore::open(storage.chunks, storage.segments, archive).unwrap()),
             protocol: ProtocolRunner::new().unwrap(),

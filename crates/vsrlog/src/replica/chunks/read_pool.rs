@@ -9,22 +9,21 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use crossbeam_channel::{Receiver, Sender, bounded, select, unbounded};
+use crossbeam_channel::{Receiver, Sender, select, unbounded};
 use vsrlog_core::checkpoint::{CheckpointError, ChunkId};
 
-use crate::ThreadClass;
 use crate::replica::ReplicaError;
-use crate::replica::lifecycle::{Lifecycle, ThreadGroup};
+use crate::replica::lifecycle::{Lifecycle, TaskPool, ThreadGroup};
+use crate::{PoolOptions, ThreadClass};
 
 /// The size of the reads that one call has in flight. Large reads reach the disk's bandwidth with
 /// few threads, and more would only queue in front of the log's writes.
 const MAX_IN_FLIGHT_BYTES: usize = 4 << 20;
 
 type ChunkRange = (ChunkId, Range<usize>);
-type Task = Box<dyn FnOnce() + Send>;
 
 pub(in crate::replica) struct ReadPool {
-    tasks: Sender<Task>,
+    helpers: TaskPool,
     thread_count: usize,
     stop_signal: Receiver<()>,
 }
@@ -56,29 +55,16 @@ impl<F: Fn(&ChunkRange) -> Result<Bytes, CheckpointError>> SharedRead<F> {
 }
 
 impl ReadPool {
-    /// Starts `thread_count` helpers in `threads`. They end when `lifecycle` stops.
-    pub(in crate::replica) fn start_threads(
+    /// Creates a pool of up to `thread_count` helpers in `threads`.
+    pub(in crate::replica) fn new(
         lifecycle: &Lifecycle,
         threads: &mut ThreadGroup,
         class: ThreadClass,
         thread_count: usize,
     ) -> Result<Self, ReplicaError> {
-        let (tasks, task_receiver) = bounded::<Task>(thread_count);
-        for _ in 0..thread_count {
-            let tasks = task_receiver.clone();
-            threads.spawn_thread("chunk-read", class, move |lifecycle| {
-                loop {
-                    select! {
-                        recv(tasks) -> task => match task {
-                            Ok(task) => task(),
-                            Err(_) => return Ok(()),
-                        },
-                        recv(lifecycle.get_stop_signal()) -> _ => return Ok(()),
-                    }
-                }
-            })?;
-        }
-        Ok(Self { tasks, thread_count, stop_signal: lifecycle.get_stop_signal().clone() })
+        let options = PoolOptions::new("chunk-read", class, thread_count).mark_optional();
+        let helpers = threads.create_pool(options)?;
+        Ok(Self { helpers, thread_count, stop_signal: lifecycle.get_stop_signal().clone() })
     }
 
     /// Returns the results of `read_range` in the order of `ranges`, or the first error in that order. No read
@@ -108,8 +94,10 @@ impl ReadPool {
         for _ in 0..helper_count {
             // A weak reference, so that a task that is never run keeps nothing alive.
             let read = Arc::downgrade(&read);
-            let task = move || read.upgrade().iter().for_each(|read| read.read_unclaimed_ranges());
-            let _ = self.tasks.try_send(Box::new(task));
+            self.helpers.offer_task(self.thread_count, move |_| {
+                read.upgrade().iter().for_each(|read| read.read_unclaimed_ranges());
+                Ok(())
+            });
         }
         read.read_unclaimed_ranges();
         let mut output = vec![None; ranges.len()];
@@ -141,13 +129,8 @@ mod tests {
         let lifecycle = Arc::new(Lifecycle::new(ReplicaId(0), Default::default()));
         let mut threads = ThreadGroup::new(&lifecycle);
         (
-            ReadPool::start_threads(
-                &lifecycle,
-                &mut threads,
-                ThreadClass::Interactive,
-                thread_count,
-            )
-            .unwrap(),
+            ReadPool::new(&lifecycle, &mut threads, ThreadClass::Interactive, thread_count)
+                .unwrap(),
             threads,
         )
     }
