@@ -115,6 +115,7 @@ impl Host {
             configured_replicas: Default::default(),
             state_machine_version: INITIAL_VERSION,
             request_validator: None,
+            memory_estimator: Default::default(),
             frees_space: |_| true,
             config,
             boot_id: BootId(now.monotonic.0 + 1),

@@ -82,9 +82,9 @@ impl From<LedgerError> for Failure {
         let execution = error.get_execution();
         match error {
             LedgerError::Client(error) => error.into(),
-            LedgerError::Reply(ReplyError::Refused(Refusal::DataDamaged)) => {
-                Self::new("Error", error.to_string(), execution)
-            }
+            LedgerError::Reply(ReplyError::Refused(
+                Refusal::DataDamaged | Refusal::MemoryLimitReached,
+            )) => Self::new("Error", error.to_string(), execution),
             LedgerError::BatchSize { .. }
             | LedgerError::FutureTime { .. }
             | LedgerError::Reply(ReplyError::Refused(_)) => {

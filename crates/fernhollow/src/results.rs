@@ -63,6 +63,8 @@ define_codes! {
         FutureTime = 9, "future_time", "the requested timestamp of the deletion is after log time";
         DataDamaged = 10, "data_damaged",
             "the stored history of an id is unreadable, and an earlier attempt with that id may have executed";
+        MemoryLimitReached = 11, "memory_limit_reached",
+            "a replica has no memory for more accounts; an operator must raise its memory limit";
     }
 }
 

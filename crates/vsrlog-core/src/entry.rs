@@ -80,8 +80,8 @@ pub enum EntryKind {
     EpochStart = 7,
     /// Moves log time forward by more than has elapsed, or back. The body is its parent's timestamp.
     TimeStep = 8,
-    /// A request that the state machine's validator refused, which is applied as the empty request. The
-    /// body is the checksum of the refused one.
+    /// A request that the primary refused, which is applied as the empty request. The body is the checksum of
+    /// the refused one, followed by the byte 1 if that exceeded a memory limit.
     RefusedRequest = 9,
     /// Says how much monotonic time has at least passed since the previous such entry. The body is one byte,
     /// at most 128, in units of 1/1024 of the session timeout.
@@ -305,9 +305,15 @@ impl Entry {
             EntryKind::Register => {
                 Registration::read_from_bytes(body).ok().map(EntryBody::Register)
             }
-            EntryKind::RefusedRequest => {
-                Checksum::read_from_bytes(body).ok().map(EntryBody::RefusedRequest)
-            }
+            EntryKind::RefusedRequest => match Checksum::read_from_prefix(body) {
+                Ok((checksum, suffix @ ([] | [MEMORY_REFUSAL_CODE]))) => {
+                    Some(EntryBody::RefusedRequest {
+                        checksum,
+                        exceeds_memory_limit: !suffix.is_empty(),
+                    })
+                }
+                _ => None,
+            },
             EntryKind::Reconfigure => Membership::decode(body).map(EntryBody::Reconfigure),
             EntryKind::SessionTick => match *body {
                 [units @ ..=MAX_TICK_UNITS] => Some(EntryBody::SessionTick(units)),
@@ -338,11 +344,17 @@ impl Entry {
     }
 }
 
+/// Ends the body of an [`EntryKind::RefusedRequest`] that exceeded a memory limit.
+pub(crate) const MEMORY_REFUSAL_CODE: u8 = 1;
+
 /// The decoded body of an entry of the [`EntryKind`] with the same name.
 pub(crate) enum EntryBody<'a> {
     Request(&'a [u8]),
-    /// The checksum of the request as its client sent it.
-    RefusedRequest(Checksum),
+    RefusedRequest {
+        /// That of the request as its client sent it.
+        checksum: Checksum,
+        exceeds_memory_limit: bool,
+    },
     ViewStart(ViewParameters),
     Register(Registration),
     Reconfigure(Membership),

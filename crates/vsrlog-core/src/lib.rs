@@ -19,6 +19,7 @@ pub mod history;
 pub mod history_store;
 mod load;
 mod membership_encoding;
+pub mod memory;
 pub mod message;
 pub mod op_gaps;
 pub mod operator;

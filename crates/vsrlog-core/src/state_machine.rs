@@ -13,6 +13,7 @@ use crate::age::TimeSteps;
 use crate::checkpoint::{Checkpoint, CheckpointError, Snapshot};
 use crate::entry::Body;
 use crate::format::{CURRENT_FORMAT, FIRST_FORMAT};
+use crate::memory::{MemoryBudget, RequestMemory};
 use crate::message::split_requests;
 use crate::op_gaps::{NO_GAPS, OpGap, OpGaps};
 use crate::quorum::INITIAL_VERSION;
@@ -41,8 +42,11 @@ pub struct ApplyContext {
     /// and name, so it survives a renewal. `certificates::Identity::to_client_identity` computes it.
     pub caller: ClientIdentity,
     /// Whether the primary has replaced the client's request with the empty one, because the
-    /// [validator](StateMachine::get_request_validator) or [`StateMachine::check_request_data`] failed.
+    /// [validator](StateMachine::get_request_validator) or [`StateMachine::check_request_data`] failed, or
+    /// because it `exceeds_memory_limit`.
     pub is_refused: bool,
+    /// Whether the request is refused because the state would exceed a replica's [`MemoryBudget`].
+    pub exceeds_memory_limit: bool,
     pub(crate) time_steps: TimeSteps,
     pub(crate) op_gaps: &'static OpGaps,
     /// The address of the validator that has accepted the request, if the request is not empty.
@@ -73,6 +77,7 @@ impl ApplyContext {
             format: CURRENT_FORMAT,
             caller,
             is_refused: false,
+            exceeds_memory_limit: false,
             history_budget_bytes: None,
             time_steps: TimeSteps::default(),
             op_gaps: &NO_GAPS,
@@ -270,6 +275,27 @@ pub trait StateMachine {
     /// It is called after each `finish_request`, `finish_checkpoint` and `restore`, so it must be fast.
     fn get_excess_checkpoint_bytes(&self) -> u64 {
         0
+    }
+
+    /// Returns the most memory that `request` takes. Override it if that can exceed twice the size of the request, or
+    /// to have requests [refused](ApplyContext::exceeds_memory_limit) by which the state would not fit.
+    ///
+    /// It runs in the protocol step, so it must be fast, and it gets whatever a client sent.
+    fn estimate_request_memory(request: &[u8]) -> RequestMemory
+    where
+        Self: Sized,
+    {
+        let _ = request;
+        RequestMemory::default()
+    }
+
+    /// Sizes the caches so that the state machine takes at most `limit_bytes`, and returns what is left for requests. The
+    /// limit differs between replicas and must not affect any reply or snapshot.
+    ///
+    /// It is called before the first `restore` or `apply`, and after each `finish_request`, `finish_checkpoint` and
+    /// `restore`, so it must be fast.
+    fn fit_memory(&mut self, limit_bytes: u64) -> MemoryBudget {
+        MemoryBudget { max_unsaved_bytes: limit_bytes, ..MemoryBudget::UNLIMITED }
     }
 
     /// Returns the highest version of the behavior that this binary implements.

@@ -129,6 +129,8 @@ fn create_samples() -> Vec<Message> {
         history: Default::default(),
         max_checkpoint_interval_bytes: 1 << 20,
         max_in_flight_bytes: 1 << 19,
+        unsaved_memory_limit: 1 << 28,
+        state_memory_limit: 1 << 30,
         lacks_history: true,
     };
     let vote = DoViewChange {

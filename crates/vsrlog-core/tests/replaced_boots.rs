@@ -94,6 +94,7 @@ impl Cluster {
             configured_replicas: Default::default(),
             state_machine_version: INITIAL_VERSION,
             request_validator: None,
+            memory_estimator: Default::default(),
             frees_space: |_| true,
             config: Default::default(),
             boot_id: BootId(self.boot_count),

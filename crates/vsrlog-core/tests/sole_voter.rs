@@ -27,6 +27,7 @@ fn create_options(id: u8, roles: &[MemberRole], configured_count: u8) -> Replica
         configured_replicas: (0..configured_count).map(ReplicaId).collect(),
         state_machine_version: INITIAL_VERSION,
         request_validator: None,
+        memory_estimator: Default::default(),
         frees_space: |_| true,
         config: Default::default(),
         boot_id: BootId(u64::from(id) + 1),

@@ -44,6 +44,7 @@ pub use vsrlog_core::entry::{Entry, EntryHeader, EntryKind, LogHead};
 pub use vsrlog_core::history_store::{
     History, HistoryChunk, HistoryStatus, HistoryVerification, SegmentId,
 };
+pub use vsrlog_core::memory::{MemoryBudget, RequestMemory};
 pub use vsrlog_core::message::{RejectionReason, Role, Standing, ViewChangeReason};
 pub use vsrlog_core::operator::{ChangeRefusal, OperatorError};
 pub use vsrlog_core::quorum::{Durability, InvalidMembership, Member, MemberRole, Membership};

@@ -17,6 +17,7 @@ mod history_queries;
 mod history_writes;
 mod id_filter;
 mod journal;
+mod memory;
 pub(crate) mod name;
 mod preparation;
 mod queries;
@@ -28,8 +29,8 @@ use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
 use vsrlog::{
-    ApplyContext, Bytes, Checkpoint, CheckpointError, OpNumber, Prepared, ReadJob, RequestSelector,
-    Snapshot, StateMachine,
+    ApplyContext, Bytes, Checkpoint, CheckpointError, MemoryBudget, OpNumber, Prepared, ReadJob,
+    RequestMemory, RequestSelector, Snapshot, StateMachine,
 };
 
 use self::accounts::AccountTable;
@@ -40,6 +41,7 @@ use self::first_format::SharedCatalog;
 use self::history::{IdHistory, WindowMove};
 pub(crate) use self::history::{MAX_LEAD_MS, WINDOW_MS};
 use self::journal::{HistoryEdits, JournalState, WriteTimes, compute_max_copied_count};
+use self::memory::MemoryUse;
 use self::preparation::{PreparedBatch, Preparer};
 use self::small_batches::MAX_SMALL_REQUEST_BYTES;
 use self::totals::{Posting, TotalTable};
@@ -75,7 +77,7 @@ const MAX_RESERVE_TRANSFERS_PER_OP: u64 = 100;
 /// values. They are part of a checkpoint, and a ledger that restores one adopts them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LedgerLimits {
-    /// The maximum number of accounts, which counts up to 2^31. Each takes about 70 bytes of memory.
+    /// The maximum number of accounts, which counts up to 2^31. Each takes up to 90 bytes of memory.
     pub max_account_count: u32,
     /// The number of transfer ids in the id window at which it shortens. Each takes about 25 bytes
     /// of local disk space. The default covers a day at 150,000 transfers/s.
@@ -107,6 +109,8 @@ struct Counters {
 /// which `defer_read` returns no job.
 pub struct Ledger {
     limits: LedgerLimits,
+    /// The argument of the last `fit_memory`.
+    memory_limit_bytes: u64,
     hasher: IdHasher,
     accounts: AccountTable,
     totals: TotalTable,
@@ -157,6 +161,7 @@ impl Ledger {
         let hasher = IdHasher::new();
         Ok(Self {
             limits,
+            memory_limit_bytes: u64::MAX,
             accounts: AccountTable::new().map_err(add_context)?,
             totals: TotalTable::new().map_err(add_context)?,
             history: IdHistory::new(DEFAULT_ID_CACHE_SIZE).map_err(add_context)?,
@@ -184,6 +189,7 @@ impl Ledger {
     /// Sets how many of the latest transfer ids stay in memory, at about 60 bytes each, although a
     /// checkpoint holds them. The default is 6 million. Ten times as many ids have a fingerprint of 4 bytes, which
     /// shows that a late id is new, and up to 40 times as many while ids are that late. It affects no result and no checkpoint.
+    /// A memory limit can lower these sizes.
     pub fn with_id_cache_size(mut self, id_cache_size: usize) -> Self {
         self.history.set_cache_size(id_cache_size);
         self
@@ -200,12 +206,25 @@ impl Ledger {
     /// huge page stalls its core for milliseconds, so it should not happen under load.
     fn reserve_working_memory(&mut self, account_count: usize) {
         let share = (account_count as f64 / FULL_RESERVE_ACCOUNT_COUNT as f64).min(1.0);
+        let max_count = self.history.get_cache_limits().record_count;
+        let share = share.min(max_count as f64 / (3 * CHECKPOINT_RECORD_COUNT / 2) as f64);
         let scale_count = |record_count: usize| (share * record_count as f64) as usize;
         self.history.reserve_memory(scale_count(3 * CHECKPOINT_RECORD_COUNT / 2));
         // A checkpoint that is being written must not delay this thread.
         if let Ok(mut total_writer) = self.total_writer.try_lock() {
             total_writer.reserve_memory(scale_count(CHECKPOINT_RECORD_COUNT));
         }
+    }
+
+    /// Sizes the caches for `account_count` accounts, and returns the budget for requests.
+    fn divide_memory(&mut self, account_count: usize) -> MemoryBudget {
+        let records = self.history.get_records();
+        let (record_capacity, raw_field_bytes) =
+            (records.get_capacity(), records.get_raw_field_bytes());
+        let memory_use = MemoryUse { account_count, record_capacity, raw_field_bytes };
+        let (budget, cache_limits) = memory_use.divide_memory(self.memory_limit_bytes);
+        self.history.set_cache_limits(cache_limits);
+        budget
     }
 
     fn assert_finished(&self) {
@@ -268,6 +287,15 @@ impl StateMachine for Ledger {
             + self.size_estimate.compute_excess_bytes(self.accounts.count_accounts())
     }
 
+    fn estimate_request_memory(request: &[u8]) -> RequestMemory {
+        memory::estimate_request_memory(request)
+    }
+
+    fn fit_memory(&mut self, limit_bytes: u64) -> MemoryBudget {
+        self.memory_limit_bytes = limit_bytes;
+        self.divide_memory(self.accounts.count_accounts())
+    }
+
     fn read_last_required_op(checkpoint: &Checkpoint) -> Result<OpNumber, CheckpointError> {
         checkpoint::read_last_required_op(checkpoint).map(OpNumber)
     }
@@ -284,7 +312,10 @@ impl StateMachine for Ledger {
 
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         self.assert_finished();
-        // The ledger has no validator, so only `check_request_data` refuses a request.
+        if context.exceeds_memory_limit {
+            return encode_refusal(self.get_time(), Refusal::MemoryLimitReached);
+        }
+        // The ledger has no validator, so any other refusal is from `check_request_data`.
         if context.is_refused {
             return encode_refusal(self.get_time(), Refusal::DataDamaged);
         }

@@ -20,6 +20,7 @@ const SLAB_BYTES: usize = 10 * HUGE_PAGE_BYTES;
 pub(crate) struct RowPool<T> {
     slabs: Vec<Arc<Mapping>>,
     row_count: usize,
+    reserved_row_count: usize,
     /// The size that is committed or will be, over all slabs.
     requested_bytes: usize,
     prefaulter: Prefaulter,
@@ -32,8 +33,14 @@ impl<T: FromZeros + Copy> RowPool<T> {
     pub(crate) fn new() -> io::Result<Self> {
         const { assert!(align_of::<T>() <= 4096 && Self::SLAB_ROWS > 0) };
         let (slabs, prefaulter) = (Vec::new(), Prefaulter::start()?);
-        let mut pool =
-            Self { slabs, row_count: 0, requested_bytes: 0, prefaulter, row_type: PhantomData };
+        let mut pool = Self {
+            slabs,
+            row_count: 0,
+            reserved_row_count: 0,
+            requested_bytes: 0,
+            prefaulter,
+            row_type: PhantomData,
+        };
         pool.commit_bytes(add_lead_bytes(size_of::<T>()))?;
         Ok(pool)
     }
@@ -43,14 +50,14 @@ impl<T: FromZeros + Copy> RowPool<T> {
         index / Self::SLAB_ROWS * SLAB_BYTES + index % Self::SLAB_ROWS * size_of::<T>()
     }
 
-    /// Returns the number of rows that have been allocated.
-    #[cfg(test)]
+    /// Returns the number of rows that have been allocated or reserved.
     pub(crate) fn count_rows(&self) -> usize {
-        self.row_count
+        self.row_count.max(self.reserved_row_count)
     }
 
     /// Commits the memory of `row_count` rows in the background, if the kernel grants it.
     pub(crate) fn reserve_memory(&mut self, row_count: usize) {
+        self.reserved_row_count = self.reserved_row_count.max(row_count);
         let _ = self.commit_bytes(Self::locate_row(row_count));
     }
 

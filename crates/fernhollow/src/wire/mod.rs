@@ -214,6 +214,16 @@ impl<'a> Query<'a> {
     }
 }
 
+/// Returns the item count in the header of `body` if that is valid and has `operation`, and otherwise 0.
+pub(crate) fn count_request_items(body: &[u8], operation: Operation) -> usize {
+    match decode_request_header(body) {
+        Ok((header, _)) if header.operation == operation as u8 => {
+            header.check_item_count().unwrap_or(0)
+        }
+        _ => 0,
+    }
+}
+
 fn decode_request_header(body: &[u8]) -> Result<(RequestHeader, &[u8]), Refusal> {
     let (header, items) =
         RequestHeader::read_from_prefix(body).map_err(|_| Refusal::HeaderTruncated)?;

@@ -23,6 +23,7 @@ mod positions;
 #[path = "../../../vsrlog-cli/tests/binary/release_fixture.rs"]
 mod release_fixture;
 mod releases;
+mod resource_limits;
 mod restarts;
 
 const PROGRAM_PATH: &str = env!("CARGO_BIN_EXE_fernhollow");

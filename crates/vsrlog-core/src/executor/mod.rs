@@ -289,7 +289,7 @@ impl<S: StateMachine> Executor<S> {
         }
         let body = entry.decode_body().map_err(|error| refuse(&error))?;
         if self.state.format == FIRST_FORMAT
-            && matches!(body, EntryBody::RefusedRequest(_) | EntryBody::SessionTick(_))
+            && matches!(body, EntryBody::RefusedRequest { .. } | EntryBody::SessionTick(_))
         {
             return Err(refuse(&format_args!("format {FIRST_FORMAT} has no such kind")));
         }
@@ -323,8 +323,9 @@ impl<S: StateMachine> Executor<S> {
                 let context = self.create_context(header, original_op, time_steps)?;
                 self.apply_request(header, &context, request, header.body_checksum, emit)?
             }
-            EntryBody::RefusedRequest(checksum) => {
+            EntryBody::RefusedRequest { checksum, exceeds_memory_limit } => {
                 let context = self.create_context(header, original_op, time_steps)?;
+                let context = ApplyContext { exceeds_memory_limit, ..context };
                 self.apply_request(header, &context, &[], checksum, emit)?
             }
             EntryBody::Expire => self
@@ -379,6 +380,7 @@ impl<S: StateMachine> Executor<S> {
         ApplyContext {
             caller: ClientIdentity::default(),
             is_refused: false,
+            exceeds_memory_limit: false,
             op: self.state.op_gaps.to_original_op(self.state.applied.op),
             timestamp: self.state.applied.timestamp,
             version: self.state.version.max(INITIAL_VERSION),

@@ -214,6 +214,7 @@ fn create_status() -> ReplicaStatus {
         configured_replicas: Default::default(),
         state_machine_version: 1,
         request_validator: None,
+        memory_estimator: Default::default(),
         frees_space: |_| true,
         config,
         boot_id: BootId(1),

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use vsrlog_core::entry::{ENTRY_HEADER_SIZE, EntryKind};
+use vsrlog_core::memory::{MemoryBudget, UNSAVED_BYTES_PER_ENTRY_BYTE};
 use vsrlog_core::types::View;
 use vsrlog_core::{ProtocolConfig, TraceEvent};
-use vsrlog_sim::{A, ClientId, Cluster, MIN_PAYLOAD_SIZE, Stage};
+use vsrlog_sim::{A, B, ClientId, Cluster, MIN_PAYLOAD_SIZE, Stage};
 
 use crate::script::*;
 
@@ -70,4 +71,41 @@ fn entries_in_the_pipeline_count_towards_the_interval() {
     calls.into_iter().for_each(|call| _ = cluster.wait_for_answer(call));
 
     assert!(count_longest_interval(&cluster) <= INTERVAL_ENTRY_COUNT + OVERRUN_ENTRY_COUNT / 2);
+}
+
+/// Returns a budget for two spans of `entry_count` entries between checkpoints.
+fn create_budget(entry_count: usize) -> MemoryBudget {
+    let max_unsaved_bytes = (2 * entry_count * ENTRY_SIZE) as u64 * UNSAVED_BYTES_PER_ENTRY_BYTE;
+    MemoryBudget { max_unsaved_bytes, ..MemoryBudget::UNLIMITED }
+}
+
+#[test]
+fn memory_of_a_backup_bounds_the_interval_also_while_it_is_down() {
+    let (mut cluster, client) = start_with_overrun_limit();
+    cluster.set_memory_budget(B, create_budget(30));
+    cluster.run_for_timeouts(1);
+
+    cluster.commit_requests(client, INTERVAL_ENTRY_COUNT);
+    cluster.crash_replica(B);
+    cluster.run_for_timeouts(3);
+    cluster.commit_requests(client, INTERVAL_ENTRY_COUNT);
+
+    assert!(count_longest_interval(&cluster) <= 30);
+}
+
+#[test]
+fn backup_applies_a_longer_interval_only_as_far_as_it_fits_beside_its_checkpoint() {
+    let (mut cluster, client) = start_with_overrun_limit();
+    cluster.stall_stage(B, Stage::Checkpoint);
+    cluster.commit_requests(client, INTERVAL_ENTRY_COUNT + 1);
+    cluster.set_memory_budget(B, create_budget(55));
+
+    cluster.commit_requests(client, 30);
+    cluster.run_for_timeouts(1);
+
+    let commit = cluster.get_status(A).commit;
+    assert!(commit.count_since(cluster.get_status(B).applied_op) >= 15);
+    cluster.resume_stage(B, Stage::Checkpoint);
+    cluster.run_for_timeouts(2);
+    assert!(cluster.get_status(B).applied_op >= commit);
 }

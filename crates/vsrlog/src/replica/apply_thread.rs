@@ -17,9 +17,10 @@ use vsrlog_core::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
 
 use super::ReplicaError;
 use super::checkpoint_threads::CheckpointerCommand;
-use super::chunks::{DiskLoad, JobStore, ManagedStore, StoreContext, run_without_repair_wait};
+use super::chunks::{JobStore, ManagedStore, StoreContext, run_without_repair_wait};
 use super::client_output::ClientOutput;
 use super::command_queue::{CommandQueue, Task};
+use super::memory_plan::MemoryPlan;
 use super::protocol_host::Event;
 use super::query_threads::QueryPool;
 use super::reply_batch::ReplyBatch;
@@ -49,12 +50,18 @@ impl CallTracker {
 struct TrackedStateMachine<'a, S> {
     inner: S,
     tracker: &'a CallTracker,
-    disk_load: &'a DiskLoad,
+    context: &'a StoreContext,
+    memory_plan: MemoryPlan,
 }
 
 impl<S: StateMachine> TrackedStateMachine<'_, S> {
-    fn report_excess_bytes(&self) {
-        self.disk_load.set_excess_checkpoint_bytes(self.inner.get_excess_checkpoint_bytes());
+    fn report_resource_use(&mut self) {
+        let StoreContext { lifecycle, protocol, disk_load, .. } = self.context;
+        disk_load.set_excess_checkpoint_bytes(self.inner.get_excess_checkpoint_bytes());
+        let call = || self.memory_plan.update_budget(lifecycle.replica, &mut self.inner);
+        if let Some(budget) = self.tracker.track_call("StateMachine::fit_memory", None, call) {
+            protocol.send_event(Event::MemoryBudget(budget));
+        }
     }
 }
 
@@ -93,7 +100,7 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
         let op = self.tracker.restored_op.get();
         let call = || self.inner.restore(checkpoint);
         self.tracker.track_call("StateMachine::restore", op, call)?;
-        self.report_excess_bytes();
+        self.report_resource_use();
         Ok(())
     }
 
@@ -108,13 +115,13 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
     fn finish_checkpoint(&mut self) {
         let call = || self.inner.finish_checkpoint();
         self.tracker.track_call("StateMachine::finish_checkpoint", None, call);
-        self.report_excess_bytes();
+        self.report_resource_use();
     }
 
     fn finish_request(&mut self) {
         self.tracker
             .track_call("StateMachine::finish_request", None, || self.inner.finish_request());
-        self.report_excess_bytes();
+        self.report_resource_use();
     }
 
     fn get_request_validator(&self) -> Option<RequestValidator> {
@@ -187,14 +194,17 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
 pub(super) fn run_executor(
     context: &Arc<StoreContext>,
     state_machine: impl StateMachine,
+    memory_plan: MemoryPlan,
     commands: &Receiver<ExecutorCommand>,
     checkpointer: &Sender<CheckpointerCommand>,
     clients: &ClientOutput,
     query_pool: &Arc<QueryPool>,
 ) -> Result<(), ReplicaError> {
-    let StoreContext { lifecycle, protocol, disk_load, .. } = &**context;
+    let StoreContext { lifecycle, protocol, .. } = &**context;
     let tracker = CallTracker::default();
-    let state_machine = TrackedStateMachine { inner: state_machine, tracker: &tracker, disk_load };
+    let mut state_machine =
+        TrackedStateMachine { inner: state_machine, tracker: &tracker, context, memory_plan };
+    state_machine.report_resource_use();
     let store = ManagedStore::new(context);
     let mut executor = Executor::new(lifecycle.replica, state_machine, Arc::new(store.clone()));
     let mut job_store = ManagedStore::new(context);

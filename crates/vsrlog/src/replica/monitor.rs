@@ -22,11 +22,18 @@ const FIRST_WARNING_DELAY: Duration = Duration::from_secs(3);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 const TRANSFER_LOG_INTERVAL: Duration = Duration::from_secs(2);
 
-pub(super) fn log_start(id: ReplicaId, directory: &Path, stored: &StoredState, trust_disk: bool) {
+pub(super) fn log_start(
+    id: ReplicaId,
+    directory: &Path,
+    stored: &StoredState,
+    trust_disk: bool,
+    memory_limit: Option<u64>,
+) {
     let (replica, directory) = (id.0, directory.display());
     let (view, head_op) = (stored.durable_state.view.0, stored.head.op.0);
     let checkpoint_op = stored.checkpoint.head.op.0;
-    tracing::info!(replica, %directory, view, head_op, checkpoint_op, trust_disk, "starting");
+    let memory_limit_mib = memory_limit.map(|bytes| bytes >> 20);
+    tracing::info!(replica, %directory, view, head_op, checkpoint_op, trust_disk, memory_limit_mib, "starting");
     if stored.durable_state.is_empty {
         tracing::warn!(replica, %directory, "data is missing; no vote until it is copied from peers");
     }

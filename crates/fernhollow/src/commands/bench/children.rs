@@ -70,6 +70,14 @@ impl StateMachine for NextVersion {
         self.0.get_excess_checkpoint_bytes()
     }
 
+    fn estimate_request_memory(request: &[u8]) -> vsrlog::RequestMemory {
+        Ledger::estimate_request_memory(request)
+    }
+
+    fn fit_memory(&mut self, limit_bytes: u64) -> vsrlog::MemoryBudget {
+        self.0.fit_memory(limit_bytes)
+    }
+
     fn get_version(&self) -> u32 {
         self.0.get_version() + 1
     }

@@ -271,14 +271,17 @@ impl Ledger {
             read_value(checkpoint)?;
         (window.closed_ids, window.deleted_ids) = (closed_ids, deleted_ids);
         window.future_records = future_records;
+        let (account_count, memory_limit_bytes) =
+            (header.mark.account_count, self.memory_limit_bytes);
+        super::memory::check_restore(account_count, memory_limit_bytes)?;
         // The old tables are freed before the new ones are filled. A snapshot that is still being
         // written keeps its own buffers.
         let ledger = Self::with_limits(header.limits).map_err(CheckpointError::from_cause)?;
         let ledger = ledger.with_id_cache_size(self.history.get_cache_size());
-        *self = Self { import_hook: self.import_hook.take(), ..ledger };
+        *self = Self { import_hook: self.import_hook.take(), memory_limit_bytes, ..ledger };
         self.capture_mark = header.mark;
         self.counters = header.counters;
-        let account_count = header.mark.account_count;
+        self.divide_memory(account_count);
         // The replay needs this memory first.
         self.reserve_working_memory(account_count);
         let (filter, size) = (IdFilter::default(), self.history.get_filter_size());

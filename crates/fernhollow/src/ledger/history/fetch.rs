@@ -20,7 +20,7 @@ const FIRST_WARMED_ID_COUNT: usize = 256;
 
 #[derive(Default)]
 pub(super) struct FetchedRecords {
-    chunk_cache: ChunkCache,
+    pub(super) chunk_cache: ChunkCache,
     /// Whether the current request has the id of a saved record that is still in memory.
     pub(super) has_cached_records: bool,
     /// The stored records that the current request needs.

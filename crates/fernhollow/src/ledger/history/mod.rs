@@ -30,6 +30,7 @@ pub(super) use self::record::{
 pub(super) use self::window::{FutureRecords, IdWindow, PERIOD_MS, RING_SIZE, WindowMove};
 pub(crate) use self::window::{MAX_LEAD_MS, WINDOW_MS};
 use super::id_filter::IdFilter;
+use super::memory::CacheLimits;
 use crate::records::get_id_time_ms;
 use crate::table::{CACHE_LINE_BYTES, HashIndex, IdHash, prefetch};
 
@@ -50,6 +51,7 @@ pub(super) struct IdHistory {
     records: RecentRecords,
     /// The number of the latest records that stay in memory although they are saved.
     cache_size: usize,
+    cache_limits: CacheLimits,
     /// The earliest first. The last one receives the next record.
     generations: VecDeque<Generation>,
     pool: GenerationPool,
@@ -72,6 +74,7 @@ impl IdHistory {
             captured_window: Arc::new(Mutex::new(captured_window)),
             records: RecentRecords::new()?,
             cache_size,
+            cache_limits: CacheLimits::new(u64::MAX),
             generations: [Generation::new(&mut pool, 0)].into(),
             pool,
             filter: Arc::default(),
@@ -89,8 +92,21 @@ impl IdHistory {
         self.cache_size = cache_size;
     }
 
+    pub(super) fn get_cache_limits(&self) -> CacheLimits {
+        self.cache_limits
+    }
+
+    pub(super) fn set_cache_limits(&mut self, limits: CacheLimits) {
+        self.cache_limits = limits;
+        self.fetched.chunk_cache.set_memory_limit(limits.chunk_bytes);
+    }
+
+    fn get_limited_cache_size(&self) -> usize {
+        self.cache_size.min(self.cache_limits.record_count)
+    }
+
     pub(super) fn get_filter_size(&self) -> usize {
-        self.cache_size.saturating_mul(FILTER_SIZE_MULTIPLE)
+        self.cache_size.saturating_mul(FILTER_SIZE_MULTIPLE).min(self.cache_limits.filter_size)
     }
 
     /// Commits the memory of `record_count` records in the background.
@@ -271,7 +287,7 @@ impl IdHistory {
         if self.are_id_times_advancing() {
             self.end_generation(self.get_generation_size().max(MIN_GENERATION_RECORDS));
         }
-        self.evict_records(self.cache_size);
+        self.evict_records(self.get_limited_cache_size());
         self.pool.release_evicted_indexes(hashes.len());
         hashes.clear();
         self.insertion_buffers = (hashes, runs);
@@ -285,7 +301,7 @@ impl IdHistory {
     }
 
     fn get_generation_size(&self) -> usize {
-        self.cache_size / CACHE_GENERATION_COUNT
+        self.get_limited_cache_size() / CACHE_GENERATION_COUNT
     }
 
     /// Starts the next generation if the last one has more than `max_record_count` records.
@@ -323,7 +339,7 @@ impl IdHistory {
         self.fetched.follow_checkpoint(&filter);
         self.replaced_filter = Some(std::mem::replace(&mut self.filter, filter));
         self.records.finish_checkpoint();
-        self.evict_records(if keeps_cache { self.cache_size } else { 0 });
+        self.evict_records(if keeps_cache { self.get_limited_cache_size() } else { 0 });
     }
 }
 

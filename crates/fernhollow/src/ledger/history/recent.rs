@@ -28,6 +28,8 @@ pub(in crate::ledger) struct RecentRecords {
     /// Earlier records are in that checkpoint, or in the snapshot that is being written.
     first_uncaptured_number: u64,
     end_number: u64,
+    /// The memory of the raw fields of `full_pages`.
+    raw_field_bytes: usize,
 }
 
 impl RecentRecords {
@@ -42,13 +44,17 @@ impl RecentRecords {
             first_unsaved_number: 0,
             first_uncaptured_number: 0,
             end_number: 0,
+            raw_field_bytes: 0,
         })
     }
 
     /// Returns the records for which memory has been allocated.
-    #[cfg(test)]
-    pub(super) fn get_capacity(&self) -> usize {
+    pub(in crate::ledger) fn get_capacity(&self) -> usize {
         self.pool.count_rows() * PAGE_RECORDS
+    }
+
+    pub(in crate::ledger) fn get_raw_field_bytes(&self) -> usize {
+        self.raw_field_bytes
     }
 
     /// Commits the memory of `record_count` records in the background.
@@ -91,6 +97,7 @@ impl RecentRecords {
     fn open_next_page(&mut self) {
         let mut page = self.allocate_page();
         page.clear_records();
+        self.raw_field_bytes += self.open_page.get_raw_field_bytes();
         self.full_pages.push_back(Arc::new(std::mem::replace(&mut self.open_page, page)));
     }
 
@@ -173,7 +180,14 @@ impl RecentRecords {
             .clamp(self.first_number, self.first_unsaved_number);
         let page_count =
             first_number as usize / PAGE_RECORDS - self.first_number as usize / PAGE_RECORDS;
-        self.spare_pages.extend(self.full_pages.drain(..page_count));
+        for mut page in self.full_pages.drain(..page_count) {
+            // Without raw fields, an eviction of thousands of pages loads none of them.
+            if self.raw_field_bytes > 0 {
+                self.raw_field_bytes -= page.get_raw_field_bytes();
+                Arc::get_mut(&mut page).into_iter().for_each(RecordPage::clear_records);
+            }
+            self.spare_pages.push_back(page);
+        }
         self.first_number = first_number;
     }
 }

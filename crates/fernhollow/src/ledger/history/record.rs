@@ -95,7 +95,11 @@ impl RecordPage {
     pub(super) fn clear_records(&mut self) {
         self.record_count = 0;
         self.ops.clear();
-        self.raw_fields.clear();
+        self.raw_fields = Vec::new();
+    }
+
+    pub(super) fn get_raw_field_bytes(&self) -> usize {
+        self.raw_fields.capacity() * size_of::<(u16, RawFields)>()
     }
 
     pub(super) fn count_records(&self) -> usize {

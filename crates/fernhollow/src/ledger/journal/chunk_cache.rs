@@ -29,6 +29,7 @@ pub(in crate::ledger) struct ChunkCache {
     /// The keys of `chunks`, oldest first.
     load_order: VecDeque<u128>,
     cached_bytes: usize,
+    memory_limit_bytes: Option<usize>,
     /// For each chunk that is not cached, the recent calls that needed it.
     miss_counts: HashMap<u128, u8>,
     /// The chunks of failed loads. They are not loaded again, because each attempt can wait for a repair.
@@ -36,6 +37,11 @@ pub(in crate::ledger) struct ChunkCache {
 }
 
 impl ChunkCache {
+    /// Lowers the size of the cache to `bytes`, or to that of one chunk.
+    pub(in crate::ledger) fn set_memory_limit(&mut self, bytes: usize) {
+        self.memory_limit_bytes = Some(bytes.clamp(vsrlog::MAX_CHUNK_SIZE, MAX_CACHED_BYTES));
+    }
+
     /// Does what [`ChunkSource::read_ranges`] does, in at most one call to it unless a load fails.
     pub(in crate::ledger) fn read_ranges(
         &mut self,
@@ -106,7 +112,7 @@ impl ChunkCache {
         self.cached_bytes += bytes.len();
         self.chunks.insert(key, bytes);
         self.load_order.push_back(key);
-        while self.cached_bytes > MAX_CACHED_BYTES
+        while self.cached_bytes > self.memory_limit_bytes.unwrap_or(MAX_CACHED_BYTES)
             && let Some(oldest_key) = self.load_order.pop_front()
         {
             self.cached_bytes -= self.chunks.remove(&oldest_key).map_or(0, |bytes| bytes.len());

@@ -18,7 +18,10 @@ use std::time::Duration;
 
 use zerocopy::IntoBytes;
 
-use crate::entry::{Body, ENTRY_HEADER_SIZE, Entry, EntryContent, EntryKind, EntryRange, LogHead};
+use crate::entry::{
+    Body, ENTRY_HEADER_SIZE, Entry, EntryContent, EntryKind, EntryRange, LogHead,
+    MEMORY_REFUSAL_CODE,
+};
 use crate::executor::{ExecutorCommand, FailedRead};
 use crate::message::{
     BundleReader, Forwarded, ForwardedRegistration, ForwardedRejection, ForwardedRequest,
@@ -114,6 +117,8 @@ pub(in crate::replica) struct Admission {
     has_fence: [bool; MAX_REPLICA_COUNT],
     /// The entries that are not yet both synced and applied here.
     pipeline: ByteWindow,
+    /// The memory that the unapplied entries will add to the state.
+    unapplied_state: ByteWindow,
     pub(in crate::replica) checkpoint_schedule: CheckpointSchedule,
     pub(super) validation: Validation,
     /// A membership whose entry is not appended yet.
@@ -194,6 +199,13 @@ fn refuse_request(request: EntryContent) -> EntryContent {
     EntryContent { kind: EntryKind::RefusedRequest, body, ..request }
 }
 
+/// The same for a `request` by which the state would exceed a replica's memory.
+fn refuse_for_memory(request: EntryContent) -> EntryContent {
+    let refusal = refuse_request(request);
+    let body = Body::new([&refusal.body.get_bytes()[..], &[MEMORY_REFUSAL_CODE]].concat());
+    EntryContent { body, ..refusal }
+}
+
 impl Replica {
     pub(in crate::replica) fn handle_bundle(&mut self, entry_point: ReplicaId, body: &Body) {
         for item in BundleReader::new(body).map_while(Result::ok) {
@@ -265,6 +277,7 @@ impl Replica {
         let mut admission = std::mem::take(&mut primary.admission);
         self.advance_peer_validation(&mut admission);
         admission.pipeline.release_through(self.get_processed_op());
+        admission.unapplied_state.release_through(self.apply_feed.get_applied_op());
         if has_clock_quorum {
             self.repeat_data_check(&mut admission);
             self.admit_submissions(&mut admission);
@@ -330,6 +343,7 @@ impl Replica {
             batch_timer,
             answers,
             pipeline,
+            unapplied_state,
             checkpoint_schedule,
             validation,
             next_membership,
@@ -450,8 +464,12 @@ impl Replica {
                 {
                     content = refuse_request(content);
                 }
+                if !self.memory_limits.reserve_state_bytes(&content, op, unapplied_state) {
+                    content = refuse_for_memory(content);
+                }
+                let (estimator, body) = (self.memory_limits.estimator, content.body.get_bytes());
                 checkpoint_schedule
-                    .record_entry(ENTRY_HEADER_SIZE + content.body.get_bytes().len());
+                    .record_entry(estimator.count_interval_bytes(content.kind, body));
                 self.push_entry(&mut batch, content, pipeline);
             }
             waiter.inspect(|&entry_point| batch.entry_points.insert(entry_point));

@@ -82,6 +82,8 @@ impl Replica {
             has_space: self.has_space,
             max_checkpoint_interval_bytes: self.disk_space.get_reported_interval_bytes(),
             max_in_flight_bytes: self.disk_space.get_own_in_flight_bytes(),
+            unsaved_memory_limit: self.memory_limits.get_reported_unsaved_limit(),
+            state_memory_limit: self.memory_limits.get_reported_state_limit(),
             is_lagging: self.is_lagging(),
             load: self.get_load(),
             is_unstable: self.is_unstable(),
@@ -116,6 +118,7 @@ impl Replica {
         if self.peers.find_overdue(now).count_replicas() > 0 {
             self.heartbeats.urgent_until = period_end;
         }
+        self.memory_limits.update_peer_limits(&self.peers, &self.membership);
         let description = self.describe_self();
         self.compare_results(self.id, &description);
         let announced_op = self.heartbeats.announced.as_ref().map(|(it, ..)| it.head_op);

@@ -24,8 +24,10 @@ pub(in crate::replica) struct ApplyFeed {
     held_entries: Option<EntryRange>,
     /// The previewed requests after `sent_op`, in ascending order.
     previewed_ops: VecDeque<OpNumber>,
-    /// The size of the entries sent since the last `Checkpoint` entry.
+    /// What the entries sent since the last `Checkpoint` entry count toward the checkpoint interval.
     bytes_since_checkpoint: usize,
+    /// The same for the entries that it captured.
+    captured_bytes: usize,
     /// The last `Checkpoint` entry that was sent or restored.
     last_checkpoint_op: OpNumber,
     /// The last request that was sent since the last restore.
@@ -180,6 +182,7 @@ impl Replica {
         while self.apply_feed.sent_op < commit
             && self.apply_feed.window.get_bytes() < self.config.max_queue_bytes
             && (!self.apply_feed.is_waiting_for_checkpoint() || self.can_capture())
+            && !self.is_apply_out_of_memory()
         {
             let next_op = self.apply_feed.sent_op + 1;
             self.log.size_executor_read(
@@ -218,6 +221,14 @@ impl Replica {
         self.send_previews();
     }
 
+    /// Returns whether more entries must wait for the running checkpoint. That takes a log whose primary did not know
+    /// this replica's memory limit.
+    pub(super) fn is_apply_out_of_memory(&self) -> bool {
+        let ApplyFeed { captured_bytes, bytes_since_checkpoint, .. } = self.apply_feed;
+        self.memory_limits.exceeds_own_limit(captured_bytes + bytes_since_checkpoint)
+            && self.checkpoints.is_job_advancing()
+    }
+
     /// Shows the executor the next large requests that it has not been sent, committed or not.
     fn send_previews(&mut self) {
         let ApplyFeed { sent_op, previewed_ops, .. } = &mut self.apply_feed;
@@ -246,8 +257,14 @@ impl Replica {
         let is_checkpoint = entries[0].get_header().kind == EntryKind::Checkpoint;
         feed.sent_op = entries.get_last_op();
         feed.window.push_range(feed.sent_op, bytes);
-        feed.bytes_since_checkpoint =
-            if is_checkpoint { 0 } else { feed.bytes_since_checkpoint + bytes };
+        let estimator = self.memory_limits.estimator;
+        for entry in entries.iter() {
+            feed.bytes_since_checkpoint +=
+                estimator.count_interval_bytes(entry.get_header().kind, entry.get_body());
+        }
+        if is_checkpoint {
+            feed.captured_bytes = std::mem::take(&mut feed.bytes_since_checkpoint);
+        }
         let request_ops = (entries.iter().rev().map(|entry| entry.get_header()))
             .filter(|header| matches!(header.kind, EntryKind::Request | EntryKind::RefusedRequest))
             .map(|header| header.op);

@@ -63,15 +63,16 @@ impl CheckpointSchedule {
 }
 
 impl Replica {
-    /// Returns the interval between two checkpoints, and its overrun, which shrinks with it on a small disk.
+    /// Returns the interval between two checkpoints, and its overrun. Both shrink on a small disk, and with little memory.
     fn get_checkpoint_limits(&self) -> (usize, usize) {
         let (config, interval_bytes) = (&self.config, self.get_checkpoint_interval_bytes());
         let overrun_bytes = config.max_checkpoint_overrun_bytes;
         let is_reduced = interval_bytes < config.checkpoint_interval_bytes;
-        (
-            interval_bytes,
-            if is_reduced { overrun_bytes.min(interval_bytes.div_ceil(2)) } else { overrun_bytes },
-        )
+        let overrun_bytes =
+            if is_reduced { overrun_bytes.min(interval_bytes.div_ceil(2)) } else { overrun_bytes };
+        let max_bytes = self.memory_limits.get_max_uncaptured_bytes().max(1);
+        let interval_bytes = interval_bytes.min(max_bytes - max_bytes / 3);
+        (interval_bytes, overrun_bytes.min(max_bytes - interval_bytes))
     }
 
     /// Returns whether one more entry may be appended now. A refusal for lack of space never waits.
@@ -183,7 +184,8 @@ impl Replica {
     pub(in crate::replica) fn is_waiting_for_checkpoint(&self) -> bool {
         self.apply_feed.is_waiting_for_checkpoint()
             || self.checkpoints.is_job_advancing() && self.is_shutdown_final()
-            || self.apply_feed.get_bytes_since_checkpoint() >= self.get_checkpoint_interval_bytes()
+            || self.is_apply_out_of_memory()
+            || self.apply_feed.get_bytes_since_checkpoint() >= self.get_checkpoint_limits().0
                 && !self.can_capture()
     }
 }

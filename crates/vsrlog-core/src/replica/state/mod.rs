@@ -6,6 +6,7 @@ pub(super) mod determinism;
 pub(super) mod disk_space;
 pub(super) mod history_copies;
 pub(super) mod history_upkeep;
+pub(super) mod memory_limits;
 mod removal_check;
 pub(super) mod replay;
 pub(super) mod replay_check;

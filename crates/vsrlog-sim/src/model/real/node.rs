@@ -114,6 +114,7 @@ fn create_options(membership: &Membership, id: ReplicaId) -> ReplicaOptions {
         configured_replicas: Default::default(),
         state_machine_version: INITIAL_VERSION,
         request_validator: None,
+        memory_estimator: Default::default(),
         frees_space: |_| true,
         config,
         boot_id: BootId(1),

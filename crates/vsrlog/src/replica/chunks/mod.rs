@@ -42,8 +42,6 @@ const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_REPORTED_CHUNK_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 /// Reads of the history from this size on are paced. Smaller ones are lookups, which cost little bandwidth.
 const MIN_PACED_BYTES: usize = 64 << 10;
-/// The memory for copies of chunks that the state machine has not pinned.
-const MAX_UNPINNED_COPY_BYTES: u64 = 128 << 20;
 
 // A field of the store would also affect the deferred reads, which share it with the apply thread.
 thread_local!(static THREAD_REPAIR_TIMEOUT: Cell<Duration> = const { Cell::new(REPAIR_TIMEOUT) });
@@ -57,8 +55,12 @@ pub(super) fn run_without_repair_wait<T>(call: impl FnOnce() -> T) -> T {
 }
 
 /// Returns a store that repairs the chunks of `disk` from copies in memory.
-pub(super) fn mirror_chunks(replica: ReplicaId, disk: Arc<dyn ChunkStore>) -> Arc<dyn ChunkStore> {
-    Arc::new(MirroredChunkStore::new(disk, MAX_UNPINNED_COPY_BYTES, move |chunk| {
+pub(super) fn mirror_chunks(
+    replica: ReplicaId,
+    disk: Arc<dyn ChunkStore>,
+    max_unpinned_bytes: u64,
+) -> Arc<dyn ChunkStore> {
+    Arc::new(MirroredChunkStore::new(disk, max_unpinned_bytes, move |chunk| {
         tracing::warn!(replica = replica.0, %chunk, "rewrote a damaged chunk from memory");
     }))
 }

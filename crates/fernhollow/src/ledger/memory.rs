@@ -1,0 +1,89 @@
+//! Divides the ledger's memory. What the accounts leave is *working memory*, with these shares:
+//!
+//! | Share | Use |
+//! |---|---|
+//! | 1/2 | Records. The id cache takes up to half of that, and unsaved records replace it. |
+//! | 1/4 | The filter, while ids are late. It is a fifth of that otherwise. |
+//! | 1/16 | The chunk cache. |
+//! | 3/16 | Unmerged increments of totals, the buffers of a checkpoint, and the prefaulted ends of tables. |
+//!
+//! `journal/memory-limits.md` has the figures.
+
+use vsrlog::{CheckpointError, MemoryBudget, RequestMemory};
+
+use crate::wire::{Operation, count_request_items};
+
+/// An account's part of the hash table, and its totals.
+const TABLE_BYTES_PER_ACCOUNT: u64 = 53;
+/// With its packed fields, and the checkpoint's copy of its totals.
+const BYTES_PER_ACCOUNT: u64 = 90;
+/// A record has 40 bytes, and its index entry 21. A checkpoint needs about 20 more, for half of the unsaved records.
+const BYTES_PER_RECORD: u64 = 72;
+/// While ids are late, the filter has five keys of about 4.5 bytes for each id of its size.
+const FILTER_BYTES_PER_ID: u64 = 23;
+/// No account may take this part of the limit, unless it is more than half of that.
+const MIN_WORKING_BYTES: u64 = 192 << 20;
+
+pub(super) fn estimate_request_memory(request: &[u8]) -> RequestMemory {
+    let count_items = |operation| count_request_items(request, operation) as u64;
+    RequestMemory {
+        unsaved_bytes: count_items(Operation::CreateTransfers) * BYTES_PER_RECORD,
+        state_bytes: count_items(Operation::CreateAccounts) * BYTES_PER_ACCOUNT,
+    }
+}
+
+/// Fails if even the tables of `account_count` accounts exceed `limit_bytes`. The kernel would end the process
+/// without a message.
+pub(super) fn check_restore(account_count: usize, limit_bytes: u64) -> Result<(), CheckpointError> {
+    if account_count as u64 * TABLE_BYTES_PER_ACCOUNT <= limit_bytes {
+        return Ok(());
+    }
+    Err(CheckpointError::Fatal(format!(
+        "the ledger's {account_count} accounts need {} MiB of memory, and the limit leaves {} MiB; raise \
+         the process's memory limit or storage.memory_limit_mib",
+        (account_count as u64 * BYTES_PER_ACCOUNT) >> 20,
+        limit_bytes >> 20
+    )))
+}
+
+/// The largest sizes of the caches that the working memory has room for.
+#[derive(Clone, Copy)]
+pub(super) struct CacheLimits {
+    pub(super) record_count: usize,
+    pub(super) filter_size: usize,
+    pub(super) chunk_bytes: usize,
+}
+
+impl CacheLimits {
+    pub(super) fn new(working_bytes: u64) -> Self {
+        Self {
+            record_count: (working_bytes / 4 / BYTES_PER_RECORD) as usize,
+            filter_size: (working_bytes / 4 / FILTER_BYTES_PER_ID) as usize,
+            chunk_bytes: (working_bytes / 16) as usize,
+        }
+    }
+}
+
+/// What takes memory now.
+pub(super) struct MemoryUse {
+    pub(super) account_count: usize,
+    /// The records for which memory is allocated. Only a restore frees it.
+    pub(super) record_capacity: usize,
+    /// The further memory of invalid records.
+    pub(super) raw_field_bytes: usize,
+}
+
+impl MemoryUse {
+    pub(super) fn divide_memory(&self, limit_bytes: u64) -> (MemoryBudget, CacheLimits) {
+        let limit_bytes = limit_bytes.saturating_sub(self.raw_field_bytes as u64);
+        let state_bytes = self.account_count as u64 * BYTES_PER_ACCOUNT;
+        let working_bytes = limit_bytes.saturating_sub(state_bytes);
+        // Allocated records may keep 3/5, so that accounts can be created after the records have filled their share.
+        let min_working_bytes = (self.record_capacity as u64 * BYTES_PER_RECORD * 5 / 3)
+            .max(MIN_WORKING_BYTES.min(limit_bytes / 2));
+        let max_state_bytes = limit_bytes.saturating_sub(min_working_bytes);
+        let budget =
+            MemoryBudget { max_unsaved_bytes: working_bytes / 2, state_bytes, max_state_bytes };
+        (budget, CacheLimits::new(working_bytes))
+    }
+}

@@ -1,0 +1,136 @@
+//! The memory and the threads of a replica.
+
+use std::ops::Range;
+
+use fernhollow::wire::ReplyError;
+use fernhollow::{
+    Account, LedgerClient, LedgerError, Refusal, Transfer, TransferResult, generate_transfer_id,
+};
+use vsrlog::Client;
+use vsrlog_harness::launcher::ReplicaProcesses;
+
+use crate::fixture::{TestCluster, wait_until};
+
+const BATCH_SIZE: u128 = 8_000;
+
+/// Returns the number after `key` in the status of the process of `replica`.
+fn read_process_status(processes: &ReplicaProcesses, replica: usize, key: &str) -> u64 {
+    let process_id = processes.get_process_id(replica).unwrap();
+    let status = std::fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
+    status.split_once(key).unwrap().1.split_whitespace().next().unwrap().parse().unwrap()
+}
+
+async fn create_accounts(
+    ledger: &LedgerClient,
+    batch_indexes: Range<u128>,
+) -> Result<(), LedgerError> {
+    for index in batch_indexes {
+        let ids = 3 + index * BATCH_SIZE..3 + (index + 1) * BATCH_SIZE;
+        let accounts =
+            Vec::from_iter(ids.map(|id| Account { id, ledger: 1, ..Account::default() }));
+        ledger.create_accounts(&accounts).await?;
+    }
+    Ok(())
+}
+
+/// Commits batches whose requests are much smaller than their records.
+async fn create_transfers(ledger: &LedgerClient, batch_count: i128) {
+    let build_transfer = |_| Transfer {
+        id: generate_transfer_id(),
+        debit_account_id: 1,
+        credit_account_id: 2,
+        amount: 1,
+        ledger: 1,
+        ..Transfer::default()
+    };
+    for _ in 0..batch_count {
+        let transfers = Vec::from_iter((0..BATCH_SIZE).map(build_transfer));
+        let reply = ledger.create_transfers(&transfers).await.unwrap();
+        assert!(reply.results.iter().all(|&result| result == TransferResult::Ok));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transfers_and_their_replay_stay_within_the_memory_limit() {
+    const LIMIT_MIB: u64 = 512;
+    let mut cluster = TestCluster::create(1);
+    cluster.edit_config(|config| {
+        config.storage.memory_limit_mib = Some(LIMIT_MIB);
+    });
+    let processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+
+    create_transfers(&cluster.connect_ledger().await, 1_000).await;
+
+    let load_peak_mib = read_process_status(&processes, 0, "VmHWM:") >> 10;
+    processes.kill_replica(0);
+    processes.start_replica(0).unwrap();
+    assert_eq!(cluster.get_balance("2"), 100 + 1_000 * BATCH_SIZE as i128);
+    let replay_peak_mib = read_process_status(&processes, 0, "VmHWM:") >> 10;
+    assert!(load_peak_mib.max(replay_peak_mib) < LIMIT_MIB, "{load_peak_mib}, {replay_peak_mib}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn accounts_that_one_backup_cannot_hold_are_refused_and_transfers_commit() {
+    let cluster = TestCluster::create(3);
+    let commands = vec![
+        cluster.build_command("start --replica 0"),
+        cluster.build_command("start --replica 1"),
+        cluster.build_misconfigured_command("start --replica 2", |config| {
+            config.storage.memory_limit_mib = Some(128)
+        }),
+    ];
+    let processes = ReplicaProcesses::start_all(commands, cluster.get_directory()).unwrap();
+    cluster.wait_until_ready(&processes, 3);
+    cluster.create_initial_balance();
+    let ledger = cluster.connect_ledger().await;
+    create_accounts(&ledger, 0..40).await.unwrap();
+
+    let error = create_accounts(&ledger, 40..80).await.unwrap_err();
+
+    let expected = ReplyError::Refused(Refusal::MemoryLimitReached);
+    assert!(matches!(&error, LedgerError::Reply(actual) if *actual == expected), "{error}");
+    create_transfers(&ledger, 1).await;
+    // A replay without the limit has the same results.
+    let account_count = ledger.get_summary().await.unwrap().summary.account_count;
+    drop(processes);
+    let _processes = cluster.start_replicas();
+    assert_eq!(ledger.get_summary().await.unwrap().summary.account_count, account_count);
+    create_accounts(&ledger, 40..80).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn start_fails_with_the_required_size_if_the_accounts_exceed_the_limit() {
+    let mut cluster = TestCluster::create(1);
+    let processes = cluster.start_replicas();
+    create_accounts(&cluster.connect_ledger().await, 0..100).await.unwrap();
+    let op = cluster.connect_ledger().await.get_summary().await.unwrap().op;
+    let operator = Client::connect(&cluster.config.to_operator_config()).await.unwrap();
+    operator.request_checkpoint().await.unwrap();
+    cluster.wait_for_checkpoint(op.0);
+    drop(processes);
+
+    cluster.edit_config(|config| config.storage.memory_limit_mib = Some(64));
+
+    let output = cluster.build_command("start --replica 0").output().unwrap();
+    let log = String::from_utf8(output.stderr).unwrap();
+    assert!(
+        !output.status.success() && log.contains("800000 accounts need 68 MiB of memory"),
+        "{log}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replica_has_fewer_than_20_threads_once_it_is_idle() {
+    let cluster = TestCluster::create(3);
+    let processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    create_transfers(&cluster.connect_ledger().await, 10).await;
+    cluster.run_client("export");
+
+    for replica in 0..3 {
+        wait_until("the pools' threads have ended", || {
+            (read_process_status(&processes, replica, "Threads:") < 20).then_some(())
+        });
+    }
+}

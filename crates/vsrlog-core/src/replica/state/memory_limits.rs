@@ -1,0 +1,101 @@
+//! The limits that the replicas' memory sets on the log.
+//!
+//! Each replica applies whatever has committed, also in a replay, so only the primary can keep the log within
+//! their memory. It shortens the checkpoint interval, and refuses requests by which the state would not fit. Both
+//! decisions are entries, so no result depends on the limit of the replica that computes it.
+
+use std::num::NonZeroU64;
+
+use crate::entry::EntryContent;
+use crate::memory::{MemoryBudget, MemoryEstimator, UNSAVED_BYTES_PER_ENTRY_BYTE};
+use crate::quorum::Membership;
+use crate::replica::Replica;
+use crate::replica::liveness::peers::Peers;
+use crate::replica::window::ByteWindow;
+use crate::types::OpNumber;
+
+#[derive(Clone, Debug)]
+pub(in crate::replica) struct MemoryLimits {
+    pub(in crate::replica) estimator: MemoryEstimator,
+    own: MemoryBudget,
+    max_peer_unsaved_bytes: u64,
+    max_peer_state_bytes: u64,
+}
+
+/// A heartbeat omits zero words, so zero stands for no limit.
+fn encode_limit(bytes: u64) -> u64 {
+    bytes.wrapping_add(1)
+}
+
+fn find_lowest_limit(encoded_limits: impl Iterator<Item = u64>) -> u64 {
+    encoded_limits.filter_map(NonZeroU64::new).min().map_or(u64::MAX, |it| it.get() - 1)
+}
+
+impl MemoryLimits {
+    pub(in crate::replica) fn new(estimator: MemoryEstimator) -> Self {
+        let own = MemoryBudget::UNLIMITED;
+        Self { estimator, own, max_peer_unsaved_bytes: u64::MAX, max_peer_state_bytes: u64::MAX }
+    }
+
+    pub(in crate::replica) fn get_reported_unsaved_limit(&self) -> u64 {
+        encode_limit(self.own.max_unsaved_bytes)
+    }
+
+    pub(in crate::replica) fn get_reported_state_limit(&self) -> u64 {
+        encode_limit(self.own.max_state_bytes)
+    }
+
+    /// A member that is down will replay the log, so it still bounds the interval. It causes no refusal, so that an
+    /// operator can end those by stopping a replica that is too small.
+    pub(in crate::replica) fn update_peer_limits(
+        &mut self,
+        peers: &Peers,
+        membership: &Membership,
+    ) {
+        let members = membership.iter_replicas().filter_map(|id| peers.find_last_heartbeat(id));
+        self.max_peer_unsaved_bytes =
+            find_lowest_limit(members.map(|(it, _)| it.unsaved_memory_limit));
+        let voters = peers.iter_linked().filter(|&(id, _)| membership.is_voter(id));
+        self.max_peer_state_bytes = find_lowest_limit(voters.map(|(_, it)| it.state_memory_limit));
+    }
+
+    /// Returns the largest sum of the checkpoint interval and its overrun. Two of those can be unsaved.
+    pub(super) fn get_max_uncaptured_bytes(&self) -> usize {
+        let unsaved_bytes = self.own.max_unsaved_bytes.min(self.max_peer_unsaved_bytes);
+        (unsaved_bytes / UNSAVED_BYTES_PER_ENTRY_BYTE / 2) as usize
+    }
+
+    /// Returns whether unsaved entries that count `interval_bytes` exceed this replica's memory.
+    pub(super) fn exceeds_own_limit(&self, interval_bytes: usize) -> bool {
+        interval_bytes as u64 > self.own.max_unsaved_bytes / UNSAVED_BYTES_PER_ENTRY_BYTE
+    }
+
+    /// Adds the state of `content` at `op` to that of the `unapplied` entries. Returns false if it does not fit.
+    pub(in crate::replica) fn reserve_state_bytes(
+        &self,
+        content: &EntryContent,
+        op: OpNumber,
+        unapplied: &mut ByteWindow,
+    ) -> bool {
+        let bytes =
+            self.estimator.estimate_entry(content.kind, content.body.get_bytes()).state_bytes;
+        if bytes == 0 {
+            return true;
+        }
+        let free_bytes = (self.own.max_state_bytes.min(self.max_peer_state_bytes))
+            .saturating_sub(self.own.state_bytes)
+            .saturating_sub(unapplied.get_bytes() as u64);
+        if bytes <= free_bytes {
+            unapplied.push_range(op, bytes as usize);
+        }
+        bytes <= free_bytes
+    }
+}
+
+impl Replica {
+    /// Handles a change of the state machine's budget. Until the first call, it is unlimited.
+    pub fn handle_memory_budget(&mut self, budget: MemoryBudget) {
+        self.has_new_events = true;
+        self.memory_limits.own = budget;
+    }
+}

@@ -1,0 +1,59 @@
+//! Divides a replica's memory between the library's buffers and the state machine. `journal/memory-limits.md` has
+//! the figures.
+
+use vsrlog_core::ProtocolConfig;
+use vsrlog_core::memory::MemoryBudget;
+use vsrlog_core::state_machine::StateMachine;
+use vsrlog_core::types::ReplicaId;
+
+/// The program, stacks, queues, connections and the segments that a checkpoint is writing.
+const BASE_BYTES: u64 = 192 << 20;
+/// The memory for copies of chunks that the state machine has not pinned.
+const MAX_CHUNK_COPY_BYTES: u64 = 128 << 20;
+/// Corresponds to a checkpoint interval of 4 MiB. Below it, one member could stall the cluster with checkpoints.
+const MIN_UNSAVED_BYTES: u64 = 24 << 20;
+
+pub(super) struct MemoryPlan {
+    pub(super) chunk_copy_bytes: u64,
+    state_machine_bytes: u64,
+    budget: MemoryBudget,
+}
+
+fn is_almost_full(budget: &MemoryBudget) -> bool {
+    budget.state_bytes > budget.max_state_bytes / 10 * 9
+}
+
+impl MemoryPlan {
+    /// Lowers the buffers of `protocol` to their shares of `limit_bytes`. The defaults fit from 5 GiB on.
+    ///
+    /// `max_queue_bytes` must be equal on all replicas, and `max_retained_reply_bytes` affects results, so both stay.
+    pub(super) fn new(limit_bytes: u64, protocol: &mut ProtocolConfig) -> Self {
+        protocol.max_pipeline_bytes = protocol.max_pipeline_bytes.min((limit_bytes / 20) as usize);
+        protocol.log_cache_bytes = protocol.log_cache_bytes.min((limit_bytes / 80) as usize);
+        let chunk_copy_bytes = MAX_CHUNK_COPY_BYTES.min(limit_bytes / 40);
+        let library_bytes = BASE_BYTES.min(limit_bytes / 3)
+            + (protocol.max_pipeline_bytes + protocol.log_cache_bytes) as u64
+            + chunk_copy_bytes;
+        let state_machine_bytes = limit_bytes - library_bytes;
+        Self { chunk_copy_bytes, state_machine_bytes, budget: MemoryBudget::UNLIMITED }
+    }
+
+    /// Gives `state_machine` its share, and returns its budget if that has changed.
+    pub(super) fn update_budget(
+        &mut self,
+        replica: ReplicaId,
+        state_machine: &mut impl StateMachine,
+    ) -> Option<MemoryBudget> {
+        let mut budget = state_machine.fit_memory(self.state_machine_bytes);
+        budget.max_unsaved_bytes = budget.max_unsaved_bytes.max(MIN_UNSAVED_BYTES);
+        let previous = std::mem::replace(&mut self.budget, budget);
+        if is_almost_full(&budget) && !is_almost_full(&previous) {
+            let (state_mib, max_state_mib) =
+                (budget.state_bytes >> 20, budget.max_state_bytes >> 20);
+            let message =
+                "the state is near the memory limit, where requests that enlarge it are refused";
+            tracing::warn!(replica = replica.0, state_mib, max_state_mib, "{message}");
+        }
+        (budget != previous).then_some(budget)
+    }
+}
