@@ -38,13 +38,7 @@ use crate::statistics::Counters;
 
 /// Unauthenticated peers can make a driver hold this many handshakes, and as many first packets.
 const MAX_HANDSHAKE_COUNT: usize = 1024;
-/// The bytes of undropped batches from all clients of one driver.
-const MAX_CLIENT_INBOUND_BYTES: usize = 64 << 20;
-/// The large bodies that all clients of one driver have begun to send.
-const MAX_CLIENT_REASSEMBLY_BYTES: usize = 128 << 20;
-/// Above this many bytes queued for all of its clients, a driver drops the messages to any client that has
-/// more than [`MIN_SLOW_CLIENT_BYTES`] queued.
-const MAX_CLIENT_OUTBOUND_BYTES: usize = 256 << 20;
+/// See [`Driver::max_client_outbound_bytes`].
 const MIN_SLOW_CLIENT_BYTES: usize = 64 << 10;
 /// A turn can receive more packets than its connections send. Otherwise an overloaded driver would
 /// leave ACKs in the socket, and spend its time on the probes and retransmissions that this causes.
@@ -109,6 +103,9 @@ pub(crate) struct Driver {
     socket: PacketSocket,
     endpoint: Endpoint,
     context: Context,
+    /// Above this many bytes queued for all of its clients, a driver drops the messages to any client that has
+    /// more than [`MIN_SLOW_CLIENT_BYTES`] queued.
+    max_client_outbound_bytes: usize,
     mailbox: Arc<Mailbox>,
     acceptor: Option<Acceptor>,
     dialer: Dialer,
@@ -172,11 +169,12 @@ impl Driver {
         Self {
             socket,
             endpoint: Endpoint::new(Arc::new(endpoint_config), server_config.clone(), false, None),
+            max_client_outbound_bytes: 4 * options.client_buffer_size,
             context: Context {
                 profile,
                 counters,
-                inbound_budget: create_budget(MAX_CLIENT_INBOUND_BYTES),
-                reassembly_budget: create_budget(MAX_CLIENT_REASSEMBLY_BYTES),
+                inbound_budget: create_budget(options.client_buffer_size),
+                reassembly_budget: create_budget(2 * options.client_buffer_size),
                 body_pool,
                 awaiting_connection_count: 0,
             },
@@ -405,7 +403,7 @@ impl Driver {
 
     fn send_message(&mut self, now: Instant, handle: ConnectionHandle, message: &Message) {
         let profile = self.context.profile;
-        let is_driver_full = self.queued_bytes > MAX_CLIENT_OUTBOUND_BYTES;
+        let is_driver_full = self.queued_bytes > self.max_client_outbound_bytes;
         let slot = self.activate_slot(handle);
         let is_client = profile == Profile::ClientAcceptor;
         // `slot.queued_bytes` excludes this turn's messages, which had no chance to be sent yet.

@@ -39,11 +39,18 @@ pub struct NetworkOptions {
     pub socket_buffer_size: usize,
     /// The algorithm that limits what this end sends.
     pub congestion_control: CongestionControl,
+    /// The size of the received messages that each client thread of a replica may hold. It may hold twice as much in
+    /// incomplete ones, and four times as much in unsent ones. The default is 64 MiB.
+    pub client_buffer_size: usize,
 }
 
 impl Default for NetworkOptions {
     fn default() -> Self {
-        Self { socket_buffer_size: 4 * MIB, congestion_control: CongestionControl::Delay }
+        Self {
+            socket_buffer_size: 4 * MIB,
+            congestion_control: CongestionControl::Delay,
+            client_buffer_size: 64 * MIB,
+        }
     }
 }
 

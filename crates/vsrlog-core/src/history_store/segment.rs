@@ -4,6 +4,7 @@
 //! stores and the messages of chunks therefore serve the history too.
 
 use std::fmt;
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -101,11 +102,16 @@ impl SegmentId {
 
     /// Returns the object of this segment, whose content is `content`.
     pub fn encode_object(self, content: &[u8]) -> Vec<u8> {
-        let (id, mut object) = (self.to_chunk_id(), vec![0; self.get_object_size() as usize]);
-        for (index, block) in object.as_chunks_mut().0.iter_mut().enumerate() {
+        self.encode_blocks(content, 0..self.get_object_size() as usize / BLOCK_SIZE)
+    }
+
+    /// Returns the blocks of that object at `indexes`.
+    pub(super) fn encode_blocks(self, content: &[u8], indexes: Range<usize>) -> Vec<u8> {
+        let (id, mut bytes) = (self.to_chunk_id(), vec![0; indexes.len() * BLOCK_SIZE]);
+        for (index, block) in indexes.zip(bytes.as_chunks_mut().0) {
             encode_block(id, content, index, block);
         }
-        object
+        bytes
     }
 
     /// Returns the content of `object`, unless that is damaged or belongs to another segment.

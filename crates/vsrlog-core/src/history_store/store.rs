@@ -228,16 +228,12 @@ impl TieredStore {
         content: &[u8],
         pace: PaceFn<'_>,
     ) -> Result<(), CheckpointError> {
-        let object = id.encode_object(content);
         lock(&self.segment_writers).begin_checkpoint_segment(id);
         self.allocate_file(id, id.number, true)?;
         for part in Piece::cover_segment(id).iter_parts() {
             pace(part.get_size());
-            self.files.write_blocks(
-                id.number,
-                part.blocks.start,
-                &object[part.get_byte_range()],
-            )?;
+            let bytes = id.encode_blocks(content, part.blocks.clone());
+            self.files.write_blocks(id.number, part.blocks.start, &bytes)?;
         }
         let state = &mut *self.lock_state();
         state.written.retain(|other| other.number != id.number);

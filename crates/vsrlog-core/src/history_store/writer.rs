@@ -15,7 +15,7 @@ use std::sync::Arc;
 use super::index::{HistoryLimits, HistoryRoot, Item};
 use super::reader::History;
 use super::segment::SegmentId;
-use crate::checkpoint::{CheckpointError, CheckpointWriter, check_chunk_size};
+use crate::checkpoint::{CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE, check_chunk_size};
 
 /// A run that would fill less than this part of a node is not worth a node.
 const MIN_RUN_DIVISOR: usize = 8;
@@ -32,7 +32,7 @@ pub(crate) struct HistoryWriter {
 }
 
 impl CheckpointWriter<'_> {
-    /// Adds a chunk of at most [`MAX_CHUNK_SIZE`](crate::checkpoint::MAX_CHUNK_SIZE) bytes to the
+    /// Adds a chunk of at most [`MAX_CHUNK_SIZE`] bytes to the
     /// [`History`]. It replaces any chunk under `key`, whose space is freed only by a deletion.
     ///
     /// `stamp` is any measure of age that roughly rises from one checkpoint to the next, such as an op.
@@ -191,6 +191,11 @@ impl HistoryWriter {
     fn append_bytes(&mut self, bytes: &[u8]) -> Result<Item, CheckpointError> {
         let segment = SegmentId { number: self.root.count_segments(), ..SegmentId::default() };
         let (offset, size) = (self.content.len() as u32, bytes.len() as u32);
+        // Further doublings would leave the allocator with four times the size of a segment.
+        if self.content.len() >= MAX_CHUNK_SIZE {
+            let capacity = HistoryLimits::default().segment_bytes + MAX_CHUNK_SIZE;
+            self.content.reserve_exact(capacity.saturating_sub(self.content.len()));
+        }
         self.content.extend_from_slice(bytes);
         if self.content.len() >= self.limits.segment_bytes {
             self.store_segment()?;

@@ -11,7 +11,7 @@ use vsrlog_core::types::ConnectionId;
 
 /// The answers of a connection from which on its reads wait.
 const MAX_CONNECTION_BYTES: usize = 4 << 20;
-/// The limit for all connections together.
+/// The limit for all connections together, unless the replica has little memory.
 const MAX_TOTAL_BYTES: usize = 256 << 20;
 /// A connection may have this much regardless of the others, so that slow readers fail no small read.
 const GUARANTEED_CONNECTION_BYTES: usize = 16 << 10;
@@ -22,15 +22,21 @@ struct Usage {
     total_bytes: usize,
 }
 
-#[derive(Default)]
-pub(super) struct AnswerBudget(Mutex<Usage>);
+pub(super) struct AnswerBudget {
+    usage: Mutex<Usage>,
+    max_total_bytes: usize,
+}
 
 impl AnswerBudget {
+    pub(super) fn new(limit_bytes: usize) -> Self {
+        Self { usage: Mutex::default(), max_total_bytes: MAX_TOTAL_BYTES.min(limit_bytes) }
+    }
+
     /// Returns whether a read of `connection` may start. Its limit shrinks with the free part of the total.
     pub(super) fn can_answer(&self, connection: ConnectionId) -> bool {
         let usage = self.lock_usage();
-        let free_bytes = MAX_TOTAL_BYTES.saturating_sub(usage.total_bytes);
-        let limit = free_bytes / (MAX_TOTAL_BYTES / MAX_CONNECTION_BYTES);
+        let free_bytes = self.max_total_bytes.saturating_sub(usage.total_bytes);
+        let limit = free_bytes / (self.max_total_bytes / MAX_CONNECTION_BYTES);
         usage.connection_bytes.get(&connection).is_none_or(|&size| size < limit)
     }
 
@@ -42,7 +48,9 @@ impl AnswerBudget {
     ) -> Option<AnswerCharge> {
         let mut usage = self.lock_usage();
         let own_bytes = usage.connection_bytes.get(&connection).unwrap_or(&0) + size;
-        if own_bytes > GUARANTEED_CONNECTION_BYTES && usage.total_bytes + size > MAX_TOTAL_BYTES {
+        if own_bytes > GUARANTEED_CONNECTION_BYTES
+            && usage.total_bytes + size > self.max_total_bytes
+        {
             return None;
         }
         usage.connection_bytes.insert(connection, own_bytes);
@@ -51,7 +59,7 @@ impl AnswerBudget {
     }
 
     fn lock_usage(&self) -> MutexGuard<'_, Usage> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.usage.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -80,7 +88,7 @@ mod tests {
     #[test]
     fn large_answers_share_one_limit_and_small_ones_still_pass() {
         const SIZE: usize = 512 << 10;
-        let budget = Arc::new(AnswerBudget::default());
+        let budget = Arc::new(AnswerBudget::new(usize::MAX));
         let charges: Vec<_> =
             (0..2000).filter_map(|id| budget.try_charge(ConnectionId(id), SIZE)).collect();
         assert_eq!(charges.len() * SIZE, MAX_TOTAL_BYTES);

@@ -25,12 +25,16 @@ pub(super) struct ClientOutput {
 }
 
 impl ClientOutput {
-    pub(super) fn new(local_clients: Arc<LocalClients>, transport: Arc<ReplicaTransport>) -> Self {
+    pub(super) fn new(
+        local_clients: Arc<LocalClients>,
+        transport: Arc<ReplicaTransport>,
+        max_answer_bytes: usize,
+    ) -> Self {
         Self {
             local_clients,
             read_progress: Arc::default(),
             transport,
-            answer_budget: Arc::default(),
+            answer_budget: Arc::new(AnswerBudget::new(max_answer_bytes)),
         }
     }
 

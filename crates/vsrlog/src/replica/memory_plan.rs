@@ -2,12 +2,14 @@
 //! the figures.
 
 use vsrlog_core::ProtocolConfig;
+use vsrlog_core::entry::MAX_PAYLOAD_SIZE;
 use vsrlog_core::memory::MemoryBudget;
 use vsrlog_core::state_machine::StateMachine;
 use vsrlog_core::types::ReplicaId;
+use vsrlog_transport::NetworkOptions;
 
 /// The program, stacks, queues, connections and the segments that a checkpoint is writing.
-const BASE_BYTES: u64 = 192 << 20;
+const BASE_BYTES: u64 = 256 << 20;
 /// The memory for copies of chunks that the state machine has not pinned.
 const MAX_CHUNK_COPY_BYTES: u64 = 128 << 20;
 /// Corresponds to a checkpoint interval of 4 MiB. Below it, one member could stall the cluster with checkpoints.
@@ -15,6 +17,8 @@ const MIN_UNSAVED_BYTES: u64 = 24 << 20;
 
 pub(super) struct MemoryPlan {
     pub(super) chunk_copy_bytes: u64,
+    /// See [`NetworkOptions::client_buffer_size`].
+    pub(super) client_buffer_bytes: usize,
     state_machine_bytes: u64,
     budget: MemoryBudget,
 }
@@ -31,11 +35,18 @@ impl MemoryPlan {
         protocol.max_pipeline_bytes = protocol.max_pipeline_bytes.min((limit_bytes / 20) as usize);
         protocol.log_cache_bytes = protocol.log_cache_bytes.min((limit_bytes / 80) as usize);
         let chunk_copy_bytes = MAX_CHUNK_COPY_BYTES.min(limit_bytes / 40);
+        let client_buffer_bytes = ((limit_bytes / 80) as usize)
+            .clamp(MAX_PAYLOAD_SIZE, NetworkOptions::default().client_buffer_size);
         let library_bytes = BASE_BYTES.min(limit_bytes / 3)
-            + (protocol.max_pipeline_bytes + protocol.log_cache_bytes) as u64
+            + (protocol.max_pipeline_bytes + protocol.log_cache_bytes + client_buffer_bytes) as u64
             + chunk_copy_bytes;
-        let state_machine_bytes = limit_bytes - library_bytes;
-        Self { chunk_copy_bytes, state_machine_bytes, budget: MemoryBudget::UNLIMITED }
+        let state_machine_bytes = limit_bytes.saturating_sub(library_bytes);
+        Self {
+            chunk_copy_bytes,
+            client_buffer_bytes,
+            state_machine_bytes,
+            budget: MemoryBudget::UNLIMITED,
+        }
     }
 
     /// Gives `state_machine` its share, and returns its budget if that has changed.

@@ -174,9 +174,9 @@ impl ChunkStore for JobStore {
         };
         // The thread ends early only after an error.
         let send_chunk = |chunk| chunks.send(chunk).is_ok();
-        // Empty messages take the slots for the further mebibytes of a segment.
-        let is_sent = send_chunk(Some((id, bytes.to_vec())))
-            && (1..bytes.len() / MAX_CHUNK_SIZE).all(|_| send_chunk(None));
+        // Empty messages take the slots for the further mebibytes of a segment, before it is copied.
+        let is_sent = (1..bytes.len() / MAX_CHUNK_SIZE).all(|_| send_chunk(None))
+            && send_chunk(Some((id, bytes.to_vec())));
         drop(chunks);
         if is_sent { Ok(()) } else { self.finish_writes().map(drop) }
     }
