@@ -2,13 +2,15 @@
 
 #![allow(unsafe_code)]
 
-use libmimalloc_sys::{mi_option_set_default, mi_option_t};
+use libmimalloc_sys::{mi_collect, mi_option_set_default, mi_option_t};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// `mi_option_purge_delay` of `mimalloc.h`, for which the bindings have no constant.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
+/// Ten years. With a negative delay, not even `mi_collect` would return memory.
+const PURGE_DELAY_MS: std::ffi::c_long = 3_650 * 86_400_000;
 
 /// Sets the options of the allocators. Call it before any thread starts.
 pub(crate) fn configure_allocators() {
@@ -18,10 +20,12 @@ pub(crate) fn configure_allocators() {
 
 /// Keeps freed memory mapped. By default mimalloc returns it after one second, and a later 512 KiB
 /// batch then takes page faults on the commit path (`journal/ledger-tables.md`). The resident size stays
-/// at its peak, which the replica's queue limits bound. `MIMALLOC_PURGE_DELAY` overrides this.
+/// at its peak, unless that is near the replica's memory limit. `MIMALLOC_PURGE_DELAY` overrides this.
 fn retain_freed_memory() {
     // SAFETY: the option exists (see the test), and no other thread reads the options yet.
-    unsafe { mi_option_set_default(PURGE_DELAY_OPTION, -1) }
+    unsafe { mi_option_set_default(PURGE_DELAY_OPTION, PURGE_DELAY_MS) };
+    // SAFETY: any thread may call this at any time.
+    vsrlog::set_memory_release_hook(|| unsafe { mi_collect(true) });
 }
 
 /// Bounds the address space of glibc's allocator, which only C libraries use. By default it reserves

@@ -47,7 +47,7 @@ pub use connection::MessageBatch;
 pub use error::{ConnectionError, TransportError};
 pub use mailbox::PendingSends;
 pub use peer_loop::PeerLoop;
-pub use process_limits::read_memory_limit;
+pub use process_limits::{read_memory_limit, read_resident_bytes};
 pub use profile::NetworkOptions;
 pub use replica::{ReplicaEvent, ReplicaTransport, ReplicaTransportConfig};
 pub use scheduling::ThreadClass;

@@ -12,6 +12,11 @@ pub fn read_memory_limit() -> Option<u64> {
     Controller::find_own("memory").read_memory_limit().into_iter().chain(machine_bytes).min()
 }
 
+/// Returns the resident memory of this process in bytes, or `None` without `/proc`.
+pub fn read_resident_bytes() -> Option<u64> {
+    Some(Process::myself().and_then(|it| it.statm()).ok()?.resident * procfs::page_size())
+}
+
 /// The directories of a control group and of its visible ancestors, each of which can have a limit.
 #[derive(Default)]
 pub(crate) struct Controller(Vec<PathBuf>);

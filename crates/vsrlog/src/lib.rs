@@ -85,7 +85,9 @@ pub use crate::create::{
 };
 pub use crate::log_reader::{LogReader, Verification, read_log};
 pub use crate::plain_log::{Append, LogBounds, LogClient, PlainLog, Retention};
-pub use crate::replica::{Replica, ReplicaError, ReplicaOptions, RoleState, RoleWatcher};
+pub use crate::replica::{
+    Replica, ReplicaError, ReplicaOptions, RoleState, RoleWatcher, set_memory_release_hook,
+};
 
 /// Issuing and reading certificates, as the `certificate` commands of `vsrlog-cli` do.
 pub mod certificates {

@@ -1,12 +1,14 @@
 //! Divides a replica's memory between the library's buffers and the state machine. `journal/memory-limits.md` has
 //! the figures.
 
+use std::sync::OnceLock;
+
 use vsrlog_core::ProtocolConfig;
 use vsrlog_core::entry::MAX_PAYLOAD_SIZE;
 use vsrlog_core::memory::MemoryBudget;
 use vsrlog_core::state_machine::StateMachine;
 use vsrlog_core::types::ReplicaId;
-use vsrlog_transport::NetworkOptions;
+use vsrlog_transport::{NetworkOptions, read_resident_bytes};
 
 /// The program, stacks, queues, connections and the segments that a checkpoint is writing.
 const BASE_BYTES: u64 = 256 << 20;
@@ -14,6 +16,23 @@ const BASE_BYTES: u64 = 256 << 20;
 const MAX_CHUNK_COPY_BYTES: u64 = 128 << 20;
 /// Corresponds to a checkpoint interval of 4 MiB. Below it, one member could stall the cluster with checkpoints.
 const MIN_UNSAVED_BYTES: u64 = 24 << 20;
+
+static RELEASE_HOOK: OnceLock<fn()> = OnceLock::new();
+
+/// Sets the function that makes the global allocator return its free memory to the kernel. Replicas call it on a
+/// background thread while the process is near their memory limit. Only the first call has an effect.
+pub fn set_memory_release_hook(hook: fn()) {
+    RELEASE_HOOK.get_or_init(|| hook);
+}
+
+/// Released memory must be faulted in again, so the allocator keeps it while the process is below 7/8 of `limit_bytes`.
+pub(super) fn release_memory_near_limit(limit_bytes: u64) {
+    if let Some(release_memory) = RELEASE_HOOK.get()
+        && read_resident_bytes().is_some_and(|bytes| bytes > limit_bytes / 8 * 7)
+    {
+        release_memory();
+    }
+}
 
 pub(super) struct MemoryPlan {
     pub(super) chunk_copy_bytes: u64,

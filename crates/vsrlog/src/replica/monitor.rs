@@ -1,4 +1,4 @@
-//! Logs changes of the replica's status, and joins the other threads when the replica stops.
+//! Logs changes of the replica's status, watches its memory, and joins the other threads when the replica stops.
 //!
 //! Logging can block, so it is done here, from snapshots. A healthy replica logs nothing here.
 
@@ -14,6 +14,7 @@ use vsrlog_transport::ReplicaEvent;
 
 use super::clock_log::ClockLog;
 use super::lifecycle::{Lifecycle, ThreadGroup};
+use super::memory_plan::release_memory_near_limit;
 use super::shared_status::SharedStatus;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -93,6 +94,7 @@ pub(super) fn run_monitor(
     shared_status: &SharedStatus,
     trace_events: &Receiver<TraceEvent>,
     view_changes: &Receiver<ViewChangeReport>,
+    memory_limit: Option<u64>,
 ) {
     let _guard = StopGuard { lifecycle, workers: Some(workers) };
     let replica = lifecycle.replica.0;
@@ -101,6 +103,7 @@ pub(super) fn run_monitor(
     let mut transfer_log_time = Instant::now();
     let mut clock_log = ClockLog::default();
     while lifecycle.sleep_while_running(POLL_INTERVAL) {
+        memory_limit.into_iter().for_each(release_memory_near_limit);
         for event in trace_events.try_iter().take(trace_events.len()) {
             tracing::debug!(replica, ?event, "protocol event");
         }
