@@ -22,7 +22,7 @@ const BYTES_PER_RECORD: u64 = 72;
 /// While ids are late, the filter has five keys of about 4.5 bytes for each id of its size.
 const FILTER_BYTES_PER_ID: u64 = 23;
 /// No account may take this part of the limit, unless it is more than half of that.
-const MIN_WORKING_BYTES: u64 = 192 << 20;
+const MIN_WORKING_BYTES: u64 = 320 << 20;
 
 pub(super) fn estimate_request_memory(request: &[u8]) -> RequestMemory {
     let count_items = |operation| count_request_items(request, operation) as u64;
