@@ -369,3 +369,23 @@ fn removal_first_repairs_a_segment_whose_damage_is_undetected() {
 
     assert_eq!(cluster.select_stored_segments(A, &[id]), [id], "the last intact copy is removed");
 }
+
+#[test]
+fn concurrent_removals_do_not_restart_each_others_verification() {
+    let options =
+        ClusterOptions { zones: vec![0], spare_zones: vec![0, 0], ..create_options(false) };
+    let (mut cluster, _) = start_with_history(options);
+    cluster.commit_membership(&[A], &[B, C]);
+    cluster.wait_until(|cluster| get_history(cluster, A).copy_count == 3);
+    cluster.run_for_timeouts(16);
+    let removals = [B, C].map(|standby| cluster.create_change(&[A], &[standby]));
+    let epoch = cluster.get_membership().get_epoch();
+
+    let has_committed = removals.iter().cycle().take(20_000).any(|removal| {
+        cluster.request_membership_change(ClientId(0), A, removal.clone());
+        cluster.run_for(Duration::from_micros(200));
+        cluster.get_membership().get_epoch() > epoch
+    });
+
+    assert!(has_committed, "neither removal has committed");
+}

@@ -169,18 +169,25 @@ impl Replica {
         members: ReplicaSet,
     ) -> Result<(), ChangeRefusal> {
         let (now, missing_bytes) = (self.get_now(), self.history.status.missing_bytes);
-        self.history.removal_check.take_if(|it| it.members != members || it.has_expired(now));
+        self.history.removal_check.take_if(|it| it.has_expired(now));
         if self.is_history_unknown() {
             return Err(ChangeRefusal::CopiesNotVerified { verified_bytes: 0, missing_bytes });
         }
-        let numbers = members.iter().map(|member| self.find_possible_segments(member));
-        let numbers =
-            numbers.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default();
-        let HistoryUpkeep { removal_check, lanes, summary, .. } = &mut self.history;
-        let check = removal_check.get_or_insert_with(|| {
-            lanes[HistoryLane::Local.to_index()].next_step_at = Instant(0);
-            RemovalCheck::new(members, numbers, now)
-        });
+        let running = self.history.removal_check.as_ref().map(|it| (it.members, it.verified_bytes));
+        let (checked, verified_bytes) = running.unwrap_or_default();
+        if !members.iter().all(|member| checked.contains(member)) {
+            // Concurrent removals share one check, and their clients must still see `verified_bytes` increase.
+            let checked = checked.iter().filter(|&member| self.membership.contains(member));
+            let members = ReplicaSet::from_iter(checked.chain(members.iter()));
+            let numbers = members.iter().map(|member| self.find_possible_segments(member));
+            let numbers =
+                numbers.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default();
+            let check = self.history.removal_check.insert(RemovalCheck::new(members, numbers, now));
+            check.verified_bytes = verified_bytes;
+            self.history.lanes[HistoryLane::Local.to_index()].next_step_at = Instant(0);
+        }
+        let HistoryUpkeep { removal_check, summary, .. } = &mut self.history;
+        let check = removal_check.as_mut().expect("members is not empty");
         check.requested_at = now;
         match check.find_next_read(self.log.get_checkpoint().find_manifest(), summary) {
             Some(_) => Err(ChangeRefusal::CopiesNotVerified {
