@@ -11,6 +11,7 @@
 | A key or a credentials file as the configuration or the scenario; a secret in an invalid line | The quoted line, serde's `invalid type: string`, and `toml`'s `Debug` with the whole file | One parser, which quotes only a lowercase key and a value without letters |
 | A password in an archive's `endpoint`, or in an endpoint variable | `init`, `restore`, `Debug` and each failed request | `Location` has one `Display`, and errors of `object_store` are redacted |
 | `s3://user:/password@bucket` | It parsed as the bucket `user`, and every message had the path | It is refused like other passwords |
+| An `&` in the password of an `endpoint`; a secret as `cluster_id`; file content as the path of the configuration | Errors of this project | They omit the value |
 | A session token | S3's reply to a wrong signature, also in hexadecimal | The reply ends after its `Message` |
 | A JSON key in a variable for its path | `object_store` | Values of secret variables are replaced |
 

@@ -67,6 +67,7 @@ fn invalid_line_of_a_configuration_is_not_quoted_with_its_secret() {
         (format!("export AWS_SECRET_ACCESS_KEY={SECRET}"), "line 1"),
         (format!("{{\"private_key\": \"{SECRET}\"}}"), "expected key"),
         (format!("{SECRET}=="), "line 1"),
+        (format!("cluster_id = '{SECRET}'"), "32 hexadecimal digits"),
     ] {
         fs::write(&file, text).unwrap();
         assert_absent(&expect_error(&mut build_command_for(file.path(), "tail"), expected), SECRET);
@@ -104,6 +105,8 @@ fn error_of_an_object_store_has_no_password_or_token() {
     let url = format!("s3://bucket/a?endpoint=http://user:{SECRET}@{address}");
     assert_absent(&expect_error(&mut build_list_command(&url), "s3://bucket/a"), SECRET);
     assert_absent(&format!("{:?}", vsrlog::ArchiveConfig::new(url, 1)), SECRET);
+    let url = format!("s3://bucket/a?endpoint=http://user:a&{SECRET}@{address}");
+    assert_absent(&expect_error(&mut build_list_command(&url), "query key"), SECRET);
 
     let mut command = build_list_command(&format!("s3://bucket/a?endpoint=http://{address}"));
     let error = expect_error(command.env("AWS_SESSION_TOKEN", SECRET), "SignatureDoesNotMatch");
@@ -119,5 +122,14 @@ fn malformed_service_account_variable_is_not_quoted() {
     {
         let mut command = build_list_command("gs://bucket");
         assert_absent(&expect_error(command.env(name, value), "service account"), SECRET);
+    }
+}
+
+#[test]
+fn content_in_place_of_the_path_of_the_configuration_is_not_quoted() {
+    for text in [format!("[archive]\nurl = '{SECRET}'"), format!("-----BEGIN KEY----- {SECRET}")] {
+        let mut command = create_command();
+        command.env("VSRLOG_CONFIG", text).arg("tail");
+        assert_absent(&expect_error(&mut command, "expected the path of a file"), SECRET);
     }
 }

@@ -131,6 +131,11 @@ impl Config {
     /// Reads and validates the TOML file at `path`, or `cluster.toml` in the directory `path`.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
         let path = path.as_ref();
+        // The error of a read would quote the path, which may be the content of a key or a configuration file.
+        if ["\n", "-----BEGIN"].iter().any(|marker| path.to_string_lossy().contains(marker)) {
+            let message = "its path has a line break or PEM text, expected the path of a file";
+            return Err(ConfigError::InvalidValue(message.to_owned()));
+        }
         let path = &if path.is_dir() { path.join(CONFIG_FILE_NAME) } else { path.to_owned() };
         let bytes = fs::read(path).map_err(create_io_error("read", path))?;
         let directory = get_parent_directory(path).map_err(create_io_error("read", path))?;

@@ -103,8 +103,6 @@ pub(super) mod hexadecimal {
         let text = String::deserialize(input)?;
         let is_valid = text.len() == 32 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
         let id = u128::from_str_radix(&text, 16).ok().filter(|_| is_valid).map(ClusterId::from);
-        id.ok_or_else(|| {
-            Error::custom(format!("cluster_id = {text:?} is not 32 hexadecimal digits"))
-        })
+        id.ok_or_else(|| Error::custom("cluster_id is not 32 hexadecimal digits"))
     }
 }

@@ -42,6 +42,8 @@ impl Location {
         }
         let query_keys = if scheme == "s3" { &S3_QUERY_KEYS[..] } else { &[] };
         if let Some((key, _)) = url.query_pairs().find(|(key, _)| !query_keys.contains(&&**key)) {
+            // After an `&` in the password of an endpoint, the key is a part of that password.
+            let key = if text.contains('@') { "REDACTED" } else { &key };
             return Err(format!(
                 "the URL has the query key {key:?}; only s3:// takes endpoint and region, and \
                  credentials and other settings come from the environment"
