@@ -88,7 +88,7 @@ pub struct ProtocolConfig {
     /// The size by which `checkpoint_interval_bytes` may be exceeded while the previous checkpoint is being written.
     /// The primary admits these entries more and more slowly.
     pub max_checkpoint_overrun_bytes: usize,
-    /// How long a restarted sole voter, or both of two, wait for a peer with a later membership before they vote.
+    /// How long a sole voter, or both of two, wait after a start for a peer with a later membership before they vote.
     pub membership_check_ms: u64,
     /// How long a replica keeps a checkpoint for a peer that it no longer hears.
     pub checkpoint_lease_ms: u64,

@@ -106,15 +106,18 @@ async fn reserve_holds_the_checkpoint_of_invalid_transfers() {
     let _processes = cluster.start_replicas();
     cluster.create_initial_balance();
     let (ledger, first_id) = (cluster.connect_ledger().await, generate_transfer_id() >> 32 << 32);
+    let mut first_op = None;
     for batch_index in 0..120 {
         let build_invalid =
             |index| Transfer { id: first_id + batch_index * 8_000 + index, ..Default::default() };
         let transfers: Vec<_> = (0..8_000).map(build_invalid).collect();
-        ledger.create_transfers(&transfers).await.unwrap();
+        first_op.get_or_insert(ledger.create_transfers(&transfers).await.unwrap().op.0);
     }
     // The reserve grows before each write of the log.
     let last_op = ledger.create_transfers(&[Transfer::default()]).await.unwrap().op;
-    assert_eq!(cluster.get_status()["replicas"][0]["status"]["checkpoint_count"], 0);
+    let status = cluster.get_status();
+    let checkpoint_op = status["replicas"][0]["status"]["checkpoint"]["head"]["op"].as_u64();
+    assert!(checkpoint_op.unwrap() < first_op.unwrap(), "a checkpoint has invalid transfers");
     let operator = Client::connect(&cluster.config.to_operator_config()).await.unwrap();
 
     disks[0].fill().unwrap();

@@ -11,11 +11,12 @@ use crate::member::add_replica;
 /// After the first, the peers still have their connections to the killed processes. The second outlasts those.
 const OUTAGES: [Duration; 2] = [Duration::ZERO, Duration::from_secs(12)];
 
-fn check_restored_voters(voter_count: usize) {
+fn check_restored_voters(voter_count: usize, is_snapshot_initial: bool) {
     let mut cluster = TestCluster::create(voter_count);
-    let processes = cluster.start_replicas();
-    cluster.append_record("before-growth");
-    drop(processes);
+    if !is_snapshot_initial {
+        let _processes = cluster.start_replicas();
+        cluster.append_record("before-growth");
+    }
     let snapshots = OUTAGES.map(|outage| {
         let mut config = cluster.config.clone();
         for replica in &mut config.replicas {
@@ -56,10 +57,15 @@ fn check_restored_voters(voter_count: usize) {
 
 #[test]
 fn restored_sole_voter_does_not_serve_before_its_running_peers_connect() {
-    check_restored_voters(1);
+    check_restored_voters(1, false);
 }
 
 #[test]
 fn two_restored_voters_do_not_serve_before_their_running_peers_connect() {
-    check_restored_voters(2);
+    check_restored_voters(2, false);
+}
+
+#[test]
+fn sole_voter_that_is_restored_to_before_its_first_start_waits_too() {
+    check_restored_voters(1, true);
 }

@@ -87,6 +87,8 @@ impl<S: StateMachine + Send + 'static> TestCluster<S> {
         let mut config = create_cluster(directory.path(), &locations)?;
         // Each replica fills several segments with zeros when it starts.
         config.storage.segment_size_mib = 2;
+        // The replicas always get the current configuration, which names all of their peers.
+        config.protocol.membership_check_ms = 0;
         let create_state_machine = Box::new(create_state_machine);
         Ok(Self { replicas: BTreeMap::new(), config, create_state_machine, directory })
     }

@@ -8,8 +8,9 @@
 //! An empty replica may have lost a disk that has a later epoch. It counts only if a primary has admitted it on its
 //! current disk: no later epoch existed then, and the disk has every later one in which it has voted or acknowledged.
 //!
-//! A restored machine has an old configuration file too, which names no peer. So a restarted replica also waits for
+//! A restored machine has an old configuration file too, which names no peer. So the replica also waits for
 //! `membership_check_ms`, in which any running peer that has it as a member connects and shows its later epoch.
+//! That includes the first boot of a directory, which may be a snapshot from before the real first boot.
 //!
 //! One of two voters waits likewise while both are unverified: a later epoch may tolerate the rollback of both disks.
 
@@ -17,7 +18,7 @@ use std::time::Duration;
 
 use crate::message::{Message, Payload, Standing};
 use crate::replica::{Replica, ReplicaOptions};
-use crate::storage::{DurableState, StoredState};
+use crate::storage::StoredState;
 use crate::types::{BootId, Instant, ReplicaId, ReplicaSet};
 
 #[derive(Clone, Debug)]
@@ -25,8 +26,8 @@ pub(in crate::replica) struct SoleVoterCheck {
     configured_replicas: ReplicaSet,
     /// The replicas that this boot has heard without a later epoch.
     responders: ReplicaSet,
-    /// The running time at which the wait for unknown peers began. The first boot of a directory has no such wait.
-    wait_started_at: Option<Instant>,
+    /// The running time at which the wait for unknown peers began.
+    wait_started_at: Instant,
     /// An earlier boot that wrote this disk, or zero.
     previous_boot_id: BootId,
 }
@@ -36,8 +37,7 @@ impl SoleVoterCheck {
         Self {
             configured_replicas: options.configured_replicas,
             responders: ReplicaSet::default(),
-            wait_started_at: (stored.durable_state != DurableState::default())
-                .then_some(Instant(0)),
+            wait_started_at: Instant(0),
             previous_boot_id: stored.durable_state.record_id,
         }
     }
@@ -72,7 +72,7 @@ impl Replica {
 
     pub(in crate::replica) fn is_awaiting_unknown_peers(&self) -> bool {
         let timeout = Duration::from_millis(self.config.membership_check_ms);
-        self.sole_voter_check.wait_started_at.is_some_and(|start| self.get_now() < start + timeout)
+        self.get_now() < self.sole_voter_check.wait_started_at + timeout
             && self.may_have_outdated_quorum()
     }
 
@@ -91,7 +91,7 @@ impl Replica {
     pub(in crate::replica) fn record_sender_epoch(&mut self, message: &Message) {
         // The sender's membership takes another round trip, in which the wait must not end.
         if message.epoch > self.membership.get_epoch() && self.is_awaiting_unknown_peers() {
-            self.sole_voter_check.wait_started_at = Some(self.get_now());
+            self.sole_voter_check.wait_started_at = self.get_now();
         }
         if let Payload::Heartbeat(heartbeat) = &message.payload
             && (heartbeat.standing != Standing::Empty || heartbeat.is_disk_admitted)
