@@ -13,5 +13,17 @@ position silently skipped two new records. Only the consumer has evidence of the
 
 `Subscription::skip_consumed_record` fetches the consumed record again, compares its position and timestamp, and drops it.
 
-**Not detected.** A plain `subscribe(position)`, a subscription that stays open during the rollback, and a consumed record that is trimmed. Python, `tail` and the ledger's export have no such
-method, but return the timestamps that the same comparison needs.
+## Open streams
+
+`tail --follow` and `export --follow` stayed open during a rollback, and each skipped 4 of 10 new items.
+
+| Option | Result |
+|---|---|
+| Overlap every fetch with the last record | Rejected. A fetch returns one block, so a backlog would need twice the round trips. |
+| Compare after any new connection | Rejected. A replica in a restart loop would starve a consumer on a slow link. |
+| Compare when a newer connection answers | Chosen. A rollback restarts every replica. The cost is one discarded batch and one more fetch per new connection. |
+
+The comparison also covers the ops without records after the last record, because they can have records after a rollback. Test: `python/tests/test_rollback.py`.
+
+**Not detected.** A consumer that resumes without a timestamp, and a last item that is trimmed or damaged. A resumed export takes no timestamp. Python subscribes again after
+an exception has interrupted the delivery of a batch, and has no last item until its next batch.

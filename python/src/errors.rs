@@ -65,6 +65,7 @@ impl From<ClientError> for Failure {
                 | CallError::UnknownReplica { .. }
                 | CallError::ReadTooLarge,
             ) => "InvalidRequestError",
+            ClientError::RolledBack { .. } => "RolledBackError",
             ClientError::Inherited { .. } => "ForkError",
             ClientError::Config(_) | ClientError::Certificate(_) => "ConfigError",
             ClientError::Incompatible { .. }

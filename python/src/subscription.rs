@@ -74,6 +74,7 @@ pub(crate) fn subscribe_to_records(
     session: &Session,
     is_plain_log: bool,
     replica: Option<u8>,
+    consumed_timestamp_ns: Option<u64>,
     op: u64,
     index: u32,
 ) -> PyResult<Subscription> {
@@ -83,6 +84,9 @@ pub(crate) fn subscribe_to_records(
     } else {
         clients.client.subscribe(position)
     };
+    if let Some(timestamp_ns) = consumed_timestamp_ns {
+        subscription = subscription.skip_consumed_record(vsrlog::Timestamp(timestamp_ns));
+    }
     if let Some(replica) = replica {
         subscription = subscription.with_replica(ReplicaId(replica));
     }

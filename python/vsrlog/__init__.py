@@ -15,6 +15,7 @@ from .errors import (
     LostHistoryError,
     NotPermittedError,
     QueueFullError,
+    RolledBackError,
     TrimmedError,
 )
 from .log import AsyncLogClient, LogBounds, LogClient
@@ -43,6 +44,7 @@ __all__ = [
     "QueueFullError",
     "Record",
     "Reply",
+    "RolledBackError",
     "Subscription",
     "TrimmedError",
 ]

@@ -81,7 +81,12 @@ def get_bounds(session: Session) -> Operation: ...
 def trim_log(session: Session, first_op: int) -> Operation: ...
 def set_retention(session: Session, max_bytes: int | None, max_age: float | None) -> Operation: ...
 def subscribe_to_records(
-    session: Session, is_plain_log: bool, replica: int | None, op: int, index: int
+    session: Session,
+    is_plain_log: bool,
+    replica: int | None,
+    consumed_timestamp_ns: int | None,
+    op: int,
+    index: int,
 ) -> Subscription: ...
 def subscribe_to_transfers(
     session: Session,

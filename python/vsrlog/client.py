@@ -7,7 +7,13 @@ from . import _native
 from .buffers import Buffer, copy_bytes
 from .call import Call
 from .session import AsyncSession, Session, make_blocking
-from .subscription import AsyncSubscription, Position, Record, Subscription
+from .subscription import (
+    AsyncSubscription,
+    Position,
+    Record,
+    Subscription,
+    create_record_subscription,
+)
 
 
 class Reply(NamedTuple):
@@ -37,11 +43,15 @@ class AsyncClient(AsyncSession):
         return self._create_call(operation, Reply._make)
 
     def subscribe(
-        self, start: int | Position, *, replica: int | None = None
+        self,
+        start: int | Position,
+        *,
+        replica: int | None = None,
+        consumed_timestamp_ns: int | None = None,
     ) -> AsyncSubscription[Record]:
         """Return the committed requests of all clients from the op or position `start` on."""
         subscribe = functools.partial(_native.subscribe_to_records, self._session, False, replica)
-        return AsyncSubscription(subscribe, start, Record._make, self._owner)
+        return create_record_subscription(subscribe, start, consumed_timestamp_ns, self._owner)
 
 
 class Client(Session[AsyncClient]):
@@ -53,7 +63,15 @@ class Client(Session[AsyncClient]):
     read = make_blocking(AsyncClient.read)
 
     def subscribe(
-        self, start: int | Position, *, replica: int | None = None
+        self,
+        start: int | Position,
+        *,
+        replica: int | None = None,
+        consumed_timestamp_ns: int | None = None,
     ) -> Subscription[Record]:
         """Return the committed requests of all clients from the op or position `start` on."""
-        return Subscription(self.nonblocking.subscribe(start, replica=replica))
+        return Subscription(
+            self.nonblocking.subscribe(
+                start, replica=replica, consumed_timestamp_ns=consumed_timestamp_ns
+            )
+        )

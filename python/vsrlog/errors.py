@@ -73,5 +73,9 @@ class LostHistoryError(Error):
     """The op that follows it in this cluster, or 0."""
 
 
+class RolledBackError(Error):
+    """The log differs from what was consumed, because all disks were rolled back."""
+
+
 class ForkError(Error):
     """The object was created before `fork`, and only the parent process can use it."""

@@ -8,7 +8,13 @@ from . import _native
 from .buffers import Buffer, copy_bytes
 from .call import Call
 from .session import AsyncSession, Session, make_blocking, return_none
-from .subscription import AsyncSubscription, Position, Record, Subscription
+from .subscription import (
+    AsyncSubscription,
+    Position,
+    Record,
+    Subscription,
+    create_record_subscription,
+)
 
 
 class LogBounds(NamedTuple):
@@ -45,11 +51,15 @@ class AsyncLogClient(AsyncSession):
         return self._create_call(operation, Position._make)
 
     def subscribe(
-        self, start: int | Position, *, replica: int | None = None
+        self,
+        start: int | Position,
+        *,
+        replica: int | None = None,
+        consumed_timestamp_ns: int | None = None,
     ) -> AsyncSubscription[Record]:
         """Return the records from the op or position `start` on, from `replica` or from any."""
         subscribe = functools.partial(_native.subscribe_to_records, self._session, True, replica)
-        return AsyncSubscription(subscribe, start, Record._make, self._owner)
+        return create_record_subscription(subscribe, start, consumed_timestamp_ns, self._owner)
 
     def get_bounds(self) -> Call[LogBounds]:
         """Return what the log holds, including every append that completed before this call."""
@@ -85,7 +95,15 @@ class LogClient(Session[AsyncLogClient]):
         return self.nonblocking.max_record_bytes
 
     def subscribe(
-        self, start: int | Position, *, replica: int | None = None
+        self,
+        start: int | Position,
+        *,
+        replica: int | None = None,
+        consumed_timestamp_ns: int | None = None,
     ) -> Subscription[Record]:
         """Return the records from the op or position `start` on, from `replica` or from any."""
-        return Subscription(self.nonblocking.subscribe(start, replica=replica))
+        return Subscription(
+            self.nonblocking.subscribe(
+                start, replica=replica, consumed_timestamp_ns=consumed_timestamp_ns
+            )
+        )

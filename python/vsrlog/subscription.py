@@ -121,6 +121,24 @@ class AsyncSubscription(Generic[T]):
         return items
 
 
+def create_record_subscription(
+    subscribe: Callable[[int | None, int, int], _native.Subscription],
+    start: int | Position,
+    consumed_timestamp_ns: int | None,
+    owner: object,
+) -> AsyncSubscription[Record]:
+    """With `consumed_timestamp_ns`, the record at `start` is compared and skipped."""
+    op, index = start if isinstance(start, tuple) else (start, 0)
+    first_position = Position(op, index if consumed_timestamp_ns is None else index + 1)
+
+    def subscribe_from(next_op: int, next_index: int) -> _native.Subscription:
+        if (next_op, next_index) == first_position:
+            return subscribe(consumed_timestamp_ns, op, index)
+        return subscribe(None, next_op, next_index)
+
+    return AsyncSubscription(subscribe_from, first_position, Record._make, owner)
+
+
 class Subscription(Generic[T]):
     """An endless iterator for one consumer. An error or an interrupted wait loses nothing."""
 

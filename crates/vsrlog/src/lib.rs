@@ -75,6 +75,8 @@ pub use crate::client::{
 pub use vsrlog_transport::{PoolOptions, ThreadClass, ThreadPool};
 
 #[doc(hidden)]
+pub use crate::client::RollbackCheck;
+#[doc(hidden)]
 pub use crate::config::parse_toml;
 pub use crate::config::{
     ArchiveConfig, Config, ConfigError, NetworkConfig, ReplicaConfig, StorageConfig,

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::fmt;
 
-use vsrlog::{CallError, ClientError, LongPoll, OpNumber, Position};
+use vsrlog::{CallError, ClientError, LongPoll, OpNumber, Position, RollbackCheck, Timestamp};
 
 use super::history::check_progress;
 use super::{LedgerClient, LedgerError};
@@ -36,7 +36,8 @@ pub struct TransferExport {
     fetch_op: OpNumber,
     /// The highest op that a replica has reported as applied.
     applied_op: OpNumber,
-    /// Consecutive, from `fetch_op` on.
+    rollback_check: RollbackCheck,
+    /// Consecutive, from [`Self::get_page_op`] on.
     pending_pages: VecDeque<PendingPage>,
     /// Fetched, and not yet returned.
     transfers: Vec<ExportedTransfer>,
@@ -68,6 +69,7 @@ impl TransferExport {
             // A replica that lags behind this op may not know of a finished deletion.
             self.applied_op = self.client.with_read_replica(None).get_summary().await?.op;
             (self.fetch_op, self.is_resolved) = (self.start.op, true);
+            self.rollback_check = RollbackCheck::new(self.start);
         }
         while self.transfers.is_empty() && self.fetch_op <= last_op {
             self.fetch_page().await?;
@@ -83,6 +85,15 @@ impl TransferExport {
         self.transfers.first().map_or(self.fetch_op, |transfer| transfer.op)
     }
 
+    fn get_fetch_position(&self) -> Position {
+        self.start.max(self.fetch_op.into())
+    }
+
+    /// Returns the first op of the next page. It precedes `fetch_op` while `rollback_check` reads ops again.
+    fn get_page_op(&self) -> OpNumber {
+        self.rollback_check.get_request_position(self.get_fetch_position()).op
+    }
+
     fn request_page(&mut self, ops: ExportRange, min_op: OpNumber) {
         let query = encode_request(Operation::ExportTransfers, &[ops]);
         let poll = self.client.client.start_long_poll(self.client.read_replica, min_op, query);
@@ -93,7 +104,7 @@ impl TransferExport {
     fn prefetch_pages(&mut self, hints: &[u64]) {
         for &last_op in hints {
             let last_page = self.pending_pages.back();
-            let first_op = last_page.map_or(self.fetch_op.0, |page| page.ops.last_op + 1);
+            let first_op = last_page.map_or(self.get_page_op().0, |page| page.ops.last_op + 1);
             if last_op >= first_op && self.pending_pages.len() < MAX_PENDING_PAGE_COUNT {
                 self.request_page(ExportRange { first_op, last_op }, OpNumber(last_op));
             }
@@ -104,8 +115,8 @@ impl TransferExport {
     async fn fetch_page(&mut self) -> Result<(), LedgerError> {
         if self.pending_pages.is_empty() {
             // After a restore, an op between the two may not exist.
-            let ops = ExportRange { first_op: self.fetch_op.0, last_op: u64::MAX };
-            self.request_page(ops, self.fetch_op.max(self.applied_op));
+            let ops = ExportRange { first_op: self.get_page_op().0, last_op: u64::MAX };
+            self.request_page(ops, self.get_page_op().max(self.applied_op));
         }
         let result = self.pending_pages[0].poll.receive_reply().await;
         if let Err(error @ ClientError::Call(CallError::Timeout { .. })) = result {
@@ -113,14 +124,19 @@ impl TransferExport {
         }
         // The later pages stay pending only if this one is whole.
         let mut later_pages = std::mem::take(&mut self.pending_pages);
-        let ops = later_pages.pop_front().expect("a page was pending").ops;
+        let PendingPage { ops, poll } = later_pages.pop_front().expect("a page was pending");
+        let position = self.get_fetch_position();
         let reply = match result {
             // The prefetched pages compete for `max_pending_bytes`. The next request is sent alone.
             Err(ClientError::Call(CallError::QueueFull { .. })) if ops.last_op != u64::MAX => {
                 return Ok(());
             }
+            Err(error) if self.rollback_check.ignore_error(position, &error) => return Ok(()),
             result => result?,
         };
+        if !self.rollback_check.accept_reply(position, poll.get_connection_number()) {
+            return Ok(());
+        }
         let ExportPage { progress, hints, mut transfers } = ExportPage::decode(&reply.body)?;
         if ops.first_op < progress.first_imported_op && !self.has_tried_import {
             self.client.try_import_log().await?;
@@ -129,19 +145,40 @@ impl TransferExport {
         }
         match check_progress(&progress, ops.first_op) {
             Err(LedgerError::IncompleteHistory { .. }) if self.allows_incomplete => {}
+            Err(LedgerError::Client(error))
+                if self.rollback_check.ignore_error(position, &error) =>
+            {
+                return Ok(());
+            }
             result => result?,
         }
+        let end_op = OpNumber(progress.next_op).min(reply.op + 1);
+        self.rollback_check.compare_items(
+            position,
+            transfers.iter().map(identify_transfer),
+            end_op.into(),
+        )?;
         self.applied_op = self.applied_op.max(reply.op);
-        self.fetch_op = OpNumber(progress.next_op).min(reply.op + 1);
-        if self.fetch_op.0 > ops.last_op {
+        self.fetch_op = self.fetch_op.max(end_op);
+        if end_op.0 > ops.last_op {
             self.pending_pages = later_pages;
         }
+        transfers.drain(..transfers.partition_point(|it| identify_transfer(it).0 < position));
+        if ops.first_op < progress.first_imported_op && end_op == self.fetch_op {
+            // An import can still add transfers to these ops, and change their timestamps.
+            self.rollback_check.forget_items_before(self.get_fetch_position());
+        } else if let Some((position, timestamp)) = transfers.last().map(identify_transfer) {
+            self.rollback_check.record_item(position, timestamp);
+        }
         self.prefetch_pages(&hints);
-        let start = (self.start.op, self.start.index);
-        transfers.drain(..transfers.partition_point(|transfer| transfer.get_position() < start));
         self.transfers = transfers;
         Ok(())
     }
+}
+
+fn identify_transfer(transfer: &ExportedTransfer) -> (Position, Timestamp) {
+    let (op, index) = transfer.get_position();
+    (Position { op, index }, Timestamp(transfer.timestamp_ns))
 }
 
 impl fmt::Debug for TransferExport {
@@ -163,6 +200,7 @@ impl LedgerClient {
             has_tried_import: false,
             fetch_op: start.op,
             applied_op: OpNumber(0),
+            rollback_check: RollbackCheck::new(start),
             pending_pages: VecDeque::new(),
             transfers: Vec::new(),
         }

@@ -75,6 +75,8 @@ struct State {
     result_senders: BTreeMap<CallId, oneshot::Sender<CallResult>>,
     /// By replica id.
     links: Vec<Link>,
+    /// By replica id, the number of its latest connection. All connections share one ascending sequence.
+    connection_numbers: [u64; MAX_REPLICA_COUNT],
     peers: PeerAddresses,
     /// The replicas that the transport dials, and what the core required when they were chosen.
     dialed: ReplicaSet,
@@ -137,6 +139,7 @@ impl Driver {
                 transport: None,
                 result_senders: BTreeMap::new(),
                 links: vec![Link::Untried; MAX_REPLICA_COUNT],
+                connection_numbers: [0; MAX_REPLICA_COUNT],
                 peers,
                 dialed: ReplicaSet::default(),
                 required: None,
@@ -277,6 +280,10 @@ impl Driver {
 
     pub(super) fn find_read_progress(&self, id: CallId) -> Option<RejectionReason> {
         self.lock_state().core.find_read_progress(self.clock.read_monotonic(), id)
+    }
+
+    pub(super) fn get_connection_number(&self, replica: ReplicaId) -> u64 {
+        self.lock_state().connection_numbers[replica.to_index()]
     }
 
     pub(super) fn is_silent(&self, replica: ReplicaId) -> bool {
@@ -587,7 +594,11 @@ impl State {
     /// `Link::Up` stands for a new connection.
     fn set_link(&mut self, now: Instant, replica: ReplicaId, link: Link) {
         match link {
-            Link::Up => self.core.handle_connected(now, replica),
+            Link::Up => {
+                self.connection_numbers[replica.to_index()] =
+                    self.connection_numbers.into_iter().fold(0, u64::max) + 1;
+                self.core.handle_connected(now, replica);
+            }
             Link::Untried => self.core.handle_released(now, replica),
             Link::Down | Link::Incompatible(_) => self.core.handle_disconnected(now, replica),
         }

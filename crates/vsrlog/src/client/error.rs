@@ -10,7 +10,7 @@ use vsrlog_core::client::{CallError, Execution};
 use vsrlog_core::message::RejectionReason;
 use vsrlog_core::operator::OperatorError;
 use vsrlog_core::typed::EncodingError;
-use vsrlog_core::types::{Epoch, ReplicaId, StateMachineName, Timestamp, View};
+use vsrlog_core::types::{Epoch, ReplicaId, StateMachineName, View};
 use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
 
 use super::Position;
@@ -80,13 +80,12 @@ pub enum ClientError {
         "no replica accepted a connection within {timeout:?}; tried UDP addresses {addresses:?}"
     )]
     Unreachable { timeout: Duration, addresses: Vec<SocketAddr> },
-    /// The log does not have the record that [`Subscription::skip_consumed_record`](super::Subscription) names.
+    /// From `position` on, the log differs from what a subscription has fetched or its caller has consumed.
     #[error(
-        "the log has no record at position {position} with timestamp {} ns; it was rolled back or \
-         restored after that record was consumed",
-        timestamp.0
+        "from position {position} on, the log differs from what was consumed; all disks were rolled back, or \
+         the cluster was restored"
     )]
-    ConsumedRecordMissing { position: Position, timestamp: Timestamp },
+    RolledBack { position: Position },
     /// The status of `replica` is of another version; `message` is the parse error.
     #[error("cannot parse the status of replica {replica}: {message}")]
     InvalidStatus { replica: ReplicaId, message: String },

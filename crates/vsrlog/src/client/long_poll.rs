@@ -23,6 +23,12 @@ impl LongPoll {
     pub async fn receive_reply(&mut self) -> Result<Reply, ClientError> {
         poll_fn(|context| self.poller.poll_reply(context, &self.question)).await
     }
+
+    /// Returns the argument of [`RollbackCheck::accept_reply`](super::RollbackCheck::accept_reply) for that reply.
+    #[doc(hidden)]
+    pub fn get_connection_number(&self) -> u64 {
+        self.poller.get_connection_number()
+    }
 }
 
 impl Client {

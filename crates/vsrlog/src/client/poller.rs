@@ -125,6 +125,11 @@ impl Poller {
         &self.client
     }
 
+    /// Returns the number of the connection that delivered the last reply, or of a later one to the same replica.
+    pub(super) fn get_connection_number(&self) -> u64 {
+        self.last_replica.map_or(0, |replica| self.get_driver().get_connection_number(replica))
+    }
+
     fn get_driver(&self) -> &Driver {
         &self.client.owner.driver
     }

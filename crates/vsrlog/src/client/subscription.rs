@@ -18,7 +18,7 @@ use vsrlog_core::typed::EncodingError;
 use vsrlog_core::types::{OpNumber, ReplicaId, Timestamp};
 
 use super::poller::{Poller, Question, TimeLimit};
-use super::{Client, ClientError};
+use super::{Client, ClientError, RollbackCheck};
 
 /// The position of a record. Positions increase along the log, but are not consecutive.
 #[derive(
@@ -112,7 +112,8 @@ fn decode_requests(reply: Reply, records: &mut Vec<Record>) -> Result<OpNumber, 
 ///
 /// It waits without a limit while the log is idle. It fails with
 /// [`CallError::Trimmed`] if no replica that answers within the client's timeout retains its position,
-/// with [`CallError::LostHistory`] if a restore has discarded records before its position, and with a
+/// with [`CallError::LostHistory`] if a restore has discarded records before its position, with
+/// [`ClientError::RolledBack`] if a rollback of all disks has, and with a
 /// timeout if it gets neither records nor the report of an idle log within the client's timeout. An error
 /// or a cancelled call loses nothing: the next call continues at the same position, and with the same
 /// batch if that is still arriving.
@@ -126,8 +127,7 @@ pub struct Subscription {
     fetch_position: Position,
     /// The position after the returned records, which a restore keeps if it keeps those.
     consumed_position: Position,
-    /// The record that must be the first one, and is not returned.
-    expected_record: Option<(Position, Timestamp)>,
+    rollback_check: RollbackCheck,
     buffer: VecDeque<Record>,
 }
 
@@ -138,7 +138,7 @@ impl Subscription {
             source,
             fetch_position: from.max(OpNumber(1).into()),
             consumed_position: from.max(OpNumber(1).into()),
-            expected_record: None,
+            rollback_check: RollbackCheck::new(from.max(OpNumber(1).into())),
             buffer: VecDeque::new(),
         }
     }
@@ -151,7 +151,7 @@ impl Subscription {
 
     /// Skips the record at this new subscription's position, which the caller has consumed with `timestamp`.
     ///
-    /// If the log has another record there, or none, each call fails with [`ClientError::ConsumedRecordMissing`]
+    /// If the log has another record there, or none, each call fails with [`ClientError::RolledBack`]
     /// once the log has reached that op. That detects a rollback of all disks, after which ops are used again. A
     /// trimmed record is not compared.
     ///
@@ -160,14 +160,14 @@ impl Subscription {
     /// If the subscription has already fetched records.
     pub fn skip_consumed_record(self, timestamp: Timestamp) -> Self {
         assert!(self.buffer.is_empty(), "the subscription has already fetched records");
-        Self { expected_record: Some((self.fetch_position, timestamp)), ..self }
+        let rollback_check = RollbackCheck::from_consumed_item(self.fetch_position, timestamp);
+        let position = self.fetch_position.to_next();
+        Self { fetch_position: position, consumed_position: position, rollback_check, ..self }
     }
 
     /// Returns the position from which a new subscription would return the same records.
     pub fn get_position(&self) -> Position {
-        if let Some((position, _)) = self.expected_record {
-            return position.to_next();
-        } else if self.source.skips_trimmed_ops {
+        if self.source.skips_trimmed_ops {
             return self.consumed_position;
         }
         self.buffer.front().map_or(self.fetch_position, |record| record.position)
@@ -198,42 +198,32 @@ impl Subscription {
     fn poll_buffer(&mut self, context: &mut Context<'_>) -> Poll<Result<(), ClientError>> {
         let Source { create_question, decode_reply, .. } = self.source;
         while self.buffer.is_empty() {
-            let position = self.fetch_position;
+            let (check, next_position) = (&mut self.rollback_check, self.fetch_position);
+            let position = check.get_request_position(next_position);
             let reply = ready!(self.poller.poll_reply(context, &create_question(position)));
+            if reply.is_ok()
+                && !check.accept_reply(next_position, self.poller.get_connection_number())
+            {
+                continue;
+            }
             let mut records = Vec::new();
-            let last_op = match reply.and_then(|reply| decode_reply(reply, &mut records)) {
-                Ok(last_op) => last_op,
-                Err(ClientError::Call(CallError::Trimmed { .. }))
-                    if self.expected_record.is_some() =>
-                {
-                    let next = self.get_position();
-                    (self.fetch_position, self.consumed_position) = (next, next);
-                    self.expected_record = None;
-                    continue;
-                }
-                Err(error) => {
-                    self.fetch_position = position.skip_gap(error)?;
-                    continue;
-                }
+            let end = match reply.and_then(|reply| decode_reply(reply, &mut records)) {
+                Ok(last_op) => (last_op + 1).into(),
+                Err(error) if check.ignore_error(next_position, &error) => continue,
+                Err(error) => position.skip_gap(error)?,
             };
-            self.fetch_position = (last_op + 1).into();
+            let items = records.iter().map(|record| (record.position, record.timestamp));
+            check.compare_items(next_position, items, end)?;
+            self.fetch_position = next_position.max(end);
             self.buffer = records.into();
-            self.buffer.drain(..self.buffer.partition_point(|record| record.position < position));
-            self.remove_expected_record()?;
-            self.poller.start_attempt(&create_question(self.fetch_position));
+            self.buffer.drain(..self.buffer.partition_point(|it| it.position < next_position));
+            if let Some(record) = self.buffer.back() {
+                check.record_item(record.position, record.timestamp);
+            }
+            let position = check.get_request_position(self.fetch_position);
+            self.poller.start_attempt(&create_question(position));
         }
         Poll::Ready(Ok(()))
-    }
-
-    fn remove_expected_record(&mut self) -> Result<(), ClientError> {
-        let Some((position, timestamp)) = self.expected_record else { return Ok(()) };
-        if self.buffer.pop_front().map(|it| (it.position, it.timestamp)) != self.expected_record {
-            self.buffer.clear();
-            self.fetch_position = position;
-            return Err(ClientError::ConsumedRecordMissing { position, timestamp });
-        }
-        (self.consumed_position, self.expected_record) = (position.to_next(), None);
-        Ok(())
     }
 }
 

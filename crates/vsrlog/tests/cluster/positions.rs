@@ -215,7 +215,9 @@ async fn consumed_record_from_before_a_rollback_of_all_disks_is_an_error() {
     cluster.stop_all_replicas().unwrap();
     directories.iter().for_each(|(directory, snapshot)| copy_directory(directory, snapshot));
     cluster.start_stopped_replicas().unwrap();
-    let lost = log.subscribe(log.append("lost").await.unwrap()).next_record().await.unwrap();
+    let follower = LogClient::new(cluster.connect_client().await.unwrap());
+    let mut open_subscription = follower.subscribe(log.append("lost").await.unwrap());
+    let lost = open_subscription.next_record().await.unwrap();
     let kept = log.subscribe(OpNumber(1)).next_record().await.unwrap();
     log.get_client().close().await;
     cluster.stop_all_replicas().unwrap();
@@ -229,10 +231,11 @@ async fn consumed_record_from_before_a_rollback_of_all_disks_is_an_error() {
     let resume =
         |it: &vsrlog::Record| log.subscribe(it.position).skip_consumed_record(it.timestamp);
 
-    let mut subscription = resume(&lost);
-    for _ in 0..2 {
-        let result = subscription.next_record().await;
-        assert!(matches!(result, Err(ClientError::ConsumedRecordMissing { .. })), "{result:?}");
+    for mut subscription in [resume(&lost), open_subscription] {
+        for _ in 0..2 {
+            let result = subscription.next_record().await;
+            assert!(matches!(result, Err(ClientError::RolledBack { .. })), "{result:?}");
+        }
     }
     assert_eq!(resume(&kept).next_record().await.unwrap().body, "second");
 

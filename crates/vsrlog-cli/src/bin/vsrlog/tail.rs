@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, BufWriter, Write};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Context;
 use vsrlog::{CallError, Client, ClientError};
@@ -16,6 +17,9 @@ pub(crate) struct Arguments {
     /// Start at this op, or at the position OP.INDEX [default: the first record].
     #[arg(long, value_name = "POSITION", value_parser = parse_position)]
     from: Option<Position>,
+    /// Skip the record at --from, which was consumed with this `time` of --json. Fail if a rollback has removed it.
+    #[arg(long, value_name = "TIME", requires = "from", value_parser = humantime::parse_rfc3339)]
+    consumed_time: Option<SystemTime>,
     /// Start with the last COUNT records.
     #[arg(long, short = 'n', value_name = "COUNT", conflicts_with = "from")]
     last: Option<usize>,
@@ -73,11 +77,16 @@ async fn print_records(
             last_records.insert(records).get_start()
         }
         (None, Some(position)) => {
-            let position = client.resolve_position(position).await?.max(OpNumber(1).into());
-            if position.op < bounds.first_op {
-                log.check_retention(position).await?;
+            let next = arguments.consumed_time.map_or(position, |_| position.to_next());
+            let next = client.resolve_position(next).await?.max(OpNumber(1).into());
+            if let Some(time) = arguments.consumed_time.filter(|_| position.op >= bounds.first_op) {
+                let reader = RangeReader::new(subscribe(position.op), bounds.last_op);
+                check_consumed_record(reader, position, time).await?;
             }
-            position.max(bounds.first_op.into())
+            if next.op < bounds.first_op {
+                log.check_retention(next).await?;
+            }
+            next.max(bounds.first_op.into())
         }
         (None, None) => bounds.first_op.into(),
     };
@@ -123,6 +132,20 @@ async fn print_records(
         }
         output.flush()?;
     }
+}
+
+/// Fails unless the first batch of `reader` has a record at `position` whose timestamp is `time`, to the microsecond.
+async fn check_consumed_record(
+    mut reader: RangeReader,
+    position: Position,
+    time: SystemTime,
+) -> anyhow::Result<()> {
+    let expected = (position, time.duration_since(UNIX_EPOCH)?.as_micros());
+    let records = reader.read_batch().await?.unwrap_or_default();
+    let has_record =
+        records.iter().any(|it| (it.position, u128::from(it.timestamp.0 / 1_000)) == expected);
+    anyhow::ensure!(has_record, ClientError::RolledBack { position });
+    Ok(())
 }
 
 /// The records of a subscription up to `end_op`, which is the op of a record or is never reached.
