@@ -203,7 +203,7 @@ async fn unnamed_typed_service_is_refused_by_a_state_machine_without_a_validator
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn state_machine_without_a_validator_adopts_its_unnamed_directory_with_the_option() {
-    let mut cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let mut cluster = TestCluster::start(1, crate::survivors::FixedCounter::default).unwrap();
     let client = cluster.connect_client().await.unwrap();
     client.submit("request").await.unwrap();
     let directory = create_directory();

@@ -59,8 +59,10 @@ pub(crate) fn list_logged_ops(directory: &Path) -> Vec<OpNumber> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restored_cluster_keeps_original_ops_and_refuses_lost_ones_also_on_a_replaced_replica() {
-    let (cluster, directory) =
-        (TestCluster::start(1, RequestCounter::default).unwrap(), create_directory());
+    let (cluster, directory) = (
+        TestCluster::start(1, crate::survivors::FixedCounter::default).unwrap(),
+        create_directory(),
+    );
     let client = cluster.connect_client().await.unwrap();
     let mut expected = Vec::new();
     for request in ["a", "b", "lost"] {

@@ -200,7 +200,10 @@ async fn check_unrecorded_commits(min_view: u32) {
     let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
     cluster.get_config_mut().protocol.rollback_tolerance = 0;
     cluster.get_config_mut().storage.log_retention_mib = 0;
-    cluster.start_stopped_replicas().unwrap();
+    // An idle checkpoint would trim the entries that `extend_lagging_log` copies.
+    for id in (0..3).map(ReplicaId) {
+        cluster.start_replica_with(id, Default::default(), FixedCounter::default()).unwrap();
+    }
     submit_requests(&cluster, &cluster.connect_client().await.unwrap()).await;
     cluster.stop_replica(LAGGING).unwrap();
     let last_op = submit_requests(&cluster, &cluster.connect_client().await.unwrap()).await[2].0;
