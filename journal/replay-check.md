@@ -40,5 +40,5 @@ That is one run of a development build on a saturated machine, without a baselin
 
 ## What remains
 
-Guarantee 13 states the window. A release that only changes the encoding of its replies is refused after a kill, because bytes cannot show that
-the results are equal. A correct replica stops if its only running peer has a wrong state that nobody has noticed.
+Guarantee 13 states the window. A release that changes its own encoding of replies is refused after a kill, because bytes cannot show that
+the results are equal; typed values are [compared by digest](comparing-two-releases.md). A correct replica stops if its only running peer has a wrong state that nobody has noticed.

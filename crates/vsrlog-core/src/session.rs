@@ -179,6 +179,14 @@ impl SessionTable {
         Ok(())
     }
 
+    /// Returns a copy without what depends on the encoding of replies.
+    pub(crate) fn clone_without_replies(&self) -> Self {
+        let sessions = (self.sessions.iter()).map(|(&id, session)| {
+            (id, Arc::new(Session { replies: VecDeque::new(), ..**session }))
+        });
+        Self { sessions: sessions.collect(), reply_bytes: 0, ..*self }
+    }
+
     pub(crate) fn record_tick(&mut self, units: u8) {
         self.elapsed_units = self.elapsed_units.saturating_add(units.into());
     }

@@ -50,7 +50,7 @@ pub enum Verdict {
     Outvoted {
         /// What differs.
         divergence: Divergence,
-        /// For [`Divergence::Replies`], the low bits of the majority's checksum at its last op.
+        /// The low bits of the majority's reply checksum or checkpoint digest at the last op of `divergence`.
         reply_checksum: u32,
     },
 }
@@ -125,6 +125,6 @@ impl VerdictRecord {
     /// difference. No replay can correct such a directory, so it must not start.
     pub fn find_outvoted_checkpoint(&self, checkpoint_op: OpNumber) -> Option<Divergence> {
         let Verdict::Outvoted { divergence, .. } = self.find_verdict()? else { return None };
-        (!divergence.is_in_replies() || checkpoint_op >= self.last_op).then_some(divergence)
+        (checkpoint_op >= self.last_op).then_some(divergence)
     }
 }

@@ -95,6 +95,7 @@ fn create_samples() -> Vec<Message> {
         head_epoch: Epoch(2),
         supported_version: 3,
         validator_id: 4,
+        checkpoint_digest: 5,
         heard: ReplicaSet(3),
         linked: ReplicaSet(1),
         body_sources: ReplicaSet(4),

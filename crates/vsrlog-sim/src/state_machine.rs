@@ -97,6 +97,8 @@ pub(crate) struct HashChain {
     pub(crate) changed_logic: Option<(ChangedLogic, OpNumber)>,
     /// Whether that change has affected the state.
     pub(crate) is_rewritten: bool,
+    /// Whether the last captured snapshot differs from the correct one.
+    pub(crate) has_deviant_snapshot: bool,
     /// The changes since the last capture, and those of the snapshot that is being written.
     changes: Changes,
     captured_changes: Changes,
@@ -267,6 +269,7 @@ impl StateMachine for HashChain {
         let deviation = self
             .find_deviation(Nondeterminism::Snapshots)
             .unwrap_or(error | u64::from(self.is_rewritten));
+        self.has_deviant_snapshot = deviation != 0;
         let (guest_number, mut write_guest) =
             self.guest.as_mut().map(|it| it.capture_state()).unzip();
         Box::new(move |writer: &mut CheckpointWriter<'_>| {

@@ -11,11 +11,14 @@ use serde::{Deserialize, Serialize};
 
 use super::store::{CheckpointError, ChunkId, ChunkStore, MAX_CHUNK_SIZE};
 use crate::history_store::HistoryRoot;
+use crate::types::Checksum;
 
 /// The version of a root without a history.
 const FIRST_MANIFEST_VERSION: u32 = 1;
 /// The version of a root that ends with a [`HistoryRoot`].
-const MANIFEST_VERSION: u32 = 2;
+const SECOND_MANIFEST_VERSION: u32 = 2;
+/// The version of a root in which [`SectionDigests`] follow that.
+const MANIFEST_VERSION: u32 = 3;
 /// A page ends after one entry in this many, on average.
 const MEAN_PAGE_ENTRIES: u16 = 1024;
 /// An encoded entry takes at most 55 bytes.
@@ -33,6 +36,8 @@ pub(crate) enum Section {
 }
 
 type Page = Vec<((Section, u128), ChunkId)>;
+/// The hashes that stand for the chunks of their sections when replicas compare checkpoints.
+type SectionDigests = BTreeMap<Section, u64>;
 
 /// The content of a checkpoint.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -41,27 +46,31 @@ pub struct Manifest {
     pub(crate) history: Arc<HistoryRoot>,
     /// The root and the pages, once the manifest is stored.
     own_chunks: Vec<ChunkId>,
+    pub(super) section_digests: SectionDigests,
+    /// Zero until the manifest is stored.
+    digest: u64,
 }
 
 impl Manifest {
     /// Reads the manifest whose root chunk is `root`.
     pub fn load_from(store: &dyn ChunkStore, root: ChunkId) -> Result<Self, CheckpointError> {
-        let (mut own_chunks, history) = Self::load_root(store, root)?;
+        let (mut own_chunks, history, section_digests) = Self::load_root(store, root)?;
         let mut entries = BTreeMap::new();
         for &id in &own_chunks {
             entries.extend(decode_chunk::<Page>(&read_pinned_bytes(store, id)?, id)?);
         }
         own_chunks.push(root);
-        let manifest = Self { entries, history, own_chunks };
+        let mut manifest = Self { entries, history, own_chunks, section_digests, digest: 0 };
+        manifest.digest = manifest.compute_digest(root)?;
         check_sizes(manifest.iter_chunks(), root)?;
         Ok(manifest)
     }
 
-    /// Returns the pages and the history.
+    /// Returns the pages, the history and the digests.
     pub(super) fn load_root(
         store: &dyn ChunkStore,
         root: ChunkId,
-    ) -> Result<(Vec<ChunkId>, Arc<HistoryRoot>), CheckpointError> {
+    ) -> Result<(Vec<ChunkId>, Arc<HistoryRoot>, SectionDigests), CheckpointError> {
         let bytes = read_pinned_bytes(store, root)?;
         let (version, pages): (u32, Vec<ChunkId>) = match decode_chunk(&bytes, root)? {
             FIRST_MANIFEST_VERSION..=MANIFEST_VERSION => decode_chunk(&bytes, root)?,
@@ -72,11 +81,31 @@ impl Manifest {
             }
         };
         check_sizes(pages.iter().copied(), root)?;
-        let history = match version {
-            FIRST_MANIFEST_VERSION => Arc::default(),
+        let (history, digests) = match version {
+            FIRST_MANIFEST_VERSION => Default::default(),
+            SECOND_MANIFEST_VERSION => {
+                (decode_chunk::<(u32, Vec<ChunkId>, _)>(&bytes, root)?.2, BTreeMap::new())
+            }
             _ => decode_chunk::<(u32, Vec<ChunkId>, _)>(&bytes, root)?.2,
         };
-        Ok((pages, history))
+        Ok((pages, history, digests))
+    }
+
+    /// Returns the hash by which replicas compare checkpoints. Unlike the root's, it does not depend on the
+    /// encoding of values.
+    pub(crate) fn get_digest(&self) -> u64 {
+        self.digest
+    }
+
+    fn compute_digest(&self, root: ChunkId) -> Result<u64, CheckpointError> {
+        if self.section_digests.is_empty() {
+            return Ok(root.get_hash_prefix());
+        }
+        let other_entries: Vec<_> = (self.entries.iter())
+            .filter(|((section, _), _)| !self.section_digests.contains_key(section))
+            .collect();
+        let bytes = encode_value(&(&self.section_digests, other_entries, &self.history))?;
+        Ok(Checksum::compute(&bytes).to_u64())
     }
 
     /// Writes the manifest, and returns its root chunk.
@@ -89,12 +118,21 @@ impl Manifest {
             .flat_map(|page| page.chunks(MAX_PAGE_ENTRIES))
             .map(|page| store_pinned_bytes(store, encode_value(page)?.into()))
             .collect::<Result<_, _>>()?;
-        let bytes = match *self.history == HistoryRoot::default() {
-            true => encode_value(&(FIRST_MANIFEST_VERSION, &self.own_chunks))?,
-            false => encode_value(&(MANIFEST_VERSION, &self.own_chunks, &self.history))?,
+        let bytes = if !self.section_digests.is_empty() {
+            encode_value(&(
+                MANIFEST_VERSION,
+                &self.own_chunks,
+                &self.history,
+                &self.section_digests,
+            ))?
+        } else if *self.history != HistoryRoot::default() {
+            encode_value(&(SECOND_MANIFEST_VERSION, &self.own_chunks, &self.history))?
+        } else {
+            encode_value(&(FIRST_MANIFEST_VERSION, &self.own_chunks))?
         };
         let root = store_pinned_bytes(store, bytes.into())?;
         self.own_chunks.push(root);
+        self.digest = self.compute_digest(root)?;
         Ok(root)
     }
 

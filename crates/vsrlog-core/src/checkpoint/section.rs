@@ -14,10 +14,11 @@ use super::reader::Checkpoint;
 use super::store::{CheckpointError, MAX_CHUNK_SIZE};
 use super::writer::CheckpointWriter;
 use crate::executor::read_checkpoint_format;
-use crate::format::{FIRST_FORMAT, SECOND_FORMAT};
+use crate::format::{FIRST_FORMAT, SECOND_FORMAT, SIXTH_FORMAT};
 use crate::value::{
-    SetEncoding, ValueError, decode_postcard, decode_second_format_state, decode_state,
-    encode_value, encode_with_sets, remove_order_tag, verify_comparable_state, verify_state,
+    SetEncoding, ValueError, compute_digest, decode_extended_state, decode_postcard,
+    decode_second_format_state, decode_state, encode_value, encode_with_sets, remove_order_tag,
+    verify_comparable_state, verify_state,
 };
 
 const FIRST_KEY: u128 = 1 << 32;
@@ -56,12 +57,24 @@ impl CheckpointWriter<'_> {
         let (first_key, bytes) =
             self.encode_in_first_format(value).map_or((FIRST_KEY, bytes), |bytes| (0, bytes));
         self.manifest.entries.retain(|&(other, _), _| other != section);
+        self.manifest.section_digests.remove(&section);
+        if section == Section::Value
+            && self.get_format() >= SIXTH_FORMAT
+            && let Some(digest) = compute_digest(&bytes)
+        {
+            self.set_section_digest(section, digest);
+        }
         for (key, piece) in (first_key..).zip(bytes.chunks(MAX_CHUNK_SIZE)) {
             let id =
                 store_pinned_bytes(&*self.get_previous().store, Bytes::copy_from_slice(piece))?;
             self.manifest.entries.insert((section, key), id);
         }
         Ok(())
+    }
+
+    /// Makes replicas compare `digest` instead of the bytes of `section`, until that is written again.
+    pub(crate) fn set_section_digest(&mut self, section: Section, digest: u64) {
+        self.manifest.section_digests.insert(section, digest);
     }
 
     /// Returns `None` also for a value that release 0.1.0 could not have restored.
@@ -132,6 +145,9 @@ impl Checkpoint {
                     if section == Section::Value && self.has_earlier_format()? =>
                 {
                     decode_second_format_state(&bytes, is_type_unchanged)
+                }
+                Err(error) if self.manifest.section_digests.contains_key(&section) => {
+                    decode_extended_state(&bytes).ok_or(error)
                 }
                 result => result.map(|(value, _)| value),
             }

@@ -178,7 +178,7 @@ impl ChunkWorker {
         sources: &SegmentSources,
     ) -> Result<(Option<Vec<ChunkId>>, Option<u64>), CheckpointError> {
         let is_missing = |id: &ChunkId| !self.store.contains_chunk(*id);
-        let (mut missing, history) = Manifest::load_root(&*self.store, root)?;
+        let (mut missing, history, _) = Manifest::load_root(&*self.store, root)?;
         missing.retain(is_missing);
         if !missing.is_empty() {
             return Ok((Some(missing), None));

@@ -16,6 +16,7 @@ use std::collections::VecDeque;
 use std::fmt::Display;
 use std::sync::{Arc, Mutex};
 
+use bytes::Bytes;
 pub use command::{ExecutorCommand, ExecutorEvent, ExecutorOutput, FailedRead, Retry};
 pub use rebase::Rebase;
 
@@ -264,7 +265,12 @@ impl<S: StateMachine> Executor<S> {
         }
         let history = Arc::clone(&self.checkpoint.manifest.history);
         let chunk_bytes = self.checkpoint.manifest.iter_chunks().map(|id| id.size).sum();
-        emit(ExecutorOutput::Event(ExecutorEvent::CheckpointAdopted { history, chunk_bytes }));
+        let digest = self.checkpoint.manifest.get_digest();
+        emit(ExecutorOutput::Event(ExecutorEvent::CheckpointAdopted {
+            history,
+            chunk_bytes,
+            digest,
+        }));
     }
 
     fn report_required_op(&mut self, emit: &mut impl FnMut(ExecutorOutput)) {
@@ -405,20 +411,20 @@ impl<S: StateMachine> Executor<S> {
         self.state_machine.prefetch_request(context, request, &self.checkpoint)?;
         let prepared = self.prepared.take_value(header);
         let reply = apply_request(&mut self.state_machine, context, request, prepared);
-        let checksum = Checksum::compute_salted(self.state.reply_checksum, &reply);
-        self.state.reply_checksum = checksum.to_u64();
         // A boxed slice has no spare capacity that the reply budget would not count.
-        let reply = (reply.len() <= MAX_PAYLOAD_SIZE).then(|| reply.into_boxed_slice().into());
-        let (request_checksum, is_too_large) = (request_checksum.to_u64(), reply.is_none());
+        let reply = Bytes::from(reply.into_boxed_slice());
+        let (request_checksum, is_too_large) =
+            (request_checksum.to_u64(), reply.len() > MAX_PAYLOAD_SIZE);
         let client = self.take_route(header.op, context.caller);
-        if let (Some(client), Some(reply)) = (client, &reply) {
-            self.send_first_reply(client.connection, header, request_checksum, reply, emit);
+        if let Some(client) = client.filter(|_| !is_too_large) {
+            self.send_first_reply(client.connection, header, request_checksum, &reply, emit);
         }
+        self.state.extend_reply_checksum(request, &reply);
         self.state_machine.finish_request();
         self.has_uncaptured_deletion =
             self.has_uncaptured_deletion || is_deletion(S::frees_space, context.caller, request);
         let stored_checksum = (self.state.format != FIRST_FORMAT).then_some(request_checksum);
-        self.state.sessions.record_reply(header, stored_checksum, reply);
+        self.state.sessions.record_reply(header, stored_checksum, (!is_too_large).then_some(reply));
         if let Some(client) = client.filter(|_| is_too_large) {
             let (session, number) = (header.session, header.request_number);
             self.repeat_reply(Retry { client, session, number }, emit);

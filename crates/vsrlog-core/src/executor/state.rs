@@ -6,13 +6,15 @@ use super::{ExecutorEvent, ExecutorOutput};
 use crate::age::TimeSteps;
 use crate::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Section};
 use crate::entry::LogHead;
-use crate::format::{CURRENT_FORMAT, FIRST_FORMAT};
+use crate::format::{CURRENT_FORMAT, FIRST_FORMAT, SIXTH_FORMAT};
 use crate::membership_encoding::FirstFormatMembership;
 use crate::message::ReplyMark;
 use crate::op_gaps::OpGaps;
 use crate::quorum::Membership;
 use crate::session::{FirstFormatTable, SessionTable};
-use crate::types::OpNumber;
+use crate::typed::compute_reply_digest;
+use crate::types::{Checksum, OpNumber};
+use crate::value::encode_value;
 
 /// A function of the applied log and the replies to it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -38,6 +40,9 @@ pub(super) struct ExecutorState {
     /// That of the last `ViewStart` entry.
     pub(super) history_budget_bytes: Option<u64>,
     pub(super) time_steps: TimeSteps,
+    /// Whether a reply has entered `reply_checksum` as a digest, so that `sessions` may differ in their bytes.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(super) has_typed_replies: bool,
 }
 
 /// The state in [`FIRST_FORMAT`]. Its encoding has no names, so no type in it may change its fields.
@@ -57,6 +62,25 @@ impl ExecutorState {
         ReplyMark { op: self.applied.op, checksum: self.reply_checksum }
     }
 
+    pub(super) fn extend_reply_checksum(&mut self, request: &[u8], reply: &[u8]) {
+        let digest = compute_reply_digest(request, reply).filter(|_| self.format >= SIXTH_FORMAT);
+        self.has_typed_replies |= digest.is_some();
+        let checksum = match digest {
+            Some(digest) => Checksum::compute(
+                [self.reply_checksum, digest].map(u64::to_le_bytes).as_flattened(),
+            ),
+            None => Checksum::compute_salted(self.reply_checksum, reply),
+        };
+        self.reply_checksum = checksum.to_u64();
+    }
+
+    /// Returns a hash that covers the replies only through `reply_checksum`.
+    fn compute_digest(&self) -> Result<u64, CheckpointError> {
+        let state = Self { sessions: self.sessions.clone_without_replies(), ..self.clone() };
+        let bytes = encode_value(&state, Vec::new()).map_err(CheckpointError::from_cause)?;
+        Ok(Checksum::compute(&bytes).to_u64())
+    }
+
     pub(super) fn report_applied(&self) -> ExecutorOutput {
         ExecutorOutput::Event(ExecutorEvent::Applied {
             latest: self.get_latest_mark(),
@@ -71,7 +95,11 @@ impl ExecutorState {
         // Release 0.1.0 never wrote a checkpoint of a cluster with gaps, whatever its entries are.
         if self.format != FIRST_FORMAT || self.op_gaps.find_last().is_some() {
             writer.set_format(CURRENT_FORMAT);
-            return writer.write_section(Section::Executor, self);
+            writer.write_section(Section::Executor, self)?;
+            if self.has_typed_replies {
+                writer.set_section_digest(Section::Executor, self.compute_digest()?);
+            }
+            return Ok(());
         }
         let state = FirstFormatState {
             applied: self.applied,

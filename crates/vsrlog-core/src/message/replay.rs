@@ -45,7 +45,7 @@ define_wire_struct! {
         compared_op: OpNumber,
         /// The `compared_op` of the receiver's last heartbeat.
         echo_op: OpNumber,
-        /// The start of the manifest's hash in the checkpoint that the sender saved at `echo_op`.
+        /// The digest of the checkpoint that the sender saved at `echo_op`.
         echo_hash: u64,
         /// How the sender got that checkpoint.
         echo_origin: CheckpointOrigin,

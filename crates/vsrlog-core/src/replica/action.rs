@@ -60,8 +60,9 @@ pub enum Action {
 pub enum FatalError {
     /// The state machine is not deterministic, and a majority has other results than this replica.
     #[error(
-        "this replica disagrees with a majority, and must be erased unless the majority's build starts on \
-         its data directory: {0}"
+        "this replica disagrees with a majority: {0}. Start the majority's binary, and erase the data \
+         directory only if that is refused too. In an upgrade, other logic or a value in a new field needs \
+         a new state machine version, and a new field with a nonempty default needs skip_serializing_if"
     )]
     Diverged(Divergence),
     /// This binary gives other results for committed requests than the one that first executed them.

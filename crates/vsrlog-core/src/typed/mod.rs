@@ -16,8 +16,9 @@ use crate::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot}
 use crate::client::Execution;
 use crate::state_machine::{ApplyContext, RequestValidator, StateMachine};
 use crate::value::{
-    INEQUALITY_REMEDIES, SetEncoding, decode_reply, decode_second_format, decode_untrusted,
-    decode_value, encode_comparable_message, encode_message, encode_second_format_reply,
+    INEQUALITY_REMEDIES, SetEncoding, compute_digest, decode_reply, decode_second_format,
+    decode_untrusted, decode_value, encode_comparable_message, encode_message,
+    encode_second_format_reply,
 };
 
 /// Tells an input from one of release 0.1.0, which ends with a checksum.
@@ -139,6 +140,14 @@ pub fn find_output_error(reply: &[u8]) -> Option<String> {
         Ok((Outcome::InvalidOutput(message), [])) if message.ends_with(INEQUALITY_REMEDIES) => {
             Some(message)
         }
+        _ => None,
+    }
+}
+
+/// Returns the digest of the value in `reply`, if that is the `Reply` to a typed `request`.
+pub(crate) fn compute_reply_digest(request: &[u8], reply: &[u8]) -> Option<u64> {
+    match request.ends_with(INPUT_SUFFIX).then(|| postcard::take_from_bytes(reply))? {
+        Ok((Outcome::<()>::Encoded, bytes)) => compute_digest(bytes),
         _ => None,
     }
 }

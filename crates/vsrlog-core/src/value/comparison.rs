@@ -6,11 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::ValueError;
 use super::decoder::DecodingTrace;
 use super::document::{Document, Node, Position};
 use super::fingerprint::{hash_bytes, mix_hashes};
 use super::trace::{CollectionKind, EncodingTrace};
+use super::{UnknownFields, ValueError};
 
 type Result<T = ()> = std::result::Result<T, ValueError>;
 
@@ -31,7 +31,7 @@ pub(super) struct Comparison<'a> {
     exemption: OrderExemption<'a>,
     /// The fields, string keys and variants that lead to the current value.
     path: Vec<&'a str>,
-    allows_unknown_fields: bool,
+    unknown_fields: UnknownFields,
     /// A stored field that the type has ignored.
     unknown_field: Option<&'a str>,
     /// Whether the type has a field that is not stored, which `unknown_field` may have replaced.
@@ -44,7 +44,7 @@ impl<'a> Comparison<'a> {
         (stored, decoding): (Document<'a>, &'a DecodingTrace),
         (restored, encoding): (Document<'a>, &'a EncodingTrace),
         exemption: OrderExemption<'a>,
-        allows_unknown_fields: bool,
+        unknown_fields: UnknownFields,
     ) -> Result {
         let mut this = Self {
             stored,
@@ -53,7 +53,7 @@ impl<'a> Comparison<'a> {
             encoding,
             exemption,
             path: Vec::new(),
-            allows_unknown_fields,
+            unknown_fields,
             unknown_field: None,
             has_default_field: false,
         };
@@ -63,7 +63,9 @@ impl<'a> Comparison<'a> {
             }
             result => result,
         }?;
-        let replacing_field = this.unknown_field.filter(|_| this.has_default_field);
+        let replacing_field = this.unknown_field.filter(|_| {
+            this.has_default_field && unknown_fields == UnknownFields::IgnoredUnlessMoved
+        });
         replacing_field.map_or(Ok(()), |name| Err(create_field_error(name)))
     }
 
@@ -137,7 +139,9 @@ impl<'a> Comparison<'a> {
                         continue;
                     }
                     // A field that a buffer of `serde` has dropped may select another `untagged` variant.
-                    if !self.allows_unknown_fields || !self.decoding.is_ignored(value) {
+                    if self.unknown_fields == UnknownFields::Refused
+                        || !self.decoding.is_ignored(value)
+                    {
                         return Err(create_field_error(name));
                     }
                     self.unknown_field = Some(name);

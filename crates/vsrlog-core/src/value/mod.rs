@@ -9,6 +9,7 @@ mod aliases;
 mod byte_sequence;
 mod comparison;
 mod decoder;
+mod digest;
 mod document;
 mod encoder;
 mod equality;
@@ -29,6 +30,7 @@ use serde::de::DeserializeOwned;
 
 use self::comparison::{Comparison, OrderExemption};
 use self::decoder::{Decoder, DecodingTrace};
+pub(crate) use self::digest::{compute_digest, decode_extended_state};
 use self::document::Document;
 use self::encoder::Encoder;
 pub(crate) use self::equality::{
@@ -61,13 +63,24 @@ struct Limits {
     max_depth: usize,
     /// It depends on the sizes of types, and so on the compiler. Committed data therefore has no such limit.
     max_decoded_bytes: usize,
-    /// Whether a struct may ignore a stored field that cannot be one of its own under another name.
-    allows_unknown_fields: bool,
+    unknown_fields: UnknownFields,
+}
+
+/// Whether a struct may ignore a stored field.
+#[derive(Clone, Copy, PartialEq)]
+enum UnknownFields {
+    Refused,
+    /// Only if it cannot be a field of the type under another name or path.
+    IgnoredUnlessMoved,
+    Ignored,
 }
 
 impl Limits {
-    const NONE: Self =
-        Self { max_depth: usize::MAX, max_decoded_bytes: usize::MAX, allows_unknown_fields: false };
+    const NONE: Self = Self {
+        max_depth: usize::MAX,
+        max_decoded_bytes: usize::MAX,
+        unknown_fields: UnknownFields::Refused,
+    };
     const MESSAGE: Self = Self { max_depth: MAX_INPUT_DEPTH, ..Self::NONE };
     /// A reply may contain a request that has the maximum depth.
     const REPLY: Self = Self { max_depth: 2 * MAX_INPUT_DEPTH, ..Self::NONE };
@@ -227,8 +240,11 @@ pub fn decode_value<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, 
 
 /// Decodes all of `bytes`, which a replica has sent. A newer replica may have added fields.
 pub(crate) fn decode_reply<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, ValueError> {
-    decode_losslessly(bytes, Limits { allows_unknown_fields: true, ..Limits::REPLY })
-        .map(|(value, _)| value)
+    decode_losslessly(
+        bytes,
+        Limits { unknown_fields: UnknownFields::IgnoredUnlessMoved, ..Limits::REPLY },
+    )
+    .map(|(value, _)| value)
 }
 
 /// Decodes all of `bytes`, which come from a client, in bounded memory.
@@ -272,12 +288,7 @@ fn decode_and_compare<T: Serialize + DeserializeOwned>(
             let check_encodings = |exemption: OrderExemption<'_>| {
                 let stored = (Document::with_resolved_names(bytes, resolved_names), &decoder.trace);
                 let restored = (Document::new(&restored), &trace);
-                Comparison::check_encodings(
-                    stored,
-                    restored,
-                    exemption,
-                    limits.allows_unknown_fields,
-                )
+                Comparison::check_encodings(stored, restored, exemption, limits.unknown_fields)
             };
             let check_paths = |paths: &BTreeSet<u64>| check_encodings(OrderExemption::Paths(paths));
             let Err(error) = check_paths(&BTreeSet::new()) else { return Ok(()) };

@@ -232,6 +232,32 @@ fn two_differing_replicas_refuse_clients_until_the_third_decides() {
 }
 
 #[test]
+fn restarted_replica_is_outvoted_before_it_saves_a_differing_checkpoint() {
+    let (mut cluster, client) = start_with_checkpoint();
+    cluster.set_nondeterminism(C, Some(Nondeterminism::State));
+    restart_replicas(&mut cluster, &[C]);
+    let checkpoint = cluster.get_status(C).checkpoint;
+
+    [A, B].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
+    cluster.commit_request(client);
+    cluster.send_operator_command(client, A, &OperatorCommand::TakeCheckpoint);
+    cluster.run_for_timeouts(8);
+    assert_eq!(cluster.get_status(C).checkpoint, checkpoint);
+    [A, B].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Checkpoint));
+    cluster.run_for_timeouts(16);
+    assert_outvoted(&cluster, C);
+
+    // The stored verdict needs no witness.
+    restart_replicas(&mut cluster, &[A, B, C]);
+    assert_outvoted(&cluster, C);
+
+    cluster.set_nondeterminism(C, None);
+    restart_replicas(&mut cluster, &[C]);
+    assert_serving(&mut cluster, client, &[A, B, C]);
+    assert_eq!(cluster.count_event(TraceEvent::BeganStateTransfer), 0);
+}
+
+#[test]
 fn restored_majority_does_not_outvote_a_replica_that_ran_through_its_checkpoint() {
     let (mut cluster, client) = start_dispute_with_restored_majority();
     assert_disputed(&mut cluster, client, &[A, B, C]);

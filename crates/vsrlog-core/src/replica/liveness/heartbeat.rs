@@ -54,6 +54,7 @@ impl Replica {
             last_required_op: self.disk_space.last_required_op,
             validator_id: self.validation_service.get_validator_id(),
             checkpoint: *self.log.get_checkpoint(),
+            checkpoint_digest: self.get_checkpoint_digest(),
             pinned_manifest: pinned.manifest,
             pinned_head: pinned.head,
             replay: self.describe_replay(),

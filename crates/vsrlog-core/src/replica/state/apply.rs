@@ -140,8 +140,8 @@ impl Replica {
                 self.apply_feed.window.release_through(latest.op);
                 self.record_reply_marks(latest, periodic);
             }
-            ExecutorEvent::CheckpointAdopted { history, chunk_bytes } => {
-                self.handle_checkpoint_adopted(history, chunk_bytes)
+            ExecutorEvent::CheckpointAdopted { history, chunk_bytes, digest } => {
+                self.handle_checkpoint_adopted(history, chunk_bytes, digest)
             }
             ExecutorEvent::Blocked(error) => self.handle_executor_blocked(error),
         }
@@ -167,7 +167,7 @@ impl Replica {
         }
         self.determinism.record_restore(checkpoint);
         self.local_reads.has_restored = true;
-        self.replay_check.record_restore(&checkpoint);
+        self.replay_check.record_restore();
         self.reply_marks.record_restore();
         self.actions.push_back(Action::Execute(ExecutorCommand::Restore(checkpoint)));
     }

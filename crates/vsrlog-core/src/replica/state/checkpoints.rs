@@ -27,7 +27,7 @@ enum Stage {
     Idle,
     /// The executor captures the state and the checkpointer writes it.
     Writing { blocker: Option<Blocker> },
-    /// The checkpoint is from a replay, and waits for the decision of `replay_check`.
+    /// The checkpoint waits for the decision of `replay_check`, or after a replay for that of `determinism`.
     Comparing { descriptor: CheckpointDescriptor, manifest: Arc<Manifest>, written_at: Instant },
     /// The superblock is being updated with the written checkpoint.
     Saving { manifest: Arc<Manifest>, started_at: Instant },
@@ -67,6 +67,9 @@ pub(in crate::replica) struct Checkpoints {
     pub(in crate::replica) completed_count: u64,
     /// The latest checkpoint that this boot has captured and written.
     pub(in crate::replica) captured: Option<CheckpointDescriptor>,
+    captured_digest: u64,
+    /// The manifest and the digest of the checkpoint that the executor last adopted.
+    adopted_digest: (ChunkId, u64),
 }
 
 impl Checkpoints {
@@ -90,8 +93,10 @@ impl Checkpoints {
         matches!(self.stage, Stage::Writing { blocker: Some(Blocker::Space { .. }) })
     }
 
-    pub(super) fn find_uncompared(&self) -> Option<CheckpointDescriptor> {
-        if let Stage::Comparing { descriptor, .. } = self.stage { Some(descriptor) } else { None }
+    /// Returns the checkpoint that is written and not saved, and its digest.
+    pub(super) fn find_uncompared(&self) -> Option<(CheckpointDescriptor, u64)> {
+        let Stage::Comparing { descriptor, manifest, .. } = &self.stage else { return None };
+        Some((*descriptor, manifest.get_digest()))
     }
 
     pub(super) fn is_installing(&self) -> bool {
@@ -116,8 +121,12 @@ impl Replica {
                 return self.actions.push_back(Action::Stop(FatalError::Checkpoint(message)));
             }
             (Some(Stage::Writing { .. }), Some(Ok((descriptor, manifest)))) => {
-                if self.replay_check.is_finished() {
-                    self.save_captured_checkpoint(descriptor);
+                let (op, digest) = (descriptor.head.op, manifest.get_digest());
+                self.determinism.check_written_digest(op, digest);
+                if self.replay_check.is_finished()
+                    && self.poll_save_permission(op, digest, self.get_now())
+                {
+                    self.save_captured_checkpoint(descriptor, digest);
                     Stage::Saving { manifest, started_at: self.get_now() }
                 } else {
                     self.is_heartbeat_due = true;
@@ -140,10 +149,10 @@ impl Replica {
         };
     }
 
-    fn save_captured_checkpoint(&mut self, descriptor: CheckpointDescriptor) {
-        self.checkpoints.captured = Some(descriptor);
+    fn save_captured_checkpoint(&mut self, descriptor: CheckpointDescriptor, digest: u64) {
+        (self.checkpoints.captured, self.checkpoints.captured_digest) = (Some(descriptor), digest);
         self.determinism.record_own_manifest(descriptor.manifest);
-        self.replay_check.record_checkpoint(&descriptor, true);
+        self.replay_check.record_checkpoint(descriptor.head.op, digest, true);
         self.log.save_checkpoint(descriptor, &mut self.actions);
     }
 
@@ -154,9 +163,19 @@ impl Replica {
         else {
             unreachable!("only a written checkpoint is compared");
         };
-        self.save_captured_checkpoint(descriptor);
+        self.save_captured_checkpoint(descriptor, manifest.get_digest());
         let started_at = if has_copy { self.get_now() } else { written_at };
         self.checkpoints.stage = Stage::Saving { manifest, started_at };
+    }
+
+    /// Returns the digest of the saved checkpoint, or zero if that is still being restored.
+    pub(in crate::replica) fn get_checkpoint_digest(&self) -> u64 {
+        let (saved, checkpoints) = (self.log.get_checkpoint(), &self.checkpoints);
+        match checkpoints.adopted_digest {
+            _ if checkpoints.captured == Some(*saved) => checkpoints.captured_digest,
+            (manifest, digest) if manifest == saved.manifest => digest,
+            _ => 0,
+        }
     }
 
     /// Handles a report of the chunk worker.
@@ -239,6 +258,7 @@ impl Replica {
         &mut self,
         history: Arc<HistoryRoot>,
         chunk_bytes: u64,
+        digest: u64,
     ) {
         (self.checkpoints.adopted_at, self.checkpoints.chunk_bytes) = (self.get_now(), chunk_bytes);
         self.history.adopt_root(history);
@@ -246,6 +266,11 @@ impl Replica {
         self.checkpoints.executor_blocker = None;
         self.chunk_repair = Default::default();
         if matches!(self.checkpoints.stage, Stage::Adopting) {
+            let saved = *self.log.get_checkpoint();
+            self.checkpoints.adopted_digest = (saved.manifest, digest);
+            if self.checkpoints.captured != Some(saved) {
+                self.replay_check.record_checkpoint(saved.head.op, digest, false);
+            }
             self.checkpoints.stage = Stage::Uncollected { adopted_at: self.get_now() };
         }
     }
@@ -289,6 +314,16 @@ impl Replica {
                 self.checkpoints.stage = Stage::Writing { blocker: None };
                 self.trace_event(TraceEvent::ResumedCheckpoint);
                 self.actions.push_back(Action::ResumeCheckpointer);
+            }
+            &Stage::Comparing { descriptor, ref manifest, written_at }
+                if self.replay_check.is_finished() =>
+            {
+                let digest = manifest.get_digest();
+                if self.poll_save_permission(descriptor.head.op, digest, written_at) {
+                    let has_copy =
+                        self.peers.iter_linked().any(|(_, it)| it.checkpoint == descriptor);
+                    self.save_compared_checkpoint(has_copy);
+                }
             }
             Stage::Saving { manifest, started_at } if !self.log.is_saving_checkpoint() => {
                 let timeout = Duration::from_millis(self.config.suspicion_timeout_ms);

@@ -53,6 +53,10 @@ impl Replica {
         if self.checkpoints.is_installing() {
             return;
         }
+        // With a checkpoint at the op of its verdict, even a fetched one, no binary would start.
+        if self.determinism.must_stop() {
+            return;
+        }
         match self.decide_replay_step() {
             ReplayDecision::Wait | ReplayDecision::Fetch(_) => {}
             ReplayDecision::Save { is_confirmed } => {
@@ -132,7 +136,7 @@ impl Replica {
     pub(in crate::replica) fn describe_replay(&self) -> ReplayReport {
         ReplayReport {
             uncaptured_op: self.get_own_uncaptured_op(),
-            compared_op: self.checkpoints.find_uncompared().unwrap_or_default().head.op,
+            compared_op: self.checkpoints.find_uncompared().unwrap_or_default().0.head.op,
             has_divergence: self.determinism.find_divergence().is_some(),
             is_shutting_down: self.shutdown_checkpoint.is_some(),
             ..self.replay_check.create_report()

@@ -28,7 +28,8 @@ const MAX_RECORDED_CHECKPOINTS: usize = 4096;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "the replay of ops {first_op} to {last_op} gives {}; the data directory is intact, so start the \
-     previous binary. A change of logic needs a new state machine version, and a change of encoding an \
+     previous binary. A change of logic needs a new state machine version, a new field with a nonempty \
+     default needs skip_serializing_if, and another encoding an \
      orderly shutdown of all replicas. If the binary is unchanged, the state machine is not \
      deterministic; protocol.accepted_replay_op = {last_op} accepts the new results",
     if *.has_other_replies { "other replies than before the restart" } else { "another state than the running replicas have" }
@@ -41,6 +42,15 @@ pub struct ReplayMismatch {
     pub last_op: OpNumber,
     /// Whether the replies differ from this replica's own. Otherwise the checkpoint differs from its peers'.
     pub has_other_replies: bool,
+}
+
+/// Returns whether the sender of `heartbeat` has finished its replay, and can be expected to save the next checkpoint.
+pub(super) fn can_capture_state(heartbeat: &Heartbeat) -> bool {
+    heartbeat.replay.stage == ReplayStage::Finished
+        && heartbeat.standing == Standing::Verified
+        && heartbeat.has_space
+        && !heartbeat.is_lagging
+        && !heartbeat.is_disk_stalled
 }
 
 /// What the check reads of the replica.
@@ -58,8 +68,8 @@ pub(super) struct ReplayInputs<'a> {
     pub(super) verified_commit: Option<OpNumber>,
     pub(super) sent_op: OpNumber,
     pub(super) saved_op: OpNumber,
-    /// The checkpoint that is written and not saved.
-    pub(super) written: Option<CheckpointDescriptor>,
+    /// The checkpoint that is written and not saved, and its digest.
+    pub(super) written: Option<(CheckpointDescriptor, u64)>,
     pub(super) is_transferring: bool,
 }
 
@@ -88,20 +98,24 @@ struct CheckpointRecord {
 }
 
 impl CheckpointRecord {
-    fn new(checkpoint: &CheckpointDescriptor, is_captured: bool, joined_op: OpNumber) -> Self {
-        let op = checkpoint.head.op;
+    fn new(op: OpNumber, hash: u64, is_captured: bool, joined_op: OpNumber) -> Self {
         let origin = match is_captured && (OpNumber(1)..op).contains(&joined_op) {
             true => CheckpointOrigin::Captured,
             false => CheckpointOrigin::Inherited,
         };
-        Self { op, hash: checkpoint.manifest.get_hash_prefix(), origin }
+        Self { op, hash, origin }
     }
 
     /// Returns what `heartbeat` says about the sender's checkpoint at `op`.
     fn find_in(heartbeat: &Heartbeat, op: OpNumber) -> Option<Self> {
         let Heartbeat { checkpoint, is_checkpoint_captured, replay, .. } = heartbeat;
         if checkpoint.head.op == op {
-            return Some(Self::new(checkpoint, *is_checkpoint_captured, replay.joined_op));
+            return Some(Self::new(
+                op,
+                heartbeat.checkpoint_digest,
+                *is_checkpoint_captured,
+                replay.joined_op,
+            ));
         }
         (replay.echo_op == op).then_some(Self {
             op,
@@ -182,9 +196,8 @@ impl ReplayCheck {
         }
     }
 
-    pub(super) fn record_restore(&mut self, checkpoint: &CheckpointDescriptor) {
+    pub(super) fn record_restore(&mut self) {
         (self.last_request_op, self.waiting_since, self.required_op) = Default::default();
-        self.record_checkpoint(checkpoint, false);
     }
 
     /// Records that a peer's checkpoint replaces the state whose replies the stored checksum covers.
@@ -194,14 +207,10 @@ impl ReplayCheck {
         }
     }
 
-    pub(super) fn record_checkpoint(
-        &mut self,
-        checkpoint: &CheckpointDescriptor,
-        is_captured: bool,
-    ) {
+    pub(super) fn record_checkpoint(&mut self, op: OpNumber, digest: u64, is_captured: bool) {
         self.records.truncate(MAX_RECORDED_CHECKPOINTS - 1);
         let joined_op = self.joined_op.unwrap_or_default();
-        self.records.push_front(CheckpointRecord::new(checkpoint, is_captured, joined_op));
+        self.records.push_front(CheckpointRecord::new(op, digest, is_captured, joined_op));
     }
 
     /// Returns the request after which the comparison needs a checkpoint. A replica asks only at the end
@@ -243,7 +252,7 @@ impl ReplayCheck {
         }
         let decision = match (self.stage, inputs.written) {
             (ReplayStage::RepliesDiffer, _) => self.judge_other_replies(inputs),
-            (_, Some(checkpoint)) => self.judge_checkpoint(&checkpoint, inputs),
+            (_, Some((checkpoint, digest))) => self.judge_checkpoint(&checkpoint, digest, inputs),
             (ReplayStage::CheckingState, None) => self.judge_state(inputs),
             _ => ReplayDecision::Wait,
         };
@@ -253,12 +262,8 @@ impl ReplayCheck {
 
     /// Returns whether the sender of `heartbeat` has answered from the replayed state, and can capture it.
     fn is_witness(&self, heartbeat: &Heartbeat) -> bool {
-        heartbeat.replay.stage == ReplayStage::Finished
+        can_capture_state(heartbeat)
             && self.joined_op.is_none_or(|op| heartbeat.replay.joined_op < op)
-            && heartbeat.standing == Standing::Verified
-            && heartbeat.has_space
-            && !heartbeat.is_lagging
-            && !heartbeat.is_disk_stalled
     }
 
     /// Returns whether the cluster runs without a witness. A replica that is cut off cannot know that.
@@ -319,16 +324,19 @@ impl ReplayCheck {
     fn judge_checkpoint(
         &mut self,
         checkpoint: &CheckpointDescriptor,
+        hash: u64,
         inputs: &ReplayInputs<'_>,
     ) -> ReplayDecision {
-        let (op, hash) = (checkpoint.head.op, checkpoint.manifest.get_hash_prefix());
+        let op = checkpoint.head.op;
         let records = (inputs.last_heartbeats.iter())
             .filter_map(|it| CheckpointRecord::find_in(it, op))
             .filter(|it| it.origin != CheckpointOrigin::Unknown);
         let delay = inputs.now - *self.waiting_since.get_or_insert(inputs.now);
         // A full log waits for this checkpoint, so every wait for a peer ends.
         let has_timed_out = delay >= Duration::from_millis(inputs.config.checkpoint_lease_ms);
-        if records.clone().any(|it| it.hash == hash) {
+        // A peer that is still restoring its checkpoint reports no digest.
+        let has_copy = inputs.last_heartbeats.iter().any(|it| it.checkpoint == *checkpoint);
+        if has_copy || records.clone().any(|it| it.hash == hash) {
             self.waiting_since = None;
             return ReplayDecision::Save { is_confirmed: true };
         }

@@ -16,7 +16,7 @@ impl Replica {
         if sender == self.id {
             self.determinism.expire_peer_disputes(heartbeat.heard);
         }
-        let saved = self.log.get_checkpoint();
+        let saved = (self.log.get_checkpoint().manifest, self.get_checkpoint_digest());
         self.determinism.record_heartbeat(sender, heartbeat, saved, &self.membership);
         self.advance_verdict();
     }

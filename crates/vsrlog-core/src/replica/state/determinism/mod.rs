@@ -1,6 +1,6 @@
 //! Detects a state machine that gives different results on different replicas.
 //!
-//! Heartbeats carry a running checksum of all replies, and the root of the latest manifest. Each replica
+//! Heartbeats carry a running checksum of all replies, and the digest of the latest checkpoint. Each replica
 //! judges only its own state, and stores its [`Verdict`]:
 //!
 //! - It is *outvoted* if a majority has another result, and one of that majority has run through every
@@ -19,6 +19,7 @@
 
 mod enforcement;
 mod reports;
+mod unsaved_checkpoint;
 
 use std::collections::VecDeque;
 
@@ -56,7 +57,9 @@ pub(in crate::replica) struct Determinism {
     /// Under load, replicas report the same periodic marks. When idle, the same latest one.
     own_marks: [ReplyMark; 2],
     marks: [Reports<u64>; 2],
-    manifests: Reports<ChunkId>,
+    manifests: Reports<u64>,
+    /// The last [`Heartbeat::validator_id`] of each replica.
+    validator_ids: [Option<u64>; MAX_REPLICA_COUNT],
     replies: Agreement,
     checkpoints: Agreement,
     origin: StateOrigin,
@@ -115,11 +118,20 @@ impl Determinism {
 
     /// Confirms or clears the verdict of an earlier boot if `latest` is the mark at its op.
     pub(super) fn check_applied_mark(&mut self, latest: ReplyMark) {
-        if let Some(Verdict::Outvoted { reply_checksum, .. }) = self.verdict
-            && self.find_check_op() == Some(latest.op)
+        self.check_replayed_result(latest.op, latest.checksum, true);
+    }
+
+    /// Does the same with the `digest` of the checkpoint that was written at `op`.
+    pub(super) fn check_written_digest(&mut self, op: OpNumber, digest: u64) {
+        self.check_replayed_result(op, digest, false);
+    }
+
+    fn check_replayed_result(&mut self, op: OpNumber, result: u64, is_in_replies: bool) {
+        if let Some(Verdict::Outvoted { divergence, reply_checksum }) = self.verdict
+            && (divergence.get_last_op(), divergence.is_in_replies()) == (op, is_in_replies)
             && !self.must_stop
         {
-            if latest.checksum as u32 == reply_checksum {
+            if result as u32 == reply_checksum {
                 self.verdict = None;
             } else {
                 self.must_stop = true;
@@ -236,6 +248,10 @@ impl Determinism {
         matches!(self.verdict, Some(Verdict::Outvoted { .. }))
     }
 
+    pub(super) fn must_stop(&self) -> bool {
+        self.must_stop
+    }
+
     pub(in crate::replica) fn is_superseded(&self) -> bool {
         self.kept_op < self.latest_kept_op
     }
@@ -298,14 +314,15 @@ impl Determinism {
     }
 
     /// Compares the results in `heartbeat`, which may be this replica's own, with those of others.
-    /// `saved` is this replica's checkpoint.
+    /// `saved` has the manifest and the digest of this replica's checkpoint.
     fn record_heartbeat(
         &mut self,
         sender: ReplicaId,
         heartbeat: &Heartbeat,
-        saved: &CheckpointDescriptor,
+        saved: (ChunkId, u64),
         membership: &Membership,
     ) {
+        self.validator_ids[sender.to_index()] = Some(heartbeat.validator_id);
         if !self.record_sender_verdict(sender, heartbeat) {
             return;
         }
@@ -333,7 +350,7 @@ impl Determinism {
                 }
             }
         }
-        let Some(value) = heartbeat.checkpoint.find_manifest() else { return };
+        let value @ 1.. = heartbeat.checkpoint_digest else { return };
         let op = heartbeat.checkpoint.head.op;
         let mut source = describe_source(op);
         // A transferred checkpoint equals that of its source even if snapshots are not deterministic.
@@ -381,6 +398,16 @@ impl Determinism {
         self.find_dispute().map_or(own_op, |dispute| dispute.restored_op.min(own_op))
     }
 
+    /// Returns whether a majority runs this replica's executable, and `peer` runs another one.
+    fn has_minority_executable(&self, peer: ReplicaId, membership: &Membership) -> bool {
+        let is_same = |id: &ReplicaId| {
+            self.validator_ids[id.to_index()] == self.validator_ids[self.own_id.to_index()]
+        };
+        !is_same(&peer)
+            && 2 * membership.iter_replicas().filter(is_same).count()
+                > membership.get_members().len()
+    }
+
     fn judge_replies(&mut self, tally: &Tally<u64>, membership: &Membership) {
         let (op, value) = (tally.op, tally.own.value);
         let has_majority = tally.is_majority(tally.iter_equal());
@@ -409,8 +436,12 @@ impl Determinism {
         }
 
         // A state that has differed ever since its restore results from a replay, perhaps by another build.
-        // Clients got the replies of the majority, so it does not stop that majority.
-        let opponents = tally.iter_differing().filter(|it| it.has_matched_majority);
+        // Clients got the replies of the majority, so it does not stop that majority. Nor does the minority of
+        // a rolling upgrade.
+        let opponents: Vec<_> = (tally.iter_differing().filter(|it| it.has_matched_majority))
+            .filter(|it| !self.has_minority_executable(it.replica, membership))
+            .collect();
+        let opponents = opponents.iter();
         let restored_op =
             opponents.clone().map(|it| it.restored_op).fold(self.get_defended_op(), Ord::min);
         let can_decide = tally.has_run_since(value, restored_op);
@@ -443,16 +474,23 @@ impl Determinism {
         }
     }
 
-    fn judge_checkpoints(&mut self, tally: &Tally<ChunkId>, saved: &CheckpointDescriptor) {
+    fn describe_checkpoint_divergence(&self, op: OpNumber) -> Divergence {
+        Divergence::Checkpoint { first_op: op.min(self.checkpoints.agreed_op + 1), last_op: op }
+    }
+
+    fn judge_checkpoints(
+        &mut self,
+        tally: &Tally<u64>,
+        (saved_manifest, saved_digest): (ChunkId, u64),
+    ) {
         let (op, defended_op) = (tally.op, self.get_defended_op());
-        let is_saved = tally.own.value == saved.manifest;
+        let is_saved = tally.own.value == saved_digest;
         if let Some(other) = tally.find_opposing_value(self.get_shared_op(), &self.own_manifests)
             && is_saved
         {
-            let first_op = op.min(self.checkpoints.agreed_op + 1);
-            let divergence = Divergence::Checkpoint { first_op, last_op: op };
+            let divergence = self.describe_checkpoint_divergence(op);
             if tally.has_run_since(other, defended_op) {
-                return self.set_outvoted(divergence, 0);
+                return self.set_outvoted(divergence, other as u32);
             }
             let parties = [self.own_id].into_iter().collect();
             return self.add_dispute(Dispute { divergence, restored_op: defended_op, parties });
@@ -461,7 +499,7 @@ impl Determinism {
         if let Some(unanimous_op) = tally.find_confirmation()
             && !self.is_independent
             && is_saved
-            && self.own_manifests.front() == Some(&saved.manifest)
+            && self.own_manifests.front() == Some(&saved_manifest)
         {
             (self.is_independent, self.origin.unanimous_op) = (true, unanimous_op);
         }

@@ -27,7 +27,7 @@ pub(super) struct Report<T> {
     pub(super) source: Source,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Source {
     pub(super) replica: ReplicaId,
     pub(super) is_independent: bool,
@@ -66,16 +66,26 @@ impl<T: Copy> Reports<T> {
         own_id: ReplicaId,
         membership: &Membership,
     ) -> Option<Tally<T>> {
-        let by_replica = self.by_op.get(&op)?;
-        let own = by_replica[own_id.to_index()]?;
+        let own = self.by_op.get(&op)?[own_id.to_index()]?;
+        Some(self.create_tally(op, own, membership))
+    }
+
+    /// Returns the members' reports for `op`, which need not include `own`.
+    pub(super) fn create_tally(
+        &self,
+        op: OpNumber,
+        own: Report<T>,
+        membership: &Membership,
+    ) -> Tally<T> {
+        let by_replica = self.by_op.get(&op);
         let reports: Vec<_> =
-            membership.iter_replicas().filter_map(|id| by_replica[id.to_index()]).collect();
+            membership.iter_replicas().filter_map(|id| by_replica?[id.to_index()]).collect();
         let member_count = membership.get_members().len();
         // The voters may answer clients although most members, being standbys, are down.
         let voter_count = membership.count_voters(reports.iter().map(|it| it.source.replica));
         let has_quorum =
             2 * reports.len() > member_count || voter_count >= membership.get_view_change_quorum();
-        Some(Tally { op, own, has_quorum, reports, member_count })
+        Tally { op, own, has_quorum, reports, member_count }
     }
 }
 

@@ -1,0 +1,69 @@
+//! Compares the checkpoint of a replica that may run a new binary before that checkpoint is saved.
+//!
+//! If the replica is outvoted, its saved checkpoint then precedes the difference, so the majority's binary
+//! starts on its directory. It waits only for a majority that waits for nobody.
+
+use std::time::Duration;
+
+use super::Determinism;
+use super::reports::Report;
+use crate::message::Heartbeat;
+use crate::quorum::Membership;
+use crate::replica::Replica;
+use crate::replica::state::replay_check::can_capture_state;
+use crate::types::{Instant, OpNumber};
+
+impl Determinism {
+    /// Outvotes this replica if it would be outvoted for a saved checkpoint at `op` with `digest`.
+    fn judge_unsaved_checkpoint(&mut self, op: OpNumber, digest: u64, membership: &Membership) {
+        let own = Report { value: digest, source: Default::default() };
+        let tally = self.manifests.create_tally(op, own, membership);
+        if let Some(other) = tally.find_opposing_value(self.get_shared_op(), &self.own_manifests)
+            && tally.has_run_since(other, self.get_defended_op())
+            && !self.is_outvoted()
+        {
+            self.set_outvoted(self.describe_checkpoint_divergence(op), other as u32);
+        }
+    }
+}
+
+impl Replica {
+    /// Returns the heartbeats of a majority that runs one executable, if this replica runs another one. Without
+    /// a validator the executables are unknown, so the first checkpoint after a restart is compared in any case.
+    fn find_reference_majority(&self) -> Option<Vec<&Heartbeat>> {
+        let own_id = self.validation_service.get_validator_id();
+        let is_first = self.checkpoints.captured.is_none()
+            && self.determinism.origin.restored_op > OpNumber(0);
+        let mut peers: Vec<_> =
+            (self.peers.iter_recent(self.get_now(), self.get_witness_timeout()))
+                .filter(|it| can_capture_state(it))
+                .filter(|it| it.validator_id != own_id || is_first && it.is_checkpoint_captured)
+                .collect();
+        peers.sort_by_key(|it| it.validator_id);
+        (peers.chunk_by(|first, second| first.validator_id == second.validator_id))
+            .find(|group| 2 * group.len() > self.membership.get_members().len())
+            .map(<[_]>::to_vec)
+    }
+
+    /// Judges the checkpoint that was written at `written_at`, and returns whether it may be saved now.
+    pub(in crate::replica) fn poll_save_permission(
+        &mut self,
+        op: OpNumber,
+        digest: u64,
+        written_at: Instant,
+    ) -> bool {
+        let mut is_report_pending = false;
+        if self.config.checks_replay
+            && let Some(peers) = self.find_reference_majority()
+        {
+            let is_equal = |it: &&Heartbeat| it.checkpoint_digest == digest;
+            // A full log waits for this checkpoint, so every wait for a peer ends.
+            is_report_pending = peers.iter().any(|it| it.checkpoint.head.op < op)
+                && !peers.iter().any(is_equal)
+                && self.get_now() - written_at
+                    < Duration::from_millis(self.config.checkpoint_lease_ms);
+            self.determinism.judge_unsaved_checkpoint(op, digest, &self.membership);
+        }
+        !is_report_pending && !self.determinism.must_stop
+    }
+}

@@ -1,0 +1,227 @@
+//! A hash of an encoded value that a compatible change of its type preserves, so that two releases of an
+//! application can compare their results.
+//!
+//! It ignores the width of a number, the order of fields, map entries and set elements, and every *empty*
+//! field. A value is empty if it is zero, `false`, `None`, `()`, a string or collection without content, or a
+//! struct of empty fields. Digests are part of the replicated state, so they must not change within a format.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::decoder::Decoder;
+use super::{
+    Limits, NEW_NAME, UnknownFields, ValueError, decode_losslessly, encode_value, find_name, tag,
+};
+use crate::types::Checksum;
+
+#[derive(Clone, Copy)]
+struct Digest {
+    hash: u64,
+    is_empty: bool,
+}
+
+impl Digest {
+    /// `content` is zero for an empty value of the kind `tag`.
+    fn new(tag: u8, content: u128) -> Self {
+        let mut bytes = [tag; 17];
+        bytes[1..].copy_from_slice(&content.to_le_bytes());
+        Self { hash: Checksum::compute(&bytes).to_u64(), is_empty: content == 0 }
+    }
+
+    fn from_bytes(tag: u8, bytes: &[u8]) -> Self {
+        Self {
+            is_empty: bytes.is_empty(),
+            ..Self::new(tag, Checksum::compute(bytes).to_u64().into())
+        }
+    }
+
+    fn from_pair(tag: u8, first: Self, second: Self) -> Self {
+        Self::new(tag, u128::from(first.hash) << 64 | u128::from(second.hash))
+    }
+}
+
+struct DigestReader<'a> {
+    decoder: Decoder<'a>,
+    names: Vec<Digest>,
+}
+
+impl DigestReader<'_> {
+    fn take_name(&mut self) -> Result<Digest, ValueError> {
+        let number = self.decoder.take_varint()?;
+        if number != NEW_NAME {
+            return find_name(&self.names, number);
+        }
+        let name = Digest::from_bytes(tag::STRING, self.decoder.take_sized()?);
+        self.names.push(name);
+        Ok(name)
+    }
+
+    fn take_value(&mut self, max_depth: usize) -> Result<Digest, ValueError> {
+        let max_depth = max_depth
+            .checked_sub(1)
+            .ok_or_else(|| ValueError::new("the value exceeds max_depth"))?;
+        let digest_float = |value: f64| Digest::new(tag::F64, value.to_bits().into());
+        let decoder = &mut self.decoder;
+        let [tag] = decoder.take_array()?;
+        Ok(match tag {
+            tag::UNIT | tag::FALSE | tag::NONE => Digest::new(tag, 0),
+            tag::TRUE => Digest::new(tag, 1),
+            tag::BYTE => Digest::new(tag::UNSIGNED, decoder.take_array::<1>()?[0].into()),
+            tag::UNSIGNED => Digest::new(tag, decoder.take_varint()?),
+            // The content of -1 is zero.
+            tag::NEGATIVE => Digest { is_empty: false, ..Digest::new(tag, decoder.take_varint()?) },
+            tag::F32 => digest_float(f32::from_le_bytes(decoder.take_array()?).into()),
+            tag::F64 => digest_float(f64::from_le_bytes(decoder.take_array()?)),
+            tag::STRING | tag::FIELD_NAME => Digest::from_bytes(tag::STRING, decoder.take_sized()?),
+            tag::BYTE_STRING | tag::BYTE_SEQUENCE => {
+                Digest::from_bytes(tag::BYTE_STRING, decoder.take_sized()?)
+            }
+            tag::SOME => Digest::new(tag, self.take_value(max_depth)?.hash.into()),
+            tag::UNIT_VARIANT => Digest::new(tag, self.take_name()?.hash.into()),
+            tag::VARIANT => Digest::from_pair(tag, self.take_name()?, self.take_value(max_depth)?),
+            tag::SEQUENCE | tag::SET | tag::MAP | tag::STRUCT => {
+                self.take_collection(tag, max_depth)?
+            }
+            _ => return Err(ValueError::new(format_args!("tag {tag} does not begin a value"))),
+        })
+    }
+
+    fn take_collection(&mut self, tag: u8, max_depth: usize) -> Result<Digest, ValueError> {
+        let (mut sum, mut index) = (0_u128, 0_u128);
+        while self.decoder.peek_tag()? != tag::END {
+            let (is_field, key) = match tag {
+                tag::STRUCT => (true, self.take_name()?),
+                tag::MAP => {
+                    (self.decoder.peek_tag()? == tag::FIELD_NAME, self.take_value(max_depth)?)
+                }
+                tag::SEQUENCE => (false, Digest::new(tag, index)),
+                _ => (false, Digest::new(tag, 0)),
+            };
+            let value = self.take_value(max_depth)?;
+            if !(is_field && value.is_empty) {
+                sum += u128::from(Digest::from_pair(tag::END, key, value).hash);
+            }
+            index += 1;
+        }
+        self.decoder.take_array::<1>()?;
+        Ok(Digest::new(if tag == tag::STRUCT { tag::MAP } else { tag }, sum))
+    }
+}
+
+/// Returns the digest of the value in `bytes`, or `None` if they are malformed or nested more deeply than a reply.
+pub(crate) fn compute_digest(bytes: &[u8]) -> Option<u64> {
+    let bytes = bytes.strip_prefix(&[tag::UNORDERED]).unwrap_or(bytes);
+    let mut reader = DigestReader { decoder: Decoder::new(bytes), names: Vec::new() };
+    let digest = reader.take_value(Limits::REPLY.max_depth).ok()?;
+    (reader.decoder.count_remaining_bytes() == 0).then_some(digest.hash)
+}
+
+/// Decodes a state that a later release has encoded, if each field that `T` lacks is empty.
+pub(crate) fn decode_extended_state<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    let limits = Limits { unknown_fields: UnknownFields::Ignored, ..Limits::NONE };
+    let (state, _) = decode_losslessly(bytes, limits).ok()?;
+    let restored_digest = compute_digest(&encode_value(&state, Vec::new()).ok()?)?;
+    (restored_digest == compute_digest(bytes)?).then_some(state)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{BTreeMap, BTreeSet, HashMap};
+    use std::time::Duration;
+
+    use serde::Deserialize;
+
+    use super::*;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Old<T> {
+        id: u8,
+        amount: T,
+    }
+
+    #[derive(Default, Serialize)]
+    struct New {
+        amount: i64,
+        fee: u64,
+        id: u64,
+        note: String,
+        limit: Option<u64>,
+        tags: Vec<String>,
+        rates: BTreeMap<u8, f64>,
+        delay: Duration,
+        is_frozen: bool,
+    }
+
+    fn digest_value(value: impl Serialize) -> u64 {
+        compute_digest(&encode_value(&value, Vec::new()).unwrap()).unwrap()
+    }
+
+    fn digest_field(amount: impl Serialize) -> u64 {
+        digest_value(Old { id: 1, amount })
+    }
+
+    #[test]
+    fn compatible_types_have_one_fixed_digest() {
+        #[derive(Serialize)]
+        struct Flattened {
+            #[serde(flatten)]
+            inner: New,
+        }
+        let inner = New { id: 1, amount: 7, ..New::default() };
+        let digests = [digest_field(7_u8), digest_value(&inner), digest_value(Flattened { inner })];
+        assert_eq!(digests, [8_481_444_645_114_319_829; 3]);
+
+        let entries = (0..100).map(|key| (key, key + 1));
+        let hashed = digest_value(HashMap::<_, _>::from_iter(entries.clone()));
+        assert_eq!(hashed, digest_value(BTreeMap::from_iter(entries)));
+    }
+
+    #[test]
+    fn different_values_have_different_digests() {
+        let digests = [
+            digest_field(0),
+            digest_field(-1),
+            digest_field(2),
+            digest_value(Old { id: 2, amount: 1 }),
+            digest_value(Old { id: 0, amount: 1 }),
+            digest_field(true),
+            digest_field(-0.0),
+            digest_field("\0"),
+            digest_field(Some(0)),
+            digest_field(Some(None::<u8>)),
+            digest_field(Ok::<(), ()>(())),
+            digest_field(Err::<(), ()>(())),
+            digest_field(vec![0_u8]),
+            digest_field(vec![0]),
+            digest_field(vec![0, 0]),
+            digest_field(vec![0, 1]),
+            digest_field(vec![1, 0]),
+            digest_field(BTreeMap::from([("first", 0)])),
+            digest_field(BTreeMap::from([("first", 1), ("second", 2)])),
+            digest_field(BTreeMap::from([("first", 2), ("second", 1)])),
+        ];
+        assert_eq!(BTreeSet::from(digests).len(), digests.len());
+    }
+
+    #[test]
+    fn malformed_or_deep_bytes_have_no_digest() {
+        for bytes in [&[][..], &[tag::UNIT; 2], &[tag::STRUCT], &[tag::END], &[tag::SOME; 1 << 20]]
+        {
+            assert_eq!(compute_digest(bytes), None);
+        }
+    }
+
+    #[test]
+    fn earlier_type_drops_only_empty_fields() {
+        #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+        struct Terms {
+            #[serde(skip_serializing_if = "Option::is_none")]
+            rate: Option<u64>,
+        }
+        for (fee, expected) in [(0, Some((Old { id: 1, amount: 7 }, Terms::default()))), (1, None)]
+        {
+            let state = (New { id: 1, amount: 7, fee, ..New::default() }, Terms::default());
+            assert_eq!(decode_extended_state(&encode_value(&state, Vec::new()).unwrap()), expected);
+        }
+    }
+}

@@ -1,0 +1,49 @@
+# Comparing the results of two releases
+
+## The problem
+
+The guide lets a release add a field with a default. Replicas compared bytes, and three changes made that fatal together: idle checkpoints
+compare states within a second, the [replay check](replay-check.md) compares with the previous binary, and [verdicts](divergence-verdicts.md) are stored.
+
+| Change | `da86d9a9` promised | `da86d9a9` did | With those three changes |
+|---|---|---|---|
+| A state field, rolling | Only with `skip_serializing_if` | By its code, it worked unless a checkpoint fell into the upgrade | The first upgraded directory was lost |
+| A reply field, rolling | The same | The minority stopped, old or new, and the cluster served (run) | With two of three upgraded, the cluster stopped |
+| Either, after a kill of all replicas | Compatible | All replicas ran (run) | A reply field was refused |
+
+## Options
+
+Only the chosen ones were built.
+
+| Option | Result |
+|---|---|
+| Comparing only replicas with one executable | Rejected. Changed logic always comes with another executable. |
+| The newer binary decodes the older one's bytes, and uses `PartialEq` | It handles every default, but must transfer each compared state and reply, and after a kill only a checksum of the old replies exists. |
+| Learning each default by decoding a value without that field | One decoding of the whole state for each field. A changed default would change the digest. |
+| A digest from a `Serializer` | It needs a new method of `StateMachine`, which an existing wrapper would not forward. |
+| **A digest of the encoded bytes that ignores empty fields and the order of fields and maps** | Chosen. It needs no type, and no knowledge of the other binary. |
+
+A checkpoint also holds retained replies, whose sizes decide which are evicted. Its digest covers typed replies only through their running checksum.
+The manifest's root stores the digests, because a checkpoint may inherit its value from an earlier one.
+
+## What the digest cannot tell from changed logic
+
+That is a new field with a nonempty value, a value with over 256 levels, and an application's own encoding.
+
+- If the upgraded replicas are a minority, they are outvoted. They compare each checkpoint before saving it, and the previous binary drops
+  unknown empty fields from the checkpoint before that, so it starts again. Comparing only the first checkpoint would miss a field of an element that is inserted later.
+- If the first difference appears when they are a majority, stopping them would be an outage. They continue, and the old replica refuses clients and keeps
+  its state for `keep-state`. The price is that a restore which omits a cache stops only that replica, and not the cluster, if its first effect falls into this part of an upgrade.
+- With equal halves no majority exists, so differing replies stop the cluster until `keep-state`.
+
+A rule that waits for any majority of other executables would deadlock three different builds. The awaited majority must have one executable.
+Without a validator the executables are unknown, so the first checkpoint after a restart is compared too. A first draft used "the state is not yet
+independent" for that, but a restored state is confirmed at once if its peers have the same checkpoint.
+
+## Cost
+
+A heartbeat has 8 more bytes. A reply is digested after it is sent, and a state on the checkpoint's thread. A replica of the minority executable
+saves each checkpoint only after its fastest peer, and so does any restarted replica once.
+
+An empty field and an omitted one have one digest. So the comparison misses a difference between zero and a nonempty default that `skip_serializing_if`
+omits, until a reply or another field shows it. The same holds for the order of an `IndexMap`.

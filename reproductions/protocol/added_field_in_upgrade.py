@@ -1,0 +1,175 @@
+"""A new field of a state or a reply stops no cluster in an upgrade, and the previous binary starts again.
+
+An empty field stops no replica. A field with a value is changed logic, so a single upgraded replica stops.
+CONTROL=1 upgrades to another executable with the same types. Needs added_fields.rs.
+"""
+
+import json
+import shutil
+import signal
+import subprocess
+import sys
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+from support import IS_CONTROL, Cluster, ProductFault, join_path, processes, run_test, wait_until
+
+REPLICAS = range(3)
+
+
+class Upgrade:
+    """A cluster of the old release with one checkpoint, and the record of its clients."""
+
+    def __init__(self, name: str, has_load: bool) -> None:
+        self.cluster = Cluster(name, "added_fields", RELEASE="old")
+        self.cluster.create_files(len(REPLICAS), toml="[storage]\nsegment_size_mib = 8")
+        self.old_program = self.cluster.program
+        self.new_program = join_path("new_program")
+        if not Path(self.new_program).exists():
+            with open(shutil.copy(self.old_program, self.new_program), "ab") as file:
+                file.write(b"\0")
+        self.record_path = Path(join_path(f"{name}.record"))
+        self.client_count = 0
+        self.cluster.start_replicas(REPLICAS).wait_until_ready()
+        self.submit_job()
+        self.take_checkpoint()
+        self.load = self.start_client(10**6) if has_load else None
+
+    def start_client(self, job_count: int) -> subprocess.Popen[bytes]:
+        self.client_count += 1
+        command = [self.old_program, "submit", str(self.client_count * 10**6), str(job_count)]
+        with self.record_path.open("a") as record:
+            client = subprocess.Popen(command, stdout=record, env=self.cluster.environment)
+        processes.append(client)
+        return client
+
+    def submit_job(self) -> None:
+        if self.start_client(1).wait() != 0:
+            self.cluster.print_status()
+            raise ProductFault("the cluster refuses a request")
+
+    def start_release(self, replica: int, release: str) -> None:
+        self.cluster.program = self.old_program if release == "old" else self.new_program
+        self.cluster.start_replica(replica, RELEASE="old" if IS_CONTROL else release)
+        self.cluster.program = self.old_program
+
+    def check_ready(self) -> None:
+        status = self.cluster.run_command("status", "--wait-s", 20, check=False)
+        for replica in REPLICAS:
+            if not self.cluster.is_running(replica):
+                raise ProductFault(f"replica {replica}: {self.cluster.read_log(replica)[-700:]}")
+        if status.returncode != 0:
+            raise ProductFault(status.text)
+
+    def take_checkpoint(self) -> None:
+        self.cluster.take_checkpoint()
+        self.check_ready()
+
+    def check_record(self) -> None:
+        """Stop the cluster after a check that every replica has each acknowledged job at its index."""
+        self.submit_job()
+        self.take_checkpoint()
+        if self.load:
+            if self.load.poll() is not None:
+                raise ProductFault("a request of the load has failed")
+            self.load.kill()
+            self.load.wait()
+        receipts = [map(int, it.split()) for it in self.record_path.read_text().splitlines()]
+        expected = {(index, job_id) for job_id, index in receipts}
+        for replica in REPLICAS:
+            job_ids = json.loads(self.cluster.read_from(replica) or "[]")
+            if missing := expected - set(enumerate(job_ids)):
+                raise ProductFault(f"replica {replica} lacks {len(missing)} acknowledged jobs")
+        if any(status["divergence"] for status in self.cluster.list_statuses()):
+            raise ProductFault("a replica reports a divergence")
+        self.cluster.stop_replicas(REPLICAS)
+
+
+def check_rolling_upgrade(release: str, stop_signal: signal.Signals, upgrade: Upgrade) -> None:
+    """The first replica also returns to the old binary, after it has saved a checkpoint."""
+    for replica, next_release in (2, release), (2, "old"), (2, release), (1, release), (0, release):
+        upgrade.cluster.stop_replicas([replica], stop_signal)
+        upgrade.start_release(replica, next_release)
+        upgrade.check_ready()
+        upgrade.submit_job()
+        upgrade.take_checkpoint()
+    upgrade.check_record()
+
+
+def check_upgrade_after_kill(release: str, upgrade: Upgrade) -> None:
+    # 400 jobs take at least 2 s, in which each replica stores a checksum of its replies.
+    wait_until(lambda: upgrade.record_path.read_text().count("\n") > 400, 60, "no load")
+    upgrade.cluster.stop_replicas(REPLICAS)
+    for replica in REPLICAS:
+        upgrade.start_release(replica, release)
+    upgrade.check_ready()
+    upgrade.check_record()
+
+
+def check_refused_upgrade(release: str, upgrade: Upgrade) -> None:
+    """The second start of the new binary must not clear the verdict on the first."""
+    cluster = upgrade.cluster
+    for attempt_index in range(2):
+        cluster.stop_replicas([2], signal.SIGTERM)
+        log_size = len(cluster.read_log(2))
+        upgrade.start_release(2, release)
+        if attempt_index == 0 and not upgrade.load:
+            upgrade.check_ready()
+        upgrade.submit_job()
+        if not IS_CONTROL:
+            wait_until(lambda: not cluster.is_running(2), 30)
+            if "new state machine version" not in (log := cluster.read_log(2)[log_size:]):
+                raise ProductFault(f"replica 2 has not stopped with the remedy: {log[-700:]}")
+    cluster.stop_replicas([2])
+    upgrade.start_release(2, "old")
+    upgrade.check_ready()
+    upgrade.check_record()
+
+
+def check_upgraded_majority(release: str, upgrade: Upgrade) -> None:
+    """The first difference appears when only the primary has the old binary, and has run the longest."""
+    cluster = upgrade.cluster
+    primary = cluster.find_primary()
+    for replica in set(REPLICAS) - {primary}:
+        cluster.stop_replicas([replica], signal.SIGTERM)
+        upgrade.start_release(replica, release)
+        upgrade.check_ready()
+    upgrade.submit_job()
+    if not IS_CONTROL:
+        wait_until(lambda: any(it["divergence"] for it in cluster.list_statuses()), 30, "no report")
+    for _ in range(3):
+        upgrade.submit_job()
+        cluster.take_checkpoint()
+    if not all(map(cluster.is_running, REPLICAS)):
+        raise ProductFault("a replica has stopped")
+    cluster.stop_replicas(REPLICAS)
+
+
+# The name of each case, whether it has a load, and its check.
+CASES: list[tuple[str, bool, Callable[[Upgrade], None]]] = [
+    (f"{kind}-{name}", has_load, check)
+    for kind in ("state", "reply")
+    for name, has_load, check in [
+        ("idle", False, partial(check_rolling_upgrade, f"{kind}_field", signal.SIGTERM)),
+        ("load", True, partial(check_rolling_upgrade, f"{kind}_field", signal.SIGTERM)),
+        ("kills", True, partial(check_rolling_upgrade, f"{kind}_field", signal.SIGKILL)),
+        ("kill-of-all", True, partial(check_upgrade_after_kill, f"{kind}_field")),
+        ("value-idle", False, partial(check_refused_upgrade, f"{kind}_value")),
+        ("value-load", True, partial(check_refused_upgrade, f"{kind}_value")),
+        ("value-majority", False, partial(check_upgraded_majority, f"{kind}_value")),
+    ]
+]
+
+
+def check_cases() -> None:
+    """Run the cases that the arguments name, or else all."""
+    for name, has_load, check in CASES:
+        if name in (sys.argv[1:] or [name]):
+            print(name, flush=True)
+            upgrade = Upgrade(name, has_load)
+            check(upgrade)
+            shutil.rmtree(upgrade.cluster.directory)
+
+
+run_test(check_cases)
