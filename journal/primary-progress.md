@@ -15,7 +15,8 @@ that for lag had none. Since other sessions [overtake a slow read](awaited-data.
 | | A timeout that grows at each handover | The second and third faulty primary of six would stay for 16 s and 64 s. |
 | | The same after half of the voters have yielded (chosen) | A read of 5 s on each of three primaries causes two handovers, and then commits. |
 
-The cost: six replicas whose links are all slow hand over three times, where they did once. Within a minute of a handover, the second slow disk of three replicas takes 2 s instead of 0.5 s.
+The cost: six replicas whose links are all slow hand over three times, where they did once.
+The first version also applied the backoff to all lag, which [delayed real failovers](bugs/progress-1-backoff-delays-failover.md).
 
 A primary with a new disk took 20 s to fetch the blocks of 8,000 scattered ids, at a transfer rate of 16 MiB/s. It therefore also yields to a backup with the whole history once a request has waited 2 s.
 

@@ -141,3 +141,41 @@ fn primary_that_is_copying_the_history_hands_over_only_if_a_request_needs_it() {
 
     assert_ne!(cluster.find_primary(), Some(C));
 }
+
+/// The backups are ahead only because they do not check requests.
+#[test]
+fn reads_of_a_second_cause_no_handover() {
+    let (mut cluster, [client, other_client]) = start_with_two_clients();
+    for _ in 0..8 {
+        cluster.run_for_timeouts(1);
+        cluster.stall_stage(A, Stage::Apply);
+        let call = submit_checked_request(&mut cluster, client);
+        for _ in 0..10 {
+            cluster.run_for(Duration::from_millis(100));
+            cluster.commit_request(other_client);
+        }
+        cluster.resume_stage(A, Stage::Apply);
+        cluster.wait_for_answer(call);
+    }
+
+    assert_eq!(cluster.count_started_views(), 1);
+}
+
+#[test]
+fn lag_from_before_a_read_causes_a_handover_however_many_preceded_it() {
+    let (mut cluster, [client, other_client]) = start_with_two_clients();
+    for stall_index in 0..5 {
+        cluster.run_for(Duration::from_secs(5));
+        let primary = cluster.find_primary().unwrap();
+        cluster.stall_stage(primary, Stage::Apply);
+        cluster.submit_request(other_client);
+        cluster.run_for_timeouts(1);
+        let call = submit_checked_request(&mut cluster, client);
+
+        let has_successor = |it: &Cluster| it.find_primary().is_some_and(|id| id != primary);
+        assert!(cluster.run_until(Duration::from_secs(1), has_successor), "stall {stall_index}");
+
+        cluster.resume_stage(primary, Stage::Apply);
+        cluster.wait_for_answer(call);
+    }
+}

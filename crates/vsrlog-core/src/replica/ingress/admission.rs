@@ -121,6 +121,8 @@ pub(in crate::replica) struct Admission {
     unapplied_state: ByteWindow,
     pub(in crate::replica) checkpoint_schedule: CheckpointSchedule,
     pub(super) validation: Validation,
+    /// When the pending `Validate` command was issued, and the last op that the executor applies before it.
+    check_start: (Instant, OpNumber),
     /// A membership whose entry is not appended yet.
     next_membership: Option<Membership>,
     /// Whether the epoch is ending. Nothing follows its `Reconfigure` entry, so that no entry of it
@@ -162,6 +164,12 @@ impl Admission {
     /// Returns since when a request has waited for stored data from another replica.
     pub(in crate::replica) fn find_data_wait_start(&self) -> Option<Instant> {
         self.validation.awaited_data.find_wait_start()
+    }
+
+    /// Returns when the pending `Validate` command was issued, if an executor at `applied_op` has reached it.
+    pub(in crate::replica) fn find_check_start(&self, applied_op: OpNumber) -> Option<Instant> {
+        let (time, preceding_op) = self.check_start;
+        (self.validation.has_pending_command() && applied_op >= preceding_op).then_some(time)
     }
 
     /// Takes the executor's answer to a `Validate` command with the version and the timestamp in `parameters`.
@@ -278,6 +286,9 @@ impl Replica {
         self.advance_peer_validation(&mut admission);
         admission.pipeline.release_through(self.get_processed_op());
         admission.unapplied_state.release_through(self.apply_feed.get_applied_op());
+        if !admission.validation.has_pending_command() {
+            admission.check_start = (self.get_now(), self.apply_feed.get_sent_op());
+        }
         if has_clock_quorum {
             self.repeat_data_check(&mut admission);
             self.admit_submissions(&mut admission);

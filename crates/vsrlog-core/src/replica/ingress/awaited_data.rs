@@ -4,7 +4,7 @@
 //! the first chunks that it lacks, so the primary repeats it between those retries until it has fetched them all.
 //!
 //! No timeout proves a loss. A request is refused only if every other member has just said that it lacks the
-//! chunk, and the archive cannot supply it.
+//! chunk, and the archive cannot supply it. A read error looks like a missing chunk, so it must also persist.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -21,6 +21,10 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The shortest pause after a repeated check. It lasts at least as long as that check, which leaves half of
 /// the executor's time to committed entries.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// A request is checked for at least this long before its refusal, because a read error may be transient.
+const MIN_FAILURE_DURATION: Duration = Duration::from_secs(1);
+/// For this long after a refusal, the next one needs no such wait.
+const REFUSAL_RETENTION: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
 struct AwaitedRequest {
@@ -37,6 +41,7 @@ pub(in crate::replica) struct AwaitedData {
     /// Until when a member counts as lacking a chunk.
     absence_deadlines: BTreeMap<(ChunkId, ReplicaId), Instant>,
     next_check_at: Instant,
+    last_refusal_at: Option<Instant>,
 }
 
 impl AwaitedData {
@@ -74,10 +79,18 @@ impl AwaitedData {
         let FailedRead { request, chunk, is_lost: is_segment_lost } = failed_read;
         let lacks_chunk =
             |member| self.absence_deadlines.get(&(chunk, member)).is_some_and(|&it| now < it);
+        let index = self.find_index(request);
+        let is_persistent = self.last_refusal_at.is_some_and(|it| now - it < REFUSAL_RETENTION)
+            || index
+                .is_some_and(|it| now - self.requests[it].first_attempt_at >= MIN_FAILURE_DURATION);
         // The archive has only segments.
-        let is_lost =
-            (is_segment_lost || !chunk.is_piece()) && other_members.iter().all(lacks_chunk);
-        match self.find_index(request) {
+        let is_lost = is_persistent
+            && (is_segment_lost || !chunk.is_piece())
+            && other_members.iter().all(lacks_chunk);
+        if is_lost {
+            self.last_refusal_at = Some(now);
+        }
+        match index {
             Some(index) if is_lost => drop(self.requests.remove(index)),
             Some(index) => self.requests[index].retried_at = now,
             None if is_lost || self.requests.len() == MAX_REQUEST_COUNT => {}
@@ -154,6 +167,16 @@ mod tests {
 
         assert_eq!(awaited.find_failed_read(failed_read.request), None);
         assert!(!awaited.record_attempt(&body, failed_read, OTHER_MEMBERS, deadline));
+    }
+
+    #[test]
+    fn sole_member_refuses_no_request_for_a_transient_read_error() {
+        let (mut awaited, (body, failed_read)) = (AwaitedData::default(), create_request());
+        let refusals = [0, 999, 1_000, 1_001, 61_001].map(|time_ms| {
+            let now = Instant(0) + Duration::from_millis(time_ms);
+            awaited.record_attempt(&body, failed_read, ReplicaSet::default(), now)
+        });
+        assert_eq!(refusals, [false, false, true, true, false]);
     }
 
     #[test]

@@ -71,6 +71,10 @@ impl Validation {
         (self.step, self.inline_bytes) = (step, 0);
     }
 
+    pub(super) fn has_pending_command(&self) -> bool {
+        self.pending_command.is_some()
+    }
+
     /// Discards the results once no request is queued, because data may be damaged before an equal one arrives.
     pub(super) fn clear_results(&mut self) {
         self.results.clear();

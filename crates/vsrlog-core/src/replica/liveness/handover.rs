@@ -32,7 +32,7 @@ pub(in crate::replica) struct Handover {
     /// The last offer of this boot.
     offer: Option<Offer>,
     /// Since when this primary has known a better one.
-    outranked_since: Option<Instant>,
+    pub(super) outranked_since: Option<Instant>,
     /// The view that this replica entered at an operator's request.
     pinned_view: Option<View>,
     shutdown_deadline: Option<Instant>,
@@ -90,9 +90,10 @@ impl Replica {
             return;
         }
         let stall = self.find_successor_for_stall();
-        match stall {
-            Some(_) => self.stall_backoff.record_stall(now),
-            None => self.stall_backoff.record_progress(
+        let needs_backoff = stall.is_some() && !self.is_stall_local();
+        match needs_backoff {
+            true => self.stall_backoff.record_stall(now),
+            false => self.stall_backoff.record_progress(
                 now,
                 started_at,
                 self.config.get_health_timeout(),
@@ -116,7 +117,7 @@ impl Replica {
             };
             let outranked_since = *self.handover.outranked_since.get_or_insert(now);
             if now - outranked_since >= delay && now - started_at >= interval {
-                if stall.is_some() {
+                if needs_backoff {
                     self.stall_backoff.record_handover(self.view);
                 }
                 self.trace_event(event);

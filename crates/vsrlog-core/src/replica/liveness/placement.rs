@@ -10,6 +10,7 @@ use std::time::Duration;
 use crate::history_store::HistorySummary;
 use crate::message::{Heartbeat, Load, Role, Standing, ViewChangeReason};
 use crate::quorum::MAX_REPLICA_COUNT;
+use crate::replica::liveness::lag_timer::LagTimer;
 use crate::replica::liveness::round_trips::RoundTrips;
 use crate::replica::{Phase, Replica};
 use crate::types::{Instant, OpNumber, ReplicaId};
@@ -38,10 +39,9 @@ const MAX_SCORE: u32 = 32;
 
 #[derive(Clone, Debug, Default)]
 pub(in crate::replica) struct Placement {
-    /// An op that peers had processed at the given time, and that this replica has not.
-    lag_mark: Option<(OpNumber, Instant)>,
-    /// How long this replica takes to process what its peers have processed.
-    lag: Duration,
+    lag: LagTimer,
+    /// The same without the time for checks of new requests, which only a primary runs.
+    lag_without_checks: LagTimer,
     view_unsynced_since: Option<Instant>,
     /// The share of the time in which committed entries waited to be applied, and its last update.
     utilization: (f64, Instant),
@@ -139,7 +139,7 @@ impl Replica {
 
     pub(in crate::replica) fn get_load(&self) -> Load {
         let (placement, max_lag) = (&self.placement, self.peers.get_timeout() / 2);
-        if placement.lag > max_lag
+        if placement.lag.get_lag() > max_lag
             || placement.view_unsynced_since.is_some_and(|time| self.get_now() - time > max_lag)
         {
             Load::Behind
@@ -151,13 +151,21 @@ impl Replica {
     }
 
     pub(in crate::replica) fn is_lagging(&self) -> bool {
-        self.placement.lag >= Duration::from_millis(self.config.lag_timeout_ms) || self.is_blocked()
+        self.is_lagging_by(&self.placement.lag)
+    }
+
+    pub(super) fn is_lagging_without_checks(&self) -> bool {
+        self.is_lagging_by(&self.placement.lag_without_checks)
+    }
+
+    fn is_lagging_by(&self, timer: &LagTimer) -> bool {
+        timer.get_lag() >= Duration::from_millis(self.config.lag_timeout_ms) || self.is_blocked()
     }
 
     /// Returns whether this replica has synced the ops by which it lags, and can apply them.
     pub(super) fn is_only_executor_behind(&self) -> bool {
         !self.is_blocked()
-            && self.placement.lag_mark.is_some_and(|(op, _)| op <= self.log.get_synced_op())
+            && self.placement.lag.find_awaited_op().is_some_and(|op| op <= self.log.get_synced_op())
     }
 
     /// Returns whether applying waits for an entry or a chunk.
@@ -191,18 +199,13 @@ impl Replica {
     fn update_lag(&mut self) {
         let (now, own_op, reference_op) =
             (self.get_now(), self.get_processed_op(), self.find_reference_op());
+        let is_checking = self.find_check_start().is_some() && !self.is_disk_slow();
         let is_view_synced = self.log.get_synced_view() == self.view;
         let placement = &mut self.placement;
         placement.view_unsynced_since =
             (!is_view_synced).then(|| placement.view_unsynced_since.unwrap_or(now));
-        match placement.lag_mark {
-            _ if own_op >= reference_op => (placement.lag_mark, placement.lag) = Default::default(),
-            Some((op, time)) if own_op < op => placement.lag = placement.lag.max(now - time),
-            reached_mark => {
-                placement.lag = reached_mark.map_or(Duration::ZERO, |(_, time)| now - time);
-                placement.lag_mark = Some((reference_op, now));
-            }
-        }
+        placement.lag.record_ops(now, own_op, reference_op, false);
+        placement.lag_without_checks.record_ops(now, own_op, reference_op, is_checking);
     }
 
     /// Returns the number of candidates that get time to start the next view before this replica.

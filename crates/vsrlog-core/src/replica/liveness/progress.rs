@@ -1,8 +1,9 @@
 //! A primary yields if work waits, it makes little progress, and a peer would do better.
 //!
-//! The rule does not ask for the cause, which may be a disk, the state machine or a link. So it cannot know that
-//! the cause stays behind: one request or one congested network can stall every primary. The replicas therefore
-//! count such handovers. Once half of the voters have yielded, a stall must last longer before each further
+//! The rule does not ask for the cause, which may be a disk, the state machine or a link. Unless peers have
+//! done the same work sooner, it cannot know that the cause stays behind: one request or one congested network can
+//! stall every primary. The replicas therefore count such handovers.
+//! Once half of the voters have yielded, a stall must last longer before each further
 //! handover, until one primary has the time to finish the work. Nothing here affects safety.
 
 use std::time::Duration;
@@ -22,7 +23,7 @@ const RESET_TIMEOUTS: u32 = 30;
 enum Symptom {
     /// Peers have synced and applied ops that the primary has not, or have space that it lacks.
     Lag,
-    /// Requests wait and none commits: at all, or of one entry point.
+    /// Requests wait and none commits: at all, of one entry point, or of those that need a check.
     NoCommits,
     /// A request waits for a part of the history that the primary is still copying.
     MissingHistory,
@@ -79,10 +80,13 @@ impl Replica {
     /// If this primary makes little progress, returns a backup that would do better, and the symptom.
     pub(super) fn find_successor_for_stall(&self) -> Option<(ReplicaId, ViewChangeReason)> {
         let own_heartbeat = self.describe_self();
-        let own_impairments = Impairments::new(&own_heartbeat);
+        let own_impairments = self.compute_own_impairments();
         let symptom = if own_impairments != Impairments::default() {
             Symptom::Lag
-        } else if self.are_commits_stalled() || self.is_forwarding_stalled() {
+        } else if self.are_commits_stalled()
+            || self.is_forwarding_stalled()
+            || self.is_check_overdue()
+        {
             Symptom::NoCommits
         } else if !has_history(&own_heartbeat) && self.is_data_overdue() {
             Symptom::MissingHistory
@@ -123,8 +127,37 @@ impl Replica {
             // After an outage, the entries get a health timeout to arrive.
             _ => (self.config.get_health_timeout(), self.config.get_health_timeout()),
         };
+        if self.is_stall_local() {
+            return confirmation_time;
+        }
         let factor = self.stall_backoff.compute_factor(self.membership.get_voter_count());
         (detection_time + confirmation_time).saturating_mul(factor) - detection_time
+    }
+
+    /// Returns whether a stall has a cause that no successor inherits. Its handover needs no backoff.
+    /// Lag from the start of a view may have come with the role.
+    pub(super) fn is_stall_local(&self) -> bool {
+        let Phase::Primary(primary) = &self.phase else { return false };
+        let began_at = self.handover.outranked_since.unwrap_or(self.get_now());
+        let has_view_worked = began_at >= primary.started_at + self.config.get_health_timeout();
+        self.is_disk_stalled()
+            || has_view_worked && self.compute_own_impairments() != Impairments::default()
+    }
+
+    fn compute_own_impairments(&self) -> Impairments {
+        let is_lagging = self.is_lagging_without_checks();
+        Impairments::new(&Heartbeat { is_lagging, ..self.describe_self() })
+    }
+
+    /// If the executor of this primary is checking new requests, returns when it was asked to.
+    pub(super) fn find_check_start(&self) -> Option<Instant> {
+        let Phase::Primary(primary) = &self.phase else { return None };
+        primary.admission.find_check_start(self.apply_feed.get_applied_op())
+    }
+
+    fn is_check_overdue(&self) -> bool {
+        self.find_check_start()
+            .is_some_and(|time| self.get_now() - time >= self.config.get_health_timeout())
     }
 
     /// Returns whether requests wait in the queue during a checkpoint, although every entry has committed.
