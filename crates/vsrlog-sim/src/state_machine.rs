@@ -78,6 +78,8 @@ pub enum ChangedLogic {
     State,
     /// The replies and the history show it too.
     Replies,
+    /// Like `State`, but the reply at this op shows it.
+    OneReply(OpNumber),
 }
 
 /// The nondeterminism of a host, with a nonzero value that no other host has.
@@ -236,7 +238,11 @@ impl StateMachine for HashChain {
         self.error = self.compute_error();
         if let Some((change, _)) = self.changed_logic.filter(|&(_, op)| context.op <= op) {
             self.is_rewritten = true;
-            self.error |= u64::from(change == ChangedLogic::Replies);
+            match change {
+                ChangedLogic::State => {}
+                ChangedLogic::Replies => self.error |= REPLY_ERROR_BIT,
+                ChangedLogic::OneReply(op) => self.error = u64::from(op == context.op),
+            }
         }
         if let Some(guest) = &mut self.guest {
             guest.apply_call(context, get_call(request), self.guest_value.take());

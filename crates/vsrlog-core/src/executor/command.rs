@@ -81,6 +81,8 @@ pub enum ExecutorEvent {
     /// Every entry up to `latest.op` is applied. `periodic` is the last of the marks that all
     /// replicas take at the same ops.
     Applied { latest: ReplyMark, periodic: ReplyMark },
+    /// The `ViewStart` entry at the mark's op has discarded its checksum, which is not zero.
+    ReplyChecksumReset(ReplyMark),
     /// The answer to [`ExecutorCommand::LoadSessions`], with the state machine's active `version`.
     SessionsLoaded { view: View, version: u32, sessions: Vec<SessionSummary> },
     /// The answer to [`ExecutorCommand::Validate`]: whether each request is valid in `version`. A request

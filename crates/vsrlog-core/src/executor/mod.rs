@@ -32,7 +32,7 @@ use crate::checkpoint::{
 use crate::checkpoint::{ChunkId, ChunkStore, Manifest};
 use crate::entry::{Entry, EntryBody, EntryHeader, EntryKind, LogHead, MAX_PAYLOAD_SIZE};
 use crate::format::FIRST_FORMAT;
-use crate::message::RejectionReason;
+use crate::message::{RejectionReason, ReplyMark};
 use crate::op_gaps::{NO_GAPS, OpGaps};
 use crate::quorum::{INITIAL_VERSION, Membership};
 use crate::state_machine::{
@@ -309,6 +309,10 @@ impl<S: StateMachine> Executor<S> {
                 self.state.format = parameters.format;
                 self.has_first_format_data |= parameters.format == FIRST_FORMAT;
                 if parameters.resets_reply_checksum {
+                    let mark = ReplyMark { op: header.op, checksum: self.state.reply_checksum };
+                    if mark.checksum != 0 {
+                        emit(ExecutorOutput::Event(ExecutorEvent::ReplyChecksumReset(mark)));
+                    }
                     (self.state.reply_checksum, self.state.periodic_mark) = Default::default();
                 }
                 self.state.history_budget_bytes = parameters.history_budget_bytes;

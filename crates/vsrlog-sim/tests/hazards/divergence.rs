@@ -385,6 +385,25 @@ fn replica_whose_checkpoint_differs_from_a_restored_majority_refuses_only_reads(
     assert_serving(&mut cluster, client, &[A, B, C]);
 }
 
+#[test]
+fn replica_that_restored_another_checkpoint_than_the_majority_refuses_reads() {
+    let (mut cluster, client) = start_with_checkpoint();
+    cluster.set_nondeterminism(B, Some(Nondeterminism::State));
+    let rule = cluster.drop_packets(match_packets!(Payload::Heartbeat(_), |it| {
+        it.destination == B && it.message.sender == C
+    }));
+    take_checkpoint(&mut cluster, client, &[A, B, C]);
+    cluster.set_nondeterminism(B, None);
+    cluster.remove_rule(rule);
+
+    restart_replicas(&mut cluster, &[A, B, C]);
+
+    let reasons = [A, B, C].map(|replica| cluster.get_status(replica).wait_reason);
+    assert_eq!(reasons, [None, Some(WaitReason::CheckpointDiverged), None]);
+    keep_state(&mut cluster, A);
+    assert_serving(&mut cluster, client, &[A, B, C]);
+}
+
 /// The replaced disk runs through every checkpoint, so its peers cannot outvote it.
 #[test]
 fn replay_with_other_replies_on_a_replaced_disk_does_not_stop_the_majority() {

@@ -5,7 +5,9 @@ use std::time::Duration;
 use vsrlog_core::entry::EntryKind;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_core::{FatalError, TraceEvent, WaitReason};
-use vsrlog_sim::{A, B, C, ChangedLogic, ClientId, Cluster, ClusterOptions, HistoryOptions, Stage};
+use vsrlog_sim::{
+    A, B, C, ChangedLogic, ClientId, Cluster, ClusterOptions, HistoryOptions, Nondeterminism, Stage,
+};
 
 use crate::script::*;
 
@@ -158,6 +160,46 @@ fn lagging_replica_fetches_the_checkpoint_that_its_peers_have_restored() {
         }
         assert!(cluster.read_whole_history(C));
     }
+}
+
+#[test]
+fn changed_reply_is_found_although_an_earlier_restart_has_reset_the_checksum() {
+    let (mut cluster, client) = start_with_large_state(1);
+    let op = cluster.commit_request(client).op;
+    for _ in 0..2 {
+        restart_replicas(&mut cluster, &[A], None);
+        cluster.commit_request(client);
+        cluster.run_for(2 * SECOND);
+    }
+    assert_eq!(count_checkpoints(&cluster), 1);
+
+    restart_replicas(&mut cluster, &[A], Some(ChangedLogic::OneReply(op)));
+    wait_for_mismatch(&mut cluster, A, true);
+
+    restart_replicas(&mut cluster, &[A], None);
+    assert_all_answer(&mut cluster, client);
+}
+
+#[test]
+fn checkpoint_of_a_minority_does_not_replace_the_replay_of_the_majority() {
+    let (mut cluster, client) = start_with_options(create_options(3));
+    cluster.run_for(2 * SECOND);
+    cluster.stall_stage(A, Stage::Checkpoint);
+    cluster.stall_stage(B, Stage::Checkpoint);
+    cluster.set_nondeterminism(C, Some(Nondeterminism::State));
+    let op = cluster.commit_request(client).op;
+    cluster.run_for(2 * SECOND);
+    assert!(cluster.get_status(C).checkpoint.head.op > op);
+    cluster.set_nondeterminism(C, None);
+
+    for replica in [A, B, C] {
+        cluster.kill_replica(replica);
+        cluster.resume_stage(replica, Stage::Checkpoint);
+    }
+    restart_replicas(&mut cluster, &[A, B, C], None);
+
+    [A, B].into_iter().for_each(|replica| wait_for_mismatch(&mut cluster, replica, false));
+    assert_eq!(cluster.count_event(TraceEvent::BeganStateTransfer), 0);
 }
 
 #[test]

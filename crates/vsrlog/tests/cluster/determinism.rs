@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use vsrlog::backup::{BackupError, BackupOptions, Survivors, create_backup};
+use vsrlog::backup::{BackupError, BackupOptions, Repository, Survivors, create_backup};
 use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
 use vsrlog::{
     ApplyContext, Checkpoint, CheckpointError, Client, Divergence, FatalError, ReplicaError,
@@ -170,4 +170,24 @@ async fn outvoted_directory_neither_starts_nor_enters_a_backup_or_a_new_cluster(
     create_backup(&config, &directories[0], &location, &BackupOptions::default()).unwrap();
     let error = cluster.start_stopped_replicas_with(|_| HashedCounts::default()).unwrap_err();
     assert!(error.to_string().contains("disagrees with a majority"), "{error}");
+}
+
+#[tokio::test]
+async fn backup_replaces_another_checkpoint_at_the_same_op() {
+    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    let create_machine =
+        |id: ReplicaId| HashedCounts { counts: HashMap::from([(vec![id.0], 0)]), local_value: 0 };
+    cluster.start_stopped_replicas_with(create_machine).unwrap();
+    cluster.connect_operator().await.unwrap().request_checkpoint().await.unwrap();
+    let location = cluster.get_directory().join("backup");
+
+    for (id, replica) in cluster.iter_replicas() {
+        wait_until("the checkpoints differ", || replica.get_status().divergence.is_some()).await;
+        let directory = cluster.get_data_directory(id);
+        create_backup(cluster.get_config(), directory, &location, &BackupOptions::default())
+            .unwrap();
+
+        let ranges = Repository::open(&location).unwrap().list_ranges();
+        assert_eq!(ranges.last().unwrap().checkpoint, replica.get_status().checkpoint);
+    }
 }

@@ -135,6 +135,7 @@ impl Replica {
                 format!("the validator refuses the committed request at op {op}: {cause}"),
             ),
             _ if self.apply_feed.unseen_restore_count > 0 => {}
+            ExecutorEvent::ReplyChecksumReset(mark) => self.reply_marks.record_reset(mark),
             ExecutorEvent::Applied { latest, periodic } => {
                 self.apply_feed.applied_op = latest.op;
                 self.apply_feed.window.release_through(latest.op);

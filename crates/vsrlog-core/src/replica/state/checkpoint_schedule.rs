@@ -120,10 +120,13 @@ impl Replica {
         self.checkpoints.chunk_bytes + u64::from(self.history.has_segments()) * SEGMENT_COST_BYTES
     }
 
-    /// Returns the request after which this replica's replay or shutdown needs a `Checkpoint` entry, or zero.
+    /// Returns the op after which this replica's replay, shutdown or verdict needs a `Checkpoint` entry, or zero.
     pub(super) fn get_own_uncaptured_op(&self) -> OpNumber {
         let replay_op = self.replay_check.find_uncaptured_op(self.apply_feed.get_sent_op());
-        replay_op.max(self.find_shutdown_op()).unwrap_or_default()
+        replay_op
+            .max(self.find_shutdown_op())
+            .unwrap_or_default()
+            .max(self.determinism.get_uncaptured_op())
     }
 
     fn is_checkpoint_awaited(&self) -> bool {

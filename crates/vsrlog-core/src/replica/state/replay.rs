@@ -8,7 +8,7 @@ use crate::replica::Replica;
 use crate::replica::action::{Action, FatalError, TraceEvent};
 use crate::replica::state::replay_check::{ReplayDecision, ReplayInputs};
 use crate::storage::StoredReplyMark;
-use crate::types::Instant;
+use crate::types::{Instant, OpNumber};
 
 /// The time between two saves of a changing checksum. It is random, so that the replicas of a quorum do not
 /// write their superblocks at the same time.
@@ -20,6 +20,8 @@ const MAX_WITNESS_TIMEOUT_MS: u64 = 400;
 pub(in crate::replica) struct ReplyMarks {
     /// The executor's latest mark, and its latest periodic one.
     applied: [ReplyMark; 2],
+    /// The checksums that `ViewStart` entries have discarded since the last restore.
+    resets: Vec<ReplyMark>,
     /// The mark in the last write of the superblock.
     pub(in crate::replica) stored: StoredReplyMark,
     next_save_at: Instant,
@@ -31,7 +33,20 @@ impl ReplyMarks {
     }
 
     pub(super) fn record_restore(&mut self) {
-        self.applied = Default::default();
+        (self.applied, self.resets) = Default::default();
+    }
+
+    pub(super) fn record_reset(&mut self, discarded: ReplyMark) {
+        self.resets.push(discarded);
+    }
+
+    /// Returns the latest mark, with a checksum that covers every reply after the checkpoint at `saved_op`.
+    fn compute_replay_mark(&mut self, saved_op: OpNumber) -> ReplyMark {
+        self.resets.retain(|it| it.op > saved_op);
+        let [latest, _] = self.applied;
+        // The executor reports a reset before the mark of its batch.
+        let checksums = self.resets.iter().filter(|it| it.op <= latest.op).map(|it| it.checksum);
+        ReplyMark { checksum: checksums.fold(latest.checksum, u64::wrapping_add), ..latest }
     }
 }
 
@@ -39,7 +54,8 @@ impl Replica {
     pub(super) fn record_reply_marks(&mut self, latest: ReplyMark, periodic: ReplyMark) {
         self.reply_marks.applied = [latest, periodic];
         self.determinism.check_applied_mark(latest);
-        self.replay_check.record_applied(latest, self.get_now());
+        let mark = self.reply_marks.compute_replay_mark(self.log.get_checkpoint().head.op);
+        self.replay_check.record_applied(mark, self.get_now());
         if self.replay_check.is_finished() {
             self.determinism.set_own_marks(latest, periodic);
         }
@@ -92,6 +108,17 @@ impl Replica {
         Duration::from_millis(timeout_ms).max(self.peers.get_timeout())
     }
 
+    /// Returns the highest op that the checkpoints of a replication quorum cover, if those of the peers that
+    /// this process has never heard are at `unknown_op`.
+    fn find_quorum_checkpoint_op(&self, unknown_op: OpNumber) -> OpNumber {
+        let peer_ops = self.iter_other_replicas().map(|id| {
+            let heartbeat = self.peers.iter_last_heartbeats().find(|&(sender, _)| sender == id);
+            (id, heartbeat.map_or(unknown_op, |(_, it)| it.checkpoint.head.op))
+        });
+        let own_op = self.log.get_checkpoint().head.op;
+        self.membership.find_replicated_value(peer_ops.chain([(self.id, own_op)]))
+    }
+
     fn decide_replay_step(&mut self) -> ReplayDecision {
         let (now, max_age) = (self.get_now(), self.get_witness_timeout());
         let has_quorum = self.is_view_start_committed() && self.find_quorum_wait().is_none();
@@ -107,6 +134,8 @@ impl Replica {
             verified_commit: is_verified.then_some(self.known_commit),
             sent_op: self.apply_feed.get_sent_op(),
             saved_op: self.log.get_checkpoint().head.op,
+            min_quorum_saved_op: self.find_quorum_checkpoint_op(OpNumber(0)),
+            max_quorum_saved_op: self.find_quorum_checkpoint_op(OpNumber(u64::MAX)),
             written: self.checkpoints.find_uncompared(),
             is_transferring: self.state_transfer.is_active(),
         };
@@ -114,10 +143,11 @@ impl Replica {
     }
 
     fn save_reply_mark(&mut self) {
-        let (now, [ReplyMark { op, checksum }, _]) = (self.get_now(), self.reply_marks.applied);
+        let now = self.get_now();
         let (saved, stored) = (self.log.get_checkpoint(), self.reply_marks.stored);
+        let ReplyMark { op, checksum } = self.reply_marks.compute_replay_mark(saved.head.op);
         let manifest_hash = saved.manifest.get_hash_prefix();
-        // A checksum that a `ViewStart` entry has reset covers no reply.
+        // A checksum of zero covers no reply.
         if self.config.checks_replay
             && !self.determinism.is_outvoted()
             && now >= self.reply_marks.next_save_at

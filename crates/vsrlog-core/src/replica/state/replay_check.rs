@@ -8,8 +8,9 @@
 //! There are two kinds of evidence. The superblock has a recent checksum of this replica's own replies.
 //! And a *witness*, which is a peer that joined the cluster earlier, can capture its state at the same op.
 //!
-//! Bytes from a process that has ended may differ only in their encoding. If a peer's checkpoint
-//! covers such a difference, the replica discards its replay and fetches that checkpoint.
+//! Bytes from a process that has ended may differ only in their encoding. If the checkpoints of a quorum
+//! cover such a difference, the replica discards its replay and fetches one. Fewer peers may be wrong
+//! themselves, so it then stops.
 //! `journal/replay-check.md` has the alternatives.
 
 use std::collections::VecDeque;
@@ -68,6 +69,9 @@ pub(super) struct ReplayInputs<'a> {
     pub(super) verified_commit: Option<OpNumber>,
     pub(super) sent_op: OpNumber,
     pub(super) saved_op: OpNumber,
+    /// The bounds of the highest op that the checkpoints of a replication quorum cover.
+    pub(super) min_quorum_saved_op: OpNumber,
+    pub(super) max_quorum_saved_op: OpNumber,
     /// The checkpoint that is written and not saved, and its digest.
     pub(super) written: Option<(CheckpointDescriptor, u64)>,
     pub(super) is_transferring: bool,
@@ -332,7 +336,7 @@ impl ReplayCheck {
             .filter_map(|it| CheckpointRecord::find_in(it, op))
             .filter(|it| it.origin != CheckpointOrigin::Unknown);
         let delay = inputs.now - *self.waiting_since.get_or_insert(inputs.now);
-        // A full log waits for this checkpoint, so every wait for a peer ends.
+        // A full log waits for this checkpoint, so the wait for a peer's answer ends.
         let has_timed_out = delay >= Duration::from_millis(inputs.config.checkpoint_lease_ms);
         // A peer that is still restoring its checkpoint reports no digest.
         let has_copy = inputs.last_heartbeats.iter().any(|it| it.checkpoint == *checkpoint);
@@ -356,7 +360,10 @@ impl ReplayCheck {
         if inputs.recent_heartbeats.iter().any(is_answer_pending) && !has_timed_out {
             return ReplayDecision::Wait;
         }
-        if peer_hash.is_some() && !do_peers_differ {
+        let is_different = records.clone().count() > 0;
+        let differs_from_minority =
+            records.clone().any(|it| it.hash != 0) && inputs.max_quorum_saved_op < op;
+        if (peer_hash.is_some() || differs_from_minority) && !do_peers_differ {
             let (first_op, last_op) = (inputs.saved_op + 1, op);
             return ReplayDecision::Stop(ReplayMismatch {
                 first_op,
@@ -364,7 +371,10 @@ impl ReplayCheck {
                 has_other_replies: false,
             });
         }
-        let is_different = records.count() > 0;
+        // The silent peers may have stopped for this very difference. A full log still starts a transfer.
+        if is_different && inputs.min_quorum_saved_op < op {
+            return ReplayDecision::Wait;
+        }
         let has_source = inputs.recent_heartbeats.iter().any(|it| it.checkpoint.head.op >= op);
         if has_source && (is_different || inputs.is_transferring || !has_timed_out) {
             ReplayDecision::Fetch(op)

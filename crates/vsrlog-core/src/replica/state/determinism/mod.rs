@@ -62,6 +62,9 @@ pub(in crate::replica) struct Determinism {
     validator_ids: [Option<u64>; MAX_REPLICA_COUNT],
     replies: Agreement,
     checkpoints: Agreement,
+    /// The op after a checkpoint that differs from the one that a majority has restored, or zero. Those may be
+    /// copies of one encoding, so the verdict needs a later checkpoint.
+    uncaptured_op: OpNumber,
     origin: StateOrigin,
     /// Whether the state was never restored, or has been confirmed since.
     is_independent: bool,
@@ -216,6 +219,10 @@ impl Determinism {
         self.origin
     }
 
+    pub(super) fn get_uncaptured_op(&self) -> OpNumber {
+        self.uncaptured_op
+    }
+
     pub(in crate::replica) fn get_own_marks(&self) -> [ReplyMark; 2] {
         self.own_marks
     }
@@ -334,6 +341,7 @@ impl Determinism {
         let describe_source = |op| Source {
             replica: sender,
             is_independent: heartbeat.is_state_independent,
+            is_checkpoint_captured: heartbeat.is_checkpoint_captured,
             is_disputed: heartbeat.verdict.find_verdict().is_some(),
             has_matched_majority: origin.matched_op > OpNumber(0),
             is_replayed: !(OpNumber(1)..=op).contains(&origin.joined_op),
@@ -485,15 +493,19 @@ impl Determinism {
     ) {
         let (op, defended_op) = (tally.op, self.get_defended_op());
         let is_saved = tally.own.value == saved_digest;
-        if let Some(other) = tally.find_opposing_value(self.get_shared_op(), &self.own_manifests)
-            && is_saved
+        let opposing = tally.find_opposing_value(self.get_shared_op(), &self.own_manifests);
+        if is_saved
+            && (opposing.is_some() || tally.has_other_majority(|it| it.is_checkpoint_captured))
         {
             let divergence = self.describe_checkpoint_divergence(op);
-            if tally.has_run_since(other, defended_op) {
+            if let Some(other) = opposing.filter(|&it| tally.has_run_since(it, defended_op)) {
                 return self.set_outvoted(divergence, other as u32);
             }
             let parties = [self.own_id].into_iter().collect();
             return self.add_dispute(Dispute { divergence, restored_op: defended_op, parties });
+        }
+        if is_saved && tally.has_other_majority(|_| true) {
+            self.uncaptured_op = op + 1;
         }
         self.checkpoints.record_tally(tally);
         if let Some(unanimous_op) = tally.find_confirmation()

@@ -31,6 +31,7 @@ pub(super) struct Report<T> {
 pub(super) struct Source {
     pub(super) replica: ReplicaId,
     pub(super) is_independent: bool,
+    pub(super) is_checkpoint_captured: bool,
     pub(super) is_disputed: bool,
     pub(super) has_matched_majority: bool,
     /// Whether the op precedes the first view of the process, so that another release may have executed it.
@@ -118,6 +119,12 @@ impl<T: Copy + Eq> Tally<T> {
 
     pub(super) fn is_majority<'a>(&self, sources: impl Iterator<Item = &'a Source>) -> bool {
         2 * sources.count() > self.member_count
+    }
+
+    /// Returns whether the sources that satisfy `is_counted` form a majority for another value.
+    pub(super) fn has_other_majority(&self, is_counted: fn(&&Source) -> bool) -> bool {
+        (self.reports.iter().filter(|it| it.value != self.own.value))
+            .any(|it| self.is_majority(self.iter_supporters(it.value).filter(is_counted)))
     }
 
     /// Returns whether a state with `value` was computed through every checkpoint after `op`. Otherwise
