@@ -35,8 +35,3 @@ key and not a flag, because programs that embed a replica need it too.
   probes only if a recovery quorum seems reachable. A peer that died within the last suspicion timeout still seems so.
 - **The first view of a cluster admits its voters like any other,** which costs each of them one more superblock write.
 - **Dropping a `Replica` writes no marker.** Its threads stop in any order, and the marker must follow the last step.
-
-## Not done
-
-`remove_obsolete_files` examines the data directories of the same user's other records at each start. A hung mount of another replica on the same machine
-can therefore delay a start.

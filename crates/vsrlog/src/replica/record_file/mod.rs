@@ -5,6 +5,7 @@
 //! directory. Two slots follow, and then the index of the current one. An update fills the other slot
 //! and then switches the index, so a process that is killed at any instruction leaves a whole record.
 
+use std::cmp::Reverse;
 use std::ffi::OsStr;
 use std::fs::{self, DirEntry, File};
 use std::io;
@@ -28,6 +29,8 @@ const TMPFS_MAGIC: FsWord = 0x0102_1994;
 const MAX_PATH_SIZE: usize = 4096;
 /// A file that has no binding after this time was left by a process that ended while creating it.
 const MAX_CREATION_TIME: Duration = Duration::from_secs(60);
+/// The number of most recently modified files that a start neither examines nor removes. They occupy 2 MiB.
+const RETAINED_FILE_COUNT: usize = 256;
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
@@ -160,11 +163,14 @@ fn open_private_file(path: &Path, flags: OFlags) -> io::Result<File> {
 }
 
 /// Removes this user's files whose data directory has been deleted or replaced, unless their replica
-/// runs. So each file that outlasts the next start belongs to an existing directory.
+/// runs. It skips the latest [`RETAINED_FILE_COUNT`] files, because another replica's directory may be
+/// outside this mount namespace, or on a hung file system.
 fn remove_obsolete_files(directory: &Path) -> io::Result<()> {
     let is_record =
         |entry: &DirEntry| entry.file_name().as_bytes().starts_with(FILE_NAME_PREFIX.as_bytes());
-    for path in fs::read_dir(directory)?.flatten().filter(is_record).map(|entry| entry.path()) {
+    let mut entries = Vec::from_iter(fs::read_dir(directory)?.flatten().filter(is_record));
+    entries.sort_by_cached_key(|entry| Reverse(entry.metadata().and_then(|it| it.modified()).ok()));
+    for path in entries.iter().skip(RETAINED_FILE_COUNT).map(DirEntry::path) {
         // The lock comes last, so that it never keeps a starting replica from its file.
         if let Ok(file) = open_private_file(&path, OFlags::empty())
             && is_obsolete(&file)
@@ -186,7 +192,7 @@ fn is_obsolete(file: &File) -> bool {
     let path = content.path.split(|&byte| byte == 0).next().unwrap_or_default();
     match compute_binding(Path::new(OsStr::from_bytes(path))) {
         Ok(binding) => binding != content.binding,
-        Err(error) => error.kind() != io::ErrorKind::PermissionDenied,
+        Err(error) => error.kind() == io::ErrorKind::NotFound,
     }
 }
 

@@ -82,11 +82,24 @@ fn replaced_data_directory_gets_a_new_file_instead_of_the_old_one() {
     fs::rename(replacement.path(), fixture.data.path()).unwrap();
 
     assert_eq!(fixture.open_file().unwrap().load_record(), None);
-    assert_ne!(fixture.create_file(), path);
+    assert!(fixture.list_files().iter().any(|it| *it != path));
 }
 
 #[test]
-fn only_files_without_a_data_directory_and_a_process_are_removed() {
+fn record_survives_a_start_that_cannot_see_its_data_directory() {
+    let (fixture, other_data) = (Fixture::new(), tempdir().unwrap());
+    fixture.create_file();
+    let hidden_path = other_data.path().join("hidden");
+    fs::rename(fixture.data.path(), &hidden_path).unwrap();
+
+    RecordFile::open(fixture.runtime.path(), "other", other_data.path()).unwrap();
+
+    fs::rename(hidden_path, fixture.data.path()).unwrap();
+    assert_eq!(fixture.open_file().unwrap().load_record(), Some(create_record(1)));
+}
+
+#[test]
+fn only_old_files_without_a_data_directory_and_a_process_are_removed() {
     let fixture = Fixture::new();
     let open_other =
         |data: &TempDir| RecordFile::open(fixture.runtime.path(), "other", data.path());
@@ -103,10 +116,16 @@ fn only_files_without_a_data_directory_and_a_process_are_removed() {
     let abandoned = create_empty_file("vsrlog-restart-abandoned", MAX_CREATION_TIME * 2);
     create_empty_file("unrelated", MAX_CREATION_TIME * 2);
     assert_eq!(fixture.list_files().len(), 5);
+    for path in fixture.list_files() {
+        File::open(path).unwrap().set_modified(SystemTime::now() - MAX_CREATION_TIME * 4).unwrap();
+    }
+    for index in 0..RETAINED_FILE_COUNT {
+        create_empty_file(&format!("vsrlog-restart-{index}"), MAX_CREATION_TIME * 2);
+    }
 
     fixture.open_file().unwrap();
 
-    assert_eq!(fixture.list_files().len(), 4);
+    assert_eq!(fixture.list_files().len(), 4 + RETAINED_FILE_COUNT);
     assert!(!abandoned.exists());
 }
 
