@@ -6,6 +6,7 @@ use vsrlog::testing::TestCluster;
 use vsrlog::{Config, ReplicaId, WaitReason};
 
 use crate::fixture::*;
+use crate::survivors::FixedCounter;
 
 /// Returns three voters of which replica 2 has been down for so long that the others write shutdown markers.
 async fn start_bare_majority(runtime_directory: &str) -> TestCluster<RequestCounter> {
@@ -23,7 +24,7 @@ async fn start_bare_majority(runtime_directory: &str) -> TestCluster<RequestCoun
     cluster
 }
 
-fn shut_down_replica(cluster: &mut TestCluster<RequestCounter>, id: ReplicaId) {
+fn shut_down_replica<S>(cluster: &mut TestCluster<S>, id: ReplicaId) {
     cluster.get_replica(id).shutdown().unwrap();
     cluster.stop_replica(id).unwrap();
 }
@@ -65,6 +66,25 @@ async fn restart_record_has_the_required_peer_of_the_shutdown_marker() {
     .await;
     cluster.start_replica(peer).unwrap();
     commit_requests(&cluster.connect_client().await.unwrap(), 1, 1).await;
+}
+
+/// A restore gives new ops to the entries that are not recorded as committed.
+#[tokio::test(flavor = "multi_thread")]
+async fn shutdown_records_the_last_commit() {
+    let mut cluster = TestCluster::create(1, FixedCounter::default).unwrap();
+    cluster.get_config_mut().protocol.membership_check_ms = 0;
+    let id = ReplicaId(0);
+    // The commit number also reaches the writer periodically, which can hide the fault in one iteration.
+    for _ in 0..20 {
+        cluster.start_replica(id).unwrap();
+        let client = cluster.connect_client().await.unwrap();
+        let op = client.submit("last").await.unwrap().op;
+
+        shut_down_replica(&mut cluster, id);
+
+        let commit = vsrlog::read_log(cluster.get_data_directory(id)).unwrap().get_commit();
+        assert!(commit >= op, "the stored commit number is {commit}, expected at least {op}");
+    }
 }
 
 #[test]

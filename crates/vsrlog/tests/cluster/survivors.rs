@@ -82,14 +82,17 @@ fn read_survivors(cluster: &Cluster, ids: [u8; 2]) -> Survivors {
     Survivors::read_directories(cluster.get_config(), &paths).unwrap()
 }
 
-/// Commits three requests, and waits until every running replica has synced them.
+/// Commits three requests, and waits until every running replica has synced them and knows that they are committed.
 pub(crate) async fn submit_requests(cluster: &Cluster, client: &Client) -> Vec<(OpNumber, String)> {
     let mut requests = Vec::new();
     for request in ["a", "b", "c"] {
         requests.push((client.submit(request).await.unwrap().op, request.to_owned()));
     }
-    let is_synced = |(_, it): (_, &Replica)| it.get_status().synced_op >= requests[2].0;
-    wait_until("the requests are synced", || cluster.iter_replicas().all(is_synced)).await;
+    wait_until("the requests are synced and committed", || {
+        let mut statuses = cluster.iter_replicas().map(|(_, replica)| replica.get_status());
+        statuses.all(|it| it.synced_op.min(it.commit) >= requests[2].0)
+    })
+    .await;
     requests
 }
 
