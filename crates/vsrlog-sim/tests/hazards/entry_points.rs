@@ -28,10 +28,6 @@ fn run_light_load(cluster: &mut Cluster, clients: &[ClientId], duration: Duratio
 fn add_settled_client(cluster: &mut Cluster, replica: ReplicaId) -> ClientId {
     let client = cluster.add_client_at(ClientLocation::At(replica));
     run_light_load(cluster, &[client], SETTLING_TIME);
-    // The second survey is due at about this time.
-    if cluster.get_client(client).find_required_replicas().is_none() {
-        run_light_load(cluster, &[client], SETTLING_TIME);
-    }
     let required = cluster.get_client(client).find_required_replicas().unwrap();
     let zones: Vec<_> = required.iter().map(|it| cluster.get_membership().find_zone(it)).collect();
     assert!(matches!(zones[..], [first, second] if first != second), "{required:?}");

@@ -45,12 +45,15 @@ impl Resumption {
     pub(in crate::replica) fn new(options: &ReplicaOptions, stored: &StoredState) -> Self {
         let ReplicaOptions { id, boot_id, restart_record, .. } = *options;
         let admitted_boot_id = stored.durable_state.boot_records[id.to_index()].boot_id;
-        let recorded_evidence = restart_record
-            .filter(|record| record.matches_disk(stored, options.membership.get_epoch()))
-            .map(|record| record.evidence);
+        // No marker overrides a record that is ahead of the disk, or that of a boot without evidence.
+        let may_be_current = restart_record.is_none_or(|record| {
+            record.evidence != DiskEvidence::default()
+                && record.matches_disk(stored, options.membership.get_epoch())
+        });
+        let recorded_evidence = restart_record.map(|record| record.evidence);
         // A boot syncs its admission before its first promise, which invalidates all earlier evidence for its disk.
         let evidence = (recorded_evidence.into_iter().chain([stored.shutdown_marker]))
-            .find(|evidence| evidence.covers_boot(admitted_boot_id));
+            .find(|evidence| may_be_current && evidence.covers_boot(admitted_boot_id));
         let mut record = RestartRecord::default();
         if let Some(evidence) = evidence {
             record.evidence = evidence;
