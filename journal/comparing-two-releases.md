@@ -32,8 +32,8 @@ That is a new field with a nonempty value, a value with over 256 levels, and an 
 
 - If the upgraded replicas are a minority, they are outvoted. They compare each checkpoint before saving it, and the previous binary drops
   unknown empty fields from the checkpoint before that, so it starts again. Comparing only the first checkpoint would miss a field of an element that is inserted later.
-- If the first difference appears when they are a majority, stopping them would be an outage. They continue, and the old replica refuses clients and keeps
-  its state for `keep-state`. The price is that a restore which omits a cache stops only that replica, and not the cluster, if its first effect falls into this part of an upgrade.
+- If the replies first differ when they are a majority, the cluster refuses clients until `keep-state`. A first version let that majority continue. But a
+  rolling upgrade is the usual reason for a restore, so one that omits a cache then [executed a payment twice](bugs/upgraded-majority-serves-wrong-state.md).
 - With equal halves no majority exists, so differing replies stop the cluster until `keep-state`.
 
 A rule that waits for any majority of other executables would deadlock three different builds. The awaited majority must have one executable.
@@ -46,4 +46,8 @@ A heartbeat has 8 more bytes. A reply is digested after it is sent, and a state 
 saves each checkpoint only after its fastest peer, and so does any restarted replica once.
 
 An empty field and an omitted one have one digest. So the comparison misses a difference between zero and a nonempty default that `skip_serializing_if`
-omits, until a reply or another field shows it. The same holds for the order of an `IndexMap`.
+omits, until a reply or another field shows it. The same holds for the order of an `IndexMap`. Both were reproduced as wrong reads from one replica
+with changed logic. `serde` does not tell the encoder that a present field could have been omitted, and a comparison of bytes brings back the table above.
+
+A previous binary drops an empty field for the same reason, so the next upgrade gives it the default. It drops none if a field of its own is absent, which
+[may be the new name](bugs/renamed-empty-field-becomes-default.md).

@@ -1,6 +1,7 @@
-"""A new field of a state or a reply stops no cluster in an upgrade, and the previous binary starts again.
+"""An upgrade adds a field to a state or a reply, and the previous binary starts again.
 
-An empty field stops no replica. A field with a value is changed logic, so a single upgraded replica stops.
+An empty field stops no replica. A field with a value is changed logic, so a single upgraded replica stops,
+and an upgraded majority with other replies needs `keep-state`.
 CONTROL=1 upgrades to another executable with the same types. Needs added_fields.rs.
 """
 
@@ -138,6 +139,15 @@ def check_upgraded_majority(release: str, upgrade: Upgrade) -> None:
     upgrade.submit_job()
     if not IS_CONTROL:
         wait_until(lambda: any(it["divergence"] for it in cluster.list_statuses()), 30, "no report")
+    if not IS_CONTROL and release == "reply_value":
+        if not wait_until(lambda: all(it["divergence"] for it in cluster.list_statuses()), 30):
+            raise ProductFault("the upgraded majority ignores the replies of the old replica")
+        cluster.stop_replicas([primary], signal.SIGTERM)
+        cluster.run_command("keep-state", "--replica", (primary + 1) % len(REPLICAS))
+        upgrade.start_release(primary, release)
+        upgrade.check_ready()
+        upgrade.check_record()
+        return
     for _ in range(3):
         upgrade.submit_job()
         cluster.take_checkpoint()

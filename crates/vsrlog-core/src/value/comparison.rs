@@ -63,9 +63,7 @@ impl<'a> Comparison<'a> {
             }
             result => result,
         }?;
-        let replacing_field = this.unknown_field.filter(|_| {
-            this.has_default_field && unknown_fields == UnknownFields::IgnoredUnlessMoved
-        });
+        let replacing_field = this.unknown_field.filter(|_| this.has_default_field);
         replacing_field.map_or(Ok(()), |name| Err(create_field_error(name)))
     }
 

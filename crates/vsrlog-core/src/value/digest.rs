@@ -117,8 +117,10 @@ pub(crate) fn compute_digest(bytes: &[u8]) -> Option<u64> {
 }
 
 /// Decodes a state that a later release has encoded, if each field that `T` lacks is empty.
+///
+/// `bytes` must have every field of `T`. An absent one may be the new name of an empty one, with another default.
 pub(crate) fn decode_extended_state<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    let limits = Limits { unknown_fields: UnknownFields::Ignored, ..Limits::NONE };
+    let limits = Limits { unknown_fields: UnknownFields::IgnoredUnlessMoved, ..Limits::NONE };
     let (state, _) = decode_losslessly(bytes, limits).ok()?;
     let restored_digest = compute_digest(&encode_value(&state, Vec::new()).ok()?)?;
     (restored_digest == compute_digest(bytes)?).then_some(state)
@@ -212,15 +214,24 @@ mod tests {
     }
 
     #[test]
-    fn earlier_type_drops_only_empty_fields() {
-        #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
-        struct Terms {
-            #[serde(skip_serializing_if = "Option::is_none")]
-            rate: Option<u64>,
+    fn renamed_empty_field_does_not_become_an_omitted_default() {
+        #[derive(Debug, PartialEq, Serialize, Deserialize)]
+        struct Renamed {
+            id: u8,
+            #[serde(default = "u64::max_value", skip_serializing_if = "is_unlimited")]
+            limit: u64,
         }
-        for (fee, expected) in [(0, Some((Old { id: 1, amount: 7 }, Terms::default()))), (1, None)]
-        {
-            let state = (New { id: 1, amount: 7, fee, ..New::default() }, Terms::default());
+        fn is_unlimited(limit: &u64) -> bool {
+            *limit == u64::MAX
+        }
+        let bytes = encode_value(&Old { id: 1, amount: 0 }, Vec::new()).unwrap();
+        assert_eq!(decode_extended_state::<Renamed>(&bytes), None);
+    }
+
+    #[test]
+    fn earlier_type_drops_only_empty_fields() {
+        for (fee, expected) in [(0, Some(Old { id: 1, amount: 7 })), (1, None)] {
+            let state = New { id: 1, amount: 7, fee, ..New::default() };
             assert_eq!(decode_extended_state(&encode_value(&state, Vec::new()).unwrap()), expected);
         }
     }

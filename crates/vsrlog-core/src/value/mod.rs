@@ -72,7 +72,6 @@ enum UnknownFields {
     Refused,
     /// Only if it cannot be a field of the type under another name or path.
     IgnoredUnlessMoved,
-    Ignored,
 }
 
 impl Limits {

@@ -58,8 +58,6 @@ pub(in crate::replica) struct Determinism {
     own_marks: [ReplyMark; 2],
     marks: [Reports<u64>; 2],
     manifests: Reports<u64>,
-    /// The last [`Heartbeat::validator_id`] of each replica.
-    validator_ids: [Option<u64>; MAX_REPLICA_COUNT],
     replies: Agreement,
     checkpoints: Agreement,
     /// The op after a checkpoint that differs from the one that a majority has restored, or zero. Those may be
@@ -329,7 +327,6 @@ impl Determinism {
         saved: (ChunkId, u64),
         membership: &Membership,
     ) {
-        self.validator_ids[sender.to_index()] = Some(heartbeat.validator_id);
         if !self.record_sender_verdict(sender, heartbeat) {
             return;
         }
@@ -406,16 +403,6 @@ impl Determinism {
         self.find_dispute().map_or(own_op, |dispute| dispute.restored_op.min(own_op))
     }
 
-    /// Returns whether a majority runs this replica's executable, and `peer` runs another one.
-    fn has_minority_executable(&self, peer: ReplicaId, membership: &Membership) -> bool {
-        let is_same = |id: &ReplicaId| {
-            self.validator_ids[id.to_index()] == self.validator_ids[self.own_id.to_index()]
-        };
-        !is_same(&peer)
-            && 2 * membership.iter_replicas().filter(is_same).count()
-                > membership.get_members().len()
-    }
-
     fn judge_replies(&mut self, tally: &Tally<u64>, membership: &Membership) {
         let (op, value) = (tally.op, tally.own.value);
         let has_majority = tally.is_majority(tally.iter_equal());
@@ -444,12 +431,8 @@ impl Determinism {
         }
 
         // A state that has differed ever since its restore results from a replay, perhaps by another build.
-        // Clients got the replies of the majority, so it does not stop that majority. Nor does the minority of
-        // a rolling upgrade.
-        let opponents: Vec<_> = (tally.iter_differing().filter(|it| it.has_matched_majority))
-            .filter(|it| !self.has_minority_executable(it.replica, membership))
-            .collect();
-        let opponents = opponents.iter();
+        // Clients got the replies of the majority, so it does not stop that majority.
+        let opponents = tally.iter_differing().filter(|it| it.has_matched_majority);
         let restored_op =
             opponents.clone().map(|it| it.restored_op).fold(self.get_defended_op(), Ord::min);
         let can_decide = tally.has_run_since(value, restored_op);
