@@ -1,6 +1,7 @@
 //! Exports and past balances of a ledger that was restored.
 
 use serde_json::Value;
+use vsrlog::Wait;
 
 use crate::fixture::{TestCluster, create_command, expect_error, expect_success};
 
@@ -17,6 +18,8 @@ fn ops_of_the_lost_history_fail_and_kept_ones_have_their_answers() {
     let _processes = cluster.start_replicas();
     cluster.create_initial_balance();
     cluster.run_client("transfer --from 2 --to 1 --amount 7");
+    // An idle cluster may take this checkpoint by itself, and the earlier ops must stay restorable.
+    cluster.take_checkpoint().wait();
     let backup = cluster.get_directory().join("backup");
     expect_success(&mut cluster.build_backup_command(0, &backup));
     let [kept, (lost_op, 7)] = export_transfers(&cluster, 1)[..] else { panic!("two transfers") };

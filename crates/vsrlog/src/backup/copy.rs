@@ -16,7 +16,7 @@ use bytes::Bytes;
 use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointError, ChunkId, ChunkStore};
 use vsrlog_core::entry::{Entry, LogHead};
 use vsrlog_core::history_store::SegmentId;
-use vsrlog_core::types::{OpNumber, ReplicaId, View};
+use vsrlog_core::types::{OpNumber, ReplicaId, StateMachineName, View};
 use vsrlog_storage::{DirectoryMetadata, Disk, FileDisk, LogIterator, StorageError};
 use zerocopy::IntoBytes;
 
@@ -27,9 +27,9 @@ use super::sources::{
     find_segment_numbers, iter_segments_after, open_checkpoint, read_directories,
 };
 use super::{BackupError, Progress, Repository, check_cluster, create_storage_error};
-use crate::Config;
 use crate::objects::SegmentObjects;
 use crate::replica::limit_read_rate;
+use crate::{Config, PlainLog, StateMachine};
 
 const LOG_PIECE_BYTES: usize = 8 << 20;
 const MAX_ATTEMPT_COUNT: u32 = 10;
@@ -242,6 +242,9 @@ impl Backup<'_> {
         let (mut log, commit) = self.source.open_log()?;
         let trimmed_op = log.get_stored_state().trimmed_op;
         let mut catalog = self.repository.catalog.clone();
+        if catalog.checkpoints.is_empty() && self.may_start_at_first_op(&mut log, &checkpoint)? {
+            catalog.checkpoints.push(CheckpointDescriptor::default());
+        }
         let mut previous_suffix = catalog.take_unconfirmed_pieces();
         let suffix_ends = previous_suffix.first().zip(previous_suffix.last());
         let previous_suffix_ops = suffix_ends.map(|(first, last)| first.first_op..=last.head.op);
@@ -325,6 +328,34 @@ impl Backup<'_> {
         self.summary.copied_bytes = self.progress.get_copied_bytes();
         self.summary.gaps = self.repository.list_gaps();
         Ok(())
+    }
+
+    /// Returns whether a first backup also gets the `log` before `checkpoint`, so that the checkpoint of an
+    /// idle cluster makes no op unrestorable. That log must be intact, shorter than one checkpoint interval,
+    /// and free of deleted history.
+    fn may_start_at_first_op(
+        &self,
+        log: &mut LogIterator,
+        checkpoint: &CheckpointDescriptor,
+    ) -> Result<bool, BackupError> {
+        let name = self.repository.read_state_machine_name()?;
+        let has_idle_checkpoints =
+            ![StateMachineName::default(), StateMachineName::new(PlainLog::get_name())]
+                .contains(&name);
+        if !has_idle_checkpoints
+            || log.get_stored_state().trimmed_op > OpNumber(0)
+            || self.repository.open_checkpoint(checkpoint)?.get_history().get_lowest_stamp() > 0
+        {
+            return Ok(false);
+        }
+        let mut protocol = self.source.config.protocol.clone();
+        self.source.config.storage.apply_to(&mut protocol);
+        let interval_bytes = protocol.checkpoint_interval_bytes;
+        log.seek_to_op(OpNumber(1));
+        let remaining_bytes = (0..checkpoint.head.op.0).try_fold(interval_bytes, |bytes, _| {
+            bytes.checked_sub(log.next()?.ok()?.get_encoded_size())
+        });
+        Ok(remaining_bytes.is_some())
     }
 
     /// Returns whether an entry of `catalog`, which has only committed ones, [confirms](confirms_entry) `entry`.
