@@ -85,6 +85,8 @@ pub struct ProtocolConfig {
     /// The number of ops after which a checkpoint is due although `checkpoint_interval_bytes` is not reached.
     /// That happens at most once a minute.
     pub checkpoint_interval_ops: u64,
+    /// The shortest time from one checkpoint to that of an idle cluster.
+    pub idle_checkpoint_interval_ms: u64,
     /// The size by which `checkpoint_interval_bytes` may be exceeded while the previous checkpoint is being written.
     /// The primary admits these entries more and more slowly.
     pub max_checkpoint_overrun_bytes: usize,
@@ -142,6 +144,7 @@ impl Default for ProtocolConfig {
             transfer_window_bytes: 4 * MIB,
             checkpoint_interval_bytes: 256 * MIB,
             checkpoint_interval_ops: 100_000,
+            idle_checkpoint_interval_ms: 1_000,
             max_checkpoint_overrun_bytes: 128 * MIB,
             membership_check_ms: 2_000,
             checkpoint_lease_ms: 60_000,
@@ -217,6 +220,7 @@ impl ProtocolConfig {
             transfer_window_bytes: 1, MAX_BYTES;
             checkpoint_interval_bytes: 1, MAX_BYTES;
             checkpoint_interval_ops: 1, u64::MAX;
+            idle_checkpoint_interval_ms: 1, ONE_DAY_MS;
             max_checkpoint_overrun_bytes: 1, MAX_BYTES;
             membership_check_ms: 0, ONE_DAY_MS;
             checkpoint_lease_ms: 1, ONE_DAY_MS;

@@ -180,11 +180,8 @@ fn interrupted_transfer_names_the_id_with_which_it_executes_once() {
         || vsrlog::Wait::wait(client.get_status(vsrlog::ReplicaId(primary as u8))).unwrap();
     let get_head_op = || get_status().head.op;
     // Otherwise the checkpoint of the idle cluster could be the next entry.
-    let last_op = get_head_op();
-    vsrlog::Wait::wait(client.request_checkpoint()).unwrap();
-    wait_until("the checkpoint is saved", || {
-        (get_status().checkpoint.head.op > last_op).then_some(())
-    });
+    let transfer: Value = cluster.run_client("export").parse().unwrap();
+    cluster.wait_for_checkpoint(transfer["op"].as_u64().unwrap());
 
     processes.set_paused(1 - primary, true);
     let (arguments, head_op) = ("transfer --from 1 --to 2 --amount 5", get_head_op());

@@ -105,6 +105,8 @@ async fn reserve_holds_the_checkpoint_of_invalid_transfers() {
     let (cluster, disks) = TestCluster::create_on_small_disks(&[256]);
     let _processes = cluster.start_replicas();
     cluster.create_initial_balance();
+    // Once the history has a segment, the next idle checkpoint is minutes away.
+    cluster.take_checkpoint().await;
     let (ledger, first_id) = (cluster.connect_ledger().await, generate_transfer_id() >> 32 << 32);
     let mut first_op = None;
     for batch_index in 0..120 {
@@ -212,9 +214,7 @@ fn cluster_that_is_restored_with_an_empty_log_to_the_smallest_disk_serves_reads(
     cluster.trim_log_early();
     let processes = cluster.start_replicas();
     cluster.create_initial_balance();
-    let operator = Client::connect(&cluster.config.to_operator_config()).wait().unwrap();
-    operator.request_checkpoint().wait().unwrap();
-    cluster.wait_for_checkpoint(3);
+    cluster.take_checkpoint().wait();
     drop(processes);
     let (source, backup) =
         (&cluster.config.replicas[0].data_directory, cluster.get_directory().join("backup"));

@@ -8,7 +8,6 @@ use fernhollow::{
     LedgerError, Refusal, Transfer, TransferResult, compose_transfer_id, generate_transfer_id,
     get_id_time_ms,
 };
-use vsrlog::Client;
 
 use crate::fixture::{TestCluster, wait_until};
 
@@ -23,13 +22,14 @@ fn build_transfer() -> Transfer {
     }
 }
 
-/// Commits `transfers`, and waits until the checkpoint of every replica has them.
+/// Commits a transfer of 100 and `transfers`, and waits until the checkpoint of every replica has them.
+/// They share one op, so they are in the first segment whenever the cluster takes an idle checkpoint.
 async fn store_transfers(cluster: &TestCluster, transfers: &[Transfer]) {
-    cluster.create_initial_balance();
-    let op = cluster.connect_ledger().await.create_transfers(transfers).await.unwrap().op;
-    let operator = Client::connect(&cluster.config.to_operator_config()).await.unwrap();
-    operator.request_checkpoint().await.unwrap();
-    cluster.wait_for_checkpoint(op.0);
+    cluster.run_client("create-account 1");
+    cluster.run_client("create-account 2 --no-overdraft");
+    let batch = [&[Transfer { amount: 100, ..build_transfer() }], transfers].concat();
+    cluster.connect_ledger().await.create_transfers(&batch).await.unwrap();
+    cluster.take_checkpoint().await;
 }
 
 /// Damages the last block of the first segment on each replica, and returns the paths and the intact contents.

@@ -8,7 +8,9 @@ use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
 use vsrlog::{ApplyContext, Checkpoint, CheckpointError, ChunkId, ReadJob, Snapshot, StateMachine};
 use vsrlog::{CallError, ClientError, RejectionReason, ReplicaError, ReplicaId};
 
-use crate::fixture::{create_client_options, wait_for_error, wait_until};
+use crate::fixture::{
+    create_client_options, start_without_idle_checkpoints, wait_for_error, wait_until,
+};
 
 #[derive(Default)]
 struct JobControl {
@@ -71,7 +73,7 @@ impl StateMachine for Counter {
 fn start_cluster() -> (TestCluster<Counter>, Arc<JobControl>) {
     let counter = Counter::default();
     let control = Arc::clone(&counter.control);
-    (TestCluster::start(1, move || counter.clone()).unwrap(), control)
+    (start_without_idle_checkpoints(1, move || counter.clone()), control)
 }
 
 #[tokio::test]

@@ -10,7 +10,10 @@ use vsrlog::{
     ReplicaId, Snapshot, StateMachine,
 };
 
-use crate::fixture::{RequestCounter, assert_count, get_count, wait_for_error, wait_until};
+use crate::fixture::{
+    RequestCounter, assert_count, create_without_idle_checkpoints, get_count, wait_for_error,
+    wait_until,
+};
 
 /// Counts each distinct request, and answers with the number of all requests. Its snapshot has the
 /// iteration order of the map.
@@ -59,7 +62,8 @@ async fn submit_until(client: &Client, count: &mut u64, is_satisfied: impl Fn() 
 
 #[tokio::test]
 async fn serialized_hash_map_is_reported_and_the_cluster_keeps_working() {
-    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    // In an early checkpoint with few keys, two replicas can have the same order and outvote the third.
+    let mut cluster = create_without_idle_checkpoints(3, RequestCounter::default);
     cluster.get_config_mut().storage.checkpoint_interval_mib = Some(1);
     cluster.get_config_mut().storage.log_retention_mib = 0;
     cluster.start_stopped_replicas_with(|_| HashedCounts::default()).unwrap();
@@ -84,7 +88,7 @@ async fn serialized_hash_map_is_reported_and_the_cluster_keeps_working() {
 
 #[tokio::test]
 async fn replica_with_other_replies_than_the_majority_stops_and_names_the_ops() {
-    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    let mut cluster = create_without_idle_checkpoints(3, RequestCounter::default);
     let create_machine =
         |id: ReplicaId| HashedCounts { local_value: id.0 / 2, ..Default::default() };
     cluster.start_stopped_replicas_with(create_machine).unwrap();
@@ -107,7 +111,7 @@ async fn replica_with_other_replies_than_the_majority_stops_and_names_the_ops() 
 
 #[tokio::test]
 async fn replies_without_a_majority_stop_all_answers_until_one_state_is_kept() {
-    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    let mut cluster = create_without_idle_checkpoints(3, RequestCounter::default);
     cluster
         .start_stopped_replicas_with(|id| HashedCounts { local_value: id.0, ..Default::default() })
         .unwrap();

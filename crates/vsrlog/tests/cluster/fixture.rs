@@ -39,6 +39,26 @@ impl StateMachine for RequestCounter {
     }
 }
 
+/// Like `TestCluster::create`, for a test that depends on the ops at which checkpoints are taken.
+pub(crate) fn create_without_idle_checkpoints<S: StateMachine + Send + 'static>(
+    replica_count: u8,
+    create_state_machine: impl Fn() -> S + Send + Sync + 'static,
+) -> TestCluster<S> {
+    let mut cluster = TestCluster::create(replica_count, create_state_machine).unwrap();
+    cluster.get_config_mut().protocol.idle_checkpoint_interval_ms = 86_400_000;
+    cluster
+}
+
+/// Like [`create_without_idle_checkpoints`], and starts the replicas.
+pub(crate) fn start_without_idle_checkpoints<S: StateMachine + Send + 'static>(
+    replica_count: u8,
+    create_state_machine: impl Fn() -> S + Send + Sync + 'static,
+) -> TestCluster<S> {
+    let mut cluster = create_without_idle_checkpoints(replica_count, create_state_machine);
+    cluster.start_stopped_replicas().unwrap();
+    cluster
+}
+
 pub(crate) fn get_count(reply: &Reply) -> u64 {
     u64::from_le_bytes(*reply.body.first_chunk().unwrap())
 }

@@ -17,7 +17,9 @@ use vsrlog_core::entry::{Entry, EntryRange};
 use vsrlog_core::storage::{WriteCommand, WriteOperation};
 use vsrlog_storage::{DirectoryMetadata, FileDisk, LogIterator, Storage};
 
-use crate::fixture::{RequestCounter, wait_until};
+use crate::fixture::{
+    RequestCounter, create_without_idle_checkpoints, start_without_idle_checkpoints, wait_until,
+};
 use crate::positions::append_unconfirmed_session;
 use crate::survivors::{FixedCounter, damage_entry, submit_requests, take_checkpoint};
 
@@ -359,7 +361,7 @@ async fn offline_backups_keep_the_unrecorded_commits_of_a_lagging_replica_in_eit
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn backups_drop_an_unconfirmed_suffix_of_an_earlier_view_before_a_gap() {
-    let mut cluster = TestCluster::create(1, RequestCounter::default).unwrap();
+    let mut cluster = create_without_idle_checkpoints(1, RequestCounter::default);
     cluster.get_config_mut().storage.log_retention_mib = 0;
     cluster.start_stopped_replicas().unwrap();
     submit_requests(&cluster, &cluster.connect_client().await.unwrap()).await;
@@ -410,7 +412,7 @@ async fn backups_drop_an_unconfirmed_suffix_of_an_earlier_view_before_a_gap() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn new_cluster_omits_unconfirmed_ops_only_if_they_are_named() {
-    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    let mut cluster = create_without_idle_checkpoints(3, RequestCounter::default);
     cluster.get_config_mut().storage.log_retention_mib = 0;
     cluster.start_stopped_replicas().unwrap();
     let client = cluster.connect_operator().await.unwrap();
@@ -587,7 +589,7 @@ async fn new_cluster_gets_each_required_op_that_is_intact_in_any_directory() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restore_omits_only_the_damaged_pieces_of_a_required_log() {
-    let mut cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let mut cluster = start_without_idle_checkpoints(1, RequestCounter::default);
     let backup = cluster.get_directory().join("backup");
     let options = BackupOptions::default().with_state_machine::<LogImporter>();
     let mut head_ops = Vec::new();
@@ -669,7 +671,7 @@ async fn new_cluster_on_a_small_disk_omits_the_optional_log_before_a_required_on
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn new_cluster_gets_the_unrecorded_commits_of_a_lagging_replica() {
-    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    let mut cluster = create_without_idle_checkpoints(3, RequestCounter::default);
     cluster.start_replica(ReplicaId(1)).unwrap();
     cluster.get_config_mut().storage.log_retention_mib = 0;
     cluster.start_stopped_replicas().unwrap();

@@ -19,7 +19,10 @@ use vsrlog_core::storage::{DurableState, WriteCommand, WriteOperation};
 use vsrlog_core::types::View;
 use vsrlog_storage::{CHUNK_FILE_NAME, FileDisk, LogIterator, Storage};
 
-use crate::fixture::{RequestCounter, create_directory, get_count, wait_until};
+use crate::fixture::{
+    RequestCounter, create_directory, create_without_idle_checkpoints, get_count,
+    start_without_idle_checkpoints, wait_until,
+};
 use crate::positions::{
     append_unconfirmed_session, connect_client, create_locations, get_restored_op, list_logged_ops,
     read_requests, start_replica,
@@ -185,7 +188,7 @@ fn append_later_view(directory: &Path, entry_count: usize) -> OpNumber {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn commit_of_a_divergent_log_does_not_confirm_the_selected_suffix() {
-    let mut cluster = TestCluster::start(3, RequestCounter::default).unwrap();
+    let mut cluster = start_without_idle_checkpoints(3, RequestCounter::default);
     let kept_op = submit_requests(&cluster, &cluster.connect_client().await.unwrap()).await[2].0;
     cluster.stop_all_replicas().unwrap();
     let [deposed, current] = [0, 1].map(|id| cluster.get_data_directory(ReplicaId(id)));
@@ -252,7 +255,7 @@ impl StateMachine for LogUser {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn new_cluster_is_refused_if_a_gap_follows_the_required_log_of_a_lagging_replica() {
-    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+    let mut cluster = create_without_idle_checkpoints(3, RequestCounter::default);
     cluster.get_config_mut().storage.log_retention_mib = 0;
     cluster.start_stopped_replicas().unwrap();
     let client = cluster.connect_client().await.unwrap();
@@ -319,7 +322,7 @@ async fn backup_prune_and_restore_keep_the_ops_that_the_state_machine_requires()
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restored_log_does_not_continue_the_initial_checkpoint_of_an_empty_directory() {
-    let mut cluster = TestCluster::start(3, RequestCounter::default).unwrap();
+    let mut cluster = start_without_idle_checkpoints(3, RequestCounter::default);
     submit_requests(&cluster, &cluster.connect_client().await.unwrap()).await;
     cluster.stop_all_replicas().unwrap();
     let (survivors, directory) = (read_survivors(&cluster, [0, 1]), create_directory());

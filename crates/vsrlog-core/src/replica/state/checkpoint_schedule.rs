@@ -25,9 +25,7 @@ const UNDELAYED_OVERRUN_SHARE: f64 = 1.0 / 16.0;
 
 /// The time without a request after which the cluster is idle.
 const IDLE_DELAY: Duration = Duration::from_millis(100);
-/// The shortest time from one checkpoint to that of an idle cluster.
-const MIN_IDLE_INTERVAL: Duration = Duration::from_secs(1);
-/// The highest average rate of those checkpoints, if each one rewrites the whole state.
+/// The highest average rate of an idle cluster's checkpoints, if each one rewrites the whole state.
 const IDLE_BYTES_PER_S: u64 = 64 << 10;
 /// A cluster that is never idle takes them this many times less often.
 const BUSY_INTERVAL_FACTOR: u32 = 10;
@@ -142,7 +140,7 @@ impl Replica {
         let age = now - self.checkpoints.adopted_at;
         let op_count = feed.get_sent_op().count_since(feed.get_last_checkpoint_op());
         let interval = Duration::from_secs(self.estimate_checkpoint_bytes() / IDLE_BYTES_PER_S)
-            .max(MIN_IDLE_INTERVAL);
+            .max(Duration::from_millis(self.config.idle_checkpoint_interval_ms));
         let is_old = now - last_time >= IDLE_DELAY && age >= interval
             || age.min(now - first_time) >= interval * BUSY_INTERVAL_FACTOR;
         is_old && self.config.checks_replay
