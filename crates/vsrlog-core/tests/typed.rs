@@ -718,6 +718,40 @@ fn stored_value_with_a_nan_is_compared_by_its_serialization() {
     assert!(result.is_err_and(|error| error.to_string().contains("total_cmp")));
 }
 
+#[test]
+fn nan_is_storable_beside_the_iterator_of_a_map_with_a_fixed_hasher() {
+    #[derive(Clone, Debug, PartialEq, Deserialize)]
+    #[serde(from = "Vec<(u64, u64)>")]
+    struct Pairs<const HAS_ADAPTER: bool>(HashMap<u64, u64, BuildHasherDefault<DefaultHasher>>);
+    impl<const HAS_ADAPTER: bool> From<Vec<(u64, u64)>> for Pairs<HAS_ADAPTER> {
+        fn from(pairs: Vec<(u64, u64)>) -> Self {
+            Self(pairs.into_iter().collect())
+        }
+    }
+    impl<const HAS_ADAPTER: bool> Serialize for Pairs<HAS_ADAPTER> {
+        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+            match HAS_ADAPTER {
+                true => serializer.collect_seq(self.0.iter().map(|(&key, &value)| (key, value))),
+                false => serializer.collect_seq(self.0.iter()),
+            }
+        }
+    }
+    fn check_pairs<const HAS_ADAPTER: bool>() {
+        // The decoded map has a lower capacity, and so another order.
+        let mut pairs = Pairs::<HAS_ADAPTER>((0..300).map(|key| (key, key)).collect());
+        pairs.0.retain(|&key, _| key < 50);
+        let checkpoint = write_checkpoint(&(f64::NAN, pairs.clone()), CURRENT_FORMAT).unwrap();
+        let (_, restored): (f64, Pairs<HAS_ADAPTER>) = checkpoint.read_value().unwrap();
+        assert_eq!(restored, pairs);
+        assert!(restored.0.keys().ne(pairs.0.keys()));
+
+        let reordered_state = (f64::NAN, pairs, SortedQueue(create_entries("ba")));
+        assert!(write_checkpoint(&reordered_state, CURRENT_FORMAT).is_err());
+    }
+    check_pairs::<false>();
+    check_pairs::<true>();
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Order<H, L> {
     hops: H,

@@ -72,7 +72,7 @@ impl<'a> Comparison<'a> {
         if let OrderExemption::Paths(paths) = outer_exemption
             && !paths.is_empty()
             && let Some(collection) = self.encoding.find_collection(restored)
-            && collection.kind == CollectionKind::Other
+            && matches!(collection.kind, CollectionKind::Other | CollectionKind::HashedIterator)
             && paths.contains(&collection.path)
         {
             self.exemption = OrderExemption::All;
@@ -187,7 +187,10 @@ impl<'a> Comparison<'a> {
     ) -> Result<Vec<Option<usize>>> {
         let is_unordered = match self.encoding.find_collection(restored).map(|it| it.kind) {
             Some(CollectionKind::BTreeSet) => self.stored.is_set(stored),
-            Some(CollectionKind::Other | CollectionKind::Tuple) | None => {
+            Some(
+                CollectionKind::Other | CollectionKind::HashedIterator | CollectionKind::Tuple,
+            )
+            | None => {
                 matches!(self.exemption, OrderExemption::All)
             }
             // A `BTreeMap` must be able to replace a `HashMap`, which makes a state nondeterministic.

@@ -79,11 +79,13 @@ fn verify_encoding<T: Serialize + DeserializeOwned + PartialEq>(
         return Err(ValueError::new(format_args!(
             "the value is decoded as another value according to `PartialEq`: {INEQUALITY_REMEDIES}"
         )));
-    } else if bytes.starts_with(&[tag::UNORDERED]) {
-        return Err(ValueError::new(
-            "the value is decoded in another order, and does not equal itself, as with a NaN, so \
-             `PartialEq` cannot accept that order; implement it with `total_cmp`",
-        ));
+    } else if let [tag::UNORDERED, content @ ..] = &bytes[..] {
+        check_round_trip(original, content, &decoded, &trace).map_err(|_| {
+            ValueError::new(
+                "the value is decoded in another order, and does not equal itself, as with a NaN, so \
+                 `PartialEq` cannot accept that order; implement it with `total_cmp`",
+            )
+        })?;
     } else {
         // A value with a NaN equals no value, so only a `Serializer` can compare it.
         check_round_trip(original, &bytes, &decoded, &trace)?;

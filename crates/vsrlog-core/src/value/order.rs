@@ -38,6 +38,19 @@ pub(super) fn is_hashed<T>() -> bool {
     matches!(get_base_name::<T>(), "HashMap" | "HashSet")
 }
 
+/// Returns whether `T` iterates over one hashed collection, as in `collect_seq(map.iter())`.
+pub(super) fn is_hashed_iterator<T>() -> bool {
+    let is_adapter = |path: &str| {
+        path.starts_with("core::iter::")
+            && matches!(
+                path.rsplit(':').next(),
+                Some("Map" | "Cloned" | "Copied" | "Filter" | "FilterMap")
+            )
+    };
+    let source = type_name::<T>().split('<').find(|path| !is_adapter(path)).unwrap_or_default();
+    ["std::collections::hash::", "hashbrown::"].iter().any(|prefix| source.starts_with(prefix))
+}
+
 /// Runs `check` with the paths at which a result of `decode_again` has another order than `decoded`, until it passes.
 pub(super) fn check_with_varying_paths<T: Serialize>(
     decoded: &T,
@@ -88,7 +101,7 @@ pub(super) fn check_reordering<T: Serialize>(
 #[derive(Default)]
 struct OrderSums {
     all: u64,
-    /// Without the merged maps whose keys are unsorted. Repeated decoding does not reveal a flattened
+    /// Without hashed iterators, and merged maps whose keys are unsorted. Repeated decoding does not reveal a
     /// `HashMap` with a fixed hasher, and a `Deserialize` that sorts the keys still changes this sum.
     significant: u64,
 }
@@ -138,6 +151,7 @@ impl PathOrders {
         let is_significant = match collection.kind {
             CollectionKind::Struct | CollectionKind::Tuple => return Ok(ordered_hash),
             CollectionKind::Hashed => return Ok(unordered_hash),
+            CollectionKind::HashedIterator => false,
             CollectionKind::MergedMap => has_sorted_keys(document, trace, &keys)?,
             _ => true,
         };

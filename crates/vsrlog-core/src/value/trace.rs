@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::document::Position;
-use super::order::{get_base_name, is_hashed};
+use super::order::{get_base_name, is_hashed, is_hashed_iterator};
 
 type Name = &'static str;
 
@@ -13,6 +13,8 @@ pub(super) enum CollectionKind {
     Tuple,
     /// A `HashMap` or a `HashSet`.
     Hashed,
+    /// An iterator over one of those. Its order is ignored only between a value and its own decoding.
+    HashedIterator,
     BTreeMap,
     BTreeSet,
     /// The fields and entries that `flatten` or `tag` has merged.
@@ -30,6 +32,7 @@ impl CollectionKind {
             "BTreeMap" => Self::BTreeMap,
             "BTreeSet" => Self::BTreeSet,
             _ if is_hashed::<I>() => Self::Hashed,
+            _ if is_hashed_iterator::<I>() => Self::HashedIterator,
             _ => Self::Other,
         }
     }

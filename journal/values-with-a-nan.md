@@ -1,0 +1,37 @@
+# What can be verified of a state with a NaN
+
+A checkpoint is compared with its decoding by `PartialEq`. With a NaN, that is false for every pair, and only a `Serializer` can compare the two.
+A tester (a model) showed two effects: a `#[serde(skip)]` balance was lost with only a warning, and a correct state stopped all replicas.
+
+## The correct state
+
+It had a `HashMap` with a fixed hasher, written by `collect_seq(map.iter())`. After removals, the decoded map has a lower capacity and another order.
+
+| Option | Result |
+|---|---|
+| Accept any order beside a NaN | A queue whose `Deserialize` sorts it would change silently. That turns a stop into a wrong answer. |
+| Compare the digests of `digest.rs` | The map is encoded as a sequence, whose digest must depend on its order. |
+| Recognize the iterator by its `type_name`, also below `map`, `filter` and `cloned` | Chosen. No byte changes, and a reordered list beside the map is still refused. |
+| Replace each NaN with 0 while decoding, permute the elements, and ask `PartialEq` whether two results with different orders are equal | Sound for any type, but it needs a hash collision, so small maps would still stop. Not built. |
+
+The test is `nan_is_storable_beside_the_iterator_of_a_map_with_a_fixed_hasher`. A map that is first copied into a `Vec`, or written by `serialize_seq`, shows no type.
+It looks like a list that `Deserialize` sorts by a hash, and still stops the replicas before they trim their logs.
+
+## The lost field
+
+Take two programs with the same struct, `Serialize`, `Deserialize` and `Clone`. One derives `PartialEq`, and the other ignores the skipped field, as a cache. They differ only in
+the comparison of two values without a NaN, of which one has a non-default skipped field. A checkpoint can obtain no such value: each clone has the NaN, and each decoding has the default.
+So a check at a checkpoint accepts both programs or stops both.
+
+Variants of an `untagged` enum are already told apart by the serializer methods and type names of their content. `Cents(5_u64)` and `Dollars(5_u64)` make the same single call.
+
+These options were examined by reasoning, and none was built:
+
+| Option | Why not |
+|---|---|
+| Find unserialized bytes from the addresses and sizes of the fields | A valid cache has them too, and a skipped `bool` hides in padding. |
+| `mem::discriminant` of each field | A `Serializer` gets fields as `T: ?Sized`, and elements as opaque references. It is applied to the outermost value only. |
+| Compare the memory of the two values, or overwrite the NaN in a clone | Reading padding and writing through a shared reference are undefined behavior, and an `Arc` shares the NaN with the live state. |
+| Save no checkpoint while the state has a NaN | The log fills, and a correct cluster stops. |
+| Continue from the decoded state at each checkpoint | All replicas then agree, but lose the field at once. |
+| Apply each later request to the decoded state too, and compare the replies | It doubles the cost of each request, and the first difference may come after the log is trimmed. |
