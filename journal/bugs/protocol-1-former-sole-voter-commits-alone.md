@@ -10,4 +10,4 @@
   outage adds no delay. It sends 20 packets/s instead of 100, because it can now start on a path that is only congested.
 - **Tests:** `sole_voter::` in `vsrlog-cli`, with outages of 0 and 12 s; `silent_connection_gets_a_request_before_it_times_out`.
 - **Cost:** Each start of a cluster with one or two voters takes 2 s longer, except in `TestCluster`. If the wall clocks of two voters disagree, log time then lags by that much more.
-- **Still open:** No peer connects if all are down or cut off, if they have removed that replica, or if their DNS answer for it is stale. It then has the same inputs as when it had to serve.
+- **Still open:** No peer connects if all are down or cut off, or if their DNS answer for it is stale. It then has the same inputs as when it had to serve.

@@ -5,7 +5,7 @@ use vsrlog_core::message::{Payload, Role, Standing};
 use vsrlog_core::quorum::{INITIAL_VERSION, Member, MemberRole, Membership};
 use vsrlog_core::storage::{DurableState, StoredState, WriteOperation};
 use vsrlog_core::types::{BootId, Epoch, Instant, ReplicaId, Timestamp};
-use vsrlog_core::{Action, Now, Replica, ReplicaOptions, WaitReason};
+use vsrlog_core::{Action, FatalError, Now, Replica, ReplicaOptions, WaitReason};
 
 use MemberRole::{Standby, Voter};
 
@@ -71,6 +71,7 @@ fn run_replicas(replicas: &mut [Replica; 2], start_ms: u64) -> [DurableState; 2]
                         }
                         replicas[index].handle_write_completed(command.id);
                     }
+                    Action::Stop(FatalError::Removed { .. }) => return saved_states,
                     _ => {}
                 }
             }
@@ -194,4 +195,16 @@ fn one_trusted_disk_of_two_voters_waives_the_check_for_both() {
     run_replicas(&mut replicas, 0);
 
     assert!(replicas.iter().any(|it| it.get_status().role == Role::Primary), "no view started");
+}
+
+#[test]
+fn only_a_removal_notice_of_a_later_epoch_prevents_a_view() {
+    for (epoch, has_view) in [(1, true), (2, false)] {
+        let mut replicas = [0, 1].map(|id| start_replica(create_options_with_standby(id), false));
+
+        replicas[0].handle_removal_notice(Epoch(epoch));
+        run_replicas(&mut replicas, 0);
+
+        assert_eq!(replicas[0].get_status().role == Role::Primary, has_view, "epoch {epoch}");
+    }
 }

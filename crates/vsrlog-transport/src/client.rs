@@ -243,7 +243,9 @@ impl ClientTransport {
                 }
                 LinkEvent::DataArriving => ClientEvent::DataArriving(to_replica(link)),
                 LinkEvent::RequestInTransit => ClientEvent::RequestInTransit(to_replica(link)),
-                LinkEvent::Refused(..) | LinkEvent::DialRequested(_) => return,
+                LinkEvent::Refused(..)
+                | LinkEvent::DialRequested(_)
+                | LinkEvent::RemovalNotice(_) => return,
                 LinkEvent::Disconnected(error) => {
                     ClientEvent::Disconnected(to_replica(link), error)
                 }

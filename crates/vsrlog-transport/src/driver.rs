@@ -588,11 +588,11 @@ impl Driver {
             }
             (Some(target), _) if self.dialer.handle_connected(target.link) => Ok(target.link),
             (None, Some(acceptor)) => {
-                match (peer, peer_process.and_then(|it| it.requested_address.decode_address())) {
-                    (Identity::Replica(id), Some(address))
+                match (peer, peer_process.and_then(|it| it.find_greeting_event())) {
+                    (Identity::Replica(id), Some(event))
                         if self.context.profile == Profile::Bulk =>
                     {
-                        (owner.sink)(id.0.into(), LinkEvent::DialRequested(address));
+                        (owner.sink)(id.0.into(), event);
                         Err(ConnectionError::Closed)
                     }
                     _ => (acceptor.admit_peer)(peer, self.links.len()),

@@ -7,7 +7,7 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 
 use vsrlog_core::quorum::MAX_REPLICA_COUNT;
-use vsrlog_core::types::{Checksum, ClientIdentity, ClusterId, ReplicaId, StateMachineName};
+use vsrlog_core::types::{Checksum, ClientIdentity, ClusterId, Epoch, ReplicaId, StateMachineName};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::certificates::{Credentials, Identity};
@@ -28,6 +28,8 @@ pub(crate) enum LinkEvent<'a> {
     Refused(SocketAddr, ConnectionError),
     /// The replica asks to be dialed at this address. See [`dial_requests`](crate::dial_requests).
     DialRequested(SocketAddr),
+    /// See [`crate::ReplicaEvent::RemovalNotice`].
+    RemovalNotice(Epoch),
     Messages(ClientIdentity, MessageBatch),
     /// A client receives data that has not yet completed a message.
     DataArriving,
@@ -44,6 +46,18 @@ pub(crate) struct ReplicaProcess {
     pub(crate) location: Checksum,
     /// In a dial request, the sender's address. Otherwise zero.
     pub(crate) requested_address: EncodedAddress,
+    /// In a removal notice, a little-endian epoch in which the receiver is no member. Otherwise zero.
+    pub(crate) removal_epoch: [u8; 4],
+}
+
+impl ReplicaProcess {
+    /// Returns the event of a connection that ends after this greeting.
+    pub(crate) fn find_greeting_event(self) -> Option<LinkEvent<'static>> {
+        match u32::from_le_bytes(self.removal_epoch) {
+            0 => self.requested_address.decode_address().map(LinkEvent::DialRequested),
+            epoch => Some(LinkEvent::RemovalNotice(Epoch(epoch))),
+        }
+    }
 }
 
 /// An IPv6 or IPv4-mapped address, and a little-endian port.

@@ -15,7 +15,9 @@ use std::time::Instant;
 
 use vsrlog_core::message::{Lane, Message};
 use vsrlog_core::quorum::MAX_REPLICA_COUNT;
-use vsrlog_core::types::{ClientAddress, ClusterId, ConnectionId, ReplicaId, StateMachineName};
+use vsrlog_core::types::{
+    ClientAddress, ClusterId, ConnectionId, Epoch, ReplicaId, StateMachineName,
+};
 
 use crate::body_pool::BodyPool;
 use crate::certificates::{Credentials, Identity};
@@ -128,6 +130,8 @@ pub enum ReplicaEvent {
     ReplicaDisconnected(ReplicaId, ConnectionError),
     /// A process at this address dialed as a replica, and is a duplicate or has another state machine.
     ReplicaRefused(SocketAddr, ConnectionError),
+    /// An authenticated replica has shown that this epoch has no member with the local replica's id.
+    RemovalNotice(Epoch),
     /// A client or an operator connected. This precedes its messages.
     ClientConnected(ClientAddress, Identity),
     /// The connection ended. This follows its messages.
@@ -213,6 +217,7 @@ impl ReplicaTransport {
             state_machine: config.state_machine,
             location,
             requested_address: EncodedAddress::default(),
+            removal_epoch: [0; 4],
         };
         let dial_requests = Arc::default();
         let create_owner =
@@ -324,6 +329,28 @@ impl ReplicaTransport {
             }),
         });
         let target = DialTarget { link: replica.0.into(), replica, address, owner };
+        self.bulk_dialer.mailbox.push_command(Command::AddLink(target));
+    }
+
+    /// Makes one attempt, of about a second, to tell `replica` at `address` that it is no member in `epoch`. Does
+    /// nothing while the previous attempt lasts, or for epoch 0, which has removed no replica.
+    pub fn send_removal_notice(&self, replica: ReplicaId, address: SocketAddr, epoch: Epoch) {
+        if epoch == Epoch(0) || validate_address(replica, address).is_err() {
+            return;
+        }
+        let LinkOwner { cluster_id, process, .. } = *self.dial_owners[1];
+        let (removal_epoch, mailbox) = (epoch.0.to_le_bytes(), self.bulk_dialer.mailbox.clone());
+        let owner = Arc::new(LinkOwner {
+            cluster_id,
+            process: process.map(|process| ReplicaProcess { removal_epoch, ..process }),
+            credentials: self.credentials.clone(),
+            sink: Box::new(move |link, _| {
+                mailbox.push_command(Command::RemoveLink(link));
+            }),
+        });
+        // The replica may also have its ordinary link, after a dial request.
+        let link = (MAX_REPLICA_COUNT + replica.to_index()) as LinkId;
+        let target = DialTarget { link, replica, address, owner };
         self.bulk_dialer.mailbox.push_command(Command::AddLink(target));
     }
 
@@ -551,6 +578,7 @@ fn create_owner(
             LinkEvent::DialRequested(address) => {
                 lock_requests(&dial_requests).record_request(Instant::now(), replica, address)
             }
+            LinkEvent::RemovalNotice(epoch) => sink(ReplicaEvent::RemovalNotice(epoch)),
             LinkEvent::Refused(address, error) => {
                 sink(ReplicaEvent::ReplicaRefused(address, error))
             }
@@ -594,7 +622,9 @@ fn convert_client_event(connection: ConnectionId, event: LinkEvent<'_>) -> Repli
         LinkEvent::Silent | LinkEvent::DataArriving | LinkEvent::RequestInTransit => {
             unreachable!("only the profile `ClientDialer` reports it")
         }
-        LinkEvent::DialRequested(_) => unreachable!("only the profile `Bulk` reports it"),
+        LinkEvent::DialRequested(_) | LinkEvent::RemovalNotice(_) => {
+            unreachable!("only the profile `Bulk` reports it")
+        }
         LinkEvent::Disconnected(_) => ReplicaEvent::ClientDisconnected(connection),
         LinkEvent::Refused(address, error) => ReplicaEvent::ReplicaRefused(address, error),
     }

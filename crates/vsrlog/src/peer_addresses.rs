@@ -28,11 +28,11 @@ struct Lookup {
 
 /// The last result for each host name. Clones share it.
 #[derive(Clone, Default)]
-struct Resolver(Arc<Mutex<HashMap<String, Lookup>>>);
+pub(crate) struct Resolver(Arc<Mutex<HashMap<String, Lookup>>>);
 
 impl Resolver {
     /// Returns what `name` last resolved to, and starts another lookup if that is old.
-    fn poll_address(&self, name: &str) -> Option<SocketAddr> {
+    pub(crate) fn poll_address(&self, name: &str) -> Option<SocketAddr> {
         if let Ok(address) = name.parse() {
             return Some(address);
         }

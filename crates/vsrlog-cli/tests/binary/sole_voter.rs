@@ -3,7 +3,7 @@
 use std::process::Command;
 use std::time::Duration;
 
-use vsrlog::{PlainLog, Replica};
+use vsrlog::{PlainLog, Replica, ReplicaId, WaitReason};
 
 use crate::fixture::{TestCluster, expect_success, wait_until};
 use crate::member::add_replica;
@@ -68,4 +68,33 @@ fn two_restored_voters_do_not_serve_before_their_running_peers_connect() {
 #[test]
 fn sole_voter_that_is_restored_to_before_its_first_start_waits_too() {
     check_restored_voters(1, true);
+}
+
+#[test]
+fn restored_sole_voter_does_not_serve_after_its_removal() {
+    let mut cluster = TestCluster::create(1);
+    let mut old_config = cluster.config.clone();
+    let directory = &mut old_config.replicas[0].data_directory;
+    let copy = directory.with_extension("snapshot");
+    expect_success(Command::new("cp").arg("-a").arg(&directory).arg(&copy));
+    *directory = copy;
+    let processes = cluster.start_replicas();
+    let (peer, _) = add_replica(&mut cluster, "member replace 0", 1);
+    // The only other replica restarts, so it has the removed address from its file alone.
+    drop((processes, peer));
+    let start_replica = |config, id| {
+        Replica::start(config, ReplicaId(id), Default::default(), PlainLog::default()).unwrap()
+    };
+    let _peer = start_replica(&cluster.config, 1);
+    cluster.append_record("after-removal");
+
+    let restored = start_replica(&old_config, 0);
+
+    wait_until("the removed voter has stopped", || {
+        let status = restored.get_status();
+        assert!(!status.is_serving, "the removed voter serves");
+        (status.wait_reason == Some(WaitReason::Stopped)).then_some(())
+    });
+    let message = restored.wait().unwrap_err().to_string();
+    assert!(message.contains("was removed from the cluster"), "{message}");
 }

@@ -473,9 +473,10 @@ impl Connection {
                 }
                 // An acceptor does not probe, because the peer's address may be forged.
                 if self.target.is_some() && now >= *ping_at {
-                    let request =
-                        self.owner.process.and_then(|it| it.requested_address.decode_address());
-                    *ping_at = match request {
+                    *ping_at = match self.owner.process.and_then(|it| it.find_greeting_event()) {
+                        Some(LinkEvent::RemovalNotice(_)) if !is_peer_heard => {
+                            now + DIAL_TIMEOUT / 2
+                        }
                         Some(_) if !is_peer_heard => now + REQUEST_PING_INTERVAL,
                         _ => now + context.profile.get_max_probe_interval(),
                     };

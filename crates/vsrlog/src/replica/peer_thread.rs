@@ -1,11 +1,12 @@
 //! Makes the transport follow the replica's membership, and logs each new one.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use vsrlog_core::ReplicaStatus;
 use vsrlog_transport::ReplicaTransport;
 
 use super::lifecycle::Lifecycle;
+use super::removal_notices::RemovalNotices;
 use super::shared_status::SharedStatus;
 use crate::peer_addresses::PeerAddresses;
 
@@ -15,6 +16,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) fn follow_membership(
     lifecycle: &Lifecycle,
     mut peers: PeerAddresses,
+    mut notices: RemovalNotices,
     shared_status: &SharedStatus,
     transport: &ReplicaTransport,
 ) {
@@ -34,6 +36,14 @@ pub(super) fn follow_membership(
             tracing::error!(replica, "cannot dial a replica that requested it: {error}");
         }
         let (epoch, version) = (membership.get_epoch(), membership.get_version());
+        let has_linked_peer =
+            |address| peers.iter_addresses().any(|(id, it)| it == Some(address) && is_linked(id));
+        for (peer, address) in notices.poll_receivers(Instant::now(), &membership, has_linked_peer)
+        {
+            if peer != lifecycle.replica {
+                transport.send_removal_notice(peer, address, epoch);
+            }
+        }
         if std::mem::replace(&mut logged_epoch, epoch) != epoch {
             let members = membership.get_members().iter();
             let members: Vec<_> = members.map(|member| (member.id.0, member.role)).collect();

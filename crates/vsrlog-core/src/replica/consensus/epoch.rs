@@ -45,6 +45,10 @@ impl Epochs {
         epochs
     }
 
+    pub(super) fn is_removed(&self) -> bool {
+        self.removal.is_some()
+    }
+
     /// An id may be reused, so a member at another address is another replica.
     fn is_member(&self, id: ReplicaId, membership: &Membership) -> bool {
         membership.find_member(id).is_some_and(|member| {
@@ -93,6 +97,19 @@ impl Replica {
         }
     }
 
+    /// Handles the notice of an authenticated replica that `epoch` has no member with this replica's id.
+    pub fn handle_removal_notice(&mut self, epoch: Epoch) {
+        if !self.epochs.is_joining && epoch > self.membership.get_epoch() {
+            self.record_removal(epoch);
+        }
+    }
+
+    fn record_removal(&mut self, epoch: Epoch) {
+        let deadline = self.get_now() + self.peers.get_timeout() * REMOVAL_TIMEOUTS;
+        let (removal_epoch, _) = self.epochs.removal.get_or_insert((epoch, deadline));
+        *removal_epoch = epoch.max(*removal_epoch);
+    }
+
     /// Adopts `membership` if it is new. A replica has been seen in `view` of its epoch.
     fn learn_membership(&mut self, membership: Membership, view: View) {
         let (epoch, own_epoch) = (membership.get_epoch(), self.membership.get_epoch());
@@ -106,9 +123,7 @@ impl Replica {
             return;
         }
         if !self.epochs.is_member(self.id, &membership) {
-            let deadline = self.get_now() + self.peers.get_timeout() * REMOVAL_TIMEOUTS;
-            let (removal_epoch, _) = self.epochs.removal.get_or_insert((epoch, deadline));
-            return *removal_epoch = epoch.max(*removal_epoch);
+            return self.record_removal(epoch);
         }
         if self.epochs.removal.take_if(|(removal_epoch, _)| *removal_epoch < epoch).is_some() {
             self.trace_event(TraceEvent::RejoinedAfterRemoval);

@@ -10,7 +10,8 @@
 //!
 //! A restored machine has an old configuration file too, which names no peer. So the replica also waits for
 //! `membership_check_ms`, in which any running peer that has it as a member connects and shows its later epoch.
-//! That includes the first boot of a directory, which may be a snapshot from before the real first boot.
+//! A peer that has removed it sends a removal notice instead, and the wait then lasts until the replica stops.
+//! The wait includes the first boot of a directory, which may be a snapshot from before the real first boot.
 //!
 //! One of two voters waits likewise while both are unverified: a later epoch may tolerate the rollback of both disks.
 
@@ -72,7 +73,8 @@ impl Replica {
 
     pub(in crate::replica) fn is_awaiting_unknown_peers(&self) -> bool {
         let timeout = Duration::from_millis(self.config.membership_check_ms);
-        self.get_now() < self.sole_voter_check.wait_started_at + timeout
+        (self.get_now() < self.sole_voter_check.wait_started_at + timeout
+            || self.epochs.is_removed())
             && self.may_have_outdated_quorum()
     }
 
