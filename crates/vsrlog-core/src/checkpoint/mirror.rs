@@ -68,16 +68,18 @@ impl MirroredChunkStore {
         }
     }
 
-    /// Writes chunk `id` from its copy, and returns that. On a full disk, the next read tries again.
+    /// Writes chunk `id` from its copy, and returns that. If the disk is full or loses this write too, the chunk
+    /// remains known as damaged, and the next read tries again.
     fn rewrite_chunk(&self, id: ChunkId) -> Result<Bytes, CheckpointError> {
         let bytes = (self.lock_copies().by_id.get(&id))
             .and_then(|copy| copy.was_stored.then(|| copy.bytes.clone()));
         // A copy that was damaged in memory must not get valid block checksums.
         let bytes = (bytes.filter(|bytes| ChunkId::compute(bytes) == id))
             .ok_or(CheckpointError::Unavailable(id))?;
-        match self.disk.write_chunk(id, &bytes).and_then(|()| self.disk.sync_chunks()) {
-            Ok(()) => (self.report_rewrite)(id),
-            Err(CheckpointError::DiskFull) => {}
+        let result = self.disk.write_chunk(id, &bytes).and_then(|()| self.disk.sync_chunks());
+        match result.and_then(|()| self.disk.read_chunk(id)) {
+            Ok(_) => (self.report_rewrite)(id),
+            Err(CheckpointError::DiskFull | CheckpointError::Unavailable(_)) => {}
             Err(error) => return Err(error),
         }
         Ok(bytes)

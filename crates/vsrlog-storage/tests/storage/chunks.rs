@@ -4,8 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
-use vsrlog_core::checkpoint::{CheckpointError, ChunkId, ChunkStore, MAX_CHUNK_SIZE};
-use vsrlog_storage::memory_disk::{MemoryDisk, WriteFault};
+use vsrlog_core::checkpoint::{
+    CheckpointError, ChunkId, ChunkStore, MAX_CHUNK_SIZE, MirroredChunkStore,
+};
+use vsrlog_storage::memory_disk::{FaultProbabilities, MemoryDisk, WriteFault};
 use vsrlog_storage::{CHUNK_FILE_NAME, CHUNK_INDEX_FILE_NAMES, DiskChunkStore};
 
 use crate::fixture::*;
@@ -205,6 +207,23 @@ fn lost_write_does_not_expose_the_previous_chunk() {
     fixture.disk.schedule_write_fault(0, WriteFault::Lost);
     let id = write_chunk(store, 1000, get_chunk_size(0)).unwrap();
     assert_eq!(list_unavailable(store, &[id]), [id]);
+}
+
+#[test]
+fn mirrored_chunk_counts_as_stored_only_after_an_intact_rewrite() {
+    let (fixture, _) = create_store();
+    let store = MirroredChunkStore::new(fixture.storage.chunks.clone(), u64::MAX, drop);
+    let id = ChunkId::compute(b"content");
+    fixture
+        .disk
+        .set_fault_probabilities(FaultProbabilities { lost_write: 1.0, ..Default::default() });
+    store.write_chunk(id, b"content").unwrap();
+
+    for is_stored in [false, true] {
+        assert_eq!(store.read_chunk(id).unwrap(), "content");
+        assert_eq!(store.contains_chunk(id), is_stored);
+        fixture.disk.set_fault_probabilities(FaultProbabilities::default());
+    }
 }
 
 #[test]
