@@ -63,7 +63,9 @@ impl LogIterator {
 
     /// Returns the [preserved ops](crate::LogWriter::list_preserved_ops) of the directory, which it does not yield.
     pub fn read_preserved_ops(&self) -> Result<Vec<RangeInclusive<OpNumber>>, StorageError> {
-        Ok(self.create_reader_with_preserved_log()?.preserved_logs.list_ops())
+        let mut ranges = self.create_reader_with_preserved_log()?.preserved_logs.list_ops();
+        ranges.retain(|ops| !ops.is_empty());
+        Ok(ranges)
     }
 
     /// Returns the ops at the end of each preserved log and of the current one that are not recorded as committed.

@@ -53,7 +53,9 @@ impl PreservedLog {
             number,
             superblock: Some(superblock),
             ops: start.trimmed_op + 1..=commit,
-            segments: (start.first_segment.max(1)..=position.segment).collect(),
+            segments: (start.first_segment.max(1)..=position.segment)
+                .filter(|_| start.trimmed_op < commit)
+                .collect(),
             reader: Mutex::default(),
         }
     }
@@ -107,7 +109,8 @@ impl PreservedLog {
 
     /// Returns whether the reset was saved, given the `trimmed_op` of the current log.
     fn is_reset_saved(&self, trimmed_op: OpNumber) -> bool {
-        !self.ops.is_empty() && trimmed_op >= *self.ops.end()
+        (self.superblock.is_some() || !self.ops.is_empty())
+            && trimmed_op >= *self.ops.end().max(self.ops.start())
     }
 
     fn read_entries(

@@ -231,7 +231,7 @@ impl LogWriter {
     }
 
     /// Returns the committed ops that remain readable after a reset, because some of them were required. Each such
-    /// reset adds one range, in ascending order.
+    /// reset adds one range, in ascending order. It is empty if all ops were [unconfirmed](Self::list_unconfirmed_ops).
     pub fn list_preserved_ops(&self) -> Vec<RangeInclusive<OpNumber>> {
         self.reader.preserved_logs.list_ops()
     }
@@ -251,8 +251,8 @@ impl LogWriter {
 
     /// Preserves a log with required ops before its reset.
     fn preserve_required_log(&mut self) -> Result<(), StorageError> {
-        let Anchor { start, commit, .. } = self.superblock.anchor;
-        if self.has_required_ops() && start.trimmed_op < commit {
+        let Anchor { start, head, .. } = self.superblock.anchor;
+        if self.has_required_ops() && start.trimmed_op < head.op {
             self.reader.preserved_logs.add_log(&*self.reader.disk, self.superblock.clone())?;
         }
         Ok(())

@@ -476,6 +476,28 @@ fn each_reset_preserves_its_required_log_through_a_power_loss_at_each_step() {
 }
 
 #[test]
+fn reset_of_a_required_log_without_a_commit_records_its_unconfirmed_ops() {
+    for step in 0.. {
+        let mut fixture = create_fixture(0);
+        append_records(&mut fixture, 1);
+        fixture.storage.writer.set_last_required_op(OpNumber(15));
+        fixture.disk.schedule_power_loss(step);
+        let result = fixture.reset_log(0, 2, 20);
+        fixture.restart_storage();
+
+        let writer = &mut fixture.storage.writer;
+        let expected = (writer.get_trimmed_op() > OpNumber(0)).then(|| to_op_range(1..=1));
+        assert_eq!(writer.list_unconfirmed_ops(), expected.as_slice());
+        writer.discard_preserved_log(OpNumber(1)).unwrap();
+        assert_eq!(writer.list_unconfirmed_ops(), []);
+        if result.is_ok() {
+            assert!(expected.is_some());
+            break;
+        }
+    }
+}
+
+#[test]
 fn damaged_file_of_a_preserved_log_affects_only_the_ops_between_its_neighbors() {
     let mut fixture = create_fixture(0);
     (0..3).for_each(|_| append_and_reset(&mut fixture, None).unwrap());

@@ -46,7 +46,11 @@ impl Replica {
 
     /// Returns the ranges that storage has preserved, and those that its incomplete resets may preserve.
     fn iter_preserved_ops(&self) -> impl Iterator<Item = &RangeInclusive<OpNumber>> {
-        self.local_reads.preserved_ops.iter().chain(&self.local_reads.pending_preserved_ops)
+        self.local_reads
+            .preserved_ops
+            .iter()
+            .chain(&self.local_reads.pending_preserved_ops)
+            .filter(|ops| !ops.is_empty())
     }
 
     pub(in crate::replica) fn has_preserved_log(&self) -> bool {
@@ -78,7 +82,7 @@ impl Replica {
 
     /// Precedes a reset. Until storage has completed that, it has the required ops whether or not it preserves them.
     pub(in crate::replica) fn expect_preserved_log(&mut self) {
-        if self.has_required_log() {
+        if self.must_preserve_log(&self.get_committed_ops()) {
             self.local_reads.pending_preserved_ops.push(self.get_committed_ops());
             self.local_reads.pending_unconfirmed_ops.push(self.get_uncommitted_ops());
         }
@@ -112,11 +116,17 @@ impl Replica {
     /// because the state transfer may need the space. A peer's log does not, because it may be damaged.
     pub fn find_discardable_op(&self) -> Option<OpNumber> {
         let mut ranges = self.local_reads.preserved_ops.iter();
-        ranges.find(|ops| !self.contains_required_op(ops)).map(|ops| *ops.start())
+        ranges.find(|ops| !self.must_preserve_log(ops)).map(|ops| *ops.start())
     }
 
     pub(in crate::replica) fn has_required_log(&self) -> bool {
         self.contains_required_op(&self.get_committed_ops())
+    }
+
+    /// A log whose `committed_ops` are empty is preserved as the record of its unconfirmed ops.
+    fn must_preserve_log(&self, committed_ops: &RangeInclusive<OpNumber>) -> bool {
+        let first_op = *committed_ops.start();
+        self.contains_required_op(&(first_op..=first_op.max(*committed_ops.end())))
     }
 
     fn contains_required_op(&self, ops: &RangeInclusive<OpNumber>) -> bool {
