@@ -16,9 +16,9 @@ use super::writer::CheckpointWriter;
 use crate::executor::read_checkpoint_format;
 use crate::format::{FIRST_FORMAT, SECOND_FORMAT, SIXTH_FORMAT};
 use crate::value::{
-    SetEncoding, ValueError, compute_digest, decode_extended_state, decode_postcard,
-    decode_second_format_state, decode_state, encode_value, encode_with_sets, remove_order_tag,
-    verify_comparable_state, verify_state,
+    SetEncoding, ValueError, compute_digest, compute_unordered_digest, decode_extended_state,
+    decode_postcard, decode_second_format_state, decode_state, encode_value, encode_with_sets,
+    remove_order_tag, verify_comparable_state, verify_state,
 };
 
 const FIRST_KEY: u128 = 1 << 32;
@@ -33,15 +33,30 @@ impl CheckpointWriter<'_> {
         section: Section,
         value: &T,
     ) -> Result<(), CheckpointError> {
-        self.write_verified(section, value, SetEncoding::Tagged, verify_state)
+        self.write_verified(section, value, SetEncoding::Tagged, verify_state).map(drop)
     }
 
-    /// Writes the state machine's value. Fails unless the restored value equals `value`.
-    pub(crate) fn write_comparable_value<T: Serialize + DeserializeOwned + PartialEq>(
+    /// Writes the whole state of a typed state machine, and its [unordered digest](Section::UnorderedValue).
+    pub(crate) fn write_typed_state<T: Serialize + DeserializeOwned + PartialEq>(
+        &mut self,
+        state: &T,
+    ) -> Result<(), CheckpointError> {
+        let bytes = self.write_comparable_value(state, SetEncoding::Sorted)?;
+        if self.get_format() >= SIXTH_FORMAT
+            && let Some(digest) = compute_unordered_digest(&bytes)
+        {
+            self.set_section_digest(Section::UnorderedValue, digest);
+        }
+        Ok(())
+    }
+
+    /// Writes the state machine's value, and returns its bytes. Fails unless the restored value equals `value`.
+    pub(super) fn write_comparable_value<T: Serialize + DeserializeOwned + PartialEq>(
         &mut self,
         value: &T,
         set_encoding: SetEncoding,
-    ) -> Result<(), CheckpointError> {
+    ) -> Result<Vec<u8>, CheckpointError> {
+        self.manifest.section_digests.remove(&Section::UnorderedValue);
         self.incomparable_type = T::ne(value, value).then(type_name::<T>);
         self.write_verified(Section::Value, value, set_encoding, verify_comparable_state)
     }
@@ -52,7 +67,7 @@ impl CheckpointWriter<'_> {
         value: &T,
         set_encoding: SetEncoding,
         verifier: Verifier<T>,
-    ) -> Result<(), CheckpointError> {
+    ) -> Result<Vec<u8>, CheckpointError> {
         let bytes = encode_verified(value, self.get_format(), set_encoding, verifier)?;
         let (first_key, bytes) =
             self.encode_in_first_format(value).map_or((FIRST_KEY, bytes), |bytes| (0, bytes));
@@ -69,7 +84,7 @@ impl CheckpointWriter<'_> {
                 store_pinned_bytes(&*self.get_previous().store, Bytes::copy_from_slice(piece))?;
             self.manifest.entries.insert((section, key), id);
         }
-        Ok(())
+        Ok(bytes)
     }
 
     /// Makes replicas compare `digest` instead of the bytes of `section`, until that is written again.

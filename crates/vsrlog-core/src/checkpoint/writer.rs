@@ -89,7 +89,7 @@ impl<'a> CheckpointWriter<'a> {
     ) -> Result<(), CheckpointError> {
         let encoding =
             if self.format >= SIXTH_FORMAT { SetEncoding::Sorted } else { SetEncoding::Tagged };
-        self.write_comparable_value(value, encoding)
+        self.write_comparable_value(value, encoding).map(drop)
     }
 
     /// Adds or replaces the chunk under `key`. `bytes` has at most [`MAX_CHUNK_SIZE`](super::MAX_CHUNK_SIZE)

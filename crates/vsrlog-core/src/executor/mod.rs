@@ -270,6 +270,7 @@ impl<S: StateMachine> Executor<S> {
             history,
             chunk_bytes,
             digest,
+            unordered_digest: self.checkpoint.manifest.get_unordered_digest(),
         }));
     }
 

@@ -214,8 +214,8 @@ pub enum WaitReason {
     )]
     Diverged,
     #[error(
-        "the replica refuses reads, because its checkpoint differs from that of a majority that cannot \
-         outvote it: correct the state machine, and choose a replica with `keep-state`"
+        "the replica refuses reads, because its checkpoint differs from a peer's, and no majority confirms \
+         or outvotes it: correct the state machine, and choose a replica with `keep-state`"
     )]
     CheckpointDiverged,
     #[error("the replica was outvoted, and must compute the majority's replies up to op {op}")]

@@ -16,9 +16,8 @@ use crate::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot}
 use crate::client::Execution;
 use crate::state_machine::{ApplyContext, RequestValidator, StateMachine};
 use crate::value::{
-    INEQUALITY_REMEDIES, SetEncoding, compute_digest, decode_reply, decode_second_format,
-    decode_untrusted, decode_value, encode_comparable_message, encode_message,
-    encode_second_format_reply,
+    INEQUALITY_REMEDIES, compute_digest, decode_reply, decode_second_format, decode_untrusted,
+    decode_value, encode_comparable_message, encode_message, encode_second_format_reply,
 };
 
 /// Tells an input from one of release 0.1.0, which ends with a checksum.
@@ -281,9 +280,7 @@ impl<S: TypedStateMachine> StateMachine for S {
 
     fn capture(&mut self) -> Box<dyn Snapshot> {
         let state = self.clone();
-        Box::new(move |writer: &mut CheckpointWriter<'_>| {
-            writer.write_comparable_value(&state, SetEncoding::Sorted)
-        })
+        Box::new(move |writer: &mut CheckpointWriter<'_>| writer.write_typed_state(&state))
     }
 
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {

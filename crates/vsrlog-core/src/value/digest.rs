@@ -43,6 +43,7 @@ impl Digest {
 struct DigestReader<'a> {
     decoder: Decoder<'a>,
     names: Vec<Digest>,
+    ignores_sequence_order: bool,
 }
 
 impl DigestReader<'_> {
@@ -73,6 +74,11 @@ impl DigestReader<'_> {
             tag::F32 => digest_float(f32::from_le_bytes(decoder.take_array()?).into()),
             tag::F64 => digest_float(f64::from_le_bytes(decoder.take_array()?)),
             tag::STRING | tag::FIELD_NAME => Digest::from_bytes(tag::STRING, decoder.take_sized()?),
+            tag::BYTE_STRING | tag::BYTE_SEQUENCE if self.ignores_sequence_order => {
+                let mut bytes = decoder.take_sized()?.to_vec();
+                bytes.sort_unstable();
+                Digest::from_bytes(tag::BYTE_STRING, &bytes)
+            }
             tag::BYTE_STRING | tag::BYTE_SEQUENCE => {
                 Digest::from_bytes(tag::BYTE_STRING, decoder.take_sized()?)
             }
@@ -94,7 +100,7 @@ impl DigestReader<'_> {
                 tag::MAP => {
                     (self.decoder.peek_tag()? == tag::FIELD_NAME, self.take_value(max_depth)?)
                 }
-                tag::SEQUENCE => (false, Digest::new(tag, index)),
+                tag::SEQUENCE if !self.ignores_sequence_order => (false, Digest::new(tag, index)),
                 _ => (false, Digest::new(tag, 0)),
             };
             let value = self.take_value(max_depth)?;
@@ -110,8 +116,19 @@ impl DigestReader<'_> {
 
 /// Returns the digest of the value in `bytes`, or `None` if they are malformed or nested more deeply than a reply.
 pub(crate) fn compute_digest(bytes: &[u8]) -> Option<u64> {
+    read_digest(bytes, false)
+}
+
+/// Like [`compute_digest`], and also ignores the order of every sequence, since `with` or `into` can encode a
+/// hashed collection as one.
+pub(crate) fn compute_unordered_digest(bytes: &[u8]) -> Option<u64> {
+    read_digest(bytes, true)
+}
+
+fn read_digest(bytes: &[u8], ignores_sequence_order: bool) -> Option<u64> {
     let bytes = bytes.strip_prefix(&[tag::UNORDERED]).unwrap_or(bytes);
-    let mut reader = DigestReader { decoder: Decoder::new(bytes), names: Vec::new() };
+    let mut reader =
+        DigestReader { decoder: Decoder::new(bytes), names: Vec::new(), ignores_sequence_order };
     let digest = reader.take_value(Limits::REPLY.max_depth).ok()?;
     (reader.decoder.count_remaining_bytes() == 0).then_some(digest.hash)
 }
@@ -203,6 +220,19 @@ mod tests {
             digest_field(BTreeMap::from([("first", 2), ("second", 1)])),
         ];
         assert_eq!(BTreeSet::from(digests).len(), digests.len());
+    }
+
+    #[test]
+    fn unordered_digest_ignores_the_order_of_elements_but_not_their_count() {
+        fn digest_list<T: Serialize + From<u8>>(elements: [u8; 3]) -> u64 {
+            let value =
+                Old { id: 1, amount: elements.map(T::from).into_iter().collect::<Vec<_>>() };
+            compute_unordered_digest(&encode_value(&value, Vec::new()).unwrap()).unwrap()
+        }
+        for digest_list in [digest_list::<u8>, digest_list::<u64>] {
+            assert_eq!(digest_list([1, 1, 2]), digest_list([2, 1, 1]));
+            assert_ne!(digest_list([1, 1, 2]), digest_list([1, 2, 2]));
+        }
     }
 
     #[test]

@@ -30,7 +30,7 @@ use serde::de::DeserializeOwned;
 
 use self::comparison::{Comparison, OrderExemption};
 use self::decoder::{Decoder, DecodingTrace};
-pub(crate) use self::digest::{compute_digest, decode_extended_state};
+pub(crate) use self::digest::{compute_digest, compute_unordered_digest, decode_extended_state};
 use self::document::Document;
 use self::encoder::Encoder;
 pub(crate) use self::equality::{

@@ -35,4 +35,5 @@ mod startup;
 mod survivors;
 mod tolerance_limit;
 mod typed;
+mod typed_divergence;
 mod typed_state;

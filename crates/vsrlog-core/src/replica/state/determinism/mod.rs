@@ -9,7 +9,8 @@
 //! - Its state is *disputed* if replies differ and it can neither be outvoted nor outvote the others. It
 //!   refuses requests and reads until a majority decides, the parties agree, or an operator keeps one state.
 //! - Checkpoints may differ in their encoding alone, so that is only reported. A replica whose checkpoint
-//!   differs from that of a majority which cannot outvote it is disputed too, and refuses only reads.
+//!   differs from that of a majority which cannot outvote it is disputed too, and refuses only reads. So does
+//!   a replica whose [typed state](typed_state) differs from a peer's and has no majority.
 //!
 //! An operator's choice is identified by the op of the kept checkpoint. A replica that hears of a later choice
 //! than its own is *superseded*: it refuses clients until it has the checkpoint of a peer with that choice.
@@ -19,6 +20,7 @@
 
 mod enforcement;
 mod reports;
+mod typed_state;
 mod unsaved_checkpoint;
 
 use std::collections::VecDeque;
@@ -58,6 +60,10 @@ pub(in crate::replica) struct Determinism {
     own_marks: [ReplyMark; 2],
     marks: [Reports<u64>; 2],
     manifests: Reports<u64>,
+    /// See [`Heartbeat::unordered_digest`].
+    typed_states: Reports<u64>,
+    /// The last op at which a majority had this replica's typed state.
+    typed_majority_op: OpNumber,
     replies: Agreement,
     checkpoints: Agreement,
     /// The op after a checkpoint that differs from the one that a majority has restored, or zero. Those may be
@@ -189,7 +195,7 @@ impl Determinism {
 
     /// Discards the confirmation and the reports, in which the new member had no part.
     pub(in crate::replica) fn record_member_addition(&mut self) {
-        (self.marks, self.manifests) = Default::default();
+        (self.marks, self.manifests, self.typed_states) = Default::default();
         self.is_independent = self.origin.restored_manifest == ChunkId::default();
     }
 
@@ -199,7 +205,7 @@ impl Determinism {
         if !self.must_stop {
             (self.kept_op, self.latest_kept_op) = (op, op);
             (self.verdict, self.kept_manifest, self.peer_verdicts) = Default::default();
-            (self.marks, self.manifests) = Default::default();
+            (self.marks, self.manifests, self.typed_states) = Default::default();
             (self.replies.split_op, self.checkpoints.split_op) = (None, None);
         }
     }
@@ -207,6 +213,7 @@ impl Determinism {
     fn remove_reports(&mut self, replica: ReplicaId) {
         self.marks.iter_mut().for_each(|marks| marks.remove_replica(replica));
         self.manifests.remove_replica(replica);
+        self.typed_states.remove_replica(replica);
     }
 
     pub(in crate::replica) fn is_independent(&self) -> bool {
@@ -367,6 +374,10 @@ impl Determinism {
             && !self.is_outvoted()
         {
             self.judge_checkpoints(&tally, saved);
+        }
+        if let value @ 1.. = heartbeat.unordered_digest {
+            self.typed_states.insert_report(op, Report { value, source });
+            self.judge_typed_states(op, membership);
         }
     }
 

@@ -1,0 +1,135 @@
+//! Typed states that differ between replicas although all replies are equal.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use vsrlog::testing::TestCluster;
+use vsrlog::{ApplyContext, ReplicaId, TypedClient, TypedStateMachine, WaitReason};
+
+use crate::fixture::wait_until;
+use crate::survivors::take_checkpoint;
+
+/// A map that is encoded as a list in its iteration order, so that equal values have different checkpoints.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Vec<(u32, u64)>", into = "Vec<(u32, u64)>")]
+struct Limits(HashMap<u32, u64>);
+
+impl From<Vec<(u32, u64)>> for Limits {
+    fn from(pairs: Vec<(u32, u64)>) -> Self {
+        Self(HashMap::from_iter(pairs))
+    }
+}
+
+impl From<Limits> for Vec<(u32, u64)> {
+    fn from(limits: Limits) -> Self {
+        Self::from_iter(limits.0)
+    }
+}
+
+/// Each `FEE` stands for another build.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Bank<const FEE: u64> {
+    total: u64,
+    limits: Limits,
+}
+
+impl<const FEE: u64> Default for Bank<FEE> {
+    fn default() -> Self {
+        Self { total: 0, limits: Limits((0..64).map(|key| (key, 1)).collect()) }
+    }
+}
+
+impl<const FEE: u64> TypedStateMachine for Bank<FEE> {
+    const NAME: &'static str = "test";
+
+    type Request = u64;
+    type Reply = ();
+    type Query = ();
+    type Answer = u64;
+
+    fn apply_request(&mut self, _: &ApplyContext, amount: u64) {
+        self.total += amount - FEE;
+    }
+
+    fn answer_query(&self, (): ()) -> u64 {
+        self.total
+    }
+}
+
+type Cluster = TestCluster<Bank<0>>;
+
+async fn connect_client(cluster: &Cluster) -> TypedClient<Bank<0>> {
+    TypedClient::new(cluster.connect_client().await.unwrap())
+}
+
+async fn submit_and_take_checkpoint(cluster: &Cluster, amount: u64) {
+    let op = connect_client(cluster).await.submit(&amount).await.unwrap().op;
+    take_checkpoint(cluster, op).await;
+}
+
+async fn assert_reads_refused(cluster: &Cluster, ids: &[u8]) {
+    let client = connect_client(cluster).await.with_timeout(Duration::from_secs(2));
+    for id in ids.iter().copied().map(ReplicaId) {
+        wait_until("the replica disputes its checkpoint", || {
+            cluster.get_replica(id).get_status().wait_reason == Some(WaitReason::CheckpointDiverged)
+        })
+        .await;
+        assert_eq!(client.read_from(id, &()).await.ok().map(|it| it.value), None);
+    }
+}
+
+async fn assert_totals(cluster: &Cluster, ids: &[u8], expected: u64) {
+    let client = connect_client(cluster).await;
+    for id in ids.iter().copied().map(ReplicaId) {
+        assert_eq!(client.read_from(id, &()).await.unwrap().value, expected, "replica {id}");
+    }
+}
+
+#[tokio::test]
+async fn states_without_a_majority_refuse_reads_until_one_is_kept() {
+    let mut cluster = Cluster::create(3, Bank::default).unwrap();
+    cluster.start_replica_with(ReplicaId(1), Default::default(), Bank::<1>::default()).unwrap();
+    cluster.start_replica_with(ReplicaId(2), Default::default(), Bank::<2>::default()).unwrap();
+    cluster.start_stopped_replicas().unwrap();
+    submit_and_take_checkpoint(&cluster, 100).await;
+    assert_reads_refused(&cluster, &[0, 1, 2]).await;
+
+    cluster.stop_all_replicas().unwrap();
+    cluster.start_stopped_replicas().unwrap();
+    submit_and_take_checkpoint(&cluster, 10).await;
+    assert_reads_refused(&cluster, &[0, 1, 2]).await;
+
+    cluster.connect_operator().await.unwrap().keep_state(ReplicaId(0)).await.unwrap();
+    assert_totals(&cluster, &[0, 1, 2], 110).await;
+}
+
+#[tokio::test]
+async fn third_replica_ends_the_dispute_of_the_state_that_it_equals() {
+    let mut cluster = Cluster::create(3, Bank::default).unwrap();
+    cluster.start_replica_with(ReplicaId(1), Default::default(), Bank::<1>::default()).unwrap();
+    cluster.start_stopped_replicas().unwrap();
+    cluster.wait_until_ready().unwrap();
+    cluster.stop_replica(ReplicaId(2)).unwrap();
+    submit_and_take_checkpoint(&cluster, 100).await;
+    assert_reads_refused(&cluster, &[0, 1]).await;
+
+    cluster.start_stopped_replicas().unwrap();
+
+    assert_totals(&cluster, &[0, 2], 100).await;
+    assert_reads_refused(&cluster, &[1]).await;
+}
+
+#[tokio::test]
+async fn equal_states_with_different_encodings_answer_reads() {
+    let cluster = Cluster::start(3, Bank::default).unwrap();
+    for expected in [100, 200] {
+        submit_and_take_checkpoint(&cluster, 100).await;
+        for (_, replica) in cluster.iter_replicas() {
+            wait_until("the checkpoints differ", || replica.get_status().divergence.is_some())
+                .await;
+            assert!(!replica.get_status().is_state_refused);
+        }
+        assert_totals(&cluster, &[0, 1, 2], expected).await;
+    }
+}
