@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use vsrlog_core::checkpoint::{CheckpointDescriptor, ChunkStore};
 use vsrlog_core::history_store::SegmentFiles;
+use vsrlog_core::storage::StoredReplyMark;
 use vsrlog_core::types::StateMachineName;
 use vsrlog_core::verdict::VerdictRecord;
 
@@ -37,6 +38,8 @@ pub struct DirectoryMetadata {
     pub checkpoint: CheckpointDescriptor,
     /// Whether the replica's state differs from that of its peers.
     pub verdict: VerdictRecord,
+    /// A recent checksum of the replica's replies.
+    pub reply_mark: StoredReplyMark,
     /// The chunks, for reading.
     pub chunks: Arc<dyn ChunkStore>,
     /// The segments of the history, for reading.
@@ -55,6 +58,7 @@ impl DirectoryMetadata {
         let (chunks, has_all_index_copies) = DiskChunkStore::open_read_only(Arc::clone(&disk))?;
         Ok(Self {
             verdict: superblock.as_ref().map(|it| it.state.verdict).unwrap_or_default(),
+            reply_mark: superblock.as_ref().map(|it| it.state.reply_mark).unwrap_or_default(),
             checkpoint: superblock
                 .as_ref()
                 .map(|it| it.anchor.start.checkpoint)

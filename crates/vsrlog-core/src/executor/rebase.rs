@@ -9,6 +9,7 @@ use crate::checkpoint::{
 use crate::entry::{EntryHeader, EntryRange, LogHead};
 use crate::op_gaps::{MIN_GAP_OPS, OpGaps};
 use crate::quorum::Membership;
+use crate::storage::StoredReplyMark;
 use crate::types::{OpNumber, SessionId};
 
 /// The renumbering of one restore.
@@ -68,6 +69,21 @@ impl Rebase {
         let (_, manifest) = writer.finish_checkpoint()?;
         let (head, view_start_op) = (self.state.applied, self.state.view_start_op);
         Ok(CheckpointDescriptor { head, view_start_op, manifest })
+    }
+
+    /// Returns the latest of the previous cluster's `marks` that a replay from the new checkpoint `rebased` must reach.
+    /// A request that gets a new op may get another reply, so no mark may cover it.
+    pub fn convert_reply_mark(
+        &self,
+        marks: &[StoredReplyMark],
+        rebased: &CheckpointDescriptor,
+    ) -> Option<StoredReplyMark> {
+        let mark = (marks.iter())
+            .filter(|it| it.manifest_hash == self.previous.manifest.get_hash_prefix())
+            .filter(|it| (self.previous.head.op + 1..=self.common_op).contains(&it.op))
+            .max_by_key(|it| it.op)?;
+        let manifest_hash = rebased.manifest.get_hash_prefix();
+        Some(StoredReplyMark { op: mark.op + self.shift, manifest_hash, ..*mark })
     }
 
     /// Renumbers the next `entries` of the log.

@@ -15,7 +15,7 @@ use vsrlog_core::entry::{EntryRange, LogHead};
 use vsrlog_core::executor::Rebase;
 use vsrlog_core::history_store::{SegmentId, TieredStore};
 use vsrlog_core::quorum::{MemberRole, Membership};
-use vsrlog_core::storage::{DurableState, WriteCommand, WriteOperation};
+use vsrlog_core::storage::{DurableState, StoredReplyMark, WriteCommand, WriteOperation};
 use vsrlog_core::types::{Epoch, OpNumber, StateMachineName};
 use vsrlog_storage::{FileDisk, ReplicaIdentity, Storage, StorageError};
 
@@ -85,6 +85,7 @@ pub fn restore_backup_with_archive(
                 earlier_logs: earlier_ops.iter().cloned().map(read_log).collect(),
                 log: read_log(trimmed_op + 1..=op),
                 common_op,
+                reply_marks: &[],
                 inherits_archive,
                 omits_damaged_segments,
             };
@@ -244,6 +245,8 @@ pub(super) struct State<'a, Log> {
     pub(super) log: Log,
     /// The last op that is certain to be in the previous cluster's history. Later entries get new ops.
     pub(super) common_op: OpNumber,
+    /// The reply checksums that replicas of the previous cluster have stored.
+    pub(super) reply_marks: &'a [StoredReplyMark],
     /// Whether the archive's URL is that of the previous cluster.
     pub(super) inherits_archive: bool,
     /// Whether to omit the segments without an intact copy, unless a replica needs them to start.
@@ -320,7 +323,8 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
         // The log and the checkpoint hold memberships of the old cluster, up to this epoch. A replica
         // adopts only those above its own.
         let membership = create_membership(config, roles, Epoch(head.epoch.0 + 1))?;
-        let state = DurableState { view: head.view, ..Default::default() };
+        let reply_mark = rebase.convert_reply_mark(self.reply_marks, &rebased).unwrap_or_default();
+        let state = DurableState { view: head.view, reply_mark, ..Default::default() };
         targets.perform_write(&WriteOperation::SaveMembership(membership, state))?;
         targets.run_on_each(|storage, path| {
             (storage.writer.preallocate_blocks(MIN_FREE_LOG_BLOCK_COUNT))
@@ -527,6 +531,7 @@ mod tests {
             earlier_logs: Vec::new(),
             log: std::iter::from_fn(unmount_archive).fuse(),
             common_op: OpNumber(0),
+            reply_marks: &[],
             inherits_archive: true,
             omits_damaged_segments: false,
         };

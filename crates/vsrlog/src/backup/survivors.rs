@@ -17,6 +17,7 @@ use vsrlog_core::entry::LogHead;
 use vsrlog_core::op_gaps::OpGaps;
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::state_machine::StateMachine;
+use vsrlog_core::storage::StoredReplyMark;
 use vsrlog_core::types::{OpNumber, ReplicaId};
 use vsrlog_core::verdict::Verdict;
 use vsrlog_storage::StorageError;
@@ -225,6 +226,16 @@ impl Survivors {
         }
     }
 
+    /// Returns the stored reply checksums of the states that `keep-state` has not discarded.
+    fn list_reply_marks(&self) -> Vec<StoredReplyMark> {
+        let directories = self.readers.iter().map(|reader| &reader.metadata);
+        let kept_op = directories.clone().map(|it| it.verdict.kept_op).max();
+        directories
+            .filter(|it| Some(it.verdict.kept_op) == kept_op)
+            .map(|it| it.reply_mark)
+            .collect()
+    }
+
     /// Uses the latest checkpoint for which `chunks` has the necessary segments.
     fn create_from_chunks(
         &mut self,
@@ -236,6 +247,7 @@ impl Survivors {
         let common_op = if self.may_lose_requests() { self.log.commit } else { self.log.head.op };
         let mut names = self.readers.iter().map(|reader| reader.metadata.state_machine);
         let state_machine = names.find(|name| !name.is_empty()).unwrap_or_default();
+        let reply_marks = self.list_reply_marks();
         let mut sources = list_sources(&self.survivors, &mut self.readers);
         let roles = Layout::new(&self.config, Some(&self.membership)).select_roles(locations);
         let absent_member = (self.membership.iter_replicas())
@@ -305,6 +317,7 @@ impl Survivors {
                     earlier_logs: earlier_logs.iter().map(EarlierLog::to_entries).collect(),
                     log,
                     common_op,
+                    reply_marks: &reply_marks,
                     inherits_archive: true,
                     omits_damaged_segments,
                 };

@@ -12,6 +12,7 @@ mod embedding;
 mod entry_points;
 mod fatal_errors;
 mod fixture;
+mod forced_replay;
 mod fork;
 mod handover;
 mod history;

@@ -1,0 +1,108 @@
+//! A new cluster from surviving directories checks its replay against their reply checksum.
+
+use std::sync::mpsc::{Receiver, channel};
+use std::sync::{Arc, Mutex};
+
+use vsrlog::backup::Survivors;
+use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
+use vsrlog::{
+    ApplyContext, Checkpoint, CheckpointError, CheckpointWriter, Config, FatalError, Replica,
+    ReplicaError, ReplicaId, Snapshot, StateMachine,
+};
+use vsrlog_storage::{DirectoryMetadata, FileDisk};
+
+use crate::fixture::{create_directory, get_count, wait_for_error, wait_until};
+use crate::positions::{connect_client, create_locations};
+use crate::survivors::take_checkpoint;
+
+const REPLICA: ReplicaId = ReplicaId(0);
+
+/// Adds the first byte of each request less `fee`, and replies with the total.
+#[derive(Default)]
+struct Total {
+    total: u64,
+    fee: u8,
+    /// A snapshot of a total from 100 waits until this channel closes, and then stops the replica.
+    failure_trigger: Option<Arc<Mutex<Receiver<()>>>>,
+}
+
+impl StateMachine for Total {
+    fn get_name() -> &'static str {
+        "test"
+    }
+
+    fn apply(&mut self, _context: &ApplyContext, request: &[u8]) -> Vec<u8> {
+        self.total += u64::from(request[0] - self.fee);
+        self.read(&[])
+    }
+
+    fn read(&self, _query: &[u8]) -> Vec<u8> {
+        self.total.to_le_bytes().to_vec()
+    }
+
+    fn capture(&mut self) -> Box<dyn Snapshot> {
+        let Some(trigger) = self.failure_trigger.clone().filter(|_| self.total >= 100) else {
+            return vsrlog::capture_value(self.total);
+        };
+        Box::new(move |_: &mut CheckpointWriter<'_>| {
+            trigger.lock().unwrap().recv().unwrap_err();
+            Err(CheckpointError::Fatal("injected failure".to_owned()))
+        })
+    }
+
+    fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
+        checkpoint.read_value().map(|total| self.total = total)
+    }
+}
+
+/// Returns a stopped cluster whose last request, of 100, is covered by the stored checksum and by no checkpoint.
+async fn create_crashed_cluster(has_checkpoint: bool) -> TestCluster<Total> {
+    let mut cluster = TestCluster::create(1, Total::default).unwrap();
+    let (sender, receiver) = channel();
+    let failure_trigger = Some(Arc::new(Mutex::new(receiver)));
+    let create_machine = |_| Total { failure_trigger: failure_trigger.clone(), ..Total::default() };
+    cluster.start_stopped_replicas_with(create_machine).unwrap();
+    let client = cluster.connect_client().await.unwrap();
+    if has_checkpoint {
+        take_checkpoint(&cluster, client.submit(vec![0]).await.unwrap().op).await;
+    }
+    let op = client.submit(vec![100]).await.unwrap().op;
+    wait_until("the reply checksum is stored", || {
+        let disk = FileDisk::open_unlocked(cluster.get_data_directory(REPLICA)).unwrap();
+        DirectoryMetadata::read_from(Arc::new(disk)).unwrap().reply_mark.op >= op
+    })
+    .await;
+    drop(sender);
+    wait_for_error(&mut cluster, REPLICA).await;
+    cluster
+}
+
+fn start_with_fee(config: &Config, fee: u8) -> Replica {
+    Replica::start(config, REPLICA, Default::default(), Total { fee, ..Total::default() }).unwrap()
+}
+
+#[tokio::test]
+async fn changed_logic_stops_until_it_is_reverted_or_accepted() {
+    for (has_checkpoint, is_accepted) in [(false, false), (true, false), (true, true)] {
+        let (cluster, directory) =
+            (create_crashed_cluster(has_checkpoint).await, create_directory());
+        let paths = [cluster.get_data_directory(REPLICA).to_owned()];
+        let survivors = Survivors::read_directories(cluster.get_config(), &paths).unwrap();
+        let mut config = survivors.create_cluster(directory.path(), &create_locations(1)).unwrap();
+
+        let replica = start_with_fee(&config, 7);
+        let result = tokio::time::timeout(TEST_TIMEOUT, replica.wait_async()).await;
+        let Ok(Err(ReplicaError::Fatal(FatalError::ReplayMismatch(mismatch)))) = result else {
+            panic!("expected ReplayMismatch, got {result:?}");
+        };
+        drop(replica);
+
+        let fee = if is_accepted { 7 } else { 0 };
+        if is_accepted {
+            config.protocol.accepted_replay_op = mismatch.last_op.0;
+        }
+        let _replica = start_with_fee(&config, fee);
+        let answer = connect_client(&config).await.read("").await.unwrap();
+        assert_eq!(get_count(&answer), 100 - u64::from(fee));
+    }
+}
