@@ -126,6 +126,28 @@ fn repeated_id_has_its_first_outcome_and_checkpoints_do_not_depend_on_restores()
     assert!(roots.iter().all(|other| *other == roots[0]));
 }
 
+/// A restore moves the boundaries between the pages of records, and so between the spans of one id time.
+#[test]
+fn hash_width_does_not_depend_on_page_boundaries() {
+    for early_count in [1_000, 2_000, 3_000] {
+        let [restored_root, continued_root] = [true, false].map(|restores| {
+            let mut ledger = TestLedger::new();
+            submit_transfers(&mut ledger, &build_dated_transfers(0..1_000), Ok);
+            ledger.take_checkpoint();
+            if restores {
+                ledger.restore_checkpoint();
+            }
+            for suffixes in [0..early_count, early_count..4_000] {
+                let transfers = build_transfers(START_MS..START_MS + 1, suffixes);
+                submit_transfers(&mut ledger, &transfers, Ok);
+                ledger.now_ms += 1_000;
+            }
+            ledger.take_checkpoint()
+        });
+        assert_eq!(restored_root, continued_root, "early_count {early_count}");
+    }
+}
+
 #[test]
 fn ids_of_a_clock_take_the_same_space_as_in_the_fifth_format() {
     for delays_ms in [10..11, 0..50, 0..30_000] {

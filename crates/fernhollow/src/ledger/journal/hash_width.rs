@@ -88,9 +88,8 @@ impl WidthSelector {
     pub(super) fn select_width(self, spans: &[Span<'_>]) -> HashWidth {
         let (mut weighted_pair_count, mut total_count) = (0, 0);
         for spans in spans.chunk_by(|first, second| first.id_time_ms == second.id_time_ms) {
-            let Span { id_time_ms, page, indexes, .. } = &spans[spans.len() / 2];
-            let log_time_ms = page.get_record(indexes.start.into()).timestamp_ns / 1_000_000;
-            let age_ms = log_time_ms.abs_diff(*id_time_ms).max(self.duration_ms / MIN_AGE_DIVISOR);
+            let age_ms = (find_median_log_time_ms(spans).abs_diff(spans[0].id_time_ms))
+                .max(self.duration_ms / MIN_AGE_DIVISOR);
             let id_count = count_span_records(spans) as u128;
             weighted_pair_count += id_count * (id_count - 1) * u128::from(age_ms);
             total_count += id_count;
@@ -101,4 +100,12 @@ impl WidthSelector {
             false => HashWidth::Narrow,
         }
     }
+}
+
+/// Returns the log time of the middle record of `spans`. The middle span would differ between replicas, because
+/// spans end at page boundaries, which depend on the last restore.
+fn find_median_log_time_ms(spans: &[Span<'_>]) -> u64 {
+    let mut records = spans.iter().flat_map(|span| span.indexes.clone().map(|it| (span.page, it)));
+    let (page, index) = records.nth(count_span_records(spans) / 2).expect("no span is empty");
+    page.get_record(index.into()).timestamp_ns / 1_000_000
 }
