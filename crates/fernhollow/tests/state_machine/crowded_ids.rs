@@ -151,7 +151,7 @@ fn hash_width_does_not_depend_on_page_boundaries() {
 #[test]
 fn ids_of_a_clock_take_the_same_space_as_in_the_fifth_format() {
     for delays_ms in [10..11, 0..50, 0..30_000] {
-        let [fifth_size, sixth_size] = [5, 6].map(|format| {
+        let [fifth_sizes, sixth_sizes] = [5, 6].map(|format| {
             let mut ledger = TestLedger::new();
             ledger.format = format;
             for index in 0..10 {
@@ -161,8 +161,12 @@ fn ids_of_a_clock_take_the_same_space_as_in_the_fifth_format() {
                 submit_transfers(&mut ledger, &transfers, Ok);
             }
             ledger.take_checkpoint();
-            ledger.store.count_stored_bytes()
+            // The manifest's root is excluded, because it has digests from format 6 on.
+            let history = ledger.checkpoint.get_history();
+            let history_chunks = history.iter_chunks(0..=u128::MAX).map(Result::unwrap);
+            let sizes = history_chunks.map(|chunk| (chunk.get_key(), chunk.get_size()));
+            Vec::from_iter(sizes.chain(ledger.checkpoint.iter_chunks(0..=u128::MAX)))
         });
-        assert_eq!(fifth_size, sixth_size, "delays of {delays_ms:?} ms");
+        assert_eq!(fifth_sizes, sixth_sizes, "delays of {delays_ms:?} ms");
     }
 }
