@@ -3,7 +3,9 @@
 mod endpoint;
 mod metrics;
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::task::spawn_blocking;
 use vsrlog::{Config, Replica, ReplicaId, ReplicaOptions, StateMachine};
@@ -11,6 +13,9 @@ use vsrlog::{Config, Replica, ReplicaId, ReplicaOptions, StateMachine};
 use self::endpoint::{Endpoint, EndpointArguments};
 use crate::arguments::ConfigArguments;
 use crate::process::{install_server_logger, run_async, watch_stop_signals};
+
+const ADDRESS_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const ADDRESS_CHECKS_PER_WARNING: u64 = 60;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -75,7 +80,14 @@ fn run_process(
     let log = install_server_logger("info,quinn=error")?;
     let result = run_async(async {
         // A signal that arrives while the log is being opened takes effect afterwards.
-        let stop_signal = watch_stop_signals()?;
+        let mut stop_signal = pin!(watch_stop_signals()?);
+        // A parent such as `cluster` shows a replica's error only if the replica exits.
+        if !arguments.stop_at_end_of_input {
+            tokio::select! {
+                result = wait_for_addresses(&config, id) => result?,
+                () = &mut stop_signal => return Ok(()),
+            }
+        }
         // Opening a large log takes seconds, during which health checks must succeed.
         let endpoint = Endpoint::start_server(&arguments.endpoint, &config, id).await?;
         let start = move || Replica::start(&config, id, options, state_machine);
@@ -90,6 +102,20 @@ fn run_process(
     });
     log.flush_lines();
     result
+}
+
+/// DHCP and DNS may provide the replica's address some time after the process starts.
+async fn wait_for_addresses(config: &Config, id: ReplicaId) -> anyhow::Result<()> {
+    for check_count in 0_u64.. {
+        let config = config.clone();
+        let result = spawn_blocking(move || Replica::check_addresses(&config, id)).await?;
+        let Err(error) = result else { break };
+        if check_count.is_multiple_of(ADDRESS_CHECKS_PER_WARNING) {
+            tracing::warn!("replica {id} waits for its address: {error}");
+        }
+        tokio::time::sleep(ADDRESS_CHECK_INTERVAL).await;
+    }
+    Ok(())
 }
 
 async fn wait_for_end_of_input() {

@@ -14,6 +14,7 @@ mod clock_fixture;
 mod clocks;
 mod damage;
 mod damage_relay;
+mod deployment;
 mod disk_fixture;
 mod documentation;
 mod fixture;

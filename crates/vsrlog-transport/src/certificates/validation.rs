@@ -3,7 +3,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustls::RootCertStore;
 use rustls::client::WebPkiServerVerifier;
@@ -16,7 +16,7 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::sign::CertifiedKey;
 use vsrlog_core::CertificateExpiry;
 
-use super::{ANY_REPLICA_NAME, CertificateError, Identity, PemFile};
+use super::{ANY_REPLICA_NAME, Certificate, CertificateError, Identity, PemFile};
 
 #[derive(PartialEq, Eq)]
 pub(super) struct CredentialFiles {
@@ -28,7 +28,7 @@ pub(super) struct CredentialFiles {
 #[derive(Debug)]
 pub(super) struct ValidatedFiles {
     pub(super) identity: Identity,
-    /// Of the certificate in the chain that expires first. TLS does not check that of an authority.
+    /// Of the certificate on the verified path that expires first. TLS does not check that of an authority.
     pub(super) expiry: CertificateExpiry,
     pub(super) certified_key: Arc<CertifiedKey>,
     pub(super) server_verifier: Arc<WebPkiServerVerifier>,
@@ -60,14 +60,15 @@ impl CredentialFiles {
             WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
                 .build()
                 .expect("the root store is not empty");
-        let server_verifier = WebPkiServerVerifier::builder_with_provider(roots, provider.clone())
-            .build()
-            .expect("the root store is not empty");
+        let server_verifier =
+            WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone())
+                .build()
+                .expect("the root store is not empty");
 
         let chain = certificate.parse_certificates()?;
         let identity =
             chain[0].identity.clone().ok_or_else(|| CertificateError::NoIdentity(path()))?;
-        let first_to_expire = chain.iter().min_by_key(|it| it.expiry_time).unwrap_or(&chain[0]);
+        let first_to_expire = find_first_to_expire(&chain, &roots, &provider);
         let (expiry_time, current_time) = (first_to_expire.expiry_time, SystemTime::now());
         let expiry = CertificateExpiry { expiry_time, warning_time: first_to_expire.warning_time };
         if current_time > expiry_time {
@@ -101,6 +102,30 @@ impl CredentialFiles {
         let certified_key = Arc::new(certified_key);
         Ok(ValidatedFiles { identity, expiry, certified_key, server_verifier, client_verifier })
     }
+}
+
+/// Returns the certificate that expires first on the path from the leaf, `chain[0]`, to one of `roots`. A file may
+/// hold others, such as the predecessor of a reissued intermediate.
+fn find_first_to_expire<'a>(
+    chain: &'a [Certificate],
+    roots: &RootCertStore,
+    provider: &CryptoProvider,
+) -> &'a Certificate {
+    let Ok(leaf) = webpki::EndEntityCert::try_from(&chain[0].der) else { return &chain[0] };
+    let intermediates = Vec::from_iter(chain[1..].iter().map(|it| it.der.clone()));
+    let algorithms = provider.signature_verification_algorithms.all;
+    let (now, usage) = (UnixTime::now(), webpki::KeyUsage::client_auth());
+    let result =
+        leaf.verify_for_usage(algorithms, &roots.roots, &intermediates, now, usage, None, None);
+    let is_on_path = |certificate: &&Certificate| match &result {
+        Ok(path) => path.intermediate_certificates().any(|it| it.der() == certificate.der),
+        Err(webpki::Error::CertExpired { not_after, .. }) => {
+            certificate.expiry_time == UNIX_EPOCH + Duration::from_secs(not_after.as_secs())
+        }
+        Err(_) => false,
+    };
+    let first_intermediate = chain[1..].iter().filter(is_on_path).min_by_key(|it| it.expiry_time);
+    first_intermediate.filter(|it| it.expiry_time < chain[0].expiry_time).unwrap_or(&chain[0])
 }
 
 /// With X25519 alone, each flight of the handshake fits one packet, which matters under loss.

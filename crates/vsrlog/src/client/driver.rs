@@ -332,22 +332,25 @@ impl Driver {
         loop {
             let link_change = self.link_signal.notified();
             let now = self.clock.read_monotonic();
-            let (error, are_all_incompatible) = match &*self.lock_state() {
+            let (error, is_any_incompatible, are_all_incompatible) = match &*self.lock_state() {
                 state if state.iter_peers().any(|id| state.is_connected(id)) => return Ok(()),
                 state => (
                     state.iter_peers().find_map(|id| state.to_error(id)),
+                    state.iter_peers().any(|id| state.is_incompatible(id)),
                     state.are_all_incompatible(),
                 ),
             };
             match error {
                 Some(error) if now >= deadline || are_all_incompatible => return Err(error),
-                Some(_) => deadline = deadline.min(now + INCOMPATIBILITY_TIMEOUT),
+                Some(_) if is_any_incompatible => {
+                    deadline = deadline.min(now + INCOMPATIBILITY_TIMEOUT)
+                }
                 None if now >= deadline => {
                     let addresses =
                         self.lock_state().peers.iter_addresses().filter_map(|it| it.1).collect();
                     return Err(ClientError::Unreachable { timeout, addresses });
                 }
-                None => {}
+                _ => {}
             }
             let _ = self.runtime.limit_time(deadline - now, link_change).await;
         }
@@ -559,7 +562,18 @@ impl State {
     }
 
     fn are_all_incompatible(&self) -> bool {
-        self.iter_peers().all(|id| matches!(self.links[id.to_index()], Link::Incompatible(_)))
+        self.iter_peers().all(|id| self.is_incompatible(id))
+    }
+
+    /// Returns whether waiting for `replica` is useless. A host name that leads to another replica of the cluster
+    /// may have a stale DNS record.
+    fn is_incompatible(&self, replica: ReplicaId) -> bool {
+        match self.links.get(replica.to_index()) {
+            Some(Link::Incompatible(ConnectionError::WrongReplica { .. })) => {
+                !self.peers.has_host_name(replica)
+            }
+            link => matches!(link, Some(Link::Incompatible(_))),
+        }
     }
 
     /// Returns an error if every replica that could answer the call is incompatible.
@@ -569,8 +583,11 @@ impl State {
             | CallKind::StaleRead(replica, _)
             | CallKind::StatePoll(replica, _)
             | CallKind::Entries(replica, _)
-            | CallKind::CheckOp(replica, _)
-            | CallKind::Status(replica) => self.to_error(replica),
+            | CallKind::CheckOp(replica, _) => {
+                self.to_error(replica).filter(|_| self.is_incompatible(replica))
+            }
+            // A status query reports the current cause, even a temporary one.
+            CallKind::Status(replica) => self.to_error(replica),
             // This spares a request the scan of the peers.
             _ if self.is_connected(self.core.get_entry_point()) => None,
             _ if self.are_all_incompatible() => self.to_error(self.iter_peers().next()?),

@@ -43,6 +43,19 @@ pub(super) fn create_client(url: &Url) -> Result<Arc<dyn ObjectStore>, String> {
     client.map_err(|error| error.to_string())
 }
 
+/// Returns whether the store asked for a lower request rate. S3 and Azure answer 503, and Google 429.
+#[cfg(feature = "cloud")]
+pub(super) fn is_throttled(error: &(dyn std::error::Error + 'static)) -> bool {
+    std::iter::successors(Some(error), |error| error.source())
+        .filter_map(|error| error.downcast_ref::<object_store::RetryError>()?.status())
+        .any(|status| matches!(status.as_u16(), 429 | 503))
+}
+
+#[cfg(not(feature = "cloud"))]
+pub(super) fn is_throttled(_error: &(dyn std::error::Error + 'static)) -> bool {
+    false
+}
+
 #[cfg(not(feature = "cloud"))]
 pub(super) fn create_client(url: &Url) -> Result<Arc<dyn ObjectStore>, String> {
     Err(format!("{}:// needs a build with the feature `cloud` of vsrlog", url.scheme()))

@@ -64,7 +64,7 @@ impl ObjectStorage {
             }
             write(&path)
         };
-        self.run_call("write", name, TIMEOUT, |_, _| async move {
+        self.run_attempt("write", name, TIMEOUT, |_, _| async move {
             tokio::task::spawn_blocking(write_with_parents).await?.map_err(convert_io_error)
         })?;
         self.sync_object(name)
@@ -118,7 +118,7 @@ impl ObjectStorage {
             let mut parents = path.ancestors().skip(1).chain([Path::new("..")]);
             parents.try_for_each(|it| open_file(&Path::new(".").join(it))?.sync_all())
         };
-        self.run_call("sync", name, TIMEOUT, |_, _| async move {
+        self.run_attempt("sync", name, TIMEOUT, |_, _| async move {
             tokio::task::spawn_blocking(sync_file).await?.map_err(convert_io_error)
         })
     }

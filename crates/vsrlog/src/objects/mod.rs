@@ -18,7 +18,7 @@ mod tests;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender};
@@ -44,6 +44,10 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 /// The limit of a call that reads a range, for which a client may wait, and its increase per MiB.
 const RANGE_TIMEOUT: Duration = Duration::from_secs(10);
 const RANGE_TIMEOUT_PER_MIB: Duration = Duration::from_secs(4);
+/// A throttled call is repeated for this long. The delay doubles from the minimum to the maximum.
+const THROTTLE_TIMEOUT: Duration = Duration::from_secs(90);
+const MIN_THROTTLE_BACKOFF: Duration = Duration::from_millis(200);
+const MAX_THROTTLE_BACKOFF: Duration = Duration::from_secs(5);
 /// Bounds the threads and the buffers that a hung file system can hold. Further calls wait.
 const MAX_CALL_COUNT: usize = 64;
 /// The number of objects that one request of S3 deletes.
@@ -57,6 +61,7 @@ pub struct ObjectError {
     path: PathBuf,
     reason: String,
     is_media_error: bool,
+    is_throttled: bool,
 }
 
 impl ObjectError {
@@ -71,6 +76,7 @@ pub(crate) struct ObjectStorage {
     backend: Backend,
     /// The directory that a writer has locked or pinned. Every later call must act on that one.
     locked_root: OnceLock<RootIdentity>,
+    throttle_timeout: Duration,
     handle: Handle,
     call_permits: Arc<Semaphore>,
     /// The runtime, and a sender that is never sent on. Dropping it ends every waiting call.
@@ -106,6 +112,7 @@ impl ObjectStorage {
             path: location.to_path(),
             reason,
             is_media_error: false,
+            is_throttled: false,
         };
         let backend = match location {
             Location::Directory(path) => Backend::Directory(path.clone()),
@@ -128,11 +135,17 @@ impl ObjectStorage {
             location: location.clone(),
             backend,
             locked_root: OnceLock::new(),
+            throttle_timeout: THROTTLE_TIMEOUT,
             handle: runtime.handle().clone(),
             call_permits: Arc::new(Semaphore::new(MAX_CALL_COUNT)),
             running: Mutex::new(Some((runtime, cancel_sender))),
             cancel_signal,
         })
+    }
+
+    /// Makes a throttled call fail as quickly as any other, for a caller that has other sources.
+    fn disable_throttle_retries(&mut self) {
+        self.throttle_timeout = Duration::ZERO;
     }
 
     pub(crate) fn get_location(&self) -> &Location {
@@ -222,11 +235,12 @@ impl ObjectStorage {
         })
     }
 
-    /// Deletes those of `names` that exist.
+    /// Deletes those of `names` that exist. A throttled deletion is not repeated, so that it does not outlive
+    /// the [`WriterLock`] of its caller.
     pub(crate) fn delete_objects(&self, names: &[String]) -> Result<(), ObjectError> {
         names.chunks(DELETE_BATCH_COUNT).try_for_each(|names| {
             let paths: Vec<_> = names.iter().map(Path::parse).collect();
-            self.run_call("delete", &names[0], TIMEOUT, |store, _| async move {
+            self.run_attempt("delete", &names[0], TIMEOUT, |store, _| async move {
                 let results = store.delete_stream(stream::iter(paths).err_into().boxed());
                 results.map(|result| allow_missing(result).map(drop)).try_collect().await
             })
@@ -245,7 +259,29 @@ impl ObjectStorage {
         self.running.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    /// Repeats `call` while the store throttles it. `timeout` limits each attempt, and [`TIMEOUT`] the repetitions.
     fn run_call<T: Send + 'static, F: Future<Output = object_store::Result<T>> + Send>(
+        &self,
+        operation: &'static str,
+        name: &str,
+        mut timeout: Duration,
+        call: impl FnOnce(Arc<dyn ObjectStore>, Path) -> F + Clone + Send + 'static,
+    ) -> Result<T, ObjectError> {
+        let (start_time, mut backoff) = (Instant::now(), MIN_THROTTLE_BACKOFF);
+        loop {
+            match self.run_attempt(operation, name, timeout, call.clone()) {
+                Err(error)
+                    if error.is_throttled && start_time.elapsed() < self.throttle_timeout => {}
+                result => return result,
+            }
+            // A cancellation ends the delay, and fails the next attempt.
+            let _ = self.cancel_signal.recv_timeout(backoff);
+            backoff = (backoff * 2).min(MAX_THROTTLE_BACKOFF);
+            timeout = timeout.min(TIMEOUT.saturating_sub(start_time.elapsed()));
+        }
+    }
+
+    fn run_attempt<T: Send + 'static, F: Future<Output = object_store::Result<T>> + Send>(
         &self,
         operation: &'static str,
         name: &str,
@@ -275,6 +311,7 @@ impl ObjectStorage {
             task.abort();
         }
         let is_media_error = matches!(&result, Some(Err(error)) if has_media_error(error));
+        let is_throttled = matches!(&result, Some(Err(error)) if cloud::is_throttled(error));
         let result = match result {
             Some(result) => result.map_err(|error| describe_error(&error)),
             None if self.lock_running().is_none() => Err("the call was cancelled".to_owned()),
@@ -282,6 +319,7 @@ impl ObjectStorage {
         };
         result.map_err(|reason| ObjectError {
             is_media_error,
+            is_throttled,
             ..self.create_error(operation, name, reason)
         })
     }
@@ -297,6 +335,7 @@ impl ObjectStorage {
             path: self.location.join_name(name),
             reason: cause.to_string(),
             is_media_error: false,
+            is_throttled: false,
         }
     }
 }

@@ -33,10 +33,23 @@ impl SegmentObjects {
     /// Returns the archive of the cluster `config`, without accessing it. Its prefix is the cluster's id,
     /// which a restore replaces, so no cluster can change the objects of another.
     pub(crate) fn open_archive(config: &Config) -> Result<Option<Arc<Self>>, ConfigError> {
+        Self::open_archive_with(config, |_| {})
+    }
+
+    /// Like [`Self::open_archive`], but a throttled call fails quickly, because a replica can ask its peers.
+    pub(crate) fn open_replica_archive(config: &Config) -> Result<Option<Arc<Self>>, ConfigError> {
+        Self::open_archive_with(config, ObjectStorage::disable_throttle_retries)
+    }
+
+    fn open_archive_with(
+        config: &Config,
+        configure_storage: fn(&mut ObjectStorage),
+    ) -> Result<Option<Arc<Self>>, ConfigError> {
         let Some(archive) = &config.archive else { return Ok(None) };
         let location = archive.parse_location().map_err(ConfigError::InvalidValue)?;
-        let storage = ObjectStorage::open(&location)
+        let mut storage = ObjectStorage::open(&location)
             .map_err(|error| ConfigError::InvalidValue(format!("archive.url: {error}")))?;
+        configure_storage(&mut storage);
         Ok(Some(Arc::new(Self::new(&Arc::new(storage), config.cluster_id))))
     }
 

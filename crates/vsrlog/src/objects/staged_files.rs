@@ -28,7 +28,7 @@ impl ObjectStorage {
             }
             Ok(())
         };
-        self.run_call("delete", prefix, TIMEOUT, |_, _| async move {
+        self.run_attempt("delete", prefix, TIMEOUT, |_, _| async move {
             let result = tokio::task::spawn_blocking(delete_files).await?.or_else(ignore_missing);
             result.map_err(convert_io_error)
         })
