@@ -23,10 +23,13 @@ A replica refuses reads if a quorum has reported that digest for one op, the val
 replies are compared separately. The digest is in the manifest, so a difference in the checkpoints of a shutdown shows after the start.
 Such a dispute requests a new checkpoint, which ends it if the cause was another release's types.
 
+The first version believed any majority. Two restored replicas then answered with a double payment, because their next restart had reset the reply checksum
+while the correct replica was paused. As with replies, one of the majority must now have restored no later than each differing peer.
+
 ## Limits
 
 States that differ only in the order within a list, a tuple or a byte string, and untyped state machines, still get only the warning.
-Any majority ends the dispute, even one with a copy from a state transfer. All reads then return one value, but no operator chose it.
+Such a majority ends the dispute even if it includes a copy from a state transfer. All reads then return one value, but no operator chose it.
 
 ## Cost
 

@@ -121,6 +121,24 @@ async fn third_replica_ends_the_dispute_of_the_state_that_it_equals() {
 }
 
 #[tokio::test]
+async fn restored_majority_refuses_reads_beside_a_differing_state_that_kept_running() {
+    let mut cluster = Cluster::start(3, Bank::default).unwrap();
+    submit_and_take_checkpoint(&cluster, 10).await;
+    for id in [0, 1].map(ReplicaId) {
+        cluster.stop_replica(id).unwrap();
+        cluster.start_replica_with(id, Default::default(), Bank::<1>::default()).unwrap();
+        cluster.wait_until_ready().unwrap();
+    }
+    for _ in 0..2 {
+        submit_and_take_checkpoint(&cluster, 100).await;
+        assert_reads_refused(&cluster, &[0, 1]).await;
+    }
+
+    cluster.connect_operator().await.unwrap().keep_state(ReplicaId(2)).await.unwrap();
+    assert_totals(&cluster, &[0, 1, 2], 210).await;
+}
+
+#[tokio::test]
 async fn equal_states_with_different_encodings_answer_reads() {
     let cluster = Cluster::start(3, Bank::default).unwrap();
     for expected in [100, 200] {

@@ -509,9 +509,10 @@ impl Determinism {
         {
             (self.is_independent, self.origin.unanimous_op) = (true, unanimous_op);
         }
-        if let Some(Dispute { divergence: Divergence::Checkpoint { last_op, .. }, .. }) =
+        if let Some(Dispute { divergence: Divergence::Checkpoint { last_op, .. }, parties, .. }) =
             self.find_dispute()
             && op >= last_op
+            && parties.count_replicas() == 1
             && tally.is_majority(tally.iter_equal())
         {
             self.verdict = None;

@@ -1,4 +1,4 @@
-//! Refuses reads while typed states differ and this replica's has no majority.
+//! Refuses reads while typed states differ and this replica's has no majority that can outvote the others.
 //!
 //! A differing checkpoint digest may result from the encoding alone. A differing
 //! [unordered digest](crate::message::Heartbeat::unordered_digest) cannot, so it needs no majority to be believed.
@@ -19,6 +19,24 @@ impl Determinism {
         }
         if tally.is_majority(tally.iter_equal()) {
             self.typed_majority_op = op;
+            // A majority that has restored later than a differing peer may lack something that a restore omits.
+            let opponents = tally.iter_differing().filter(|it| {
+                it.has_matched_majority
+                    && it.is_checkpoint_captured
+                    && tally.own.source.is_checkpoint_captured
+            });
+            let restored_op =
+                opponents.clone().map(|it| it.restored_op).fold(self.get_defended_op(), Ord::min);
+            if !tally.has_run_since(tally.own.value, restored_op) {
+                if opponents.clone().next().is_some() {
+                    self.add_dispute(Dispute {
+                        divergence: self.describe_checkpoint_divergence(op),
+                        restored_op,
+                        parties: opponents.map(|it| it.replica).chain([self.own_id]).collect(),
+                    });
+                }
+                return;
+            }
             // A dispute of `judge_checkpoints` has one party. It may concern an order, which this digest ignores.
             if let Some(Dispute { divergence, parties, .. }) = self.find_dispute()
                 && matches!(divergence, Divergence::Checkpoint { last_op, .. } if op >= last_op)
