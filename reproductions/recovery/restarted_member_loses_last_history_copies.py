@@ -1,7 +1,8 @@
 """A running member with the last copies of the history must stay, also just after its restart (P104, P73).
 
 Run: ${PYTHON:-python3} restarted_member_loses_last_history_copies.py. It needs the `vsrlog` wheel and numpy. The
-rates of transfers and restores are low, so that a small ledger takes several seconds for each.
+rates of transfers and restores are low at replica 0, so that a small ledger takes several seconds for each. Replica 1
+has the default rates, because its transfer rate also limits the verification before the removal.
 
 1. A ledger moves from replica 0 to replica 1. `member replace` is interrupted while it waits for the history.
 2. Replica 0 restarts (left out with CONTROL=1).
@@ -15,7 +16,7 @@ import os
 import shutil
 import signal
 import subprocess
-import time
+from pathlib import Path
 
 import numpy as np
 from support import (
@@ -25,12 +26,15 @@ from support import (
     ProductFault,
     SetupError,
     get_base_port,
+    list_statuses,
     processes,
     run_test,
     wait_until,
 )
 
 from vsrlog.ledger import ACCOUNT_DTYPE, TRANSFER_DTYPE, LedgerClient, assign_transfer_ids
+
+LOW_RATES = "transfer_rate_mib_s = 16\nrestore_rate_mib_s = 16"
 
 
 def create_random_batch(dtype, fields):
@@ -50,7 +54,9 @@ def interrupt_replacement(cluster, address):
     for line in process.stdout:
         print(line, end="")
         if line.startswith("Replica 1 is a member"):
-            cluster.start_replica(1)
+            config_path = Path(cluster.directory, "default-rates.toml")
+            config_path.write_text(Path(cluster.config_path).read_text().replace(LOW_RATES, ""))
+            cluster.start_replica(1, config=config_path)
         elif "its promotion waits for" in line:
             process.terminate()
             process.wait()
@@ -62,9 +68,7 @@ def test():
     port = get_base_port(27310)
     toml = "[protocol]\nsuspicion_timeout_ms = 500\n[storage]\nsegment_size_mib = 4\ncheckpoint_interval_mib = 32\nlog_retention_mib = 16\n"
     cluster = (
-        Cluster("cluster", "fernhollow")
-        .create(1, port, toml=toml + "transfer_rate_mib_s = 16\nrestore_rate_mib_s = 16")
-        .start_replicas([0])
+        Cluster("cluster", "fernhollow").create(1, port, toml=toml + LOW_RATES).start_replicas([0])
     )
     with LedgerClient.connect(cluster.config_path, timeout=60) as client:
         for _ in range(500):
@@ -81,7 +85,15 @@ def test():
         for _ in range(700):
             assign_transfer_ids(batch := create_random_batch(TRANSFER_DTYPE, fields))
             ops.append(client.create_transfers(batch).op)
-    time.sleep(3)
+    # From an older checkpoint, replica 1 may take longer to become ready than to copy the history.
+    # A shutdown takes a checkpoint.
+    cluster.stop_replicas([0], signal.SIGTERM)
+    cluster.start_replicas([0])
+    wait_until(
+        lambda: any(it["checkpoint"]["head"]["op"] >= ops[-1] for it in list_statuses(cluster)),
+        60,
+        f"no checkpoint contains op {ops[-1]}",
+    )
     interrupt_replacement(cluster, f"127.0.0.1:{port + 1}")
     if not IS_CONTROL:
         cluster.stop_replicas([0], signal.SIGTERM)
@@ -92,7 +104,9 @@ def test():
             " 1/1 "
         ) == 2 and text
 
-    print(wait_until(read_linked_status, 30, "no link"))
+    print(status := wait_until(read_linked_status, 30, "no link"))
+    if "replica 1: has yet to copy" not in status:
+        raise SetupError("replica 1 has copied the history before the second `member replace`")
     if (
         cluster.run_command(
             "member",
