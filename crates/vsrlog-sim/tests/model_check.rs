@@ -37,21 +37,27 @@ fn assert_violation(options: &ModelOptions, report: Report, expected_property: &
     assert_eq!(property, Some(expected_property), "{options}");
 }
 
-#[test]
-fn real_replicas_are_safe() {
-    assert_safe(&create_options(Detail::Real, [2, 2, 1], Some(1)));
-    assert_safe(&create_options(Detail::Real, [3, 1, 1], Some(1)));
-    assert_safe(&create_options(Detail::Real, [3, 1, 0], Some(2)));
-    assert_safe(&create_options(Detail::Real, [4, 1, 0], Some(1)));
+/// These searches have millions of states. `.config/nextest.toml` reserves a slot for each thread.
+#[track_caller]
+fn assert_real_replicas_safe(bounds: [u8; 3], max_fault_count: u8) {
+    let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(4));
+    let options = create_options(Detail::Real, bounds, Some(max_fault_count));
+    let report = check_exhaustively(&options, thread_count, None).unwrap();
+    println!("{options}: {report}");
+    assert!(report.is_complete, "{options}: {report}");
 }
 
-/// This search has six million states, so it uses several threads.
+#[test]
+fn real_replicas_are_safe() {
+    assert_real_replicas_safe([2, 2, 1], 1);
+    assert_real_replicas_safe([3, 1, 1], 1);
+    assert_real_replicas_safe([3, 1, 0], 2);
+    assert_real_replicas_safe([4, 1, 0], 1);
+}
+
 #[test]
 fn real_replicas_are_safe_through_a_view_change_with_a_request() {
-    let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(12));
-    let options = create_options(Detail::Real, [3, 2, 1], Some(0));
-    let report = check_exhaustively(&options, thread_count, None).unwrap();
-    assert!(report.is_complete, "{options}: {report}");
+    assert_real_replicas_safe([3, 2, 1], 0);
 }
 
 #[test]

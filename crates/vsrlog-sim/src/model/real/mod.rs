@@ -2,13 +2,14 @@
 //!
 //! It has none of the abstract model's reductions, but it fails when the code is wrong and not only
 //! when the rules are. Nodes and messages are interned by their `Debug` output, and each transition
-//! of a node is computed once, so a state of the cluster is a short list of indexes.
+//! of a node is computed once, so a state of the cluster is a short list of indexes. Each state
+//! reads those tables about a hundred times, so reads take no lock.
 
 mod node;
 
 use std::collections::{BTreeSet, HashMap};
 use std::fmt::Debug;
-use std::sync::{Arc, RwLock};
+use std::sync::Mutex;
 
 use stateright::{Model, Property};
 use vsrlog_core::entry::LogHead;
@@ -22,18 +23,13 @@ use super::options::{InvalidModelOptions, ModelOptions};
 use super::properties::{COMMITS_SURVIVE, ONE_ORDER, VIEW_STARTS_ONCE};
 use super::search::DescribeStep;
 
-/// Fields of a replica that count events and decide nothing here. `random` advances with every
+/// Fields of a replica that count or time events and decide nothing here. `random` advances with every
 /// duplicate of a message, which would make the state space infinite.
-const IGNORED_FIELDS: [&str; 6] = [
-    "random: ",
-    "write_count: ",
-    "attempt_count: ",
-    "issued_tokens: ",
-    "token_count: ",
-    "is_record_changed: ",
-];
-/// These decide only timing, repair transfers and the routes of large bodies, none of which the model has.
-const IGNORED_STRUCTS: [&str; 7] = [
+const IGNORED_FIELDS: [&str; 4] =
+    ["random: ", "write_count: ", "attempt_count: ", "view_unsynced_since: "];
+/// These decide only timing, repair transfers, the routes of large bodies and the acknowledgements to an entry
+/// point other than the primary, none of which the model has.
+const IGNORED_STRUCTS: [&str; 8] = [
     " heartbeats: HeartbeatSchedule {",
     " bodies: Bodies {",
     " body_receipts: BodyReceipts {",
@@ -41,47 +37,46 @@ const IGNORED_STRUCTS: [&str; 7] = [
     " stream: Stream {",
     " health: Health {",
     " idle: IdleState {",
+    " sync_waiters: Waiters(",
 ];
 
-/// Removes from `text` the first structure that begins with `start`.
+/// Removes from `text` the first structure that begins with `start`, whose last character opens it.
 fn remove_struct(text: &mut String, start: &str) {
     let Some(index) = text.find(start) else { return };
+    let (opening, closing) = if start.ends_with('(') { ('(', ')') } else { ('{', '}') };
     let mut depth = 0;
     let length = text[index..].find(|character| {
-        depth += i32::from(character == '{') - i32::from(character == '}');
-        character == '}' && depth == 0
+        depth += i32::from(character == opening) - i32::from(character == closing);
+        character == closing && depth == 0
     });
-    text.replace_range(index..=index + length.expect("the braces are balanced"), "");
+    text.replace_range(index..=index + length.expect("the delimiters are balanced"), "");
 }
 
 /// Values that are equal if their `Debug` output is, each with a small index.
 #[derive(Debug)]
 struct Interner<T> {
-    indexes: HashMap<Checksum, u32>,
-    values: Vec<Arc<T>>,
+    indexes: Mutex<HashMap<Checksum, u32>>,
+    values: boxcar::Vec<T>,
 }
 
 impl<T: Debug> Interner<T> {
-    fn new() -> RwLock<Self> {
-        RwLock::new(Self { indexes: HashMap::new(), values: Vec::new() })
+    fn new() -> Self {
+        Self { indexes: Mutex::default(), values: boxcar::Vec::new() }
     }
 
     /// `log_head` tells apart ranges of entries, whose `Debug` output is abbreviated.
-    fn intern_value(interner: &RwLock<Self>, value: T, log_head: Option<LogHead>) -> u32 {
+    fn intern_value(&self, value: T, log_head: Option<LogHead>) -> u32 {
         let mut text = format!("{value:?}{log_head:?}");
         IGNORED_STRUCTS.iter().for_each(|start| remove_struct(&mut text, start));
         let is_relevant = |field: &&str| !IGNORED_FIELDS.iter().any(|name| field.starts_with(name));
         let key =
             Checksum::compute(text.split(", ").filter(is_relevant).collect::<String>().as_bytes());
-        let Self { indexes, values } = &mut *interner.write().expect("no thread has panicked");
-        *indexes.entry(key).or_insert_with(|| {
-            values.push(Arc::new(value));
-            values.len() as u32 - 1
-        })
+        let mut indexes = self.indexes.lock().expect("no thread has panicked");
+        *indexes.entry(key).or_insert_with(|| self.values.push(value) as u32)
     }
 
-    fn get_value(interner: &RwLock<Self>, index: u32) -> Arc<T> {
-        Arc::clone(&interner.read().expect("no thread has panicked").values[index as usize])
+    fn get_value(&self, index: u32) -> &T {
+        &self.values[index as usize]
     }
 }
 
@@ -121,23 +116,25 @@ pub(super) struct Cluster {
 pub(super) struct RealModel {
     options: ModelOptions,
     membership: Membership,
-    nodes: RwLock<Interner<InternedNode>>,
-    messages: RwLock<Interner<Packet>>,
-    transitions: RwLock<HashMap<(u32, Input), Arc<Transition>>>,
+    nodes: Interner<InternedNode>,
+    messages: Interner<Packet>,
+    transitions: papaya::HashMap<(u32, Input), Transition, foldhash::fast::RandomState>,
 }
 
 impl RealModel {
     pub(super) fn new(options: &ModelOptions) -> Result<Self, InvalidModelOptions> {
         let membership = options.create_membership()?;
         let (nodes, messages) = (Interner::new(), Interner::new());
-        let (options, transitions) = (options.clone(), RwLock::default());
-        Ok(Self { options, membership, nodes, messages, transitions })
+        // Inserts are rare, so an incremental resize would slow reads down for most of the search.
+        let builder = papaya::HashMap::builder().resize_mode(papaya::ResizeMode::Blocking);
+        let transitions = builder.hasher(Default::default()).build();
+        Ok(Self { options: options.clone(), membership, nodes, messages, transitions })
     }
 
     fn intern_node(&self, node: Node) -> u32 {
         let checksums = node.entries.iter().map(|entry| entry.get_header().checksum).collect();
         let status = node.replica.get_status();
-        Interner::intern_value(&self.nodes, InternedNode { node, status, checksums }, None)
+        self.nodes.intern_value(InternedNode { node, status, checksums }, None)
     }
 
     fn intern_message(&self, message: impl Into<Packet>) -> (ReplicaId, u32) {
@@ -146,21 +143,15 @@ impl RealModel {
             Payload::Prepare(_, entries) => Some(entries.get_head()),
             _ => None,
         };
-        (packet.message.receiver, Interner::intern_value(&self.messages, packet, log_head))
+        (packet.message.receiver, self.messages.intern_value(packet, log_head))
     }
 
-    fn get_transition(&self, node_index: u32, input: Input) -> Arc<Transition> {
-        let key = (node_index, input);
-        if let Some(transition) = self.transitions.read().expect("no thread has panicked").get(&key)
-        {
-            return Arc::clone(transition);
-        }
-        let mut node = Interner::get_value(&self.nodes, node_index).node.clone();
-        let output =
-            node.apply_input(input, |index| (*Interner::get_value(&self.messages, index)).clone());
+    fn compute_transition(&self, node_index: u32, input: Input) -> Transition {
+        let mut node = self.nodes.get_value(node_index).node.clone();
+        let output = node.apply_input(input, |index| self.messages.get_value(index).clone());
         let node = self.intern_node(node);
-        let InternedNode { status, checksums, .. } = &*Interner::get_value(&self.nodes, node);
-        let transition = Arc::new(Transition {
+        let InternedNode { status, checksums, .. } = self.nodes.get_value(node);
+        Transition {
             node,
             messages: output
                 .packets
@@ -170,29 +161,23 @@ impl RealModel {
             started_view: output.started_view,
             is_verified: status.standing == Standing::Verified,
             committed: checksums[..status.commit.0 as usize].to_vec(),
-        });
-        self.transitions
-            .write()
-            .expect("no thread has panicked")
-            .insert(key, Arc::clone(&transition));
-        transition
+        }
     }
 
     fn remove_obsolete_packets(&self, cluster: &mut Cluster) {
         let receivers: Vec<_> = (cluster.nodes.iter())
-            .map(|&index| Interner::get_value(&self.nodes, index))
+            .map(|&index| self.nodes.get_value(index))
             .map(|it| (it.status.view, it.node.replica.get_boot_records()))
             .collect();
-        let packets = self.messages.read().expect("no thread has panicked");
         cluster.network.retain(|&(id, index)| {
             let (view, records) = &receivers[id.to_index()];
-            !packets.values[index as usize].is_obsolete(*view, records)
+            !self.messages.get_value(index).is_obsolete(*view, records)
         });
     }
 
     /// Returns whether every log that a next view could select holds all committed entries.
     fn would_next_view_hold_commits(&self, cluster: &Cluster) -> bool {
-        let nodes = cluster.nodes.iter().map(|&index| Interner::get_value(&self.nodes, index));
+        let nodes = cluster.nodes.iter().map(|&index| self.nodes.get_value(index));
         let voters: Vec<_> = nodes.filter(|node| node.status.standing != Standing::Empty).collect();
         let tolerance = ProtocolConfig::default().rollback_tolerance;
         voters.iter().filter(|node| !node.checksums.starts_with(&cluster.committed)).all(|holder| {
@@ -230,7 +215,7 @@ impl Model for RealModel {
     fn actions(&self, cluster: &Cluster, steps: &mut Vec<Self::Action>) {
         steps.extend(cluster.network.iter().map(|&(id, index)| (id, Input::Deliver(index))));
         for id in self.membership.iter_replicas() {
-            let status = &Interner::get_value(&self.nodes, cluster.nodes[id.to_index()]).status;
+            let status = &self.nodes.get_value(cluster.nodes[id.to_index()]).status;
             // The executor loads the sessions only after `ViewStart` has committed.
             if status.role == Role::Primary
                 && status.commit == status.head.op
@@ -249,7 +234,10 @@ impl Model for RealModel {
 
     fn next_state(&self, cluster: &Cluster, (id, input): Self::Action) -> Option<Cluster> {
         let node = cluster.nodes[id.to_index()];
-        let transition = self.get_transition(node, input);
+        let transitions = self.transitions.pin();
+        let transition = transitions.get(&(node, input)).unwrap_or_else(|| {
+            transitions.get_or_insert((node, input), self.compute_transition(node, input))
+        });
         let is_known = |message| cluster.network.binary_search(message).is_ok();
         if transition.node == node && transition.messages.iter().all(is_known) {
             return None;
@@ -297,8 +285,7 @@ impl Model for RealModel {
 impl DescribeStep for RealModel {
     fn describe_step(&self, _: &Cluster, (id, input): Self::Action, _: &Cluster) -> String {
         let Input::Deliver(index) = input else { return format!("{id:?}: {input:?}") };
-        let Message { view, sender, payload, .. } =
-            &Interner::get_value(&self.messages, index).message;
+        let Message { view, sender, payload, .. } = &self.messages.get_value(index).message;
         format!("{id:?}: receives from {sender:?} in {view:?}: {payload:?}")
     }
 }
