@@ -13,6 +13,7 @@ Expected: `export` prints the first batch of transfers.
 """
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -55,7 +56,12 @@ def interrupt_replacement(cluster, address):
         print(line, end="")
         if line.startswith("Replica 1 is a member"):
             config_path = Path(cluster.directory, "default-rates.toml")
-            config_path.write_text(Path(cluster.config_path).read_text().replace(LOW_RATES, ""))
+            text, count = re.subn(
+                r"\w+_rate_mib_s = 16\b", "", Path(cluster.config_path).read_text()
+            )
+            if count != 2:
+                raise SetupError(f"cluster.toml has {count} low rates, expected 2")
+            config_path.write_text(text)
             cluster.start_replica(1, config=config_path)
         elif "its promotion waits for" in line:
             process.terminate()
