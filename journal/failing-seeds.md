@@ -11,6 +11,9 @@ committed entry, but a run ends at its first violation. Any change of the schedu
 | `be4a58ad` | The 52 earlier failures, most of which have other schedules now | 50449, 303049, 598949 |
 | With the fix of seed 47699 | 2,000,000 to 2,019,999 | None |
 | `9fe35852` | 0 to 74,999 | 50449 |
+| `a2f0cc42` | 0 to 7,999 | None |
+| `99513d60` | 8,000 to 19,999 | 11549 |
+| `bc29c52c` | 20,000 to 39,999 | None |
 
 ## Fixed
 
@@ -39,6 +42,6 @@ The scripts are expected to fail, except that of 990265.
 | 635179 | The disk lost the write that lowers `unlinked_end`, and no boot looks for a segment file below that bound. The file of a deleted segment stays. The script restores such a file instead of losing the write. | `file_of_a_deleted_segment_below_the_saved_bound_is_freed` |
 | 182799, 232349, 533649, 559249, 586949 | The clients' first windows of 512 KiB fill the links into their entry points, and goodput drops for seconds. | `first_windows_of_the_clients_do_not_lower_the_goodput` |
 | 760199 | Inferred: an entry point keeps sending bodies to a backup that trails, and queues 1.15 s of them. | None. Its parameters pass with 100 other schedules. |
-| 50449, 303049, 575299, 598949 | The check: the queue for a slow backup includes the headers of small entries, and its bound does not. The excess is about 1%. | `queue_of_small_requests_for_a_slow_backup_is_within_its_bound` |
+| 11549 (inferred from its parameters), 50449, 303049, 575299, 598949 | The check: the queue for a slow backup includes the headers of small entries, and its bound does not. The excess is about 1%. | `queue_of_small_requests_for_a_slow_backup_is_within_its_bound` |
 | 310599 | The check: a client's survey shares its link of 21 KB/s with a sample of the latency. | `latency_on_the_narrow_link_of_a_client_returns_to_normal` |
 | 990265 | The check: the driver stops every replica with an intact copy of a chunk, and still requires answers. The others correctly wait. | `quorum_waits_for_a_chunk_whose_only_intact_copy_is_on_a_stopped_replica` |

@@ -6,4 +6,4 @@
 - **Second defect:** Under load, the checkpoint was hundreds of ops old after the script's sleep of 3 s. The new replica then copied the history
   before it was ready, and the script had nothing to interrupt.
 - **Fix:** Only the source has the low rates. The script waits for a checkpoint of all transfers, and checks that the copy is incomplete after the restart.
-- **Test:** With ten busy processes on its two cores, the command takes 92 s and the script passes. With `--allow-history-loss` it fails.
+- **Test:** The command now takes 26 s at that load, and 55 s with ten busy processes on its two cores. With `--allow-history-loss` the script fails.
