@@ -109,8 +109,10 @@ pub(super) fn run_writer(
             Err(error) => return Err(error),
         }
     }
-    // Unwritten commands were never acknowledged, so they are dropped. Sealing lets the next boot
-    // tell damage to the last write from a torn write.
+    // Unwritten commands were never acknowledged, so they are dropped. The channel closes only after
+    // the event loop has published its final commit number.
+    commands.iter().for_each(drop);
+    // Sealing lets the next boot tell damage to the last write from a torn write.
     writer.record_commit(disk_load.get_synced_commit());
     loop {
         match writer.run_idle_step() {
