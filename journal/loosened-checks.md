@@ -108,3 +108,38 @@ Each of these failed with its fix reverted.
 `check_conformance` failed every call that succeeded after an error of the store. It now accepts one that has read a part of each range of the failed read again.
 The fix of [refusals-4](bugs/refusals-4-cache-load-needs-lost-block.md) needs that, because an error that is passed on blocks the executor until the block is repaired.
 A reviewer (a model) who did not write the change judged it justified: a call that ignores the error still fails, and one that rereads too little gives another state, which the check compares.
+
+## Weaker checks of 0.2.0
+
+Testers and a reviewer (models) who did not write these changes judged them, by reading unless a row gives a result. None of these is repaired.
+
+| Check | What it no longer covers |
+|---|---|
+| The simulator's `overload.rs` | It budgets 1,008 bytes per heartbeat, which measured 430 to 478. With the measured size, `primary_queues_no_burst_beside_other_entry_points` fails. |
+| The simulator's `bandwidth.rs` (`f2467191`) | It charges a heartbeat's encoded size. That is accurate, but tests with fixed slow links have more spare bandwidth. |
+| Seeds | Two in three disable the check of replays, and none combines it with nondeterminism. 450 to 1,050 seeds each caught only 4 of 12 planted resumption bugs, and none in the rules for required peers or epochs. Scripts catch all 12. |
+| The simulator's liveness check | It excuses up to four disputes after any nondeterminism, and treats `Resumed` as `Unverified` outside one phase. |
+| `has_deviant_snapshot` | An unsaved snapshot also counts as a deviation. |
+| The model of resumption | It lost the rules `RecordBeforeSend` and `SecondRound`. |
+| One test in `stalled_quorums`, three regressions and three divergence tests | They inject `Nondeterminism::State` instead of `Replies`. |
+| `PinnedClient` in `cluster/entry_points.rs` | It sends only retries, and no first attempt. |
+| `TestCluster`, simulated first boots, `hazards/clocks.rs` and `hazards/sessions.rs` | They set `membership_check_ms = 0`. |
+| `every_voter_is_replaced_under_load_without_a_timeout` (`5b4751f9`) | An extra commit keeps the promotion from overtaking the standby's heartbeat. |
+| `transfer_keeps_the_log_of_a_segment_whose_damage_is_undetected` (`48c2ca68`) | Replica A has 120 s more for its repair. The test was an expected failure, and now also checks B. |
+| The scenarios' corruption fault (`1fc58193`) | It leaves one copy of the superblock intact. Justified: a replica without one refuses to start. |
+| `validation.rs` (`d4efa039`) | Two unit tests were deleted, so none checks that a refusal is not used twice. |
+| `new_variant_without_a_new_version_is_refused_while_a_replica_lacks_it` | It requires no refusal while the only old replica is stopped. |
+| `serialized_hash_map_is_reported_and_the_cluster_keeps_working` (`b402c057`) | It disables idle checkpoints, and so avoids a real fault of the default configuration: two replicas agree by chance and outvote the third. The README lists that fault. |
+| The other cluster tests of `b402c057`, and three of `a6f8553e` | Their assertions are unchanged, but they run without idle checkpoints, including those of disk faults, clones, backups and restores. |
+| `submit_requests` in `cluster/survivors.rs` (`0bdd4e8d`) | It also waits until each replica knows the commit, so its callers no longer stop a backup that has only synced those requests. |
+| `ids_of_a_clock_take_the_same_space_as_in_the_fifth_format` (`cb621ccd`) | It compares each chunk's key and size, which is stricter. But it omits the whole manifest and the value, where only the root's digests had to be excluded. |
+| `reply-value-majority` in `added_field_in_upgrade.py` (`dd9bd50a`) | It expects a dispute and `keep-state`, as the fix requires, but does not assert that clients are refused meanwhile. `protocol-3c` checks the reads. |
+| `earlier_type_drops_only_empty_fields` (`dd9bd50a`) | It lost the omitted field in another struct. That state is now refused, and the new unit test covers only an omitted field in the same struct. |
+| Two tests of `record_file` (`dac87f04`) | They require the removal of a stale record only beyond the newest 256. Justified: that is the fix. |
+| `recovery-2` (`29e52a84`, `e4836132`) | Its workload changed after a timeout whose cause is only inferred: replica 1 has the default rates, so the copy can end between the new check of `status` and `member replace`. It fails with `--allow-history-loss`, but no run with the original bug is recorded. |
+
+**`a50320e3` hides no state of the model of real replicas.** `view_unsynced_since` matters only once time passes. `sync_waiters` adds an acknowledgement only for an entry point
+other than the primary, or for a range of at least 32 KiB. The model has none of these, and must stop ignoring the field if it gains one.
+
+The five adapted scripts in `reproductions/protocol` differ from the testers' originals only in formatting. Like its original, `protocol-3` accepts a double payment
+while the correct replica keeps running. `protocol-3c` does not.
