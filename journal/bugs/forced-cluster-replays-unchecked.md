@@ -6,4 +6,3 @@
 - **Fix:** They get the latest checksum that a surviving directory stored for the selected checkpoint, with the new op and manifest.
   A checksum that covers a request with a new op is dropped, because a reply may contain its op.
 - **Test:** `forced_replay::changed_logic_stops_until_it_is_reverted_or_accepted`.
-- **Limit:** A backup stores no such checksum, so the replay after `restore` is still unchecked.

@@ -6,6 +6,7 @@
 
 use std::ops::RangeInclusive;
 
+use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::checkpoint::CheckpointDescriptor;
@@ -22,6 +23,7 @@ use crate::verdict::VerdictRecord;
     Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout,
 )]
 #[repr(C)]
+#[derive(Serialize, Deserialize)]
 pub struct StoredReplyMark {
     /// The last op that it covers, or zero.
     pub op: OpNumber,
@@ -29,6 +31,13 @@ pub struct StoredReplyMark {
     pub checksum: u64,
     /// The start of the manifest's hash in the saved checkpoint. The mark is valid only with that checkpoint.
     pub manifest_hash: u64,
+}
+
+impl StoredReplyMark {
+    /// Returns whether a replay from `checkpoint` must reach this checksum.
+    pub fn continues_checkpoint(&self, checkpoint: &CheckpointDescriptor) -> bool {
+        self.manifest_hash == checkpoint.manifest.get_hash_prefix() && self.op > checkpoint.head.op
+    }
 }
 
 /// The protocol state that is stored outside the log.

@@ -79,8 +79,7 @@ impl Rebase {
         rebased: &CheckpointDescriptor,
     ) -> Option<StoredReplyMark> {
         let mark = (marks.iter())
-            .filter(|it| it.manifest_hash == self.previous.manifest.get_hash_prefix())
-            .filter(|it| (self.previous.head.op + 1..=self.common_op).contains(&it.op))
+            .filter(|it| it.continues_checkpoint(&self.previous) && it.op <= self.common_op)
             .max_by_key(|it| it.op)?;
         let manifest_hash = rebased.manifest.get_hash_prefix();
         Some(StoredReplyMark { op: mark.op + self.shift, manifest_hash, ..*mark })

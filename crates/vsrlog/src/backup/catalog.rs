@@ -11,12 +11,15 @@ use serde::{Deserialize, Serialize};
 use vsrlog_core::checkpoint::{CheckpointDescriptor, ChunkId};
 use vsrlog_core::entry::LogHead;
 use vsrlog_core::quorum::Membership;
+use vsrlog_core::storage::StoredReplyMark;
 use vsrlog_core::types::{Checksum, ClusterId, OpNumber};
 
 use super::contents::ChunkGenerations;
 
 /// Starts the file. The checksum of this line and the content, and then the content, follow.
-const FORMAT_LINE: &[u8; 16] = b"vsrlog backup 3\n";
+const FORMAT_LINE: &[u8; 16] = b"vsrlog backup 4\n";
+/// This format ends before `reply_marks`.
+const THIRD_FORMAT_LINE: &[u8; 16] = b"vsrlog backup 3\n";
 /// These formats end after `log_pieces`, and their checksum covers only the content.
 const OLD_FORMAT_LINES: [&[u8; 16]; 2] = [b"vsrlog backup 1\n", b"vsrlog backup 2\n"];
 
@@ -24,7 +27,7 @@ const OLD_FORMAT_LINES: [&[u8; 16]; 2] = [b"vsrlog backup 1\n", b"vsrlog backup 
 pub(super) enum DecodeError {
     #[error("its checksum does not match; `backup create --repair` starts a new catalog")]
     Damaged,
-    #[error("its format is unknown, expected version 1 to 3")]
+    #[error("its format is unknown, expected version 1 to 4")]
     UnknownFormat,
 }
 
@@ -55,6 +58,8 @@ pub(super) struct Catalog {
     pub(super) first_unconfirmed_op: Option<OpNumber>,
     /// The segments of the checkpoints that no source of a backup has had.
     pub(super) missing_segments: BTreeSet<ChunkId>,
+    /// The reply checksums that the sources had stored for the log after their checkpoints.
+    pub(super) reply_marks: Vec<StoredReplyMark>,
 }
 
 /// Consecutive entries, stored like a chunk.
@@ -105,10 +110,24 @@ impl Catalog {
                 postcard::from_bytes(content).ok().map(|(cluster_id, checkpoints, log_pieces)| {
                     Self { cluster_id, checkpoints, log_pieces, ..Self::default() }
                 })
+            } else if line == THIRD_FORMAT_LINE {
+                // A zero byte encodes an empty list.
+                postcard::from_bytes(&[content, &[0]].concat()).ok()
             } else {
                 postcard::from_bytes(content).ok().filter(|_| line == FORMAT_LINE)
             };
         catalog.ok_or(DecodeError::UnknownFormat)
+    }
+
+    /// Adds `mark` if it is new and continues `checkpoint`.
+    pub(super) fn add_reply_mark(
+        &mut self,
+        mark: StoredReplyMark,
+        checkpoint: &CheckpointDescriptor,
+    ) {
+        if mark.continues_checkpoint(checkpoint) && !self.reply_marks.contains(&mark) {
+            self.reply_marks.push(mark);
+        }
     }
 
     /// Returns the last entry that can be restored, unless the catalog is empty.
@@ -154,6 +173,8 @@ impl Catalog {
     /// Keeps the last `count` checkpoints and the log after them.
     pub(super) fn keep_checkpoints(&mut self, count: usize) {
         self.checkpoints.drain(..self.checkpoints.len().saturating_sub(count));
+        self.reply_marks
+            .retain(|mark| self.checkpoints.iter().any(|it| mark.continues_checkpoint(it)));
         if let Some(first) = self.checkpoints.first() {
             self.log_pieces = self.get_pieces_after(first.head.op).to_vec();
         }

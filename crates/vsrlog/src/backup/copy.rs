@@ -22,6 +22,7 @@ use zerocopy::IntoBytes;
 
 use super::catalog::{Catalog, LogPiece};
 use super::parallel::run_in_parallel;
+use super::reply_marks::find_covered_op;
 use super::required_log::{RequiredOpReader, check_unconfirmed_ops};
 use super::sources::{
     find_segment_numbers, iter_segments_after, open_checkpoint, read_directories,
@@ -42,7 +43,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 pub struct BackupOptions {
     /// The rate at which the data directory is read. Default: 128.
     pub rate_mib_s: NonZeroU32,
-    /// The `view` and `commit` of any replica's status. The backup then includes that op. Otherwise it
+    /// The `view` and `commit` of any replica's status. The backup then includes that op, and ends at the
+    /// replica's next stored reply checksum, for which it waits. Otherwise it
     /// includes the whole log, and a restore gives new ops to the entries not recorded as committed.
     pub commit: Option<(View, OpNumber)>,
     /// Whether to also read the whole repository, and to replace what is missing or damaged. The call
@@ -96,6 +98,10 @@ pub fn create_backup(
     let archive = SegmentObjects::open_archive(config)?;
     let source = Source { config, data_directory: data_directory.as_ref(), options, archive };
     let DirectoryMetadata { identity, state_machine, .. } = source.read_metadata()?;
+    let covered_commit = match options.commit {
+        Some((_, commit)) => source.wait_for_reply_mark(commit)?.then_some(commit),
+        None => None,
+    };
     let membership = identity.map(|identity| identity.membership);
     let stored_config =
         membership.as_ref().map_or(config.clone(), |it| config.with_stored_values(it));
@@ -110,7 +116,7 @@ pub fn create_backup(
     let previous = repository.catalog.checkpoints.last();
     let last_segment = repository.find_last_segment(&previous.copied().unwrap_or_default())?;
     let (summary, progress) = (BackupSummary::default(), Progress::new());
-    let mut backup = Backup { source, repository, last_segment, summary, progress };
+    let mut backup = Backup { source, repository, covered_commit, last_segment, summary, progress };
     let mut attempt_number = 1;
     loop {
         match backup.run_attempt(attempt_number == MAX_ATTEMPT_COUNT) {
@@ -216,6 +222,8 @@ impl Source<'_> {
 pub(super) struct Backup<'a> {
     pub(super) source: Source<'a>,
     pub(super) repository: Repository,
+    /// The op of [`BackupOptions::commit`], if the source has recorded the results up to it.
+    covered_commit: Option<OpNumber>,
     /// The repository has the history up to this segment.
     last_segment: Option<SegmentId>,
     summary: BackupSummary,
@@ -239,7 +247,13 @@ impl Backup<'_> {
         // The log comes last. If it is gone after a long history, the next attempt has little to copy.
         self.copy_missing_segments()?;
         let checkpoint = self.copy_checkpoint(is_last_attempt)?;
+        self.repository
+            .catalog
+            .add_reply_mark(self.source.read_metadata()?.reply_mark, &checkpoint);
+        let covered_op = find_covered_op(&checkpoint, &self.repository.catalog.reply_marks);
         let (mut log, commit) = self.source.open_log()?;
+        // A restore could not check the replay of later requests.
+        let end_op = self.covered_commit.map_or(commit, |op| op.max(covered_op).min(commit));
         let trimmed_op = log.get_stored_state().trimmed_op;
         let mut catalog = self.repository.catalog.clone();
         if catalog.checkpoints.is_empty() && self.may_start_at_first_op(&mut log, &checkpoint)? {
@@ -271,14 +285,14 @@ impl Backup<'_> {
             )));
         };
         // Damage before the checkpoint only adds a gap.
-        let pieces = self.copy_intact_log(&mut log, parent, commit, checkpoint.head.op)?;
+        let pieces = self.copy_intact_log(&mut log, parent, end_op, checkpoint.head.op)?;
         let has_gap = pieces.last().map_or(parent, |piece| piece.head).op < checkpoint.head.op;
         catalog.log_pieces.extend(pieces);
         if has_gap {
-            catalog.log_pieces.extend(self.copy_log(&mut log, checkpoint.head, commit)?);
+            catalog.log_pieces.extend(self.copy_log(&mut log, checkpoint.head, end_op)?);
         }
         let committed = catalog.find_head().unwrap_or_default();
-        if committed.op < commit {
+        if committed.op < end_op {
             return Err(self.source.report_unavailable(format!(
                 "its log is readable only up to op {}, and op {commit} is committed",
                 committed.op
@@ -474,6 +488,7 @@ impl Backup<'_> {
     ) -> Result<CheckpointDescriptor, BackupError> {
         let metadata = self.source.read_metadata()?;
         let descriptor = metadata.checkpoint;
+        self.repository.catalog.add_reply_mark(metadata.reply_mark, &descriptor);
         let last = self.repository.catalog.checkpoints.last();
         if last.is_some_and(|last| last.head.op > descriptor.head.op) {
             return Ok(descriptor);

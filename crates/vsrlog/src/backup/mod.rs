@@ -18,6 +18,7 @@ mod merged_log;
 mod parallel;
 mod prune;
 mod repair;
+mod reply_marks;
 mod repository;
 mod required_log;
 mod restore;

@@ -85,7 +85,7 @@ pub fn restore_backup_with_archive(
                 earlier_logs: earlier_ops.iter().cloned().map(read_log).collect(),
                 log: read_log(trimmed_op + 1..=op),
                 common_op,
-                reply_marks: &[],
+                reply_marks: &repository.catalog.reply_marks,
                 inherits_archive,
                 omits_damaged_segments,
             };

@@ -1,13 +1,14 @@
-//! A new cluster from surviving directories checks its replay against their reply checksum.
+//! A new cluster from a backup or from surviving directories checks its replay against their reply checksum.
 
+use std::path::Path;
 use std::sync::mpsc::{Receiver, channel};
 use std::sync::{Arc, Mutex};
 
-use vsrlog::backup::Survivors;
+use vsrlog::backup::{BackupOptions, Repository, Survivors, create_backup, restore_backup};
 use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
 use vsrlog::{
     ApplyContext, Checkpoint, CheckpointError, CheckpointWriter, Config, FatalError, Replica,
-    ReplicaError, ReplicaId, Snapshot, StateMachine,
+    ReplicaError, ReplicaId, Snapshot, StateMachine, View,
 };
 use vsrlog_storage::{DirectoryMetadata, FileDisk};
 
@@ -56,7 +57,11 @@ impl StateMachine for Total {
 }
 
 /// Returns a stopped cluster whose last request, of 100, is covered by the stored checksum and by no checkpoint.
-async fn create_crashed_cluster(has_checkpoint: bool) -> TestCluster<Total> {
+/// `backup_directory` gets a backup that starts directly after the reply to that request.
+async fn create_crashed_cluster(
+    has_checkpoint: bool,
+    backup_directory: Option<&Path>,
+) -> TestCluster<Total> {
     let mut cluster = TestCluster::create(1, Total::default).unwrap();
     let (sender, receiver) = channel();
     let failure_trigger = Some(Arc::new(Mutex::new(receiver)));
@@ -67,6 +72,17 @@ async fn create_crashed_cluster(has_checkpoint: bool) -> TestCluster<Total> {
         take_checkpoint(&cluster, client.submit(vec![0]).await.unwrap().op).await;
     }
     let op = client.submit(vec![100]).await.unwrap().op;
+    if let Some(location) = backup_directory {
+        let mut options = BackupOptions::default();
+        options.commit = Some((View(0), op));
+        create_backup(
+            cluster.get_config(),
+            cluster.get_data_directory(REPLICA),
+            location,
+            &options,
+        )
+        .unwrap();
+    }
     wait_until("the reply checksum is stored", || {
         let disk = FileDisk::open_unlocked(cluster.get_data_directory(REPLICA)).unwrap();
         DirectoryMetadata::read_from(Arc::new(disk)).unwrap().reply_mark.op >= op
@@ -85,24 +101,48 @@ fn start_with_fee(config: &Config, fee: u8) -> Replica {
 async fn changed_logic_stops_until_it_is_reverted_or_accepted() {
     for (has_checkpoint, is_accepted) in [(false, false), (true, false), (true, true)] {
         let (cluster, directory) =
-            (create_crashed_cluster(has_checkpoint).await, create_directory());
+            (create_crashed_cluster(has_checkpoint, None).await, create_directory());
         let paths = [cluster.get_data_directory(REPLICA).to_owned()];
         let survivors = Survivors::read_directories(cluster.get_config(), &paths).unwrap();
-        let mut config = survivors.create_cluster(directory.path(), &create_locations(1)).unwrap();
-
-        let replica = start_with_fee(&config, 7);
-        let result = tokio::time::timeout(TEST_TIMEOUT, replica.wait_async()).await;
-        let Ok(Err(ReplicaError::Fatal(FatalError::ReplayMismatch(mismatch)))) = result else {
-            panic!("expected ReplayMismatch, got {result:?}");
-        };
-        drop(replica);
-
-        let fee = if is_accepted { 7 } else { 0 };
-        if is_accepted {
-            config.protocol.accepted_replay_op = mismatch.last_op.0;
-        }
-        let _replica = start_with_fee(&config, fee);
-        let answer = connect_client(&config).await.read("").await.unwrap();
-        assert_eq!(get_count(&answer), 100 - u64::from(fee));
+        let config = survivors.create_cluster(directory.path(), &create_locations(1)).unwrap();
+        assert_changed_logic_stops(config, is_accepted).await;
     }
+}
+
+#[tokio::test]
+async fn changed_logic_stops_after_a_restore_until_it_is_reverted_or_accepted() {
+    for (has_checkpoint, is_accepted, is_online) in
+        [(false, false, true), (true, true, true), (true, false, false)]
+    {
+        let directory = create_directory();
+        let location = directory.path().join("backups");
+        let cluster = create_crashed_cluster(has_checkpoint, is_online.then_some(&location)).await;
+        if !is_online {
+            let source = cluster.get_data_directory(REPLICA);
+            create_backup(cluster.get_config(), source, &location, &BackupOptions::default())
+                .unwrap();
+        }
+        let (repository, target) =
+            (Repository::open(location).unwrap(), directory.path().join("restored"));
+        let (config, _) = restore_backup(&repository, None, target, &create_locations(1)).unwrap();
+        assert_changed_logic_stops(config, is_accepted).await;
+    }
+}
+
+/// Asserts that a replay with a fee fails, and that one without a fee, or an accepted one, then succeeds.
+async fn assert_changed_logic_stops(mut config: Config, is_accepted: bool) {
+    let replica = start_with_fee(&config, 7);
+    let result = tokio::time::timeout(TEST_TIMEOUT, replica.wait_async()).await;
+    let Ok(Err(ReplicaError::Fatal(FatalError::ReplayMismatch(mismatch)))) = result else {
+        panic!("expected ReplayMismatch, got {result:?}");
+    };
+    drop(replica);
+
+    let fee = if is_accepted { 7 } else { 0 };
+    if is_accepted {
+        config.protocol.accepted_replay_op = mismatch.last_op.0;
+    }
+    let _replica = start_with_fee(&config, fee);
+    let answer = connect_client(&config).await.read("").await.unwrap();
+    assert_eq!(get_count(&answer), 100 - u64::from(fee));
 }

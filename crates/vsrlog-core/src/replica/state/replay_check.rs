@@ -150,10 +150,10 @@ pub(in crate::replica) struct ReplayCheck {
 
 impl ReplayCheck {
     pub(in crate::replica) fn new(stored: &StoredState, config: &ProtocolConfig) -> Self {
-        let StoredReplyMark { op, checksum, manifest_hash } = stored.durable_state.reply_mark;
+        let mark @ StoredReplyMark { op, checksum, .. } = stored.durable_state.reply_mark;
         // The checksum continues that of a checkpoint, and a transfer may have replaced that one.
-        let is_valid = manifest_hash == stored.checkpoint.manifest.get_hash_prefix()
-            && op > stored.checkpoint.head.op.max(OpNumber(config.accepted_replay_op))
+        let is_valid = mark.continues_checkpoint(&stored.checkpoint)
+            && op > OpNumber(config.accepted_replay_op)
             && op <= stored.head.op;
         let stage = match (config.checks_replay, is_valid) {
             (false, _) => ReplayStage::Finished,
