@@ -86,6 +86,17 @@ pub enum EntryKind {
     /// Says how much monotonic time has at least passed since the previous such entry. The body is one byte,
     /// at most 128, in units of 1/1024 of the session timeout.
     SessionTick = 10,
+    /// Calls the state machine if its earliest deadline is reached. It has no body.
+    Timer = 11,
+    /// Advances log time while a deadline is pending and no request arrives. It has no body.
+    TimeMark = 12,
+}
+
+impl EntryKind {
+    /// Returns whether the result of such an entry depends on the state machine's logic.
+    pub(crate) fn calls_state_machine(self) -> bool {
+        matches!(self, Self::Request | Self::RefusedRequest | Self::Timer)
+    }
 }
 
 /// The header of a log entry.
@@ -323,7 +334,8 @@ impl Entry {
             EntryKind::TimeStep => {
                 (body.len() == size_of::<Timestamp>()).then_some(EntryBody::Marker)
             }
-            EntryKind::Checkpoint | EntryKind::EpochStart => {
+            EntryKind::Timer => body.is_empty().then_some(EntryBody::Timer),
+            EntryKind::Checkpoint | EntryKind::EpochStart | EntryKind::TimeMark => {
                 body.is_empty().then_some(EntryBody::Marker)
             }
         };
@@ -359,6 +371,7 @@ pub(crate) enum EntryBody<'a> {
     Register(Registration),
     Reconfigure(Membership),
     SessionTick(u8),
+    Timer,
     Expire,
     /// An entry of which the executor needs only the header.
     Marker,

@@ -17,6 +17,7 @@ use crate::memory::{MemoryBudget, RequestMemory};
 use crate::message::split_requests;
 use crate::op_gaps::{NO_GAPS, OpGap, OpGaps};
 use crate::quorum::INITIAL_VERSION;
+use crate::timer::Deadline;
 use crate::types::{ClientIdentity, ClientRole, OpNumber, Timestamp};
 
 /// What [`StateMachine::prepare`] has computed for a request.
@@ -31,6 +32,9 @@ pub struct ApplyContext {
     /// The time at which the primary ordered the request. It decreases along the log only where an
     /// operator has reset log time. To expire something, use [`ApplyContext::get_age`].
     pub timestamp: Timestamp,
+    /// How long the cluster has run: log time without outages, jumps of the clocks and resets. It never decreases.
+    /// [Deadlines](ApplyContext::compute_deadline) refer to it. It is zero for entries before `format` 6.
+    pub running_time: Duration,
     /// The active version of the state machine (see [`StateMachine::get_version`]).
     pub version: u32,
     /// The format of the library's replicated state: 1 for an entry that release 0.1.0 wrote, and else 2 to 6.
@@ -68,11 +72,13 @@ pub struct UnsupportedVersion {
 
 impl ApplyContext {
     /// Creates a context whose caller is an operator, for tests that call [`StateMachine::apply`] directly.
+    /// Its `running_time` is the time from the Unix epoch to `timestamp`.
     pub fn new(op: OpNumber, timestamp: Timestamp) -> Self {
         let caller = ClientIdentity::new(0, true);
         Self {
             op,
             timestamp,
+            running_time: Duration::from_nanos(timestamp.0),
             version: INITIAL_VERSION,
             format: CURRENT_FORMAT,
             caller,
@@ -213,6 +219,23 @@ pub trait StateMachine {
     ///
     /// After an error, the next call to the state machine is another `restore`.
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError>;
+
+    /// Returns the earliest of the [deadlines](ApplyContext::compute_deadline) in the state. Once it is reached,
+    /// every replica calls [`apply_timer`](Self::apply_timer) at the same op.
+    ///
+    /// It is called after each batch of entries, so it must be fast. It may depend only on the replicated state.
+    fn find_next_deadline(&self) -> Option<Deadline> {
+        None
+    }
+
+    /// Handles deadlines that `context` [has reached](ApplyContext::has_reached), and removes them from the state. The
+    /// rules of `apply` hold, and `finish_request` follows. `context` has no caller, and no prefetch precedes the call.
+    ///
+    /// Requests wait during the call, so limit its work: it is repeated while a deadline is reached, up to 100 times a
+    /// second. Requests may be applied between a deadline and its call.
+    fn apply_timer(&mut self, context: &ApplyContext) {
+        let _ = context;
+    }
 
     /// Fails if `data` belongs to another state machine. A data directory of release 0.1.0 has no name,
     /// so before a state machine takes it over, it is shown the checkpoint, or else some requests.

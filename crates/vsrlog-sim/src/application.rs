@@ -17,6 +17,7 @@ use vsrlog_core::client::{CallError, Reply};
 use vsrlog_core::state_machine::{
     ApplyContext, Prepared, StateMachine, answer_query, apply_request,
 };
+use vsrlog_core::timer::Deadline;
 use vsrlog_core::workload::{Rng, Workload};
 
 use crate::checker::history::CallKind;
@@ -99,6 +100,8 @@ pub(crate) trait Guest {
     fn apply_call(&mut self, context: &ApplyContext, call: CallId, prepared: Option<Prepared>);
     fn answer_call(&mut self, call: CallId, version: u64);
     fn prepare_call(&mut self, call: CallId) -> Option<Prepared>;
+    fn find_next_deadline(&self) -> Option<Deadline>;
+    fn apply_timer(&mut self, context: &ApplyContext);
     fn prepare_capture(&mut self, context: &ApplyContext);
     /// Returns the number of the checkpoint, and a function that writes it.
     fn capture_state(&mut self) -> (usize, Box<dyn FnOnce() + Send>);
@@ -207,6 +210,16 @@ impl<S: StateMachine + 'static> Guest for TypedGuest<S> {
     fn prepare_call(&mut self, call: CallId) -> Option<Prepared> {
         let request = lock_tables(&self.tables).inputs[call.0].clone();
         self.state_machine.prepare(&request)
+    }
+
+    fn find_next_deadline(&self) -> Option<Deadline> {
+        self.state_machine.find_next_deadline()
+    }
+
+    fn apply_timer(&mut self, context: &ApplyContext) {
+        self.state_machine.apply_timer(&self.limit_version(*context));
+        self.state_machine.finish_request();
+        lock_tables(&self.tables).workload.check_state(&self.state_machine);
     }
 
     fn prepare_capture(&mut self, context: &ApplyContext) {

@@ -34,6 +34,7 @@ mod random;
 mod records;
 mod runner;
 mod state_machine;
+mod timers;
 
 pub use application::{Application, SimulationError, simulate_application};
 pub use archive::ArchiveFaults;

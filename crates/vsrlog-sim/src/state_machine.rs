@@ -9,15 +9,18 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, ChunkId, Snapshot};
 use vsrlog_core::state_machine::{ApplyContext, Prepared, ReadJob, RequestSelector, StateMachine};
+use vsrlog_core::timer::Deadline;
 use vsrlog_core::types::{Checksum, OpNumber};
 
 use crate::application::{Application, Guest};
 use crate::cluster::CallOptions;
 use crate::records::HistoryOptions;
+use crate::timers::Timers;
 
 const CELL_COUNT: u64 = 12;
 /// The key of the chunk that only a nondeterministic state machine writes, and its first bytes.
@@ -28,6 +31,7 @@ const GUEST_KEY: u128 = u128::MAX - 1;
 /// The flags in the third word of a request.
 const DELETES_HISTORY: u64 = 1;
 const CHECKS_HISTORY: u64 = 2;
+const STARTS_ENDLESS_TIMER: u64 = 4;
 
 /// The size of the smallest request, query and reply, in bytes.
 pub const MIN_PAYLOAD_SIZE: usize = 24;
@@ -111,6 +115,7 @@ pub(crate) struct HashChain {
     supported_version: u32,
     guest: Option<Box<dyn Guest>>,
     history: Option<HistoryOptions>,
+    timers: Timers,
     /// The versions of the current checkpoint and of the last capture.
     stored_count: u64,
     captured_count: u64,
@@ -134,6 +139,10 @@ impl HashChain {
 
     pub(crate) fn with_history(self, history: Option<HistoryOptions>) -> Self {
         Self { history, ..self }
+    }
+
+    pub(crate) fn with_timer_delay(self, delay: Option<Duration>) -> Self {
+        Self { timers: Timers::new(delay), ..self }
     }
 
     pub(crate) fn with_changed_logic(
@@ -227,6 +236,8 @@ impl StateMachine for HashChain {
             ^ context.op.0.rotate_left(32)
             ^ context.timestamp.0;
         let salt = salt.wrapping_add(self.prefetched_cell.take().unwrap_or(0));
+        let salt = salt ^ self.timers.get_digest();
+        self.timers.record_request(context, has_flag(request, STARTS_ENDLESS_TIMER));
         let digest = get_word(&Checksum::compute_salted(salt, request).0, 0);
         if let Some(history) = self.history.as_mut().filter(|_| Self::frees_space(request)) {
             history.deleted_count = self.state.version;
@@ -260,6 +271,20 @@ impl StateMachine for HashChain {
         self.encode_reply(query)
     }
 
+    fn find_next_deadline(&self) -> Option<Deadline> {
+        match &self.guest {
+            Some(guest) => guest.find_next_deadline(),
+            None => self.timers.find_next_deadline(),
+        }
+    }
+
+    fn apply_timer(&mut self, context: &ApplyContext) {
+        match &mut self.guest {
+            Some(guest) => guest.apply_timer(context),
+            None => self.timers.fire_timers(context),
+        }
+    }
+
     fn prepare_capture(&mut self, context: &ApplyContext) {
         self.guest.iter_mut().for_each(|guest| guest.prepare_capture(context));
     }
@@ -268,7 +293,7 @@ impl StateMachine for HashChain {
         assert!(self.captured_changes.is_empty(), "capture before the last snapshot is written");
         self.captured_changes = std::mem::take(&mut self.changes);
         let (changes, State { version, digest }) = (self.captured_changes.clone(), self.state);
-        let (error, history) = (self.error, self.history);
+        let (error, history, timers) = (self.error, self.history, self.timers.clone());
         let deleted_count = history.map_or(0, |it| it.deleted_count);
         self.captured_deleted_count = deleted_count;
         let versions = std::mem::replace(&mut self.captured_count, version)..version;
@@ -295,6 +320,7 @@ impl StateMachine for HashChain {
                 previous.read_chunk(key)?;
             }
             history.map_or(Ok(()), |it| it.write_records(writer, versions.clone(), error))?;
+            timers.write_to(writer)?;
             writer.remove_chunk(DEVIATION_KEY);
             if deviation != 0 {
                 let bytes = [DEVIATION_MARKER, &deviation.to_le_bytes()].concat();
@@ -313,6 +339,7 @@ impl StateMachine for HashChain {
         (self.stored_deleted_count, self.captured_deleted_count) = (deleted_count, deleted_count);
         (self.state, self.error) = (State { version, digest }, error);
         (self.stored_count, self.captured_count, self.has_restored) = (version, version, true);
+        self.timers.restore_from(checkpoint)?;
         if let Some(guest) = &mut self.guest {
             guest.restore_state(get_word(&checkpoint.read_chunk(GUEST_KEY)?, 0) as usize);
         }
@@ -411,7 +438,8 @@ fn encode_cell(value: u64) -> Vec<u8> {
 /// Encodes a request or query.
 pub(crate) fn encode_call(call: CallId, options: CallOptions) -> Bytes {
     let flags = u64::from(options.deletes_history) * DELETES_HISTORY
-        + u64::from(options.checks_history) * CHECKS_HISTORY;
+        + u64::from(options.checks_history) * CHECKS_HISTORY
+        + u64::from(options.starts_endless_timer) * STARTS_ENDLESS_TIMER;
     let words = [call.0 as u64, options.reply_size as u64, flags];
     encode_words(words, options.request_size).into()
 }

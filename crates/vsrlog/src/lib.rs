@@ -52,6 +52,7 @@ pub use vsrlog_core::state_machine::{
     ApplyContext, Prepared, ReadJob, RequestSelector, RequestValidator, StateMachine, StoredData,
     UnsupportedVersion,
 };
+pub use vsrlog_core::timer::Deadline;
 pub use vsrlog_core::typed::{
     EncodingError, TypedStateMachine, decode_input, decode_output, decode_unchanged_input,
     encode_input,

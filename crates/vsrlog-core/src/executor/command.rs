@@ -14,6 +14,7 @@ use crate::op_gaps::OpGaps;
 use crate::quorum::Membership;
 use crate::session::SessionSummary;
 use crate::state_machine::RequestSelector;
+use crate::timer::PendingTimer;
 use crate::types::{
     Checksum, ClientAddress, ConnectionId, OpNumber, RequestNumber, SessionId, Timestamp, View,
 };
@@ -106,6 +107,8 @@ pub enum ExecutorEvent {
     LastRequiredOpChanged(OpNumber),
     /// A [`ExecutorCommand::Read`] of `query_bytes` from `connection` was answered.
     ReadAnswered { connection: ConnectionId, query_bytes: usize },
+    /// Precedes an `Applied` whose state has another earliest deadline. It counts as `None` after `RestoreBegan`.
+    PendingTimerChanged(Option<PendingTimer>),
     /// A `SessionTick` entry was applied.
     SessionTickApplied,
     /// A [`ExecutorCommand::RepeatReplies`] of `retry_count` requests has `answered` these.

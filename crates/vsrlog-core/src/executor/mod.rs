@@ -11,10 +11,12 @@ mod reads;
 mod rebase;
 mod replies;
 mod state;
+mod timers;
 
 use std::collections::VecDeque;
 use std::fmt::Display;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 pub use command::{ExecutorCommand, ExecutorEvent, ExecutorOutput, FailedRead, Retry};
@@ -31,7 +33,7 @@ use crate::checkpoint::{
 };
 use crate::checkpoint::{ChunkId, ChunkStore, Manifest};
 use crate::entry::{Entry, EntryBody, EntryHeader, EntryKind, LogHead, MAX_PAYLOAD_SIZE};
-use crate::format::FIRST_FORMAT;
+use crate::format::{FIRST_FORMAT, SIXTH_FORMAT};
 use crate::message::{RejectionReason, ReplyMark};
 use crate::op_gaps::{NO_GAPS, OpGaps};
 use crate::quorum::{INITIAL_VERSION, Membership};
@@ -39,6 +41,7 @@ use crate::state_machine::{
     ApplyContext, RequestSelector, StateMachine, UnsupportedVersion, apply_request, is_deletion,
     validate_requests,
 };
+use crate::timer::{PendingTimer, compute_running_ns};
 use crate::types::{Checksum, ClientAddress, ClientIdentity, OpNumber, ReplicaId, SessionId};
 
 /// A periodic mark is taken at the first entry of each interval of log time.
@@ -84,6 +87,8 @@ pub struct Executor<S> {
     last_required_op: Option<OpNumber>,
     /// The last value of [`StateMachine::get_request_selector`].
     request_selector: Option<RequestSelector>,
+    /// The value of the last [`ExecutorEvent::PendingTimerChanged`] since a restore began.
+    reported_timer: Option<PendingTimer>,
     /// What remains of the last [`ExecutorCommand::RouteReplies`].
     routes: VecDeque<(OpNumber, ClientAddress)>,
     prepared: PreparedRequests,
@@ -105,6 +110,7 @@ impl<S: StateMachine> Executor<S> {
             has_uncaptured_deletion: false,
             last_required_op: None,
             request_selector: None,
+            reported_timer: None,
             routes: VecDeque::new(),
             prepared: PreparedRequests::default(),
             pending_jobs: Arc::default(),
@@ -151,6 +157,7 @@ impl<S: StateMachine> Executor<S> {
             ExecutorCommand::FinishCheckpoint(_) => self.blocked_commands.push_front(command),
             ExecutorCommand::Restore(_) => {
                 emit(ExecutorOutput::Event(ExecutorEvent::RestoreBegan));
+                self.reported_timer = None;
                 self.cancel_blocked_commands(emit);
                 self.blocked_commands.push_front(command);
             }
@@ -205,6 +212,7 @@ impl<S: StateMachine> Executor<S> {
                         self.prepare_group(group);
                         group.iter().try_for_each(|entry| self.apply_entry(entry, emit))
                     });
+                self.report_pending_timer(emit);
                 emit(self.state.report_applied());
                 result?;
             }
@@ -247,6 +255,7 @@ impl<S: StateMachine> Executor<S> {
             ExecutorCommand::Restore(ref descriptor) => {
                 self.restore_state(descriptor, emit)?;
                 self.report_adopted(emit);
+                self.report_pending_timer(emit);
                 emit(self.state.report_applied());
             }
             ExecutorCommand::Resume
@@ -348,6 +357,9 @@ impl<S: StateMachine> Executor<S> {
                 self.state.sessions.record_tick(units);
                 emit(ExecutorOutput::Event(ExecutorEvent::SessionTickApplied));
             }
+            EntryBody::Timer => {
+                self.apply_timer_entry(&self.create_entry_context(header, original_op, time_steps))
+            }
             EntryBody::Marker => {}
             EntryBody::Reconfigure(membership) => {
                 let epoch = self.state.membership.as_ref().map(Membership::get_epoch);
@@ -361,6 +373,7 @@ impl<S: StateMachine> Executor<S> {
         if self.state.format != FIRST_FORMAT {
             self.state.time_steps = time_steps;
         }
+        self.state.running_ns = self.compute_running_ns(header);
         self.state.applied = header.to_head();
         if header.timestamp.0 / MARK_INTERVAL_NS != parent.timestamp.0 / MARK_INTERVAL_NS {
             self.state.periodic_mark = self.state.get_latest_mark();
@@ -378,12 +391,34 @@ impl<S: StateMachine> Executor<S> {
         Ok(ApplyContext {
             caller: caller.map_err(|error| refuse_entry(header, &error))?,
             is_refused: header.kind == EntryKind::RefusedRequest,
+            validator_address: self.state_machine.get_replay_validator().map(|it| it as usize),
+            ..self.create_entry_context(header, original_op, time_steps)
+        })
+    }
+
+    /// Returns the context of the next entry, which has `header`, without a caller.
+    fn create_entry_context(
+        &self,
+        header: &EntryHeader,
+        original_op: OpNumber,
+        time_steps: TimeSteps,
+    ) -> ApplyContext {
+        ApplyContext {
             op: original_op,
             timestamp: header.timestamp,
+            running_time: Duration::from_nanos(self.compute_running_ns(header)),
             time_steps,
-            validator_address: self.state_machine.get_replay_validator().map(|it| it as usize),
             ..self.get_applied_context()
-        })
+        }
+    }
+
+    /// Returns the running time at the next entry, which has `header`. Checkpoints of earlier formats have none.
+    fn compute_running_ns(&self, header: &EntryHeader) -> u64 {
+        let ExecutorState { format, running_ns, applied, .. } = self.state;
+        if format < SIXTH_FORMAT {
+            return running_ns;
+        }
+        running_ns.saturating_add(compute_running_ns(applied.timestamp, header))
     }
 
     /// Returns the context of the last applied entry, without a caller.
@@ -394,6 +429,7 @@ impl<S: StateMachine> Executor<S> {
             exceeds_memory_limit: false,
             op: self.state.op_gaps.to_original_op(self.state.applied.op),
             timestamp: self.state.applied.timestamp,
+            running_time: Duration::from_nanos(self.state.running_ns),
             version: self.state.version.max(INITIAL_VERSION),
             format: self.state.format,
             history_budget_bytes: self.state.history_budget_bytes,

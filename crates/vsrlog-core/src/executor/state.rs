@@ -40,9 +40,16 @@ pub(super) struct ExecutorState {
     /// That of the last `ViewStart` entry.
     pub(super) history_budget_bytes: Option<u64>,
     pub(super) time_steps: TimeSteps,
+    /// The [running time](crate::timer) of the entries from [`SIXTH_FORMAT`] on.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub(super) running_ns: u64,
     /// Whether a reply has entered `reply_checksum` as a digest, so that `sessions` may differ in their bytes.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(super) has_typed_replies: bool,
+}
+
+fn is_zero(value: &u64) -> bool {
+    *value == 0
 }
 
 /// The state in [`FIRST_FORMAT`]. Its encoding has no names, so no type in it may change its fields.

@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 use crate::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
 use crate::client::Execution;
 use crate::state_machine::{ApplyContext, RequestValidator, StateMachine};
+use crate::timer::Deadline;
 use crate::value::{
     INEQUALITY_REMEDIES, compute_digest, decode_reply, decode_second_format, decode_untrusted,
     decode_value, encode_comparable_message, encode_message, encode_second_format_reply,
@@ -73,6 +74,16 @@ pub trait TypedStateMachine:
 
     /// Answers a query from the current state.
     fn answer_query(&self, query: Self::Query) -> Self::Answer;
+
+    /// Returns the earliest deadline in the state. See [`StateMachine::find_next_deadline`].
+    fn find_earliest_deadline(&self) -> Option<Deadline> {
+        None
+    }
+
+    /// Handles and removes the deadlines that `context` has reached. See [`StateMachine::apply_timer`].
+    fn handle_deadline(&mut self, context: &ApplyContext) {
+        let _ = context;
+    }
 }
 
 /// A message is not a value of the expected type, or a value has no encoding.
@@ -276,6 +287,14 @@ impl<S: TypedStateMachine> StateMachine for S {
 
     fn read(&self, query: &[u8]) -> Vec<u8> {
         process_input(query, decode_new_input(query), |query| self.answer_query(query))
+    }
+
+    fn find_next_deadline(&self) -> Option<Deadline> {
+        self.find_earliest_deadline()
+    }
+
+    fn apply_timer(&mut self, context: &ApplyContext) {
+        self.handle_deadline(context);
     }
 
     fn capture(&mut self) -> Box<dyn Snapshot> {

@@ -6,6 +6,7 @@
 //! | | A majority of the wall clocks has been ahead, and the delay has passed, or they were ahead at boot and no confirmed steady clock was left, or an operator asked for a reset |
 //! | No timestamp is below its parent's | An operator asked for a reset |
 //! | No age exceeds the true age | The grace period may have passed |
+//! | Running time never decreases, nor advances by more than the true time | |
 //!
 //! A timestamp may lag while heartbeats are late, so the driver checks the lower bound only after
 //! the faults have stopped.
@@ -223,10 +224,18 @@ impl TimestampChecker {
         if self.executions.last().is_some_and(|&(op, _)| op >= context.op) {
             return;
         }
-        self.last_context = Some(*context);
+        let previous = self.last_context.replace(*context).unwrap_or(*context);
         self.executions.push((context.op, context.timestamp));
         let error = self.get_max_error() * MAX_AGE_ERROR_COUNT;
         let compute_max_age = |since: Instant| (now - since) * MAX_MONOTONIC_RATE + error;
+        let running_time = context.running_time.checked_sub(previous.running_time);
+        let max_time = compute_max_age(self.creation_times[&(previous.op, previous.timestamp)]);
+        assert!(
+            running_time.is_some_and(|time| time <= max_time),
+            "the running time from op {} to op {} is {running_time:?}",
+            previous.op,
+            context.op
+        );
         if compute_max_age(Instant(0)) >= Duration::from_millis(self.config.clock_jump_grace_ms) {
             return;
         }

@@ -40,6 +40,8 @@ pub struct CallOptions {
     pub deletes_history: bool,
     /// Whether the primary reads all resident records before it admits the request. None of them may be lost.
     pub checks_history: bool,
+    /// Whether the state machine stops removing reached deadlines, as one with a bug would.
+    pub starts_endless_timer: bool,
 }
 
 impl Default for CallOptions {
@@ -51,6 +53,7 @@ impl Default for CallOptions {
             timeout,
             deletes_history: false,
             checks_history: false,
+            starts_endless_timer: false,
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use vsrlog_core::state_machine::StateMachine;
 use vsrlog_core::types::{Instant, OpNumber, ReplicaId, Timestamp};
 
 use super::Cluster;
@@ -67,6 +68,14 @@ impl Cluster {
     pub fn get_entry_age(&self, op: OpNumber) -> Duration {
         let context = self.protocol.timestamps.last_context.expect("a request has executed");
         context.get_age(op, self.get_committed_log()[op.0 as usize - 1].timestamp)
+    }
+
+    /// Returns whether there is a primary, and its state has no deadline.
+    pub fn have_timers_fired(&self) -> bool {
+        self.find_primary().is_some_and(|primary| {
+            let executor = &self.hosts[primary.to_index()].get_process().executor;
+            executor.get_state_machine().find_next_deadline().is_none()
+        })
     }
 
     /// Tells the checker that all clocks are correct and that a reset of log time has committed.

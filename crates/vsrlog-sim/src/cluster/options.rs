@@ -40,6 +40,8 @@ pub struct ClusterOptions {
     pub application: Option<Application>,
     /// How the state machine uses the history, if it does.
     pub history: Option<HistoryOptions>,
+    /// The delay of the timer that each request starts, if it does. An `application` has its own timers instead.
+    pub timer_delay: Option<Duration>,
     /// Whether to print every event. The default is true if `VSRLOG_SIM_TRACE` is set.
     pub is_tracing: bool,
     /// Whether the trace includes heartbeats. The default is true if `VSRLOG_SIM_TRACE` is `all`.
@@ -65,6 +67,7 @@ impl Default for ClusterOptions {
             allows_excess_rollbacks: false,
             application: None,
             history: None,
+            timer_delay: None,
             is_tracing: trace_level.is_some(),
             is_tracing_heartbeats: trace_level.is_some_and(|level| level == "all"),
         }

@@ -149,7 +149,12 @@ impl Driver {
             self.cluster.crash_replica(primary);
             return Err(StaleExpectation);
         }
-        self.require_no_time_lag(group, deadline, client)
+        self.require_no_time_lag(group, deadline, client)?;
+        if self.cluster.get_options().timer_delay.is_some() {
+            self.require_condition(group, deadline, "all timers", Cluster::have_timers_fired)?;
+            self.record_mark("liveness: FiredTimers");
+        }
+        Ok(())
     }
 
     /// Repeats the command until a primary that received it after this call has committed it.

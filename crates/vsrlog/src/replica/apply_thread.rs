@@ -12,6 +12,7 @@ use vsrlog_core::state_machine::{
     ApplyContext, Prepared, ReadJob, RequestSelector, RequestValidator, StateMachine,
     describe_panic,
 };
+use vsrlog_core::timer::Deadline;
 use vsrlog_core::types::OpNumber;
 use vsrlog_core::{Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
 
@@ -85,6 +86,16 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
 
     fn read(&self, query: &[u8]) -> Vec<u8> {
         self.tracker.track_call("StateMachine::read", None, || self.inner.read(query))
+    }
+
+    fn find_next_deadline(&self) -> Option<Deadline> {
+        let call = || self.inner.find_next_deadline();
+        self.tracker.track_call("StateMachine::find_next_deadline", None, call)
+    }
+
+    fn apply_timer(&mut self, context: &ApplyContext) {
+        let call = || self.inner.apply_timer(context);
+        self.tracker.track_call("StateMachine::apply_timer", Some(context.op), call);
     }
 
     fn prepare_capture(&mut self, context: &ApplyContext) {

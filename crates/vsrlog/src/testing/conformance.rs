@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use bytes::Bytes;
 use vsrlog_core::checkpoint::{
@@ -19,6 +20,7 @@ use vsrlog_core::client::Reply;
 use vsrlog_core::state_machine::{
     ApplyContext, Prepared, StateMachine, answer_query, apply_request,
 };
+use vsrlog_core::timer::Deadline;
 use vsrlog_core::typed::find_output_error;
 use vsrlog_core::types::{OpNumber, Timestamp};
 use vsrlog_core::workload::{Rng, Workload};
@@ -89,7 +91,7 @@ impl fmt::Debug for ConformanceError {
     }
 }
 
-/// Runs 1,000 requests of `workload`, with queries and about 20 checkpoints, under every [`Rule`].
+/// Runs 1,000 requests of `workload`, with queries, timers and about 20 checkpoints, under every [`Rule`].
 pub fn check_conformance<S: StateMachine>(
     seed: u64,
     create_state_machine: impl Fn() -> S,
@@ -130,8 +132,11 @@ pub fn check_conformance<S: StateMachine>(
     Ok(())
 }
 
-/// A request, a query after it, perhaps a checkpoint, and the reference's results.
+/// Perhaps a timer, a request, a query after it, perhaps a checkpoint, and the reference's results.
 struct Step {
+    /// The earliest deadline before the step.
+    deadline: Option<Deadline>,
+    timer_context: Option<ApplyContext>,
     context: ApplyContext,
     request: Bytes,
     reply: Bytes,
@@ -173,6 +178,17 @@ impl<S: StateMachine> Run<S> {
             let max_delay_ns = 1 << self.rng.u32(..36);
             context.op = context.op + self.rng.u64(1..=2);
             context.timestamp.0 += self.rng.u64(..max_delay_ns);
+            context.running_time = Duration::from_nanos(context.timestamp.0 - START_TIME.0);
+            let deadline = self.state_machine.find_next_deadline();
+            let mut timer_context = None;
+            // In a cluster too, a request may precede the timer of a reached deadline.
+            if deadline.is_some_and(|it| context.has_reached(it)) && self.rng.u8(..4) > 0 {
+                let timer_context = timer_context.insert(context);
+                timer_context.caller = Default::default();
+                self.apply_timer(timer_context);
+                workload.check_state(&self.state_machine);
+                context.op = context.op + 1;
+            }
             let request = Bytes::from(workload.create_request(&mut self.rng));
             let reply = self.apply_request(&context, &request)?;
             find_output_error(&reply).map_or(Ok(()), Err)?;
@@ -188,7 +204,16 @@ impl<S: StateMachine> Run<S> {
                 checkpoint_root = Some(self.write_snapshot(snapshot)?);
                 self.finish_checkpoint()?;
             }
-            script.push(Step { context, request, reply, query, answer, checkpoint_root });
+            script.push(Step {
+                deadline,
+                timer_context,
+                context,
+                request,
+                reply,
+                query,
+                answer,
+                checkpoint_root,
+            });
             context.op = context.op + u64::from(checkpoint_root.is_some());
         }
         Ok(())
@@ -213,6 +238,13 @@ impl<S: StateMachine> Run<S> {
                     self.state_machine.prepare(&other.request);
                 }
             }
+            let (deadline, expected) = (self.state_machine.find_next_deadline(), step.deadline);
+            if deadline != expected {
+                return Err(format!(
+                    "the next deadline is {deadline:?}, but was {expected:?} in the first run"
+                ));
+            }
+            step.timer_context.inspect(|context| self.apply_timer(context));
             let reply = self.apply_request(&step.context, &step.request)?;
             compare_results(&step.request, &step.reply, &reply)?;
             if self.rule != Rule::Caches || self.rng.bool() {
@@ -257,7 +289,8 @@ impl<S: StateMachine> Run<S> {
     }
 
     fn apply_malformed_inputs(&mut self, script: &[Step]) -> Result<(), String> {
-        for Step { context, request, query, .. } in script {
+        for Step { timer_context, context, request, query, .. } in script {
+            timer_context.inspect(|context| self.apply_timer(context));
             let (request, query) = (self.damage_input(request), self.damage_input(query));
             self.prepared = self.state_machine.prepare(&request.clone().into());
             self.apply_request(context, &request)?;
@@ -285,6 +318,14 @@ impl<S: StateMachine> Run<S> {
         let reply = apply_request(state_machine, context, request, prepared.take());
         state_machine.finish_request();
         Ok(reply.into())
+    }
+
+    fn apply_timer(&mut self, context: &ApplyContext) {
+        self.op = context.op;
+        if self.state_machine.find_next_deadline().is_some_and(|it| context.has_reached(it)) {
+            self.state_machine.apply_timer(context);
+            self.state_machine.finish_request();
+        }
     }
 
     fn answer_query(&mut self, query: &[u8]) -> Result<Bytes, String> {

@@ -36,6 +36,7 @@ use crate::replica::ingress::validation::{StepContext, Validation, Verdict};
 use crate::replica::replication::batch_timer::BatchTimer;
 use crate::replica::state::checkpoint_schedule::CheckpointSchedule;
 use crate::replica::time::log_time::NextTimestamp;
+use crate::replica::time::timers::TimerSchedule;
 use crate::replica::window::ByteWindow;
 use crate::replica::{Phase, Replica};
 use crate::session::{Registration, SessionSummary};
@@ -111,6 +112,7 @@ pub(in crate::replica) struct Admission {
     /// When each entry point's last submission arrived.
     arrival_times: [Instant; MAX_REPLICA_COUNT],
     batch_timer: BatchTimer,
+    timer_schedule: TimerSchedule,
     /// The answers that wait for the commit of an op, in ascending order, and their entry points.
     answers: VecDeque<(OpNumber, ReplicaId, Payload)>,
     /// The entry points that have a fence in `queue` or `answers`.
@@ -352,6 +354,7 @@ impl Replica {
             held,
             queued_bytes,
             batch_timer,
+            timer_schedule,
             answers,
             pipeline,
             unapplied_state,
@@ -368,10 +371,12 @@ impl Replica {
         };
         self.scan_idle_sessions(sessions);
         let mut due_tick = self.find_due_session_tick(sessions);
+        let mut due_timer_entry = self.find_due_timer_entry(timer_schedule);
         let is_checkpoint_due = !*is_reconfiguring && self.poll_checkpoint_due(checkpoint_schedule);
         if (queue.is_empty() || !self.poll_batch_due(*batch_timer))
             && sessions.idle_ids.is_empty()
             && due_tick.is_none()
+            && due_timer_entry.is_none()
             && !is_checkpoint_due
             && next_membership.is_none()
             && !*is_epoch_confirmed
@@ -437,6 +442,8 @@ impl Replica {
             let mut waiter = None;
             let content = if let Some(elapsed_time) = due_tick.take() {
                 Some(sessions.create_tick(elapsed_time, self.get_now(), op))
+            } else if let Some(entry) = due_timer_entry.take() {
+                Some(timer_schedule.create_entry(entry, op, self.get_now()))
             } else if let Some((entry_point, item)) = queue.pop_front() {
                 let selector = self.apply_feed.get_request_selector();
                 let verdict = if held.blocks_item(&item) {

@@ -10,6 +10,7 @@ use crate::replica::log::{Load, Reader};
 use crate::replica::window::ByteWindow;
 use crate::replica::{Phase, Replica};
 use crate::state_machine::RequestSelector;
+use crate::timer::PendingTimer;
 use crate::types::{Instant, OpNumber};
 
 /// The large requests that the executor prepares before they are committed.
@@ -42,6 +43,8 @@ pub(in crate::replica) struct ApplyFeed {
     session_tick_at: Instant,
     /// The one that the executor has last reported.
     request_selector: Option<RequestSelector>,
+    /// That of the state at `applied_op`.
+    pending_timer: Option<PendingTimer>,
 }
 
 impl ApplyFeed {
@@ -76,6 +79,10 @@ impl ApplyFeed {
 
     pub(in crate::replica) fn get_request_selector(&self) -> Option<&RequestSelector> {
         self.request_selector.as_ref()
+    }
+
+    pub(in crate::replica) fn find_pending_timer(&self) -> Option<PendingTimer> {
+        self.pending_timer
     }
 
     /// Returns whether the next entry is a `Checkpoint` that waits for the previous one.
@@ -144,6 +151,7 @@ impl Replica {
             ExecutorEvent::CheckpointAdopted { history, chunk_bytes, digest, unordered_digest } => {
                 self.handle_checkpoint_adopted(history, chunk_bytes, digest, unordered_digest)
             }
+            ExecutorEvent::PendingTimerChanged(timer) => self.apply_feed.pending_timer = timer,
             ExecutorEvent::Blocked(error) => self.handle_executor_blocked(error),
         }
     }
@@ -267,7 +275,7 @@ impl Replica {
             feed.captured_bytes = std::mem::take(&mut feed.bytes_since_checkpoint);
         }
         let request_ops = (entries.iter().rev().map(|entry| entry.get_header()))
-            .filter(|header| matches!(header.kind, EntryKind::Request | EntryKind::RefusedRequest))
+            .filter(|header| header.kind.calls_state_machine())
             .map(|header| header.op);
         if is_checkpoint {
             (feed.last_checkpoint_op, feed.uncaptured_times) = (feed.sent_op, None);

@@ -327,6 +327,14 @@ impl Replica {
         NextTimestamp::Continuous(time.max(head_time))
     }
 
+    /// Returns whether `time` has used half of the slack of a continuous timestamp. With a slow monotonic clock, an idle
+    /// primary would otherwise advance log time only in steps.
+    pub(super) fn is_time_step_near(&self, head_time: Timestamp, time: Timestamp) -> bool {
+        let running_ns = convert_to_ns(self.get_now() - self.log_time.stamped_at);
+        time.0.saturating_sub(head_time.0)
+            > running_ns.saturating_add(self.get_clock_tolerance_ns())
+    }
+
     /// Records that the primary has created entries with the result of [`Self::compute_timestamp`].
     pub(in crate::replica) fn record_timestamp_used(&mut self) {
         self.log_time.stamped_at = self.get_now();

@@ -1,3 +1,4 @@
 pub(super) mod clock;
 pub(super) mod log_time;
 pub(super) mod steady_clock;
+pub(super) mod timers;

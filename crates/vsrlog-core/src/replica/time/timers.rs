@@ -1,0 +1,121 @@
+//! When the primary appends the entries for the state machine's [timers](crate::timer).
+//!
+//! Safety does not depend on this file: an executor ignores a `Timer` entry that has not reached the deadline.
+//!
+//! At most one such entry is unapplied, and the next waits at least as long as that one took. Timers therefore get at
+//! most half of the apply thread, and 100 entries a second.
+//!
+//! The time from the last entry to a view change is not running time. So while a deadline is pending, an idle primary
+//! appends `TimeMark` entries, which bound what a failover adds to it. See `journal/timers.md`.
+
+use std::time::Duration;
+
+use crate::entry::{Body, EntryContent, EntryKind};
+use crate::replica::Replica;
+use crate::replica::time::log_time::NextTimestamp;
+use crate::timer::{Deadline, PendingTimer};
+use crate::types::{Instant, OpNumber, Timestamp};
+
+/// Steps are frequent under load, and a check samples the clocks of all voters.
+const CHECK_INTERVAL: Duration = Duration::from_millis(1);
+const MIN_ENTRY_INTERVAL: Duration = Duration::from_millis(10);
+/// A deadline that stays reached fires again after the time since it first fired, divided by this.
+const BACKOFF_DIVISOR: u32 = 8;
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// The idle time before a `TimeMark` entry is the remaining time divided by this, within the following limits.
+const MARK_DIVISOR: u32 = 16;
+const MIN_MARK_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_MARK_INTERVAL: Duration = Duration::from_secs(600);
+
+/// The state of one view's primary. All times are its own running times.
+#[derive(Clone, Copy, Debug, Default)]
+pub(in crate::replica) struct TimerSchedule {
+    next_check_at: Instant,
+    /// The op of the last entry and the time of its creation, until it is applied.
+    unapplied_entry: Option<(OpNumber, Instant)>,
+    /// The deadline of the last `Timer` entry, and the time of the first entry for it.
+    last_firing: Option<(Deadline, Instant)>,
+    /// When that deadline may fire again.
+    backoff_end: Instant,
+}
+
+/// An entry that the primary should append now.
+#[derive(Clone, Copy, Debug)]
+pub(in crate::replica) enum TimerEntry {
+    Firing(Deadline),
+    TimeMark,
+}
+
+impl TimerSchedule {
+    fn record_applied(&mut self, applied_op: OpNumber, now: Instant) {
+        if let Some((_, created_at)) = self.unapplied_entry.take_if(|(op, _)| *op <= applied_op) {
+            self.next_check_at = now + (now - created_at).max(MIN_ENTRY_INTERVAL);
+        }
+    }
+
+    /// Returns whether the rate limits allow an entry for `deadline`.
+    fn allows_entry(&self, deadline: Deadline, now: Instant) -> bool {
+        let is_repeated = self.last_firing.is_some_and(|(last, _)| last == deadline);
+        self.unapplied_entry.is_none()
+            && now >= self.next_check_at
+            && (!is_repeated || now >= self.backoff_end)
+    }
+
+    /// Returns the content of `entry`, which gets `op`.
+    pub(in crate::replica) fn create_entry(
+        &mut self,
+        entry: TimerEntry,
+        op: OpNumber,
+        now: Instant,
+    ) -> EntryContent {
+        assert!(self.unapplied_entry.replace((op, now)).is_none());
+        let kind = match entry {
+            TimerEntry::Firing(deadline) => {
+                self.last_firing.take_if(|(last, _)| *last != deadline);
+                let (_, first_time) = *self.last_firing.get_or_insert((deadline, now));
+                self.backoff_end = now + ((now - first_time) / BACKOFF_DIVISOR).min(MAX_BACKOFF);
+                EntryKind::Timer
+            }
+            TimerEntry::TimeMark => EntryKind::TimeMark,
+        };
+        EntryContent::new(kind, Body::new(Vec::new()))
+    }
+}
+
+/// Returns whether a log whose last entry has `head_time` needs a `TimeMark` entry at `time`.
+fn is_mark_due(timer: PendingTimer, head_time: Timestamp, time: Timestamp) -> bool {
+    let [remaining_time, idle_time] =
+        [timer.due_time, time].map(|it| Duration::from_nanos(it.0.saturating_sub(head_time.0)));
+    idle_time >= (remaining_time / MARK_DIVISOR).clamp(MIN_MARK_INTERVAL, MAX_MARK_INTERVAL)
+}
+
+impl Replica {
+    /// Returns the entry that is due. None is while requests are refused for lack of space.
+    pub(in crate::replica) fn find_due_timer_entry(
+        &mut self,
+        schedule: &mut TimerSchedule,
+    ) -> Option<TimerEntry> {
+        let now = self.get_now();
+        schedule.record_applied(self.apply_feed.get_applied_op(), now);
+        let timer = self.apply_feed.find_pending_timer()?;
+        if !schedule.allows_entry(timer.deadline, now)
+            || !self.has_space
+            || self.find_space_refusal().is_some()
+        {
+            return None;
+        }
+        let head_time = self.log.get_head().timestamp;
+        // The `TimeStep` entry that precedes the mark moves `due_time`.
+        let NextTimestamp::Continuous(time) = self.compute_timestamp(head_time) else {
+            return Some(TimerEntry::TimeMark);
+        };
+        if time >= timer.due_time {
+            return Some(TimerEntry::Firing(timer.deadline));
+        }
+        if is_mark_due(timer, head_time, time) || self.is_time_step_near(head_time, time) {
+            return Some(TimerEntry::TimeMark);
+        }
+        schedule.next_check_at = now + CHECK_INTERVAL;
+        None
+    }
+}
