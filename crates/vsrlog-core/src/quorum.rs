@@ -199,7 +199,7 @@ impl std::fmt::Display for Durability {
     }
 }
 
-/// What the voters of a view must include for the vote of a resumed replica to count in full.
+/// What the voters of a view must include for the vote of a resumed or trusted replica to count in full.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout,
 )]
@@ -218,7 +218,7 @@ pub struct VoteSummary {
     pub replica: ReplicaId,
     /// Its standing.
     pub standing: Standing,
-    /// Its conditions, if it is resumed.
+    /// Its conditions, if it is resumed or trusted.
     pub conditions: VoteConditions,
     /// The epoch of the last entry in its log.
     pub head_epoch: Epoch,
@@ -480,8 +480,14 @@ impl Membership {
         let votes = votes
             .filter(move |it| it.standing != Standing::Empty && electorate.contains(it.replica));
         let replicas: ReplicaSet = votes.clone().map(|vote| vote.replica).collect();
+        let has_epoch_started = votes.clone().any(|vote| vote.head_epoch == self.get_epoch());
+        let started_epoch = self.get_epoch().0.saturating_sub(u32::from(!has_epoch_started));
         let is_unverified = |vote: &VoteSummary| match vote.standing {
-            Standing::Resumed => !self.are_conditions_met(vote.conditions, replicas),
+            // Every epoch that would accept a copy of its shutdown marker has ended.
+            Standing::Trusted if started_epoch.saturating_sub(vote.conditions.epoch.0) > 1 => false,
+            Standing::Resumed | Standing::Trusted => {
+                !self.are_conditions_met(vote.conditions, replicas)
+            }
             standing => standing == Standing::Unverified,
         };
         let unverified: ReplicaSet =
@@ -491,7 +497,6 @@ impl Membership {
                 electorate.compute_rollback_weight(unverified, rollback_tolerance);
             (electorate.compute_weight(replicas), electorate.compute_vote_quorum(rollback_weight))
         };
-        let has_epoch_started = votes.clone().any(|vote| vote.head_epoch == self.get_epoch());
         match count_among(self.0.previous) {
             (weight, quorum) if weight < quorum && !has_epoch_started => (weight, quorum),
             _ => count_among(self.0.current),

@@ -57,6 +57,8 @@ pub struct DurableState {
     pub record_id: BootId,
     /// The latest known admission of each replica.
     pub boot_records: [BootRecord; MAX_REPLICA_COUNT],
+    /// The last shutdown marker, until a later boot is verified. The replica decides whether it is still valid.
+    pub shutdown_marker: DiskEvidence,
 }
 
 /// What storage found on disk. Everything described here is synced.
@@ -81,8 +83,6 @@ pub struct StoredState {
     pub damaged_ranges: Vec<RangeInclusive<OpNumber>>,
     /// Whether an incomplete or damaged last write was discarded.
     pub has_discarded_tail: bool,
-    /// The last shutdown marker that was written, or the default. The replica decides whether it is still valid.
-    pub shutdown_marker: DiskEvidence,
 }
 
 impl StoredState {

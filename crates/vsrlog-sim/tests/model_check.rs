@@ -295,7 +295,7 @@ fn resumed_replicas_have_current_disks() {
 
 #[test]
 fn resumed_replicas_have_current_disks_across_membership_changes() {
-    for voters in ["ABCD,ABC", "ABC,ABCD", "ABC,AD", "ABC,BCD"] {
+    for voters in ["ABCD,ABC", "ABC,ABCD", "ABC,AD", "ABC,BCD", "ABCD,ABC,ABC"] {
         assert!(run_resumption_check(voters, [1, 1, 2], None).is_complete, "{voters}");
     }
 }
@@ -312,6 +312,8 @@ fn every_rule_of_resumption_is_necessary() {
         (ResumptionRule::RecordKeepsRequiredPeer, "ABC", [1, 1, 3]),
         (ResumptionRule::PreviousQuorum, "ABCD,ABC", [1, 1, 2]),
         (ResumptionRule::HeardBeforeAdmission, "ABC,AD", [1, 1, 2]),
+        (ResumptionRule::TrustKeepsConditions, "ABC", [1, 1, 2]),
+        (ResumptionRule::TrustWithoutOtherRecord, "ABC", [1, 1, 2]),
         (ResumptionRule::EvidenceExpires, "ABCD,ABC,ABC", [1, 1, 2]),
     ] {
         let counterexample = run_resumption_check(voters, bounds, Some(rule)).counterexample;

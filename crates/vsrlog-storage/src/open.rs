@@ -42,7 +42,6 @@ pub fn format_directory(
         identity: identity.clone(),
         state_machine: Default::default(),
         state,
-        shutdown_marker: Default::default(),
         salt: 0,
         anchor: Anchor::default(),
     };
@@ -128,7 +127,6 @@ impl Storage {
             let supported = options.max_rollback_tolerance;
             return Err(StorageError::RollbackToleranceTooHigh { stored, supported });
         }
-        let shutdown_marker = superblock.as_ref().map(|it| it.shutdown_marker).unwrap_or_default();
         let stored_name = superblock.as_ref().map(|it| it.state_machine).unwrap_or_default();
         let stored_anchor = superblock.as_ref().map(|it| it.anchor.clone());
         let mut log = recover_log(
@@ -149,7 +147,7 @@ impl Storage {
         }
         log.anchor.history.trim_committed(log.anchor.commit, options.max_history_run_count);
         log.anchor.generation += 1;
-        let stored_state = StoredState { shutdown_marker, ..log.to_stored_state() };
+        let stored_state = log.to_stored_state();
         if !stored_state.is_consistent() {
             let StoredState { checkpoint, trimmed_op, head, .. } = stored_state;
             let (checkpoint_op, head_op) = (checkpoint.head.op, head.op);
@@ -166,7 +164,6 @@ impl Storage {
             identity: stored,
             state_machine,
             state: log.state,
-            shutdown_marker,
             salt,
             anchor: log.anchor,
         };

@@ -49,7 +49,6 @@ impl RecoveredLog {
             history: self.anchor.history.clone(),
             damaged_ranges: self.index.lock_shared().list_damaged_ranges(),
             has_discarded_tail: self.has_discarded_tail,
-            shutdown_marker: Default::default(),
             checkpoint: self.anchor.start.checkpoint,
             trimmed_op: self.anchor.start.trimmed_op,
         }

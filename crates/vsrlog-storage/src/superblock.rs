@@ -126,7 +126,6 @@ pub(crate) struct Superblock {
     pub(crate) identity: ReplicaIdentity,
     pub(crate) state_machine: StateMachineName,
     pub(crate) state: DurableState,
-    pub(crate) shutdown_marker: DiskEvidence,
     pub(crate) salt: u64,
     pub(crate) anchor: Anchor,
 }
@@ -134,7 +133,7 @@ pub(crate) struct Superblock {
 impl Superblock {
     /// Returns one copy, padded to whole blocks.
     pub(crate) fn encode_copy(&self, sequence: u64) -> Result<Vec<Block>, StorageError> {
-        let Self { identity, state_machine, state, shutdown_marker, salt, anchor } = self;
+        let Self { identity, state_machine, state, salt, anchor } = self;
         let run_count = anchor.history.get_runs().len();
         let membership = identity.membership.encode();
         let last_record = state.boot_records.iter().rposition(|it| *it != BootRecord::default());
@@ -169,7 +168,7 @@ impl Superblock {
             boot_record_count: boot_records.len() as u32,
             state_machine: *state_machine,
             reply_mark: state.reply_mark,
-            shutdown_marker: *shutdown_marker,
+            shutdown_marker: state.shutdown_marker,
             ..Header::new_zeroed()
         };
 
@@ -234,8 +233,8 @@ impl Superblock {
                 verdict: header.verdict,
                 record_id: header.record_id,
                 boot_records,
+                shutdown_marker: header.shutdown_marker,
             },
-            shutdown_marker: header.shutdown_marker,
             salt,
             anchor: Anchor {
                 position,

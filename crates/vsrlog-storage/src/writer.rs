@@ -197,7 +197,7 @@ impl LogWriter {
     /// replica's last step. It needs no free space.
     pub fn save_shutdown_marker(&mut self, marker: DiskEvidence) -> Result<(), StorageError> {
         self.run_guarded(|writer| {
-            (writer.superblock.shutdown_marker, writer.is_superblock_dirty) = (marker, true);
+            (writer.superblock.state.shutdown_marker, writer.is_superblock_dirty) = (marker, true);
             writer.flush_superblock().map(drop)
         })
     }

@@ -240,8 +240,8 @@ pub enum WaitReason {
     UnknownPeers,
     #[error(
         "replica {replica} was shut down while only a majority was running, and needs replica {peer} or one \
-         more vote to prove that its disk is current: start or reconnect replica {peer}, or restart replica \
-         {replica} with --trust-disk if its disk is certainly current"
+         more vote, even with --trust-disk: start or reconnect replica {peer} or another voter, or run \
+         force-new-cluster if their disks are lost"
     )]
     RequiredPeer { replica: ReplicaId, peer: ReplicaId },
 }

@@ -120,6 +120,8 @@ impl Replica {
         self.is_heartbeat_due = true;
         if was_empty {
             self.trace_event(TraceEvent::RecoveredFromEmpty);
+        }
+        if self.resumption.clear_shutdown_marker() || was_empty {
             self.save_state();
         }
     }

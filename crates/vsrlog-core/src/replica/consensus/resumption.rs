@@ -10,6 +10,9 @@
 //! - These are quorums of the evidence's epoch. In the next epoch the voters must contain one too, and in later
 //!   epochs the evidence is void. [`Membership::are_conditions_met`](crate::quorum::Membership) has the rule.
 //!
+//! `--trust-disk` replaces the evidence, but not the conditions of a marker that no verified boot has followed:
+//! without them, a copy of that marker could later resume beside peers that never learned of the trusted boot.
+//!
 //! A resumed replica is otherwise unverified: it catches up before it acknowledges or answers.
 
 use std::time::Duration;
@@ -37,6 +40,8 @@ pub(in crate::replica) struct Resumption {
     is_boot_id_saved: bool,
     record: RestartRecord,
     is_record_saved: bool,
+    /// The stored marker until this boot is verified. Even if it is invalid here, it may be valid on a copy.
+    shutdown_marker: DiskEvidence,
     /// This replica, and the peers with data that have sent their admissions after they heard this boot.
     heard_replicas: ReplicaSet,
 }
@@ -45,6 +50,7 @@ impl Resumption {
     pub(in crate::replica) fn new(options: &ReplicaOptions, stored: &StoredState) -> Self {
         let ReplicaOptions { id, boot_id, restart_record, .. } = *options;
         let admitted_boot_id = stored.durable_state.boot_records[id.to_index()].boot_id;
+        let shutdown_marker = stored.durable_state.shutdown_marker;
         // No marker overrides a record that is ahead of the disk, or that of a boot without evidence.
         let may_be_current = restart_record.is_none_or(|record| {
             record.evidence != DiskEvidence::default()
@@ -52,7 +58,7 @@ impl Resumption {
         });
         let recorded_evidence = restart_record.map(|record| record.evidence);
         // A boot syncs its admission before its first promise, which invalidates all earlier evidence for its disk.
-        let evidence = (recorded_evidence.into_iter().chain([stored.shutdown_marker]))
+        let evidence = (recorded_evidence.into_iter().chain([shutdown_marker]))
             .find(|evidence| may_be_current && evidence.covers_boot(admitted_boot_id));
         let mut record = RestartRecord::default();
         if let Some(evidence) = evidence {
@@ -65,6 +71,7 @@ impl Resumption {
             is_boot_id_saved: false,
             record,
             is_record_saved: false,
+            shutdown_marker,
             heard_replicas: [id].into_iter().collect(),
         }
     }
@@ -85,8 +92,17 @@ impl Resumption {
         }
     }
 
-    pub(in crate::replica) fn get_conditions(&self) -> VoteConditions {
+    fn get_conditions(&self) -> VoteConditions {
         self.record.evidence.conditions
+    }
+
+    pub(in crate::replica) fn get_shutdown_marker(&self) -> DiskEvidence {
+        self.shutdown_marker
+    }
+
+    /// Call it when this boot is verified, which refutes every copy of the marker. Returns whether there was one.
+    pub(super) fn clear_shutdown_marker(&mut self) -> bool {
+        std::mem::take(&mut self.shutdown_marker) != DiskEvidence::default()
     }
 
     /// Records that a write of the durable state has been issued.
@@ -175,20 +191,32 @@ impl Replica {
         if is_unchecked { Standing::Unverified } else { self.standing }
     }
 
+    /// Returns the conditions of this replica's votes and heartbeats.
+    pub fn get_vote_conditions(&self) -> VoteConditions {
+        let marker = self.resumption.shutdown_marker;
+        match self.standing {
+            Standing::Trusted if marker != DiskEvidence::default() => marker.conditions,
+            Standing::Trusted => {
+                VoteConditions { epoch: self.membership.get_epoch(), ..Default::default() }
+            }
+            _ => self.resumption.get_conditions(),
+        }
+    }
+
     pub(in crate::replica) fn summarize_own_vote(&self) -> VoteSummary {
         VoteSummary {
             replica: self.id,
             standing: self.get_vote_standing(),
-            conditions: self.resumption.get_conditions(),
+            conditions: self.get_vote_conditions(),
             head_epoch: self.log.get_head().epoch,
         }
     }
 
-    /// Returns the wait for a peer that a resumed replica within reach requires, if that peer is not linked.
+    /// Returns the wait for a peer that a replica within reach requires, if that peer is not linked.
     pub(in crate::replica) fn find_required_peer_wait(&self) -> Option<WaitReason> {
         let peers = self.peers.iter_linked().map(|(id, it)| (id, it.conditions));
         let is_absent = |&id: &ReplicaId| id != self.id && !self.peers.get_linked().contains(id);
-        peers.chain([(self.id, self.resumption.get_conditions())]).find_map(|(replica, it)| {
+        peers.chain([(self.id, self.get_vote_conditions())]).find_map(|(replica, it)| {
             let peer = it.required_peers.iter().find(is_absent)?;
             Some(WaitReason::RequiredPeer { replica, peer })
         })

@@ -84,7 +84,7 @@ impl Replica {
             boot_id: self.boot_id,
             head: self.log.get_head(),
             commit: self.log.get_commit(),
-            conditions: self.resumption.get_conditions(),
+            conditions: self.get_vote_conditions(),
             standing: self.get_vote_standing(),
             // The evidence of a resumed replica shows that the discarded write was not acknowledged.
             has_discarded_tail: self.has_discarded_tail && self.standing != Standing::Resumed,

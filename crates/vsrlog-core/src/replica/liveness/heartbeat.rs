@@ -38,7 +38,7 @@ impl Replica {
             sent_at: Instant(0),
             echo: Instant(0),
             echo_boot_id: BootId(0),
-            conditions: self.resumption.get_conditions(),
+            conditions: self.get_vote_conditions(),
             boots: self.boots.get_records(),
             wall_time: Timestamp(0),
             start_time: Timestamp(0),

@@ -5,8 +5,8 @@
 //! verification restores all of them. A confirmed view change is one step, and the real [`Membership`] counts its votes.
 //!
 //! Each replica has two machines and one snapshot of its disk. A restart may change the machine, lose its record,
-//! restore the snapshot or erase the disk. One disk at a time is rolled back, until its replica is verified. The next
-//! epoch may start at any time, by a view change or in a view that continues.
+//! restore the snapshot or erase the disk, or pass `--trust-disk` for a current one. One disk at a time is rolled back,
+//! until its replica is verified. The next epoch may start at any time, by a view change or in a view that continues.
 
 mod options;
 mod state;
@@ -139,8 +139,8 @@ impl Model for ResumptionModel {
         if next.restart_count == self.options.max_restart_count {
             // Only a restart reads these.
             for it in &mut next.replicas {
-                (it.snapshot, it.records, it.disk.shutdown_marker, it.is_rolled_back) =
-                    Default::default();
+                (it.snapshot, it.records, it.is_rolled_back) = Default::default();
+                it.disk.shutdown_marker.take_if(|_| !it.is_trusted);
             }
         }
         self.normalize_state(&mut next);

@@ -29,6 +29,10 @@ pub enum ResumptionRule {
     HeardBeforeAdmission,
     /// Older evidence counts like that of the previous epoch.
     EvidenceExpires,
+    /// A boot with `--trust-disk` ignores the conditions of its shutdown marker.
+    TrustKeepsConditions,
+    /// Not a rule but an assumption: another machine keeps its record through a boot with `--trust-disk`.
+    TrustWithoutOtherRecord,
     /// Not a rule but an assumption: two disks may be rolled back at the same time.
     RollbackLimit,
 }

@@ -55,6 +55,8 @@ pub(super) struct ReplicaState {
     pub(super) promised_epoch: u8,
     pub(super) last_admission: u8,
     pub(super) is_rolled_back: bool,
+    /// Whether this boot has `--trust-disk`, until it is verified.
+    pub(super) is_trusted: bool,
 }
 
 impl ReplicaState {

@@ -18,6 +18,8 @@ pub(super) enum DiskChoice {
     Same,
     Snapshot,
     Erased,
+    /// The same disk, with `--trust-disk`.
+    Trusted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -137,8 +139,15 @@ impl ResumptionModel {
         }
         let can_roll_back = !self.has_rule(Rule::RollbackLimit)
             || self.select_replicas(state, |it| it.is_rolled_back).iter().all(|it| it == id);
-        for disk in [DiskChoice::Same, DiskChoice::Snapshot, DiskChoice::Erased] {
-            if disk != DiskChoice::Snapshot || can_roll_back {
+        let can_trust =
+            replica.is_disk_current() && !replica.is_rolled_back && !replica.disk.is_empty;
+        for (disk, is_allowed) in [
+            (DiskChoice::Same, true),
+            (DiskChoice::Snapshot, can_roll_back),
+            (DiskChoice::Erased, true),
+            (DiskChoice::Trusted, can_trust),
+        ] {
+            if is_allowed {
                 let machines = [Machine::Same, Machine::Rebooted, Machine::Other];
                 machines.into_iter().for_each(|machine| emit(LocalStep::Restart(machine, disk)));
             }
@@ -183,6 +192,7 @@ impl ResumptionModel {
             }
             LocalStep::Verify => {
                 (replica.phase, replica.is_rolled_back) = (Phase::Verified, false);
+                replica.is_trusted = false;
                 let version = replica.promised_version;
                 replica.disk =
                     Disk { version, shutdown_marker: None, is_empty: false, ..replica.disk };
@@ -219,7 +229,10 @@ impl ResumptionModel {
             Machine::Other => replica.records.swap(0, 1),
         }
         match disk {
-            DiskChoice::Same => {}
+            DiskChoice::Trusted if self.has_rule(Rule::TrustWithoutOtherRecord) => {
+                replica.records[1] = None
+            }
+            DiskChoice::Same | DiskChoice::Trusted => {}
             DiskChoice::Snapshot => {
                 (replica.disk, replica.is_rolled_back) = (replica.snapshot, true)
             }
@@ -234,7 +247,8 @@ impl ResumptionModel {
             record.map(|it| it.evidence).into_iter().chain(replica.disk.shutdown_marker);
         replica.evidence =
             candidates.find(|it| it.admission >= replica.disk.admissions[id.to_index()]);
-        replica.phase = Phase::Started;
+        (replica.phase, replica.is_trusted) = (Phase::Started, disk == DiskChoice::Trusted);
+        replica.evidence.take_if(|_| replica.is_trusted);
         replica.save_record();
         if !self.has_rule(Rule::RecordKeepsRequiredPeer) {
             replica.records[0].iter_mut().for_each(|it| it.evidence.required_peer = None);

@@ -53,10 +53,14 @@ impl ResumptionModel {
             let evidence = self.find_claimed_evidence(state, id, epoch, voters);
             let standing = match evidence {
                 _ if replica.phase == Phase::Verified => Standing::Verified,
+                _ if replica.is_trusted && !distrusted.contains(id) => Standing::Trusted,
                 Some(_) if !distrusted.contains(id) => Standing::Resumed,
                 _ => Standing::Unverified,
             };
-            let conditions = self.get_conditions(evidence.unwrap_or_default(), epoch);
+            let marker = (replica.disk.shutdown_marker)
+                .filter(|_| replica.is_trusted && self.has_rule(Rule::TrustKeepsConditions));
+            let evidence = evidence.or(marker).unwrap_or(Evidence { epoch, ..Default::default() });
+            let conditions = self.get_conditions(evidence, epoch);
             VoteSummary {
                 replica: id,
                 standing,

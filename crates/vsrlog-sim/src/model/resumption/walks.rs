@@ -7,7 +7,7 @@ use super::step::{DiskChoice, LocalStep, Quorum, Step};
 use crate::model::search::{Counterexample, Report, create_counterexample};
 
 const STEPS_PER_RESTART: usize = 8;
-const STEP_KIND_COUNT: usize = 12;
+const STEP_KIND_COUNT: usize = 13;
 
 fn get_kind_index(step: Step) -> usize {
     match step {
@@ -23,6 +23,7 @@ fn get_kind_index(step: Step) -> usize {
         Step::Admit(Quorum::Recovery { .. }) => 9,
         Step::AbortAdmission { .. } => 10,
         Step::ContinueView(_) => 11,
+        Step::Local(_, LocalStep::Restart(_, DiskChoice::Trusted)) => 12,
     }
 }
 
