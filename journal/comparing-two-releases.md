@@ -30,8 +30,8 @@ The manifest's root stores the digests, because a checkpoint may inherit its val
 
 That is a new field with a nonempty value, a value with over 256 levels, and an application's own encoding.
 
-- If the upgraded replicas are a minority, they are outvoted. They compare each checkpoint before saving it, and the previous binary drops
-  unknown empty fields from the checkpoint before that, so it starts again. Comparing only the first checkpoint would miss a field of an element that is inserted later.
+- If the upgraded replicas are a minority, they are outvoted. They compare each checkpoint before saving it.
+  Comparing only the first checkpoint would miss a field of an element that is inserted later.
 - If the replies first differ when they are a majority, the cluster refuses clients until `keep-state`. A first version let that majority continue. But a
   rolling upgrade is the usual reason for a restore, so one that omits a cache then [executed a payment twice](bugs/upgraded-majority-serves-wrong-state.md).
 - With equal halves no majority exists, so differing replies stop the cluster until `keep-state`.
@@ -45,9 +45,26 @@ independent" for that, but a restored state is confirmed at once if its peers ha
 A heartbeat has 8 more bytes. A reply is digested after it is sent, and a state on the checkpoint's thread. A replica of the minority executable
 saves each checkpoint only after its fastest peer, and so does any restarted replica once.
 
-An empty field and an omitted one have one digest. So the comparison misses a difference between zero and a nonempty default that `skip_serializing_if`
-omits, until a reply or another field shows it. The same holds for the order of an `IndexMap`. Both were reproduced as wrong reads from one replica
-with changed logic. `serde` does not tell the encoder that a present field could have been omitted, and a comparison of bytes brings back the table above.
+## What only the type shows
 
-A previous binary drops an empty field for the same reason, so the next upgrade gives it the default. It drops none if a field of its own is absent, which
-[may be the new name](bugs/renamed-empty-field-becomes-default.md).
+The digest of the bytes equated zero with a nonempty default that `skip_serializing_if` omits, and ignored the order of an `IndexMap`. Both were reproduced as wrong
+reads from one replica with changed logic. `serde` does not tell the encoder that a present field could have been omitted. Only the last option was built.
+
+| Option | Result |
+|---|---|
+| Count each omitted field | A rolling upgrade could not add such a field. |
+| An exact digest between equal schemas | Changed logic and a new field come in one release, and `flatten` and `untagged` hide a schema. |
+| Recognize ordered maps by `type_name` | It misses `flatten`, `serde_json::Map` and an application's own map. |
+| Cache the result of the last option for each type | A result can depend on the value, so two replicas could cache different ones. |
+| **Decode modified bytes, and encode the result** | Chosen. An empty field counts if it stays absent after its removal. An order counts if a decoding keeps both it and its reverse. |
+
+A checkpoint pays one more encoding, one decoding for each declared field that is empty somewhere, and 2 to 48 for each type of ordered map, the most for one with
+two keys. A required field ends its decoding at the first empty occurrence. This runs on the checkpoint's thread. A reply with an empty field or a map pays the same and one more decoding, after it is sent. Decoding only the affected part of the state would be faster.
+
+These limits remain:
+
+- A wrapper that does not forward `StateMachine::compute_reply_digest` keeps the digest of a reply's bytes.
+- A value with over 256 groups of empty fields and maps keeps it too. A first version had no limit, but a handwritten `Serialize` that passes a name as a `str` looks like an
+  enum with a variant for each element, and took quadratic time.
+- If a `Deserialize` refuses the modified bytes, the field or the order does not count.
+- A hidden `HashMap` with a fixed hasher, all of whose keys collide, preserves its order. Replicas whose tables have other capacities then disagree.

@@ -35,3 +35,17 @@ These options were examined by reasoning, and none was built:
 | Save no checkpoint while the state has a NaN | The log fills, and a correct cluster stops. |
 | Continue from the decoded state at each checkpoint | All replicas then agree, but lose the field at once. |
 | Apply each later request to the decoded state too, and compare the replies | It doubles the cost of each request, and the first difference may come after the log is trimmed. |
+
+A second model tried to refute the argument, also by reasoning, and failed:
+
+| Option | Why not |
+|---|---|
+| Compare the output of `Debug` | It is a new bound for every type, and a derived one prints a valid cache too. |
+| Replace each NaN while decoding, and check that value | Every decoded value already has the default and the earlier variant, so it passes. |
+| Apply later requests to that value, and check the result | No correct run need reach that state, so a failure proves nothing. The request that set the field may not recur. |
+| `deserialize_in_place`, to overwrite only the NaN of a clone | It assigns the whole value, or with its Cargo feature resets the skipped fields. |
+| Check the states between two checkpoints | It finds a mistake that precedes the NaN, for a serialization of the state per request. It finds none if the initial state has the NaN, as an average of no samples does. |
+| Refuse an `untagged` enum with two variants of one type | A decoding stops at the first variant that fits, so it never shows the second. |
+
+If every reachable state has a NaN, `PartialEq` is constantly false, and says nothing. What remains is whether `apply_request` or `answer_query` can ever
+depend on the lost data, which is undecidable. The case is therefore in the fault model.

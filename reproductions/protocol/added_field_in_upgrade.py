@@ -1,4 +1,6 @@
-"""An upgrade adds a field to a state or a reply, and the previous binary starts again.
+"""An upgrade adds a field to a state or a reply, and the previous binary returns.
+
+That binary refuses a checkpoint with the new field, and then continues with an empty directory.
 
 An empty field stops no replica. A field with a value is changed logic, so a single upgraded replica stops,
 and an upgraded majority with other replies needs `keep-state`.
@@ -55,6 +57,20 @@ class Upgrade:
         self.cluster.start_replica(replica, RELEASE="old" if IS_CONTROL else release)
         self.cluster.program = self.old_program
 
+    def downgrade_replica(self, replica: int) -> bool:
+        """Start the old binary, and return whether it has refused the checkpoint."""
+        cluster = self.cluster
+        log_size = len(cluster.read_log(replica))
+        self.start_release(replica, "old")
+        wait_until(lambda: not cluster.is_running(replica) or cluster.read_from(replica), 20)
+        is_refused = "the type has no field `fee`" in cluster.read_log(replica)[log_size:]
+        if is_refused:
+            cluster.stop_replicas([replica])
+            shutil.rmtree(cluster.get_data_directory(replica))
+            Path(cluster.get_data_directory(replica)).mkdir()
+            self.start_release(replica, "old")
+        return is_refused
+
     def check_ready(self) -> None:
         status = self.cluster.run_command("status", "--wait-s", 20, check=False)
         for replica in REPLICAS:
@@ -91,7 +107,10 @@ def check_rolling_upgrade(release: str, stop_signal: signal.Signals, upgrade: Up
     """The first replica also returns to the old binary, after it has saved a checkpoint."""
     for replica, next_release in (2, release), (2, "old"), (2, release), (1, release), (0, release):
         upgrade.cluster.stop_replicas([replica], stop_signal)
-        upgrade.start_release(replica, next_release)
+        if next_release != "old":
+            upgrade.start_release(replica, next_release)
+        elif upgrade.downgrade_replica(replica) != (release == "state_field" and not IS_CONTROL):
+            raise ProductFault("the old binary must refuse exactly the checkpoints with `fee`")
         upgrade.check_ready()
         upgrade.submit_job()
         upgrade.take_checkpoint()
@@ -123,7 +142,8 @@ def check_refused_upgrade(release: str, upgrade: Upgrade) -> None:
             if "new state machine version" not in (log := cluster.read_log(2)[log_size:]):
                 raise ProductFault(f"replica 2 has not stopped with the remedy: {log[-700:]}")
     cluster.stop_replicas([2])
-    upgrade.start_release(2, "old")
+    if upgrade.downgrade_replica(2) and release != "state_value":
+        raise ProductFault("the old binary refuses a checkpoint without `fee`")
     upgrade.check_ready()
     upgrade.check_record()
 
@@ -170,6 +190,7 @@ CASES: list[tuple[str, bool, Callable[[Upgrade], None]]] = [
         ("value-majority", False, partial(check_upgraded_majority, f"{kind}_value")),
     ]
 ]
+CASES.append(("omitted", True, partial(check_rolling_upgrade, "omitted_field", signal.SIGTERM)))
 
 
 def check_cases() -> None:

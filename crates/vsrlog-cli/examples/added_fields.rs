@@ -13,7 +13,7 @@ use vsrlog::{ApplyContext, Client, Config, ReplicaId, TypedClient, TypedStateMac
 macro_rules! define_release {
     (
         $module:ident,
-        Job { $($job_field:ident: $job_value:expr)? },
+        Job { $($(#[$attribute:meta])? $job_field:ident: $job_value:expr)? },
         Receipt { $($reply_field:ident: $reply_value:expr)? }
     ) => {
         mod $module {
@@ -21,7 +21,7 @@ macro_rules! define_release {
 
             #[derive(Clone, PartialEq, Serialize, Deserialize)]
             struct Job {
-                $(#[serde(default)] $job_field: u64,)?
+                $(#[serde(default)] $(#[$attribute])? $job_field: u64,)?
                 id: u64,
             }
 
@@ -59,6 +59,18 @@ define_release!(state_field, Job { fee: 0 }, Receipt {});
 define_release!(reply_field, Job {}, Receipt { fee: 0 });
 define_release!(state_value, Job { fee: 5 }, Receipt {});
 define_release!(reply_value, Job {}, Receipt { fee: 5 });
+define_release!(
+    omitted_field,
+    Job {
+        #[serde(skip_serializing_if = "is_zero")]
+        fee: 0
+    },
+    Receipt {}
+);
+
+fn is_zero(fee: &u64) -> bool {
+    *fee == 0
+}
 
 fn run_client(command: &str, arguments: &[String]) -> anyhow::Result<()> {
     let config = Config::load(format!("{}/cluster.toml", std::env::var("VSRLOG_CONFIG")?))?;
@@ -91,6 +103,7 @@ fn main() -> ExitCode {
         "reply_field" => vsrlog_cli::run_server(reply_field::Jobs::default),
         "state_value" => vsrlog_cli::run_server(state_value::Jobs::default),
         "reply_value" => vsrlog_cli::run_server(reply_value::Jobs::default),
+        "omitted_field" => vsrlog_cli::run_server(omitted_field::Jobs::default),
         name => panic!("RELEASE has the unknown value {name:?}"),
     }
 }

@@ -349,6 +349,12 @@ pub trait StateMachine {
         self.get_request_validator()
     }
 
+    /// Returns the hash that replicas compare instead of `reply`, or `None` to compare its bytes. A state machine
+    /// that wraps a typed one must forward it, because the default ignores the order of every map in a typed reply.
+    fn compute_reply_digest(&self, request: &[u8], reply: &[u8]) -> Option<u64> {
+        crate::value::compute_digest(crate::typed::find_reply_value(request, reply)?)
+    }
+
     /// Is called before each [`capture`](Self::capture), with the context of the checkpoint's entry, which has no
     /// caller. It may change the state as `apply` does.
     ///

@@ -16,9 +16,9 @@ use super::writer::CheckpointWriter;
 use crate::executor::read_checkpoint_format;
 use crate::format::{FIRST_FORMAT, SECOND_FORMAT, SIXTH_FORMAT};
 use crate::value::{
-    SetEncoding, ValueError, compute_digest, compute_unordered_digest, decode_extended_state,
-    decode_postcard, decode_second_format_state, decode_state, encode_value, encode_with_sets,
-    remove_order_tag, verify_comparable_state, verify_state,
+    SetEncoding, ValueError, compute_state_digests, decode_postcard, decode_second_format_state,
+    decode_state, encode_value, encode_with_sets, remove_order_tag, verify_comparable_state,
+    verify_state,
 };
 
 const FIRST_KEY: u128 = 1 << 32;
@@ -33,7 +33,7 @@ impl CheckpointWriter<'_> {
         section: Section,
         value: &T,
     ) -> Result<(), CheckpointError> {
-        self.write_verified(section, value, SetEncoding::Tagged, verify_state).map(drop)
+        self.write_verified(section, value, SetEncoding::Tagged, verify_state)
     }
 
     /// Writes the whole state of a typed state machine, and its [unordered digest](Section::UnorderedValue).
@@ -41,24 +41,25 @@ impl CheckpointWriter<'_> {
         &mut self,
         state: &T,
     ) -> Result<(), CheckpointError> {
-        let bytes = self.write_comparable_value(state, SetEncoding::Sorted)?;
-        if self.get_format() >= SIXTH_FORMAT
-            && let Some(digest) = compute_unordered_digest(&bytes)
-        {
+        if let Some(digest) = self.write_comparable_value(state, SetEncoding::Sorted)? {
             self.set_section_digest(Section::UnorderedValue, digest);
         }
         Ok(())
     }
 
-    /// Writes the state machine's value, and returns its bytes. Fails unless the restored value equals `value`.
+    /// Writes the state machine's value, and returns its unordered digest. Fails unless the restored value equals `value`.
     pub(super) fn write_comparable_value<T: Serialize + DeserializeOwned + PartialEq>(
         &mut self,
         value: &T,
         set_encoding: SetEncoding,
-    ) -> Result<Vec<u8>, CheckpointError> {
+    ) -> Result<Option<u64>, CheckpointError> {
         self.manifest.section_digests.remove(&Section::UnorderedValue);
         self.incomparable_type = T::ne(value, value).then(type_name::<T>);
-        self.write_verified(Section::Value, value, set_encoding, verify_comparable_state)
+        self.write_verified(Section::Value, value, set_encoding, verify_comparable_state)?;
+        let digests = (self.get_format() >= SIXTH_FORMAT).then(|| compute_state_digests(value));
+        let Some(digests) = digests.flatten() else { return Ok(None) };
+        self.set_section_digest(Section::Value, digests.ordered);
+        Ok(Some(digests.unordered))
     }
 
     fn write_verified<T: Serialize + DeserializeOwned>(
@@ -67,24 +68,18 @@ impl CheckpointWriter<'_> {
         value: &T,
         set_encoding: SetEncoding,
         verifier: Verifier<T>,
-    ) -> Result<Vec<u8>, CheckpointError> {
+    ) -> Result<(), CheckpointError> {
         let bytes = encode_verified(value, self.get_format(), set_encoding, verifier)?;
         let (first_key, bytes) =
             self.encode_in_first_format(value).map_or((FIRST_KEY, bytes), |bytes| (0, bytes));
         self.manifest.entries.retain(|&(other, _), _| other != section);
         self.manifest.section_digests.remove(&section);
-        if section == Section::Value
-            && self.get_format() >= SIXTH_FORMAT
-            && let Some(digest) = compute_digest(&bytes)
-        {
-            self.set_section_digest(section, digest);
-        }
         for (key, piece) in (first_key..).zip(bytes.chunks(MAX_CHUNK_SIZE)) {
             let id =
                 store_pinned_bytes(&*self.get_previous().store, Bytes::copy_from_slice(piece))?;
             self.manifest.entries.insert((section, key), id);
         }
-        Ok(bytes)
+        Ok(())
     }
 
     /// Makes replicas compare `digest` instead of the bytes of `section`, until that is written again.
@@ -161,9 +156,6 @@ impl Checkpoint {
                 {
                     decode_second_format_state(&bytes, is_type_unchanged)
                 }
-                Err(error) if self.manifest.section_digests.contains_key(&section) => {
-                    decode_extended_state(&bytes).ok_or(error)
-                }
                 result => result.map(|(value, _)| value),
             }
         };
@@ -219,6 +211,34 @@ mod tests {
             assert_eq!(message.contains("HAS_UNCHANGED_TYPES"), expected.is_some(), "{message}");
             checkpoint.read_value::<Vec<u64>>().unwrap();
         }
+    }
+
+    fn create_checkpoint(value: &(impl Serialize + DeserializeOwned + PartialEq)) -> Checkpoint {
+        let initial = Checkpoint::new(Arc::new(MemoryChunkStore::default()));
+        let mut writer = CheckpointWriter::new(&initial);
+        writer.set_format(CURRENT_FORMAT);
+        writer.write_typed_state(value).unwrap();
+        writer.finish_checkpoint().unwrap().0
+    }
+
+    #[test]
+    fn unknown_field_is_refused_even_if_it_is_zero() {
+        #[derive(Debug, Serialize, Deserialize)]
+        struct Earlier {
+            maximum: Option<u8>,
+        }
+        let checkpoint = create_checkpoint(&Limit { maximum: Some(7), count: 0 });
+        let message = checkpoint.read_value::<Earlier>().unwrap_err().to_string();
+        assert!(message.contains("the type has no field `count`"), "{message}");
+    }
+
+    #[test]
+    fn digest_of_a_checkpoint_covers_the_order_of_an_index_map() {
+        let [first, second] = [[1, 2], [2, 1]].map(|keys| {
+            let checkpoint = create_checkpoint(&indexmap::IndexMap::from(keys.map(|key| (key, 1))));
+            checkpoint.manifest.section_digests[&Section::Value]
+        });
+        assert_ne!(first, second);
     }
 
     #[test]

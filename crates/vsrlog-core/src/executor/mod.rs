@@ -460,7 +460,8 @@ impl<S: StateMachine> Executor<S> {
         if let Some(client) = client.filter(|_| !is_too_large) {
             self.send_first_reply(client.connection, header, request_checksum, &reply, emit);
         }
-        self.state.extend_reply_checksum(request, &reply);
+        let digest = self.state_machine.compute_reply_digest(request, &reply);
+        self.state.extend_reply_checksum(&reply, digest);
         self.state_machine.finish_request();
         self.has_uncaptured_deletion =
             self.has_uncaptured_deletion || is_deletion(S::frees_space, context.caller, request);

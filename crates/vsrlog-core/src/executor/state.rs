@@ -12,7 +12,6 @@ use crate::message::ReplyMark;
 use crate::op_gaps::OpGaps;
 use crate::quorum::Membership;
 use crate::session::{FirstFormatTable, SessionTable};
-use crate::typed::compute_reply_digest;
 use crate::types::{Checksum, OpNumber};
 use crate::value::encode_value;
 
@@ -69,8 +68,8 @@ impl ExecutorState {
         ReplyMark { op: self.applied.op, checksum: self.reply_checksum }
     }
 
-    pub(super) fn extend_reply_checksum(&mut self, request: &[u8], reply: &[u8]) {
-        let digest = compute_reply_digest(request, reply).filter(|_| self.format >= SIXTH_FORMAT);
+    pub(super) fn extend_reply_checksum(&mut self, reply: &[u8], digest: Option<u64>) {
+        let digest = digest.filter(|_| self.format >= SIXTH_FORMAT);
         self.has_typed_replies |= digest.is_some();
         let checksum = match digest {
             Some(digest) => Checksum::compute(

@@ -11,7 +11,7 @@ impl<S: StateMachine> Executor<S> {
         if let Some(deadline) = deadline.filter(|&it| context.has_reached(it)) {
             self.state_machine.apply_timer(context);
             // A replica that fires another timer, or none, then differs like one with another reply.
-            self.state.extend_reply_checksum(&[], &deadline.0.to_le_bytes());
+            self.state.extend_reply_checksum(&deadline.0.to_le_bytes(), None);
             self.state_machine.finish_request();
         }
     }

@@ -17,8 +17,9 @@ use crate::client::Execution;
 use crate::state_machine::{ApplyContext, RequestValidator, StateMachine};
 use crate::timer::Deadline;
 use crate::value::{
-    INEQUALITY_REMEDIES, compute_digest, decode_reply, decode_second_format, decode_untrusted,
-    decode_value, encode_comparable_message, encode_message, encode_second_format_reply,
+    INEQUALITY_REMEDIES, compute_message_digest, decode_reply, decode_second_format,
+    decode_untrusted, decode_value, encode_comparable_message, encode_message,
+    encode_second_format_reply,
 };
 
 /// Tells an input from one of release 0.1.0, which ends with a checksum.
@@ -154,10 +155,10 @@ pub fn find_output_error(reply: &[u8]) -> Option<String> {
     }
 }
 
-/// Returns the digest of the value in `reply`, if that is the `Reply` to a typed `request`.
-pub(crate) fn compute_reply_digest(request: &[u8], reply: &[u8]) -> Option<u64> {
+/// Returns the encoded value in `reply`, if that is the `Reply` to a typed `request`.
+pub(crate) fn find_reply_value<'a>(request: &[u8], reply: &'a [u8]) -> Option<&'a [u8]> {
     match request.ends_with(INPUT_SUFFIX).then(|| postcard::take_from_bytes(reply))? {
-        Ok((Outcome::<()>::Encoded, bytes)) => compute_digest(bytes),
+        Ok((Outcome::<()>::Encoded, bytes)) => Some(bytes),
         _ => None,
     }
 }
@@ -283,6 +284,10 @@ impl<S: TypedStateMachine> StateMachine for S {
             );
         }
         process_input(request, input, |request| self.apply_request(context, request))
+    }
+
+    fn compute_reply_digest(&self, request: &[u8], reply: &[u8]) -> Option<u64> {
+        compute_message_digest::<S::Reply>(find_reply_value(request, reply)?)
     }
 
     fn read(&self, query: &[u8]) -> Vec<u8> {

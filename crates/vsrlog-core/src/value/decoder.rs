@@ -63,6 +63,11 @@ impl<'de> Decoder<'de> {
         Self::with_limits(bytes, Limits::NONE)
     }
 
+    /// `names` have the first numbers, whichever names `bytes` define.
+    pub(super) fn with_names(bytes: &'de [u8], names: Vec<&'de str>) -> Self {
+        Self { names, ..Self::new(bytes) }
+    }
+
     pub(super) fn with_limits(bytes: &'de [u8], limits: Limits) -> Self {
         let (names, depth, decoded_bytes, last_name, trace) = Default::default();
         Self {
@@ -105,7 +110,7 @@ impl<'de> Decoder<'de> {
         self.bytes = &self.bytes[count..];
     }
 
-    fn get_offset(&self) -> usize {
+    pub(super) fn get_offset(&self) -> usize {
         self.total_bytes - self.bytes.len()
     }
 

@@ -5,13 +5,10 @@
 //! field. A value is empty if it is zero, `false`, `None`, `()`, a string or collection without content, or a
 //! struct of empty fields. Digests are part of the replicated state, so they must not change within a format.
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use std::ops::Range;
 
 use super::decoder::Decoder;
-use super::{
-    Limits, NEW_NAME, UnknownFields, ValueError, decode_losslessly, encode_value, find_name, tag,
-};
+use super::{Limits, NEW_NAME, ValueError, find_name, tag};
 use crate::types::Checksum;
 
 #[derive(Clone, Copy)]
@@ -40,13 +37,24 @@ impl Digest {
     }
 }
 
-struct DigestReader<'a> {
+/// A field of a struct, or an entry of a map.
+pub(super) struct Entry {
+    pub(super) collection_offset: usize,
+    /// The bytes of its key and its value.
+    pub(super) range: Range<usize>,
+    pub(super) key_hash: u64,
+    pub(super) is_field: bool,
+    pub(super) is_empty: bool,
+}
+
+struct DigestReader<'a, F> {
     decoder: Decoder<'a>,
     names: Vec<Digest>,
     ignores_sequence_order: bool,
+    is_significant: F,
 }
 
-impl DigestReader<'_> {
+impl<F: FnMut(Entry) -> bool> DigestReader<'_, F> {
     fn take_name(&mut self) -> Result<Digest, ValueError> {
         let number = self.decoder.take_varint()?;
         if number != NEW_NAME {
@@ -94,8 +102,10 @@ impl DigestReader<'_> {
 
     fn take_collection(&mut self, tag: u8, max_depth: usize) -> Result<Digest, ValueError> {
         let (mut sum, mut index) = (0_u128, 0_u128);
+        let collection_offset = self.decoder.get_offset() - 1;
         while self.decoder.peek_tag()? != tag::END {
-            let (is_field, key) = match tag {
+            let start = self.decoder.get_offset();
+            let (is_field, mut key) = match tag {
                 tag::STRUCT => (true, self.take_name()?),
                 tag::MAP => {
                     (self.decoder.peek_tag()? == tag::FIELD_NAME, self.take_value(max_depth)?)
@@ -104,10 +114,21 @@ impl DigestReader<'_> {
                 _ => (false, Digest::new(tag, 0)),
             };
             let value = self.take_value(max_depth)?;
-            if !(is_field && value.is_empty) {
+            let is_significant = matches!(tag, tag::STRUCT | tag::MAP)
+                && (self.is_significant)(Entry {
+                    collection_offset,
+                    range: start..self.decoder.get_offset(),
+                    key_hash: key.hash,
+                    is_field,
+                    is_empty: value.is_empty,
+                });
+            if is_significant && !is_field {
+                key = Digest::from_pair(tag, key, Digest::new(tag, index));
+            }
+            if is_significant || !(is_field && value.is_empty) {
                 sum += u128::from(Digest::from_pair(tag::END, key, value).hash);
             }
-            index += 1;
+            index += u128::from(!is_field);
         }
         self.decoder.take_array::<1>()?;
         Ok(Digest::new(if tag == tag::STRUCT { tag::MAP } else { tag }, sum))
@@ -116,31 +137,40 @@ impl DigestReader<'_> {
 
 /// Returns the digest of the value in `bytes`, or `None` if they are malformed or nested more deeply than a reply.
 pub(crate) fn compute_digest(bytes: &[u8]) -> Option<u64> {
-    read_digest(bytes, false)
+    read_digest(bytes, false, |_| false)
 }
 
-/// Like [`compute_digest`], and also ignores the order of every sequence, since `with` or `into` can encode a
+/// Like [`compute_digest`], but an empty field or the index of a map entry counts if it satisfies `is_significant`.
+pub(super) fn compute_refined_digest(
+    bytes: &[u8],
+    is_significant: impl FnMut(Entry) -> bool,
+) -> Option<u64> {
+    read_digest(bytes, false, is_significant)
+}
+
+/// Like [`compute_refined_digest`], and also ignores the order of every sequence, since `with` or `into` can encode a
 /// hashed collection as one.
-pub(crate) fn compute_unordered_digest(bytes: &[u8]) -> Option<u64> {
-    read_digest(bytes, true)
+pub(super) fn compute_unordered_digest(
+    bytes: &[u8],
+    is_significant: impl FnMut(Entry) -> bool,
+) -> Option<u64> {
+    read_digest(bytes, true, is_significant)
 }
 
-fn read_digest(bytes: &[u8], ignores_sequence_order: bool) -> Option<u64> {
+fn read_digest(
+    bytes: &[u8],
+    ignores_sequence_order: bool,
+    is_significant: impl FnMut(Entry) -> bool,
+) -> Option<u64> {
     let bytes = bytes.strip_prefix(&[tag::UNORDERED]).unwrap_or(bytes);
-    let mut reader =
-        DigestReader { decoder: Decoder::new(bytes), names: Vec::new(), ignores_sequence_order };
+    let mut reader = DigestReader {
+        decoder: Decoder::new(bytes),
+        names: Vec::new(),
+        ignores_sequence_order,
+        is_significant,
+    };
     let digest = reader.take_value(Limits::REPLY.max_depth).ok()?;
     (reader.decoder.count_remaining_bytes() == 0).then_some(digest.hash)
-}
-
-/// Decodes a state that a later release has encoded, if each field that `T` lacks is empty.
-///
-/// `bytes` must have every field of `T`. An absent one may be the new name of an empty one, with another default.
-pub(crate) fn decode_extended_state<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    let limits = Limits { unknown_fields: UnknownFields::IgnoredUnlessMoved, ..Limits::NONE };
-    let (state, _) = decode_losslessly(bytes, limits).ok()?;
-    let restored_digest = compute_digest(&encode_value(&state, Vec::new()).ok()?)?;
-    (restored_digest == compute_digest(bytes)?).then_some(state)
 }
 
 #[cfg(test)]
@@ -148,11 +178,12 @@ mod tests {
     use std::collections::{BTreeMap, BTreeSet, HashMap};
     use std::time::Duration;
 
-    use serde::Deserialize;
+    use serde::Serialize;
 
     use super::*;
+    use crate::value::encode_value;
 
-    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[derive(Serialize)]
     struct Old<T> {
         id: u8,
         amount: T,
@@ -227,7 +258,7 @@ mod tests {
         fn digest_list<T: Serialize + From<u8>>(elements: [u8; 3]) -> u64 {
             let value =
                 Old { id: 1, amount: elements.map(T::from).into_iter().collect::<Vec<_>>() };
-            compute_unordered_digest(&encode_value(&value, Vec::new()).unwrap()).unwrap()
+            compute_unordered_digest(&encode_value(&value, Vec::new()).unwrap(), |_| false).unwrap()
         }
         for digest_list in [digest_list::<u8>, digest_list::<u64>] {
             assert_eq!(digest_list([1, 1, 2]), digest_list([2, 1, 1]));
@@ -240,29 +271,6 @@ mod tests {
         for bytes in [&[][..], &[tag::UNIT; 2], &[tag::STRUCT], &[tag::END], &[tag::SOME; 1 << 20]]
         {
             assert_eq!(compute_digest(bytes), None);
-        }
-    }
-
-    #[test]
-    fn renamed_empty_field_does_not_become_an_omitted_default() {
-        #[derive(Debug, PartialEq, Serialize, Deserialize)]
-        struct Renamed {
-            id: u8,
-            #[serde(default = "u64::max_value", skip_serializing_if = "is_unlimited")]
-            limit: u64,
-        }
-        fn is_unlimited(limit: &u64) -> bool {
-            *limit == u64::MAX
-        }
-        let bytes = encode_value(&Old { id: 1, amount: 0 }, Vec::new()).unwrap();
-        assert_eq!(decode_extended_state::<Renamed>(&bytes), None);
-    }
-
-    #[test]
-    fn earlier_type_drops_only_empty_fields() {
-        for (fee, expected) in [(0, Some(Old { id: 1, amount: 7 })), (1, None)] {
-            let state = New { id: 1, amount: 7, fee, ..New::default() };
-            assert_eq!(decode_extended_state(&encode_value(&state, Vec::new()).unwrap()), expected);
         }
     }
 }

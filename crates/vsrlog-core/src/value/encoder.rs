@@ -25,6 +25,10 @@ pub(super) struct Encoder {
     trace: Option<EncodingTrace>,
     /// The [path](Collection::path) of the next value, if there is a `trace`.
     path: u64,
+    /// The last component of `path`.
+    last_component: u64,
+    /// The name of the next value's type, if there is a `trace`.
+    next_type_name: Name,
     /// Whether `bytes` only determine an order, and are never decoded.
     is_sort_key: bool,
 }
@@ -39,6 +43,8 @@ impl Encoder {
             depth: 0,
             trace: None,
             path: 0,
+            last_component: 0,
+            next_type_name: "",
             is_sort_key: false,
         }
     }
@@ -49,7 +55,10 @@ impl Encoder {
             ..Self::new(Vec::new(), SetEncoding::Tagged)
         };
         value.serialize(&mut encoder)?;
-        Ok((encoder.bytes, encoder.trace.unwrap_or_default()))
+        let mut trace = encoder.trace.unwrap_or_default();
+        trace.names = Vec::from_iter(encoder.names.keys().copied());
+        trace.names.sort_by_key(|name| encoder.names[name]);
+        Ok((encoder.bytes, trace))
     }
 
     pub(super) fn into_bytes(self) -> Vec<u8> {
@@ -104,6 +113,7 @@ impl Encoder {
     #[inline]
     fn encode_nested<T: Serialize + ?Sized>(&mut self, value: &T) -> Result {
         self.increase_depth()?;
+        self.set_next_type::<T>();
         value.serialize(&mut *self)?;
         self.depth -= 1;
         Ok(())
@@ -136,7 +146,15 @@ impl Encoder {
     #[inline]
     fn set_path(&mut self, parent_path: u64, hash_component: impl FnOnce() -> u64) {
         if self.trace.is_some() {
-            self.path = mix_hashes(parent_path, hash_component());
+            self.last_component = hash_component();
+            self.path = mix_hashes(parent_path, self.last_component);
+        }
+    }
+
+    #[inline]
+    fn set_next_type<T: ?Sized>(&mut self) {
+        if self.trace.is_some() {
+            self.next_type_name = type_name::<T>();
         }
     }
 
@@ -148,11 +166,15 @@ impl Encoder {
     ) -> Result<CompoundEncoder<'_>> {
         self.increase_depth()?;
         let (start, path) = (self.bytes.len(), self.path);
+        let mut trace_index = 0;
         if let Some(trace) = &mut self.trace {
-            trace.collections.push(Collection { offset: start, path, kind: get_kind() });
+            trace_index = trace.collections.len();
+            // The wrappers that `with` generates for the fields of a struct all have one name.
+            let type_hash = mix_hashes(hash_bytes(self.next_type_name), self.last_component);
+            trace.collections.push(Collection { offset: start, path, type_hash, kind: get_kind() });
         }
         self.bytes.push(tag);
-        Ok(CompoundEncoder { encoder: self, start, path, path_component: 0 })
+        Ok(CompoundEncoder { encoder: self, start, trace_index, path, path_component: 0 })
     }
 }
 
@@ -357,6 +379,8 @@ impl<'a> ser::Serializer for &'a mut Encoder {
 pub(super) struct CompoundEncoder<'a> {
     encoder: &'a mut Encoder,
     start: usize,
+    /// Its index in [`EncodingTrace::collections`].
+    trace_index: usize,
     path: u64,
     /// The number of a tuple's fields so far, or the hash of a map's last key if that is the name of a field.
     path_component: u64,
@@ -370,7 +394,33 @@ impl CompoundEncoder<'_> {
         value: &T,
     ) -> Result {
         self.encoder.set_path(self.path, hash_component);
+        self.encoder.set_next_type::<T>();
         value.serialize(&mut *self.encoder)
+    }
+
+    /// Writes the value of a field or a map entry.
+    #[inline]
+    fn encode_entry_value<T: Serialize + ?Sized>(
+        &mut self,
+        hash_component: impl FnOnce() -> u64,
+        value: &T,
+    ) -> Result {
+        let offset = self.encoder.bytes.len();
+        self.encode_part(hash_component, value)?;
+        // Only an internal tag is a `str`.
+        if type_name::<T>() == type_name::<str>() {
+            self.extend_type_hash(|bytes| hash_bytes(&bytes[offset..]));
+        }
+        Ok(())
+    }
+
+    /// Distinguishes the variants of an enum with `tag` or `untagged`. `hash_part` gets the bytes so far.
+    #[inline]
+    fn extend_type_hash(&mut self, hash_part: impl FnOnce(&[u8]) -> u64) {
+        if let Some(trace) = &mut self.encoder.trace {
+            let type_hash = &mut trace.collections[self.trace_index].type_hash;
+            *type_hash = mix_hashes(*type_hash, hash_part(&self.encoder.bytes));
+        }
     }
 
     /// Writes `entries` in the order of their encoded keys. The entries of a set have no value.
@@ -452,10 +502,12 @@ macro_rules! implement_structs {
             #[inline]
             fn serialize_field<T: Serialize + ?Sized>(&mut self, field: Name, value: &T) -> Result {
                 self.encoder.write_name(field)?;
-                self.encode_part(|| hash_bytes(field), value)
+                self.extend_type_hash(|_| hash_bytes(field));
+                self.encode_entry_value(|| hash_bytes(field), value)
             }
 
             fn skip_field(&mut self, field: Name) -> Result {
+                self.extend_type_hash(|_| hash_bytes(field));
                 if let Some(trace) = &mut self.encoder.trace {
                     trace.record_skipped_field(self.start, field);
                 }
@@ -497,7 +549,7 @@ impl ser::SerializeMap for CompoundEncoder<'_> {
     #[inline]
     fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result {
         let path_component = self.path_component;
-        self.encode_part(|| path_component, value)
+        self.encode_entry_value(|| path_component, value)
     }
 
     fn end(self) -> Result {

@@ -20,6 +20,7 @@ mod second_format;
 mod tests;
 mod trace;
 mod tuple;
+mod typed_digest;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
@@ -30,7 +31,7 @@ use serde::de::DeserializeOwned;
 
 use self::comparison::{Comparison, OrderExemption};
 use self::decoder::{Decoder, DecodingTrace};
-pub(crate) use self::digest::{compute_digest, compute_unordered_digest, decode_extended_state};
+pub(crate) use self::digest::compute_digest;
 use self::document::Document;
 use self::encoder::Encoder;
 pub(crate) use self::equality::{
@@ -42,6 +43,7 @@ pub(crate) use self::second_format::{
     decode_second_format, decode_second_format_state, encode_second_format_reply, remove_order_tag,
 };
 use self::trace::EncodingTrace;
+pub(crate) use self::typed_digest::{compute_message_digest, compute_state_digests};
 
 /// The nesting of a value from another process. The decoder recurses once per level.
 const MAX_INPUT_DEPTH: usize = 128;

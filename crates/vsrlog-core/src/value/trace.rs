@@ -43,6 +43,8 @@ pub(super) struct Collection {
     pub(super) offset: usize,
     /// A hash of the fields, variants and tuple indexes that lead to it. All elements of a sequence have one path.
     pub(super) path: u64,
+    /// Identifies its Rust type or variant within this process. Unlike paths, these do not multiply in a recursive type.
+    pub(super) type_hash: u64,
     pub(super) kind: CollectionKind,
 }
 
@@ -50,6 +52,8 @@ pub(super) struct Collection {
 #[derive(Default)]
 pub(super) struct EncodingTrace {
     pub(super) collections: Vec<Collection>,
+    /// The names of fields and variants, in the order of their definitions.
+    pub(super) names: Vec<Name>,
     /// The keys of merged maps that are names of fields.
     field_name_offsets: Vec<usize>,
     /// The offset of a struct, and a field that `skip_serializing_if` has omitted from it.
@@ -72,6 +76,10 @@ impl EncodingTrace {
 
     fn find_index(&self, offset: usize) -> Option<usize> {
         self.collections.binary_search_by_key(&offset, |it| it.offset).ok()
+    }
+
+    pub(super) fn get_collection(&self, offset: usize) -> Collection {
+        self.collections[self.find_index(offset).expect("the encoder records each collection")]
     }
 
     pub(super) fn find_collection(&self, position: Position<'_>) -> Option<Collection> {

@@ -143,6 +143,11 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
         self.inner.get_replay_validator()
     }
 
+    fn compute_reply_digest(&self, request: &[u8], reply: &[u8]) -> Option<u64> {
+        let call = || self.inner.compute_reply_digest(request, reply);
+        self.tracker.track_call("StateMachine::compute_reply_digest", None, call)
+    }
+
     fn prepare(&mut self, request: &Bytes) -> Option<Prepared> {
         self.tracker.track_call("StateMachine::prepare", None, || self.inner.prepare(request))
     }

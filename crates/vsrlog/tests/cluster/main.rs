@@ -36,5 +36,6 @@ mod startup;
 mod survivors;
 mod tolerance_limit;
 mod typed;
+mod typed_digest;
 mod typed_divergence;
 mod typed_state;
