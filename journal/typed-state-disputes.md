@@ -1,5 +1,7 @@
 # Typed states that differ without a majority
 
+[One digest and one rule](state-comparison.md) have replaced this design.
+
 ## Problem
 
 Three builds subtracted fees of 0, 1 and 2 from a request with an empty reply. Their checkpoints differed, no majority agreed, and

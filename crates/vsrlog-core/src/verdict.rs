@@ -21,8 +21,9 @@ pub enum Divergence {
     Replies { first_op: OpNumber, last_op: OpNumber },
     #[error(
         "the checkpoint at op {last_op} differs between replicas, through a change in ops \
-         {first_op} to {last_op}: a snapshot must write the same bytes on every replica; look for a \
-         serialized HashMap or HashSet, caches or local times in the snapshot, and different builds"
+         {first_op} to {last_op}: look for clocks, random numbers, HashMap iteration, state that restore \
+         does not rebuild, and different builds; a snapshot whose chunks vary between equal states must \
+         call CheckpointWriter::set_comparison"
     )]
     Checkpoint { first_op: OpNumber, last_op: OpNumber },
 }
@@ -102,6 +103,17 @@ impl VerdictRecord {
         | Divergence::Checkpoint { first_op, last_op }) = divergence;
         let is_in_replies = divergence.is_in_replies().into();
         Self { kept_op, first_op, last_op, restored_op, parties_or_checksum, kind, is_in_replies }
+    }
+
+    /// Sets the result of [`get_computed_since_op`](Self::get_computed_since_op), unless a dispute determines it.
+    pub(crate) fn with_computed_since_op(self, op: OpNumber) -> Self {
+        if self.kind == Self::DISPUTED { self } else { Self { restored_op: op, ..self } }
+    }
+
+    /// Returns the op at which the process that captured the saved checkpoint had restored its state, or
+    /// [`Dispute::restored_op`]. A copied checkpoint has its own op.
+    pub(crate) fn get_computed_since_op(&self) -> OpNumber {
+        self.restored_op
     }
 
     /// Decodes the verdict. An unknown kind counts as [`Verdict::Outvoted`].

@@ -96,7 +96,6 @@ fn create_samples() -> Vec<Message> {
         supported_version: 3,
         validator_id: 4,
         checkpoint_digest: 5,
-        unordered_digest: 6,
         heard: ReplicaSet(3),
         linked: ReplicaSet(1),
         body_sources: ReplicaSet(4),

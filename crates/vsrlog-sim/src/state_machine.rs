@@ -12,7 +12,9 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
-use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, ChunkId, Snapshot};
+use vsrlog_core::checkpoint::{
+    Checkpoint, CheckpointError, CheckpointWriter, ChunkId, Snapshot, StateComparison,
+};
 use vsrlog_core::state_machine::{ApplyContext, Prepared, ReadJob, RequestSelector, StateMachine};
 use vsrlog_core::timer::Deadline;
 use vsrlog_core::types::{Checksum, OpNumber};
@@ -326,6 +328,7 @@ impl StateMachine for HashChain {
                 let bytes = [DEVIATION_MARKER, &deviation.to_le_bytes()].concat();
                 writer.write_chunk(DEVIATION_KEY, &bytes)?;
             }
+            writer.set_comparison(StateComparison::Exact);
             writer.write_value(&[version, digest, error, deleted_count])
         })
     }

@@ -153,7 +153,10 @@ fn wrong_replica_and_its_copy_do_not_outvote_the_correct_one() {
         .wait_until(|cluster| cluster.get_status(C).checkpoint == cluster.get_status(B).checkpoint);
 
     cluster.heal_links();
-    cluster.commit_checkpoint(client, &[A, B, C]);
+    let (op, command) =
+        (cluster.get_commit(), vsrlog_core::operator::OperatorCommand::TakeCheckpoint);
+    cluster.send_operator_command(client, cluster.find_primary().unwrap(), &command);
+    cluster.wait_until(|it| [A, B, C].iter().all(|&id| it.get_status(id).checkpoint.head.op > op));
     cluster.run_for(cluster.get_suspicion_timeout());
 
     assert_eq!(cluster.get_status(C).checkpoint, cluster.get_status(B).checkpoint);

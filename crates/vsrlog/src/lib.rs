@@ -37,7 +37,7 @@ pub mod testing;
 pub use bytes::Bytes;
 pub use vsrlog_core::checkpoint::{
     Checkpoint, CheckpointDescriptor, CheckpointError, CheckpointWriter, ChunkId, ChunkStore,
-    MAX_CHUNK_SIZE, Manifest, MemoryChunkStore, Snapshot, capture_value,
+    MAX_CHUNK_SIZE, Manifest, MemoryChunkStore, Snapshot, StateComparison, capture_value,
 };
 pub use vsrlog_core::client::{CallError, ClientConfig, Execution, Reply};
 pub use vsrlog_core::entry::{Entry, EntryHeader, EntryKind, LogHead};

@@ -33,9 +33,6 @@ pub(crate) enum Section {
     Value,
     /// The state machine's chunks.
     Chunks,
-    /// Has no chunks, only a digest of a typed state that ignores the order of every collection. The verification of
-    /// a checkpoint lets nothing else vary between equal states, so this digest differs only if the states do.
-    UnorderedValue,
 }
 
 type Page = Vec<((Section, u128), ChunkId)>;
@@ -98,11 +95,6 @@ impl Manifest {
     /// encoding of values.
     pub(crate) fn get_digest(&self) -> u64 {
         self.digest
-    }
-
-    /// Returns the digest of [`Section::UnorderedValue`], or zero if the state machine is not typed.
-    pub(crate) fn get_unordered_digest(&self) -> u64 {
-        self.section_digests.get(&Section::UnorderedValue).copied().unwrap_or_default()
     }
 
     fn compute_digest(&self, root: ChunkId) -> Result<u64, CheckpointError> {

@@ -11,6 +11,7 @@
 
 pub mod block;
 mod checkpointer;
+mod comparison;
 mod manifest;
 mod mirror;
 mod reader;
@@ -20,6 +21,7 @@ mod worker;
 mod writer;
 
 pub use checkpointer::{CheckpointJob, Checkpointer, CheckpointerEvent};
+pub use comparison::StateComparison;
 pub use manifest::Manifest;
 pub(crate) use manifest::{Section, check_chunk_size};
 pub use mirror::MirroredChunkStore;

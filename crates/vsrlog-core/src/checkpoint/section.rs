@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::comparison::StateComparison;
 use super::manifest::{Section, read_pinned_bytes, store_pinned_bytes};
 use super::reader::Checkpoint;
 use super::store::{CheckpointError, MAX_CHUNK_SIZE};
@@ -16,9 +17,9 @@ use super::writer::CheckpointWriter;
 use crate::executor::read_checkpoint_format;
 use crate::format::{FIRST_FORMAT, SECOND_FORMAT, SIXTH_FORMAT};
 use crate::value::{
-    SetEncoding, ValueError, compute_state_digests, decode_postcard, decode_second_format_state,
-    decode_state, encode_value, encode_with_sets, remove_order_tag, verify_comparable_state,
-    verify_state,
+    SetEncoding, ValueError, compute_typed_state_digest, decode_postcard,
+    decode_second_format_state, decode_state, encode_value, encode_with_sets, remove_order_tag,
+    verify_comparable_state, verify_state,
 };
 
 const FIRST_KEY: u128 = 1 << 32;
@@ -36,30 +37,29 @@ impl CheckpointWriter<'_> {
         self.write_verified(section, value, SetEncoding::Tagged, verify_state)
     }
 
-    /// Writes the whole state of a typed state machine, and its [unordered digest](Section::UnorderedValue).
+    /// Writes the whole state of a typed state machine, and selects its comparison.
     pub(crate) fn write_typed_state<T: Serialize + DeserializeOwned + PartialEq>(
         &mut self,
         state: &T,
     ) -> Result<(), CheckpointError> {
-        if let Some(digest) = self.write_comparable_value(state, SetEncoding::Sorted)? {
-            self.set_section_digest(Section::UnorderedValue, digest);
+        self.write_comparable_value(state, SetEncoding::Sorted)?;
+        self.set_comparison(StateComparison::Exact);
+        if self.get_format() >= SIXTH_FORMAT
+            && let Some(digest) = compute_typed_state_digest(state)
+        {
+            self.set_section_digest(Section::Value, digest);
         }
         Ok(())
     }
 
-    /// Writes the state machine's value, and returns its unordered digest. Fails unless the restored value equals `value`.
+    /// Writes the state machine's value. Fails unless the restored value equals `value`.
     pub(super) fn write_comparable_value<T: Serialize + DeserializeOwned + PartialEq>(
         &mut self,
         value: &T,
         set_encoding: SetEncoding,
-    ) -> Result<Option<u64>, CheckpointError> {
-        self.manifest.section_digests.remove(&Section::UnorderedValue);
+    ) -> Result<(), CheckpointError> {
         self.incomparable_type = T::ne(value, value).then(type_name::<T>);
-        self.write_verified(Section::Value, value, set_encoding, verify_comparable_state)?;
-        let digests = (self.get_format() >= SIXTH_FORMAT).then(|| compute_state_digests(value));
-        let Some(digests) = digests.flatten() else { return Ok(None) };
-        self.set_section_digest(Section::Value, digests.ordered);
-        Ok(Some(digests.unordered))
+        self.write_verified(Section::Value, value, set_encoding, verify_comparable_state)
     }
 
     fn write_verified<T: Serialize + DeserializeOwned>(

@@ -6,19 +6,21 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::comparison::StateComparison;
 use super::manifest::{Manifest, Section, store_bytes, store_pinned_bytes};
 use super::reader::Checkpoint;
 use super::store::{CheckpointError, ChunkId};
 use crate::format::{CURRENT_FORMAT, SIXTH_FORMAT};
 use crate::history_store::HistoryWriter;
-use crate::value::SetEncoding;
+use crate::value::{SetEncoding, StateDigests, compute_state_digests};
 
 /// The state of a state machine at one op, or its changes since the previous checkpoint.
 ///
 /// It is written on a background thread while later requests are applied. A closure with the
 /// signature of [`Snapshot::write_to`] is a snapshot.
 pub trait Snapshot: Send {
-    /// Writes the state. Every replica must write the same bytes under the same keys.
+    /// Writes the state. Every replica must write the same bytes under the same keys, apart from what
+    /// [`CheckpointWriter::set_comparison`] allows.
     ///
     /// It may be called again with a new `writer`, after an error or after a success whose save has
     /// stalled. Each call must start from the beginning and write the same state.
@@ -50,6 +52,9 @@ pub struct CheckpointWriter<'a> {
     format: u32,
     /// The type of a written value that does not equal itself.
     pub(super) incomparable_type: Option<&'static str>,
+    pub(super) comparison: StateComparison,
+    /// The digests of the value that `write_value` has written.
+    pub(super) value_digests: Option<StateDigests>,
 }
 
 impl<'a> CheckpointWriter<'a> {
@@ -62,6 +67,8 @@ impl<'a> CheckpointWriter<'a> {
             history,
             format: CURRENT_FORMAT,
             incomparable_type: None,
+            comparison: StateComparison::default(),
+            value_digests: None,
         }
     }
 
@@ -89,7 +96,11 @@ impl<'a> CheckpointWriter<'a> {
     ) -> Result<(), CheckpointError> {
         let encoding =
             if self.format >= SIXTH_FORMAT { SetEncoding::Sorted } else { SetEncoding::Tagged };
-        self.write_comparable_value(value, encoding).map(drop)
+        self.write_comparable_value(value, encoding)?;
+        if self.format >= SIXTH_FORMAT {
+            self.value_digests = compute_state_digests(value);
+        }
+        Ok(())
     }
 
     /// Adds or replaces the chunk under `key`. `bytes` has at most [`MAX_CHUNK_SIZE`](super::MAX_CHUNK_SIZE)
@@ -117,6 +128,7 @@ impl<'a> CheckpointWriter<'a> {
     /// Stores the manifest, makes every chunk durable, and returns the checkpoint and its root.
     pub fn finish_checkpoint(mut self) -> Result<(Checkpoint, ChunkId), CheckpointError> {
         let store = Arc::clone(&self.previous.store);
+        self.apply_comparison();
         self.manifest.history = self.history.finish_history()?;
         let root = self.manifest.save_to(&*store)?;
         store.sync_chunks()?;

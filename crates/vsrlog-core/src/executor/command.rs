@@ -122,13 +122,8 @@ pub enum ExecutorEvent {
     /// The checkpoint that is being restored has these gaps.
     OpGapsLoaded(OpGaps),
     /// A checkpoint was finished or restored, and the chunks of earlier ones are no longer read.
-    /// It has `history`, and other chunks of `chunk_bytes`. Replicas compare its two digests.
-    CheckpointAdopted {
-        history: Arc<HistoryRoot>,
-        chunk_bytes: u64,
-        digest: u64,
-        unordered_digest: u64,
-    },
+    /// It has `history`, and other chunks of `chunk_bytes`. Replicas compare its `digest`.
+    CheckpointAdopted { history: Arc<HistoryRoot>, chunk_bytes: u64, digest: u64 },
     /// A command failed. It and all later ones wait for [`ExecutorCommand::Resume`].
     Blocked(CheckpointError),
     /// An entry or a checkpoint has valid checksums, but no correct replica writes it. It was not applied,

@@ -279,7 +279,6 @@ impl<S: StateMachine> Executor<S> {
             history,
             chunk_bytes,
             digest,
-            unordered_digest: self.checkpoint.manifest.get_unordered_digest(),
         }));
     }
 

@@ -209,15 +209,10 @@ pub enum WaitReason {
     #[error("the replica was demoted for being unreachable, and has not been promoted yet")]
     Demoted,
     #[error(
-        "the replicas' replies differ and no majority can decide, so requests and reads are refused: \
+        "the replicas' replies or states differ and no majority can decide, so requests and reads are refused: \
          correct the state machine, and choose a replica with `keep-state`"
     )]
     Diverged,
-    #[error(
-        "the replica refuses reads, because its checkpoint differs from a peer's, and no majority confirms \
-         or outvotes it: correct the state machine, and choose a replica with `keep-state`"
-    )]
-    CheckpointDiverged,
     #[error("the replica was outvoted, and must compute the majority's replies up to op {op}")]
     Outvoted { op: OpNumber },
     #[error("the replica waits for a peer with the state that `keep-state` chose at op {op}")]
@@ -275,7 +270,7 @@ impl Replica {
             transfer_count: self.state_transfer.begun_count,
             history: self.get_history_status(),
             divergence: self.determinism.find_divergence(),
-            is_state_refused: !self.determinism.can_answer_reads(),
+            is_state_refused: !self.determinism.can_answer_requests(),
             kept_op: self.determinism.get_record().kept_op,
             linked_replicas: self.peers.get_linked().iter().collect(),
             repair_request_count: self.repair.sent_request_count,

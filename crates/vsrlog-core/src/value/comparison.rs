@@ -72,7 +72,10 @@ impl<'a> Comparison<'a> {
         if let OrderExemption::Paths(paths) = outer_exemption
             && !paths.is_empty()
             && let Some(collection) = self.encoding.find_collection(restored)
-            && matches!(collection.kind, CollectionKind::Other | CollectionKind::HashedIterator)
+            && matches!(
+                collection.kind,
+                CollectionKind::Other | CollectionKind::IndexSet | CollectionKind::HashedIterator
+            )
             && paths.contains(&collection.path)
         {
             self.exemption = OrderExemption::All;
@@ -188,7 +191,10 @@ impl<'a> Comparison<'a> {
         let is_unordered = match self.encoding.find_collection(restored).map(|it| it.kind) {
             Some(CollectionKind::BTreeSet) => self.stored.is_set(stored),
             Some(
-                CollectionKind::Other | CollectionKind::HashedIterator | CollectionKind::Tuple,
+                CollectionKind::Other
+                | CollectionKind::IndexSet
+                | CollectionKind::HashedIterator
+                | CollectionKind::Tuple,
             )
             | None => {
                 matches!(self.exemption, OrderExemption::All)

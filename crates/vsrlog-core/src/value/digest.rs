@@ -47,10 +47,38 @@ pub(super) struct Entry {
     pub(super) is_empty: bool,
 }
 
+/// Where the elements of a sequence with several elements are.
+pub(super) struct List {
+    pub(super) offset: usize,
+    pub(super) elements: Range<usize>,
+    pub(super) first_element_size: usize,
+}
+
+/// The sequences whose order does not count.
+#[derive(Clone, Copy)]
+pub(super) enum IgnoredOrders<'a> {
+    /// Those at these ascending offsets.
+    Offsets(&'a [usize]),
+    /// All, and also the order of the bytes in a string.
+    All,
+}
+
+impl IgnoredOrders<'_> {
+    const NONE: Self = Self::Offsets(&[]);
+
+    fn contains_offset(self, offset: usize) -> bool {
+        match self {
+            Self::Offsets(offsets) => offsets.binary_search(&offset).is_ok(),
+            Self::All => true,
+        }
+    }
+}
+
 struct DigestReader<'a, F> {
     decoder: Decoder<'a>,
     names: Vec<Digest>,
-    ignores_sequence_order: bool,
+    ignored_orders: IgnoredOrders<'a>,
+    lists: Option<&'a mut Vec<List>>,
     is_significant: F,
 }
 
@@ -71,6 +99,7 @@ impl<F: FnMut(Entry) -> bool> DigestReader<'_, F> {
             .ok_or_else(|| ValueError::new("the value exceeds max_depth"))?;
         let digest_float = |value: f64| Digest::new(tag::F64, value.to_bits().into());
         let decoder = &mut self.decoder;
+        let offset = decoder.get_offset();
         let [tag] = decoder.take_array()?;
         Ok(match tag {
             tag::UNIT | tag::FALSE | tag::NONE => Digest::new(tag, 0),
@@ -81,14 +110,20 @@ impl<F: FnMut(Entry) -> bool> DigestReader<'_, F> {
             tag::NEGATIVE => Digest { is_empty: false, ..Digest::new(tag, decoder.take_varint()?) },
             tag::F32 => digest_float(f32::from_le_bytes(decoder.take_array()?).into()),
             tag::F64 => digest_float(f64::from_le_bytes(decoder.take_array()?)),
-            tag::STRING | tag::FIELD_NAME => Digest::from_bytes(tag::STRING, decoder.take_sized()?),
-            tag::BYTE_STRING | tag::BYTE_SEQUENCE if self.ignores_sequence_order => {
+            tag::STRING | tag::BYTE_STRING | tag::BYTE_SEQUENCE
+                if self.ignored_orders.contains_offset(offset) =>
+            {
                 let mut bytes = decoder.take_sized()?.to_vec();
                 bytes.sort_unstable();
                 Digest::from_bytes(tag::BYTE_STRING, &bytes)
             }
+            tag::STRING | tag::FIELD_NAME => Digest::from_bytes(tag::STRING, decoder.take_sized()?),
             tag::BYTE_STRING | tag::BYTE_SEQUENCE => {
-                Digest::from_bytes(tag::BYTE_STRING, decoder.take_sized()?)
+                let (bytes, end) = (decoder.take_sized()?, decoder.get_offset());
+                if tag == tag::BYTE_SEQUENCE {
+                    self.record_list(offset, end - bytes.len()..end, 1);
+                }
+                Digest::from_bytes(tag::BYTE_STRING, bytes)
             }
             tag::SOME => Digest::new(tag, self.take_value(max_depth)?.hash.into()),
             tag::UNIT_VARIANT => Digest::new(tag, self.take_name()?.hash.into()),
@@ -100,9 +135,19 @@ impl<F: FnMut(Entry) -> bool> DigestReader<'_, F> {
         })
     }
 
+    fn record_list(&mut self, offset: usize, elements: Range<usize>, first_element_size: usize) {
+        if let Some(lists) = &mut self.lists
+            && elements.len() > first_element_size
+        {
+            lists.push(List { offset, elements, first_element_size });
+        }
+    }
+
     fn take_collection(&mut self, tag: u8, max_depth: usize) -> Result<Digest, ValueError> {
         let (mut sum, mut index) = (0_u128, 0_u128);
         let collection_offset = self.decoder.get_offset() - 1;
+        let is_ordered = !self.ignored_orders.contains_offset(collection_offset);
+        let mut first_element_size = 0;
         while self.decoder.peek_tag()? != tag::END {
             let start = self.decoder.get_offset();
             let (is_field, mut key) = match tag {
@@ -110,10 +155,13 @@ impl<F: FnMut(Entry) -> bool> DigestReader<'_, F> {
                 tag::MAP => {
                     (self.decoder.peek_tag()? == tag::FIELD_NAME, self.take_value(max_depth)?)
                 }
-                tag::SEQUENCE if !self.ignores_sequence_order => (false, Digest::new(tag, index)),
+                tag::SEQUENCE if is_ordered => (false, Digest::new(tag, index)),
                 _ => (false, Digest::new(tag, 0)),
             };
             let value = self.take_value(max_depth)?;
+            if index == 0 {
+                first_element_size = self.decoder.get_offset() - start;
+            }
             let is_significant = matches!(tag, tag::STRUCT | tag::MAP)
                 && (self.is_significant)(Entry {
                     collection_offset,
@@ -130,6 +178,10 @@ impl<F: FnMut(Entry) -> bool> DigestReader<'_, F> {
             }
             index += u128::from(!is_field);
         }
+        if tag == tag::SEQUENCE {
+            let elements = collection_offset + 1..self.decoder.get_offset();
+            self.record_list(collection_offset, elements, first_element_size);
+        }
         self.decoder.take_array::<1>()?;
         Ok(Digest::new(if tag == tag::STRUCT { tag::MAP } else { tag }, sum))
     }
@@ -137,7 +189,7 @@ impl<F: FnMut(Entry) -> bool> DigestReader<'_, F> {
 
 /// Returns the digest of the value in `bytes`, or `None` if they are malformed or nested more deeply than a reply.
 pub(crate) fn compute_digest(bytes: &[u8]) -> Option<u64> {
-    read_digest(bytes, false, |_| false)
+    compute_refined_digest(bytes, |_| false)
 }
 
 /// Like [`compute_digest`], but an empty field or the index of a map entry counts if it satisfies `is_significant`.
@@ -145,28 +197,37 @@ pub(super) fn compute_refined_digest(
     bytes: &[u8],
     is_significant: impl FnMut(Entry) -> bool,
 ) -> Option<u64> {
-    read_digest(bytes, false, is_significant)
+    compute_unordered_digest(bytes, IgnoredOrders::NONE, is_significant)
 }
 
-/// Like [`compute_refined_digest`], and also ignores the order of every sequence, since `with` or `into` can encode a
-/// hashed collection as one.
+/// Like [`compute_refined_digest`], and also ignores the order of the sequences in `ignored_orders`.
 pub(super) fn compute_unordered_digest(
     bytes: &[u8],
+    ignored_orders: IgnoredOrders<'_>,
     is_significant: impl FnMut(Entry) -> bool,
 ) -> Option<u64> {
-    read_digest(bytes, true, is_significant)
+    read_digest(bytes, ignored_orders, None, is_significant)
+}
+
+/// Returns the sequences in `bytes` that have several elements, each after those that it contains.
+pub(super) fn find_lists(bytes: &[u8]) -> Option<Vec<List>> {
+    let mut lists = Vec::new();
+    read_digest(bytes, IgnoredOrders::NONE, Some(&mut lists), |_| false)?;
+    Some(lists)
 }
 
 fn read_digest(
     bytes: &[u8],
-    ignores_sequence_order: bool,
+    ignored_orders: IgnoredOrders<'_>,
+    lists: Option<&mut Vec<List>>,
     is_significant: impl FnMut(Entry) -> bool,
 ) -> Option<u64> {
     let bytes = bytes.strip_prefix(&[tag::UNORDERED]).unwrap_or(bytes);
     let mut reader = DigestReader {
         decoder: Decoder::new(bytes),
         names: Vec::new(),
-        ignores_sequence_order,
+        ignored_orders,
+        lists,
         is_significant,
     };
     let digest = reader.take_value(Limits::REPLY.max_depth).ok()?;
@@ -258,7 +319,12 @@ mod tests {
         fn digest_list<T: Serialize + From<u8>>(elements: [u8; 3]) -> u64 {
             let value =
                 Old { id: 1, amount: elements.map(T::from).into_iter().collect::<Vec<_>>() };
-            compute_unordered_digest(&encode_value(&value, Vec::new()).unwrap(), |_| false).unwrap()
+            compute_unordered_digest(
+                &encode_value(&value, Vec::new()).unwrap(),
+                IgnoredOrders::All,
+                |_| false,
+            )
+            .unwrap()
         }
         for digest_list in [digest_list::<u8>, digest_list::<u64>] {
             assert_eq!(digest_list([1, 1, 2]), digest_list([2, 1, 1]));

@@ -14,6 +14,7 @@ mod document;
 mod encoder;
 mod equality;
 mod fingerprint;
+mod list_order;
 mod order;
 mod second_format;
 #[cfg(test)]
@@ -38,12 +39,13 @@ pub(crate) use self::equality::{
     INEQUALITY_REMEDIES, encode_comparable_message, encode_message, verify_comparable_state,
 };
 use self::fingerprint::compute_fingerprint;
+pub(crate) use self::list_order::compute_typed_state_digest;
 use self::order::{OrderCheck, check_reordering, check_with_varying_paths, get_base_name};
 pub(crate) use self::second_format::{
     decode_second_format, decode_second_format_state, encode_second_format_reply, remove_order_tag,
 };
 use self::trace::EncodingTrace;
-pub(crate) use self::typed_digest::{compute_message_digest, compute_state_digests};
+pub(crate) use self::typed_digest::{StateDigests, compute_message_digest, compute_state_digests};
 
 /// The nesting of a value from another process. The decoder recurses once per level.
 const MAX_INPUT_DEPTH: usize = 128;

@@ -17,6 +17,8 @@ pub(super) enum CollectionKind {
     HashedIterator,
     BTreeMap,
     BTreeSet,
+    /// It preserves an order that its `PartialEq` ignores.
+    IndexSet,
     /// The fields and entries that `flatten` or `tag` has merged.
     MergedMap,
     /// Another map that is written entry by entry.
@@ -31,6 +33,7 @@ impl CollectionKind {
         match get_base_name::<I>() {
             "BTreeMap" => Self::BTreeMap,
             "BTreeSet" => Self::BTreeSet,
+            "IndexSet" => Self::IndexSet,
             _ if is_hashed::<I>() => Self::Hashed,
             _ if is_hashed_iterator::<I>() => Self::HashedIterator,
             _ => Self::Other,

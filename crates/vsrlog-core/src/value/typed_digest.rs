@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 
 use super::decode_state;
 use super::decoder::Decoder;
-use super::digest::{Entry, compute_refined_digest, compute_unordered_digest};
+use super::digest::{Entry, IgnoredOrders, compute_refined_digest, compute_unordered_digest};
 use super::encoder::Encoder;
 use super::fingerprint::mix_hashes;
 use super::trace::{Collection, CollectionKind, EncodingTrace};
@@ -21,7 +21,7 @@ const PAIR_DECODING_COUNT: usize = 48;
 
 /// Each group of fields or maps costs a decoding. A handwritten `Serialize` that passes data as a `str`, like a
 /// name or a tag, has a group for each element, which would take quadratic time.
-const MAX_GROUP_COUNT: usize = 256;
+pub(super) const MAX_GROUP_COUNT: usize = 256;
 
 #[derive(Clone, Copy)]
 pub(crate) struct StateDigests {
@@ -36,9 +36,7 @@ pub(crate) fn compute_state_digests<T: Serialize + DeserializeOwned>(
 ) -> Option<StateDigests> {
     let encoding = Encoding::encode_state(state)?;
     let (ordered, offsets) = encoding.compute_digest::<T>()?;
-    let unordered = compute_unordered_digest(&encoding.bytes, |entry| {
-        entry.is_field && offsets.binary_search(&entry.range.start).is_ok()
-    })?;
+    let unordered = encoding.compute_unordered_digest(&offsets)?;
     Some(StateDigests { ordered, unordered })
 }
 
@@ -59,18 +57,20 @@ pub(crate) fn compute_message_digest<T: Serialize + DeserializeOwned>(bytes: &[u
     Some(if offsets.is_empty() { digest } else { refined_digest })
 }
 
-struct Encoding {
-    bytes: Vec<u8>,
-    trace: EncodingTrace,
+pub(super) struct Encoding {
+    pub(super) bytes: Vec<u8>,
+    pub(super) trace: EncodingTrace,
 }
 
 impl Encoding {
-    fn encode_state(state: &impl Serialize) -> Option<Self> {
+    pub(super) fn encode_state(state: &impl Serialize) -> Option<Self> {
         Encoder::encode_with_trace(state).ok().map(|(bytes, trace)| Self { bytes, trace })
     }
 
     /// Returns the ordered digest, and the sorted offsets of the entries that only the type makes significant.
-    fn compute_digest<T: Serialize + DeserializeOwned>(&self) -> Option<(u64, Vec<usize>)> {
+    pub(super) fn compute_digest<T: Serialize + DeserializeOwned>(
+        &self,
+    ) -> Option<(u64, Vec<usize>)> {
         let mut empty_fields = BTreeMap::<_, Vec<_>>::new();
         let mut map_entries = BTreeMap::<_, Vec<_>>::new();
         let digest = self.visit_entries(|Collection { type_hash, kind, .. }, entry| {
@@ -98,6 +98,13 @@ impl Encoding {
         Some((compute_refined_digest(&self.bytes, is_significant)?, offsets))
     }
 
+    /// Returns [`StateDigests::unordered`]. `offsets` are those of [`compute_digest`](Self::compute_digest).
+    pub(super) fn compute_unordered_digest(&self, offsets: &[usize]) -> Option<u64> {
+        compute_unordered_digest(&self.bytes, IgnoredOrders::All, |entry| {
+            entry.is_field && offsets.binary_search(&entry.range.start).is_ok()
+        })
+    }
+
     /// Passes each field and map entry to `visit`, after those that it contains. Returns the digest of the bytes.
     fn visit_entries(&self, mut visit: impl FnMut(Collection, Entry)) -> Option<u64> {
         compute_refined_digest(&self.bytes, |entry| {
@@ -106,15 +113,22 @@ impl Encoding {
         })
     }
 
-    /// Returns the encoding of the `T` in `modified_bytes`, in which the definition of a name may be late or absent.
-    fn reencode_bytes<T: Serialize + DeserializeOwned>(
+    pub(super) fn reencode_bytes<T: Serialize + DeserializeOwned>(
         &self,
         modified_bytes: &[u8],
     ) -> Option<Self> {
+        self.inspect_decoding(modified_bytes, |state: &T| Self::encode_state(state))?
+    }
+
+    /// Passes the `T` in `modified_bytes` to `inspect`. In them, the definition of a name may be late or absent.
+    pub(super) fn inspect_decoding<T: DeserializeOwned, R>(
+        &self,
+        modified_bytes: &[u8],
+        inspect: impl FnOnce(&T) -> R,
+    ) -> Option<R> {
         let mut decoder = Decoder::with_names(modified_bytes, self.trace.names.clone());
         // A correct `Deserialize` may panic at bytes that its `Serialize` never writes.
-        catch_unwind(AssertUnwindSafe(|| Self::encode_state(&decoder.decode_exactly::<T>().ok()?)))
-            .ok()?
+        catch_unwind(AssertUnwindSafe(|| Some(inspect(&decoder.decode_exactly().ok()?)))).ok()?
     }
 
     fn count_collections(&self, type_hash: u64) -> usize {

@@ -129,6 +129,11 @@ impl Cluster {
         self.hosts[replica.to_index()].deviation.set(deviation);
     }
 
+    /// Removes the checkpoint digest from all later heartbeats, so that replicas with differing states keep serving.
+    pub fn hide_checkpoint_digests(&mut self) {
+        self.hosts.iter_mut().for_each(|host| host.are_digests_hidden = true);
+    }
+
     /// Sends the commands of one attempt of `keep-state` for `replica`, from the operator's client.
     pub fn send_keep_state(&mut self, replica: ReplicaId) {
         let operator = self.iter_clients().next().expect("the cluster has a client");

@@ -156,12 +156,17 @@ impl Cluster {
     }
 
     pub(super) fn deliver_packet(&mut self, packet: Packet) {
-        let Packet { source, destination, message } = packet;
+        let Packet { source, destination, mut message } = packet;
         self.trace_message(source, destination, &message);
         match (source, destination) {
             (_, Node::Client(client)) => self.deliver_to_client(client, message),
             (Node::Replica(_), Node::Replica(replica)) => {
                 self.health.record_arrival(replica, self.now);
+                if let vsrlog_core::message::Payload::Heartbeat(heartbeat) = &mut message.payload
+                    && self.hosts[replica.to_index()].are_digests_hidden
+                {
+                    heartbeat.checkpoint_digest = 0;
+                }
                 self.push_input(replica, Input::ReplicaMessage(message));
             }
             (Node::Client(client), Node::Replica(replica)) => {

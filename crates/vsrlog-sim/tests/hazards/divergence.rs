@@ -21,6 +21,7 @@ fn repairable_checkpoint_is_not_replaced_by_a_diverged_one_with_a_lost_segment()
     let (mut cluster, client) = start_with_options(options.with_checkpoints());
     cluster.commit_checkpoint(client, &[A, B, C]);
     cluster.crash_replica(C);
+    cluster.hide_checkpoint_digests();
     // Only the primary A uploads its variant of the segment.
     cluster.set_nondeterminism(A, Some(Nondeterminism::State));
     cluster.commit_checkpoint(client, &[A, B]);
@@ -60,6 +61,7 @@ fn transfer_of_a_diverged_checkpoint_keeps_the_saved_segments_until_it_is_saved(
     cluster.commit_checkpoint(client, &[A, B, C]);
     cluster.crash_replica(C);
     cluster.set_nondeterminism(B, Some(Nondeterminism::State));
+    cluster.hide_checkpoint_digests();
     commit_checkpoints(&mut cluster, client, &[A, B], 3);
     cluster.run_for_timeouts(16);
     let [fetched, saved] = [A, B].map(|replica| cluster.list_segments(replica));
@@ -359,7 +361,7 @@ fn outvoted_replica_is_no_source_of_a_transfer() {
     // B stops only once its verdict is synced.
     cluster.stall_stage(B, Stage::Write);
     cluster.remove_rule(rule);
-    cluster.wait_until(|cluster| cluster.get_status(B).is_state_refused);
+    cluster.wait_until(|cluster| cluster.get_status(B).wait_reason == Some(WaitReason::Stopped));
 
     cluster.crash_replica(A);
     assert!(cluster.corrupt_chunk(C, cluster.get_status(C).checkpoint.manifest));
@@ -371,22 +373,22 @@ fn outvoted_replica_is_no_source_of_a_transfer() {
 }
 
 #[test]
-fn replica_whose_checkpoint_differs_from_a_restored_majority_refuses_only_reads() {
+fn checkpoint_that_differs_from_a_restored_majority_is_disputed_until_all_agree() {
     let (mut cluster, client) = start_with_checkpoint();
     [A, B].into_iter().for_each(|replica| restart_replicas(&mut cluster, &[replica]));
     cluster.set_nondeterminism(C, Some(Nondeterminism::Snapshots));
 
     take_checkpoint(&mut cluster, client, &[A, B, C]);
 
-    let reasons = [A, B, C].map(|replica| cluster.get_status(replica).wait_reason);
-    assert_eq!(reasons, [None, None, Some(WaitReason::CheckpointDiverged)]);
+    assert_disputed(&mut cluster, client, &[A, B, C]);
     cluster.set_nondeterminism(C, None);
-    take_checkpoint(&mut cluster, client, &[A, B, C]);
+    let command = OperatorCommand::TakeCheckpoint;
+    cluster.send_operator_command(client, cluster.find_primary().unwrap(), &command);
     assert_serving(&mut cluster, client, &[A, B, C]);
 }
 
 #[test]
-fn replica_that_restored_another_checkpoint_than_the_majority_refuses_reads() {
+fn restored_checkpoints_that_differ_are_disputed() {
     let (mut cluster, client) = start_with_checkpoint();
     cluster.set_nondeterminism(B, Some(Nondeterminism::State));
     let rule = cluster.drop_packets(match_packets!(Payload::Heartbeat(_), |it| {
@@ -398,8 +400,39 @@ fn replica_that_restored_another_checkpoint_than_the_majority_refuses_reads() {
 
     restart_replicas(&mut cluster, &[A, B, C]);
 
-    let reasons = [A, B, C].map(|replica| cluster.get_status(replica).wait_reason);
-    assert_eq!(reasons, [None, Some(WaitReason::CheckpointDiverged), None]);
+    assert_disputed(&mut cluster, client, &[A, B, C]);
+    keep_state(&mut cluster, A);
+    assert_serving(&mut cluster, client, &[A, B, C]);
+}
+
+#[test]
+fn two_differing_states_refuse_clients_until_the_third_replica_decides() {
+    let (mut cluster, client) = start_with_checkpoint();
+    cluster.crash_replica(C);
+    cluster.set_nondeterminism(B, Some(Nondeterminism::State));
+    take_checkpoint(&mut cluster, client, &[A, B]);
+    assert_disputed(&mut cluster, client, &[A, B]);
+
+    restart_replicas(&mut cluster, &[C]);
+
+    assert_outvoted(&cluster, B);
+    assert_serving(&mut cluster, client, &[A, C]);
+}
+
+#[test]
+fn restart_before_the_comparison_does_not_let_a_restored_majority_outvote_a_checkpoint() {
+    let (mut cluster, client) = start_with_checkpoint();
+    [A, B].into_iter().for_each(|replica| restart_replicas(&mut cluster, &[replica]));
+    cluster.set_nondeterminism(C, Some(Nondeterminism::State));
+    [A, B].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Checkpoint));
+    take_checkpoint(&mut cluster, client, &[C]);
+    cluster.crash_replica(C);
+    cluster.set_nondeterminism(C, None);
+    [A, B].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Checkpoint));
+
+    restart_replicas(&mut cluster, &[C]);
+
+    assert_disputed(&mut cluster, client, &[A, B, C]);
     keep_state(&mut cluster, A);
     assert_serving(&mut cluster, client, &[A, B, C]);
 }

@@ -472,6 +472,7 @@ fn transfer_omits_a_lost_segment_after_an_attempt_at_an_unavailable_checkpoint()
     commit_checkpoints(&mut cluster, client, &[A, B, C], 30);
     cluster.erase_disk(C);
     cluster.set_nondeterminism(B, Some(Nondeterminism::State));
+    cluster.hide_checkpoint_digests();
     commit_checkpoints(&mut cluster, client, &[A, B], 3);
     cluster.run_for_timeouts(16);
     assert_ne!(cluster.list_segments(A), cluster.list_segments(B));

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use vsrlog::backup::{BackupError, BackupOptions, Repository, Survivors, create_backup};
 use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
 use vsrlog::{
-    ApplyContext, Checkpoint, CheckpointError, Client, Divergence, FatalError, ReplicaError,
-    ReplicaId, Snapshot, StateMachine,
+    ApplyContext, Checkpoint, CheckpointError, CheckpointWriter, Client, Divergence, FatalError,
+    ReplicaError, ReplicaId, Snapshot, StateComparison, StateMachine,
 };
 
 use crate::fixture::{
@@ -22,6 +22,7 @@ struct HashedCounts {
     counts: HashMap<Vec<u8>, u64>,
     /// Appended to the reply to the request "diverge".
     local_value: u8,
+    comparison: StateComparison,
 }
 
 impl StateMachine for HashedCounts {
@@ -41,7 +42,11 @@ impl StateMachine for HashedCounts {
     }
 
     fn capture(&mut self) -> Box<dyn Snapshot> {
-        vsrlog::capture_value(Vec::from_iter(self.counts.clone()))
+        let (counts, comparison) = (Vec::from_iter(self.counts.clone()), self.comparison);
+        Box::new(move |writer: &mut CheckpointWriter<'_>| {
+            writer.set_comparison(comparison);
+            writer.write_value(&counts)
+        })
     }
 
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
@@ -61,8 +66,7 @@ async fn submit_until(client: &Client, count: &mut u64, is_satisfied: impl Fn() 
 }
 
 #[tokio::test]
-async fn serialized_hash_map_is_reported_and_the_cluster_keeps_working() {
-    // In an early checkpoint with few keys, two replicas can have the same order and outvote the third.
+async fn hash_map_that_is_serialized_as_a_list_is_no_divergence() {
     let mut cluster = create_without_idle_checkpoints(3, RequestCounter::default);
     cluster.get_config_mut().storage.checkpoint_interval_mib = Some(1);
     cluster.get_config_mut().storage.log_retention_mib = 0;
@@ -70,12 +74,9 @@ async fn serialized_hash_map_is_reported_and_the_cluster_keeps_working() {
     let (client, mut count) = (cluster.connect_client().await.unwrap(), 0);
     submit_until(&client, &mut count, || {
         let mut statuses = cluster.iter_replicas().map(|(_, replica)| replica.get_status());
-        statuses.all(|status| status.divergence.is_some() && status.trimmed_op.0 > 0)
+        statuses.all(|status| status.trimmed_op.0 > 0)
     })
     .await;
-    let divergence = cluster.get_replica(ReplicaId(0)).get_status().divergence.unwrap();
-    assert!(matches!(divergence, Divergence::Checkpoint { .. }), "{divergence}");
-    assert!(divergence.to_string().contains("HashMap"), "{divergence}");
 
     // Only one peer has the chunks of any checkpoint.
     cluster.erase_replica(ReplicaId(2)).unwrap();
@@ -84,6 +85,48 @@ async fn serialized_hash_map_is_reported_and_the_cluster_keeps_working() {
     let checkpoint_count = || cluster.get_replica(ReplicaId(2)).get_status().checkpoint_count;
     submit_until(&client, &mut count, || checkpoint_count() >= 2).await;
     assert_count(&cluster, &client, count).await;
+    assert!(cluster.iter_replicas().all(|(_, it)| it.get_status().divergence.is_none()));
+}
+
+#[tokio::test]
+async fn exact_comparison_detects_another_order() {
+    let mut cluster = create_without_idle_checkpoints(3, RequestCounter::default);
+    let create_machine = |_| HashedCounts {
+        counts: (0..64).map(|key| (vec![key], 0)).collect(),
+        comparison: StateComparison::Exact,
+        ..Default::default()
+    };
+    cluster.start_stopped_replicas_with(create_machine).unwrap();
+
+    cluster.connect_operator().await.unwrap().request_checkpoint().await.unwrap();
+
+    for (_, replica) in cluster.iter_replicas() {
+        wait_until("the state is refused", || replica.get_status().is_state_refused).await;
+    }
+}
+
+#[tokio::test]
+async fn untyped_states_without_a_majority_stop_all_answers_until_one_is_kept() {
+    let mut cluster = create_without_idle_checkpoints(3, RequestCounter::default);
+    let create_machine = |id: ReplicaId| HashedCounts {
+        counts: HashMap::from([(vec![], id.0.into())]),
+        ..Default::default()
+    };
+    cluster.start_stopped_replicas_with(create_machine).unwrap();
+    let operator = cluster.connect_operator().await.unwrap();
+    operator.request_checkpoint().await.unwrap();
+    for (_, replica) in cluster.iter_replicas() {
+        wait_until("the state is refused", || replica.get_status().is_state_refused).await;
+    }
+    let client = cluster.connect_client().await.unwrap().with_timeout(Duration::from_secs(2));
+    for error in [client.submit("").await, client.read("").await] {
+        let error = error.unwrap_err().to_string();
+        assert!(error.contains("keep-state"), "{error}");
+    }
+
+    operator.keep_state(ReplicaId(2)).await.unwrap();
+
+    assert_count(&cluster, &operator, 2).await;
 }
 
 #[tokio::test]
@@ -151,7 +194,7 @@ async fn outvoted_directory_neither_starts_nor_enters_a_backup_or_a_new_cluster(
     let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
     let create_machine = |id: ReplicaId| HashedCounts {
         counts: HashMap::from([(vec![id.0 / 2], 0)]),
-        local_value: 0,
+        ..Default::default()
     };
     cluster.start_stopped_replicas_with(create_machine).unwrap();
     let operator = cluster.connect_operator().await.unwrap();
@@ -179,14 +222,17 @@ async fn outvoted_directory_neither_starts_nor_enters_a_backup_or_a_new_cluster(
 #[tokio::test]
 async fn backup_replaces_another_checkpoint_at_the_same_op() {
     let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
-    let create_machine =
-        |id: ReplicaId| HashedCounts { counts: HashMap::from([(vec![id.0], 0)]), local_value: 0 };
+    let create_machine = |id: ReplicaId| HashedCounts {
+        counts: HashMap::from([(vec![id.0], 0)]),
+        comparison: StateComparison::Digest(1),
+        ..Default::default()
+    };
     cluster.start_stopped_replicas_with(create_machine).unwrap();
     cluster.connect_operator().await.unwrap().request_checkpoint().await.unwrap();
     let location = cluster.get_directory().join("backup");
 
     for (id, replica) in cluster.iter_replicas() {
-        wait_until("the checkpoints differ", || replica.get_status().divergence.is_some()).await;
+        wait_until("the checkpoint is saved", || replica.get_status().checkpoint_count > 0).await;
         let directory = cluster.get_data_directory(id);
         create_backup(cluster.get_config(), directory, &location, &BackupOptions::default())
             .unwrap();

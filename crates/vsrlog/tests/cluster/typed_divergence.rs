@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use vsrlog::testing::TestCluster;
-use vsrlog::{ApplyContext, ReplicaId, TypedClient, TypedStateMachine, WaitReason};
+use vsrlog::{
+    ApplyContext, FatalError, ReplicaError, ReplicaId, TypedClient, TypedStateMachine, WaitReason,
+};
 
-use crate::fixture::wait_until;
+use crate::fixture::{wait_for_error, wait_until};
 use crate::survivors::take_checkpoint;
 
 /// A map that is encoded as a list in its iteration order, so that equal values have different checkpoints.
@@ -36,7 +38,7 @@ struct Bank<const FEE: u64> {
 
 impl<const FEE: u64> Default for Bank<FEE> {
     fn default() -> Self {
-        Self { total: 0, limits: Limits((0..64).map(|key| (key, 1)).collect()) }
+        Self { total: 0, limits: Limits((0..3).map(|key| (key, 1)).collect()) }
     }
 }
 
@@ -68,15 +70,17 @@ async fn submit_and_take_checkpoint(cluster: &Cluster, amount: u64) {
     take_checkpoint(cluster, op).await;
 }
 
-async fn assert_reads_refused(cluster: &Cluster, ids: &[u8]) {
+async fn assert_calls_refused(cluster: &Cluster, ids: &[u8]) {
     let client = connect_client(cluster).await.with_timeout(Duration::from_secs(2));
     for id in ids.iter().copied().map(ReplicaId) {
         wait_until("the replica disputes its checkpoint", || {
-            cluster.get_replica(id).get_status().wait_reason == Some(WaitReason::CheckpointDiverged)
+            cluster.get_replica(id).get_status().wait_reason == Some(WaitReason::Diverged)
         })
         .await;
         assert_eq!(client.read_from(id, &()).await.ok().map(|it| it.value), None);
     }
+    let error = client.submit(&10).await.unwrap_err().to_string();
+    assert!(error.contains("keep-state"), "{error}");
 }
 
 async fn assert_totals(cluster: &Cluster, ids: &[u8], expected: u64) {
@@ -87,21 +91,20 @@ async fn assert_totals(cluster: &Cluster, ids: &[u8], expected: u64) {
 }
 
 #[tokio::test]
-async fn states_without_a_majority_refuse_reads_until_one_is_kept() {
+async fn states_without_a_majority_refuse_calls_until_one_is_kept() {
     let mut cluster = Cluster::create(3, Bank::default).unwrap();
     cluster.start_replica_with(ReplicaId(1), Default::default(), Bank::<1>::default()).unwrap();
     cluster.start_replica_with(ReplicaId(2), Default::default(), Bank::<2>::default()).unwrap();
     cluster.start_stopped_replicas().unwrap();
     submit_and_take_checkpoint(&cluster, 100).await;
-    assert_reads_refused(&cluster, &[0, 1, 2]).await;
+    assert_calls_refused(&cluster, &[0, 1, 2]).await;
 
     cluster.stop_all_replicas().unwrap();
     cluster.start_stopped_replicas().unwrap();
-    submit_and_take_checkpoint(&cluster, 10).await;
-    assert_reads_refused(&cluster, &[0, 1, 2]).await;
+    assert_calls_refused(&cluster, &[0, 1, 2]).await;
 
     cluster.connect_operator().await.unwrap().keep_state(ReplicaId(0)).await.unwrap();
-    assert_totals(&cluster, &[0, 1, 2], 110).await;
+    assert_totals(&cluster, &[0, 1, 2], 100).await;
 }
 
 #[tokio::test]
@@ -112,16 +115,17 @@ async fn third_replica_ends_the_dispute_of_the_state_that_it_equals() {
     cluster.wait_until_ready().unwrap();
     cluster.stop_replica(ReplicaId(2)).unwrap();
     submit_and_take_checkpoint(&cluster, 100).await;
-    assert_reads_refused(&cluster, &[0, 1]).await;
+    assert_calls_refused(&cluster, &[0, 1]).await;
 
     cluster.start_stopped_replicas().unwrap();
 
     assert_totals(&cluster, &[0, 2], 100).await;
-    assert_reads_refused(&cluster, &[1]).await;
+    let error = wait_for_error(&mut cluster, ReplicaId(1)).await;
+    assert!(matches!(error, ReplicaError::Fatal(FatalError::Diverged(_))), "{error}");
 }
 
 #[tokio::test]
-async fn restored_majority_refuses_reads_beside_a_differing_state_that_kept_running() {
+async fn restored_majority_refuses_calls_beside_a_differing_state_that_kept_running() {
     let mut cluster = Cluster::start(3, Bank::default).unwrap();
     submit_and_take_checkpoint(&cluster, 10).await;
     for id in [0, 1].map(ReplicaId) {
@@ -129,25 +133,19 @@ async fn restored_majority_refuses_reads_beside_a_differing_state_that_kept_runn
         cluster.start_replica_with(id, Default::default(), Bank::<1>::default()).unwrap();
         cluster.wait_until_ready().unwrap();
     }
-    for _ in 0..2 {
-        submit_and_take_checkpoint(&cluster, 100).await;
-        assert_reads_refused(&cluster, &[0, 1]).await;
-    }
+    submit_and_take_checkpoint(&cluster, 100).await;
+    assert_calls_refused(&cluster, &[0, 1, 2]).await;
 
     cluster.connect_operator().await.unwrap().keep_state(ReplicaId(2)).await.unwrap();
-    assert_totals(&cluster, &[0, 1, 2], 210).await;
+    assert_totals(&cluster, &[0, 1, 2], 110).await;
 }
 
 #[tokio::test]
 async fn equal_states_with_different_encodings_answer_reads() {
     let cluster = Cluster::start(3, Bank::default).unwrap();
-    for expected in [100, 200] {
+    for expected in (100..=800).step_by(100) {
         submit_and_take_checkpoint(&cluster, 100).await;
-        for (_, replica) in cluster.iter_replicas() {
-            wait_until("the checkpoints differ", || replica.get_status().divergence.is_some())
-                .await;
-            assert!(!replica.get_status().is_state_refused);
-        }
         assert_totals(&cluster, &[0, 1, 2], expected).await;
+        assert!(cluster.iter_replicas().all(|(_, it)| it.get_status().divergence.is_none()));
     }
 }

@@ -171,6 +171,7 @@ impl LedgerSnapshot {
         let future_records = window.future_records;
         let value =
             Value { header, window, closed_ids, deleted_ids, future_records, edits, journal };
+        writer.set_comparison(vsrlog::StateComparison::Exact);
         writer.write_value(&value)?;
         Ok(value.journal)
     }

@@ -55,7 +55,6 @@ impl Replica {
             validator_id: self.validation_service.get_validator_id(),
             checkpoint: *self.log.get_checkpoint(),
             checkpoint_digest: self.get_checkpoint_digest(),
-            unordered_digest: self.get_unordered_digest(),
             pinned_manifest: pinned.manifest,
             pinned_head: pinned.head,
             replay: self.describe_replay(),

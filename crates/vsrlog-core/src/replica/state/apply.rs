@@ -148,8 +148,8 @@ impl Replica {
                 self.apply_feed.window.release_through(latest.op);
                 self.record_reply_marks(latest, periodic);
             }
-            ExecutorEvent::CheckpointAdopted { history, chunk_bytes, digest, unordered_digest } => {
-                self.handle_checkpoint_adopted(history, chunk_bytes, digest, unordered_digest)
+            ExecutorEvent::CheckpointAdopted { history, chunk_bytes, digest } => {
+                self.handle_checkpoint_adopted(history, chunk_bytes, digest)
             }
             ExecutorEvent::PendingTimerChanged(timer) => self.apply_feed.pending_timer = timer,
             ExecutorEvent::Blocked(error) => self.handle_executor_blocked(error),

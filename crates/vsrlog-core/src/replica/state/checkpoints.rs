@@ -70,7 +70,6 @@ pub(in crate::replica) struct Checkpoints {
     captured_digest: u64,
     /// The manifest and the digest of the checkpoint that the executor last adopted.
     adopted_digest: (ChunkId, u64),
-    adopted_unordered_digest: u64,
 }
 
 impl Checkpoints {
@@ -152,7 +151,7 @@ impl Replica {
 
     fn save_captured_checkpoint(&mut self, descriptor: CheckpointDescriptor, digest: u64) {
         (self.checkpoints.captured, self.checkpoints.captured_digest) = (Some(descriptor), digest);
-        self.determinism.record_own_manifest(descriptor.manifest);
+        self.determinism.record_capture(descriptor.manifest);
         self.replay_check.record_checkpoint(descriptor.head.op, digest, true);
         self.log.save_checkpoint(descriptor, &mut self.actions);
     }
@@ -167,15 +166,6 @@ impl Replica {
         self.save_captured_checkpoint(descriptor, manifest.get_digest());
         let started_at = if has_copy { self.get_now() } else { written_at };
         self.checkpoints.stage = Stage::Saving { manifest, started_at };
-    }
-
-    /// Returns the unordered digest of the saved checkpoint, or zero until the executor has adopted that.
-    pub(in crate::replica) fn get_unordered_digest(&self) -> u64 {
-        let (manifest, _) = self.checkpoints.adopted_digest;
-        match manifest == self.log.get_checkpoint().manifest {
-            true => self.checkpoints.adopted_unordered_digest,
-            false => 0,
-        }
     }
 
     /// Returns the digest of the saved checkpoint, or zero if that is still being restored.
@@ -269,7 +259,6 @@ impl Replica {
         history: Arc<HistoryRoot>,
         chunk_bytes: u64,
         digest: u64,
-        unordered_digest: u64,
     ) {
         (self.checkpoints.adopted_at, self.checkpoints.chunk_bytes) = (self.get_now(), chunk_bytes);
         self.history.adopt_root(history);
@@ -279,7 +268,6 @@ impl Replica {
         if matches!(self.checkpoints.stage, Stage::Adopting) {
             let saved = *self.log.get_checkpoint();
             self.checkpoints.adopted_digest = (saved.manifest, digest);
-            self.checkpoints.adopted_unordered_digest = unordered_digest;
             if self.checkpoints.captured != Some(saved) {
                 self.replay_check.record_checkpoint(saved.head.op, digest, false);
             }

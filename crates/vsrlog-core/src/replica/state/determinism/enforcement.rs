@@ -52,7 +52,7 @@ impl Replica {
         read_id: u64,
         query: Bytes,
     ) {
-        if self.determinism.can_answer_reads() {
+        if self.determinism.can_answer_requests() {
             let command = ExecutorCommand::Read { connection, read_id, query };
             self.actions.push_back(Action::Execute(command));
         } else {
@@ -69,10 +69,8 @@ impl Replica {
             Some(WaitReason::KeptState { op: self.determinism.latest_kept_op })
         } else if let Some(op) = self.determinism.find_check_op() {
             Some(WaitReason::Outvoted { op })
-        } else if !self.determinism.can_answer_requests() {
-            Some(WaitReason::Diverged)
         } else {
-            (!self.determinism.can_answer_reads()).then_some(WaitReason::CheckpointDiverged)
+            (!self.determinism.can_answer_requests()).then_some(WaitReason::Diverged)
         }
     }
 

@@ -6,11 +6,11 @@
 //! - It is *outvoted* if a majority has another result, and one of that majority has run through every
 //!   checkpoint that it has run through. It stops. If its checkpoint precedes the difference, a later boot
 //!   replays the log, and is cleared by reaching the majority's checksum.
-//! - Its state is *disputed* if replies differ and it can neither be outvoted nor outvote the others. It
+//! - Its state is *disputed* if results differ and it can neither be outvoted nor outvote the others. It
 //!   refuses requests and reads until a majority decides, the parties agree, or an operator keeps one state.
-//! - Checkpoints may differ in their encoding alone, so that is only reported. A replica whose checkpoint
-//!   differs from that of a majority which cannot outvote it is disputed too, and refuses only reads. So does
-//!   a replica whose [typed state](typed_state) differs from a peer's and has no majority.
+//!
+//! One [rule] judges both kinds of result. Equal states have equal digests, because a snapshot
+//! [states](crate::checkpoint::StateComparison) what in its bytes may vary.
 //!
 //! An operator's choice is identified by the op of the kept checkpoint. A replica that hears of a later choice
 //! than its own is *superseded*: it refuses clients until it has the checkpoint of a peer with that choice.
@@ -20,37 +20,19 @@
 
 mod enforcement;
 mod reports;
-mod typed_state;
+mod rule;
 mod unsaved_checkpoint;
 
 use std::collections::VecDeque;
 
 use self::reports::{MAX_COMPARED_OPS, Report, Reports, Source, Tally};
+use self::rule::Agreement;
 use crate::checkpoint::{CheckpointDescriptor, ChunkId};
 use crate::message::{Heartbeat, ReplyMark, StateOrigin};
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::storage::StoredState;
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 use crate::verdict::{Dispute, Divergence, Verdict, VerdictRecord};
-
-/// What is known of either replies or checkpoints.
-#[derive(Clone, Copy, Debug, Default)]
-struct Agreement {
-    agreed_op: OpNumber,
-    /// The first op after `agreed_op` without an agreeing majority.
-    split_op: Option<OpNumber>,
-}
-
-impl Agreement {
-    fn record_tally<T: Copy + Eq>(&mut self, tally: &Tally<T>) {
-        if tally.find_confirmation().is_some() {
-            self.agreed_op = self.agreed_op.max(tally.op);
-        } else if tally.has_quorum && tally.has_difference() {
-            self.split_op = self.split_op.or(Some(tally.op));
-        }
-        self.split_op = self.split_op.filter(|&op| op > self.agreed_op);
-    }
-}
 
 /// The comparison of one replica's results with those of its peers.
 #[derive(Clone, Debug, Default)]
@@ -60,16 +42,13 @@ pub(in crate::replica) struct Determinism {
     own_marks: [ReplyMark; 2],
     marks: [Reports<u64>; 2],
     manifests: Reports<u64>,
-    /// See [`Heartbeat::unordered_digest`].
-    typed_states: Reports<u64>,
-    /// The last op at which a majority had this replica's typed state.
-    typed_majority_op: OpNumber,
     replies: Agreement,
     checkpoints: Agreement,
-    /// The op after a checkpoint that differs from the one that a majority has restored, or zero. Those may be
-    /// copies of one encoding, so the verdict needs a later checkpoint.
+    /// The op after a differing checkpoint that another release may have written, or zero. A later one decides.
     uncaptured_op: OpNumber,
     origin: StateOrigin,
+    /// See [`VerdictRecord::get_computed_since_op`].
+    computed_since_op: OpNumber,
     /// Whether the state was never restored, or has been confirmed since.
     is_independent: bool,
     /// The latest checkpoints of the current state: the restored one, and those captured since.
@@ -85,10 +64,6 @@ pub(in crate::replica) struct Determinism {
     must_stop: bool,
     stop_at: Option<Instant>,
     peer_verdicts: [Option<Verdict>; MAX_REPLICA_COUNT],
-    /// The last op at which each peer had the same replies.
-    matched_ops: [OpNumber; MAX_REPLICA_COUNT],
-    /// The last op at which a majority without a verdict had the same replies.
-    undisputed_op: OpNumber,
     /// See [`VerdictRecord::kept_op`].
     kept_op: OpNumber,
     /// The highest `kept_op` of any replica.
@@ -107,6 +82,7 @@ impl Determinism {
             own_id,
             is_independent: true,
             boot_manifest: stored.checkpoint.manifest,
+            computed_since_op: record.get_computed_since_op(),
             copied_op: shared_op,
             saved_shared_op: shared_op,
             verdict: record.find_verdict(),
@@ -165,7 +141,7 @@ impl Determinism {
         self.own_manifests.clear();
         self.record_own_manifest(manifest);
         if manifest != self.boot_manifest {
-            self.copied_op = op;
+            (self.copied_op, self.computed_since_op) = (op, op);
             // The outvoted state of an earlier boot is replaced.
             self.verdict.take_if(|it| matches!(it, Verdict::Outvoted { .. }) && !self.must_stop);
         }
@@ -174,7 +150,13 @@ impl Determinism {
         }
     }
 
-    pub(super) fn record_own_manifest(&mut self, manifest: ChunkId) {
+    /// Records that this process has captured `manifest`, and saves it.
+    pub(super) fn record_capture(&mut self, manifest: ChunkId) {
+        self.computed_since_op = self.origin.restored_op;
+        self.record_own_manifest(manifest);
+    }
+
+    fn record_own_manifest(&mut self, manifest: ChunkId) {
         if manifest != ChunkId::default() {
             self.own_manifests.truncate(MAX_COMPARED_OPS);
             self.own_manifests.push_front(manifest);
@@ -195,7 +177,7 @@ impl Determinism {
 
     /// Discards the confirmation and the reports, in which the new member had no part.
     pub(in crate::replica) fn record_member_addition(&mut self) {
-        (self.marks, self.manifests, self.typed_states) = Default::default();
+        (self.marks, self.manifests) = Default::default();
         self.is_independent = self.origin.restored_manifest == ChunkId::default();
     }
 
@@ -205,7 +187,7 @@ impl Determinism {
         if !self.must_stop {
             (self.kept_op, self.latest_kept_op) = (op, op);
             (self.verdict, self.kept_manifest, self.peer_verdicts) = Default::default();
-            (self.marks, self.manifests, self.typed_states) = Default::default();
+            (self.marks, self.manifests) = Default::default();
             (self.replies.split_op, self.checkpoints.split_op) = (None, None);
         }
     }
@@ -213,7 +195,6 @@ impl Determinism {
     fn remove_reports(&mut self, replica: ReplicaId) {
         self.marks.iter_mut().for_each(|marks| marks.remove_replica(replica));
         self.manifests.remove_replica(replica);
-        self.typed_states.remove_replica(replica);
     }
 
     pub(in crate::replica) fn is_independent(&self) -> bool {
@@ -234,6 +215,7 @@ impl Determinism {
 
     pub(in crate::replica) fn get_record(&self) -> VerdictRecord {
         VerdictRecord::new(self.kept_op, self.verdict)
+            .with_computed_since_op(self.computed_since_op)
     }
 
     pub(in crate::replica) fn get_saved_shared_op(&self) -> OpNumber {
@@ -253,7 +235,7 @@ impl Determinism {
     /// Returns whether a view that this replica starts resets the checksum of the replies. That would hide
     /// the difference on which a dispute rests.
     pub(in crate::replica) fn can_reset_reply_checksum(&self) -> bool {
-        self.origin.joined_op == OpNumber(0) && self.find_disputed_replies().is_none()
+        self.origin.joined_op == OpNumber(0) && !self.iter_disputed().any(Divergence::is_in_replies)
     }
 
     pub(in crate::replica) fn is_outvoted(&self) -> bool {
@@ -280,11 +262,7 @@ impl Determinism {
     }
 
     pub(in crate::replica) fn can_answer_requests(&self) -> bool {
-        !self.is_outvoted() && !self.is_superseded() && self.find_disputed_replies().is_none()
-    }
-
-    pub(in crate::replica) fn can_answer_reads(&self) -> bool {
-        self.verdict.is_none() && self.can_answer_requests()
+        !self.is_outvoted() && !self.is_superseded() && self.iter_disputed().next().is_none()
     }
 
     /// Returns the difference from a peer that is not resolved.
@@ -296,7 +274,7 @@ impl Determinism {
         match self.verdict {
             Some(Verdict::Disputed(Dispute { divergence, .. }))
             | Some(Verdict::Outvoted { divergence, .. }) => Some(divergence),
-            None => (self.find_disputed_replies())
+            None => (self.iter_disputed().next())
                 .or(self.replies.split_op.map(describe_replies))
                 .or(self.checkpoints.split_op.map(describe_checkpoint)),
         }
@@ -307,15 +285,16 @@ impl Determinism {
         Some(dispute)
     }
 
-    /// Returns the replies that this replica disputes, or a peer. This replica may lag, or may have copied the
+    /// Iterates over the results that this replica disputes, or a peer. This replica may lag, or may have copied the
     /// state of a party, so it ignores a peer's dispute only if a majority has none.
-    fn find_disputed_replies(&self) -> Option<Divergence> {
-        let find_replies = |verdict: &Option<Verdict>| match verdict {
-            Some(Verdict::Disputed(it)) if it.divergence.is_in_replies() => Some(it.divergence),
+    fn iter_disputed(&self) -> impl Iterator<Item = Divergence> {
+        let of_peers = self.peer_verdicts.iter().filter_map(|verdict| match verdict {
+            Some(Verdict::Disputed(it)) if !self.is_undisputed(it.divergence) => {
+                Some(it.divergence)
+            }
             _ => None,
-        };
-        let mut of_peers = self.peer_verdicts.iter().filter_map(find_replies);
-        find_replies(&self.verdict).or(of_peers.find(|it| it.get_last_op() > self.undisputed_op))
+        });
+        self.find_dispute().map(|it| it.divergence).into_iter().chain(of_peers)
     }
 
     /// Forgets the disputes of the peers that are not among `heard`.
@@ -351,6 +330,7 @@ impl Determinism {
             is_replayed: !(OpNumber(1)..=op).contains(&origin.joined_op),
             unanimous_op: origin.unanimous_op,
             restored_op: origin.restored_op,
+            computed_since_op: origin.restored_op,
             restored_manifest: origin.restored_manifest,
         };
         for (index, ReplyMark { op, checksum }) in heartbeat.reply_marks.into_iter().enumerate() {
@@ -368,16 +348,13 @@ impl Determinism {
         // A transferred checkpoint equals that of its source even if snapshots are not deterministic.
         if !heartbeat.is_checkpoint_captured {
             (source.is_independent, source.restored_manifest) = Default::default();
+            source.computed_since_op = heartbeat.verdict.get_computed_since_op().min(op);
         }
         self.manifests.insert_report(op, Report { value, source });
         if let Some(tally) = self.manifests.find_tally(op, self.own_id, membership)
             && !self.is_outvoted()
         {
-            self.judge_checkpoints(&tally, saved);
-        }
-        if let value @ 1.. = heartbeat.unordered_digest {
-            self.typed_states.insert_report(op, Report { value, source });
-            self.judge_typed_states(op, membership);
+            self.judge_checkpoints(&tally, saved, membership);
         }
     }
 
@@ -407,72 +384,17 @@ impl Determinism {
         is_usable && !self.is_superseded()
     }
 
-    /// Returns the op since which one state of a majority must have run to outvote this replica. A restart
-    /// during a dispute does not raise it.
-    fn get_defended_op(&self) -> OpNumber {
-        let own_op = self.origin.restored_op;
-        self.find_dispute().map_or(own_op, |dispute| dispute.restored_op.min(own_op))
-    }
-
     fn judge_replies(&mut self, tally: &Tally<u64>, membership: &Membership) {
-        let (op, value) = (tally.op, tally.own.value);
-        let has_majority = tally.is_majority(tally.iter_equal());
-        if has_majority && self.origin.matched_op == OpNumber(0) {
-            self.origin.matched_op = op;
+        if tally.is_majority(tally.iter_equal()) && self.origin.matched_op == OpNumber(0) {
+            self.origin.matched_op = tally.op;
         }
-        for source in tally.iter_equal() {
-            let matched_op = &mut self.matched_ops[source.replica.to_index()];
-            *matched_op = op.max(*matched_op);
-        }
-        // No request follows the last reset, so any two states have this checksum.
-        if value == 0 {
-            return;
-        }
-        self.replies.record_tally(tally);
-        if tally.is_majority(tally.iter_equal().filter(|it| !it.is_disputed)) {
-            self.undisputed_op = self.undisputed_op.max(op);
-        }
-        let matched_ops = tally.iter_differing().map(|it| self.matched_ops[it.replica.to_index()]);
-        let first_op = op.min(matched_ops.min().unwrap_or_default() + 1);
-        let divergence = Divergence::Replies { first_op, last_op: op };
-        if let Some(other) = tally.find_opposing_value(self.get_shared_op(), &self.own_manifests)
-            && tally.has_run_since(other, self.get_defended_op())
-        {
-            return self.set_outvoted(divergence, other as u32);
-        }
-
-        // A state that has differed ever since its restore results from a replay, perhaps by another build.
-        // Clients got the replies of the majority, so it does not stop that majority.
-        let opponents = tally.iter_differing().filter(|it| it.has_matched_majority);
-        let restored_op =
-            opponents.clone().map(|it| it.restored_op).fold(self.get_defended_op(), Ord::min);
-        let can_decide = tally.has_run_since(value, restored_op);
-        let is_confirmed = tally.find_confirmation().is_some();
-        // Only an opponent can tell whether an unconfirmed majority counts against it.
-        let is_contested = !is_confirmed && opponents.clone().any(|it| it.is_disputed);
-        if tally.has_difference() && (!has_majority || !can_decide || is_contested) {
-            let parties = opponents.map(|it| it.replica).chain([self.own_id]).collect();
-            return self.add_dispute(Dispute { divergence, restored_op, parties });
-        }
-
-        let Some(Dispute { divergence, parties, .. }) = self.find_dispute() else { return };
-        let is_party_settled = |id: ReplicaId| {
-            tally.iter_equal().any(|it| it.replica == id)
-                || !membership.contains(id)
-                || matches!(self.peer_verdicts[id.to_index()], Some(Verdict::Outvoted { .. }))
-        };
-        let is_unopposed = opponents.count() == 0;
-        let do_parties_agree = is_unopposed
-            && (has_majority || tally.iter_equal().count() > 1)
-            && parties.iter().all(is_party_settled);
-        let is_decided = can_decide && (is_confirmed || do_parties_agree);
-        // The peers have ended the dispute while this replica was down.
-        let is_outdated = is_unopposed && self.undisputed_op > divergence.get_last_op();
-        if divergence.is_in_replies()
-            && op >= divergence.get_last_op()
-            && (is_decided || is_outdated)
-        {
-            (self.verdict, self.replies.split_op) = (None, None);
+        self.replies.record_matches(tally);
+        // If no request follows the last reset, any two states have the checksum zero.
+        if tally.own.value != 0 {
+            let first_op = self.replies.get_first_unmatched_op(tally);
+            let divergence = Divergence::Replies { first_op, last_op: tally.op };
+            self.outvote_if_opposed(tally, divergence);
+            self.update_dispute(tally, divergence, membership);
         }
     }
 
@@ -484,24 +406,21 @@ impl Determinism {
         &mut self,
         tally: &Tally<u64>,
         (saved_manifest, saved_digest): (ChunkId, u64),
+        membership: &Membership,
     ) {
-        let (op, defended_op) = (tally.op, self.get_defended_op());
+        let divergence = self.describe_checkpoint_divergence(tally.op);
+        // A late report may concern a checkpoint that a correct one has replaced.
         let is_saved = tally.own.value == saved_digest;
-        let opposing = tally.find_opposing_value(self.get_shared_op(), &self.own_manifests);
-        if is_saved
-            && (opposing.is_some() || tally.has_other_majority(|it| it.is_checkpoint_captured))
+        if is_saved {
+            self.outvote_if_opposed(tally, divergence);
+        }
+        self.checkpoints.record_matches(tally);
+        self.update_dispute(tally, divergence, membership);
+        let mut sources = tally.iter_differing().chain([&tally.own.source]);
+        if tally.has_difference() && sources.any(|it| !it.is_checkpoint_captured || it.is_replayed)
         {
-            let divergence = self.describe_checkpoint_divergence(op);
-            if let Some(other) = opposing.filter(|&it| tally.has_run_since(it, defended_op)) {
-                return self.set_outvoted(divergence, other as u32);
-            }
-            let parties = [self.own_id].into_iter().collect();
-            return self.add_dispute(Dispute { divergence, restored_op: defended_op, parties });
+            self.uncaptured_op = self.uncaptured_op.max(tally.op + 1);
         }
-        if is_saved && tally.has_other_majority(|_| true) {
-            self.uncaptured_op = op + 1;
-        }
-        self.checkpoints.record_tally(tally);
         if let Some(unanimous_op) = tally.find_confirmation()
             && !self.is_independent
             && is_saved
@@ -509,31 +428,5 @@ impl Determinism {
         {
             (self.is_independent, self.origin.unanimous_op) = (true, unanimous_op);
         }
-        if let Some(Dispute { divergence: Divergence::Checkpoint { last_op, .. }, parties, .. }) =
-            self.find_dispute()
-            && op >= last_op
-            && parties.count_replicas() == 1
-            && tally.is_majority(tally.iter_equal())
-        {
-            self.verdict = None;
-        }
-    }
-
-    fn set_outvoted(&mut self, divergence: Divergence, reply_checksum: u32) {
-        self.verdict = Some(Verdict::Outvoted { divergence, reply_checksum });
-        self.must_stop = true;
-    }
-
-    /// Begins `dispute`, or merges it into the current one.
-    fn add_dispute(&mut self, mut dispute: Dispute) {
-        assert!(!self.is_outvoted());
-        if let Some(current) = self.find_dispute() {
-            if current.divergence.is_in_replies() || !dispute.divergence.is_in_replies() {
-                dispute.divergence = current.divergence;
-            }
-            dispute.restored_op = dispute.restored_op.min(current.restored_op);
-            dispute.parties.0 |= current.parties.0;
-        }
-        self.verdict = Some(Verdict::Disputed(dispute));
     }
 }

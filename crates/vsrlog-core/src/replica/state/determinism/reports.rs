@@ -38,6 +38,8 @@ pub(super) struct Source {
     pub(super) is_replayed: bool,
     pub(super) unanimous_op: OpNumber,
     pub(super) restored_op: OpNumber,
+    /// The `restored_op` of the process that computed the result. For a restored checkpoint, that is an earlier one.
+    pub(super) computed_since_op: OpNumber,
     pub(super) restored_manifest: ChunkId,
 }
 
@@ -119,12 +121,6 @@ impl<T: Copy + Eq> Tally<T> {
 
     pub(super) fn is_majority<'a>(&self, sources: impl Iterator<Item = &'a Source>) -> bool {
         2 * sources.count() > self.member_count
-    }
-
-    /// Returns whether the sources that satisfy `is_counted` form a majority for another value.
-    pub(super) fn has_other_majority(&self, is_counted: fn(&&Source) -> bool) -> bool {
-        (self.reports.iter().filter(|it| it.value != self.own.value))
-            .any(|it| self.is_majority(self.iter_supporters(it.value).filter(is_counted)))
     }
 
     /// Returns whether a state with `value` was computed through every checkpoint after `op`. Otherwise

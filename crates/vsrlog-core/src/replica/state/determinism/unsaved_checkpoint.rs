@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::Determinism;
-use super::reports::Report;
+use super::reports::{Report, Source};
 use crate::message::Heartbeat;
 use crate::quorum::Membership;
 use crate::replica::Replica;
@@ -16,14 +16,10 @@ use crate::types::{Instant, OpNumber};
 impl Determinism {
     /// Outvotes this replica if it would be outvoted for a saved checkpoint at `op` with `digest`.
     fn judge_unsaved_checkpoint(&mut self, op: OpNumber, digest: u64, membership: &Membership) {
-        let own = Report { value: digest, source: Default::default() };
+        let source = Source { computed_since_op: self.origin.restored_op, ..Default::default() };
+        let own = Report { value: digest, source };
         let tally = self.manifests.create_tally(op, own, membership);
-        if let Some(other) = tally.find_opposing_value(self.get_shared_op(), &self.own_manifests)
-            && tally.has_run_since(other, self.get_defended_op())
-            && !self.is_outvoted()
-        {
-            self.set_outvoted(self.describe_checkpoint_divergence(op), other as u32);
-        }
+        self.outvote_if_opposed(&tally, self.describe_checkpoint_divergence(op));
     }
 }
 

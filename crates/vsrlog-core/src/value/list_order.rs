@@ -1,0 +1,168 @@
+//! Finds the lists in a typed state whose order is no part of it, because `into` or `with` wrote them from a
+//! hashed collection. `journal/state-comparison.md` has the alternatives.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::digest::{IgnoredOrders, List, compute_unordered_digest, find_lists};
+use super::trace::CollectionKind;
+use super::typed_digest::{Encoding, MAX_GROUP_COUNT};
+
+/// A map of two keys has the same order in all of this many decodings with probability 2^-32.
+const MAX_DECODING_COUNT: usize = 32;
+const MAX_DECODED_BYTES: usize = 1 << 20;
+
+/// Returns a digest that covers the order of each list that affects the equality of `state`.
+///
+/// It covers no order if a decoding reorders such a list, as with the keys and the values of a `HashMap` in two lists.
+pub(crate) fn compute_typed_state_digest<T: Serialize + DeserializeOwned + PartialEq>(
+    state: &T,
+) -> Option<u64> {
+    let encoding = Encoding::encode_state(state)?;
+    let (_, significant_offsets) = encoding.compute_digest::<T>()?;
+    let unordered_types = find_unordered_types(state, &encoding)?;
+
+    let expected_digest = compute_list_digest(&encoding, &unordered_types, &[]);
+    let decoding_count = MAX_DECODING_COUNT.min(MAX_DECODED_BYTES.div_ceil(encoding.bytes.len()));
+    let is_order_stable = (0..decoding_count)
+        .filter_map(|_| encoding.reencode_bytes::<T>(&encoding.bytes))
+        .all(|it| compute_list_digest(&it, &unordered_types, &[]) == expected_digest);
+    if is_order_stable {
+        compute_list_digest(&encoding, &unordered_types, &significant_offsets)
+    } else {
+        encoding.compute_unordered_digest(&significant_offsets)
+    }
+}
+
+/// Returns the type hashes of the lists that can be rotated without changing `state`.
+fn find_unordered_types<T: DeserializeOwned + PartialEq>(
+    state: &T,
+    encoding: &Encoding,
+) -> Option<BTreeSet<u64>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for list in find_lists(&encoding.bytes)? {
+        let collection = encoding.trace.get_collection(list.offset);
+        if matches!(collection.kind, CollectionKind::Other | CollectionKind::HashedIterator) {
+            groups.entry(collection.type_hash).or_default().push(list);
+        }
+    }
+    if groups.len() > MAX_GROUP_COUNT {
+        return Some(BTreeSet::new());
+    }
+    groups.retain(|_, lists| {
+        let mut bytes = encoding.bytes.clone();
+        // Unlike a reversal, a rotation changes every list that has two different elements.
+        for List { elements, first_element_size, .. } in lists {
+            bytes[elements.clone()].rotate_left(*first_element_size);
+        }
+        encoding.inspect_decoding(&bytes, |decoded: &T| decoded == state) == Some(true)
+    });
+    Some(groups.into_keys().collect())
+}
+
+fn compute_list_digest(
+    encoding: &Encoding,
+    unordered_types: &BTreeSet<u64>,
+    significant_offsets: &[usize],
+) -> Option<u64> {
+    let collections = encoding.trace.collections.iter();
+    let unordered = collections.filter(|it| unordered_types.contains(&it.type_hash));
+    let offsets = Vec::from_iter(unordered.map(|it| it.offset));
+    compute_unordered_digest(&encoding.bytes, IgnoredOrders::Offsets(&offsets), |entry| {
+        significant_offsets.binary_search(&entry.range.start).is_ok()
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{HashMap, HashSet};
+    use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, RandomState};
+
+    use indexmap::IndexSet;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::*;
+
+    /// A set that is written as a list in its iteration order.
+    struct ListedSet<T, S = RandomState>(HashSet<T, S>);
+
+    impl<T: Eq + Hash, S: BuildHasher> PartialEq for ListedSet<T, S> {
+        fn eq(&self, other: &Self) -> bool {
+            self.0 == other.0
+        }
+    }
+
+    impl<T: Serialize, S> Serialize for ListedSet<T, S> {
+        fn serialize<W: Serializer>(&self, serializer: W) -> Result<W::Ok, W::Error> {
+            Vec::from_iter(&self.0).serialize(serializer)
+        }
+    }
+
+    impl<'de, T: Deserialize<'de> + Eq + Hash, S: BuildHasher + Default> Deserialize<'de>
+        for ListedSet<T, S>
+    {
+        fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+            Vec::deserialize(deserializer).map(|it| Self(HashSet::from_iter(it)))
+        }
+    }
+
+    fn create_set<T: Eq + Hash, const N: usize>(elements: [T; N]) -> ListedSet<T> {
+        ListedSet(HashSet::from(elements))
+    }
+
+    fn count_digests<T: Serialize + DeserializeOwned + PartialEq>(
+        states: impl IntoIterator<Item = T>,
+    ) -> usize {
+        BTreeSet::from_iter(states.into_iter().map(|it| compute_typed_state_digest(&it).unwrap()))
+            .len()
+    }
+
+    #[test]
+    fn two_hashed_elements_in_a_large_state_have_one_digest() {
+        let create_state = |_| {
+            let padding = "a".repeat(MAX_DECODED_BYTES);
+            (padding, create_set([(1, 2), (2, 1)]), create_set([1_u8, 2]))
+        };
+        assert_eq!(count_digests((0..32).map(create_state)), 1);
+    }
+
+    #[test]
+    fn capacity_of_a_set_with_a_fixed_hasher_does_not_change_the_digest() {
+        let create_state = |capacity| {
+            let hasher = BuildHasherDefault::<DefaultHasher>::default();
+            let mut set = HashSet::with_capacity_and_hasher(capacity, hasher);
+            set.extend(0..5);
+            ListedSet(set)
+        };
+        assert_eq!(count_digests([0, 10, 100, 1000].map(create_state)), 1);
+    }
+
+    #[test]
+    fn order_of_a_list_counts_beside_and_within_a_hashed_one() {
+        let lists = || [[1, 2, 2, 1], [2, 1, 1, 2]].map(Vec::from).into_iter().cycle().take(20);
+        assert_eq!(count_digests(lists().map(|it| (it, create_set([1, 2, 3])))), 2);
+        assert_eq!(count_digests(lists().map(|it| create_set([it, vec![3]]))), 2);
+        assert_eq!(count_digests(lists().map(IndexSet::<u8>::from_iter)), 2);
+    }
+
+    #[test]
+    fn keys_and_values_in_two_lists_have_one_digest() {
+        #[derive(Clone, PartialEq, Serialize, Deserialize)]
+        #[serde(from = "(Vec<u32>, Vec<u64>)", into = "(Vec<u32>, Vec<u64>)")]
+        struct Columns(HashMap<u32, u64>);
+        impl From<(Vec<u32>, Vec<u64>)> for Columns {
+            fn from((keys, values): (Vec<u32>, Vec<u64>)) -> Self {
+                Self(keys.into_iter().zip(values).collect())
+            }
+        }
+        impl From<Columns> for (Vec<u32>, Vec<u64>) {
+            fn from(columns: Columns) -> Self {
+                columns.0.into_iter().unzip()
+            }
+        }
+        let states = (0..20).map(|_| Columns(HashMap::from([(1, 10), (2, 20), (3, 30)])));
+        assert_eq!(count_digests(states), 1);
+    }
+}
