@@ -29,6 +29,22 @@ minute after the previous checkpoint, which that load never reaches.
 A rolling upgrade of three replicas with 10 million accounts, under 150,000 transfers/s, took 13.6 s with a longest gap of 51 ms and no failed request.
 That is one run of a development build on a saturated machine, without a baseline.
 
+## A new cluster
+
+After `restore` or `force-new-cluster` no peer has the earlier state, and a stored checksum covers only replies, and only up to its op.
+
+| Option | Result |
+|---|---|
+| `backup create` requests a checkpoint and ends at it | Not built. It costs every replica a checkpoint per backup, and helps neither `--to-op`, `--offline` nor `force-new-cluster`. |
+| A second executor in `restore`, which replays to the next evidence | Not built. It needs the state machine and space for checkpoints, and the last ops of a log have no later evidence. |
+| Consent for every replay | Rejected: a restore with an unchanged binary could not run unattended. |
+| Consent for another executable | Kept. The superblock records the executable's checksum once its replay is accepted, and the catalog keeps it with a range of ops. A mere rebuild needs consent too. |
+| `accepted_replay_op` as that consent | Rejected: it would also turn off the comparison of the replies. |
+| The same consent after every crash | Rejected: it would stop each compatible upgrade after a kill, including the fix for the crash, until an operator edits every configuration. The operator would have no more evidence than the replica. |
+
+The replica checks, and not the command, because the generic `vsrlog` restores any state machine. Data of earlier releases gets only a warning,
+because no executable could satisfy the check.
+
 ## What failed
 
 - The first draft accepted a replay as soon as no peer had run longer. A lagging replica then answered before it reached its peers' checkpoint.

@@ -107,6 +107,12 @@ pub struct ProtocolConfig {
     /// A replay of the ops up to this one may give other results than before. The error of such a replay
     /// names the value.
     pub accepted_replay_op: u64,
+    /// A restored or forced cluster may replay the ops up to this one with another executable than the one that
+    /// executed them. The error of such a start names the value.
+    pub accepted_executable_op: u64,
+    /// The checksum of the running executable, or zero. A replica sets it together with `checks_replay`.
+    #[serde(skip)]
+    pub executable_id: u64,
     /// Whether a replay is compared with the earlier results, and checkpoints are also taken at a shutdown and
     /// after a delay. A replica sets it unless its state machine
     /// [has fixed logic](crate::state_machine::StateMachine::has_fixed_logic). See `journal/replay-check.md`.
@@ -153,6 +159,8 @@ impl Default for ProtocolConfig {
             scrub_interval_ms: 60_000,
             history_budget_bytes: None,
             accepted_replay_op: 0,
+            accepted_executable_op: 0,
+            executable_id: 0,
             checks_replay: false,
         }
     }

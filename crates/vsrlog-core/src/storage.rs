@@ -40,6 +40,18 @@ impl StoredReplyMark {
     }
 }
 
+/// The executable whose results the clients have got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExecutableRecord {
+    /// The checksum of the executable, or zero if none is recorded.
+    pub id: u64,
+    /// It has executed the ops after this one. Zero also stands for a replica that started without data.
+    pub start_op: OpNumber,
+    /// The last op that a new cluster replays from its predecessor and that only this executable may replay without
+    /// the operator's consent. Zero once that replay has finished.
+    pub restored_op: OpNumber,
+}
+
 /// The protocol state that is stored outside the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DurableState {
@@ -47,6 +59,8 @@ pub struct DurableState {
     pub view: View,
     /// A recent checksum of the replies.
     pub reply_mark: StoredReplyMark,
+    /// The last executable that finished its replay.
+    pub executable: ExecutableRecord,
     /// Whether the replica has lost synced data and not yet recovered. It then never votes.
     pub is_empty: bool,
     /// An op up to which the state on this disk agreed with that of its peers, or was copied from them.

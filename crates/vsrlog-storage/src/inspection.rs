@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use vsrlog_core::checkpoint::{CheckpointDescriptor, ChunkStore};
 use vsrlog_core::history_store::SegmentFiles;
-use vsrlog_core::storage::StoredReplyMark;
+use vsrlog_core::storage::{ExecutableRecord, StoredReplyMark};
 use vsrlog_core::types::StateMachineName;
 use vsrlog_core::verdict::VerdictRecord;
 
@@ -40,6 +40,8 @@ pub struct DirectoryMetadata {
     pub verdict: VerdictRecord,
     /// A recent checksum of the replica's replies.
     pub reply_mark: StoredReplyMark,
+    /// The last executable that finished its replay.
+    pub executable: ExecutableRecord,
     /// The chunks, for reading.
     pub chunks: Arc<dyn ChunkStore>,
     /// The segments of the history, for reading.
@@ -59,6 +61,7 @@ impl DirectoryMetadata {
         Ok(Self {
             verdict: superblock.as_ref().map(|it| it.state.verdict).unwrap_or_default(),
             reply_mark: superblock.as_ref().map(|it| it.state.reply_mark).unwrap_or_default(),
+            executable: superblock.as_ref().map(|it| it.state.executable).unwrap_or_default(),
             checkpoint: superblock
                 .as_ref()
                 .map(|it| it.anchor.start.checkpoint)

@@ -10,7 +10,7 @@ use vsrlog_core::entry::LogHead;
 use vsrlog_core::history::{ViewHistory, ViewRun};
 use vsrlog_core::message::BootRecord;
 use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Membership};
-use vsrlog_core::storage::{DurableState, StoredReplyMark};
+use vsrlog_core::storage::{DurableState, ExecutableRecord, StoredReplyMark};
 use vsrlog_core::types::{
     BootId, Checksum, ClusterId, OpNumber, ReplicaId, StateMachineName, View,
 };
@@ -79,11 +79,10 @@ struct Header {
     ignored: u32,
     /// Zero before version 4.
     shutdown_marker: DiskEvidence,
-    /// Like `reserved` it is zero, and a binary that gives it no meaning refuses other values.
-    unassigned: [u8; 8],
+    executable_id: u64,
     verdict: VerdictRecord,
-    /// The same.
-    unassigned_end: [u8; 16],
+    executable_start_op: OpNumber,
+    restored_op: OpNumber,
     reply_mark: StoredReplyMark,
 }
 
@@ -168,6 +167,9 @@ impl Superblock {
             boot_record_count: boot_records.len() as u32,
             state_machine: *state_machine,
             reply_mark: state.reply_mark,
+            executable_id: state.executable.id,
+            executable_start_op: state.executable.start_op,
+            restored_op: state.executable.restored_op,
             shutdown_marker: state.shutdown_marker,
             ..Header::new_zeroed()
         };
@@ -193,13 +195,7 @@ impl Superblock {
             let stored = header.format_version;
             return Err(StorageError::UnsupportedVersion { stored, supported: FORMAT_VERSION });
         }
-        if header
-            .reserved
-            .iter()
-            .chain(&header.unassigned)
-            .chain(&header.unassigned_end)
-            .any(|&byte| byte != 0)
-        {
+        if header.reserved != [0; 6] {
             return Err(StorageError::UnsupportedFeature("reserved field"));
         }
         let history_size = header.history_run_count as usize * size_of::<ViewRun>();
@@ -227,6 +223,11 @@ impl Superblock {
             state_machine: header.state_machine,
             state: DurableState {
                 reply_mark: header.reply_mark,
+                executable: ExecutableRecord {
+                    id: header.executable_id,
+                    start_op: header.executable_start_op,
+                    restored_op: header.restored_op,
+                },
                 view,
                 is_empty: header.is_empty != 0,
                 shared_op: header.shared_op,

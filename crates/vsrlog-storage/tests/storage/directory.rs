@@ -98,7 +98,7 @@ fn newer_format_is_refused() {
     for (offset, expected_message) in [
         (24, "has format version 5; this binary supports 4"),
         (512 + 5, "membership requires a newer binary"),
-        (424, "reserved field requires a newer binary"),
+        (146, "reserved field requires a newer binary"),
     ] {
         let disk = Fixture::new(create_options()).disk;
         let mut blocks = Block::allocate_zeroed(1);

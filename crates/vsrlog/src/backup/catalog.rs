@@ -15,6 +15,7 @@ use vsrlog_core::storage::StoredReplyMark;
 use vsrlog_core::types::{Checksum, ClusterId, OpNumber};
 
 use super::contents::ChunkGenerations;
+use super::executables::Executables;
 
 /// Starts the file. The checksum of this line and the content, and then the content, follow.
 const FORMAT_LINE: &[u8; 16] = b"vsrlog backup 4\n";
@@ -60,6 +61,7 @@ pub(super) struct Catalog {
     pub(super) missing_segments: BTreeSet<ChunkId>,
     /// The reply checksums that the sources had stored for the log after their checkpoints.
     pub(super) reply_marks: Vec<StoredReplyMark>,
+    pub(super) executables: Executables,
 }
 
 /// Consecutive entries, stored like a chunk.
@@ -112,7 +114,7 @@ impl Catalog {
                 })
             } else if line == THIRD_FORMAT_LINE {
                 // A zero byte encodes an empty list.
-                postcard::from_bytes(&[content, &[0]].concat()).ok()
+                postcard::from_bytes(&[content, &[0, 0]].concat()).ok()
             } else {
                 postcard::from_bytes(content).ok().filter(|_| line == FORMAT_LINE)
             };

@@ -319,7 +319,8 @@ impl Backup<'_> {
             )?;
         }
         // The replica may have been outvoted since its checkpoint was copied.
-        self.source.read_metadata()?;
+        let executable = self.source.read_metadata()?.executable;
+        catalog.executables.add_record(executable, head.op);
         self.repository.catalog = catalog;
         self.repository.save_catalog()?;
         if self.source.options.repairs {

@@ -13,6 +13,7 @@ mod catalog_copies;
 mod contents;
 mod copy;
 mod earlier_log;
+mod executables;
 mod layout;
 mod merged_log;
 mod parallel;

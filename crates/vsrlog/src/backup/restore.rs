@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointError, ChunkStore};
 use vsrlog_core::config::MAX_ROLLBACK_TOLERANCE;
-use vsrlog_core::entry::{EntryRange, LogHead};
+use vsrlog_core::entry::{EntryKind, EntryRange, LogHead};
 use vsrlog_core::executor::Rebase;
 use vsrlog_core::history_store::{SegmentId, TieredStore};
 use vsrlog_core::quorum::{MemberRole, Membership};
@@ -19,6 +19,7 @@ use vsrlog_core::storage::{DurableState, StoredReplyMark, WriteCommand, WriteOpe
 use vsrlog_core::types::{Epoch, OpNumber, StateMachineName};
 use vsrlog_storage::{FileDisk, ReplicaIdentity, Storage, StorageError};
 
+use super::executables::Executables;
 use super::parallel::run_in_parallel;
 use super::sources::{find_segment_numbers, iter_segments_after, open_checkpoint};
 use super::{BackupError, Progress, Repository, RestoreRange, create_storage_error};
@@ -30,6 +31,10 @@ use crate::{ArchiveConfig, Config, PlainLog, ReplicaLocation, StateMachine};
 /// The free blocks of a new log. A new directory has no reserve, and the entries that start a view, open a session
 /// and delete history must fit even if the disk is full.
 const MIN_FREE_LOG_BLOCK_COUNT: u32 = 32;
+
+/// The entries that call the state machine.
+const EXECUTED_KINDS: [EntryKind; 3] =
+    [EntryKind::Request, EntryKind::RefusedRequest, EntryKind::Timer];
 
 /// Creates a cluster in `directory`, like [`create_cluster`](crate::create_cluster), with the state and the
 /// history that `repository` has at `last_op`, or else at its last op. Returns its configuration, which has
@@ -86,6 +91,7 @@ pub fn restore_backup_with_archive(
                 log: read_log(trimmed_op + 1..=op),
                 common_op,
                 reply_marks: &repository.catalog.reply_marks,
+                executables: &repository.catalog.executables,
                 inherits_archive,
                 omits_damaged_segments,
             };
@@ -247,6 +253,7 @@ pub(super) struct State<'a, Log> {
     pub(super) common_op: OpNumber,
     /// The reply checksums that replicas of the previous cluster have stored.
     pub(super) reply_marks: &'a [StoredReplyMark],
+    pub(super) executables: &'a Executables,
     /// Whether the archive's URL is that of the previous cluster.
     pub(super) inherits_archive: bool,
     /// Whether to omit the segments without an intact copy, unless a replica needs them to start.
@@ -314,6 +321,12 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
             targets.write_log(log, checkpoint.head, &mut rebase, &progress)?;
         }
         let mut rebase = Rebase::new(chunks, checkpoint, common_op, random)?;
+        let mut last_executed_op = OpNumber(0);
+        let log = log.inspect(|entries| {
+            let headers = entries.iter().flat_map(|it| it.iter()).map(|it| it.get_header());
+            let ops = headers.filter(|it| EXECUTED_KINDS.contains(&it.kind)).map(|it| it.op);
+            last_executed_op = ops.fold(last_executed_op, OpNumber::max);
+        });
         let head = targets.write_log(log, checkpoint.head, &mut rebase, &progress)?;
         let mut rebased = CheckpointDescriptor::default();
         for (storage, _) in &targets.0 {
@@ -324,7 +337,13 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
         // adopts only those above its own.
         let membership = create_membership(config, roles, Epoch(head.epoch.0 + 1))?;
         let reply_mark = rebase.convert_reply_mark(self.reply_marks, &rebased).unwrap_or_default();
-        let state = DurableState { view: head.view, reply_mark, ..Default::default() };
+        let executable = self.executables.create_restored_record(
+            self.state_machine,
+            checkpoint.head.op,
+            last_executed_op,
+            rebased.head.op,
+        );
+        let state = DurableState { view: head.view, reply_mark, executable, ..Default::default() };
         targets.perform_write(&WriteOperation::SaveMembership(membership, state))?;
         targets.run_on_each(|storage, path| {
             (storage.writer.preallocate_blocks(MIN_FREE_LOG_BLOCK_COUNT))
@@ -532,6 +551,7 @@ mod tests {
             log: std::iter::from_fn(unmount_archive).fuse(),
             common_op: OpNumber(0),
             reply_marks: &[],
+            executables: &Executables::default(),
             inherits_archive: true,
             omits_damaged_segments: false,
         };

@@ -17,12 +17,12 @@ use vsrlog_core::entry::LogHead;
 use vsrlog_core::op_gaps::OpGaps;
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::state_machine::StateMachine;
-use vsrlog_core::storage::StoredReplyMark;
 use vsrlog_core::types::{OpNumber, ReplicaId};
 use vsrlog_core::verdict::Verdict;
-use vsrlog_storage::StorageError;
+use vsrlog_storage::{DirectoryMetadata, StorageError};
 
 use super::earlier_log::{EarlierLog, find_first_omitted_op};
+use super::executables::Executables;
 use super::layout::{Layout, find_location};
 use super::merged_log::{MergedLog, SourceLog};
 use super::required_log::{
@@ -226,14 +226,11 @@ impl Survivors {
         }
     }
 
-    /// Returns the stored reply checksums of the states that `keep-state` has not discarded.
-    fn list_reply_marks(&self) -> Vec<StoredReplyMark> {
+    /// Returns the directories whose states `keep-state` has not discarded.
+    fn iter_kept_directories(&self) -> impl Iterator<Item = &DirectoryMetadata> {
         let directories = self.readers.iter().map(|reader| &reader.metadata);
         let kept_op = directories.clone().map(|it| it.verdict.kept_op).max();
-        directories
-            .filter(|it| Some(it.verdict.kept_op) == kept_op)
-            .map(|it| it.reply_mark)
-            .collect()
+        directories.filter(move |it| Some(it.verdict.kept_op) == kept_op)
     }
 
     /// Uses the latest checkpoint for which `chunks` has the necessary segments.
@@ -247,7 +244,11 @@ impl Survivors {
         let common_op = if self.may_lose_requests() { self.log.commit } else { self.log.head.op };
         let mut names = self.readers.iter().map(|reader| reader.metadata.state_machine);
         let state_machine = names.find(|name| !name.is_empty()).unwrap_or_default();
-        let reply_marks = self.list_reply_marks();
+        let reply_marks = Vec::from_iter(self.iter_kept_directories().map(|it| it.reply_mark));
+        let mut executables = Executables::default();
+        for directory in self.iter_kept_directories() {
+            executables.add_record(directory.executable, self.log.head.op);
+        }
         let mut sources = list_sources(&self.survivors, &mut self.readers);
         let roles = Layout::new(&self.config, Some(&self.membership)).select_roles(locations);
         let absent_member = (self.membership.iter_replicas())
@@ -318,6 +319,7 @@ impl Survivors {
                     log,
                     common_op,
                     reply_marks: &reply_marks,
+                    executables: &executables,
                     inherits_archive: true,
                     omits_damaged_segments,
                 };

@@ -52,6 +52,15 @@ pub enum ReplicaError {
          from that of the binary that accepted it, so start that binary on this data directory"
     )]
     IncompatibleRequest { op: OpNumber, cause: String },
+    /// A restored or forced cluster would replay the ops up to `last_op`, and this executable is not known to have
+    /// executed them.
+    #[error(
+        "this new cluster must replay requests up to op {last_op} that this binary is not recorded to have \
+         executed, and changed logic could alter their results without an error; start the binary that executed \
+         them, and upgrade afterwards. If this binary gives the same results, set \
+         protocol.accepted_executable_op = {last_op}"
+    )]
+    OtherExecutable { last_op: OpNumber },
     /// The application's `method` panicked with `message`, at `op`.
     #[error("{method} panicked at op {op}: {message}")]
     StateMachinePanic { method: &'static str, op: OpNumber, message: String },

@@ -13,7 +13,7 @@ const EXECUTABLE_PATH: &str = "/proc/self/exe";
 const BLOCK_BYTES: u64 = 1 << 20;
 
 /// An unreadable executable counts as different from every other.
-static EXECUTABLE_CHECKSUM: LazyLock<u64> = LazyLock::new(|| {
+pub(super) static EXECUTABLE_CHECKSUM: LazyLock<u64> = LazyLock::new(|| {
     compute_executable_checksum().unwrap_or_else(|error| {
         tracing::warn!(%error, "cannot read {EXECUTABLE_PATH}, so each request takes another round trip");
         crate::random::draw_unique_number() as u64

@@ -20,7 +20,7 @@ const REPLICA: ReplicaId = ReplicaId(0);
 
 /// Adds the first byte of each request less `fee`, and replies with the total.
 #[derive(Default)]
-struct Total {
+pub(crate) struct Total {
     total: u64,
     fee: u8,
     /// A snapshot of a total from 100 waits until this channel closes, and then stops the replica.
@@ -58,7 +58,7 @@ impl StateMachine for Total {
 
 /// Returns a stopped cluster whose last request, of 100, is covered by the stored checksum and by no checkpoint.
 /// `backup_directory` gets a backup that starts directly after the reply to that request.
-async fn create_crashed_cluster(
+pub(crate) async fn create_crashed_cluster(
     has_checkpoint: bool,
     backup_directory: Option<&Path>,
 ) -> TestCluster<Total> {
@@ -93,7 +93,7 @@ async fn create_crashed_cluster(
     cluster
 }
 
-fn start_with_fee(config: &Config, fee: u8) -> Replica {
+pub(crate) fn start_with_fee(config: &Config, fee: u8) -> Replica {
     Replica::start(config, REPLICA, Default::default(), Total { fee, ..Total::default() }).unwrap()
 }
 

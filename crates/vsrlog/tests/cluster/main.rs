@@ -29,6 +29,7 @@ mod readiness;
 mod replication;
 mod required_log;
 mod restarts;
+mod restored_executable;
 mod retained_log;
 mod roles;
 mod snapshot_failures;

@@ -7,7 +7,7 @@ use crate::message::{ReplayReport, ReplyMark, Standing};
 use crate::replica::Replica;
 use crate::replica::action::{Action, FatalError, TraceEvent};
 use crate::replica::state::replay_check::{ReplayDecision, ReplayInputs};
-use crate::storage::StoredReplyMark;
+use crate::storage::{ExecutableRecord, StoredReplyMark, StoredState};
 use crate::types::{Instant, OpNumber};
 
 /// The time between two saves of a changing checksum. It is random, so that the replicas of a quorum do not
@@ -25,11 +25,19 @@ pub(in crate::replica) struct ReplyMarks {
     /// The mark in the last write of the superblock.
     pub(in crate::replica) stored: StoredReplyMark,
     next_save_at: Instant,
+    /// The record in the last write of the superblock.
+    pub(in crate::replica) executable: ExecutableRecord,
+    has_started_without_data: bool,
 }
 
 impl ReplyMarks {
-    pub(in crate::replica) fn new(stored: StoredReplyMark) -> Self {
-        Self { stored, ..Self::default() }
+    pub(in crate::replica) fn new(stored: &StoredState) -> Self {
+        Self {
+            stored: stored.durable_state.reply_mark,
+            executable: stored.durable_state.executable,
+            has_started_without_data: stored.head.op == OpNumber(0),
+            ..Self::default()
+        }
     }
 
     pub(super) fn record_restore(&mut self) {
@@ -82,6 +90,7 @@ impl Replica {
             ReplayDecision::Finish { is_confirmed } => {
                 self.trace_replay_result(is_confirmed);
                 self.replay_check.finish_check();
+                self.save_executable();
                 let [latest, periodic] = self.reply_marks.applied;
                 self.record_reply_marks(latest, periodic);
                 self.is_heartbeat_due = true;
@@ -140,6 +149,22 @@ impl Replica {
             is_transferring: self.state_transfer.is_active(),
         };
         self.replay_check.decide_step(&inputs)
+    }
+
+    /// Records the running executable. This follows the check, so that a refused one is never recorded.
+    fn save_executable(&mut self) {
+        let (id, stored) = (self.config.executable_id, self.reply_marks.executable);
+        let start_op = if id == stored.id {
+            stored.start_op
+        } else if self.reply_marks.has_started_without_data {
+            OpNumber(0)
+        } else {
+            self.log.get_checkpoint().head.op
+        };
+        self.reply_marks.executable = ExecutableRecord { id, start_op, restored_op: OpNumber(0) };
+        if self.reply_marks.executable != stored {
+            self.save_state();
+        }
     }
 
     fn save_reply_mark(&mut self) {

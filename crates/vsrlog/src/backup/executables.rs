@@ -1,0 +1,107 @@
+//! Finds the executable that executed the requests which a new cluster replays.
+//!
+//! No running replica and no checkpoint can confirm the state after that replay, so another executable needs the
+//! operator's consent. `journal/replay-check.md` has the alternatives.
+
+use serde::{Deserialize, Serialize};
+use vsrlog_core::storage::ExecutableRecord;
+use vsrlog_core::types::{OpNumber, StateMachineName};
+
+use crate::{PlainLog, StateMachine};
+
+/// The id for ops of which no single executable is recorded to have executed all.
+const UNKNOWN_EXECUTABLE_ID: u64 = u64::MAX;
+
+/// The executable `id` has executed the ops after `start_op` and up to `last_op`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct ExecutedRange {
+    id: u64,
+    start_op: OpNumber,
+    last_op: OpNumber,
+}
+
+/// What the data directories of a cluster have recorded, in the order in which they were read.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Executables(Vec<ExecutedRange>);
+
+impl Executables {
+    /// Adds the `record` of a directory whose log ends at `last_op`.
+    pub(super) fn add_record(&mut self, record: ExecutableRecord, last_op: OpNumber) {
+        let ExecutableRecord { id, start_op, .. } = record;
+        match self.0.last_mut() {
+            _ if id == 0 => {}
+            Some(last) if last.id == id => {
+                last.start_op = last.start_op.min(start_op);
+                last.last_op = last.last_op.max(last_op);
+            }
+            _ => self.0.push(ExecutedRange { id, start_op, last_op }),
+        }
+    }
+
+    /// Returns the record for a new cluster that replays the ops after `checkpoint_op`, of which `last_executed_op`
+    /// is the last that calls `state_machine`. The checkpoint has the op `start_op` in that cluster.
+    pub(super) fn create_restored_record(
+        &self,
+        state_machine: StateMachineName,
+        checkpoint_op: OpNumber,
+        last_executed_op: OpNumber,
+        start_op: OpNumber,
+    ) -> ExecutableRecord {
+        // The format of the log selects the logic of the plain log.
+        if last_executed_op <= checkpoint_op
+            || state_machine == StateMachineName::new(PlainLog::get_name())
+        {
+            return ExecutableRecord::default();
+        }
+        if self.0.is_empty() {
+            tracing::warn!(
+                "the new cluster replays requests whose binary is not recorded, as in data of an earlier release; \
+                 start it with a binary that has the same logic, because a change may cause no error"
+            );
+            return ExecutableRecord::default();
+        }
+        ExecutableRecord {
+            id: self.find_id(checkpoint_op, last_executed_op),
+            start_op,
+            restored_op: start_op + last_executed_op.count_since(checkpoint_op),
+        }
+    }
+
+    /// Returns the executable that has executed all ops after `checkpoint_op` and up to `last_op`. Of several, it is
+    /// the one that started last, and of those the one that was recorded first.
+    fn find_id(&self, checkpoint_op: OpNumber, last_op: OpNumber) -> u64 {
+        (self.0.iter().rev())
+            .filter(|range| range.start_op <= checkpoint_op && last_op <= range.last_op)
+            .max_by_key(|range| range.start_op)
+            .map_or(UNKNOWN_EXECUTABLE_ID, |range| range.id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn executable_must_have_executed_all_replayed_ops() {
+        let mut executables = Executables::default();
+        for (id, start_op, last_op) in
+            [(0, 0, 5), (1, 10, 20), (1, 25, 30), (2, 28, 60), (3, 70, 80), (4, 70, 90)]
+        {
+            let record =
+                ExecutableRecord { id, start_op: OpNumber(start_op), ..Default::default() };
+            executables.add_record(record, OpNumber(last_op));
+        }
+        for (checkpoint_op, last_op, expected_id) in [
+            (0, 5, UNKNOWN_EXECUTABLE_ID),
+            (10, 30, 1),
+            (10, 31, UNKNOWN_EXECUTABLE_ID),
+            (28, 30, 2),
+            (28, 65, UNKNOWN_EXECUTABLE_ID),
+            (70, 80, 3),
+            (70, 81, 4),
+        ] {
+            let id = executables.find_id(OpNumber(checkpoint_op), OpNumber(last_op));
+            assert_eq!(id, expected_id, "ops {checkpoint_op} to {last_op}");
+        }
+    }
+}
