@@ -5,7 +5,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 test_tools='^(vsrlog-harness|vsrlog-sim|plotters) |\[(.*,)?(testing|simulator|memory-disk)(,.*)?\]'
-server_parts='^(vsrlog-cli|clap|mimalloc|libmimalloc-sys|reqwest) '
+server_parts='^(vsrlog|vsrlog-storage|vsrlog-cli|clap|mimalloc|libmimalloc-sys|reqwest) '
 
 # Usage: check_dependencies FORBIDDEN_PATTERN CARGO_ARGUMENT...
 check_dependencies() {

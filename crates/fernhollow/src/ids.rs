@@ -4,6 +4,7 @@
 //! carries a time from one call to the next, so a clock that was wrong has no lasting effect. There is
 //! no lock and no generator state for a forked child to inherit.
 
+use std::hash::{BuildHasher, Hasher};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -47,6 +48,19 @@ fn generate_id(last_state: &AtomicU64, read_time_ms: impl Fn() -> u64) -> u128 {
     let version_bits = 0x7 << 76 | 0b10 << 62;
     let suffix = u128::from(high_bits) << 64 | u128::from(low_bits) << 32 | random >> 96;
     crate::records::compose_transfer_id(time_ms, version_bits | suffix)
+}
+
+/// How far an id's time may be behind log time.
+pub(crate) const WINDOW_MS: u64 = 24 * 60 * 60 * 1_000;
+/// How far an id's time may be ahead of log time.
+pub(crate) const MAX_LEAD_MS: u64 = 60_000;
+
+/// Does what `hash_one` does, which the compiler does not reliably inline into a loop.
+#[inline(always)]
+pub(crate) fn compute_id_hash(state: &impl BuildHasher, id: u128) -> u64 {
+    let mut hasher = state.build_hasher();
+    hasher.write_u128(id);
+    hasher.finish()
 }
 
 #[cfg(test)]

@@ -3,12 +3,21 @@
 //! [`Ledger`] is the state machine that each replica runs, and [`LedgerClient`] calls it.
 //! `docs/ledger.md` specifies the records, requests and results.
 
+// The client does not use the replica's half of `wire`.
+#![cfg_attr(not(feature = "server"), allow(dead_code, unused_imports))]
+
+#[cfg(not(feature = "server"))]
+extern crate vsrlog_client as vsrlog;
+
 mod client;
 mod decisions;
+mod formats;
 mod ids;
+#[cfg(feature = "server")]
 mod ledger;
 mod records;
 mod results;
+#[cfg(feature = "server")]
 mod table;
 pub mod wire;
 
@@ -18,6 +27,7 @@ pub use client::{
 };
 pub use decisions::{ExportedTransfer, LostFields, TransferState};
 pub use ids::generate_transfer_id;
+#[cfg(feature = "server")]
 pub use ledger::{Ledger, LedgerLimits};
 pub use records::{Account, AccountState, Summary, Transfer, compose_transfer_id, get_id_time_ms};
 pub use results::{AccountResult, Refusal, TransferResult};

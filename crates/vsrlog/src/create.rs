@@ -12,30 +12,12 @@ use vsrlog_core::storage::DurableState;
 use vsrlog_storage::{FileDisk, ReplicaIdentity, StorageError, format_directory};
 use vsrlog_transport::{CertificateAuthority, CertificateError, Identity};
 
-use crate::config::{ArchiveConfig, CERTIFICATE_DIRECTORY, Config, ConfigError, ReplicaConfig};
+use crate::config::{
+    ArchiveConfig, CERTIFICATE_DIRECTORY, CONFIG_FILE_NAME, Config, ConfigError, ReplicaConfig,
+    ReplicaLocation,
+};
 use crate::files::create_private_directory;
 use crate::objects::{Location, ObjectError, SegmentObjects};
-
-/// The name of the configuration file that [`create_cluster`] writes.
-pub const CONFIG_FILE_NAME: &str = "cluster.toml";
-
-/// Where a replica of a new cluster runs.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ReplicaLocation {
-    /// See [`ReplicaConfig::address`].
-    pub address: String,
-    /// See [`ReplicaConfig::zone`].
-    pub zone: u8,
-    /// See [`ReplicaConfig::listen_address`].
-    pub listen_address: Option<String>,
-}
-
-impl ReplicaLocation {
-    /// Creates the location of a replica that binds `address` itself.
-    pub fn new(address: impl ToString, zone: u8) -> Self {
-        Self { address: address.to_string(), zone, listen_address: None }
-    }
-}
 
 /// Why [`create_cluster`] or [`mark_archive`] failed. It has removed whatever it had created.
 #[derive(Debug, thiserror::Error)]
@@ -139,13 +121,7 @@ fn create_directories(
     voter_count: usize,
 ) -> Result<(Config, CreatedPaths), CreateError> {
     let directory = std::path::absolute(directory).map_err(create_io_error(directory))?;
-    let to_replica = |ReplicaLocation { address, zone, listen_address }| ReplicaConfig {
-        address,
-        zone,
-        listen_address,
-        ..ReplicaConfig::default()
-    };
-    let replicas = locations.iter().cloned().map(to_replica).collect();
+    let replicas = locations.iter().cloned().map(ReplicaConfig::from).collect();
     let config = Config::new(crate::random::draw_unique_number().into(), replicas, &directory);
     let membership = config.to_membership()?;
     if membership.get_voter_count() < voter_count {

@@ -18,76 +18,39 @@
 //! ```
 
 pub mod backup;
-mod client;
+#[expect(hidden_glob_reexports, reason = "the client's module is internal")]
 mod clock;
-mod config;
 mod create;
-#[doc(hidden)]
-pub mod files;
 mod log_reader;
 mod objects;
-pub mod op_ranges;
-mod peer_addresses;
+#[expect(hidden_glob_reexports, reason = "the client's module is internal")]
 mod plain_log;
-mod random;
 mod replica;
+mod storage_options;
 #[cfg(feature = "testing")]
 pub mod testing;
 
-pub use bytes::Bytes;
+#[doc(inline)]
+pub use vsrlog_client::*;
 pub use vsrlog_core::checkpoint::{
     Checkpoint, CheckpointDescriptor, CheckpointError, CheckpointWriter, ChunkId, ChunkStore,
     MAX_CHUNK_SIZE, Manifest, MemoryChunkStore, Snapshot, StateComparison, capture_value,
 };
-pub use vsrlog_core::client::{CallError, ClientConfig, Execution, Reply};
 pub use vsrlog_core::entry::{Entry, EntryHeader, EntryKind, LogHead};
 pub use vsrlog_core::history_store::{
     History, HistoryChunk, HistoryStatus, HistoryVerification, SegmentId,
 };
 pub use vsrlog_core::memory::{MemoryBudget, RequestMemory};
-pub use vsrlog_core::message::{RejectionReason, Role, Standing, ViewChangeReason};
-pub use vsrlog_core::operator::{ChangeRefusal, OperatorError};
-pub use vsrlog_core::quorum::{Durability, InvalidMembership, Member, MemberRole, Membership};
 pub use vsrlog_core::state_machine::{
     ApplyContext, Prepared, ReadJob, RequestSelector, RequestValidator, StateMachine, StoredData,
     UnsupportedVersion,
 };
 pub use vsrlog_core::timer::Deadline;
-pub use vsrlog_core::typed::{
-    EncodingError, TypedStateMachine, decode_input, decode_output, decode_unchanged_input,
-    encode_input,
-};
-pub use vsrlog_core::types::{
-    BootId, Checksum, ClientIdentity, ClientRole, ClusterId, Epoch, OpNumber, ReplicaId, SessionId,
-    StateMachineName, Timestamp, View,
-};
-pub use vsrlog_core::{
-    CertificateExpiry, ClockStatus, ClockWarning, DiskStatus, Divergence, FatalError,
-    ProtocolConfig, ReplicaStatus, TransferProgress, WaitReason,
-};
-pub use vsrlog_transport::{
-    CertificateError, CongestionControl, ConnectionError, TransportError, TransportStatistics,
-};
-
-pub use crate::client::{
-    Call, Client, ClientError, ClientOptions, CoalescedCall, CoalescedReply, Coalescer, Connector,
-    LongPoll, Position, Record, RequestEncoder, Subscription, TypedClient, TypedReply, Wait,
-};
 pub use vsrlog_transport::{PoolOptions, ThreadClass, ThreadPool};
 
-#[doc(hidden)]
-pub use crate::client::RollbackCheck;
-#[doc(hidden)]
-pub use crate::config::parse_toml;
-pub use crate::config::{
-    ArchiveConfig, Config, ConfigError, NetworkConfig, ReplicaConfig, StorageConfig,
-};
-pub use crate::create::{
-    CONFIG_FILE_NAME, CreateError, ReplicaLocation, create_cluster, create_cluster_with_archive,
-    mark_archive,
-};
+pub use crate::create::{CreateError, create_cluster, create_cluster_with_archive, mark_archive};
 pub use crate::log_reader::{LogReader, Verification, read_log};
-pub use crate::plain_log::{Append, LogBounds, LogClient, PlainLog, Retention};
+pub use crate::plain_log::PlainLog;
 pub use crate::replica::{
     Replica, ReplicaError, ReplicaOptions, RoleState, RoleWatcher, set_memory_release_hook,
 };

@@ -11,19 +11,18 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use foldhash::HashSet;
-use vsrlog::{
-    ApplyContext, CallError, ClientError, OpNumber, Record, RejectionReason, Role, StateMachine,
-    WaitReason,
-};
+use vsrlog::{CallError, ClientError, OpNumber, Record, RejectionReason, Role, WaitReason};
 
 use super::old_log::{LogBatch, OldLogReader, sleep_for};
+#[cfg(feature = "server")]
+use super::replay::Replay;
 use super::{LedgerClient, LedgerError};
 use crate::decisions::{ExportedTransfer, TransferState};
-use crate::ledger::{FIRST_FORMAT, Ledger, LedgerLimits, MAX_LEAD_MS, WINDOW_MS};
+use crate::ids::{MAX_LEAD_MS, WINDOW_MS};
 use crate::records::{Transfer, get_id_time_ms};
 use crate::results::TransferResult;
 use crate::wire::history::{ExportRange, Import, ImportStatus};
-use crate::wire::{MAX_BATCH_SIZE, Operation, Write, decode_reply, decode_results, encode_request};
+use crate::wire::{MAX_BATCH_SIZE, Operation, Write, decode_reply, encode_request};
 
 /// The largest encoding of an imported transfer.
 const MAX_IMPORTED_SIZE: usize = 96;
@@ -37,7 +36,7 @@ fn encode_status_query() -> Vec<u8> {
     encode_request::<u8>(Operation::GetImportStatus, &[])
 }
 
-fn check_replay_count(transfer_count: u64, max_count: u64) -> Result<(), LedgerError> {
+pub(super) fn check_replay_count(transfer_count: u64, max_count: u64) -> Result<(), LedgerError> {
     if transfer_count > max_count {
         let message = format!("an automatic import replays at most {max_count} transfers");
         return Err(LedgerError::Replay(
@@ -45,41 +44,6 @@ fn check_replay_count(transfer_count: u64, max_count: u64) -> Result<(), LedgerE
         ));
     }
     Ok(())
-}
-
-/// Recomputes the results that release 0.1.0 has discarded, from a log that is retained from its start.
-struct Replay<'a> {
-    reader: OldLogReader<'a>,
-    requests: std::vec::IntoIter<Record>,
-    max_transfer_count: u64,
-    ledger: Ledger,
-    /// The last op that was applied, and its reply.
-    latest: (OpNumber, Vec<u8>),
-}
-
-impl Replay<'_> {
-    /// Returns the results of the `transfer_count` transfers of `op`, unless the log does not allow that.
-    async fn compute_results(
-        &mut self,
-        op: OpNumber,
-        transfer_count: usize,
-    ) -> Result<Option<Vec<TransferResult>>, LedgerError> {
-        while self.latest.0 < op {
-            check_replay_count(self.ledger.get_summary().transfer_count, self.max_transfer_count)?;
-            let Some(Record { position, timestamp, body, .. }) = self.requests.next() else {
-                match self.reader.read_batch().await? {
-                    LogBatch::Requests(requests) => self.requests = requests.into_iter(),
-                    LogBatch::MissingBefore(_) => return Ok(None),
-                }
-                continue;
-            };
-            let mut context = ApplyContext::new(position.op, timestamp);
-            context.format = FIRST_FORMAT;
-            self.latest = (position.op, self.ledger.apply(&context, &body));
-            self.ledger.finish_request();
-        }
-        Ok(Some(decode_results(&self.latest.1, transfer_count, TransferResult::from_code)?.1))
-    }
 }
 
 struct Importer<'a> {
@@ -93,6 +57,7 @@ struct Importer<'a> {
     first_op: u64,
     transfers: Vec<ExportedTransfer>,
     /// It is created for the first discarded id.
+    #[cfg(feature = "server")]
     replay: Option<Replay<'a>>,
     can_replay: bool,
     /// The ids that have been imported without a result, or are deleted.
@@ -103,12 +68,12 @@ impl Importer<'_> {
     async fn submit_transfers(&mut self, last_op: u64) -> Result<(), LedgerError> {
         let ops = ExportRange { first_op: self.first_op, last_op };
         let transfers = std::mem::take(&mut self.transfers);
-        let request = Import { ops, transfers }.encode();
+        let import = Import { ops, transfers };
         // A refused request would delay the later ones of its session, including a deletion.
-        if !Ledger::frees_space(&request) && self.client.are_disks_full().await {
+        if !import.fits_in_reserve() && self.client.are_disks_full().await {
             return Err(LedgerError::NoImportSpace { op: OpNumber(self.first_op) });
         }
-        self.client.submit_edit(request).await?;
+        self.client.submit_edit(import.encode()).await?;
         self.first_op = last_op + 1;
         Ok(())
     }
@@ -229,6 +194,7 @@ impl Importer<'_> {
         Ok(selected)
     }
 
+    #[cfg(feature = "server")]
     async fn replay_op(
         &mut self,
         op: OpNumber,
@@ -238,22 +204,24 @@ impl Importer<'_> {
             return Ok(None);
         }
         if self.replay.is_none() {
-            let ImportStatus { max_account_count, id_budget, .. } = self.status;
-            let limits = LedgerLimits { max_account_count: max_account_count as u32, id_budget };
-            let ledger =
-                Ledger::with_limits(limits).map_err(|error| LedgerError::Replay(error.into()))?;
-            self.replay = Some(Replay {
-                reader: OldLogReader::new(&self.client.client, OpNumber(1), self.skipped_ops),
-                requests: Default::default(),
-                max_transfer_count: self.max_replay_count,
-                ledger,
-                latest: Default::default(),
-            });
+            let reader = OldLogReader::new(&self.client.client, OpNumber(1), self.skipped_ops);
+            self.replay = Some(Replay::new(reader, self.status, self.max_replay_count)?);
         }
         let replay = self.replay.as_mut().expect("it was created");
         let results = replay.compute_results(op, transfer_count).await?;
         self.can_replay = results.is_some();
         Ok(results)
+    }
+
+    #[cfg(not(feature = "server"))]
+    async fn replay_op(
+        &mut self,
+        _: OpNumber,
+        _: usize,
+    ) -> Result<Option<Vec<TransferResult>>, LedgerError> {
+        let message =
+            "this client is built without the feature `server`; run `fernhollow import-log`";
+        Err(LedgerError::Replay(io::Error::new(io::ErrorKind::Unsupported, message).into()))
     }
 }
 
@@ -384,6 +352,7 @@ impl LedgerClient {
                 skipped_ops,
                 first_op: status.next_op,
                 transfers: Vec::new(),
+                #[cfg(feature = "server")]
                 replay: None,
                 can_replay: true,
                 discarded_ids: HashSet::default(),

@@ -10,6 +10,8 @@ mod import;
 mod lookup;
 mod old_ids;
 mod old_log;
+#[cfg(feature = "server")]
+mod replay;
 mod writer;
 
 use std::io;
@@ -263,7 +265,7 @@ impl LedgerClient {
 
     /// Uses the session of `client`, for example one from a [`vsrlog::Connector`].
     pub fn new(client: Client) -> Self {
-        let client = client.with_state_machine(crate::ledger::name::NAME);
+        let client = client.with_state_machine(crate::formats::NAME);
         Self { writer: Writer::new(client.clone()), client, read_replica: None }
     }
 

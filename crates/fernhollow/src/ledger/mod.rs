@@ -18,7 +18,7 @@ mod history_writes;
 mod id_filter;
 mod journal;
 mod memory;
-pub(crate) mod name;
+mod name;
 mod preparation;
 mod queries;
 mod small_batches;
@@ -39,27 +39,18 @@ use self::checkpoint::{CaptureMark, TotalWriter, WrittenJournal};
 use self::checkpoint_size::CheckpointSizeEstimate;
 use self::first_format::SharedCatalog;
 use self::history::{IdHistory, WindowMove};
-pub(crate) use self::history::{MAX_LEAD_MS, WINDOW_MS};
 use self::journal::{HistoryEdits, JournalState, WriteTimes, compute_max_copied_count};
 use self::memory::MemoryUse;
 use self::preparation::{PreparedBatch, Preparer};
 use self::small_batches::MAX_SMALL_REQUEST_BYTES;
 use self::totals::{Posting, TotalTable};
+use crate::formats::*;
 use crate::records::get_id_time_ms;
 use crate::results::Refusal;
 use crate::table::IdHasher;
-use crate::wire::history::{HistoryWrite, Import};
+use crate::wire::history::HistoryWrite;
 use crate::wire::{LedgerTime, Query, Write, begin_reply, encode_refusal};
 
-/// The [format](ApplyContext::format) of the entries and checkpoints of release 0.1.0.
-pub(crate) const FIRST_FORMAT: u32 = 1;
-/// From this format on, a checkpoint frees what has just left the id window.
-const FOURTH_FORMAT: u32 = 4;
-/// From this format on, the ledger stores the times of all writes and the results of unfinished deletions, and keeps
-/// ids resident that are far above the window.
-pub(crate) const FIFTH_FORMAT: u32 = 5;
-/// From this format on, the index has wide hashes for the ids of crowded milliseconds.
-const SIXTH_FORMAT: u32 = 6;
 /// What one id of the window counts against the local disk budget. It typically takes 25 bytes, and
 /// the rest is for the ops that are released next.
 const RESIDENT_BYTES_PER_ID: u64 = 40;
@@ -69,9 +60,6 @@ const DEFAULT_ID_CACHE_SIZE: usize = 6_000_000;
 const CHECKPOINT_RECORD_COUNT: usize = 7_500_000;
 /// A ledger with fewer accounts reserves proportionally less working memory.
 const FULL_RESERVE_ACCOUNT_COUNT: usize = 40_000_000;
-/// An import lets the replicas trim their logs, so it may spend the reserve of a full disk. One with more transfers
-/// per op copies whole batches, and could leave no space for a deletion.
-const MAX_RESERVE_TRANSFERS_PER_OP: u64 = 100;
 
 /// The bounds of a ledger. They affect results, so every replica of a cluster must start with the same
 /// values. They are part of a checkpoint, and a ledger that restores one adopts them.
@@ -267,7 +255,7 @@ impl Ledger {
 
 impl StateMachine for Ledger {
     fn get_name() -> &'static str {
-        name::NAME
+        crate::formats::NAME
     }
 
     fn supports_first_format() -> bool {
@@ -302,10 +290,7 @@ impl StateMachine for Ledger {
 
     fn frees_space(request: &[u8]) -> bool {
         match Write::decode(request) {
-            Ok(Write::History(HistoryWrite::Import(Import { ops, transfers }))) => {
-                let op_count = ops.last_op.saturating_sub(ops.first_op).saturating_add(1);
-                transfers.len() as u64 / op_count <= MAX_RESERVE_TRANSFERS_PER_OP
-            }
+            Ok(Write::History(HistoryWrite::Import(import))) => import.fits_in_reserve(),
             write => matches!(write, Ok(Write::History(_))),
         }
     }

@@ -1,10 +1,8 @@
-//! The ledger's name, and how it recognizes a data directory that has none.
+//! How the ledger recognizes a data directory that has no name.
 
 use vsrlog::{CheckpointError, StoredData};
 
 use crate::wire::Write;
-
-pub(crate) const NAME: &str = "fernhollow";
 
 pub(super) fn check_data(data: StoredData<'_>) -> Result<(), CheckpointError> {
     match data {

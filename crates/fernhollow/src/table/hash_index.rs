@@ -5,7 +5,6 @@
 //! hashing (Litwin, 1980). A full bucket overflows into the next bucket of its page. Pages are split in
 //! order, at most one per insertion, so no insertion rehashes more than one page.
 
-use std::hash::{BuildHasher, Hasher};
 use std::io;
 
 use foldhash::SharedSeed;
@@ -14,6 +13,7 @@ use zerocopy::FromZeros;
 
 use super::intrinsics::match_values;
 use super::page_pool::{PageId, PagePool};
+use crate::ids::compute_id_hash;
 
 const BUCKET_SLOTS: usize = 8;
 const PAGE_BUCKETS: usize = 64;
@@ -33,14 +33,6 @@ pub(crate) struct IdHash(u32);
 /// ledger depends on the key.
 #[derive(Clone)]
 pub(crate) struct IdHasher(SeedableRandomState);
-
-/// Does what `hash_one` does, which the compiler does not reliably inline into a loop.
-#[inline(always)]
-pub(crate) fn compute_id_hash(state: &impl BuildHasher, id: u128) -> u64 {
-    let mut hasher = state.build_hasher();
-    hasher.write_u128(id);
-    hasher.finish()
-}
 
 impl IdHasher {
     pub(crate) fn new() -> Self {

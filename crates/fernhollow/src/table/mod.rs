@@ -11,7 +11,7 @@ mod row_map;
 mod row_pool;
 
 pub(crate) use column::Column;
-pub(crate) use hash_index::{HashIndex, IdHash, IdHasher, IndexPool, compute_id_hash};
+pub(crate) use hash_index::{HashIndex, IdHash, IdHasher, IndexPool};
 pub(crate) use intrinsics::{CACHE_LINE_BYTES, prefetch};
 pub(crate) use parallel::{run_in_parallel, start_or_defer};
 pub(crate) use row_map::{KeyedRow, LoadBuffer, RowLoader, RowMap};

@@ -361,7 +361,17 @@ pub struct Import {
     pub transfers: Vec<ExportedTransfer>,
 }
 
+/// An import lets the replicas trim their logs, so it may spend the reserve of a full disk. One with more transfers
+/// per op copies whole batches, and could leave no space for a deletion.
+const MAX_RESERVE_TRANSFERS_PER_OP: u64 = 100;
+
 impl Import {
+    /// Returns whether full disks admit this request.
+    pub(crate) fn fits_in_reserve(&self) -> bool {
+        let op_count = self.ops.last_op.saturating_sub(self.ops.first_op).saturating_add(1);
+        self.transfers.len() as u64 / op_count <= MAX_RESERVE_TRANSFERS_PER_OP
+    }
+
     /// Encodes the request.
     pub fn encode(&self) -> Vec<u8> {
         [RequestHeader::new(Operation::ImportTransfers, 1).as_bytes(), &self.encode_item()].concat()

@@ -16,7 +16,7 @@ use self::column::{Bitmap, PackedColumn, encode_bitmap, encode_column};
 use self::history::{HistoryQuery, HistoryWrite};
 pub use self::transfers::PackedTransfers;
 pub(crate) use self::transfers::TransferItem;
-use crate::ledger::{FIFTH_FORMAT, FIRST_FORMAT};
+use crate::formats::{FIFTH_FORMAT, FIRST_FORMAT};
 use crate::records::{Account, Transfer};
 use crate::results::Refusal;
 

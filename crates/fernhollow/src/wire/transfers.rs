@@ -13,8 +13,8 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use super::MAX_BATCH_SIZE;
 use super::column::{Bitmap, PackedColumn, encode_bitmap, encode_column};
+use crate::ids::compute_id_hash;
 use crate::records::Transfer;
-use crate::table::compute_id_hash;
 
 /// A transfer has a debit side and a credit side, each of which names an account.
 const SIDES_PER_TRANSFER: usize = 2;

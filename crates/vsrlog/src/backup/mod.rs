@@ -184,14 +184,3 @@ fn check_cluster(path: &Path, stored: ClusterId, expected: ClusterId) -> Result<
     }
     Err(BackupError::WrongCluster { path: path.to_owned(), stored, expected })
 }
-
-impl crate::Config {
-    /// Returns the configuration with which a new cluster gets the settings that `membership` stores.
-    fn with_stored_values(&self, membership: &crate::Membership) -> Self {
-        let mut config = self.clone();
-        if let Some(tolerance) = membership.find_rollback_tolerance() {
-            config.protocol.rollback_tolerance = tolerance.into();
-        }
-        config
-    }
-}

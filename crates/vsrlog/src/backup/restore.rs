@@ -60,17 +60,17 @@ pub fn restore_backup_with_archive(
     locations: &[ReplicaLocation],
     archive: Option<ArchiveConfig>,
 ) -> Result<(Config, LogHead), BackupError> {
-    let stored = repository.load_config()?;
+    let mut previous = repository.load_config()?;
     let inherits_archive =
-        archive.as_ref().map(|it| &it.url) == stored.archive.as_ref().map(|it| &it.url);
-    let previous = Config { archive, ..stored };
+        archive.as_ref().map(|it| &it.url) == previous.archive.as_ref().map(|it| &it.url);
+    previous.archive = archive;
     let (ranges, chunks) = (repository.list_ranges(), repository.contents.to_reader());
     let (gaps, state_machine) = (repository.load_op_gaps()?, repository.read_state_machine_name()?);
     let head_op = repository.catalog.find_head().unwrap_or_default().op;
     let op = last_op.map_or(head_op, |op| gaps.to_stored_op(op));
     let common_op = repository.catalog.first_unconfirmed_op.map_or(op, |first| op.min(first - 1));
     // A replica rounds its retention up to whole segments, and also keeps that of its checkpoint.
-    let retained_bytes = match previous.storage.to_options() {
+    let retained_bytes = match crate::storage_options::create_storage_options(&previous.storage) {
         options if options.log_retention == 0 => 0,
         options => options.log_retention.saturating_add(2 * options.segment_size),
     };
@@ -406,7 +406,10 @@ struct Targets<'a>(Vec<(Storage, &'a Path)>);
 
 impl<'a> Targets<'a> {
     fn open(config: &'a Config, state_machine: StateMachineName) -> Result<Self, BackupError> {
-        let (membership, mut options) = (config.to_membership()?, config.storage.to_options());
+        let (membership, mut options) = (
+            config.to_membership()?,
+            crate::storage_options::create_storage_options(&config.storage),
+        );
         options.state_machine = Some(state_machine);
         let mut targets = Vec::new();
         for (replica, replica_config) in config.iter_replica_ids().zip(&config.replicas) {

@@ -6,7 +6,6 @@
 
 mod cloud;
 mod conditional;
-mod location;
 mod lock;
 mod redaction;
 mod root_identity;
@@ -32,12 +31,12 @@ use tokio::runtime::{Handle, Runtime};
 use tokio::sync::Semaphore;
 use vsrlog_transport::ThreadClass;
 
-pub(crate) use self::location::Location;
 pub(crate) use self::lock::WriterLock;
 use self::redaction::redact_secrets;
 use self::root_identity::RootIdentity;
 pub(crate) use self::segments::SegmentObjects;
 use crate::files::create_private_directory;
+pub(crate) use vsrlog_client::location::Location;
 
 /// The limit of a call, including its retries.
 const TIMEOUT: Duration = Duration::from_secs(120);

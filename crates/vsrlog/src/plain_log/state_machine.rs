@@ -336,7 +336,7 @@ impl StateMachine for PlainLog {
             Some((Query::Fetch(_), [])) => Response::Trimmed { first_op: trimmed_op + 1 },
             Some((Query::GetBounds, [])) => {
                 let (first_op, size_bytes) = (trimmed_op + 1, self.get_size_bytes());
-                Response::Bounds(LogBounds { first_op, last_op, size_bytes, retention })
+                Response::Bounds(LogBounds::new(first_op, last_op, size_bytes, retention))
             }
             _ => Response::Malformed,
         };

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use vsrlog_client::client::LocalLink;
 use vsrlog_core::message::Message;
 use vsrlog_core::types::{ClientAddress, ClientIdentity, ConnectionId, ReplicaId};
 
@@ -48,13 +49,17 @@ impl LocalClients {
         state.senders.retain(|_, sender| !sender.is_closed());
         state.senders.insert(connection, sender);
         drop(state);
-        let link = LocalLink {
-            replica: self.replica,
-            address: ClientAddress { connection, identity },
-            protocol: Weak::clone(&self.protocol),
+        let (protocol, address) =
+            (Weak::clone(&self.protocol), ClientAddress { connection, identity });
+        let send_event = move |event| {
+            if let Some(protocol) = protocol.upgrade() {
+                protocol.send_event(event);
+            }
         };
-        link.send_event(Event::LocalClientConnected(connection));
-        (link, receiver)
+        send_event(Event::LocalClientConnected(connection));
+        let send_message =
+            move |message| send_event(Event::LocalClientMessage(address, Box::new(message)));
+        (LocalLink::new(self.replica, send_message), receiver)
     }
 
     /// Delivers `message` if `connection` is local, and otherwise returns it.
@@ -78,24 +83,5 @@ impl LocalClients {
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-/// The sending half of a client's end.
-pub(crate) struct LocalLink {
-    pub(crate) replica: ReplicaId,
-    address: ClientAddress,
-    protocol: Weak<ProtocolRunner>,
-}
-
-impl LocalLink {
-    pub(crate) fn send_message(&self, message: Message) {
-        self.send_event(Event::LocalClientMessage(self.address, Box::new(message)));
-    }
-
-    fn send_event(&self, event: Event) {
-        if let Some(protocol) = self.protocol.upgrade() {
-            protocol.send_event(event);
-        }
     }
 }

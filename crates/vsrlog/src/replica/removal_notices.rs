@@ -64,10 +64,10 @@ mod tests {
     #[test]
     fn notices_go_to_known_addresses_without_a_linked_peer() {
         let replicas = [("127.0.0.1:1", true), ("", true), ("127.0.0.1:3", false)].map(
-            |(address, is_removed)| ReplicaConfig {
-                address: address.into(),
-                is_removed,
-                ..Default::default()
+            |(address, is_removed)| {
+                let mut replica = ReplicaConfig::default();
+                (replica.address, replica.is_removed) = (address.into(), is_removed);
+                replica
             },
         );
         let config = Config::new(1.into(), replicas.into(), "/".as_ref());

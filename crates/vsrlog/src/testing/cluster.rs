@@ -103,7 +103,10 @@ impl<S: StateMachine + Send + 'static> TestCluster<S> {
         let (operator, address) = (self.connect_operator().await?, find_free_address()?);
         let (location, membership) =
             (ReplicaLocation::new(address, zone), operator.get_membership().await?);
-        let id = self.config.add_replica(location, &membership, self.directory.path())?;
+        let id = self
+            .config
+            .add_replica(location, &membership, self.directory.path())
+            .map_err(CreateError::from)?;
         operator.add_standby(id, Some(&address.to_string()), zone).await?;
         self.start_replica(id).map(|()| id)
     }

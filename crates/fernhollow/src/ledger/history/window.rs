@@ -8,11 +8,8 @@ use std::ops::{Range, RangeInclusive};
 use serde::{Deserialize, Serialize};
 
 use super::ClosedIds;
+pub(crate) use crate::ids::{MAX_LEAD_MS, WINDOW_MS};
 
-/// How far an id's time may be behind log time.
-pub(crate) const WINDOW_MS: u64 = 24 * 60 * 60 * 1_000;
-/// How far an id's time may be ahead of log time.
-pub(crate) const MAX_LEAD_MS: u64 = 60_000;
 /// Ids that are further above the window come from a wrong clock. Their time may never come, so they
 /// stay resident only if a checkpoint can copy them all.
 const MAX_RESIDENT_LEAD_MS: u64 = 2 * WINDOW_MS;

@@ -135,7 +135,8 @@ impl Connector {
         })
     }
 
-    pub(crate) fn get_identity(&self) -> ClientIdentity {
+    #[doc(hidden)]
+    pub fn get_identity(&self) -> ClientIdentity {
         self.transport_config.credentials.get_identity().to_client_identity()
     }
 

@@ -8,7 +8,6 @@ use serde::ser::Error;
 use serde::{Deserialize, Serialize, Serializer};
 use vsrlog_core::ProtocolConfig;
 use vsrlog_core::config::MAX_ROLLBACK_TOLERANCE;
-use vsrlog_storage::StorageOptions;
 use vsrlog_transport::{CongestionControl, NetworkOptions};
 
 /// The sizes of a replica's log and the rates of its checkpoints. They may differ between replicas and between starts.
@@ -51,12 +50,11 @@ pub struct StorageConfig {
 
 impl Default for StorageConfig {
     fn default() -> Self {
-        let options = StorageOptions::default();
         Self {
-            segment_size_mib: options.segment_size >> 20,
-            spare_segment_count: options.spare_segment_count as u64,
-            max_log_size_mib: options.max_log_size >> 20,
-            log_retention_mib: options.log_retention >> 20,
+            segment_size_mib: 64,
+            spare_segment_count: 2,
+            max_log_size_mib: 64 << 10,
+            log_retention_mib: 512,
             checkpoint_interval_mib: None,
             checkpoint_rate_mib_s: 32,
             transfer_rate_mib_s: 128,
@@ -99,26 +97,17 @@ impl StorageConfig {
         check_range("storage.checkpoint_interval_mib", interval_mib, 1..=1 << 20)
     }
 
-    pub(crate) fn apply_to(&self, protocol: &mut ProtocolConfig) {
+    #[doc(hidden)]
+    pub fn apply_to(&self, protocol: &mut ProtocolConfig) {
         if let Some(interval_mib) = self.checkpoint_interval_mib {
             protocol.checkpoint_interval_bytes = (interval_mib << 20) as usize;
         }
     }
 
     /// Returns the highest stored rollback tolerance with which a replica starts.
-    pub(crate) fn get_max_stored_tolerance(&self) -> u8 {
+    #[doc(hidden)]
+    pub fn get_max_stored_tolerance(&self) -> u8 {
         if self.accepts_lower_rollback_tolerance { u8::MAX } else { MAX_ROLLBACK_TOLERANCE as u8 }
-    }
-
-    pub(crate) fn to_options(&self) -> StorageOptions {
-        StorageOptions {
-            segment_size: self.segment_size_mib << 20,
-            spare_segment_count: self.spare_segment_count as usize,
-            max_log_size: self.max_log_size_mib << 20,
-            log_retention: self.log_retention_mib << 20,
-            reserve_margin: self.segment_size_mib.clamp(8, 64) << 20,
-            ..StorageOptions::default()
-        }
     }
 }
 
@@ -161,7 +150,8 @@ impl NetworkConfig {
         check_range("network.client_thread_count", self.client_thread_count.unwrap_or(1), 1..=16)
     }
 
-    pub(crate) fn apply_to(&self, options: &mut NetworkOptions) {
+    #[doc(hidden)]
+    pub fn apply_to(&self, options: &mut NetworkOptions) {
         options.socket_buffer_size = self.socket_buffer_bytes;
         options.congestion_control = self.congestion_control;
     }

@@ -20,7 +20,7 @@ const ENDPOINT_VARIABLES: [&str; 7] = [
 ];
 
 #[derive(Clone, PartialEq, Eq)]
-pub(crate) enum Location {
+pub enum Location {
     Directory(PathBuf),
     /// An `s3://`, `gs://` or `az://` URL.
     Bucket(Url),
@@ -29,7 +29,7 @@ pub(crate) enum Location {
 impl Location {
     /// Parses a URL, or else the path of a directory. An error does not repeat `text`, which may hold a
     /// secret.
-    pub(crate) fn parse(text: &Path) -> Result<Self, String> {
+    pub fn parse(text: &Path) -> Result<Self, String> {
         let is_url =
             |text: &&str| text.split_once("://").is_some_and(|(scheme, _)| !scheme.contains('/'));
         let Some(text) = text.to_str().filter(is_url) else {
@@ -72,14 +72,14 @@ impl Location {
     }
 
     /// Returns the URL's `endpoint`, without a user or a password.
-    pub(crate) fn find_endpoint(&self) -> Option<String> {
+    pub fn find_endpoint(&self) -> Option<String> {
         let Self::Bucket(url) = self else { return None };
         let endpoint = Url::parse(&url.query_pairs().find(|(key, _)| key == "endpoint")?.1).ok()?;
         Some(endpoint[url::Position::BeforeHost..url::Position::AfterPath].to_owned())
     }
 
     /// Returns the values of the environment variables that select this location's server.
-    pub(crate) fn read_endpoint_variables(&self) -> String {
+    pub fn read_endpoint_variables(&self) -> String {
         if matches!(self, Self::Directory(_)) || self.find_endpoint().is_some() {
             return String::new();
         }
@@ -87,7 +87,7 @@ impl Location {
     }
 
     /// Returns the path, or the URL without its query, for messages.
-    pub(crate) fn to_path(&self) -> PathBuf {
+    pub fn to_path(&self) -> PathBuf {
         match self {
             Self::Directory(path) => path.clone(),
             Self::Bucket(url) => url[..url::Position::AfterPath].into(),
@@ -95,7 +95,7 @@ impl Location {
     }
 
     /// Returns the same for the object or prefix `name`.
-    pub(crate) fn join_name(&self, name: &str) -> PathBuf {
+    pub fn join_name(&self, name: &str) -> PathBuf {
         self.to_path().join(name)
     }
 }

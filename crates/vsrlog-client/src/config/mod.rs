@@ -21,24 +21,28 @@ use vsrlog_core::ProtocolConfig;
 use vsrlog_core::config::MAX_ROLLBACK_TOLERANCE;
 use vsrlog_core::quorum::{MAX_REPLICA_COUNT, MAX_VOTER_COUNT, Member, MemberRole, Membership};
 use vsrlog_core::types::{ClusterId, Epoch, ReplicaId};
+use vsrlog_transport::CertificateError;
 
 use self::address::Address;
 pub(crate) use self::address::{check_address, resolve_address};
 pub use self::archive::ArchiveConfig;
+pub use self::new_replica::ReplicaLocation;
 pub use self::syntax::parse_toml;
 pub use self::tuning::{NetworkConfig, StorageConfig};
-use crate::CONFIG_FILE_NAME;
 use crate::files::replace_file;
 
+/// The name of the configuration file that `create_cluster` writes.
+pub const CONFIG_FILE_NAME: &str = "cluster.toml";
+
 /// The directory of the default certificate paths.
-pub(crate) const CERTIFICATE_DIRECTORY: &str = "certificates";
+pub const CERTIFICATE_DIRECTORY: &str = "certificates";
 
 /// The configuration of a cluster. `docs/configuration.md` describes the file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 #[non_exhaustive]
 pub struct Config {
-    /// The id that [`create_cluster`](crate::create_cluster) drew.
+    /// The id that `create_cluster` drew.
     #[serde(with = "syntax::hexadecimal")]
     pub cluster_id: ClusterId,
     /// The certificate of the authority that signs all other certificates.
@@ -125,9 +129,27 @@ pub enum ConfigError {
     InvalidValue(String),
     #[error("cannot resolve {key} = {address:?}: {cause}")]
     UnresolvedAddress { key: String, address: String, cause: Arc<io::Error> },
+    #[error(transparent)]
+    Certificate(Arc<CertificateError>),
+}
+
+impl From<CertificateError> for ConfigError {
+    fn from(error: CertificateError) -> Self {
+        Self::Certificate(Arc::new(error))
+    }
 }
 
 impl Config {
+    /// Returns the configuration with which a new cluster gets the settings that `membership` stores.
+    #[doc(hidden)]
+    pub fn with_stored_values(&self, membership: &Membership) -> Self {
+        let mut config = self.clone();
+        if let Some(tolerance) = membership.find_rollback_tolerance() {
+            config.protocol.rollback_tolerance = tolerance.into();
+        }
+        config
+    }
+
     /// Reads and validates the TOML file at `path`, or `cluster.toml` in the directory `path`.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
         let path = path.as_ref();
@@ -175,11 +197,8 @@ impl Config {
     }
 
     /// Creates a configuration with the default paths below `directory`.
-    pub(crate) fn new(
-        cluster_id: ClusterId,
-        replicas: Vec<ReplicaConfig>,
-        directory: &Path,
-    ) -> Self {
+    #[doc(hidden)]
+    pub fn new(cluster_id: ClusterId, replicas: Vec<ReplicaConfig>, directory: &Path) -> Self {
         let mut config = Self {
             cluster_id,
             authority_certificate: PathBuf::new(),
@@ -200,24 +219,24 @@ impl Config {
 
     /// Validates the configuration and returns the membership of a new cluster with its replicas. For
     /// an existing cluster that is only a placeholder.
-    pub(crate) fn to_membership(&self) -> Result<Membership, ConfigError> {
+    #[doc(hidden)]
+    pub fn to_membership(&self) -> Result<Membership, ConfigError> {
         self.validate()?;
         self.create_membership().map_err(ConfigError::InvalidValue)
     }
 
     /// Fails if a replica cannot provide `protocol.rollback_tolerance`. Files with such a value still load, because
     /// backups of earlier releases contain them.
-    pub(crate) fn check_rollback_tolerance(&self) -> Result<(), ConfigError> {
+    #[doc(hidden)]
+    pub fn check_rollback_tolerance(&self) -> Result<(), ConfigError> {
         let (tolerance, range) = (self.protocol.rollback_tolerance, 0..=MAX_ROLLBACK_TOLERANCE);
         tuning::check_range("protocol.rollback_tolerance", tolerance, range)
             .map_err(ConfigError::InvalidValue)
     }
 
     /// Resolves the address that `replica` binds. It may block on DNS.
-    pub(crate) fn resolve_listen_address(
-        &self,
-        replica: ReplicaId,
-    ) -> Result<SocketAddr, ConfigError> {
+    #[doc(hidden)]
+    pub fn resolve_listen_address(&self, replica: ReplicaId) -> Result<SocketAddr, ConfigError> {
         let (key, address) = match &self.replicas[replica.to_index()] {
             ReplicaConfig { listen_address: Some(address), .. } => ("listen_address", address),
             ReplicaConfig { address, .. } => ("address", address),
@@ -226,7 +245,8 @@ impl Config {
     }
 
     /// Parses and validates the content of a file in `directory`.
-    pub(crate) fn parse(bytes: &[u8], directory: &Path) -> Result<Self, String> {
+    #[doc(hidden)]
+    pub fn parse(bytes: &[u8], directory: &Path) -> Result<Self, String> {
         let mut config: Self = syntax::parse_toml(bytes)?;
         config.complete_paths(directory);
         config.check_values()?;
@@ -311,7 +331,8 @@ impl Config {
 
     /// Validates the configuration, and returns the content of a file in the absolute `directory`.
     /// Paths other than `absolute_paths` become relative if they are below it.
-    pub(crate) fn encode_file(
+    #[doc(hidden)]
+    pub fn encode_file(
         &self,
         directory: &Path,
         absolute_paths: &[PathBuf],

@@ -63,7 +63,7 @@ impl fmt::Display for Position {
     }
 }
 
-/// A committed record of a [`PlainLog`](crate::PlainLog), or a committed request.
+/// A committed record of a `PlainLog`, or a committed request.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Record {

@@ -4,6 +4,7 @@ mod coalescer;
 mod connector;
 mod driver;
 mod error;
+mod local_link;
 mod long_poll;
 mod membership;
 mod operator;
@@ -34,6 +35,7 @@ pub use self::coalescer::{CoalescedCall, CoalescedReply, Coalescer, RequestEncod
 pub use self::connector::{ClientOptions, Connector};
 use self::driver::{CallKind, Driver};
 pub use self::error::ClientError;
+pub use self::local_link::LocalLink;
 pub use self::long_poll::LongPoll;
 pub(crate) use self::poller::Question;
 use self::poller::{Poller, TimeLimit};
@@ -44,7 +46,6 @@ pub(crate) use self::subscription::Source;
 pub use self::subscription::{Position, Record, Subscription};
 pub use self::typed::{TypedClient, TypedReply};
 use crate::config::Config;
-use crate::replica::LocalLink;
 
 /// A session with a cluster. It finds a near replica, retries and reconnects by itself.
 ///
@@ -101,7 +102,7 @@ impl Client {
 
     /// Returns a clone whose requests, reads and subscriptions fail with
     /// [`ClientError::WrongStateMachine`], before they are sent, unless the cluster's state machine has
-    /// this [name](crate::StateMachine::get_name).
+    /// this [name](vsrlog_core::state_machine::StateMachine::get_name).
     pub fn with_state_machine(&self, name: &str) -> Self {
         Self { state_machine: Some(StateMachineName::new(name)), ..self.clone() }
     }
@@ -175,7 +176,7 @@ impl Client {
         }
     }
 
-    /// Runs [`StateMachine::read`](crate::StateMachine::read) on a near replica, or on another one
+    /// Runs [`StateMachine::read`](vsrlog_core::state_machine::StateMachine::read) on a near replica, or on another one
     /// if that does not answer. The result reflects every request that completed, in any
     /// client, before this call.
     pub fn read(&self, query: impl Into<Bytes>) -> Call {
@@ -187,7 +188,7 @@ impl Client {
         self.start_call(CallKind::Read(ReadTarget::Replica(replica)), query.into())
     }
 
-    /// Runs [`StateMachine::read`](crate::StateMachine::read) on any one replica. This needs no
+    /// Runs [`StateMachine::read`](vsrlog_core::state_machine::StateMachine::read) on any one replica. This needs no
     /// quorum and saves a round trip. The state is a committed one, but may be arbitrarily old, also
     /// older than that of an earlier read; [`Reply::op`] identifies it.
     pub fn read_stale<Q: Into<Bytes>>(
@@ -252,7 +253,8 @@ impl Client {
         self.owner.driver.wait_until_stopped().await;
     }
 
-    pub(crate) fn attach_local_link(
+    #[doc(hidden)]
+    pub fn attach_local_link(
         &self,
         link: LocalLink,
         receiver: UnboundedReceiver<Message>,

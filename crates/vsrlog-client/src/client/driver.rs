@@ -23,6 +23,7 @@ use vsrlog_core::types::{Instant, OpNumber, ReplicaId, ReplicaSet, StateMachineN
 use vsrlog_transport::{ClientEvent, ClientTransport, ConnectionError};
 
 use super::connector::SharedMembership;
+use super::local_link::LocalLink;
 use super::poll_router::{ClusterState, PollRouter};
 use super::process::OwnerProcess;
 use super::runtime::ClientRuntime;
@@ -30,7 +31,6 @@ use super::{ClientError, Connector};
 use crate::clock::BootClock;
 use crate::peer_addresses::PeerAddresses;
 use crate::random::draw_unique_number;
-use crate::replica::LocalLink;
 
 /// After one replica has proved incompatible, the time that the others get to accept the client.
 const INCOMPATIBILITY_TIMEOUT: Duration = Duration::from_secs(1);

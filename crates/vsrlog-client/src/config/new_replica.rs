@@ -9,7 +9,24 @@ use vsrlog_core::types::ReplicaId;
 use vsrlog_transport::{Certificate, CertificateAuthority, CertificateError, Identity};
 
 use super::{Config, ConfigError, ReplicaConfig};
-use crate::{CreateError, ReplicaLocation};
+
+/// Where a replica of a new cluster runs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReplicaLocation {
+    /// See [`ReplicaConfig::address`].
+    pub address: String,
+    /// See [`ReplicaConfig::zone`].
+    pub zone: u8,
+    /// See [`ReplicaConfig::listen_address`].
+    pub listen_address: Option<String>,
+}
+
+impl ReplicaLocation {
+    /// Creates the location of a replica that binds `address` itself.
+    pub fn new(address: impl ToString, zone: u8) -> Self {
+        Self { address: address.to_string(), zone, listen_address: None }
+    }
+}
 
 impl Config {
     /// Adds an entry for a replica at `location`, issues its certificate unless one exists, and returns
@@ -24,7 +41,7 @@ impl Config {
         location: ReplicaLocation,
         membership: &Membership,
         directory: &Path,
-    ) -> Result<ReplicaId, CreateError> {
+    ) -> Result<ReplicaId, ConfigError> {
         let ReplicaLocation { address, zone, listen_address } = location;
         let mut config = self.clone();
         config.merge_members(membership, directory);
@@ -116,5 +133,11 @@ fn retire_file(path: &Path) -> Result<(), CertificateError> {
             Err(CertificateError::Write { path: retired_path, source })
         }
         _ => Ok(()),
+    }
+}
+
+impl From<ReplicaLocation> for ReplicaConfig {
+    fn from(ReplicaLocation { address, zone, listen_address }: ReplicaLocation) -> Self {
+        Self { address, zone, listen_address, ..Self::default() }
     }
 }

@@ -445,9 +445,11 @@ fn can_repeat_after(error: &ClientError, is_pinned: bool) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use vsrlog::PlainLog;
+    use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
+
     use super::*;
-    use crate::PlainLog;
-    use crate::testing::TestCluster;
+    use crate::{ClientOptions, Config, Connector};
 
     /// Passes `OpNotReached` for `op` to the poller of a subscription, and returns whether its timeout restarted.
     fn reject_attempt(client: &Client, replica: ReplicaId, op: OpNumber) -> bool {
@@ -466,7 +468,12 @@ mod tests {
     #[tokio::test]
     async fn op_not_reached_is_no_idle_log_if_the_client_has_seen_the_commit() {
         let cluster = TestCluster::start(1, PlainLog::default).unwrap();
-        let client = cluster.connect_client().await.unwrap();
+        // The types of `vsrlog` belong to another build of this crate.
+        let config: Config =
+            toml::Value::try_from(cluster.get_config()).unwrap().try_into().unwrap();
+        let (timeout, connect_timeout) = (TEST_TIMEOUT, TEST_TIMEOUT);
+        let options = ClientOptions { timeout, connect_timeout, ..Default::default() };
+        let client = Connector::new(&config, options).unwrap().connect().await.unwrap();
         let op = crate::LogClient::new(client.clone()).append("").await.unwrap().op;
         let (replica, router) = (ReplicaId(0), &client.owner.driver.poll_router);
 

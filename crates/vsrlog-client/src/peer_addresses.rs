@@ -28,11 +28,11 @@ struct Lookup {
 
 /// The last result for each host name. Clones share it.
 #[derive(Clone, Default)]
-pub(crate) struct Resolver(Arc<Mutex<HashMap<String, Lookup>>>);
+pub struct Resolver(Arc<Mutex<HashMap<String, Lookup>>>);
 
 impl Resolver {
     /// Returns what `name` last resolved to, and starts another lookup if that is old.
-    pub(crate) fn poll_address(&self, name: &str) -> Option<SocketAddr> {
+    pub fn poll_address(&self, name: &str) -> Option<SocketAddr> {
         if let Ok(address) = name.parse() {
             return Some(address);
         }
@@ -87,7 +87,7 @@ struct Peer {
 
 /// The addresses that one transport dials.
 #[derive(Clone)]
-pub(crate) struct PeerAddresses {
+pub struct PeerAddresses {
     configured_names: Arc<BTreeMap<ReplicaId, String>>,
     resolver: Resolver,
     peers: BTreeMap<ReplicaId, Peer>,
@@ -96,7 +96,7 @@ pub(crate) struct PeerAddresses {
 impl PeerAddresses {
     /// Resolves the configured addresses, which may block on DNS. Fails only if none resolves: the
     /// name of a dead machine may not exist. Slow lookups continue in the background, except that of `own_id`.
-    pub(crate) fn resolve_configured(
+    pub fn resolve_configured(
         config: &Config,
         own_id: Option<ReplicaId>,
     ) -> Result<Self, ConfigError> {
@@ -145,25 +145,25 @@ impl PeerAddresses {
     }
 
     /// Iterates over the replicas that are dialed, or would be if their names resolved.
-    pub(crate) fn iter_addresses(&self) -> impl Iterator<Item = (ReplicaId, Option<SocketAddr>)> {
+    pub fn iter_addresses(&self) -> impl Iterator<Item = (ReplicaId, Option<SocketAddr>)> {
         self.peers.iter().map(|(&id, peer)| (id, peer.address))
     }
 
     /// Returns the addresses with which a transport starts, by replica id.
-    pub(crate) fn list_addresses(&self) -> Vec<Option<SocketAddr>> {
+    pub fn list_addresses(&self) -> Vec<Option<SocketAddr>> {
         let ids = (0..=self.peers.keys().last().map_or(0, |id| id.0)).map(ReplicaId);
         ids.map(|id| self.peers.get(&id)?.address).collect()
     }
 
     /// Returns whether [`Self::update_peers`] may find a new address for `replica` by waiting.
-    pub(crate) fn has_host_name(&self, replica: ReplicaId) -> bool {
+    pub fn has_host_name(&self, replica: ReplicaId) -> bool {
         self.peers.get(&replica).is_some_and(|peer| peer.name.parse::<SocketAddr>().is_err())
     }
 
     /// Returns, in order, the changes after which the transport dials the members of `membership`.
     /// `None` ends a link. Unless the membership `is_current`, the other configured replicas stay
     /// too, because they may be the only ones that know a later one.
-    pub(crate) fn update_peers(
+    pub fn update_peers(
         &mut self,
         membership: &Membership,
         is_current: bool,
@@ -241,7 +241,7 @@ mod tests {
         peers.resolver.0.lock().unwrap().get_mut("localhost:1").unwrap().address = old_address;
 
         assert_eq!(peers.update_peers(&membership, true, |_| true), []);
-        let deadline = Instant::now() + crate::testing::TEST_TIMEOUT;
+        let deadline = Instant::now() + vsrlog::testing::TEST_TIMEOUT;
         while peers.update_peers(&membership, true, |_| false) != [(ReplicaId(0), address)] {
             assert!(Instant::now() < deadline);
             std::thread::sleep(Duration::from_millis(10));
@@ -252,7 +252,7 @@ mod tests {
     fn start_omits_a_wildcard_answer_and_does_not_wait_for_a_slow_lookup() {
         let resolve_name = |name: &str| {
             if name == "slow:1" {
-                std::thread::sleep(crate::testing::TEST_TIMEOUT);
+                std::thread::sleep(vsrlog::testing::TEST_TIMEOUT);
             }
             Ok((if name == "wildcard:1" { [0; 4] } else { [127, 0, 0, 1] }, 1).into())
         };

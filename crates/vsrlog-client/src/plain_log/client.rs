@@ -30,7 +30,7 @@ const RECORDS: Source = Source {
     skips_trimmed_ops: true,
 };
 
-/// A session with a cluster that runs a [`PlainLog`](super::PlainLog). Clones share the session.
+/// A session with a cluster that runs a `PlainLog`. Clones share the session.
 ///
 /// Appends, trims and changes of the retention start when they are called, from any thread, and execute
 /// once each and in that order. Concurrent appends share an op. If one call fails, later ones may

@@ -19,12 +19,12 @@ use crate::Position;
 
 /// Makes a client that is connected to another state machine fail instead of misreading replies.
 const MAGIC: &[u8] = b"vL1";
-pub(super) const FRAME_HEADER_SIZE: usize = 20;
+pub const FRAME_HEADER_SIZE: usize = 20;
 /// Leaves room for the framing in the reply to a fetch.
-pub(super) const MAX_APPEND_BYTES: usize = MAX_PAYLOAD_SIZE - 32;
+pub const MAX_APPEND_BYTES: usize = MAX_PAYLOAD_SIZE - 32;
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum Request {
+pub enum Request {
     Append,
     /// Stored logs hold it.
     Trim {
@@ -40,13 +40,13 @@ pub(super) enum Request {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum Query {
+pub enum Query {
     Fetch(Position),
     GetBounds,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum Response {
+pub enum Response {
     Done,
     Malformed,
     TooLarge { size: usize },
@@ -56,24 +56,24 @@ pub(super) enum Response {
     LostHistory { op: OpNumber, restored_op: OpNumber, next_op: OpNumber },
 }
 
-pub(super) fn encode_message(message: &impl Serialize, payload: &[u8]) -> Vec<u8> {
+pub fn encode_message(message: &impl Serialize, payload: &[u8]) -> Vec<u8> {
     let mut bytes = postcard::to_extend(message, MAGIC.to_vec()).expect("the type is encodable");
     bytes.extend_from_slice(payload);
     bytes
 }
 
 /// Returns a message and its payload.
-pub(super) fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
+pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
     postcard::take_from_bytes(bytes.strip_prefix(MAGIC)?).ok()
 }
 
 /// A size above the range exceeds every request limit, so its record is never sent.
-pub(super) fn encode_size(bytes: &[u8]) -> [u8; 4] {
+pub fn encode_size(bytes: &[u8]) -> [u8; 4] {
     u32::try_from(bytes.len()).unwrap_or(u32::MAX).to_le_bytes()
 }
 
 /// Removes the first record from `bytes`. Without a complete one, it leaves them unchanged.
-pub(super) fn take_record<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+pub fn take_record<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     let (size, remainder) = bytes.split_first_chunk()?;
     let (record, remainder) = remainder.split_at_checked(u32::from_le_bytes(*size) as usize)?;
     *bytes = remainder;
@@ -81,20 +81,20 @@ pub(super) fn take_record<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
 }
 
 /// The records of one op.
-pub(super) struct Frame<'a> {
-    pub(super) op: OpNumber,
-    pub(super) timestamp: Timestamp,
-    pub(super) records: &'a [u8],
+pub struct Frame<'a> {
+    pub op: OpNumber,
+    pub timestamp: Timestamp,
+    pub records: &'a [u8],
 }
 
 impl<'a> Frame<'a> {
     /// Returns the frame that stores the `end` of the previous block, which a trim can delete.
-    pub(super) fn create_link(end: Position) -> Self {
+    pub fn create_link(end: Position) -> Self {
         Self { op: end.op, timestamp: Timestamp(end.index.into()), records: &[] }
     }
 
     /// Returns the position after the last record of its op.
-    pub(super) fn compute_end(mut self) -> Position {
+    pub fn compute_end(mut self) -> Position {
         let index = match self.records {
             [] => self.timestamp.0 as u32,
             _ => std::iter::from_fn(|| take_record(&mut self.records)).count() as u32,
@@ -102,7 +102,7 @@ impl<'a> Frame<'a> {
         Position { op: self.op, index }
     }
 
-    pub(super) fn append_to(&self, bytes: &mut Vec<u8>) {
+    pub fn append_to(&self, bytes: &mut Vec<u8>) {
         bytes.extend_from_slice(&self.op.0.to_le_bytes());
         bytes.extend_from_slice(&self.timestamp.0.to_le_bytes());
         bytes.extend_from_slice(&encode_size(self.records));
@@ -110,7 +110,7 @@ impl<'a> Frame<'a> {
     }
 
     /// Removes the first frame from `bytes`. Without a complete one, it leaves them unchanged.
-    pub(super) fn take_from(bytes: &mut &'a [u8]) -> Option<Self> {
+    pub fn take_from(bytes: &mut &'a [u8]) -> Option<Self> {
         let (op, remainder) = bytes.split_first_chunk()?;
         let (timestamp, mut remainder) = remainder.split_first_chunk()?;
         let records = take_record(&mut remainder)?;

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::tuning::check_range;
-use crate::objects::Location;
+use crate::location::Location;
 
 /// The object store to which replicas move old history.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +34,8 @@ impl ArchiveConfig {
     }
 
     /// Checks both values.
-    pub(crate) fn parse_location(&self) -> Result<Location, String> {
+    #[doc(hidden)]
+    pub fn parse_location(&self) -> Result<Location, String> {
         check_range("archive.local_budget_mib", self.local_budget_mib, 1..=1 << 40)?;
         match Location::parse(self.url.as_ref()) {
             Ok(Location::Directory(path)) if path.is_relative() => {
