@@ -30,7 +30,10 @@ A typed state has no access to the writer, and `into` or `with` can write a `Has
 | **Rotate all lists of one type and field, decode, and ignore their order if the state is still equal** | Chosen. It does not depend on a hasher, and costs one decoding for each such group, off the commit path. An `IndexSet` is excluded by its name. |
 
 The last option fails if the keys and the values are separate elements, because a rotation then pairs them differently, and for a state with a NaN, which
-equals no state. The first option remains for those, with its faults. Refusing such types would stop programs that work.
+equals no state. Refusing such types would stop programs that work. The first option was kept for those at first, so one such map hid the order of every
+other list. Now the digest covers each type of list whose order 32 decodings preserve, and ignores only the lists that the type itself reorders. Those
+32 decodings are made only after the first check has seen another order. A wrong pairing of keys and values in such lists stays undetected: the bytes
+do not say which permutations the type undoes, and two correct replicas differ by one of them.
 
 ## A restart before the comparison
 

@@ -1,7 +1,7 @@
 //! Timers of a state machine, and the replicated clock on which they run.
 //!
 //! *Running time* is log time without its jumps and resets. It is a function of the log, and never decreases, so
-//! deadlines have a fixed order and a reached one stays reached. [Ages](crate::age) have neither property.
+//! deadlines have a fixed order and a reached one stays reached. Ages have neither property.
 //!
 //! The deadlines are part of the state machine's own state, and the library asks only for the earliest. So they are in
 //! every checkpoint and backup, and cancelling one needs no call. `replica/time/timers.rs` appends the entries.

@@ -59,8 +59,8 @@ pub(super) struct List {
 pub(super) enum IgnoredOrders<'a> {
     /// Those at these ascending offsets.
     Offsets(&'a [usize]),
-    /// All, and also the order of the bytes in a string.
-    All,
+    /// All but those at these ascending offsets, and also the order of the bytes in a string.
+    AllExcept(&'a [usize]),
 }
 
 impl IgnoredOrders<'_> {
@@ -69,7 +69,7 @@ impl IgnoredOrders<'_> {
     fn contains_offset(self, offset: usize) -> bool {
         match self {
             Self::Offsets(offsets) => offsets.binary_search(&offset).is_ok(),
-            Self::All => true,
+            Self::AllExcept(offsets) => offsets.binary_search(&offset).is_err(),
         }
     }
 }
@@ -321,7 +321,7 @@ mod tests {
                 Old { id: 1, amount: elements.map(T::from).into_iter().collect::<Vec<_>>() };
             compute_unordered_digest(
                 &encode_value(&value, Vec::new()).unwrap(),
-                IgnoredOrders::All,
+                IgnoredOrders::AllExcept(&[]),
                 |_| false,
             )
             .unwrap()

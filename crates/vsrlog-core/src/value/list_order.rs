@@ -16,7 +16,8 @@ const MAX_DECODED_BYTES: usize = 1 << 20;
 
 /// Returns a digest that covers the order of each list that affects the equality of `state`.
 ///
-/// It covers no order if a decoding reorders such a list, as with the keys and the values of a `HashMap` in two lists.
+/// If a decoding reorders such a list, as with the keys and the values of a `HashMap` in two lists, the digest
+/// covers the order of the lists that no decoding reorders.
 pub(crate) fn compute_typed_state_digest<T: Serialize + DeserializeOwned + PartialEq>(
     state: &T,
 ) -> Option<u64> {
@@ -24,16 +25,49 @@ pub(crate) fn compute_typed_state_digest<T: Serialize + DeserializeOwned + Parti
     let (_, significant_offsets) = encoding.compute_digest::<T>()?;
     let unordered_types = find_unordered_types(state, &encoding)?;
 
-    let expected_digest = compute_list_digest(&encoding, &unordered_types, &[]);
+    let compute_digest = |encoding: &Encoding, significant_offsets: &[usize]| {
+        let offsets = find_offsets(encoding, &unordered_types);
+        compute_list_digest(encoding, IgnoredOrders::Offsets(&offsets), significant_offsets)
+    };
+
+    let expected_digest = compute_digest(&encoding, &[]);
     let decoding_count = MAX_DECODING_COUNT.min(MAX_DECODED_BYTES.div_ceil(encoding.bytes.len()));
     let is_order_stable = (0..decoding_count)
         .filter_map(|_| encoding.reencode_bytes::<T>(&encoding.bytes))
-        .all(|it| compute_list_digest(&it, &unordered_types, &[]) == expected_digest);
+        .all(|restored| compute_digest(&restored, &[]) == expected_digest);
     if is_order_stable {
-        compute_list_digest(&encoding, &unordered_types, &significant_offsets)
-    } else {
-        encoding.compute_unordered_digest(&significant_offsets)
+        return compute_digest(&encoding, &significant_offsets);
     }
+    let offsets = find_offsets(&encoding, &find_stable_types::<T>(&encoding, &unordered_types));
+    compute_list_digest(&encoding, IgnoredOrders::AllExcept(&offsets), &significant_offsets)
+}
+
+/// Returns the type hashes of the lists and tuples, apart from `unordered_types`, whose order every decoding preserves.
+fn find_stable_types<T: Serialize + DeserializeOwned>(
+    encoding: &Encoding,
+    unordered_types: &BTreeSet<u64>,
+) -> BTreeSet<u64> {
+    let lists = find_lists(&encoding.bytes).into_iter().flatten();
+    let mut types =
+        BTreeSet::from_iter(lists.map(|list| encoding.trace.get_collection(list.offset).type_hash));
+    types.retain(|type_hash| !unordered_types.contains(type_hash));
+    if types.len() > MAX_GROUP_COUNT {
+        return BTreeSet::new();
+    }
+    for _ in 0..MAX_DECODING_COUNT {
+        let Some(restored) = encoding.reencode_bytes::<T>(&encoding.bytes) else { break };
+        let has_same_order = |types: &BTreeSet<u64>| {
+            let [expected, actual] = [encoding, &restored].map(|encoding| {
+                let offsets = find_offsets(encoding, types);
+                compute_list_digest(encoding, IgnoredOrders::AllExcept(&offsets), &[])
+            });
+            expected == actual
+        };
+        if !has_same_order(&types) {
+            types.retain(|&type_hash| has_same_order(&BTreeSet::from([type_hash])));
+        }
+    }
+    types
 }
 
 /// Returns the type hashes of the lists that can be rotated without changing `state`.
@@ -62,15 +96,18 @@ fn find_unordered_types<T: DeserializeOwned + PartialEq>(
     Some(groups.into_keys().collect())
 }
 
+/// Returns the ascending offsets of the collections whose type hash is in `types`.
+fn find_offsets(encoding: &Encoding, types: &BTreeSet<u64>) -> Vec<usize> {
+    let collections = encoding.trace.collections.iter();
+    collections.filter(|it| types.contains(&it.type_hash)).map(|it| it.offset).collect()
+}
+
 fn compute_list_digest(
     encoding: &Encoding,
-    unordered_types: &BTreeSet<u64>,
+    ignored_orders: IgnoredOrders<'_>,
     significant_offsets: &[usize],
 ) -> Option<u64> {
-    let collections = encoding.trace.collections.iter();
-    let unordered = collections.filter(|it| unordered_types.contains(&it.type_hash));
-    let offsets = Vec::from_iter(unordered.map(|it| it.offset));
-    compute_unordered_digest(&encoding.bytes, IgnoredOrders::Offsets(&offsets), |entry| {
+    compute_unordered_digest(&encoding.bytes, ignored_orders, |entry| {
         significant_offsets.binary_search(&entry.range.start).is_ok()
     })
 }
@@ -163,6 +200,15 @@ mod tests {
             }
         }
         let states = (0..20).map(|_| Columns(HashMap::from([(1, 10), (2, 20), (3, 30)])));
-        assert_eq!(count_digests(states), 1);
+        assert_eq!(count_digests(states.clone()), 1);
+        let queues = [[1, 2, 3], [3, 2, 1]].map(Vec::<u32>::from).into_iter().cycle();
+        assert_eq!(count_digests(states.zip(queues)), 2);
+    }
+
+    #[test]
+    fn order_of_a_list_counts_beside_a_hashed_one_and_a_nan() {
+        let queues = [[1, 2, 3], [3, 2, 1]].map(Vec::<u32>::from).into_iter().cycle().take(20);
+        let states = queues.map(|queue| (f64::NAN, queue, create_set([(1, 2), (2, 1), (3, 4)])));
+        assert_eq!(count_digests(states), 2);
     }
 }

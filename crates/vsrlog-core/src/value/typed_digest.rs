@@ -99,8 +99,8 @@ impl Encoding {
     }
 
     /// Returns [`StateDigests::unordered`]. `offsets` are those of [`compute_digest`](Self::compute_digest).
-    pub(super) fn compute_unordered_digest(&self, offsets: &[usize]) -> Option<u64> {
-        compute_unordered_digest(&self.bytes, IgnoredOrders::All, |entry| {
+    fn compute_unordered_digest(&self, offsets: &[usize]) -> Option<u64> {
+        compute_unordered_digest(&self.bytes, IgnoredOrders::AllExcept(&[]), |entry| {
             entry.is_field && offsets.binary_search(&entry.range.start).is_ok()
         })
     }
