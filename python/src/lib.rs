@@ -23,7 +23,8 @@ mod _native {
     #[pymodule_export]
     use crate::ledger::{
         create_accounts, create_transfers, delete_history, find_op_at_time, get_summary,
-        list_result_names, lookup_accounts, lookup_transfers,
+        get_table_usage, list_result_names, lookup_accounts, lookup_holds, lookup_references,
+        lookup_transfers, set_table_limits, update_accounts,
     };
     #[pymodule_export]
     use crate::log::{append_records, get_bounds, get_max_record_bytes, set_retention, trim_log};

@@ -133,14 +133,34 @@ pub(crate) fn subscribe_to_transfers(
     }))
 }
 
-type TransferRow = (u128, Option<u128>, Option<u128>, u64, Option<u32>, u16, Option<u16>);
+type TransferRow = (
+    u128,
+    Option<u128>,
+    Option<u128>,
+    u64,
+    Option<u32>,
+    u16,
+    Option<u16>,
+    u128,
+    u128,
+    u64,
+    u32,
+    u32,
+);
+type ExportedRow = (u64, u32, Option<u64>, TransferRow, Option<u8>, (u64, u64, u64));
 
-fn convert_transfer(item: ExportedTransfer) -> (u64, u32, Option<u64>, TransferRow, Option<u8>) {
-    let Transfer { id, amount, code, .. } = item.transfer;
+fn convert_transfer(item: ExportedTransfer) -> ExportedRow {
+    let Transfer {
+        id, amount, code, pending_id, reference, user_data, timeout_s, value_date, ..
+    } = item.transfer;
+    let amounts = (item.amounts.posted, item.amounts.held, item.amounts.released);
     let known = (!item.lost_fields.accounts).then_some(item.transfer);
     let (debit_id, credit_id) = known.map(|it| (it.debit_account_id, it.credit_account_id)).unzip();
     let (ledger, flags) = known.map(|it| (it.ledger, it.flags)).unzip();
     let timestamp_ns = (!item.lost_fields.timestamp).then_some(item.timestamp_ns);
-    let row = (id, debit_id, credit_id, amount, ledger, code, flags);
-    (item.op.0, item.item_index, timestamp_ns, row, item.result.map(|result| result as u8))
+    let row = (
+        id, debit_id, credit_id, amount, ledger, code, flags, pending_id, reference, user_data,
+        timeout_s, value_date,
+    );
+    (item.op.0, item.item_index, timestamp_ns, row, item.result.map(|result| result as u8), amounts)
 }

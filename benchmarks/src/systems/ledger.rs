@@ -49,6 +49,7 @@ impl System for Ledger {
                 ledger: 1,
                 code: 1,
                 flags: 0,
+                ..Transfer::default()
             })
             .collect();
         let (client, calls) = self.sessions.select_session();

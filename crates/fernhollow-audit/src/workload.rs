@@ -29,7 +29,7 @@ pub(crate) fn get_id_time_ms(transfer_id: u128) -> u64 {
 pub(crate) fn create_account(index: u32) -> Account {
     let number = u64::from(index) + 1;
     let id = u128::from(mix_bits(number)) << 64 | u128::from(number);
-    Account { id, ledger: 1, code: 0, flags: u16::from(index % 8 != 7), reserved: 0 }
+    Account { id, ledger: 1, code: 0, flags: u16::from(index % 8 != 7), user_data: 0 }
 }
 
 /// Returns the index of the account with `id`.
@@ -80,6 +80,7 @@ impl BatchSeed {
             ledger: 1,
             code: 0,
             flags: if is_linked { LINKED_FLAG } else { 0 },
+            ..Transfer::default()
         }
     }
 }

@@ -45,6 +45,7 @@ fn generate_batch(
         ledger: 840,
         code: random.random_range(1..=16),
         flags: 0,
+        ..Transfer::default()
     };
     (0..size as u64).map(generate_transfer).collect()
 }

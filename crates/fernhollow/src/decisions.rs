@@ -7,7 +7,7 @@ use serde::{Serialize, Serializer};
 use vsrlog::OpNumber;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::records::Transfer;
+use crate::records::{Amounts, OptionalWords, Transfer};
 use crate::results::TransferResult;
 
 /// The wire code of a result that is lost.
@@ -33,7 +33,8 @@ impl LostFields {
 }
 
 /// A transfer that the ledger has decided. It serializes as one flat object, with the ids as decimal
-/// strings, the result by name, and null for each lost field.
+/// strings, the result by name, and null for each lost field. The optional fields and the amounts follow only if
+/// it is not [plain](Self::is_plain).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct ExportedTransfer {
@@ -43,16 +44,24 @@ pub struct ExportedTransfer {
     pub item_index: u32,
     /// The log timestamp of that op, in Unix nanoseconds.
     pub timestamp_ns: u64,
-    /// The transfer as it was submitted.
+    /// The transfer as it was submitted. A successful post or void has the accounts, ledger and code of its hold.
     pub transfer: Transfer,
     /// `None` only if release 0.1.0 decided the transfer and did not keep its result.
     pub result: Option<TransferResult>,
     /// The other fields that release 0.1.0 did not keep.
     pub lost_fields: LostFields,
+    /// What it has added to the totals of its accounts.
+    pub amounts: Amounts,
+}
+
+#[inline(always)]
+fn compute_plain_amounts(transfer: &Transfer, result: Option<TransferResult>) -> Amounts {
+    let posted = if result == Some(TransferResult::Ok) { transfer.amount } else { 0 };
+    Amounts { posted, ..Amounts::default() }
 }
 
 impl ExportedTransfer {
-    /// Creates a transfer without lost fields.
+    /// Creates a transfer without lost fields, which has posted its amount if it succeeded.
     pub fn new(
         op: OpNumber,
         item_index: u32,
@@ -60,13 +69,26 @@ impl ExportedTransfer {
         transfer: Transfer,
         result: Option<TransferResult>,
     ) -> Self {
-        Self { op, item_index, timestamp_ns, transfer, result, lost_fields: LostFields::default() }
+        let (lost_fields, amounts) =
+            (LostFields::default(), compute_plain_amounts(&transfer, result));
+        Self { op, item_index, timestamp_ns, transfer, result, lost_fields, amounts }
     }
 
-    /// Encodes it like an item of a `lookup_transfers` reply.
-    pub fn to_bytes(self) -> [u8; 96] {
+    /// Returns whether it has no optional field, and has either failed or posted its amount without a hold.
+    #[inline]
+    pub fn is_plain(&self) -> bool {
+        let flags = if self.result == Some(TransferResult::Ok) { self.transfer.flags } else { 0 };
+        Transfer { flags, ..self.transfer }.is_plain()
+    }
+
+    /// Encodes it like a full item of a `lookup_transfers` reply.
+    pub fn to_bytes(self) -> TransferStateBytes {
         zerocopy::transmute!(TransferStateRecord {
-            transfer: self.transfer,
+            plain_fields: FromBytes::read_from_prefix(self.transfer.as_bytes())
+                .expect("it is larger")
+                .0,
+            optional_words: self.transfer.get_optional_words(),
+            amounts: self.amounts,
             op: self.op.0,
             timestamp_ns: self.timestamp_ns,
             item_index: self.item_index,
@@ -102,9 +124,10 @@ impl Serialize for ExportedTransfer {
             }
         }
 
-        let Self { op, item_index, timestamp_ns, transfer, result, lost_fields } = self;
+        let Self { op, item_index, timestamp_ns, transfer, result, lost_fields, amounts } = self;
         let accounts = (!lost_fields.accounts).then_some(transfer);
-        let mut object = serializer.serialize_struct("ExportedTransfer", 11)?;
+        let mut object = serializer
+            .serialize_struct("ExportedTransfer", if self.is_plain() { 11 } else { 19 })?;
         object.serialize_field("op", &op.0)?;
         object.serialize_field("item_index", item_index)?;
         object
@@ -119,6 +142,16 @@ impl Serialize for ExportedTransfer {
         object.serialize_field("code", &transfer.code)?;
         object.serialize_field("flags", &accounts.map(|it| it.flags))?;
         object.serialize_field("result", &result.map(TransferResult::get_name))?;
+        if !self.is_plain() {
+            object.serialize_field("pending_id", &Text(transfer.pending_id))?;
+            object.serialize_field("reference", &Text(transfer.reference))?;
+            object.serialize_field("user_data", &Text(transfer.user_data))?;
+            object.serialize_field("timeout_s", &transfer.timeout_s)?;
+            object.serialize_field("value_date", &transfer.value_date)?;
+            object.serialize_field("posted_amount", &amounts.posted)?;
+            object.serialize_field("held_amount", &amounts.held)?;
+            object.serialize_field("released_amount", &amounts.released)?;
+        }
         object.end()
     }
 }
@@ -138,14 +171,19 @@ pub enum TransferState {
         result: TransferResult,
         /// The log timestamp of that op, in Unix nanoseconds.
         timestamp_ns: u64,
-        /// The transfer as it was submitted.
+        /// As in [`ExportedTransfer`].
         transfer: Transfer,
         /// The fields that release 0.1.0 did not keep.
         lost_fields: LostFields,
+        /// What it has added to the totals of its accounts.
+        amounts: Amounts,
     },
     /// The history that holds the id, or that would hold it, is deleted.
     Deleted,
 }
+
+/// An encoded [`TransferState`].
+pub type TransferStateBytes = [u8; 168];
 
 const FOUND: u8 = 1;
 const DELETED: u8 = 2;
@@ -154,7 +192,7 @@ const DELETED: u8 = 2;
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 struct TransferStateRecord {
-    transfer: Transfer,
+    plain_fields: [u64; 8],
     op: u64,
     timestamp_ns: u64,
     item_index: u32,
@@ -162,12 +200,21 @@ struct TransferStateRecord {
     result: u8,
     lost_fields: u8,
     reserved: [u8; 9],
+    optional_words: OptionalWords,
+    amounts: Amounts,
 }
 
 impl From<ExportedTransfer> for TransferState {
     fn from(exported: ExportedTransfer) -> Self {
-        let ExportedTransfer { op, item_index, timestamp_ns, transfer, result, lost_fields } =
-            exported;
+        let ExportedTransfer {
+            op,
+            item_index,
+            timestamp_ns,
+            transfer,
+            result,
+            lost_fields,
+            amounts,
+        } = exported;
         result.map_or(Self::Deleted, |result| Self::Found {
             op,
             item_index,
@@ -175,6 +222,7 @@ impl From<ExportedTransfer> for TransferState {
             timestamp_ns,
             transfer,
             lost_fields,
+            amounts,
         })
     }
 }
@@ -182,16 +230,25 @@ impl From<ExportedTransfer> for TransferState {
 impl TransferState {
     /// Returns a found transfer as an export has it.
     pub fn to_exported(self) -> Option<ExportedTransfer> {
-        let Self::Found { op, item_index, result, timestamp_ns, transfer, lost_fields } = self
+        let Self::Found { op, item_index, result, timestamp_ns, transfer, lost_fields, amounts } =
+            self
         else {
             return None;
         };
         let result = Some(result);
-        Some(ExportedTransfer { op, item_index, timestamp_ns, transfer, result, lost_fields })
+        Some(ExportedTransfer {
+            op,
+            item_index,
+            timestamp_ns,
+            transfer,
+            result,
+            lost_fields,
+            amounts,
+        })
     }
 
     /// Encodes an item of a `lookup_transfers` reply.
-    pub fn to_bytes(self) -> [u8; 96] {
+    pub fn to_bytes(self) -> TransferStateBytes {
         match self.to_exported() {
             Some(exported) => exported.to_bytes(),
             None if self == Self::NotFound => [0; _],
@@ -202,19 +259,35 @@ impl TransferState {
         }
     }
 
+    /// Like [`TransferState::to_bytes`], but with zeros for the amounts of a plain transfer, so that a reply
+    /// can omit them.
+    pub(crate) fn to_reply_item(self) -> TransferStateBytes {
+        match self.to_exported().filter(ExportedTransfer::is_plain) {
+            Some(plain) => ExportedTransfer { amounts: Amounts::default(), ..plain }.to_bytes(),
+            None => self.to_bytes(),
+        }
+    }
+
     /// Decodes an item of a `lookup_transfers` reply.
-    pub fn from_bytes(bytes: [u8; 96]) -> Option<Self> {
+    pub fn from_bytes(bytes: TransferStateBytes) -> Option<Self> {
         let record: TransferStateRecord = zerocopy::transmute!(bytes);
         match record.presence {
             0 => Some(Self::NotFound),
-            FOUND => Some(Self::Found {
-                op: OpNumber(record.op),
-                item_index: record.item_index,
-                result: TransferResult::from_code(record.result)?,
-                timestamp_ns: record.timestamp_ns,
-                transfer: record.transfer,
-                lost_fields: LostFields::from_bits(record.lost_fields),
-            }),
+            FOUND => {
+                let (transfer, _) = Transfer::read_from_prefix(&bytes).ok()?;
+                let mut exported = ExportedTransfer::new(
+                    OpNumber(record.op),
+                    record.item_index,
+                    record.timestamp_ns,
+                    transfer.with_optional_words(record.optional_words),
+                    Some(TransferResult::from_code(record.result)?),
+                );
+                exported.lost_fields = LostFields::from_bits(record.lost_fields);
+                if !exported.is_plain() {
+                    exported.amounts = record.amounts;
+                }
+                Some(exported.into())
+            }
             DELETED => Some(Self::Deleted),
             _ => None,
         }

@@ -25,11 +25,14 @@ pub use client::{
     BatchReply, DeletionOutcome, LedgerClient, LedgerError, SummaryReply, TransferExport,
     WriteBatch,
 };
-pub use decisions::{ExportedTransfer, LostFields, TransferState};
+pub use decisions::{ExportedTransfer, LostFields, TransferState, TransferStateBytes};
 pub use ids::generate_transfer_id;
 #[cfg(feature = "server")]
 pub use ledger::{Ledger, LedgerLimits};
-pub use records::{Account, AccountState, Summary, Transfer, compose_transfer_id, get_id_time_ms};
+pub use records::{
+    Account, AccountControls, AccountState, AccountUpdate, Amounts, Hold, Summary, TableLimits,
+    TableUsage, Transfer, compose_transfer_id, get_id_time_ms,
+};
 pub use results::{AccountResult, Refusal, TransferResult};
 pub use wire::MAX_BATCH_SIZE;
 pub use wire::history::DeletionBound;

@@ -10,7 +10,8 @@ use fernhollow::Ledger;
 use vsrlog_cli::{OperatorCommand, report_error};
 
 use self::commands::{
-    balance, create_account, delete_history, export, import_log, lookup_transfer, transfer,
+    balance, create_account, delete_history, export, hold, import_log, limits, lookup_transfer,
+    transfer, update_account,
 };
 #[cfg(feature = "bench")]
 use self::commands::{bench, demo};
@@ -27,14 +28,24 @@ struct CommandLine {
 enum Command {
     /// Create an account.
     CreateAccount(create_account::Arguments),
+    /// Freeze, close or reopen an account, or set its overdraft limit.
+    UpdateAccount(update_account::Arguments),
     /// Move an amount from one account to another, or run a chain of linked transfers.
     Transfer(transfer::Arguments),
+    /// Move all or part of the amount of a hold.
+    Post(hold::PostArguments),
+    /// Release a hold.
+    Void(hold::ReleaseArguments),
     /// Show the totals of accounts.
     Balance(balance::Arguments),
     /// Print the decided transfers and their results, as JSON Lines.
     Export(export::Arguments),
     /// Print the transfers with the given ids, of any age, as JSON Lines.
     LookupTransfer(lookup_transfer::Arguments),
+    /// Show what remains of open holds.
+    LookupHold(hold::LookupArguments),
+    /// Show the numbers of holds and unique references, or set their limits as an operator.
+    Limits(limits::Arguments),
     /// Permanently delete the transfers before an op or a time. Balances do not change.
     DeleteHistory(delete_history::Arguments),
     /// After an upgrade from 0.1.0, copy into the history what only the write-ahead log holds.
@@ -79,6 +90,11 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         }
         Command::CreateAccount(arguments) => create_account::run_command(arguments),
         Command::Transfer(arguments) => transfer::run_command(arguments),
+        Command::UpdateAccount(arguments) => update_account::run_command(arguments),
+        Command::Post(arguments) => hold::run_post(&arguments),
+        Command::Void(arguments) => hold::run_void(&arguments),
+        Command::LookupHold(arguments) => hold::run_lookup(arguments),
+        Command::Limits(arguments) => limits::run_command(arguments),
         Command::Balance(arguments) => balance::run_command(arguments),
         Command::Export(arguments) => export::run_command(arguments),
         Command::LookupTransfer(arguments) => lookup_transfer::run_command(arguments),

@@ -17,13 +17,19 @@ pub struct Account {
     pub ledger: u32,
     /// Free for the user.
     pub code: u16,
-    /// Zero or [`Account::DEBITS_MUST_NOT_EXCEED_CREDITS`].
+    /// A combination of the flags of this type.
     pub flags: u16,
+    /// Free for the user.
+    pub user_data: u64,
 }
 
 impl Account {
     /// The flag of an account that cannot overdraw.
     pub const DEBITS_MUST_NOT_EXCEED_CREDITS: u16 = 1;
+    /// The flag `credits_must_not_exceed_debits`.
+    pub const CREDITS_MUST_NOT_EXCEED_DEBITS: u16 = 2;
+    /// The flag `linked`.
+    pub const LINKED: u16 = 4;
 }
 
 /// A movement of money between two accounts.
@@ -41,13 +47,82 @@ pub struct Transfer {
     pub ledger: u32,
     /// Free for the user.
     pub code: u16,
-    /// Zero or [`Transfer::LINKED`] in a valid transfer.
+    /// A combination of the flags of this type.
     pub flags: u16,
+    /// The hold of a post or a void.
+    pub pending_id: u128,
+    /// An external identifier.
+    pub reference: u128,
+    /// Free for the user.
+    pub user_data: u64,
+    /// The timeout of a hold, or zero.
+    pub timeout_s: u32,
+    /// Free for the user.
+    pub value_date: u32,
 }
 
 impl Transfer {
     /// The flag that joins a transfer to the next one.
     pub const LINKED: u16 = 1;
+    /// The flag `pending`.
+    pub const PENDING: u16 = 2;
+    /// The flag `post_pending`.
+    pub const POST_PENDING: u16 = 4;
+    /// The flag `void_pending`.
+    pub const VOID_PENDING: u16 = 8;
+    /// The flag `keep_open`.
+    pub const KEEP_OPEN: u16 = 16;
+    /// The flag `balancing_debit`.
+    pub const BALANCING_DEBIT: u16 = 32;
+    /// The flag `balancing_credit`.
+    pub const BALANCING_CREDIT: u16 = 64;
+    /// The flag `unique_reference`.
+    pub const UNIQUE_REFERENCE: u16 = 128;
+    /// The flag `allow_overdraft`.
+    pub const ALLOW_OVERDRAFT: u16 = 256;
+    /// The flag `expired`.
+    pub const EXPIRED: u16 = 512;
+}
+
+/// The mutable settings of an account.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountControls {
+    /// How far the account may exceed its limit.
+    pub overdraft_limit: u64,
+    /// The number of updates. In an update, the expected number before it.
+    pub version: u32,
+    /// A combination of the flags of this type.
+    pub flags: u32,
+}
+
+impl AccountControls {
+    /// The flag `debits_frozen`.
+    pub const DEBITS_FROZEN: u32 = 1;
+    /// The flag `credits_frozen`.
+    pub const CREDITS_FROZEN: u32 = 2;
+    /// The flag `closed`.
+    pub const CLOSED: u32 = 4;
+}
+
+/// The bounds of holds and unique references.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TableLimits {
+    /// The maximum number of open holds.
+    pub max_hold_count: u64,
+    /// The maximum number of remembered references.
+    pub max_reference_count: u64,
+    /// The time for which a reference is remembered.
+    pub reference_age_s: u64,
+}
+
+impl Default for TableLimits {
+    fn default() -> Self {
+        Self {
+            max_hold_count: 50_000_000,
+            max_reference_count: 500_000_000,
+            reference_age_s: 604_800,
+        }
+    }
 }
 
 /// The content of one write request.
@@ -107,6 +182,14 @@ define_result! {
         Exists = 3,
         ExistsWithDifferentFields = 4,
         AccountLimitReached = 5,
+        FlagsAreMutuallyExclusive = 6,
+        LinkedAccountFailed = 7,
+        LinkedChainOpen = 8,
+        AccountNotFound = 9,
+        VersionMismatch = 10,
+        AccountHasNoLimit = 11,
+        BalanceMustBeZero = 12,
+        AccountHasOpenHolds = 13,
     }
 }
 
@@ -128,6 +211,22 @@ define_result! {
         ExceedsCredits = 12,
         LinkedTransferFailed = 13,
         LinkedChainOpen = 14,
+        IdReserved = 16,
+        FlagsAreMutuallyExclusive = 17,
+        InvalidPendingId = 18,
+        TimeoutRequiresPending = 19,
+        ReferenceMustNotBeZero = 20,
+        DuplicateReference = 21,
+        PendingNotOpen = 22,
+        PendingHasDifferentFields = 23,
+        ExceedsPendingAmount = 24,
+        DebitAccountClosed = 25,
+        CreditAccountClosed = 26,
+        DebitsFrozen = 27,
+        CreditsFrozen = 28,
+        ExceedsDebits = 29,
+        HoldLimitReached = 30,
+        ReferenceLimitReached = 31,
     }
 }
 
@@ -140,6 +239,12 @@ pub struct AccountState {
     pub debits: u128,
     /// The sum of what the account has received.
     pub credits: u128,
+    /// The sum of the open holds that the account pays.
+    pub debits_pending: u128,
+    /// The sum of the open holds that the account receives.
+    pub credits_pending: u128,
+    /// The current controls.
+    pub controls: AccountControls,
 }
 
 /// One item of a `lookup_accounts` request, with its answer.

@@ -8,14 +8,24 @@ from ..buffers import Buffer
 from ..call import Call
 from ..session import AsyncSession, Session, make_blocking
 from ..subscription import AsyncSubscription, Position, Subscription
-from .layouts import ACCOUNT_DTYPE, ID_DTYPE, TRANSFER_DTYPE, copy_batch
+from .layouts import (
+    ACCOUNT_DTYPE,
+    FULL_TRANSFER_DTYPE,
+    ID_DTYPE,
+    copy_batch,
+    select_transfer_layout,
+)
 from .records import (
     Account,
     AccountResult,
     AccountState,
+    AccountUpdate,
     ExportedBuffer,
     ExportedTransfer,
+    Hold,
     Summary,
+    TableLimits,
+    TableUsage,
     Transfer,
     TransferResult,
     TransferState,
@@ -24,9 +34,12 @@ from .replies import (
     BatchReply,
     WriteReply,
     convert_exported_transfer,
+    convert_table_usage,
+    convert_transfer_reply,
     decode_account_results,
     decode_account_states,
-    decode_transfer_results,
+    decode_holds,
+    decode_transfer_ids,
     decode_transfer_states,
 )
 
@@ -47,12 +60,45 @@ class AsyncLedgerClient(AsyncSession):
     def create_transfers(
         self, transfers: Iterable[Transfer] | Buffer
     ) -> Call[WriteReply[TransferResult]]:
-        """Execute transfers, one after another. A buffer has the layout `TRANSFER_DTYPE`.
+        """Execute transfers, one after another.
 
+        A buffer has the layout `TRANSFER_DTYPE`, or is an array of `FULL_TRANSFER_DTYPE`.
         After any error it is safe to submit the same transfers again, with the same ids.
         """
-        operation = _native.create_transfers(self._session, copy_batch(transfers, TRANSFER_DTYPE))
-        return self._create_call(operation, partial(WriteReply, decode_transfer_results))
+        layout = select_transfer_layout(transfers)
+        batch, is_full = copy_batch(transfers, layout), layout is FULL_TRANSFER_DTYPE
+        operation = _native.create_transfers(self._session, batch, is_full)
+        return self._create_call(operation, convert_transfer_reply)
+
+    def update_accounts(self, updates: Iterable[AccountUpdate]) -> Call[WriteReply[AccountResult]]:
+        """Replace the controls of accounts."""
+        operation = _native.update_accounts(self._session, list(updates))
+        return self._create_call(operation, partial(WriteReply, decode_account_results))
+
+    def lookup_holds(
+        self, ids: Iterable[int] | Buffer, *, replica: int | None = None
+    ) -> Call[BatchReply[Hold | None]]:
+        """Read holds of any age. An id without an open hold yields None."""
+        operation = _native.lookup_holds(self._session, copy_batch(ids, ID_DTYPE), replica)
+        return self._create_call(operation, partial(BatchReply, decode_holds))
+
+    def lookup_references(
+        self, ledger: int, references: Iterable[int] | Buffer, *, replica: int | None = None
+    ) -> Call[BatchReply[int | None]]:
+        """Read the id of the transfer with each unique reference in `ledger`, or None."""
+        batch = copy_batch(references, ID_DTYPE)
+        operation = _native.lookup_references(self._session, ledger, batch, replica)
+        return self._create_call(operation, partial(BatchReply, decode_transfer_ids))
+
+    def get_table_usage(self, *, replica: int | None = None) -> Call[TableUsage]:
+        """Read the numbers of holds and unique references, and their limits."""
+        return self._create_call(
+            _native.get_table_usage(self._session, replica), convert_table_usage
+        )
+
+    def set_table_limits(self, limits: TableLimits) -> Call[None]:
+        """Replace the limits of holds and unique references. It needs the operator's role."""
+        return self._create_call(_native.set_table_limits(self._session, limits), lambda _: None)
 
     def lookup_accounts(
         self, ids: Iterable[int] | Buffer, *, replica: int | None = None, at_op: int | None = None
@@ -119,6 +165,11 @@ class LedgerClient(Session[AsyncLedgerClient]):
     create_transfers = make_blocking(AsyncLedgerClient.create_transfers)
     lookup_accounts = make_blocking(AsyncLedgerClient.lookup_accounts)
     lookup_transfers = make_blocking(AsyncLedgerClient.lookup_transfers)
+    update_accounts = make_blocking(AsyncLedgerClient.update_accounts)
+    lookup_holds = make_blocking(AsyncLedgerClient.lookup_holds)
+    lookup_references = make_blocking(AsyncLedgerClient.lookup_references)
+    get_table_usage = make_blocking(AsyncLedgerClient.get_table_usage)
+    set_table_limits = make_blocking(AsyncLedgerClient.set_table_limits)
     get_summary = make_blocking(AsyncLedgerClient.get_summary)
     find_op_at_time = make_blocking(AsyncLedgerClient.find_op_at_time)
     delete_history = make_blocking(AsyncLedgerClient.delete_history)

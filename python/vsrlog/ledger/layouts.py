@@ -22,13 +22,26 @@ def _split_fields(*names: str) -> Layout:
 _COMMON_FIELDS: Layout = [("ledger", "<u4"), ("code", "<u2"), ("flags", "<u2")]
 
 ID_DTYPE: Layout = _split_fields("id")
-ACCOUNT_DTYPE: Layout = [*ID_DTYPE, *_COMMON_FIELDS, ("reserved", "<u8")]
+ACCOUNT_DTYPE: Layout = [*ID_DTYPE, *_COMMON_FIELDS, ("user_data", "<u8")]
 TRANSFER_DTYPE: Layout = [
     *_split_fields("id", "debit_account_id", "credit_account_id"),
     ("amount", "<u8"),
     *_COMMON_FIELDS,
 ]
-ACCOUNT_STATE_DTYPE: Layout = [*ACCOUNT_DTYPE, *_split_fields("debits", "credits")]
+_OPTIONAL_FIELDS: Layout = [
+    *_split_fields("pending_id", "reference"),
+    ("user_data", "<u8"),
+    ("timeout_s", "<u4"),
+    ("value_date", "<u4"),
+]
+FULL_TRANSFER_DTYPE: Layout = [*TRANSFER_DTYPE, *_OPTIONAL_FIELDS]
+ACCOUNT_STATE_DTYPE: Layout = [
+    *ACCOUNT_DTYPE,
+    *_split_fields("debits", "credits", "debits_pending", "credits_pending"),
+    ("overdraft_limit", "<u8"),
+    ("version", "<u4"),
+    ("control_flags", "<u4"),
+]
 TRANSFER_STATE_DTYPE: Layout = [
     *TRANSFER_DTYPE,
     ("op", "<u8"),
@@ -38,7 +51,11 @@ TRANSFER_STATE_DTYPE: Layout = [
     ("result", "<u1"),
     ("lost_fields", "<u1"),
     ("reserved", "V9"),
+    *_OPTIONAL_FIELDS,
+    *[(f"{name}_amount", "<u8") for name in ("posted", "held", "released")],
 ]
+
+_PLAIN_TRANSFER_SIZE, _FULL_TRANSFER_SIZE = 64, 112
 
 # The little-endian unsigned types in a buffer's format string. "L" has 4 bytes after "<" or "=".
 _TYPES = {"B": "<u1", "H": "<u2", "I": "<u4", "L": "<u8", "Q": "<u8"}
@@ -73,13 +90,20 @@ def copy_batch(batch: Iterable[Any] | Buffer, layout: Layout) -> bytes | list[An
     return view.tobytes()
 
 
+def select_transfer_layout(batch: Iterable[Any] | Buffer) -> Layout:
+    """Return `FULL_TRANSFER_DTYPE` for an array of that type, and otherwise `TRANSFER_DTYPE`."""
+    is_full = getattr(batch, "itemsize", None) == _FULL_TRANSFER_SIZE
+    return FULL_TRANSFER_DTYPE if is_full else TRANSFER_DTYPE
+
+
 def assign_transfer_ids(transfers: Buffer) -> None:
     """Write a new id into each transfer of a writable, contiguous buffer."""
     view = get_view(transfers)
-    _check_layout(view, TRANSFER_DTYPE)
-    if view.nbytes % 64:
-        raise ValueError(f"the buffer has {view.nbytes} bytes, expected a multiple of 64")
+    _check_layout(view, select_transfer_layout(view))
+    size = max(view.itemsize, _PLAIN_TRANSFER_SIZE)
+    if view.nbytes % size:
+        raise ValueError(f"the buffer has {view.nbytes} bytes, expected a multiple of {size}")
     if view.nbytes:
         words = view.cast("B").cast("Q")
-        ids = memoryview(_native.generate_transfer_ids(view.nbytes // 64)).cast("Q")
-        words[0::8], words[1::8] = ids[0::2], ids[1::2]
+        ids = memoryview(_native.generate_transfer_ids(view.nbytes // size)).cast("Q")
+        words[0 :: size // 8], words[1 :: size // 8] = ids[0::2], ids[1::2]

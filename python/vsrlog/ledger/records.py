@@ -6,8 +6,53 @@ from typing import NamedTuple
 DEBITS_MUST_NOT_EXCEED_CREDITS = 1
 """The flag of an account that cannot be overdrawn."""
 
+CREDITS_MUST_NOT_EXCEED_DEBITS = 2
+"""The flag of an account that cannot receive more than it has paid."""
+
+LINKED_ACCOUNT = 4
+"""The flag of an account that is created only together with the next one in its batch."""
+
 LINKED = 1
 """The flag of a transfer that succeeds or fails together with the next one in its batch."""
+
+PENDING = 2
+"""The flag of a hold, which reserves its amount until it is posted, voided or expired."""
+
+POST_PENDING = 4
+"""Moves `amount` of the hold `pending_id`, and releases the remainder."""
+
+VOID_PENDING = 8
+"""Releases the hold `pending_id`."""
+
+KEEP_OPEN = 16
+"""With `POST_PENDING`, a remainder above zero stays held."""
+
+BALANCING_DEBIT = 32
+"""Lowers the amount to the available balance of the debit account."""
+
+BALANCING_CREDIT = 64
+"""Lowers the amount to what brings the credit account up to a balance of zero."""
+
+UNIQUE_REFERENCE = 128
+"""The transfer fails if another with this flag, its ledger and its reference has succeeded."""
+
+ALLOW_OVERDRAFT = 256
+"""Skips the limits of both accounts, but not their freezes."""
+
+EXPIRED = 512
+"""Marks the void by which the ledger has released an expired hold."""
+
+WHOLE_AMOUNT = 2**64 - 1
+"""As the amount of a post, all that remains of the hold."""
+
+DEBITS_FROZEN = 1
+"""The control flag of an account that cannot pay."""
+
+CREDITS_FROZEN = 2
+"""The control flag of an account that cannot receive."""
+
+CLOSED = 4
+"""The control flag of an account that can neither pay nor receive."""
 
 
 class Account(NamedTuple):
@@ -20,6 +65,19 @@ class Account(NamedTuple):
     code: int = 0
     """Free for the user."""
     flags: int = 0
+    user_data: int = 0
+    """Free for the user."""
+
+
+class AccountUpdate(NamedTuple):
+    """Replaces the controls of an account."""
+
+    id: int
+    expected_version: int
+    """The current `version` of its `AccountState`."""
+    flags: int = 0
+    """A combination of `DEBITS_FROZEN`, `CREDITS_FROZEN` and `CLOSED`."""
+    overdraft_limit: int = 0
 
 
 class Transfer(NamedTuple):
@@ -36,10 +94,60 @@ class Transfer(NamedTuple):
     code: int = 0
     """Free for the user."""
     flags: int = 0
+    pending_id: int = 0
+    """The id of the hold that this transfer posts or voids."""
+    reference: int = 0
+    """An external identifier of 128 bits, such as a UETR."""
+    user_data: int = 0
+    """Free for the user."""
+    timeout_s: int = 0
+    """The running time of the cluster after which a hold expires. With zero it never does."""
+    value_date: int = 0
+    """By convention, the date as the decimal number YYYYMMDD."""
+
+
+class Amounts(NamedTuple):
+    """What a transfer has changed in both of its accounts. All are zero if it failed."""
+
+    posted: int
+    """Added to the debits and the credits."""
+    held: int
+    """Added to the pending debits and credits."""
+    released: int
+    """Subtracted from the pending debits and credits."""
+
+
+class Hold(NamedTuple):
+    """An open hold."""
+
+    id: int
+    debit_account_id: int
+    credit_account_id: int
+    remaining_amount: int
+    ledger: int
+    code: int
+
+
+class TableLimits(NamedTuple):
+    """The bounds of holds and unique references."""
+
+    max_hold_count: int
+    max_reference_count: int
+    reference_age_s: int
+
+
+class TableUsage(NamedTuple):
+    """The holds and unique references of the whole ledger."""
+
+    total_pending: int
+    hold_count: int
+    reference_count: int
+    expired_hold_count: int
+    limits: TableLimits
 
 
 class AccountResult(IntEnum):
-    """The result of creating one account."""
+    """The result of creating or updating one account."""
 
     OK = 0
     ID_MUST_NOT_BE_ZERO = 1
@@ -47,6 +155,14 @@ class AccountResult(IntEnum):
     EXISTS = 3
     EXISTS_WITH_DIFFERENT_FIELDS = 4
     ACCOUNT_LIMIT_REACHED = 5
+    FLAGS_ARE_MUTUALLY_EXCLUSIVE = 6
+    LINKED_ACCOUNT_FAILED = 7
+    LINKED_CHAIN_OPEN = 8
+    ACCOUNT_NOT_FOUND = 9
+    VERSION_MISMATCH = 10
+    ACCOUNT_HAS_NO_LIMIT = 11
+    BALANCE_MUST_BE_ZERO = 12
+    ACCOUNT_HAS_OPEN_HOLDS = 13
 
 
 class TransferResult(IntEnum):
@@ -68,6 +184,22 @@ class TransferResult(IntEnum):
     LINKED_TRANSFER_FAILED = 13
     LINKED_CHAIN_OPEN = 14
     ID_HISTORY_DELETED = 15
+    ID_RESERVED = 16
+    FLAGS_ARE_MUTUALLY_EXCLUSIVE = 17
+    INVALID_PENDING_ID = 18
+    TIMEOUT_REQUIRES_PENDING = 19
+    REFERENCE_MUST_NOT_BE_ZERO = 20
+    DUPLICATE_REFERENCE = 21
+    PENDING_NOT_OPEN = 22
+    PENDING_HAS_DIFFERENT_FIELDS = 23
+    EXCEEDS_PENDING_AMOUNT = 24
+    DEBIT_ACCOUNT_CLOSED = 25
+    CREDIT_ACCOUNT_CLOSED = 26
+    DEBITS_FROZEN = 27
+    CREDITS_FROZEN = 28
+    EXCEEDS_DEBITS = 29
+    HOLD_LIMIT_REACHED = 30
+    REFERENCE_LIMIT_REACHED = 31
 
 
 class AccountState(NamedTuple):
@@ -81,6 +213,15 @@ class AccountState(NamedTuple):
     """The sum of the amounts that the account has paid."""
     credits: int
     """The sum of the amounts that the account has received."""
+    debits_pending: int = 0
+    """What open holds reserve for payments from the account."""
+    credits_pending: int = 0
+    """What open holds reserve for payments to the account."""
+    user_data: int = 0
+    overdraft_limit: int = 0
+    """This field and the next two are the current controls, also in a read of a past op."""
+    version: int = 0
+    control_flags: int = 0
 
     @property
     def balance(self) -> int:
@@ -108,6 +249,7 @@ class TransferState(NamedTuple):
     timestamp_ns: int | None = None
     """As in `ExportedTransfer`."""
     transfer: Transfer | None = None
+    amounts: Amounts | None = None
 
 
 class ExportedTransfer(NamedTuple):
@@ -123,6 +265,7 @@ class ExportedTransfer(NamedTuple):
     """The log time of the op, in Unix nanoseconds."""
     transfer: Transfer
     result: TransferResult | None
+    amounts: Amounts
 
 
 class ExportedBuffer(NamedTuple):

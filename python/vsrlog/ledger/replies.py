@@ -2,14 +2,18 @@
 
 import functools
 import struct
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any, Generic, TypeVar
 
 from .records import (
     AccountResult,
     AccountState,
+    Amounts,
     ExportedTransfer,
+    Hold,
     Presence,
+    TableLimits,
+    TableUsage,
     Transfer,
     TransferResult,
     TransferState,
@@ -51,9 +55,17 @@ class BatchReply(Generic[T]):
 
 
 class WriteReply(BatchReply[T]):
-    """The reply to `create_accounts` or `create_transfers`."""
+    """The reply to a write."""
 
     timestamp_ns: int
+    _amounts: Sequence[int] = ()
+
+    def get_amount(self, index: int) -> int:
+        """Return what the post, void or balancing transfer at `index` has moved, released or held.
+
+        It is zero for any other item, and for any result but `OK`.
+        """
+        return self._amounts[index] if self._amounts else 0
 
     @property
     def failures(self) -> dict[int, T]:
@@ -89,34 +101,67 @@ def decode_transfer_results(data: bytes) -> Iterable[TransferResult]:
     return map(_TRANSFER_RESULTS.__getitem__, data)
 
 
+def convert_transfer_reply(row: Any) -> WriteReply[TransferResult]:
+    reply = WriteReply(decode_transfer_results, row[0])
+    reply._amounts = row[1]
+    return reply
+
+
+def _decode_integer(data: bytes) -> int:
+    return int.from_bytes(data, "little")
+
+
 def decode_account_states(data: bytes) -> Iterable[AccountState | None]:
-    for fields in struct.iter_unpack("<QQIHH8xQQQQ", data):
-        id_low, id_high, ledger, code, flags, debits, debits_high, credits, credits_high = fields
-        account_id = id_high << 64 | id_low
-        debits, credits = debits_high << 64 | debits, credits_high << 64 | credits
-        yield AccountState(account_id, ledger, code, flags, debits, credits) if account_id else None
+    for fields in struct.iter_unpack("<QQIHHQQQQQQQQQQII", data):
+        state = AccountState._make(
+            (
+                fields[1] << 64 | fields[0],
+                *fields[2:5],
+                fields[7] << 64 | fields[6],
+                fields[9] << 64 | fields[8],
+                fields[11] << 64 | fields[10],
+                fields[13] << 64 | fields[12],
+                fields[5],
+                *fields[14:],
+            )
+        )
+        yield state if state.id else None
+
+
+def decode_holds(data: bytes) -> Iterable[Hold | None]:
+    for fields in struct.iter_unpack("<16s16s16sQIH2x", data):
+        hold = Hold._make((*map(_decode_integer, fields[:3]), *fields[3:]))
+        yield hold if hold.debit_account_id else None
+
+
+def decode_transfer_ids(data: bytes) -> Iterable[int | None]:
+    return (_decode_integer(item) or None for (item,) in struct.iter_unpack("16s", data))
 
 
 def decode_transfer_states(data: bytes) -> Iterable[TransferState]:
     found = Presence.FOUND
-    for fields in struct.iter_unpack("<QQQQQQQIHHQQIBBB9x", data):
-        amount, ledger, code, flags, op, timestamp_ns, item_index, presence, result, lost = fields[
-            6:
-        ]
+    for fields in struct.iter_unpack("<16s16s16sQIHHQQIBBB9x16s16sQIIQQQ", data):
+        op, timestamp_ns, item_index, presence, result, lost = fields[7:13]
         if presence != found:
             yield _ABSENT_STATES[presence]
             continue
-        transfer_id, debit_id, credit_id = (fields[i + 1] << 64 | fields[i] for i in (0, 2, 4))
+        ids, optional_ids = map(_decode_integer, fields[:3]), map(_decode_integer, fields[13:15])
+        values: list[Any] = [*ids, *fields[3:7], *optional_ids, *fields[15:18]]
         if lost & _LOST_ACCOUNTS:
-            debit_id = credit_id = ledger = flags = None
-        transfer = Transfer(transfer_id, debit_id, credit_id, amount, ledger, code, flags)
+            # The account ids, the ledger and the flags.
+            values[1] = values[2] = values[4] = values[6] = None
         timestamp_ns = None if lost & _LOST_TIMESTAMP else timestamp_ns
+        transfer, amounts = Transfer._make(values), Amounts._make(fields[18:])
         yield TransferState(
-            found, op, item_index, _TRANSFER_RESULTS[result], timestamp_ns, transfer
+            found, op, item_index, _TRANSFER_RESULTS[result], timestamp_ns, transfer, amounts
         )
 
 
 def convert_exported_transfer(row: Any) -> ExportedTransfer:
-    op, item_index, timestamp_ns, fields, code = row
-    transfer = Transfer._make(fields)
-    return ExportedTransfer(op, item_index, timestamp_ns, transfer, _TRANSFER_RESULTS.get(code))
+    op, item_index, timestamp_ns, fields, code, amounts = row
+    transfer, result = Transfer._make(fields), _TRANSFER_RESULTS.get(code)
+    return ExportedTransfer(op, item_index, timestamp_ns, transfer, result, Amounts._make(amounts))
+
+
+def convert_table_usage(row: Any) -> TableUsage:
+    return TableUsage._make((*row[:-1], TableLimits._make(row[-1])))

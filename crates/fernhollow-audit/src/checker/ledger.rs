@@ -57,7 +57,12 @@ pub(super) fn compute_initial_summary(account_count: u32) -> Summary {
 impl ReferenceLedger {
     pub(super) fn new(account_count: u32, id_budget: u64) -> Self {
         let accounts: Vec<_> = (0..account_count)
-            .map(|index| AccountState { account: create_account(index), debits: 0, credits: 0 })
+            .map(|index| AccountState {
+                account: create_account(index),
+                debits: 0,
+                credits: 0,
+                ..AccountState::default()
+            })
             .collect();
         let summary = compute_initial_summary(account_count);
         Self {

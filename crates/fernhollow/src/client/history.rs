@@ -3,7 +3,6 @@
 use std::time::UNIX_EPOCH;
 
 use vsrlog::{CallError, ClientError, ClientRole, OpNumber};
-use zerocopy::{FromBytes, Immutable};
 
 use super::{BatchReply, LedgerClient, LedgerError, check_batch_size, start_call};
 use crate::decisions::TransferState;
@@ -12,7 +11,7 @@ use crate::results::{Refusal, TransferResult};
 use crate::wire::history::{
     LaterTotals, Progress, SummedAccount, TransferSums, decode_step, encode_query_at,
 };
-use crate::wire::{LedgerTime, Operation, ReplyError, decode_reply, encode_request};
+use crate::wire::{LedgerTime, Operation, ReplyError, ReplyItem, decode_reply, encode_request};
 
 /// Returns an error unless the history is whole from `first_op` on.
 pub(super) fn check_progress(progress: &Progress, first_op: u64) -> Result<(), LedgerError> {
@@ -48,7 +47,7 @@ fn resolve_result(transfer: &Transfer, op: OpNumber, state: TransferState) -> Tr
     match state {
         TransferState::Found { op: first_op, result, transfer: first, .. } if first_op < op => {
             match result {
-                TransferResult::Ok if first == *transfer => TransferResult::Exists,
+                TransferResult::Ok if transfer.is_retry_of(&first) => TransferResult::Exists,
                 TransferResult::Ok => TransferResult::ExistsWithDifferentFields,
                 _ => TransferResult::IdAlreadyFailed,
             }
@@ -125,10 +124,14 @@ impl LedgerClient {
             let ids: Vec<_> = missing.iter().map(|(id, _)| **id).collect();
             let reply = self.with_read_replica(None).lookup_accounts(&ids).await?;
             for ((_, result), state) in missing.iter_mut().zip(reply.results) {
-                **result = state.map(|state| AccountState { debits: 0, credits: 0, ..state });
+                **result = state.map(|state| AccountState {
+                    account: state.account,
+                    controls: state.controls,
+                    ..AccountState::default()
+                });
             }
         }
-        Ok(BatchReply { op, first_item_index: 0, time, results })
+        Ok(BatchReply::from_read(op, time, results))
     }
 
     /// Returns how many items of the type `T` fit in a query, after its header and an op.
@@ -160,8 +163,12 @@ impl LedgerClient {
                 continue;
             }
             check_progress(&progress, next_op)?;
-            for (totals, TransferSums { debits, credits }) in open_totals.into_iter().zip(sums) {
+            for (totals, TransferSums { debits, credits, pending }) in
+                open_totals.into_iter().zip(sums)
+            {
                 let state = &mut totals.state;
+                state.debits_pending = state.debits_pending.wrapping_sub(pending[0]);
+                state.credits_pending = state.credits_pending.wrapping_sub(pending[1]);
                 let earlier =
                     state.debits.checked_sub(debits).zip(state.credits.checked_sub(credits));
                 (state.debits, state.credits) =
@@ -221,13 +228,13 @@ impl LedgerClient {
         Ok(ops[0])
     }
 
-    /// Submits a request that changes the history.
+    /// Submits an operator's request whose reply has no items.
     pub(super) async fn submit_edit(&self, request: Vec<u8>) -> Result<(), LedgerError> {
         self.submit_operator_request::<u8>(request, 0).await.map(drop)
     }
 
     /// Submits a request that needs the operator's role, and returns the `item_count` items of its reply.
-    pub(super) async fn submit_operator_request<T: FromBytes + Immutable + Copy>(
+    pub(super) async fn submit_operator_request<T: ReplyItem>(
         &self,
         request: Vec<u8>,
         item_count: usize,

@@ -89,7 +89,7 @@ impl LedgerClient {
                 };
             }
             let time = decode_reply_time(&reply.body)?;
-            return Ok(BatchReply { op: reply.op, first_item_index: 0, time, results });
+            return Ok(BatchReply::from_read(reply.op, time, results));
         }
     }
 }

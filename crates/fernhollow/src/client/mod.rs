@@ -12,6 +12,7 @@ mod old_ids;
 mod old_log;
 #[cfg(feature = "server")]
 mod replay;
+mod tables;
 mod writer;
 
 use std::io;
@@ -22,16 +23,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use vsrlog::{CallError, Client, ClientError, Config, Execution, OpNumber, ReplicaId, Reply};
-use zerocopy::{FromBytes, Immutable};
+use zerocopy::{Immutable, IntoBytes};
 
 pub use self::deletion::DeletionOutcome;
 pub use self::export::TransferExport;
 use self::writer::{PendingWrite, WriteReply, Writer};
-use crate::records::{Account, AccountState, Summary, Transfer};
+use crate::records::{Account, AccountState, AccountUpdate, Summary, Transfer};
 use crate::results::{AccountResult, TransferResult};
 use crate::wire::{
-    LedgerTime, MAX_BATCH_SIZE, Operation, ReplyError, Write, decode_reply, decode_result_range,
-    encode_request, encode_transfers,
+    LedgerTime, MAX_BATCH_SIZE, Operation, ReplyError, ReplyItem, Write, decode_reply,
+    decode_result_range, encode_request, encode_transfers,
 };
 
 /// The failure of a whole call. The failures of single items are results, not errors.
@@ -209,6 +210,20 @@ pub struct BatchReply<T> {
     pub time: LedgerTime,
     /// One result for each item of the batch, in the same order.
     pub results: Vec<T>,
+    /// The result of [`BatchReply::get_amount`] for each item. It is empty if all are zero.
+    pub amounts: Vec<u64>,
+}
+
+impl<T> BatchReply<T> {
+    fn from_read(op: OpNumber, time: LedgerTime, results: Vec<T>) -> Self {
+        Self { op, first_item_index: 0, time, results, amounts: Vec::new() }
+    }
+
+    /// Returns what the post or balancing transfer at `index` has moved or held, or what the void there has
+    /// released. It is zero for any other item, and for any result but `ok`: after `exists`, look the transfer up.
+    pub fn get_amount(&self, index: usize) -> u64 {
+        self.amounts.get(index).copied().unwrap_or(0)
+    }
 }
 
 /// The reply to [`LedgerClient::get_summary`].
@@ -234,9 +249,21 @@ pub struct WriteBatch<R> {
 impl WriteBatch<AccountResult> {
     /// Encodes a batch that creates `accounts`.
     pub fn from_accounts(accounts: &[Account]) -> Result<Self, LedgerError> {
-        check_batch_size(accounts.len())?;
-        let body = encode_request(Operation::CreateAccounts, accounts).into();
-        Ok(Self { body, item_count: accounts.len(), decode_result: AccountResult::from_code })
+        Self::from_items(Operation::CreateAccounts, accounts)
+    }
+
+    /// Encodes a batch that applies `updates`.
+    pub fn from_updates(updates: &[AccountUpdate]) -> Result<Self, LedgerError> {
+        Self::from_items(Operation::UpdateAccounts, updates)
+    }
+
+    fn from_items(
+        operation: Operation,
+        items: &[impl IntoBytes + Immutable],
+    ) -> Result<Self, LedgerError> {
+        check_batch_size(items.len())?;
+        let body = encode_request(operation, items).into();
+        Ok(Self { body, item_count: items.len(), decode_result: AccountResult::from_code })
     }
 }
 
@@ -296,6 +323,15 @@ impl LedgerClient {
         async { reply?.await }
     }
 
+    /// Replaces the controls of 1 to [`MAX_BATCH_SIZE`] accounts.
+    pub fn update_accounts(
+        &self,
+        updates: &[AccountUpdate],
+    ) -> impl Future<Output = Result<BatchReply<AccountResult>, LedgerError>> + Send + use<> {
+        let reply = WriteBatch::from_updates(updates).map(|batch| self.submit_batch(batch));
+        async { reply?.await }
+    }
+
     /// Executes 1 to [`MAX_BATCH_SIZE`] transfers, one after another, in one op.
     ///
     /// Concurrent calls share an op, but an idle client adds no delay. If the ids are old and scattered
@@ -339,7 +375,7 @@ impl LedgerClient {
     pub fn get_summary(
         &self,
     ) -> impl Future<Output = Result<SummaryReply, LedgerError>> + Send + use<> {
-        let reply = self.read_items(Operation::GetSummary, &[], None, Some);
+        let reply = self.read_items(Operation::GetSummary, &[(); 0], None, Some);
         async {
             let BatchReply { op, time, results, .. } = reply.await?;
             Ok(SummaryReply { op, time, summary: results[0] })
@@ -365,7 +401,8 @@ impl LedgerClient {
         let WriteReply { op, body, request_item_count, item_indexes } =
             write.receive_reply(item_count).await?;
         let first_item_index = item_indexes.start as u32;
-        let (time, mut codes) = decode_result_range(&body, request_item_count, item_indexes, Some)?;
+        let (time, (mut codes, amounts)) =
+            decode_result_range(&body, request_item_count, item_indexes, Some)?;
         if codes.contains(&(TransferResult::IdOutOfWindow as u8))
             && let Some(transfers) = items.into_transfers()
         {
@@ -374,23 +411,23 @@ impl LedgerClient {
         }
         let results = codes.into_iter().map(decode_result).collect::<Option<_>>();
         let results = results.ok_or(ReplyError::Malformed { size: body.len() })?;
-        Ok(BatchReply { op, first_item_index, time, results })
+        Ok(BatchReply { op, first_item_index, time, results, amounts })
     }
 
-    fn read_items<T: FromBytes + Immutable + Copy, U>(
+    fn read_items<K: IntoBytes + Immutable, T: ReplyItem, U>(
         &self,
         operation: Operation,
-        ids: &[u128],
+        ids: &[K],
         min_op: Option<OpNumber>,
         convert_item: fn(T) -> Option<U>,
-    ) -> impl Future<Output = Result<BatchReply<U>, LedgerError>> + Send + use<T, U> {
-        // The reply to a query without ids is one summary.
+    ) -> impl Future<Output = Result<BatchReply<U>, LedgerError>> + Send + use<K, T, U> {
+        // The reply to a query without ids has one item.
         let (query, item_count) = (encode_request(operation, ids), ids.len().max(1));
         let call = self.start_read(query, min_op);
         async move {
             let reply = call.await?;
             let (time, results) = decode_reply(&reply.body, item_count, convert_item)?;
-            Ok(BatchReply { op: reply.op, first_item_index: 0, time, results })
+            Ok(BatchReply::from_read(reply.op, time, results))
         }
     }
 }

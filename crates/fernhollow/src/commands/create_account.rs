@@ -6,7 +6,7 @@ use anyhow::bail;
 use fernhollow::{Account, AccountResult};
 use vsrlog_cli::ClientArguments;
 
-use super::{parse_id, run_with_ledger};
+use super::{combine_flags, parse_id, run_with_ledger};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -22,15 +22,23 @@ pub(crate) struct Arguments {
     /// Refuse transfers that would overdraw the account.
     #[arg(long, visible_alias = "no-overdraft")]
     debits_must_not_exceed_credits: bool,
+    /// Refuse transfers by which the account would have received more than it has paid.
+    #[arg(long, conflicts_with = "debits_must_not_exceed_credits")]
+    credits_must_not_exceed_debits: bool,
+    /// A 64-bit number that is stored with the account.
+    #[arg(long, default_value_t = 0)]
+    user_data: u64,
     #[command(flatten)]
     client: ClientArguments,
 }
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { id, ledger, code, debits_must_not_exceed_credits, client } = arguments;
-    let flags =
-        if debits_must_not_exceed_credits { Account::DEBITS_MUST_NOT_EXCEED_CREDITS } else { 0 };
-    let account = Account { id, ledger, code, flags, reserved: 0 };
+    let flags = combine_flags([
+        (arguments.debits_must_not_exceed_credits, Account::DEBITS_MUST_NOT_EXCEED_CREDITS),
+        (arguments.credits_must_not_exceed_debits, Account::CREDITS_MUST_NOT_EXCEED_DEBITS),
+    ]);
+    let Arguments { id, ledger, code, user_data, client, .. } = arguments;
+    let account = Account { id, ledger, code, flags, user_data };
     let reply =
         run_with_ledger(&client, async |client| Ok(client.create_accounts(&[account]).await?))?;
     let mut output = std::io::stdout();

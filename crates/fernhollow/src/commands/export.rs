@@ -135,7 +135,9 @@ fn append_number(line: &mut Vec<u8>, prefix: &str, value: impl itoa::Integer) {
 /// Appends what `serde_json` would, which takes several times as long.
 fn append_line(line: &mut Vec<u8>, exported: &ExportedTransfer) {
     let &ExportedTransfer { op, item_index, timestamp_ns, transfer, lost_fields, .. } = exported;
-    let Some(result) = exported.result.filter(|_| lost_fields == LostFields::default()) else {
+    let Some(result) =
+        exported.result.filter(|_| lost_fields == LostFields::default() && exported.is_plain())
+    else {
         serde_json::to_writer(&mut *line, exported).expect("a transfer is valid JSON");
         return line.push(b'\n');
     };
@@ -166,9 +168,11 @@ mod tests {
         fn line_equals_the_serialization_of_its_transfer(
             (op, item_index, timestamp_ns) in any::<(u64, u32, u64)>(),
             fields in any::<[u64; 8]>(),
-            code in 0..20_u8,
+            optional_fields in prop_oneof![Just([0; 6]), any::<[u64; 6]>()],
+            code in 0..40_u8,
             (timestamp, accounts) in any::<(bool, bool)>(),
         ) {
+            let fields: [u64; 14] = [&fields[..], &optional_fields].concat().try_into().unwrap();
             let (transfer, result) = (zerocopy::transmute!(fields), TransferResult::from_code(code));
             let mut exported = ExportedTransfer::new(OpNumber(op), item_index, timestamp_ns, transfer, result);
             exported.lost_fields = LostFields { timestamp, accounts };

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use fernhollow::TransferState;
 use vsrlog::ReplicaId;
 use vsrlog_cli::ClientArguments;
@@ -14,6 +14,12 @@ pub(crate) struct Arguments {
     /// The transfers' ids.
     #[arg(required = true, value_name = "TRANSFER", value_parser = parse_id)]
     ids: Vec<u128>,
+    /// The arguments are unique references, and not ids.
+    #[arg(long)]
+    by_reference: bool,
+    /// The ledger of those references.
+    #[arg(long, default_value_t = 1, requires = "by_reference")]
+    ledger: u32,
     /// Read from this replica only. The answer is equally current.
     #[arg(long, short, value_name = "ID")]
     replica: Option<u8>,
@@ -22,9 +28,18 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { ids, replica, client } = arguments;
+    let Arguments { mut ids, by_reference, ledger, replica, client } = arguments;
     let reply = run_with_ledger(&client, async |client| {
-        Ok(client.with_read_replica(replica.map(ReplicaId)).lookup_transfers(&ids).await?)
+        let client = client.with_read_replica(replica.map(ReplicaId));
+        if by_reference {
+            let found_ids = client.lookup_references(ledger, &ids).await?.results;
+            for (id, found_id) in ids.iter_mut().zip(found_ids) {
+                *id = found_id.with_context(|| {
+                    format!("ledger {ledger} remembers no unique reference {id}")
+                })?;
+            }
+        }
+        Ok(client.lookup_transfers(&ids).await?)
     })?;
     let mut lines = String::new();
     for (id, state) in ids.iter().zip(reply.results) {

@@ -8,9 +8,13 @@ pub(crate) mod delete_history;
 #[cfg(feature = "bench")]
 pub(crate) mod demo;
 pub(crate) mod export;
+pub(crate) mod hold;
 pub(crate) mod import_log;
+pub(crate) mod limits;
 pub(crate) mod lookup_transfer;
+mod submission;
 pub(crate) mod transfer;
+pub(crate) mod update_account;
 
 use std::time::UNIX_EPOCH;
 
@@ -24,6 +28,11 @@ fn run_with_ledger<T>(
     arguments.run_with_client(async |client| action(LedgerClient::new(client.clone())).await)
 }
 
+/// Returns the union of the flags that are selected.
+fn combine_flags<const N: usize>(flags: [(bool, u16); N]) -> u16 {
+    flags.iter().filter(|(is_selected, _)| *is_selected).fold(0, |union, (_, flag)| union | flag)
+}
+
 /// Parses a 128-bit id: decimal, hexadecimal after `0x`, or a hyphenated UUID.
 fn parse_id(text: &str) -> Result<u128, String> {
     let id = match text.strip_prefix("0x") {
@@ -32,6 +41,17 @@ fn parse_id(text: &str) -> Result<u128, String> {
         None => text.parse().ok(),
     };
     id.ok_or_else(|| "expected a 128-bit id: decimal, hexadecimal after 0x, or a UUID".to_owned())
+}
+
+/// Parses a duration into seconds.
+fn parse_seconds(text: &str) -> Result<u32, String> {
+    (humantime::parse_duration(text).ok())
+        .filter(|duration| !duration.is_zero() && duration.subsec_nanos() == 0)
+        .and_then(|duration| duration.as_secs().try_into().ok())
+        .ok_or_else(|| {
+            "expected whole seconds from 1s to 136years with a unit, such as 30s or 7days"
+                .to_owned()
+        })
 }
 
 /// Parses a time into Unix nanoseconds.

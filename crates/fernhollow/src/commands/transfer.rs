@@ -1,14 +1,11 @@
 //! `fernhollow transfer`. Repeating it with the same id and fields succeeds, and moves nothing.
 
-use std::io::Write;
+use anyhow::{Context, bail};
+use fernhollow::{Transfer, generate_transfer_id};
+use vsrlog_cli::ClientArguments;
 
-use anyhow::{Context, anyhow, bail};
-use fernhollow::{Transfer, TransferResult, generate_transfer_id, get_id_time_ms};
-use uuid::Uuid;
-use vsrlog::Execution;
-use vsrlog_cli::{ClientArguments, Interrupted, watch_stop_signals};
-
-use super::{parse_id, run_with_ledger};
+use super::submission::{DetailArguments, submit_transfers};
+use super::{combine_flags, parse_id, parse_seconds};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -27,10 +24,24 @@ pub(crate) struct Arguments {
     /// A number that is stored with the transfer.
     #[arg(long, default_value_t = 0)]
     code: u16,
-    /// The transfer's UUIDv7, which takes effect at most once [default: a new one].
-    #[arg(long, value_parser = parse_id)]
-    id: Option<u128>,
-    /// A further transfer, which succeeds or fails together with this one:
+    /// Only reserve the amount, until `post` or `void` names this transfer.
+    #[arg(long)]
+    pending: bool,
+    /// Release the hold after this time, such as 30s or 7days [default: never].
+    #[arg(long, value_name = "DURATION", value_parser = parse_seconds, requires = "pending")]
+    expires_after: Option<u32>,
+    /// Lower the amount to the available balance of the account that pays.
+    #[arg(long)]
+    balancing_debit: bool,
+    /// Lower the amount to what brings the account that receives up to a balance of zero.
+    #[arg(long)]
+    balancing_credit: bool,
+    /// Skip the limits of both accounts, but not their freezes.
+    #[arg(long)]
+    allow_overdraft: bool,
+    #[command(flatten)]
+    details: DetailArguments,
+    /// A further plain transfer, which succeeds or fails together with this one:
     /// from=ACCOUNT,to=ACCOUNT,amount=N[,ledger=N][,code=N]. It may be repeated. Each has the id after
     /// the previous one's, and by default the first one's ledger and code.
     #[arg(long = "link", value_name = "TRANSFER", value_parser = parse_link)]
@@ -49,8 +60,15 @@ struct Link {
 }
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { from, to, amount, ledger, code, id, links, client } = arguments;
-    let first_id = id.unwrap_or_else(generate_transfer_id);
+    let flags = combine_flags([
+        (arguments.pending, Transfer::PENDING),
+        (arguments.balancing_debit, Transfer::BALANCING_DEBIT),
+        (arguments.balancing_credit, Transfer::BALANCING_CREDIT),
+        (arguments.allow_overdraft, Transfer::ALLOW_OVERDRAFT),
+    ]);
+    let Arguments { from, to, amount, ledger, code, details, links, client, .. } = arguments;
+    let timeout_s = arguments.expires_after.unwrap_or(0);
+    let first_id = details.id.unwrap_or_else(generate_transfer_id);
     let last_index = links.len() as u128;
     let links = [Link { from, to, amount, ledger: None, code: None }].into_iter().chain(links);
     let to_transfer = |(index, link): (u128, Link)| Transfer {
@@ -61,60 +79,12 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         ledger: link.ledger.unwrap_or(ledger),
         code: link.code.unwrap_or(code),
         flags: if index < last_index { Transfer::LINKED } else { 0 },
+        ..Transfer::default()
     };
-    let transfers: Vec<_> = (0..).zip(links).map(to_transfer).collect();
-    let first_id = Uuid::from_u128(first_id);
-    let reply = run_with_ledger(&client, async |client| {
-        let advice = format!("repeat the command with --id {first_id} to learn the result");
-        let stop_signal = watch_stop_signals()?;
-        tokio::select! {
-            biased;
-            result = client.create_transfers(&transfers) => {
-                result.map_err(|error| match error.get_execution() {
-                    Execution::NotExecuted => anyhow!(error),
-                    _ => anyhow!("{error}; {advice}"),
-                })
-            }
-            () = stop_signal => Err(anyhow!(advice).context(Interrupted)),
-        }
-    })?;
-
-    let outcome = if reply.results.iter().all(|result| *result == TransferResult::Ok) {
-        format!("committed at op {}", reply.op)
-    } else if reply.results.iter().all(|result| *result == TransferResult::Exists) {
-        "was committed earlier".to_owned()
-    } else {
-        // The cause is reported, not the transfers that failed because of it.
-        let rank_result = |result: &TransferResult| match result {
-            TransferResult::Ok | TransferResult::Exists => 2,
-            TransferResult::LinkedTransferFailed => 1,
-            _ => 0,
-        };
-        let results = transfers.iter().zip(reply.results).zip(1..);
-        let ((transfer, failure), number) =
-            results.min_by_key(|((_, result), _)| rank_result(result)).expect("it is not empty");
-        let mut subject = format!("transfer {}", Uuid::from_u128(transfer.id));
-        if transfers.len() > 1 {
-            subject += &format!(", number {number} of the chain,");
-        }
-        if failure != TransferResult::IdOutOfWindow {
-            bail!("{subject} failed: {failure}");
-        }
-        bail!(
-            "{subject} failed: {failure}; the id has Unix time {} ms, and the window is {} to {} ms",
-            get_id_time_ms(transfer.id),
-            reply.time.window_start_ms,
-            reply.time.window_end_ms
-        );
-    };
-    for transfer in &transfers {
-        // The error is not chained, because a closed pipe would then print nothing.
-        let id = Uuid::from_u128(transfer.id);
-        if let Err(error) = writeln!(std::io::stdout(), "Transfer {id} {outcome}") {
-            bail!("transfer {first_id} {outcome}, but cannot write to standard output: {error}");
-        }
-    }
-    Ok(())
+    let mut transfers: Vec<_> = (0..).zip(links).map(to_transfer).collect();
+    transfers[0] =
+        details.add_to(Transfer { flags: transfers[0].flags | flags, timeout_s, ..transfers[0] });
+    submit_transfers(&client, &transfers)
 }
 
 fn parse_link(text: &str) -> anyhow::Result<Link> {

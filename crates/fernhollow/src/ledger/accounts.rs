@@ -9,6 +9,7 @@ use std::sync::{Arc, RwLock, RwLockWriteGuard};
 use zerocopy::FromZeros;
 
 use super::account_fields::{FieldAppender, FieldTable};
+use super::user_data::UserDataTable;
 use crate::records::Account;
 use crate::table::{KeyedRow, RowLoader, RowMap};
 
@@ -29,9 +30,9 @@ pub(super) struct AccountFields {
 }
 
 impl AccountFields {
-    pub(super) fn to_account(self) -> Account {
+    fn to_account(self, user_data: u64) -> Account {
         let Self { id, ledger, code, flags } = self;
-        Account { id, ledger, code, flags, reserved: 0 }
+        Account { id, ledger, code, flags, user_data }
     }
 }
 
@@ -107,12 +108,13 @@ impl AccountDirectory {
 pub(super) struct AccountTable {
     directory: AccountDirectory,
     fields: FieldTable,
+    user_data: UserDataTable,
 }
 
 impl AccountTable {
     pub(super) fn new() -> io::Result<Self> {
         let directory = AccountDirectory(Arc::new(RowMap::new()?.into()));
-        Ok(Self { directory, fields: FieldTable::default() })
+        Ok(Self { directory, fields: FieldTable::default(), user_data: UserDataTable::default() })
     }
 
     pub(super) fn count_accounts(&self) -> usize {
@@ -127,9 +129,18 @@ impl AccountTable {
         &self.fields
     }
 
+    pub(super) fn get_user_data(&self) -> &UserDataTable {
+        &self.user_data
+    }
+
+    /// Returns an account that exists.
+    pub(super) fn get_account(&self, row: AccountRow) -> Account {
+        self.fields.get_fields(row).to_account(self.user_data.get_value(row))
+    }
+
     /// Sets the `fields` of the accounts that were [loaded](AccountDirectory::load_accounts).
-    pub(super) fn restore_fields(&mut self, fields: FieldTable) {
-        self.fields = fields;
+    pub(super) fn restore_fields(&mut self, fields: FieldTable, user_data: UserDataTable) {
+        (self.fields, self.user_data) = (fields, user_data);
     }
 
     /// Waits for the lookups that other threads have begun, and blocks further ones.
@@ -137,6 +148,7 @@ impl AccountTable {
         AccountInserter {
             rows: self.directory.lock_for_insertion(),
             fields: self.fields.begin_appends(),
+            user_data: &mut self.user_data,
         }
     }
 }
@@ -144,6 +156,7 @@ impl AccountTable {
 pub(super) struct AccountInserter<'a> {
     rows: RwLockWriteGuard<'a, RowMap<StoredAccount>>,
     fields: FieldAppender<'a>,
+    user_data: &'a mut UserDataTable,
 }
 
 impl AccountInserter<'_> {
@@ -157,14 +170,18 @@ impl AccountInserter<'_> {
     }
 
     pub(super) fn find_account(&self, id: u128) -> Option<Account> {
-        self.rows.find_row(id).map(|account| self.fields.get_fields(account.get_row()).to_account())
+        let row = self.rows.find_row(id)?.get_row();
+        Some(self.fields.get_fields(row).to_account(self.user_data.get_value(row)))
     }
 
-    /// Adds an account whose id is not in the table.
-    pub(super) fn insert_account(&mut self, account: &Account) {
-        let &Account { id, ledger, code, flags, .. } = account;
-        let (row, fields) = (self.count_accounts(), AccountFields { id, ledger, code, flags });
-        self.rows.insert_row(&StoredAccount::new(fields, row as AccountRow));
+    /// Adds an account whose id is not in the table, and returns its row.
+    pub(super) fn insert_account(&mut self, account: &Account) -> AccountRow {
+        let &Account { id, ledger, code, flags, user_data } = account;
+        let (row, fields) =
+            (self.count_accounts() as AccountRow, AccountFields { id, ledger, code, flags });
+        self.rows.insert_row(&StoredAccount::new(fields, row));
         self.fields.append_fields(fields);
+        self.user_data.append_value(row, user_data);
+        row
     }
 }

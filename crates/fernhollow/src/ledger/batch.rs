@@ -7,7 +7,7 @@
 use super::accounts::{AccountDirectory, AccountRow};
 use super::digest::compute_transfer_term;
 use super::totals::{CREDIT, DEBIT};
-use crate::records::Transfer;
+use crate::records::{OptionalWords, Transfer, is_expiry_id};
 use crate::results::TransferResult;
 use crate::table::{IdHash, IdHasher};
 use crate::wire::{PackedTransfers, TransferItem};
@@ -54,6 +54,10 @@ pub(super) struct TransferAccounts {
 pub(super) struct TransferBatch {
     account_ids: Vec<u128>,
     pub(super) items: Vec<TransferItem>,
+    /// Empty unless the request is extended.
+    optional_words: Vec<OptionalWords>,
+    /// Whether a transfer has an id of the form that expiries have.
+    pub(super) has_expiry_id: bool,
     pub(super) id_hashes: Vec<IdHash>,
     pub(super) accounts: Vec<TransferAccounts>,
     /// At first, the results if no id were in the history and no balance were too low.
@@ -83,6 +87,10 @@ impl TransferBatch {
     ) {
         transfers.unpack_account_ids(&mut self.account_ids);
         transfers.unpack_items(&mut self.items);
+        match transfers.is_extended() {
+            true => transfers.unpack_optional_words(&mut self.optional_words),
+            false => self.optional_words.clear(),
+        }
         self.digest_terms.clear();
         self.digest_terms.extend(self.items.iter().map(|item| {
             compute_transfer_term(item.get_account_ids(&self.account_ids), item.amount)
@@ -96,7 +104,13 @@ impl TransferBatch {
     }
 
     pub(super) fn get_transfer(&self, item_index: usize) -> Transfer {
-        self.items[item_index].to_transfer(&self.account_ids)
+        let words = self.optional_words.get(item_index).copied().unwrap_or_default();
+        self.items[item_index].to_transfer(&self.account_ids).with_optional_words(words)
+    }
+
+    #[inline]
+    pub(super) fn is_extended(&self) -> bool {
+        !self.optional_words.is_empty()
     }
 
     /// A credit to a limited account that the batch never debits decides nothing in it.
@@ -125,13 +139,29 @@ impl TransferBatch {
     fn check_transfers(&mut self) {
         self.accounts.resize(self.items.len(), TransferAccounts::default());
         self.results.resize(self.items.len(), TransferResult::Ok);
+        let Self { items, account_ids, found_accounts, optional_words, .. } = self;
         let outputs = self.results.iter_mut().zip(&mut self.accounts);
-        for (item, output) in self.items.iter().zip(outputs) {
-            (*output.0, *output.1) =
-                match check_transfer(item, &self.account_ids, &self.found_accounts) {
-                    Ok(accounts) => (TransferResult::Ok, accounts),
-                    Err(failure) => (failure, TransferAccounts::default()),
-                };
+        let split_outcome = |outcome| match outcome {
+            Ok(accounts) => (TransferResult::Ok, accounts),
+            Err(failure) => (failure, TransferAccounts::default()),
+        };
+        if optional_words.is_empty() {
+            for (item, output) in items.iter().zip(outputs) {
+                (*output.0, *output.1) = split_outcome(match item.flags & !Transfer::LINKED {
+                    0 => check_transfer(item, account_ids, found_accounts),
+                    _ => Err(TransferResult::ReservedFlag),
+                });
+            }
+        } else {
+            for ((item, &words), output) in items.iter().zip(&*optional_words).zip(outputs) {
+                let transfer = item.to_transfer(account_ids).with_optional_words(words);
+                // A post or a void has the accounts of its hold.
+                let outcome = check_flags(&transfer).and_then(|()| match transfer.pending_id {
+                    0 => check_transfer(item, account_ids, found_accounts),
+                    _ => Ok(TransferAccounts::default()),
+                });
+                (*output.0, *output.1) = split_outcome(outcome);
+            }
         }
         for &[item_index, first_index] in &self.repeats {
             self.results[item_index] =
@@ -145,7 +175,12 @@ impl TransferBatch {
 
     fn find_repeats(&mut self, hasher: &IdHasher) {
         self.id_hashes.clear();
-        self.id_hashes.extend(self.items.iter().map(|item| hasher.hash_id(item.id)));
+        let mut has_expiry_id = false;
+        self.id_hashes.extend(self.items.iter().map(|item| {
+            has_expiry_id |= is_expiry_id(item.id);
+            hasher.hash_id(item.id)
+        }));
+        self.has_expiry_id = has_expiry_id;
         self.repeats.clear();
         let slot_mask = (SLOTS_PER_TRANSFER * self.items.len()).next_power_of_two() - 1;
         self.id_slots.clear();
@@ -167,7 +202,34 @@ impl TransferBatch {
     }
 }
 
-/// Checks the conditions of `docs/ledger.md` that depend only on immutable fields, in their order.
+/// Checks that the flags of a transfer in an extended request agree with each other and with its optional fields.
+fn check_flags(transfer: &Transfer) -> Result<(), TransferResult> {
+    let has_flag = |flags| transfer.has_flag(flags);
+    let (is_post, is_void) = (has_flag(Transfer::POST_PENDING), has_flag(Transfer::VOID_PENDING));
+    let is_release = is_post || is_void;
+    let opening_flags = Transfer::PENDING
+        | Transfer::BALANCING_DEBIT
+        | Transfer::BALANCING_CREDIT
+        | Transfer::ALLOW_OVERDRAFT;
+    if transfer.flags >= Transfer::EXPIRED {
+        Err(TransferResult::ReservedFlag)
+    } else if is_post && is_void
+        || is_release && has_flag(opening_flags)
+        || has_flag(Transfer::KEEP_OPEN) && !is_post
+    {
+        Err(TransferResult::FlagsAreMutuallyExclusive)
+    } else if is_release == (transfer.pending_id == 0) {
+        Err(TransferResult::InvalidPendingId)
+    } else if transfer.timeout_s != 0 && !has_flag(Transfer::PENDING) {
+        Err(TransferResult::TimeoutRequiresPending)
+    } else if has_flag(Transfer::UNIQUE_REFERENCE) && transfer.reference == 0 {
+        Err(TransferResult::ReferenceMustNotBeZero)
+    } else {
+        Ok(())
+    }
+}
+
+/// Checks the other conditions of `docs/ledger.md` that depend only on immutable fields, in their order.
 #[inline(always)]
 fn check_transfer(
     item: &TransferItem,
@@ -176,9 +238,6 @@ fn check_transfer(
 ) -> Result<TransferAccounts, TransferResult> {
     let [debit_index, credit_index] = item.account_indexes.map(usize::from);
     let (debit, credit) = (found_accounts[debit_index], found_accounts[credit_index]);
-    if item.flags & !Transfer::LINKED != 0 {
-        return Err(TransferResult::ReservedFlag);
-    }
     let is_same_account = match (debit, credit) {
         (Some(debit), Some(credit)) => debit.row == credit.row,
         _ => account_ids[debit_index] == account_ids[credit_index],
@@ -186,7 +245,7 @@ fn check_transfer(
     if is_same_account {
         return Err(TransferResult::AccountsMustBeDifferent);
     }
-    if item.amount == 0 {
+    if item.amount == 0 && item.flags & Transfer::PENDING == 0 {
         return Err(TransferResult::AmountMustNotBeZero);
     }
     let debit = debit.ok_or(TransferResult::DebitAccountNotFound)?;

@@ -3,7 +3,8 @@
 //! A request omits what its transfers share. A page of the journal mixes requests, so its columns can be as wide as
 //! their values.
 
-use super::history::RawFields;
+use super::history::{RawFields, RecordDetails};
+use super::tables::{AccountStatus, OpenHold};
 use crate::wire::TransferItem;
 
 /// The 10 bytes of an id below its time, 5 of its index entry, and 9 for id time, op, timestamp, item index and result.
@@ -15,6 +16,8 @@ pub(super) struct CheckpointSizeEstimate {
     request_bytes: u64,
     record_count: u64,
     invalid_count: u64,
+    /// Of details, and of rows of the tables.
+    extended_bytes: u64,
     /// The bitwise OR of all amounts.
     amount_bits: u64,
     /// The bitwise OR of all codes.
@@ -38,6 +41,17 @@ impl CheckpointSizeEstimate {
         self.invalid_count += count;
     }
 
+    /// Counts transfers that are not plain. Each can have details and a reference, and change a hold and two accounts.
+    pub(super) fn add_extended_count(&mut self, count: usize) {
+        self.extended_bytes +=
+            (count * (size_of::<RecordDetails>() + 2 * size_of::<OpenHold>())) as u64;
+        self.add_status_count(2 * count);
+    }
+
+    pub(super) fn add_status_count(&mut self, count: usize) {
+        self.extended_bytes += (count * size_of::<AccountStatus>()) as u64;
+    }
+
     /// Returns the excess in a ledger with `account_count` accounts.
     pub(super) fn compute_excess_bytes(&self, account_count: usize) -> u64 {
         let count_bits = |value: u64| u64::from(u64::BITS - value.leading_zeros());
@@ -47,5 +61,6 @@ impl CheckpointSizeEstimate {
         let record_bytes = self.record_count * (8 * BASE_RECORD_BYTES + field_bits) / 8;
         record_bytes.saturating_sub(self.request_bytes)
             + self.invalid_count * size_of::<RawFields>() as u64
+            + self.extended_bytes
     }
 }

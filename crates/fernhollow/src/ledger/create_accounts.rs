@@ -1,32 +1,51 @@
 //! The rules of `create_accounts`, in the order of `docs/ledger.md`.
 
+use foldhash::HashSet;
 use zerocopy::Unalign;
 
 use super::accounts::{AccountInserter, MAX_ACCOUNT_COUNT};
-use super::{Ledger, digest};
+use super::tables::AccountStatus;
+use super::{Ledger, SIXTH_FORMAT, digest};
 use crate::records::Account;
 use crate::results::AccountResult;
 use crate::wire::encode_results;
 
 /// The number of accounts whose cache lines are prefetched together.
 const GROUP_SIZE: usize = 128;
+const LIMIT_FLAGS: u16 =
+    Account::DEBITS_MUST_NOT_EXCEED_CREDITS | Account::CREDITS_MUST_NOT_EXCEED_DEBITS;
 
 impl Ledger {
-    pub(super) fn create_accounts(&mut self, accounts: &[Unalign<Account>]) -> Vec<u8> {
+    pub(super) fn create_accounts(
+        &mut self,
+        accounts: &[Unalign<Account>],
+        format: u32,
+    ) -> Vec<u8> {
         let max_account_count = self.limits.max_account_count.min(MAX_ACCOUNT_COUNT) as usize;
-        let mut results = Vec::with_capacity(accounts.len());
+        let rules = AccountRules { max_account_count, format };
+        let (mut results, mut prefetched_count) = (Vec::with_capacity(accounts.len()), 0);
         let mut table = self.accounts.begin_insertions();
-        for accounts in accounts.chunks(GROUP_SIZE) {
-            table.prefetch_accounts(accounts.iter().map(|account| account.get().id));
-            for account in accounts.iter().map(Unalign::get) {
-                let result = check_account(&account, &table, max_account_count);
-                if result == AccountResult::Ok {
-                    table.insert_account(&account);
-                    self.totals.append_account();
-                    let term = digest::compute_account_term(account.id);
-                    self.counters.balance_digest = self.counters.balance_digest.wrapping_add(term);
+        for chain in accounts.chunk_by(|account, _| rules.is_linked(account)) {
+            let start = results.len();
+            if start >= prefetched_count {
+                table.prefetch_accounts(
+                    accounts[start..].iter().take(GROUP_SIZE).map(|it| it.get().id),
+                );
+                prefetched_count = start + GROUP_SIZE;
+            }
+            if !rules.check_chain(chain, &table, &mut results) {
+                continue;
+            }
+            for account in chain.iter().map(|account| remove_link(account.get())) {
+                let row = table.insert_account(&account);
+                self.totals.append_account();
+                if account.flags & Account::CREDITS_MUST_NOT_EXCEED_DEBITS != 0 {
+                    let status = AccountStatus { has_credit_limit: 1, ..AccountStatus::new(row) };
+                    self.tables.statuses.set_status(status);
+                    self.size_estimate.add_status_count(1);
                 }
-                results.push(result);
+                let term = digest::compute_account_term(account.id);
+                self.counters.balance_digest = self.counters.balance_digest.wrapping_add(term);
             }
         }
         drop(table);
@@ -35,22 +54,79 @@ impl Ledger {
     }
 }
 
-#[inline]
-fn check_account(
-    account: &Account,
-    table: &AccountInserter<'_>,
+fn remove_link(account: Account) -> Account {
+    Account { flags: account.flags & !Account::LINKED, ..account }
+}
+
+struct AccountRules {
     max_account_count: usize,
-) -> AccountResult {
-    if account.id == 0 {
-        return AccountResult::IdMustNotBeZero;
+    /// Before the sixth, an account had one flag and no user data.
+    format: u32,
+}
+
+impl AccountRules {
+    fn is_linked(&self, account: &Unalign<Account>) -> bool {
+        self.format >= SIXTH_FORMAT && account.get().flags & Account::LINKED != 0
     }
-    if account.reserved != 0 || account.flags & !Account::DEBITS_MUST_NOT_EXCEED_CREDITS != 0 {
-        return AccountResult::ReservedField;
+
+    /// Appends the results of `chain`, which may be one account, and returns whether all are `ok`.
+    #[inline]
+    fn check_chain(
+        &self,
+        chain: &[Unalign<Account>],
+        table: &AccountInserter<'_>,
+        results: &mut Vec<AccountResult>,
+    ) -> bool {
+        let (start, mut new_count) = (results.len(), 0);
+        for account in chain {
+            let result = self.check_account(account.get(), table, new_count);
+            new_count += usize::from(result == AccountResult::Ok);
+            results.push(result);
+        }
+        let count_ids = || HashSet::from_iter(chain.iter().map(|account| account.get().id)).len();
+        let failure = if self.is_linked(&chain[chain.len() - 1]) {
+            AccountResult::LinkedChainOpen
+        } else if new_count < chain.len() || chain.len() > 1 && count_ids() < chain.len() {
+            AccountResult::LinkedAccountFailed
+        } else {
+            return true;
+        };
+        let new_results = results[start..].iter_mut().filter(|it| **it == AccountResult::Ok);
+        new_results.for_each(|result| *result = failure);
+        false
     }
-    match table.find_account(account.id) {
-        Some(existing) if existing == *account => AccountResult::Exists,
-        Some(_) => AccountResult::ExistsWithDifferentFields,
-        None if table.count_accounts() >= max_account_count => AccountResult::AccountLimitReached,
-        None => AccountResult::Ok,
+
+    /// Returns the result of `account` after `new_count` accounts that are not in `table` yet.
+    #[inline]
+    fn check_account(
+        &self,
+        account: Account,
+        table: &AccountInserter<'_>,
+        new_count: usize,
+    ) -> AccountResult {
+        if account.id == 0 {
+            return AccountResult::IdMustNotBeZero;
+        }
+        let has_reserved_field = match self.format {
+            SIXTH_FORMAT.. => account.flags & !(LIMIT_FLAGS | Account::LINKED) != 0,
+            _ => {
+                account.user_data != 0
+                    || account.flags & !Account::DEBITS_MUST_NOT_EXCEED_CREDITS != 0
+            }
+        };
+        if has_reserved_field {
+            return AccountResult::ReservedField;
+        }
+        if account.flags & LIMIT_FLAGS == LIMIT_FLAGS {
+            return AccountResult::FlagsAreMutuallyExclusive;
+        }
+        match table.find_account(account.id) {
+            Some(existing) if existing == remove_link(account) => AccountResult::Exists,
+            Some(_) => AccountResult::ExistsWithDifferentFields,
+            None if table.count_accounts() + new_count >= self.max_account_count => {
+                AccountResult::AccountLimitReached
+            }
+            None => AccountResult::Ok,
+        }
     }
 }

@@ -2,16 +2,23 @@
 //!
 //! A prepared batch is *decided* before its reply: that reads the history, and updates only the totals
 //! of its deciding accounts. No result depends on the rest, so the batch is *recorded* after its reply.
+//! A batch that needs the tables is decided by [`TableExecutor`] instead.
+
+use std::ops::Range;
 
 use vsrlog::{ApplyContext, OpNumber};
 
-use super::Ledger;
+use super::account_fields::FieldTable;
 use super::batch::{TransferAccounts, TransferBatch};
-use super::history::{RawFields, TransferRecord};
+use super::chains::{TransferExecutor, decide_transfers};
+use super::execution::{Effect, TableExecutor};
+use super::history::{FullRecord, RawFields, RecordDetails, RecordExtras, TransferRecord};
+use super::journal::resolve_transfer;
 use super::totals::{CREDIT, DEBIT, Posting, TotalTable, locate_total};
-use crate::records::Transfer;
+use super::{Ledger, SIXTH_FORMAT};
+use crate::records::{Transfer, is_expiry_id};
 use crate::results::TransferResult;
-use crate::wire::{MAX_BATCH_SIZE, TransferItem, encode_results};
+use crate::wire::{MAX_BATCH_SIZE, TransferItem, append_amounts, encode_results};
 
 /// The number of transfers whose cache lines are prefetched together.
 const GROUP_SIZE: usize = 128;
@@ -29,15 +36,70 @@ impl Ledger {
         self.counters.transfer_count =
             self.counters.transfer_count.saturating_add(item_count as u64);
 
+        self.tables.expire_references(context, item_count);
+
         self.prefetch_totals();
-        self.check_ids();
-        let total_amount = self.counters.total_amount;
-        if total_amount > MAX_SAFE_TOTAL_AMOUNT {
-            self.batch.dependent_indexes = (0..item_count as u16).collect();
+        let mut results = std::mem::take(&mut self.batch.results);
+        self.check_ids(context, &mut results);
+        self.effects.clear();
+        let needs_tables = self.needs_tables();
+        let (total_amount, fields) = (self.counters.total_amount, self.accounts.get_fields());
+        let Self { batch, totals, tables, effects, .. } = self;
+        if needs_tables {
+            let mut executor =
+                TableExecutor::new(context, batch, fields, totals, tables, total_amount, effects);
+            decide_transfers(&mut executor, &batch.items, 0..item_count, &mut results);
+        } else {
+            let indexes = batch.dependent_indexes.iter().map(|&index| index.into());
+            let mut executor =
+                PlainExecutor { items: &batch.items, accounts: &batch.accounts, totals };
+            decide_transfers(&mut executor, &batch.items, indexes, &mut results);
         }
-        Balances { totals: &mut self.totals, total_amount }.decide_transfers(&mut self.batch);
+        self.batch.results = results;
+        self.decide_repeats();
         self.unrecorded_op = Some(context.op);
-        encode_results(self.get_time(), &self.batch.results)
+        let mut reply = encode_results(self.get_time(), &self.batch.results);
+        if self.batch.is_extended() {
+            append_amounts(
+                (0..item_count).map(|index| self.get_computed_amount(index)),
+                &mut reply,
+            );
+        }
+        reply
+    }
+
+    /// Returns whether a result of the batch may depend on more than the totals of its deciding accounts.
+    fn needs_tables(&self) -> bool {
+        let statuses = &self.tables.statuses;
+        let has_status = |it: &TransferAccounts| {
+            statuses.has_status(it.rows[DEBIT]) | statuses.has_status(it.rows[CREDIT])
+        };
+        self.batch.is_extended()
+            || self.counters.total_amount > MAX_SAFE_TOTAL_AMOUNT
+            || statuses.count_statuses() > 0 && self.batch.accounts.iter().any(has_status)
+    }
+
+    /// Sets the results of the transfers that repeat a new id of the batch.
+    fn decide_repeats(&mut self) {
+        for position in 0..self.batch.repeats.len() {
+            let [index, first_index] = self.batch.repeats[position];
+            if self.batch.results[first_index].is_remembered() {
+                let first = build_full_record(&self.batch, &self.effects, first_index);
+                self.batch.results[index] =
+                    compare_with_record(&self.batch, index, &first, self.accounts.get_fields());
+            }
+        }
+    }
+
+    /// Returns the amount that the reply has for the transfer at `index` of an extended batch.
+    fn get_computed_amount(&self, index: usize) -> u64 {
+        let flags = self.batch.items[index].flags;
+        match self.batch.results[index] {
+            TransferResult::Ok if flags & Transfer::COMPUTED_AMOUNT_FLAGS != 0 => {
+                get_effective_amount(&self.effects[index], flags)
+            }
+            _ => 0,
+        }
     }
 
     /// Starts loading the totals that decide results, or all totals of a small batch.
@@ -53,45 +115,71 @@ impl Ledger {
         }
     }
 
-    /// Sets the results of the ids that are outside the window or in the history.
-    fn check_ids(&mut self) {
-        let TransferBatch { items, id_hashes, accounts, results, .. } = &mut self.batch;
+    /// Sets the results of the ids that are reserved, outside the window or in the history.
+    fn check_ids(&self, context: &ApplyContext, results: &mut [TransferResult]) {
+        let TransferBatch { items, id_hashes, .. } = &self.batch;
         let get_id = |index: usize| (items[index].id, id_hashes[index]);
         self.history.find_decided_ids(items.len(), get_id, |index, record| {
             results[index] = record.map_or(TransferResult::IdOutOfWindow, |record| {
-                compare_with_record(&items[index], &accounts[index], &record)
+                compare_with_record(&self.batch, index, &record, self.accounts.get_fields())
             });
         });
+        if self.batch.has_expiry_id && context.format >= SIXTH_FORMAT {
+            let reserved = items.iter().zip(results).filter(|(item, _)| is_expiry_id(item.id));
+            reserved.for_each(|(_, result)| *result = TransferResult::IdReserved);
+        }
     }
 
     /// Remembers the new ids of the batch that `op` decided, and completes its successful transfers.
     pub(super) fn record_transfers(&mut self, op: OpNumber) {
-        let TransferBatch { items, id_hashes, accounts, results, .. } = &self.batch;
-        let build_record = |index: usize| TransferRecord {
-            id: items[index].id,
-            op: op.0,
-            timestamp_ns: self.counters.timestamp_ns,
-            amount: items[index].amount,
-            rows: accounts[index].rows,
-            item_index: index as u16,
-            code: items[index].code,
-            result: results[index] as u8,
-            is_linked: items[index].is_linked(),
-        };
-        let new_indexes = (0..items.len()).filter(|&index| results[index].is_remembered());
+        if self.batch.is_extended() {
+            let mut extended_count = 0;
+            self.insert_records(op, |batch, effects, index| {
+                let (record, _) = build_full_record(batch, effects, index);
+                extended_count += usize::from(record.flags & !Transfer::LINKED != 0);
+                record
+            });
+            self.size_estimate.add_extended_count(extended_count);
+        } else {
+            self.insert_records(op, |batch, _, index| build_plain_record(batch, index));
+        }
+        if self.effects.is_empty() { self.post_transfers() } else { self.count_effects() }
+    }
+
+    #[inline(always)]
+    fn insert_records(
+        &mut self,
+        op: OpNumber,
+        mut build_record: impl FnMut(&TransferBatch, &[Effect], usize) -> TransferRecord,
+    ) {
+        let Self { batch, effects, size_estimate, .. } = self;
+        let (op, timestamp_ns) = (op.0, self.counters.timestamp_ns);
         let new_indexes =
-            new_indexes.inspect(|&index| self.size_estimate.add_record(&items[index]));
+            (0..batch.items.len()).filter(|&index| batch.results[index].is_remembered());
+        let records = new_indexes.map(|index| {
+            size_estimate.add_record(&batch.items[index]);
+            (
+                TransferRecord { op, timestamp_ns, ..build_record(batch, effects, index) },
+                batch.id_hashes[index],
+            )
+        });
         let mut invalid_count = 0;
-        let get_raw_fields = |record: &TransferRecord| {
-            invalid_count += 1;
-            let Transfer { debit_account_id, credit_account_id, ledger, flags, .. } =
-                self.batch.get_transfer(record.item_index.into());
-            RawFields { account_ids: [debit_account_id, credit_account_id], ledger, flags }
-        };
-        let records = new_indexes.map(|index| (build_record(index), id_hashes[index]));
-        self.history.insert_records(records, get_raw_fields);
-        self.size_estimate.add_invalid_count(invalid_count);
-        self.post_transfers();
+        self.history.insert_records(records, |record| {
+            invalid_count += u64::from(record.is_invalid());
+            build_full_record(batch, effects, record.item_index.into()).1
+        });
+        size_estimate.add_invalid_count(invalid_count);
+    }
+
+    /// Adds the successful transfers of a batch that needed the tables to the counters.
+    fn count_effects(&mut self) {
+        let (counters, outcomes) =
+            (&mut self.counters, self.effects.iter().zip(&self.batch.results));
+        for (effect, _) in outcomes.filter(|(_, result)| **result == TransferResult::Ok) {
+            counters.total_amount += u128::from(effect.amounts.posted);
+            counters.balance_digest = counters.balance_digest.wrapping_add(effect.digest_term);
+            counters.ok_transfer_count = counters.ok_transfer_count.saturating_add(1);
+        }
     }
 
     /// Adds the successful transfers to the counters, and to the totals that decided nothing.
@@ -127,131 +215,119 @@ fn build_posting(item: &TransferItem, accounts: &TransferAccounts, side: usize) 
     (locate_total(accounts.rows[side], side), item.amount)
 }
 
-/// Returns the result of `item`, which has the id of `record`.
-///
-/// Accounts never change, so a copy of a successful transfer passes the checks of its fields again. An
-/// item that failed them has two equal rows, which no successful transfer has.
-fn compare_with_record(
-    item: &TransferItem,
-    accounts: &TransferAccounts,
-    record: &TransferRecord,
-) -> TransferResult {
-    let fields = (accounts.rows, item.amount, item.code, item.is_linked());
-    if record.result != TransferResult::Ok as u8 {
-        TransferResult::IdAlreadyFailed
-    } else if fields == (record.rows, record.amount, record.code, record.is_linked) {
-        TransferResult::Exists
+/// Returns the record of the plain transfer at `index`, without its op and timestamp.
+#[inline(always)]
+fn build_plain_record(batch: &TransferBatch, index: usize) -> TransferRecord {
+    let TransferItem { id, amount, code, flags, .. } = batch.items[index];
+    TransferRecord {
+        id,
+        amount,
+        rows: batch.accounts[index].rows,
+        item_index: index as u16,
+        code,
+        result: batch.results[index] as u8,
+        flags: flags & Transfer::LINKED,
+        ..TransferRecord::default()
+    }
+}
+
+fn get_effective_amount(Effect { amounts, .. }: &Effect, flags: u16) -> u64 {
+    if flags & Transfer::VOID_PENDING != 0 {
+        amounts.released
     } else {
-        TransferResult::ExistsWithDifferentFields
+        amounts.posted + amounts.held
     }
 }
 
-/// The amounts on which results depend. No total can overflow, because none exceeds the total amount.
-struct Balances<'a> {
+/// Like [`build_plain_record`], for any transfer.
+#[inline(never)]
+fn build_full_record(batch: &TransferBatch, effects: &[Effect], index: usize) -> FullRecord {
+    let transfer = batch.get_transfer(index);
+    let (mut record, mut details) =
+        (build_plain_record(batch, index), RecordDetails::new(&transfer));
+    if let (Some(effect), TransferResult::Ok) = (effects.get(index), batch.results[index]) {
+        (record.rows, record.code) = (effect.rows, effect.code);
+        record.amount = get_effective_amount(effect, transfer.flags);
+        details.amount_difference = transfer.amount.wrapping_sub(record.amount);
+        details.released_remainder = effect.amounts.released.saturating_sub(record.amount);
+    }
+    let Transfer { debit_account_id, credit_account_id, ledger, flags, .. } = transfer;
+    let raw_fields =
+        RawFields { account_ids: [debit_account_id, credit_account_id], ledger, flags };
+    if !record.is_invalid() {
+        record.flags = flags;
+    }
+    if details != RecordDetails::default() {
+        record.flags |= TransferRecord::HAS_DETAILS;
+    }
+    (record, RecordExtras { raw_fields: record.is_invalid().then_some(raw_fields), details })
+}
+
+/// Returns the result of the transfer at `index`, which has the id of `first`.
+///
+/// Accounts never change, so a copy of a successful plain transfer passes the checks of its fields again. An
+/// item that failed them has two equal rows, which no successful transfer has.
+#[inline]
+fn compare_with_record(
+    batch: &TransferBatch,
+    index: usize,
+    first: &FullRecord,
+    fields: &FieldTable,
+) -> TransferResult {
+    let (item, record) = (&batch.items[index], &first.0);
+    if record.result != TransferResult::Ok as u8 {
+        return TransferResult::IdAlreadyFailed;
+    }
+    let is_retry = if batch.is_extended() || record.has_details() {
+        batch.get_transfer(index).is_retry_of(&resolve_transfer(first, fields))
+    } else {
+        (batch.accounts[index].rows, item.amount, item.code, item.flags)
+            == (record.rows, record.amount, record.code, record.flags)
+    };
+    if is_retry { TransferResult::Exists } else { TransferResult::ExistsWithDifferentFields }
+}
+
+/// Executes plain transfers between accounts without a status, while the total amount cannot overflow. No
+/// total can then, because none exceeds the total amount.
+struct PlainExecutor<'a> {
+    items: &'a [TransferItem],
+    accounts: &'a [TransferAccounts],
     totals: &'a mut TotalTable,
-    /// Omits the transfers that are not dependent. There are none where it could overflow.
-    total_amount: u128,
 }
 
-impl Balances<'_> {
-    /// Makes every result of `batch` final, given that those of ids in the history are.
-    fn decide_transfers(&mut self, batch: &mut TransferBatch) {
-        let TransferBatch { items, accounts, results, repeats, dependent_indexes, .. } = batch;
-        let mut chain_end = 0;
-        for start in dependent_indexes.iter().map(|&index| usize::from(index)) {
-            if start < chain_end {
-                continue;
-            }
-            if !items[start].is_linked() {
-                self.execute_transfer(&items[start], &accounts[start], &mut results[start]);
-                continue;
-            }
-            let last = (start..items.len()).find(|&index| !items[index].is_linked());
-            let chain = start..last.map_or(items.len(), |last| last + 1);
-            chain_end = chain.end;
-            let results = &mut results[chain.clone()];
-            if last.is_none() {
-                fail_new_transfers(results, TransferResult::LinkedChainOpen);
-            } else {
-                self.execute_chain(&items[chain.clone()], &accounts[chain], results);
-            }
-        }
-        for &[item_index, first_index] in repeats.iter() {
-            if results[first_index].is_remembered() && results[first_index] != TransferResult::Ok {
-                results[item_index] = TransferResult::IdAlreadyFailed;
-            }
-        }
-    }
-
-    fn execute_chain(
-        &mut self,
-        items: &[TransferItem],
-        accounts: &[TransferAccounts],
-        results: &mut [TransferResult],
-    ) {
-        if !results.iter().all(|result| result.is_remembered()) {
-            return fail_new_transfers(results, TransferResult::LinkedTransferFailed);
-        }
-        for index in 0..items.len() {
-            self.execute_transfer(&items[index], &accounts[index], &mut results[index]);
-            let result = results[index];
-            if result != TransferResult::Ok {
-                for (item, accounts) in items[..index].iter().zip(accounts) {
-                    self.total_amount -= u128::from(item.amount);
-                    self.change_deciding_totals(item, accounts, TotalTable::revert_posting);
-                }
-                results.fill(TransferResult::LinkedTransferFailed);
-                results[index] = result;
-                return;
-            }
-        }
-    }
-
-    /// Executes a transfer whose `result` is `ok` so far, or sets the reason for which it fails.
+impl TransferExecutor for PlainExecutor<'_> {
     #[inline(always)]
-    fn execute_transfer(
-        &mut self,
-        item: &TransferItem,
-        accounts: &TransferAccounts,
-        result: &mut TransferResult,
-    ) {
-        if *result != TransferResult::Ok {
-            return;
+    fn execute_transfer(&mut self, index: usize) -> TransferResult {
+        let TransferAccounts { rows, are_deciding } = self.accounts[index];
+        if are_deciding[DEBIT] {
+            let totals = self.totals.get_totals(rows[DEBIT]);
+            if totals.debits + u128::from(self.items[index].amount) > totals.credits {
+                return TransferResult::ExceedsCredits;
+            }
         }
-        let amount = u128::from(item.amount);
-        if self.total_amount.checked_add(amount).is_none() {
-            *result = TransferResult::Overflow;
-        } else if accounts.are_deciding[DEBIT] && self.exceeds_credits(accounts, amount) {
-            *result = TransferResult::ExceedsCredits;
-        } else {
-            self.total_amount += amount;
-            self.change_deciding_totals(item, accounts, TotalTable::add_posting);
-        }
+        self.change_deciding_totals(index, TotalTable::add_posting);
+        TransferResult::Ok
     }
 
-    #[inline(always)]
-    fn exceeds_credits(&self, accounts: &TransferAccounts, amount: u128) -> bool {
-        let totals = self.totals.get_totals(accounts.rows[DEBIT]);
-        totals.debits + amount > totals.credits
+    fn revert_transfers(&mut self, indexes: Range<usize>) {
+        indexes.for_each(|index| self.change_deciding_totals(index, TotalTable::revert_posting));
     }
+}
 
+impl PlainExecutor<'_> {
     #[inline(always)]
     fn change_deciding_totals(
         &mut self,
-        item: &TransferItem,
-        accounts: &TransferAccounts,
+        index: usize,
         change_total: impl Fn(&mut TotalTable, Posting),
     ) {
+        let (item, accounts) = (&self.items[index], &self.accounts[index]);
         for side in [DEBIT, CREDIT] {
             if accounts.are_deciding[side] {
                 change_total(self.totals, build_posting(item, accounts, side));
             }
         }
     }
-}
-
-fn fail_new_transfers(results: &mut [TransferResult], failure: TransferResult) {
-    results.iter_mut().filter(|result| result.is_remembered()).for_each(|result| *result = failure);
 }
 
 #[cfg(test)]

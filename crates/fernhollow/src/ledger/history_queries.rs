@@ -17,7 +17,7 @@ use crate::wire::history::{
     ExportPage, ExportRange, FREED_RECORDS_FLAG, HistoryQuery, ImportStatus, LaterTotals,
     PAGE_HINT_COUNT, Progress, SummedAccount, encode_step,
 };
-use crate::wire::{LedgerTime, begin_reply};
+use crate::wire::{LedgerTime, begin_reply, encode_items};
 
 /// A lookup of more ids is deferred even if they are all in memory.
 const MAX_INLINE_LOOKUP_COUNT: usize = 256;
@@ -41,9 +41,7 @@ fn encode_states(
     time: LedgerTime,
     states: impl ExactSizeIterator<Item = TransferState>,
 ) -> Vec<u8> {
-    let mut reply = begin_reply::<[u8; 96]>(time, states.len());
-    states.for_each(|state| reply.extend_from_slice(&state.to_bytes()));
-    reply
+    encode_items(time, &Vec::from_iter(states.map(TransferState::to_reply_item)))
 }
 
 fn encode_item(time: LedgerTime, item: &[u8]) -> Vec<u8> {

@@ -1,4 +1,4 @@
-//! Divides the ledger's memory. What the accounts leave is *working memory*, with these shares:
+//! Divides the ledger's memory. What the accounts, holds and references leave is *working memory*, with these shares:
 //!
 //! | Share | Use |
 //! |---|---|
@@ -11,7 +11,9 @@
 
 use vsrlog::{CheckpointError, MemoryBudget, RequestMemory};
 
-use crate::wire::{Operation, count_request_items};
+use super::tables::Tables;
+use crate::records::{Account, Transfer};
+use crate::wire::{PackedTransfers, Write, count_plain_transfers};
 
 /// An account's part of the hash table, and its totals.
 const TABLE_BYTES_PER_ACCOUNT: u64 = 53;
@@ -24,12 +26,56 @@ const FILTER_BYTES_PER_ID: u64 = 23;
 /// No account may take this part of the limit, unless it is more than half of that.
 const MIN_WORKING_BYTES: u64 = 320 << 20;
 
+/// Its entries in two B-trees whose nodes are half full, and two versions in the checkpoint's runs.
+const BYTES_PER_HOLD: u64 = 300;
+/// Its slot in a hash table that has just grown, and two versions in the checkpoint's runs.
+const BYTES_PER_STATUS: u64 = 300;
+/// Its entry, which the checkpoint shares, and its slot in a hash table that has just grown.
+const BYTES_PER_REFERENCE: u64 = 64;
+/// A change of a hold or of a status in its log, and the key by which a checkpoint sorts it.
+const BYTES_PER_CHANGE: u64 = 100;
+
+pub(super) fn compute_table_bytes(tables: &Tables) -> u64 {
+    tables.holds.count_holds() * BYTES_PER_HOLD
+        + tables.statuses.count_statuses() * BYTES_PER_STATUS
+        + tables.references.count_references() * BYTES_PER_REFERENCE
+}
+
 pub(super) fn estimate_request_memory(request: &[u8]) -> RequestMemory {
-    let count_items = |operation| count_request_items(request, operation) as u64;
-    RequestMemory {
-        unsaved_bytes: count_items(Operation::CreateTransfers) * BYTES_PER_RECORD,
-        state_bytes: count_items(Operation::CreateAccounts) * BYTES_PER_ACCOUNT,
+    if let Some(count) = count_plain_transfers(request) {
+        return RequestMemory { unsaved_bytes: count as u64 * BYTES_PER_RECORD, state_bytes: 0 };
     }
+    let (status_count, other_bytes) = match Write::decode(request) {
+        Ok(Write::CreateTransfers(transfers)) => return estimate_transfer_memory(&transfers),
+        Ok(Write::CreateAccounts(accounts)) => {
+            let count_accounts = |is_counted: fn(Account) -> bool| {
+                accounts.iter().filter(|account| is_counted(account.get())).count() as u64
+            };
+            (
+                count_accounts(|it| it.flags & Account::CREDITS_MUST_NOT_EXCEED_DEBITS != 0),
+                accounts.len() as u64 * BYTES_PER_ACCOUNT
+                    + count_accounts(|it| it.user_data != 0) * size_of::<u64>() as u64,
+            )
+        }
+        Ok(Write::UpdateAccounts(updates)) => (updates.len() as u64, 0),
+        _ => (0, 0),
+    };
+    RequestMemory {
+        unsaved_bytes: status_count * BYTES_PER_CHANGE,
+        state_bytes: status_count * BYTES_PER_STATUS + other_bytes,
+    }
+}
+
+fn estimate_transfer_memory(transfers: &PackedTransfers<'_>) -> RequestMemory {
+    let mut memory = RequestMemory::default();
+    for flags in transfers.iter_flags() {
+        let select_size = |flag, size| if flags & flag != 0 { size } else { 0 };
+        let hold_flags = Transfer::PENDING | Transfer::POST_PENDING | Transfer::VOID_PENDING;
+        memory.unsaved_bytes += BYTES_PER_RECORD + select_size(hold_flags, 3 * BYTES_PER_CHANGE);
+        memory.state_bytes += select_size(Transfer::PENDING, BYTES_PER_HOLD + 2 * BYTES_PER_STATUS)
+            + select_size(Transfer::UNIQUE_REFERENCE, BYTES_PER_REFERENCE);
+    }
+    memory
 }
 
 /// Fails if even the tables of `account_count` accounts exceed `limit_bytes`. The kernel would end the process
@@ -69,14 +115,16 @@ pub(super) struct MemoryUse {
     pub(super) account_count: usize,
     /// The records for which memory is allocated. Only a restore frees it.
     pub(super) record_capacity: usize,
-    /// The further memory of invalid records.
-    pub(super) raw_field_bytes: usize,
+    /// That of holds, references, statuses and user data.
+    pub(super) table_bytes: u64,
+    /// The further memory of records that are invalid or have details.
+    pub(super) extra_bytes: usize,
 }
 
 impl MemoryUse {
     pub(super) fn divide_memory(&self, limit_bytes: u64) -> (MemoryBudget, CacheLimits) {
-        let limit_bytes = limit_bytes.saturating_sub(self.raw_field_bytes as u64);
-        let state_bytes = self.account_count as u64 * BYTES_PER_ACCOUNT;
+        let limit_bytes = limit_bytes.saturating_sub(self.extra_bytes as u64);
+        let state_bytes = self.account_count as u64 * BYTES_PER_ACCOUNT + self.table_bytes;
         let working_bytes = limit_bytes.saturating_sub(state_bytes);
         // Allocated records may keep 3/5, so that accounts can be created after the records have filled their share.
         let min_working_bytes = (self.record_capacity as u64 * BYTES_PER_RECORD * 5 / 3)

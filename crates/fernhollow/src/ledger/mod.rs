@@ -6,11 +6,14 @@
 mod account_fields;
 mod accounts;
 mod batch;
+mod chains;
 mod checkpoint;
 mod checkpoint_size;
 mod create_accounts;
 mod create_transfers;
 mod digest;
+mod execution;
+mod expiry;
 mod first_format;
 mod history;
 mod history_queries;
@@ -22,34 +25,41 @@ mod name;
 mod preparation;
 mod queries;
 mod small_batches;
+mod tables;
 mod totals;
+mod update_accounts;
+mod user_data;
 
 use std::io;
 use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
 use vsrlog::{
-    ApplyContext, Bytes, Checkpoint, CheckpointError, MemoryBudget, OpNumber, Prepared, ReadJob,
-    RequestMemory, RequestSelector, Snapshot, StateMachine,
+    ApplyContext, Bytes, Checkpoint, CheckpointError, Deadline, MemoryBudget, OpNumber, Prepared,
+    ReadJob, RequestMemory, RequestSelector, Snapshot, StateMachine,
 };
 
 use self::accounts::AccountTable;
 use self::batch::TransferBatch;
 use self::checkpoint::{CaptureMark, TotalWriter, WrittenJournal};
 use self::checkpoint_size::CheckpointSizeEstimate;
+use self::execution::Effect;
 use self::first_format::SharedCatalog;
 use self::history::{IdHistory, WindowMove};
 use self::journal::{HistoryEdits, JournalState, WriteTimes, compute_max_copied_count};
 use self::memory::MemoryUse;
 use self::preparation::{PreparedBatch, Preparer};
 use self::small_batches::MAX_SMALL_REQUEST_BYTES;
+use self::tables::{MAX_REFERENCE_COUNT, Tables};
 use self::totals::{Posting, TotalTable};
 use crate::formats::*;
-use crate::records::get_id_time_ms;
+use crate::records::{TableLimits, get_id_time_ms};
 use crate::results::Refusal;
 use crate::table::IdHasher;
 use crate::wire::history::HistoryWrite;
-use crate::wire::{LedgerTime, Query, Write, begin_reply, encode_refusal};
+use crate::wire::{
+    LedgerTime, MAX_BATCH_SIZE, Query, Write, begin_reply, encode_items, encode_refusal,
+};
 
 /// What one id of the window counts against the local disk budget. It typically takes 25 bytes, and
 /// the rest is for the ops that are released next.
@@ -102,6 +112,7 @@ pub struct Ledger {
     hasher: IdHasher,
     accounts: AccountTable,
     totals: TotalTable,
+    tables: Tables,
     history: IdHistory,
     /// That of the latest finished checkpoint.
     journal: Arc<JournalState>,
@@ -123,6 +134,8 @@ pub struct Ledger {
     batch: TransferBatch,
     /// The op of `batch`, from its reply until `finish_request`.
     unrecorded_op: Option<OpNumber>,
+    /// One for each transfer of `batch` if that needed the tables, and otherwise none.
+    effects: Vec<Effect>,
     /// The buffer of `record_transfers`.
     postings: Vec<Posting>,
     preparer: Preparer,
@@ -152,6 +165,7 @@ impl Ledger {
             memory_limit_bytes: u64::MAX,
             accounts: AccountTable::new().map_err(add_context)?,
             totals: TotalTable::new().map_err(add_context)?,
+            tables: Tables::default(),
             history: IdHistory::new(DEFAULT_ID_CACHE_SIZE).map_err(add_context)?,
             journal: Arc::default(),
             written_journal: None,
@@ -167,6 +181,7 @@ impl Ledger {
             total_writer: Arc::new(total_writer.into()),
             batch: TransferBatch::default(),
             unrecorded_op: None,
+            effects: Vec::new(),
             postings: Vec::new(),
             preparer: Preparer::start(hasher.clone()).map_err(add_context)?,
             queued_account_ids: Vec::new(),
@@ -207,9 +222,10 @@ impl Ledger {
     /// Sizes the caches for `account_count` accounts, and returns the budget for requests.
     fn divide_memory(&mut self, account_count: usize) -> MemoryBudget {
         let records = self.history.get_records();
-        let (record_capacity, raw_field_bytes) =
-            (records.get_capacity(), records.get_raw_field_bytes());
-        let memory_use = MemoryUse { account_count, record_capacity, raw_field_bytes };
+        let (record_capacity, extra_bytes) = (records.get_capacity(), records.get_extra_bytes());
+        let table_bytes = memory::compute_table_bytes(&self.tables)
+            + self.accounts.get_user_data().get_size_bytes() as u64;
+        let memory_use = MemoryUse { account_count, record_capacity, table_bytes, extra_bytes };
         let (budget, cache_limits) = memory_use.divide_memory(self.memory_limit_bytes);
         self.history.set_cache_limits(cache_limits);
         budget
@@ -250,6 +266,16 @@ impl Ledger {
             window_start_ms: window.start_ms,
             window_end_ms: window.get_accepted_end_ms(),
         }
+    }
+}
+
+fn check_table_limits(context: &ApplyContext, limits: &TableLimits) -> Result<(), Refusal> {
+    if !context.has_operator_permission() {
+        Err(Refusal::OperatorRequired)
+    } else if limits.reference_age_s == 0 || limits.max_reference_count > MAX_REFERENCE_COUNT {
+        Err(Refusal::LimitOutOfRange)
+    } else {
+        Ok(())
     }
 }
 
@@ -309,14 +335,17 @@ impl StateMachine for Ledger {
             Ok(write) => write,
             Err(refusal) => return encode_refusal(self.get_time(), *refusal),
         };
-        if let Write::History(edit) = write
-            && let Err(refusal) = self.check_edit(context, edit)
-        {
+        let admission = match write {
+            Write::History(edit) => self.check_edit(context, edit),
+            Write::SetTableLimits(limits) => check_table_limits(context, limits),
+            _ => Ok(()),
+        };
+        if let Err(refusal) = admission {
             return encode_refusal(self.get_time(), refusal);
         }
         self.begin_write(context);
         match write {
-            Write::CreateAccounts(accounts) => self.create_accounts(accounts),
+            Write::CreateAccounts(accounts) => self.create_accounts(accounts, context.format),
             Write::CreateTransfers(transfers) => {
                 self.prefetch_small_batches();
                 self.preparer.prepare_batch(transfers, &self.accounts, &mut self.batch);
@@ -324,7 +353,23 @@ impl StateMachine for Ledger {
             }
             Write::PrefetchTransfers(_) => begin_reply::<u8>(self.get_time(), 0),
             Write::History(write) => self.edit_history(context, write),
+            Write::UpdateAccounts(updates) => self.update_accounts(updates),
+            Write::SetTableLimits(limits) => {
+                self.tables.limits = Some(*limits);
+                self.tables.expire_references(context, 0);
+                begin_reply::<u8>(self.get_time(), 0)
+            }
         }
+    }
+
+    fn find_next_deadline(&self) -> Option<Deadline> {
+        self.tables.find_next_deadline()
+    }
+
+    fn apply_timer(&mut self, context: &ApplyContext) {
+        self.assert_finished();
+        self.tables.expire_references(context, MAX_BATCH_SIZE);
+        self.release_expired_holds(context);
     }
 
     fn read(&self, query: &[u8]) -> Vec<u8> {
@@ -333,7 +378,10 @@ impl StateMachine for Ledger {
             Ok(Query::LookupAccounts(ids)) => self.lookup_accounts(ids),
             Ok(Query::LookupTransfers(ids)) => self.lookup_transfers(ids),
             Ok(Query::FindStoredIds(ids)) => self.find_stored_ids(ids),
-            Ok(Query::GetSummary) => self.encode_summary(),
+            Ok(Query::LookupHolds(ids)) => self.lookup_holds(ids),
+            Ok(Query::LookupReferences(keys)) => self.lookup_references(keys),
+            Ok(Query::GetSummary) => encode_items(self.get_time(), &[self.get_summary()]),
+            Ok(Query::GetTableUsage) => encode_items(self.get_time(), &[self.tables.get_usage()]),
             Ok(Query::History(_)) => unreachable!("defer_read must precede read"),
             Err(refusal) => encode_refusal(self.get_time(), refusal),
         }
@@ -386,7 +434,8 @@ impl StateMachine for Ledger {
     ) -> Vec<u8> {
         self.assert_finished();
         let prepared: PreparedBatch = *prepared.downcast().expect("`prepare` created the value");
-        if !self.preparer.finish_batch(prepared, &self.accounts, &mut self.batch) {
+        let is_current = self.preparer.finish_batch(prepared, &self.accounts, &mut self.batch);
+        if !is_current || self.batch.is_extended() && context.format < SIXTH_FORMAT {
             return self.apply(context, request);
         }
         self.begin_write(context);

@@ -215,7 +215,7 @@ mod tests {
     fn batch_is_prepared_although_a_worker_stopped_during_its_job() {
         let mut table = AccountTable::new().unwrap();
         (1..=2_000).for_each(|id| {
-            table.begin_insertions().insert_account(&Account { id, ..Account::default() })
+            table.begin_insertions().insert_account(&Account { id, ..Account::default() });
         });
         let build_transfer = |id| Transfer {
             id,

@@ -1,12 +1,12 @@
 //! The reads of the current state. They run on the apply thread, so they too must be short.
 
-use zerocopy::{IntoBytes, Unalign};
+use zerocopy::Unalign;
 
 use super::Ledger;
 use super::accounts::AccountRow;
 use super::totals::Totals;
-use crate::records::{AccountState, Summary};
-use crate::wire::begin_reply;
+use crate::records::{AccountState, Hold, Summary, Transfer};
+use crate::wire::{ReferenceKey, begin_reply, encode_items};
 
 impl Ledger {
     /// Returns the counters and the balance digest, in constant time.
@@ -23,12 +23,6 @@ impl Ledger {
         }
     }
 
-    pub(super) fn encode_summary(&self) -> Vec<u8> {
-        let mut reply = begin_reply::<Summary>(self.get_time(), 1);
-        reply.extend_from_slice(self.get_summary().as_bytes());
-        reply
-    }
-
     /// Its answer depends on this replica's memory.
     pub(super) fn find_stored_ids(&self, ids: &[Unalign<u128>]) -> Vec<u8> {
         let stored_ids = self.history.list_stored_ids(ids.iter().map(Unalign::get), &self.hasher);
@@ -38,11 +32,44 @@ impl Ledger {
     }
 
     pub(super) fn lookup_accounts(&self, ids: &[Unalign<u128>]) -> Vec<u8> {
-        let mut reply = begin_reply::<AccountState>(self.get_time(), ids.len());
-        for account in self.find_account_states(ids.iter().map(Unalign::get)) {
-            reply.extend_from_slice(account.map(|(_, state)| state).unwrap_or_default().as_bytes());
-        }
-        reply
+        let accounts = self.find_account_states(ids.iter().map(Unalign::get));
+        let states = accounts.map(|account| account.map(|(_, state)| state).unwrap_or_default());
+        encode_items(self.get_time(), &Vec::from_iter(states))
+    }
+
+    pub(super) fn lookup_holds(&self, ids: &[Unalign<u128>]) -> Vec<u8> {
+        let find_hold = |id| {
+            let Transfer { debit_account_id, credit_account_id, amount, ledger, code, .. } =
+                self.tables.holds.find_hold(id)?.to_transfer(self.accounts.get_fields());
+            Some(Hold {
+                id,
+                debit_account_id,
+                credit_account_id,
+                remaining_amount: amount,
+                ledger,
+                code,
+                reserved: 0,
+            })
+        };
+        let holds = ids.iter().map(|id| find_hold(id.get()).unwrap_or_default());
+        encode_items(self.get_time(), &Vec::from_iter(holds))
+    }
+
+    pub(super) fn lookup_references(&self, keys: &[Unalign<ReferenceKey>]) -> Vec<u8> {
+        let find_id =
+            |key: ReferenceKey| self.tables.references.find_transfer_id(key.ledger, key.reference);
+        let ids = keys.iter().map(|key| find_id(key.get()).unwrap_or(0));
+        encode_items(self.get_time(), &Vec::from_iter(ids))
+    }
+
+    pub(super) fn find_account_rows(
+        &self,
+        ids: impl Iterator<Item = u128>,
+    ) -> Vec<Option<AccountRow>> {
+        let ids: Vec<_> = ids.collect();
+        let (mut rows, directory) = (Vec::with_capacity(ids.len()), self.accounts.get_directory());
+        directory.find_accounts(&ids, |account| rows.push(account.map(|it| it.get_row())));
+        rows
     }
 
     /// Yields the row and the state of each of `ids`.
@@ -50,10 +77,7 @@ impl Ledger {
         &self,
         ids: impl Iterator<Item = u128>,
     ) -> impl Iterator<Item = Option<(AccountRow, AccountState)>> {
-        let ids: Vec<_> = ids.collect();
-        let (mut rows, fields) = (Vec::with_capacity(ids.len()), self.accounts.get_fields());
-        let directory = self.accounts.get_directory();
-        directory.find_accounts(&ids, |account| rows.push(account.map(|it| it.get_row())));
+        let (rows, fields) = (self.find_account_rows(ids), self.accounts.get_fields());
         for &row in rows.iter().flatten() {
             self.totals.prefetch_totals(row);
             fields.prefetch_fields(row);
@@ -61,9 +85,20 @@ impl Ledger {
         rows.into_iter().map(|row| {
             row.map(|row| {
                 let Totals { debits, credits } = self.totals.get_totals(row);
+                let (account, status) =
+                    (self.accounts.get_account(row), self.tables.statuses.get_status(row));
+                let ([debits_pending, credits_pending], controls) =
+                    (status.pending, status.controls);
                 (
                     row,
-                    AccountState { account: fields.get_fields(row).to_account(), debits, credits },
+                    AccountState {
+                        account,
+                        debits,
+                        credits,
+                        debits_pending,
+                        credits_pending,
+                        controls,
+                    },
                 )
             })
         })

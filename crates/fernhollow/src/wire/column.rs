@@ -128,3 +128,44 @@ impl<'a> Bitmap<'a> {
         self.0[index / 8] >> (index % 8) & 1 != 0
     }
 }
+
+/// A bitmap of the values that are not zero, and a column of those.
+#[derive(Clone, Copy)]
+pub(super) struct SparseColumn<'a> {
+    presence: Bitmap<'a>,
+    values: PackedColumn<'a>,
+}
+
+pub(super) fn encode_sparse_column(values: impl Iterator<Item = u64>, body: &mut Vec<u8>) {
+    let mut values: Vec<_> = values.collect();
+    encode_bitmap(&Vec::from_iter(values.iter().map(|&value| u8::from(value != 0))), body);
+    values.retain(|&value| value != 0);
+    encode_column(&values, |&value| value, body);
+}
+
+impl<'a> SparseColumn<'a> {
+    /// Removes a column of `value_count` values, zeros included, from the start of `body`.
+    pub(super) fn split_from(body: &mut &'a [u8], value_count: usize) -> Option<Self> {
+        let presence = Bitmap::split_from(body, value_count)?;
+        let values = PackedColumn::split_from::<u64>(body, presence.count_set_bits(value_count))?;
+        Some(Self { presence, values })
+    }
+
+    /// Passes each of `items` that has a stored value, and that value, to `set_value`.
+    pub(super) fn unpack_values<T>(self, items: &mut [T], set_value: impl Fn(&mut T, u64)) {
+        self.unpack_values_from(0, items, set_value);
+    }
+
+    /// Does the same for `items` whose first one has `first_index`.
+    pub(super) fn unpack_values_from<T>(
+        self,
+        first_index: usize,
+        items: &mut [T],
+        set_value: impl Fn(&mut T, u64),
+    ) {
+        let items = (first_index..).zip(items).filter(|(index, _)| self.presence.is_set(*index));
+        for (value_index, (_, item)) in (self.presence.count_set_bits(first_index)..).zip(items) {
+            set_value(item, self.values.get_value(value_index));
+        }
+    }
+}

@@ -6,13 +6,14 @@
 use vsrlog::OpNumber;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unalign};
 
-use super::column::{PackedColumn, encode_column};
+use super::column::{PackedColumn, SparseColumn, encode_column, encode_sparse_column};
+use super::items::{ReplyItem, append_items, read_items};
 use super::{
-    LedgerTime, MAX_BATCH_SIZE, Operation, ReplyError, RequestHeader, begin_reply, decode_batch,
-    decode_reply_body, encode_request,
+    LedgerTime, MAX_BATCH_SIZE, Operation, ReplyError, RequestHeader, begin_reply, check_no_items,
+    decode_batch, decode_reply_body, encode_request,
 };
 use crate::decisions::{ExportedTransfer, LostFields};
-use crate::records::{AccountState, Transfer};
+use crate::records::{AccountState, Amounts, OPTIONAL_WORD_COUNT, Transfer, define_records};
 use crate::results::Refusal;
 
 /// The reply to [`Operation::FindDeletedTransfer`], instead of 0 or 1, if the records are already freed.
@@ -22,21 +23,6 @@ pub const FREED_RECORDS_FLAG: u8 = 2;
 pub const PAGE_HINT_COUNT: usize = 8;
 /// Bounds what a decoder allocates for a page.
 const MAX_PAGE_TRANSFER_COUNT: usize = 100_000;
-
-macro_rules! define_records {
-    ($($(#[doc = $documentation:literal])* $name:ident {
-        $($(#[doc = $field_documentation:literal])* $field:ident: $type:ty,)*
-    })*) => {$(
-        $(#[doc = $documentation])*
-        #[derive(
-            Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout,
-        )]
-        #[repr(C)]
-        pub struct $name {
-            $($(#[doc = $field_documentation])* pub $field: $type,)*
-        }
-    )*};
-}
 
 define_records! {
     /// The ops of an export, or of an import. Both ends are inclusive.
@@ -139,6 +125,8 @@ define_records! {
         debits: u128,
         /// To its credits.
         credits: u128,
+        /// To its pending debits and credits, modulo 2^128.
+        pending: [u128; 2],
     }
 
     /// The transfers of release 0.1.0 whose log has not been imported.
@@ -262,15 +250,16 @@ impl<'a> HistoryQuery<'a> {
             Ok(Self::ListDeletionResults { end_op: decode_single_item(header, items)? })
         } else if header.operation != Operation::GetImportStatus as u8 {
             Err(Refusal::UnsupportedOperation)
-        } else if header.item_count != 0 {
-            Err(Refusal::ItemCountOutOfRange)
         } else {
-            items.is_empty().then_some(Self::GetImportStatus).ok_or(Refusal::MalformedItems)
+            check_no_items(header, items).map(|()| Self::GetImportStatus)
         }
     }
 }
 
-fn decode_single_item<T: FromBytes>(header: &RequestHeader, items: &[u8]) -> Result<T, Refusal> {
+pub(super) fn decode_single_item<T: FromBytes>(
+    header: &RequestHeader,
+    items: &[u8],
+) -> Result<T, Refusal> {
     if header.item_count != 1 {
         return Err(Refusal::ItemCountOutOfRange);
     }
@@ -287,24 +276,26 @@ pub fn encode_query_at<T: IntoBytes + Immutable>(
         .concat()
 }
 
-pub(crate) fn encode_step<T: IntoBytes + Immutable>(
+pub(crate) fn encode_step<T: ReplyItem>(
     time: LedgerTime,
     progress: Progress,
     items: &[T],
 ) -> Vec<u8> {
-    [&begin_reply::<u8>(time, items.len()), progress.as_bytes(), items.as_bytes()].concat()
+    let mut reply = begin_reply::<T>(time, items.len());
+    reply.extend_from_slice(progress.as_bytes());
+    append_items(items, &mut reply);
+    reply
 }
 
 /// Decodes a reply that has a [`Progress`], and then `item_count` items or none.
-pub fn decode_step<T: FromBytes + Immutable + Copy>(
+pub fn decode_step<T: ReplyItem>(
     body: &[u8],
     item_count: usize,
 ) -> Result<(LedgerTime, Progress, Vec<T>), ReplyError> {
     let (time, (progress, items)) = decode_reply_body(body, |actual_count, rest| {
         let (progress, items) = Progress::read_from_prefix(rest).ok()?;
-        let items = <[Unalign<T>]>::ref_from_bytes_with_elems(items, actual_count).ok()?;
-        ([0, item_count].contains(&actual_count))
-            .then(|| (progress, items.iter().map(Unalign::get).collect()))
+        [0, item_count].contains(&actual_count).then_some(())?;
+        Some((progress, read_items(items, actual_count)?.collect()))
     })?;
     Ok((time, progress, items))
 }
@@ -343,9 +334,13 @@ impl ExportPage {
     pub fn decode(body: &[u8]) -> Result<Self, ReplyError> {
         let (_, page) = decode_reply_body(body, |transfer_count, rest| {
             let (progress, rest) = Progress::read_from_prefix(rest).ok()?;
-            let (hints, rest) = FromBytes::read_from_prefix(rest).ok()?;
+            let (hints, mut rest) = FromBytes::read_from_prefix(rest).ok()?;
             (transfer_count <= MAX_PAGE_TRANSFER_COUNT).then_some(())?;
-            Some(Self { progress, hints, transfers: decode_decisions(rest, transfer_count)? })
+            let mut transfers = decode_decisions(&mut rest, transfer_count)?;
+            if !rest.is_empty() {
+                decode_optional_columns(&mut rest, &mut transfers)?;
+            }
+            rest.is_empty().then_some(Self { progress, hints, transfers })
         })?;
         Ok(page)
     }
@@ -385,11 +380,11 @@ impl Import {
 
     pub(crate) fn decode_item(item: &[u8]) -> Option<Self> {
         let (ops, rest) = ExportRange::read_from_prefix(item).ok()?;
-        let (transfer_count, rest) = u64::read_from_prefix(rest).ok()?;
+        let (transfer_count, mut rest) = u64::read_from_prefix(rest).ok()?;
         (transfer_count <= MAX_BATCH_SIZE as u64).then_some(())?;
-        let transfers = decode_decisions(rest, transfer_count as usize)?;
-        let is_valid = transfers
-            .is_sorted_by(|first, second| first.get_position() < second.get_position())
+        let transfers = decode_decisions(&mut rest, transfer_count as usize)?;
+        let is_valid = rest.is_empty()
+            && transfers.is_sorted_by(|first, second| first.get_position() < second.get_position())
             && transfers
                 .iter()
                 .all(|it| (ops.first_op..=ops.last_op.saturating_add(1)).contains(&it.op.0));
@@ -397,7 +392,7 @@ impl Import {
     }
 }
 
-/// Appends a column for each field of `transfers`.
+/// Appends a column for each field of `transfers`, but only those of a plain transfer if all are plain.
 fn encode_decisions(transfers: &[ExportedTransfer], body: &mut Vec<u8>) {
     encode_column(transfers, |it| it.op.0, body);
     encode_column(transfers, |it| it.item_index.into(), body);
@@ -414,10 +409,19 @@ fn encode_decisions(transfers: &[ExportedTransfer], body: &mut Vec<u8>) {
     encode_column(transfers, |it| it.transfer.flags.into(), body);
     encode_column(transfers, |it| it.get_result_code().into(), body);
     encode_column(transfers, |it| it.lost_fields.to_bits().into(), body);
+    if transfers.iter().all(ExportedTransfer::is_plain) {
+        return;
+    }
+    for index in 0..OPTIONAL_WORD_COUNT {
+        let words = transfers.iter().map(|it| it.transfer.get_optional_words()[index]);
+        encode_sparse_column(words, body);
+    }
+    encode_column(transfers, |it| it.amounts.posted, body);
+    encode_column(transfers, |it| it.amounts.held, body);
+    encode_column(transfers, |it| it.amounts.released, body);
 }
 
-fn decode_decisions(mut body: &[u8], count: usize) -> Option<Vec<ExportedTransfer>> {
-    let body = &mut body;
+fn decode_decisions(body: &mut &[u8], count: usize) -> Option<Vec<ExportedTransfer>> {
     let ops = PackedColumn::split_from::<u64>(body, count)?;
     let item_indexes = PackedColumn::split_from::<u16>(body, count)?;
     let timestamps = PackedColumn::split_from::<u64>(body, count)?;
@@ -436,25 +440,45 @@ fn decode_decisions(mut body: &[u8], count: usize) -> Option<Vec<ExportedTransfe
     let flags = PackedColumn::split_from::<u16>(body, count)?;
     let results = PackedColumn::split_from::<u8>(body, count)?;
     let lost_fields = PackedColumn::split_from::<u8>(body, count)?;
-    body.is_empty().then_some(())?;
     let mut transfers = Vec::with_capacity(count);
     for index in 0..count {
-        transfers.push(ExportedTransfer {
-            op: OpNumber(ops.get_value(index)),
-            item_index: item_indexes.get_value(index) as u32,
-            timestamp_ns: timestamps.get_value(index),
-            transfer: Transfer {
-                id: get_id(index),
-                debit_account_id: get_debit_id(index),
-                credit_account_id: get_credit_id(index),
-                amount: amounts.get_value(index),
-                ledger: ledgers.get_value(index) as u32,
-                code: codes.get_value(index) as u16,
-                flags: flags.get_value(index) as u16,
-            },
-            result: ExportedTransfer::decode_result(results.get_value(index) as u8)?,
-            lost_fields: LostFields::from_bits(lost_fields.get_value(index) as u8),
-        });
+        let transfer = Transfer {
+            id: get_id(index),
+            debit_account_id: get_debit_id(index),
+            credit_account_id: get_credit_id(index),
+            amount: amounts.get_value(index),
+            ledger: ledgers.get_value(index) as u32,
+            code: codes.get_value(index) as u16,
+            flags: flags.get_value(index) as u16,
+            ..Transfer::default()
+        };
+        let exported = ExportedTransfer::new(
+            OpNumber(ops.get_value(index)),
+            item_indexes.get_value(index) as u32,
+            timestamps.get_value(index),
+            transfer,
+            ExportedTransfer::decode_result(results.get_value(index) as u8)?,
+        );
+        let lost_fields = LostFields::from_bits(lost_fields.get_value(index) as u8);
+        transfers.push(ExportedTransfer { lost_fields, ..exported });
     }
     Some(transfers)
+}
+
+fn decode_optional_columns(body: &mut &[u8], transfers: &mut [ExportedTransfer]) -> Option<()> {
+    let count = transfers.len();
+    for index in 0..OPTIONAL_WORD_COUNT {
+        SparseColumn::split_from(body, count)?.unpack_values(transfers, |it, word| {
+            let mut words = it.transfer.get_optional_words();
+            words[index] = word;
+            it.transfer = it.transfer.with_optional_words(words);
+        });
+    }
+    let mut split_column = || PackedColumn::split_from::<u64>(body, count);
+    let columns = [split_column()?, split_column()?, split_column()?];
+    for (index, transfer) in transfers.iter_mut().enumerate() {
+        let [posted, held, released] = columns.map(|column| column.get_value(index));
+        transfer.amounts = Amounts { posted, held, released };
+    }
+    Some(())
 }

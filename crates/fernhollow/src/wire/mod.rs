@@ -6,28 +6,34 @@
 
 mod column;
 pub mod history;
+mod items;
 mod transfers;
 
 use std::ops::Range;
 
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unalign};
 
-use self::column::{Bitmap, PackedColumn, encode_bitmap, encode_column};
-use self::history::{HistoryQuery, HistoryWrite};
+use self::column::{
+    Bitmap, PackedColumn, SparseColumn, encode_bitmap, encode_column, encode_sparse_column,
+};
+use self::history::{HistoryQuery, HistoryWrite, decode_single_item};
+pub use self::items::ReplyItem;
 pub use self::transfers::PackedTransfers;
 pub(crate) use self::transfers::TransferItem;
-use crate::formats::{FIFTH_FORMAT, FIRST_FORMAT};
-use crate::records::{Account, Transfer};
+use crate::formats::{FIFTH_FORMAT, FIRST_FORMAT, SIXTH_FORMAT};
+use crate::records::{
+    Account, AccountUpdate, OptionalWords, TableLimits, Transfer, define_records,
+};
 use crate::results::Refusal;
 
 /// The maximum number of items in one request.
 pub const MAX_BATCH_SIZE: usize = 8_000;
 
 const VERSION: u8 = 1;
-/// The fields of a transfer, and its two bits of the bitmap.
+/// The fields of a transfer, and its eight bits of the bitmaps.
 const MAX_TRANSFER_BYTES: usize = size_of::<Transfer>() + 1;
-/// The header, the columns' descriptors, and the excess of the last value that the encoder writes.
-const SPARE_BYTES: usize = 24;
+/// The header, the columns' descriptors, the bitmaps' padding, and the excess of the last value that the encoder writes.
+const SPARE_BYTES: usize = 40;
 
 /// The kind of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,6 +77,28 @@ pub enum Operation {
     ListDeletionResults = 18,
     /// A write whose items are those results, which [`Operation::FindDeletedTransfer`] then returns without the records.
     StoreDeletionResults = 19,
+    /// A write whose items are [`AccountUpdate`]s.
+    UpdateAccounts = 20,
+    /// A write whose item is the new [`TableLimits`].
+    SetTableLimits = 21,
+    /// A read without items, of the [`TableUsage`](crate::TableUsage).
+    GetTableUsage = 22,
+    /// A read whose items are the ids of holds.
+    LookupHolds = 23,
+    /// A read whose items are [`ReferenceKey`]s.
+    LookupReferences = 24,
+}
+
+define_records! {
+    /// An item of [`Operation::LookupReferences`].
+    ReferenceKey {
+        /// The unique reference.
+        reference: u128,
+        /// The ledger in which it is unique.
+        ledger: u32,
+        /// Zero.
+        reserved: [u32; 3],
+    }
 }
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -78,14 +106,15 @@ pub enum Operation {
 struct RequestHeader {
     version: u8,
     operation: u8,
-    reserved: u16,
+    /// Zero, except in [`Operation::CreateTransfers`].
+    options: u16,
     item_count: u32,
 }
 
 impl RequestHeader {
     fn new(operation: Operation, item_count: usize) -> Self {
         let item_count = u32::try_from(item_count).unwrap_or(u32::MAX);
-        Self { version: VERSION, operation: operation as u8, reserved: 0, item_count }
+        Self { version: VERSION, operation: operation as u8, options: 0, item_count }
     }
 
     /// Returns the item count of a request that has items.
@@ -130,11 +159,17 @@ pub fn encode_request<T: IntoBytes + Immutable>(operation: Operation, items: &[T
 /// Encodes a [`Operation::CreateTransfers`] request. The ledger refuses it unless there are 1 to
 /// [`MAX_BATCH_SIZE`] `transfers`.
 pub fn encode_transfers(transfers: &[Transfer]) -> Vec<u8> {
-    let header = RequestHeader::new(Operation::CreateTransfers, transfers.len());
-    let mut body = Vec::with_capacity(transfers.len() * MAX_TRANSFER_BYTES + SPARE_BYTES);
+    let options = transfers::select_options(transfers);
+    let header = RequestHeader {
+        options,
+        ..RequestHeader::new(Operation::CreateTransfers, transfers.len())
+    };
+    let unused_bytes = if options == 0 { size_of::<OptionalWords>() } else { 0 };
+    let mut body =
+        Vec::with_capacity(transfers.len() * (MAX_TRANSFER_BYTES - unused_bytes) + SPARE_BYTES);
     body.extend_from_slice(header.as_bytes());
     if header.check_item_count().is_ok() {
-        transfers::encode_items(transfers, &mut body);
+        transfers::encode_items(transfers, options, &mut body);
     }
     body
 }
@@ -155,25 +190,37 @@ pub enum Write<'a> {
     PrefetchTransfers(&'a [Unalign<u128>]),
     /// Deletes or completes history.
     History(HistoryWrite),
+    /// Replaces the controls of accounts.
+    UpdateAccounts(&'a [Unalign<AccountUpdate>]),
+    /// Replaces the limits of holds and references.
+    SetTableLimits(TableLimits),
 }
 
 impl<'a> Write<'a> {
     /// Validates and decodes the body of a log entry.
     #[inline]
     pub fn decode(body: &'a [u8]) -> Result<Self, Refusal> {
-        Self::decode_supported(body, FIFTH_FORMAT)
+        Self::decode_supported(body, SIXTH_FORMAT)
     }
 
     /// Refuses the operations that `format` did not have, so that its entries replay with their results.
     pub(crate) fn decode_supported(body: &'a [u8], format: u32) -> Result<Self, Refusal> {
         let (header, items) = decode_request_header(body)?;
-        if header.operation == Operation::CreateAccounts as u8 {
+        let is_current = format >= SIXTH_FORMAT;
+        if header.options != 0 && !is_current {
+            Err(Refusal::ReservedField)
+        } else if header.operation == Operation::CreateAccounts as u8 {
             decode_batch(&header, items).map(Self::CreateAccounts)
         } else if header.operation == Operation::CreateTransfers as u8 {
-            let transfers = PackedTransfers::decode(items, header.check_item_count()?);
+            let transfers =
+                PackedTransfers::decode(items, header.check_item_count()?, header.options);
             transfers.map(Self::CreateTransfers).ok_or(Refusal::MalformedItems)
         } else if header.operation == Operation::PrefetchTransfers as u8 {
             decode_batch(&header, items).map(Self::PrefetchTransfers)
+        } else if is_current && header.operation == Operation::UpdateAccounts as u8 {
+            decode_batch(&header, items).map(Self::UpdateAccounts)
+        } else if is_current && header.operation == Operation::SetTableLimits as u8 {
+            decode_single_item(&header, items).map(Self::SetTableLimits)
         } else if format != FIRST_FORMAT
             && (format >= FIFTH_FORMAT || header.operation != Operation::StoreDeletionResults as u8)
         {
@@ -189,7 +236,10 @@ pub(crate) enum Query<'a> {
     LookupAccounts(&'a [Unalign<u128>]),
     LookupTransfers(&'a [Unalign<u128>]),
     FindStoredIds(&'a [Unalign<u128>]),
+    LookupHolds(&'a [Unalign<u128>]),
+    LookupReferences(&'a [Unalign<ReferenceKey>]),
     GetSummary,
+    GetTableUsage,
     History(HistoryQuery<'a>),
 }
 
@@ -202,26 +252,32 @@ impl<'a> Query<'a> {
             decode_batch(&header, items).map(Self::LookupTransfers)
         } else if header.operation == Operation::FindStoredIds as u8 {
             decode_batch(&header, items).map(Self::FindStoredIds)
-        } else if header.operation != Operation::GetSummary as u8 {
-            HistoryQuery::decode(&header, items).map(Self::History)
-        } else if header.item_count != 0 {
-            Err(Refusal::ItemCountOutOfRange)
-        } else if !items.is_empty() {
-            Err(Refusal::MalformedItems)
+        } else if header.operation == Operation::LookupHolds as u8 {
+            decode_batch(&header, items).map(Self::LookupHolds)
+        } else if header.operation == Operation::LookupReferences as u8 {
+            decode_batch(&header, items).map(Self::LookupReferences)
+        } else if header.operation == Operation::GetSummary as u8 {
+            check_no_items(&header, items).map(|()| Self::GetSummary)
+        } else if header.operation == Operation::GetTableUsage as u8 {
+            check_no_items(&header, items).map(|()| Self::GetTableUsage)
         } else {
-            Ok(Self::GetSummary)
+            HistoryQuery::decode(&header, items).map(Self::History)
         }
     }
 }
 
-/// Returns the item count in the header of `body` if that is valid and has `operation`, and otherwise 0.
-pub(crate) fn count_request_items(body: &[u8], operation: Operation) -> usize {
-    match decode_request_header(body) {
-        Ok((header, _)) if header.operation == operation as u8 => {
-            header.check_item_count().unwrap_or(0)
-        }
-        _ => 0,
+fn check_no_items(header: &RequestHeader, items: &[u8]) -> Result<(), Refusal> {
+    if header.item_count != 0 {
+        return Err(Refusal::ItemCountOutOfRange);
     }
+    items.is_empty().then_some(()).ok_or(Refusal::MalformedItems)
+}
+
+/// Returns the item count in the header of `body` if that is a valid header of plain transfers.
+pub(crate) fn count_plain_transfers(body: &[u8]) -> Option<usize> {
+    let (header, _) = decode_request_header(body).ok()?;
+    let is_plain = header.operation == Operation::CreateTransfers as u8 && header.options == 0;
+    header.check_item_count().ok().filter(|_| is_plain)
 }
 
 fn decode_request_header(body: &[u8]) -> Result<(RequestHeader, &[u8]), Refusal> {
@@ -230,7 +286,8 @@ fn decode_request_header(body: &[u8]) -> Result<(RequestHeader, &[u8]), Refusal>
     if header.version != VERSION {
         return Err(Refusal::UnsupportedVersion);
     }
-    if header.reserved != 0 {
+    let has_transfers = header.operation == Operation::CreateTransfers as u8;
+    if header.options != 0 && !(has_transfers && transfers::are_options_valid(header.options)) {
         return Err(Refusal::ReservedField);
     }
     Ok((header, items))
@@ -248,6 +305,13 @@ fn decode_batch<'a, T: FromBytes + Immutable>(
 /// the caller appends.
 pub(crate) fn begin_reply<T>(time: LedgerTime, item_count: usize) -> Vec<u8> {
     begin_sized_reply(time, item_count, item_count * size_of::<T>())
+}
+
+/// Encodes the reply to a read.
+pub(crate) fn encode_items<T: ReplyItem>(time: LedgerTime, items: &[T]) -> Vec<u8> {
+    let mut reply = begin_reply::<T>(time, items.len());
+    items::append_items(items, &mut reply);
+    reply
 }
 
 fn begin_sized_reply(time: LedgerTime, item_count: usize, item_bytes: usize) -> Vec<u8> {
@@ -284,6 +348,13 @@ pub(crate) fn encode_results<R: IntoBytes + Immutable>(time: LedgerTime, results
     reply
 }
 
+/// Appends the amounts that the ledger has computed to the results in `reply`, unless all are zero.
+pub(crate) fn append_amounts(amounts: impl Iterator<Item = u64> + Clone, reply: &mut Vec<u8>) {
+    if amounts.clone().any(|amount| amount != 0) {
+        encode_sparse_column(amounts, reply);
+    }
+}
+
 pub(crate) fn encode_refusal(time: LedgerTime, refusal: Refusal) -> Vec<u8> {
     ReplyHeader { version: VERSION, status: refusal as u8, reserved: 0, item_count: 0, time }
         .as_bytes()
@@ -306,14 +377,13 @@ pub enum ReplyError {
 
 /// Decodes the reply to a read of `item_count` items of wire type `T`, and converts each with
 /// `convert_item`.
-pub fn decode_reply<T: FromBytes + Immutable + Copy, U>(
+pub fn decode_reply<T: ReplyItem, U>(
     body: &[u8],
     item_count: usize,
     convert_item: impl Fn(T) -> Option<U>,
 ) -> Result<(LedgerTime, Vec<U>), ReplyError> {
     decode_reply_items(body, item_count, |items| {
-        let items = <[Unalign<T>]>::ref_from_bytes_with_elems(items, item_count).ok()?;
-        items.iter().map(|item| convert_item(item.get())).collect()
+        items::read_items(items, item_count)?.map(convert_item).collect()
     })
 }
 
@@ -329,23 +399,27 @@ pub fn decode_results<R>(
     item_count: usize,
     convert_code: impl Fn(u8) -> Option<R>,
 ) -> Result<(LedgerTime, Vec<R>), ReplyError> {
-    decode_result_range(body, item_count, 0..item_count, convert_code)
+    let (time, (results, _)) = decode_result_range(body, item_count, 0..item_count, convert_code)?;
+    Ok((time, results))
 }
 
-/// Like [`decode_results`], for only the items at `item_indexes`.
-pub(crate) fn decode_result_range<R>(
+/// Results, and their [`BatchReply::amounts`](crate::BatchReply::amounts).
+pub type ResultsAndAmounts<R> = (Vec<R>, Vec<u64>);
+
+/// Like [`decode_results`], for only the items at `item_indexes`, which end at `item_count` at most.
+pub fn decode_result_range<R>(
     body: &[u8],
     item_count: usize,
     item_indexes: Range<usize>,
     convert_code: impl Fn(u8) -> Option<R>,
-) -> Result<(LedgerTime, Vec<R>), ReplyError> {
+) -> Result<(LedgerTime, ResultsAndAmounts<R>), ReplyError> {
     decode_reply_items(body, item_count, |mut items| {
         let failures = Bitmap::split_from(&mut items, item_count)?;
         let codes =
             PackedColumn::split_from::<u8>(&mut items, failures.count_set_bits(item_count))?;
         let mut failure_count = failures.count_set_bits(item_indexes.start);
         let mut results = Vec::with_capacity(item_indexes.len());
-        for item_index in item_indexes {
+        for item_index in item_indexes.clone() {
             let is_failure = failures.is_set(item_index);
             results.push(convert_code(if is_failure {
                 codes.get_value(failure_count) as u8
@@ -354,15 +428,24 @@ pub(crate) fn decode_result_range<R>(
             })?);
             failure_count += usize::from(is_failure);
         }
-        items.is_empty().then_some(results)
+        let mut amounts = Vec::new();
+        if !items.is_empty() {
+            amounts.resize(item_indexes.len(), 0);
+            let column = SparseColumn::split_from(&mut items, item_count)?;
+            column.unpack_values_from(item_indexes.start, &mut amounts, |it, amount| *it = amount);
+            if amounts.iter().all(|&amount| amount == 0) {
+                amounts.clear();
+            }
+        }
+        items.is_empty().then_some((results, amounts))
     })
 }
 
 fn decode_reply_items<U>(
     body: &[u8],
     item_count: usize,
-    decode_items: impl FnOnce(&[u8]) -> Option<Vec<U>>,
-) -> Result<(LedgerTime, Vec<U>), ReplyError> {
+    decode_items: impl FnOnce(&[u8]) -> Option<U>,
+) -> Result<(LedgerTime, U), ReplyError> {
     decode_reply_body(body, |actual_count, items| {
         (actual_count == item_count).then(|| decode_items(items))?
     })

@@ -12,19 +12,44 @@ use zerocopy::little_endian::U16;
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::MAX_BATCH_SIZE;
-use super::column::{Bitmap, PackedColumn, encode_bitmap, encode_column};
+use super::column::{
+    Bitmap, PackedColumn, SparseColumn, encode_bitmap, encode_column, encode_sparse_column,
+};
 use crate::ids::compute_id_hash;
-use crate::records::Transfer;
+use crate::records::{OPTIONAL_WORD_COUNT, OptionalWords, Transfer};
 
 /// A transfer has a debit side and a credit side, each of which names an account.
 const SIDES_PER_TRANSFER: usize = 2;
 /// The encoder's table of listed accounts has at least this many slots for each side.
 const SLOTS_PER_SIDE: usize = 4;
 
+/// The bit of a header's `options` without which `linked` is the only valid flag. Bit `1 + i` says that the
+/// request has a column for optional word `i`.
+const EXTENDED_OPTION: u16 = 1;
+
+pub(super) fn are_options_valid(options: u16) -> bool {
+    options == 0 || options & EXTENDED_OPTION != 0 && options >> (1 + OPTIONAL_WORD_COUNT) == 0
+}
+
+/// Yields the index of each optional word that has a column.
+fn iter_word_indexes(options: u16) -> impl Iterator<Item = usize> {
+    (0..OPTIONAL_WORD_COUNT).filter(move |index| options >> (1 + index) & 1 != 0)
+}
+
+/// Returns the `options` of a request with `transfers`.
+pub(super) fn select_options(transfers: &[Transfer]) -> u16 {
+    if transfers.iter().all(Transfer::is_plain) {
+        return 0;
+    }
+    (0..OPTIONAL_WORD_COUNT)
+        .filter(|&index| transfers.iter().any(|it| it.get_optional_words()[index] != 0))
+        .fold(EXTENDED_OPTION, |options, index| options | 1 << (1 + index))
+}
+
 const _: () = assert!(SIDES_PER_TRANSFER * MAX_BATCH_SIZE <= u16::MAX as usize);
 
 /// Appends at most [`MAX_BATCH_SIZE`] `transfers` to `body`.
-pub(super) fn encode_items(transfers: &[Transfer], body: &mut Vec<u8>) {
+pub(super) fn encode_items(transfers: &[Transfer], options: u16, body: &mut Vec<u8>) {
     let account_ids = encode_sides(transfers, body);
     encode_column(&account_ids, |&id| id as u64, body);
     encode_column(&account_ids, |&id| (id >> 64) as u64, body);
@@ -34,6 +59,9 @@ pub(super) fn encode_items(transfers: &[Transfer], body: &mut Vec<u8>) {
     encode_column(transfers, |transfer| transfer.ledger.into(), body);
     encode_column(transfers, |transfer| transfer.code.into(), body);
     encode_column(transfers, |transfer| transfer.flags.into(), body);
+    for index in iter_word_indexes(options) {
+        encode_sparse_column(transfers.iter().map(|it| it.get_optional_words()[index]), body);
+    }
 }
 
 /// Appends the bitmap and the references of the sides that repeat an account, and returns the list.
@@ -77,6 +105,8 @@ pub struct PackedTransfers<'a> {
     ledgers: PackedColumn<'a>,
     codes: PackedColumn<'a>,
     flags: PackedColumn<'a>,
+    options: u16,
+    optional_columns: &'a [u8],
 }
 
 /// A transfer whose accounts are indexes into the list of its request.
@@ -107,14 +137,23 @@ impl TransferItem {
     pub(crate) fn to_transfer(self, list: &[u128]) -> Transfer {
         let Self { id, amount, ledger, code, flags, .. } = self;
         let [debit_account_id, credit_account_id] = self.get_account_ids(list);
-        Transfer { id, debit_account_id, credit_account_id, amount, ledger, code, flags }
+        Transfer {
+            id,
+            debit_account_id,
+            credit_account_id,
+            amount,
+            ledger,
+            code,
+            flags,
+            ..Transfer::default()
+        }
     }
 }
 
 impl<'a> PackedTransfers<'a> {
     /// Returns `None` unless `items` is exactly `transfer_count` transfers.
     #[inline]
-    pub(super) fn decode(mut items: &'a [u8], transfer_count: usize) -> Option<Self> {
+    pub(super) fn decode(mut items: &'a [u8], transfer_count: usize, options: u16) -> Option<Self> {
         let body = &mut items;
         let side_count = SIDES_PER_TRANSFER * transfer_count;
         let repeats = Bitmap::split_from(body, side_count)?;
@@ -134,7 +173,12 @@ impl<'a> PackedTransfers<'a> {
             ledgers: PackedColumn::split_from::<u32>(body, transfer_count)?,
             codes: PackedColumn::split_from::<u16>(body, transfer_count)?,
             flags: PackedColumn::split_from::<u16>(body, transfer_count)?,
+            options,
+            optional_columns: body,
         };
+        for _ in iter_word_indexes(options) {
+            SparseColumn::split_from(body, transfer_count)?;
+        }
         (body.is_empty() && usize::from(last_reference) < account_count).then_some(transfers)
     }
 
@@ -143,7 +187,31 @@ impl<'a> PackedTransfers<'a> {
         let (mut list, mut items) = (Vec::new(), Vec::new());
         self.unpack_account_ids(&mut list);
         self.unpack_items(&mut items);
-        items.iter().map(|item| item.to_transfer(&list)).collect()
+        let mut optional_words = Vec::new();
+        self.unpack_optional_words(&mut optional_words);
+        let items = items.iter().zip(optional_words);
+        items.map(|(item, words)| item.to_transfer(&list).with_optional_words(words)).collect()
+    }
+
+    /// Returns whether the transfers may have optional fields, and flags other than `linked`.
+    pub(crate) fn is_extended(&self) -> bool {
+        self.options != 0
+    }
+
+    /// Replaces `optional_words` with those of each transfer.
+    pub(crate) fn unpack_optional_words(&self, optional_words: &mut Vec<OptionalWords>) {
+        optional_words.clear();
+        optional_words.resize(self.transfer_count, OptionalWords::default());
+        let mut body = self.optional_columns;
+        for index in iter_word_indexes(self.options) {
+            SparseColumn::split_from(&mut body, self.transfer_count)
+                .expect("decode has validated the column")
+                .unpack_values(optional_words, |words, word| words[index] = word);
+        }
+    }
+
+    pub(crate) fn iter_flags(&self) -> impl Iterator<Item = u16> {
+        (0..self.transfer_count).map(|index| self.flags.get_value(index) as u16)
     }
 
     pub(crate) fn iter_ids(&self) -> impl Iterator<Item = u128> + use<'a> {

@@ -18,6 +18,7 @@ mod full_disk;
 mod history;
 mod ledger_fixture;
 mod lost_history;
+mod payments;
 mod pending_import;
 mod positions;
 #[path = "../../../vsrlog-cli/tests/binary/release_fixture.rs"]

@@ -21,6 +21,7 @@ fn parse_transfer(line: &Value) -> (Transfer, TransferResult) {
         ledger: get_number("ledger").try_into().unwrap(),
         code: get_number("code").try_into().unwrap(),
         flags: get_number("flags").try_into().unwrap(),
+        ..Transfer::default()
     };
     match line["result"] == "ok" {
         true => (transfer, TransferResult::Exists),

@@ -10,8 +10,8 @@ use vsrlog::StateMachine;
 use vsrlog_harness::records::Batch;
 use vsrlog_harness::verifier::{decode_batch, encode_batch};
 
+use crate::conversion::export_transfer;
 use crate::fixture::{DAY_MS, START_MS, TestLedger, build_transfer};
-use crate::reference::export_transfer;
 
 #[test]
 fn version_1_has_the_documented_layout() {
@@ -41,7 +41,7 @@ fn version_1_has_the_documented_layout() {
     let expected_reply = [&[1, 0, 0, 0, 2, 0, 0, 0][..], times.as_flattened(), &[0b10, 0x10, 9]];
     assert_eq!(ledger.apply_request(&request), expected_reply.concat());
 
-    let account = Account { id: 9, ledger: 3, code: 4, flags: 1, reserved: 0 };
+    let account = Account { id: 9, ledger: 3, code: 4, flags: 1, user_data: 0 };
     let expected_request =
         [&[1, 1, 0, 0, 1, 0, 0, 0][..], &9_u128.to_le_bytes(), &[3, 0, 0, 0, 4, 0, 1, 0], &[0; 8]];
     assert_eq!(encode_request(Operation::CreateAccounts, &[account]), expected_request.concat());
@@ -164,6 +164,7 @@ fn generate_transfers() -> impl Strategy<Value = Vec<Transfer>> {
             ledger: vary_field(2, bits[2]) as u32,
             code: vary_field(3, bits[3]) as u16,
             flags: vary_field(4, bits[4]) as u16,
+            ..Transfer::default()
         };
         items.into_iter().map(build_item).collect()
     })

@@ -1,6 +1,7 @@
 //! A ledger with typed calls and a clock that the test sets. It calls the ledger as a replica does.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use fernhollow::wire::{
     LedgerTime, Operation, decode_reply, decode_results, encode_request, encode_transfers,
@@ -26,6 +27,7 @@ pub(crate) const START_MS: u64 = 440_000_000 * PERIOD_MS;
 pub(crate) struct TestLedger {
     pub(crate) ledger: Ledger,
     pub(crate) now_ms: u64,
+    pub(crate) running_time: Duration,
     /// The op number of the last write.
     pub(crate) op: OpNumber,
     /// The header of the last reply to a batch of transfers.
@@ -49,6 +51,7 @@ impl TestLedger {
         Self {
             ledger,
             now_ms: START_MS,
+            running_time: Duration::ZERO,
             op: OpNumber(0),
             time,
             format: crate::second_format::get_default_format(),
@@ -113,10 +116,23 @@ impl TestLedger {
     pub(crate) fn create_context(&self) -> ApplyContext {
         let mut context = ApplyContext::new(self.op, Timestamp(self.now_ms * 1_000_000));
         (context.format, context.history_budget_bytes) = (self.format, self.history_budget_bytes);
+        context.running_time = self.running_time;
         context
     }
 
+    /// Applies an op of the timer if a deadline is reached, and returns whether one was.
+    pub(crate) fn apply_due_timer(&mut self) -> bool {
+        let deadline = self.ledger.find_next_deadline();
+        let is_due = deadline.is_some_and(|deadline| self.create_context().has_reached(deadline));
+        if is_due {
+            self.op.0 += 1;
+            self.ledger.apply_timer(&self.create_context());
+        }
+        is_due
+    }
+
     pub(crate) fn apply_request(&mut self, request: &[u8]) -> Vec<u8> {
+        let request = &convert_to_format(request, self.format)[..];
         self.op.0 += 1;
         let early_value = self.prepared.iter().position(|(other, _)| other == request);
         let prepared = match early_value {
@@ -198,7 +214,14 @@ pub(crate) fn build_transfer(time_ms: u64, suffix: u128) -> Transfer {
         credit_account_id: 2,
         amount: 10,
         ledger: 1,
-        code: 0,
-        flags: 0,
+        ..Transfer::default()
+    }
+}
+
+/// Clients of earlier formats sent reserved flags in a request without options.
+fn convert_to_format(request: &[u8], format: u32) -> Vec<u8> {
+    match request {
+        [1, 2, 1, 0, rest @ ..] if format < CURRENT_FORMAT => [&[1, 2, 0, 0], rest].concat(),
+        _ => request.to_vec(),
     }
 }

@@ -498,7 +498,9 @@ fn widest_records_fit_in_a_chunk() {
         (ledger.now_ms, ledger.op.0) = (ledger.now_ms + DAY_MS, ledger.op.0 + (1 << 40));
         let generate_transfer = |_| {
             let id = build_transfer(ledger.now_ms - rng.random_range(0..DAY_MS), rng.random()).id;
-            Transfer { id, ..zerocopy::transmute!(rng.random::<[u64; 8]>()) }
+            let fields: [[u64; 2]; 7] =
+                std::array::from_fn(|index| if index < 4 { rng.random() } else { [0; 2] });
+            Transfer { id, ..zerocopy::transmute!(fields) }
         };
         let batch: Vec<_> = (0..size).map(generate_transfer).collect();
         model.create_transfers(&mut ledger, &batch);

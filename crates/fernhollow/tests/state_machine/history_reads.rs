@@ -5,7 +5,7 @@ use fernhollow::wire::history::{
     Progress, SummedAccount, TransferSums, decode_step, encode_query_at,
 };
 use fernhollow::wire::{Operation, ReplyError, decode_reply, encode_request};
-use fernhollow::{ExportedTransfer, TransferState};
+use fernhollow::{AccountState, ExportedTransfer, TransferState};
 use vsrlog::OpNumber;
 
 use crate::fixture::TestLedger;
@@ -69,12 +69,20 @@ impl TestLedger {
         op: u64,
         ids: &[u128],
     ) -> Result<Vec<[u128; 2]>, Gap> {
+        Ok(self.read_past_states(op, ids)?.iter().map(|it| [it.debits, it.credits]).collect())
+    }
+
+    /// Returns the state of each of `ids` after `op`.
+    pub(crate) fn read_past_states(
+        &mut self,
+        op: u64,
+        ids: &[u128],
+    ) -> Result<Vec<AccountState>, Gap> {
         let reply = self.read_query(&encode_query_at(Operation::LookupLaterTotals, op, ids));
         let (_, progress, later) = decode_step::<LaterTotals>(&reply, ids.len()).unwrap();
         check_progress(progress, op + 1)?;
         assert!(later.iter().all(|totals| totals.is_pending == 0));
-        let mut totals: Vec<_> =
-            later.iter().map(|it| [it.state.debits, it.state.credits]).collect();
+        let mut totals: Vec<_> = later.iter().map(|it| it.state).collect();
         let accounts: Vec<_> = (ids.iter().zip(later))
             .map(|(&id, totals)| SummedAccount { id, last_op: totals.op, reserved: 0 })
             .collect();
@@ -85,7 +93,10 @@ impl TestLedger {
             let (_, progress, sums) = decode_step::<TransferSums>(&reply, ids.len()).unwrap();
             check_progress(progress, next_op)?;
             for (totals, sums) in totals.iter_mut().zip(sums) {
-                *totals = [totals[0] - sums.debits, totals[1] - sums.credits];
+                totals.debits -= sums.debits;
+                totals.credits -= sums.credits;
+                totals.debits_pending = totals.debits_pending.wrapping_sub(sums.pending[0]);
+                totals.credits_pending = totals.credits_pending.wrapping_sub(sums.pending[1]);
             }
             next_op = progress.next_op;
         }

@@ -13,6 +13,8 @@ mod history;
 mod history_reads;
 mod late_ids;
 mod linked;
+mod payment_model;
+mod payments;
 mod reference;
 mod request_check;
 mod rules;

@@ -7,23 +7,12 @@ use proptest::prelude::*;
 use proptest::sample::select;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use vsrlog_harness::records::{self, Batch};
+use vsrlog_harness::records::Batch;
 use vsrlog_harness::verifier::ReferenceLedger;
 
-use crate::conversion::{export_account_state, export_summary};
+use crate::conversion::{export_account, export_account_state, export_summary, export_transfer};
 use crate::fixture::{START_MS, TestLedger, build_account, build_transfer};
 use crate::steps::{ACCOUNT_IDS, Step, generate_step};
-
-fn export_account(account: &Account) -> records::Account {
-    let &Account { id, ledger, code, flags, .. } = account;
-    records::Account { id, ledger, code, flags }
-}
-
-pub(crate) fn export_transfer(transfer: &Transfer) -> records::Transfer {
-    let &Transfer { id, debit_account_id, credit_account_id, amount, ledger, code, flags } =
-        transfer;
-    records::Transfer { id, debit_account_id, credit_account_id, amount, ledger, code, flags }
-}
 
 fn compare_states(ledger: &TestLedger, reference: &ReferenceLedger, account_ids: &[u128]) {
     for (state, &id) in ledger.lookup_accounts(account_ids).into_iter().zip(account_ids) {

@@ -15,8 +15,7 @@ fn account_checks_run_in_the_documented_order() {
         (Account { flags: 2, ..build_account(0) }, AccountResult::IdMustNotBeZero),
         (build_account(1), AccountResult::Ok),
         (build_account(u128::MAX), AccountResult::Ok),
-        (Account { flags: 2, ..build_account(1) }, AccountResult::ReservedField),
-        (Account { reserved: 1, ..build_account(1) }, AccountResult::ReservedField),
+        (Account { flags: 8, ..build_account(1) }, AccountResult::ReservedField),
         (build_account(1), AccountResult::Exists),
         (Account { ledger: 2, ..build_account(1) }, AccountResult::ExistsWithDifferentFields),
         (Account { code: 2, ..build_account(1) }, AccountResult::ExistsWithDifferentFields),
@@ -38,7 +37,7 @@ fn transfer_checks_run_in_the_documented_order() {
     // The transfer starts with every defect, and each step removes the one that was reported.
     let mut transfer =
         Transfer { debit_account_id: 9, credit_account_id: 9, ..Transfer::default() };
-    transfer.flags = 2;
+    transfer.flags = 1 << 15;
     assert_eq!(ledger.create_transfer(transfer), TransferResult::IdOutOfWindow);
     type Correction = fn(&mut Transfer);
     let steps: [(TransferResult, Correction); 7] = [

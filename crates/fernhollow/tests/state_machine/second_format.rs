@@ -9,6 +9,8 @@ const FORMAT_VARIABLE: &str = "LEDGER_TEST_FORMAT";
 /// The modules and tests of rules that a later format introduced.
 const LATER_FORMAT_TESTS: &[&str] = &[
     "crowded_ids::",
+    "payment_model::",
+    "payments::",
     "space::",
     "write_times::",
     "deletion::unfinished_deletion_finds_its_transfer_after_a_later_one_has_freed_it",

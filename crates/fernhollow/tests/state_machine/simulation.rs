@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 
 use fernhollow::wire::history::{ExportPage, ExportRange};
 use fernhollow::wire::{Operation, decode_reply, decode_results, encode_request, encode_transfers};
-use fernhollow::{ExportedTransfer, Ledger, LedgerLimits, Transfer, TransferResult, TransferState};
+use fernhollow::{
+    AccountState, ExportedTransfer, Ledger, LedgerLimits, Transfer, TransferResult, TransferState,
+};
 use vsrlog::testing::{Rng, Workload, check_conformance, simulate_application};
 use vsrlog::{CallError, OpNumber, Reply};
 
@@ -142,4 +144,59 @@ fn ledger_meets_the_contract_of_a_state_machine() {
     // Where a page of an export ends depends on which checkpoint is finished.
     let workload = RepeatedIds { has_exports: false, ..RepeatedIds::new(CONFORMANCE_START_MS) };
     check_conformance(1, create_ledger, workload).unwrap();
+}
+
+/// Holds of 10 that expire after a second, and posts of 3 that race with those expiries.
+struct ExpiringHolds {
+    start_ms: u64,
+    /// The ids of the posts that were answered `ok`, by the id of their hold.
+    post_ids: BTreeMap<u128, u128>,
+    requests: BTreeMap<Vec<u8>, Transfer>,
+}
+
+impl Workload<Ledger> for ExpiringHolds {
+    fn create_request(&mut self, rng: &mut Rng) -> Vec<u8> {
+        let transfer = build_transfer(self.start_ms, 8 + self.requests.len() as u128);
+        let transfer = match rng.u8(..8) {
+            0 => return encode_request(Operation::CreateAccounts, &[1, 2].map(build_account)),
+            1..4 => Transfer { flags: Transfer::PENDING, timeout_s: 1, ..transfer },
+            _ => {
+                let pending_id = transfer.id - rng.u128(..8);
+                Transfer { flags: Transfer::POST_PENDING, pending_id, amount: 3, ..transfer }
+            }
+        };
+        self.requests.insert(encode_transfers(&[transfer]), transfer);
+        encode_transfers(&[transfer])
+    }
+
+    fn create_query(&mut self, _: &mut Rng) -> Vec<u8> {
+        encode_request(Operation::LookupAccounts, &[1_u128, 2])
+    }
+
+    fn record_reply(&mut self, request: &[u8], result: Result<Reply, CallError>) {
+        if let (Some(post), Ok(reply)) = (self.requests.get(request), result)
+            && post.pending_id != 0
+            && decode_results(&reply.body, 1, Some).unwrap().1 == [0]
+        {
+            assert_eq!(self.post_ids.insert(post.pending_id, post.id), None, "{post:?}");
+        }
+    }
+
+    fn record_answer(&mut self, _: &[u8], result: Result<Reply, CallError>) {
+        let Ok(reply) = result else { return };
+        let states: Vec<AccountState> = decode_reply(&reply.body, 2, Some).unwrap().1;
+        let (payer, payee) = (states[0], states[1]);
+        assert_eq!((payer.debits, payer.debits_pending), (payee.credits, payee.credits_pending));
+        assert_eq!((payer.debits % 3, payer.debits_pending % 10), (0, 0));
+    }
+}
+
+#[test]
+fn each_hold_ends_once_under_simulated_faults() {
+    let create_workload =
+        |start_ms| ExpiringHolds { start_ms, post_ids: BTreeMap::new(), requests: BTreeMap::new() };
+    let request_count =
+        simulate_application(0..8, create_ledger, || create_workload(SIMULATION_START_MS)).unwrap();
+    assert!(request_count > 100, "{request_count} requests");
+    check_conformance(1, create_ledger, create_workload(CONFORMANCE_START_MS)).unwrap();
 }

@@ -23,8 +23,15 @@ fn generate_mostly<T: Copy + std::fmt::Debug>(common: T, rare: T) -> impl Strate
 
 pub(crate) fn generate_step() -> impl Strategy<Value = Step> {
     let account_id = || select(&ACCOUNT_IDS[..]);
-    let account = (account_id(), generate_mostly(1, 2), generate_mostly(0, 1), 0..3_u16)
-        .prop_map(|(id, ledger, code, flags)| Account { id, ledger, code, flags, reserved: 0 });
+    let account =
+        (account_id(), generate_mostly(1, 2), generate_mostly(0, 1), select(vec![0, 1, 8]))
+            .prop_map(|(id, ledger, code, flags)| Account {
+                id,
+                ledger,
+                code,
+                flags,
+                user_data: 0,
+            });
     let time_ms = (
         select(vec![0, DAY_MS - 5 * PERIOD_MS, DAY_MS, DAY_MS + 60_000, 2 * DAY_MS]),
         0..5_u64,
@@ -37,7 +44,11 @@ pub(crate) fn generate_step() -> impl Strategy<Value = Step> {
         (time_ms, 0..12_u128),
         (account_id(), account_id()),
         select(vec![0, 1, 1, 2, 3, u64::MAX]),
-        (generate_mostly(1, 2), generate_mostly(0, 1), select(vec![0, 0, 0, 0, 0, 0, 1, 1, 1, 2])),
+        (
+            generate_mostly(1, 2),
+            generate_mostly(0, 1),
+            select(vec![0, 0, 0, 0, 0, 0, 1, 1, 1, 1 << 15]),
+        ),
     )
         .prop_map(|((time_ms, suffix), accounts, amount, (ledger, code, flags))| Transfer {
             id: compose_transfer_id(time_ms, suffix),
@@ -47,6 +58,7 @@ pub(crate) fn generate_step() -> impl Strategy<Value = Step> {
             ledger,
             code,
             flags,
+            ..Transfer::default()
         });
     // Few chains of those transfers succeed, so these have valid fields and mostly new ids.
     let valid_transfer = (0..2_000_u128, 1..=3_u128, 1..=2_u128, 1..4_u64, 0..2_u16).prop_map(
@@ -58,6 +70,7 @@ pub(crate) fn generate_step() -> impl Strategy<Value = Step> {
             ledger: 1,
             code: 0,
             flags,
+            ..Transfer::default()
         },
     );
     let transfers = prop_oneof![2 => vec(transfer, 1..100), 1 => vec(valid_transfer, 1..100)];

@@ -125,7 +125,7 @@ impl Workload {
         let id = self.get_account_id(index);
         let is_limited = f64::from(id as u32) < self.limited_fraction * 2f64.powi(32);
         let flags = if is_limited { Account::DEBITS_MUST_NOT_EXCEED_CREDITS } else { 0 };
-        Account { id, ledger: LEDGER, code: 1, flags }
+        Account { id, ledger: LEDGER, code: 1, flags, ..Account::default() }
     }
 
     /// The high half is a bijection of `index`, and the halves are never both zero.
@@ -167,6 +167,7 @@ impl Workload {
             ledger: LEDGER,
             code: rng.random_range(1..=16),
             flags: 0,
+            ..Transfer::default()
         }
     }
 }

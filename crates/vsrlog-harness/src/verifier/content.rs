@@ -18,7 +18,7 @@ fn read_bytes<const N: usize>(item: &[u8], offset: usize) -> [u8; N] {
 /// Decodes a write request. Returns `None` for a body that no [`Batch`] encodes to, which no
 /// client of the harness sends.
 pub fn decode_batch(body: &[u8]) -> Option<Batch> {
-    let (&[VERSION, operation, 0, 0, ref count @ ..], items) =
+    let (&[VERSION, operation, options, 0, ref count @ ..], items) =
         body.split_first_chunk::<HEADER_SIZE>()?
     else {
         return None;
@@ -28,22 +28,22 @@ pub fn decode_batch(body: &[u8]) -> Option<Batch> {
         return None;
     }
     match operation {
-        CREATE_ACCOUNTS if items.len() == item_count * ACCOUNT_SIZE => {
-            let accounts = items.as_chunks().0.iter().map(decode_account);
-            accounts.collect::<Option<_>>().map(Batch::Accounts)
+        CREATE_ACCOUNTS if options == 0 && items.len() == item_count * ACCOUNT_SIZE => {
+            Some(Batch::Accounts(items.as_chunks().0.iter().map(decode_account).collect()))
         }
-        CREATE_TRANSFERS => decode_transfers(items, item_count).map(Batch::Transfers),
+        CREATE_TRANSFERS => decode_transfers(items, item_count, options).map(Batch::Transfers),
         _ => None,
     }
 }
 
-fn decode_account(item: &[u8; ACCOUNT_SIZE]) -> Option<Account> {
-    (read_bytes(item, 24) == [0; 8]).then(|| Account {
+fn decode_account(item: &[u8; ACCOUNT_SIZE]) -> Account {
+    Account {
         id: u128::from_le_bytes(read_bytes(item, 0)),
         ledger: u32::from_le_bytes(read_bytes(item, 16)),
         code: u16::from_le_bytes(read_bytes(item, 20)),
         flags: u16::from_le_bytes(read_bytes(item, 22)),
-    })
+        user_data: u64::from_le_bytes(read_bytes(item, 24)),
+    }
 }
 
 /// Removes a column of `value_count` integers of `type_size` bytes from the start of `bytes`.
@@ -89,13 +89,53 @@ fn take_sides(bytes: &mut &[u8], side_count: usize) -> Option<Vec<u128>> {
     (0..side_count).map(find_id).collect()
 }
 
-fn decode_transfers(mut items: &[u8], item_count: usize) -> Option<Vec<Transfer>> {
+fn get_optional_words(transfer: &Transfer) -> [u64; 6] {
+    let &Transfer { pending_id, reference, user_data, timeout_s, value_date, .. } = transfer;
+    let last_word = u64::from(timeout_s) + (u64::from(value_date) << 32);
+    [
+        pending_id as u64,
+        (pending_id >> 64) as u64,
+        reference as u64,
+        (reference >> 64) as u64,
+        user_data,
+        last_word,
+    ]
+}
+
+/// Returns the lowest `options` that can express `transfers`.
+fn select_options(transfers: &[Transfer]) -> u8 {
+    transfers.iter().fold(0, |options, transfer| {
+        let columns = get_optional_words(transfer)
+            .iter()
+            .rfold(0, |bits, &word| 2 * bits + u8::from(word != 0));
+        options | columns << 1 | u8::from(columns != 0 || transfer.flags > Transfer::LINKED)
+    })
+}
+
+/// Removes a bitmap and the column of the values whose bits are set, and returns all values.
+fn take_sparse_column(bytes: &mut &[u8], value_count: usize) -> Option<Vec<u64>> {
+    let bitmap = bytes.split_off(..value_count.div_ceil(8))?;
+    let set_count = bitmap.iter().map(|byte| byte.count_ones() as usize).sum();
+    let mut stored = take_column(bytes, set_count, 8)?.into_iter();
+    let take_value =
+        |bit: usize| if bitmap[bit / 8] & (1 << (bit % 8)) == 0 { Some(0) } else { stored.next() };
+    let values = (0..value_count).map(take_value).collect::<Option<_>>()?;
+    stored.next().is_none().then_some(values)
+}
+
+fn decode_transfers(mut items: &[u8], item_count: usize, options: u8) -> Option<Vec<Transfer>> {
     let sides = take_sides(&mut items, 2 * item_count)?;
     let ids = take_ids(&mut items, item_count)?;
     let amounts = take_column(&mut items, item_count, 8)?;
     let ledgers = take_column(&mut items, item_count, 4)?;
     let codes = take_column(&mut items, item_count, 2)?;
     let flags = take_column(&mut items, item_count, 2)?;
+    let mut columns: [Vec<u64>; 6] = Default::default();
+    for (_, column) in (1..).zip(&mut columns).filter(|(bit, _)| options >> bit & 1 != 0) {
+        *column = take_sparse_column(&mut items, item_count)?;
+    }
+    let get_word =
+        |column: usize, index: usize| u128::from(columns[column].get(index).copied().unwrap_or(0));
     let build_transfer = |index: usize| Transfer {
         id: ids[index],
         debit_account_id: sides[2 * index],
@@ -104,8 +144,14 @@ fn decode_transfers(mut items: &[u8], item_count: usize) -> Option<Vec<Transfer>
         ledger: ledgers[index] as u32,
         code: codes[index] as u16,
         flags: flags[index] as u16,
+        pending_id: get_word(0, index) + (get_word(1, index) << 64),
+        reference: get_word(2, index) + (get_word(3, index) << 64),
+        user_data: get_word(4, index) as u64,
+        timeout_s: get_word(5, index) as u32,
+        value_date: (get_word(5, index) >> 32) as u32,
     };
-    items.is_empty().then(|| (0..item_count).map(build_transfer).collect())
+    let transfers: Vec<_> = (0..item_count).map(build_transfer).collect();
+    (items.is_empty() && options == select_options(&transfers)).then_some(transfers)
 }
 
 /// Appends a column that shares no bytes.
@@ -126,7 +172,8 @@ pub fn encode_batch(batch: &Batch) -> Vec<u8> {
         Batch::Accounts(_) => CREATE_ACCOUNTS,
         Batch::Transfers(_) => CREATE_TRANSFERS,
     };
-    body.extend([VERSION, operation, 0, 0]);
+    let options = select_options(batch.get_transfers());
+    body.extend([VERSION, operation, options, 0]);
     body.extend((batch.count_items() as u32).to_le_bytes());
     match batch {
         Batch::Accounts(accounts) => accounts.iter().for_each(|account| {
@@ -134,7 +181,7 @@ pub fn encode_batch(batch: &Batch) -> Vec<u8> {
             body.extend(account.ledger.to_le_bytes());
             body.extend(account.code.to_le_bytes());
             body.extend(account.flags.to_le_bytes());
-            body.extend([0; 8]);
+            body.extend(account.user_data.to_le_bytes());
         }),
         Batch::Transfers(transfers) => {
             let items = transfers.iter();
@@ -146,7 +193,14 @@ pub fn encode_batch(batch: &Batch) -> Vec<u8> {
             append_column(&mut body, items.clone().map(|item| item.amount.to_le_bytes()));
             append_column(&mut body, items.clone().map(|item| item.ledger.to_le_bytes()));
             append_column(&mut body, items.clone().map(|item| item.code.to_le_bytes()));
-            append_column(&mut body, items.map(|item| item.flags.to_le_bytes()));
+            append_column(&mut body, items.clone().map(|item| item.flags.to_le_bytes()));
+            for column in (0..6).filter(|column| options >> (column + 1) & 1 != 0) {
+                body.extend(transfers.chunks(8).map(|group| u8::MAX >> (8 - group.len())));
+                append_column(
+                    &mut body,
+                    items.clone().map(|item| get_optional_words(item)[column].to_le_bytes()),
+                );
+            }
         }
     }
     body

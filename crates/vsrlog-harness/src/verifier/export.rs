@@ -85,7 +85,10 @@ impl<D> AcknowledgedWrites<D> {
             result_code,
         };
         let rows = (0..).zip(transfers).zip(codes).map(create_row);
-        rows.filter(|row| !UNDECIDED_CODES.contains(&row.result_code))
+        rows.filter(|row| {
+            !UNDECIDED_CODES.contains(&row.result_code)
+                && row.result_code != TransferResult::IdReserved as u8
+        })
     }
 }
 
@@ -138,6 +141,7 @@ mod tests {
             ledger: 4,
             code: 5,
             flags: 0,
+            ..Transfer::default()
         }
     }
 

@@ -19,6 +19,7 @@ fn create_transfer(id: u128, payer: u32, payee: u32, amount: u64, is_linked: boo
         ledger: 1,
         code: 0,
         flags: is_linked.into(),
+        ..Transfer::default()
     }
 }
 

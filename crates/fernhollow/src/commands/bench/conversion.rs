@@ -4,39 +4,51 @@
 use fernhollow::{Account, AccountState, ExportedTransfer, Summary, Transfer, TransferState};
 use vsrlog_harness::records;
 
+/// Builds a `$target` from the fields of `$source` that have the same names.
+macro_rules! convert_fields {
+    ($source:expr => $($target:ident)::+ { $($field:ident),* }) => {
+        $($target)::+ { $($field: $source.$field),* }
+    };
+}
+
 pub(crate) fn import_account(account: &records::Account) -> Account {
-    let records::Account { id, ledger, code, flags } = *account;
-    Account { id, ledger, code, flags, reserved: 0 }
+    convert_fields!(account => Account { id, ledger, code, flags, user_data })
+}
+
+pub(crate) fn export_account(account: &Account) -> records::Account {
+    convert_fields!(account => records::Account { id, ledger, code, flags, user_data })
 }
 
 pub(crate) fn import_transfer(transfer: &records::Transfer) -> Transfer {
-    let records::Transfer { id, debit_account_id, credit_account_id, amount, ledger, code, flags } =
-        *transfer;
-    Transfer { id, debit_account_id, credit_account_id, amount, ledger, code, flags }
+    convert_fields!(transfer => Transfer {
+        id, debit_account_id, credit_account_id, amount, ledger, code, flags,
+        pending_id, reference, user_data, timeout_s, value_date
+    })
+}
+
+pub(crate) fn export_transfer(transfer: &Transfer) -> records::Transfer {
+    convert_fields!(transfer => records::Transfer {
+        id, debit_account_id, credit_account_id, amount, ledger, code, flags,
+        pending_id, reference, user_data, timeout_s, value_date
+    })
 }
 
 pub(crate) fn export_account_state(state: AccountState) -> records::AccountState {
-    let AccountState { account: Account { id, ledger, code, flags, .. }, debits, credits } = state;
-    records::AccountState { account: records::Account { id, ledger, code, flags }, debits, credits }
+    let AccountState { account, debits, credits, debits_pending, credits_pending, controls } =
+        state;
+    let account = export_account(&account);
+    let controls =
+        convert_fields!(controls => records::AccountControls { overdraft_limit, version, flags });
+    records::AccountState { account, debits, credits, debits_pending, credits_pending, controls }
 }
 
 /// A row without a result gets a code that no reply has.
 pub(crate) fn export_decision(row: &ExportedTransfer) -> records::Decision {
-    let Transfer { id, debit_account_id, credit_account_id, amount, ledger, code, flags } =
-        row.transfer;
     records::Decision {
         op: row.op.0,
         item_index: row.item_index,
         timestamp_ns: row.timestamp_ns,
-        transfer: records::Transfer {
-            id,
-            debit_account_id,
-            credit_account_id,
-            amount,
-            ledger,
-            code,
-            flags,
-        },
+        transfer: export_transfer(&row.transfer),
         result_code: row.result.map_or(u8::MAX, |result| result as u8),
     }
 }

@@ -12,6 +12,7 @@ use super::total_chunks::{GROUP_ACCOUNTS, read_group_totals};
 use crate::ledger::account_fields::{CHUNK_ACCOUNTS, FieldChunk, FieldTable};
 use crate::ledger::accounts::{AccountRow, AccountTable, StoredAccount};
 use crate::ledger::totals::{TotalLoader, TotalTable};
+use crate::ledger::user_data::UserDataTable;
 use crate::table::{LoadBuffer, RowLoader, run_in_parallel, start_or_defer};
 
 /// Loads the `account_count` accounts of `checkpoint` into empty tables. Returns the result of
@@ -41,7 +42,7 @@ pub(super) fn load_accounts<T>(
         finish_insertions().map_err(build_memory_error)?;
         Ok::<_, CheckpointError>((fields, more))
     })?;
-    account_table.restore_fields(fields);
+    account_table.restore_fields(fields, UserDataTable::read_from(checkpoint)?);
     Ok(more)
 }
 

@@ -13,6 +13,7 @@ mod packing;
 mod runs;
 mod total_chunks;
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use serde::{Deserialize, Serialize};
@@ -21,13 +22,15 @@ use vsrlog::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
 use self::account_loader::load_accounts;
 pub(super) use self::key_sorter::KeySorter;
 pub(super) use self::packing::Layout;
-pub(super) use self::runs::{ChunkKind, Group, select_first_merged_run, split_op_key};
-pub(super) use self::total_chunks::{GROUP_ACCOUNTS, TotalWriter, decode_run};
+pub(super) use self::runs::{ChunkKind, Group, TableGroup, select_first_merged_run, split_op_key};
+pub(super) use self::total_chunks::{GROUP_ACCOUNTS, TotalWriter, decode_run, encode_run};
 use super::account_fields::FieldTable;
 use super::first_format::{self, FirstFormatIds};
 use super::history::{ClosedIds, FutureRecords, IdWindow, RecordRange, Span, list_period_spans};
 use super::id_filter::{FilterBuilder, IdFilter, find_late_start_ms};
 use super::journal::{HistoryEdits, JournalChanges, JournalState, WriteTimes, write_copy};
+use super::tables::{TableHeader, TableSnapshot, Tables};
+use super::user_data::UserDataTable;
 use super::{Counters, FIRST_FORMAT, FOURTH_FORMAT, Ledger, LedgerLimits};
 
 const FORMAT_VERSION: u32 = 2;
@@ -58,6 +61,8 @@ struct Value {
     future_records: Option<FutureRecords>,
     edits: HistoryEdits,
     journal: JournalState,
+    #[serde(default, skip_serializing_if = "TableHeader::is_initial")]
+    tables: TableHeader,
 }
 
 /// What a checkpoint covers. The next one writes what lies beyond it.
@@ -75,6 +80,8 @@ struct LedgerSnapshot {
     header: Header,
     previous: CaptureMark,
     fields: FieldTable,
+    user_data: UserDataTable,
+    tables: TableSnapshot,
     window: Arc<Mutex<IdWindow>>,
     records: Vec<RecordRange>,
     write_times: Arc<WriteTimes>,
@@ -92,6 +99,7 @@ impl Snapshot for LedgerSnapshot {
     fn write_to(&mut self, writer: &mut CheckpointWriter<'_>) -> Result<(), CheckpointError> {
         let window = self.window.lock().map_err(CheckpointError::from_cause)?.clone();
         self.fields.write_chunks(writer, self.previous.account_count)?;
+        self.user_data.write_chunks(writer, self.previous.account_count)?;
         self.replaced_filter = None;
         let spans = list_period_spans(&self.records);
         let mut filter = FilterBuilder::new(
@@ -122,14 +130,16 @@ impl LedgerSnapshot {
         copied_groups: &[usize],
         copy_op: u64,
     ) -> Result<(), CheckpointError> {
-        let mark = self.header.mark;
+        let (mark, mut statuses) = (self.header.mark, BTreeMap::new());
+        self.tables
+            .write_chunks(writer, copied_groups, |group, rows| _ = statuses.insert(group, rows))?;
         self.total_writer.lock().map_err(CheckpointError::from_cause)?.write_totals(
             writer,
             &self.records,
             mark.account_count,
             mark.checkpoint_count,
             copied_groups,
-            |writer, group, run| write_copy(writer, copy_op, group, run),
+            |writer, group, run| write_copy(writer, copy_op, group, run, &statuses[&group]),
         )
     }
 
@@ -168,9 +178,17 @@ impl LedgerSnapshot {
         let (closed_ids, deleted_ids) = (window.closed_ids.clone(), window.deleted_ids.clone());
         let edits = HistoryEdits::clone(&self.edits);
         let header = Header { format_version: select_format_version(&edits), ..header };
-        let future_records = window.future_records;
-        let value =
-            Value { header, window, closed_ids, deleted_ids, future_records, edits, journal };
+        let (future_records, tables) = (window.future_records, self.tables.header.clone());
+        let value = Value {
+            header,
+            window,
+            closed_ids,
+            deleted_ids,
+            future_records,
+            edits,
+            journal,
+            tables,
+        };
         writer.set_comparison(vsrlog::StateComparison::Exact);
         writer.write_value(&value)?;
         Ok(value.journal)
@@ -204,6 +222,7 @@ fn read_value(checkpoint: &Checkpoint) -> Result<Value, CheckpointError> {
                 future_records: None,
                 edits: HistoryEdits::default(),
                 journal,
+                tables: TableHeader::default(),
             },
             FIRST_FORMAT,
         )
@@ -238,6 +257,8 @@ impl Ledger {
             header: Header { format_version: FORMAT_VERSION, limits, counters, mark },
             previous: std::mem::replace(&mut self.capture_mark, mark),
             fields: self.accounts.get_fields().clone(),
+            user_data: self.accounts.get_user_data().clone(),
+            tables: self.tables.capture_changes(),
             window,
             records,
             write_times: Arc::clone(&self.captured_write_times),
@@ -268,8 +289,16 @@ impl Ledger {
     }
 
     pub(super) fn restore_state(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
-        let Value { header, mut window, closed_ids, deleted_ids, future_records, edits, journal } =
-            read_value(checkpoint)?;
+        let Value {
+            header,
+            mut window,
+            closed_ids,
+            deleted_ids,
+            future_records,
+            edits,
+            journal,
+            tables,
+        } = read_value(checkpoint)?;
         (window.closed_ids, window.deleted_ids) = (closed_ids, deleted_ids);
         window.future_records = future_records;
         let (account_count, memory_limit_bytes) =
@@ -282,6 +311,7 @@ impl Ledger {
         *self = Self { import_hook: self.import_hook.take(), memory_limit_bytes, ..ledger };
         self.capture_mark = header.mark;
         self.counters = header.counters;
+        self.tables = Tables::read_from(checkpoint, tables, account_count)?;
         self.divide_memory(account_count);
         // The replay needs this memory first.
         self.reserve_working_memory(account_count);

@@ -21,6 +21,7 @@ const DEFAULT_SUFFIX_BITS: u32 = 92;
 /// The top bits of a key. No two kinds of ordinary chunks and of history chunks share a value.
 #[derive(Clone, Copy, PartialEq)]
 pub(in crate::ledger) enum ChunkKind {
+    /// The fields of accounts, and each [`TableGroup`].
     Fields = 1,
     Totals = 2,
     FirstDenseIds = 3,
@@ -56,6 +57,21 @@ impl ChunkKind {
     /// Returns the keys of [`ChunkKind::compose_op_key`] from `first_op` on.
     pub(in crate::ledger) fn get_keys_from_op(self, first_op: u64) -> RangeInclusive<u128> {
         self.compose_op_key(first_op, 0)..=*self.get_keys().end()
+    }
+}
+
+/// The first group index of each table that shares [`ChunkKind::Fields`], whose group 0 has the fields.
+#[derive(Clone, Copy)]
+pub(in crate::ledger) enum TableGroup {
+    UserData = 1,
+    References = 2,
+    Holds = 1 << 4,
+    Statuses = 1 << 13,
+}
+
+impl TableGroup {
+    pub(in crate::ledger) fn get_group(self, index: usize) -> Group {
+        Group::new(ChunkKind::Fields, self as u64 + index as u64)
     }
 }
 

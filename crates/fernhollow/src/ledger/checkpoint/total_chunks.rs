@@ -13,7 +13,6 @@ use super::build_format_error;
 use super::packing::Layout;
 use super::runs::{ChunkKind, Group, select_first_merged_run};
 use crate::ledger::history::RecordRange;
-use crate::results::TransferResult;
 use crate::table::{Column, prefetch};
 
 pub(in crate::ledger) const GROUP_ACCOUNTS: usize = 1 << 18;
@@ -167,7 +166,7 @@ impl TotalWriter {
 fn visit_postings(records: &[RecordRange], mut visit: impl FnMut(usize, Posting)) {
     for range in records {
         for record in range.iter_records() {
-            if record.result == TransferResult::Ok as u8 {
+            if record.has_posted() {
                 for (side, row) in (0..2).zip(record.rows) {
                     let number = row % GROUP_ACCOUNTS as u32 * 2 + side;
                     let group_index = row as usize / GROUP_ACCOUNTS;
@@ -217,6 +216,19 @@ impl Increments {
             }
         }
     }
+}
+
+/// Encodes a run of the `totals` that are not zero. Their numbers ascend.
+pub(in crate::ledger) fn encode_run(totals: impl Iterator<Item = (usize, u128)>) -> Vec<u8> {
+    let (mut bytes, mut previous_number) = (Vec::new(), 0);
+    let rows = Vec::from_iter(totals.filter(|&(_, total)| total != 0).map(|(number, total)| {
+        let distance = number - std::mem::replace(&mut previous_number, number);
+        [distance as u64, total as u64, (total >> 64) as u64]
+    }));
+    for block in rows.chunks(BLOCK_ROWS) {
+        IncrementLayout::pack_rows(block.iter().copied(), &mut bytes);
+    }
+    bytes
 }
 
 /// Passes each number and increment of the group at `index` to `add_increment`.

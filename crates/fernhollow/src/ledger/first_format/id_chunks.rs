@@ -95,7 +95,7 @@ fn convert_to_row(record: &TransferRecord) -> [u64; 10] {
         record.rows[1].into(),
         record.item_index.into(),
         record.code.into(),
-        u64::from(record.is_linked) << 6 | u64::from(record.result),
+        u64::from(record.flags) << 6 | u64::from(record.result),
     ]
 }
 
@@ -116,7 +116,7 @@ fn convert_to_record(row: [u64; 10]) -> TransferRecord {
         item_index: item_index as u16,
         code: code as u16,
         result: (outcome % (1 << 6)) as u8,
-        is_linked: outcome >> 6 != 0,
+        flags: (outcome >> 6 != 0).into(),
     }
 }
 

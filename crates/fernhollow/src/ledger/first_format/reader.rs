@@ -234,7 +234,7 @@ impl JournalView {
                 decode_chunk(key, &self.source.checkpoint.read_chunk(key)?, &mut decoded)?;
                 let selected =
                     decoded.drain(..).filter(|it| (ops.first_op..=ops.last_op).contains(&it.op));
-                records.extend(selected.map(|record| (record, None)));
+                records.extend(selected.map(|record| (record, Default::default())));
                 if records.len() > 4 * PAGE_RECORD_COUNT {
                     shorten_page(&mut records, ops);
                 }

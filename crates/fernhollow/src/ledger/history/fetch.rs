@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use foldhash::HashMap;
 use vsrlog::{Checkpoint, CheckpointError};
 
-use super::{IdHistory, MAX_LEAD_MS, TransferRecord, WindowMove};
+use super::{FullRecord, IdHistory, MAX_LEAD_MS, WindowMove};
 use crate::ledger::id_filter::IdFilter;
 use crate::ledger::journal::{ChunkCache, ChunkSource, JournalState, find_records};
 use crate::records::get_id_time_ms;
@@ -24,10 +24,10 @@ pub(super) struct FetchedRecords {
     /// Whether the current request has the id of a saved record that is still in memory.
     pub(super) has_cached_records: bool,
     /// The stored records that the current request needs.
-    records: HashMap<u128, TransferRecord>,
+    records: HashMap<u128, FullRecord>,
     /// What the checkpoint holds of ids that no request has named since. An id cannot be decided
     /// without being named, so an entry is never out of date.
-    warmed_records: HashMap<u128, Option<TransferRecord>>,
+    warmed_records: HashMap<u128, Option<FullRecord>>,
 }
 
 impl FetchedRecords {
@@ -37,7 +37,7 @@ impl FetchedRecords {
     }
 
     #[inline]
-    pub(super) fn find_record(&self, id: u128) -> Option<TransferRecord> {
+    pub(super) fn find_record(&self, id: u128) -> Option<FullRecord> {
         self.records.get(&id).copied()
     }
 
@@ -59,7 +59,7 @@ impl FetchedRecords {
         filter: &IdFilter,
         journal: &JournalState,
         checkpoint: &Checkpoint,
-    ) -> Result<impl Iterator<Item = (u128, TransferRecord)> + use<>, CheckpointError> {
+    ) -> Result<impl Iterator<Item = (u128, FullRecord)> + use<>, CheckpointError> {
         // Only a window that has moved back, without an archive, can contain released ids.
         let may_be_released = |&id: &u128| journal.may_be_released(get_id_time_ms(id));
         let history = match !is_resident && ids.iter().any(may_be_released) {
@@ -69,7 +69,7 @@ impl FetchedRecords {
         let source = ChunkSource { checkpoint: checkpoint.clone(), history };
         let wide_ids = filter.list_wide_candidates(ids.iter().copied());
         let records = find_records(&source, &mut self.chunk_cache, journal, ids, wide_ids)?;
-        Ok(records.into_iter().map(|(record, _)| (record.id, record)))
+        Ok(records.into_iter().map(|record| (record.0.id, record)))
     }
 }
 

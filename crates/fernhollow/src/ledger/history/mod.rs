@@ -24,8 +24,8 @@ use self::fetch::FetchedRecords;
 use self::generation::{Generation, GenerationPool, IdRun};
 pub(super) use self::recent::RecentRecords;
 pub(super) use self::record::{
-    FullRecord, RawFields, RecordRange, Span, TransferRecord, count_span_records,
-    list_period_spans, split_spans,
+    FullRecord, RawFields, RecordDetails, RecordExtras, RecordRange, Span, TransferRecord,
+    count_span_records, list_period_spans, split_spans,
 };
 pub(super) use self::window::{FutureRecords, IdWindow, PERIOD_MS, RING_SIZE, WindowMove};
 pub(crate) use self::window::{MAX_LEAD_MS, WINDOW_MS};
@@ -204,7 +204,7 @@ impl IdHistory {
         &self,
         id_count: usize,
         get_id: impl Fn(usize) -> (u128, IdHash),
-        mut visit: impl FnMut(usize, Option<TransferRecord>),
+        mut visit: impl FnMut(usize, Option<FullRecord>),
     ) {
         let first_number = match self.fetched.has_cached_records {
             true => 0,
@@ -238,7 +238,8 @@ impl IdHistory {
                 for (index, item) in indexes.iter().zip(items.clone()) {
                     let (id, hash) = get_id(item);
                     if let Some(number) = self.search_index(index, id, hash) {
-                        visit(item, Some(self.records.get_record(number)));
+                        let (page, index) = self.records.locate_record(number);
+                        visit(item, Some(page.get_full_record(index)));
                     }
                 }
             }
@@ -263,7 +264,7 @@ impl IdHistory {
     pub(super) fn insert_records(
         &mut self,
         records: impl Iterator<Item = (TransferRecord, IdHash)>,
-        mut get_raw_fields: impl FnMut(&TransferRecord) -> RawFields,
+        mut get_extras: impl FnMut(&TransferRecord) -> RecordExtras,
     ) {
         let (mut hashes, mut runs) = std::mem::take(&mut self.insertion_buffers);
         let (mut id_time_ms, mut run_start) = (0, 0);
@@ -276,7 +277,7 @@ impl IdHistory {
                 end_run(id_time_ms, hashes.len());
                 id_time_ms = get_id_time_ms(record.id);
             }
-            self.records.append_record(&record, || get_raw_fields(&record));
+            self.records.append_record(&record, || get_extras(&record));
             hashes.push(hash);
         }
         end_run(id_time_ms, hashes.len());

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::record::{
-    PAGE_RECORDS, PackedRecord, RawFields, RecordPage, RecordRange, TransferRecord,
+    PAGE_RECORDS, PackedRecord, RecordExtras, RecordPage, RecordRange, TransferRecord,
 };
 use crate::table::RowPool;
 
@@ -28,8 +28,8 @@ pub(in crate::ledger) struct RecentRecords {
     /// Earlier records are in that checkpoint, or in the snapshot that is being written.
     first_uncaptured_number: u64,
     end_number: u64,
-    /// The memory of the raw fields of `full_pages`.
-    raw_field_bytes: usize,
+    /// The memory of the extras of `full_pages`.
+    extra_bytes: usize,
 }
 
 impl RecentRecords {
@@ -44,7 +44,7 @@ impl RecentRecords {
             first_unsaved_number: 0,
             first_uncaptured_number: 0,
             end_number: 0,
-            raw_field_bytes: 0,
+            extra_bytes: 0,
         })
     }
 
@@ -53,8 +53,8 @@ impl RecentRecords {
         self.pool.count_rows() * PAGE_RECORDS
     }
 
-    pub(in crate::ledger) fn get_raw_field_bytes(&self) -> usize {
-        self.raw_field_bytes
+    pub(in crate::ledger) fn get_extra_bytes(&self) -> usize {
+        self.extra_bytes
     }
 
     /// Commits the memory of `record_count` records in the background.
@@ -76,9 +76,9 @@ impl RecentRecords {
     pub(super) fn append_record(
         &mut self,
         record: &TransferRecord,
-        get_raw_fields: impl FnOnce() -> RawFields,
+        get_extras: impl FnOnce() -> RecordExtras,
     ) {
-        self.open_page.append_record(record, get_raw_fields);
+        self.open_page.append_record(record, get_extras);
         if self.open_page.count_records() == PAGE_RECORDS {
             self.open_next_page();
         }
@@ -97,7 +97,7 @@ impl RecentRecords {
     fn open_next_page(&mut self) {
         let mut page = self.allocate_page();
         page.clear_records();
-        self.raw_field_bytes += self.open_page.get_raw_field_bytes();
+        self.extra_bytes += self.open_page.get_extra_bytes();
         self.full_pages.push_back(Arc::new(std::mem::replace(&mut self.open_page, page)));
     }
 
@@ -181,9 +181,9 @@ impl RecentRecords {
         let page_count =
             first_number as usize / PAGE_RECORDS - self.first_number as usize / PAGE_RECORDS;
         for mut page in self.full_pages.drain(..page_count) {
-            // Without raw fields, an eviction of thousands of pages loads none of them.
-            if self.raw_field_bytes > 0 {
-                self.raw_field_bytes -= page.get_raw_field_bytes();
+            // Without extras, an eviction of thousands of pages loads none of them.
+            if self.extra_bytes > 0 {
+                self.extra_bytes -= page.get_extra_bytes();
                 Arc::get_mut(&mut page).into_iter().for_each(RecordPage::clear_records);
             }
             self.spare_pages.push_back(page);

@@ -7,7 +7,7 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::PERIOD_MS;
 use crate::ledger::accounts::AccountRow;
-use crate::records::get_id_time_ms;
+use crate::records::{Amounts, OptionalWords, Transfer, get_id_time_ms};
 use crate::results::TransferResult;
 use crate::table::{OwnedRow, prefetch};
 use crate::wire::MAX_BATCH_SIZE;
@@ -21,32 +21,66 @@ const MAX_MIXED_SPAN_RECORDS: usize = 64;
 // The fields of `PackedRecord::details`, from the lowest bit: the code, and then these.
 const ITEM_INDEX_SHIFT: u32 = u16::BITS;
 const RESULT_SHIFT: u32 = ITEM_INDEX_SHIFT + 13;
-const LINKED_SHIFT: u32 = RESULT_SHIFT + 6;
-const OP_INDEX_SHIFT: u32 = LINKED_SHIFT + 1;
+const FLAGS_SHIFT: u32 = RESULT_SHIFT + 6;
+const OP_INDEX_SHIFT: u32 = FLAGS_SHIFT + TransferRecord::HAS_DETAILS.ilog2() + 1;
 
 const _: () = {
     assert!(MAX_BATCH_SIZE <= 1 << (RESULT_SHIFT - ITEM_INDEX_SHIFT));
-    assert!(TransferResult::from_code(1 << (LINKED_SHIFT - RESULT_SHIFT)).is_none());
+    assert!(TransferResult::from_code(1 << (FLAGS_SHIFT - RESULT_SHIFT)).is_none());
     assert!(size_of::<PackedRecord>() == 40);
 };
 
 /// A decided transfer. The accounts' rows determine their ids and the ledger, so it has every field
-/// of a transfer whose fields are valid.
+/// of a plain transfer whose fields are valid.
 #[derive(Clone, Copy, Default)]
 pub(in crate::ledger) struct TransferRecord {
     pub(in crate::ledger) id: u128,
     pub(in crate::ledger) op: u64,
     pub(in crate::ledger) timestamp_ns: u64,
+    /// What a successful transfer has posted or held, or a void has released. Otherwise as it was submitted.
     pub(in crate::ledger) amount: u64,
-    /// Of the debit and the credit account. Both are 0 if a field is invalid.
+    /// Of the debit and the credit account. Both are 0 if a field is invalid, and in a failed post or void.
     pub(in crate::ledger) rows: [AccountRow; 2],
     pub(in crate::ledger) item_index: u16,
     pub(in crate::ledger) code: u16,
     pub(in crate::ledger) result: u8,
-    pub(in crate::ledger) is_linked: bool,
+    /// Those of the transfer, of which an invalid one has only `linked` here, and [`Self::HAS_DETAILS`].
+    pub(in crate::ledger) flags: u16,
 }
 
 impl TransferRecord {
+    /// The flag of a record with [`RecordDetails`] other than zero.
+    pub(in crate::ledger) const HAS_DETAILS: u16 = Transfer::EXPIRED << 1;
+
+    #[inline(always)]
+    pub(in crate::ledger) fn has_details(&self) -> bool {
+        self.flags & Self::HAS_DETAILS != 0
+    }
+
+    #[inline(always)]
+    pub(in crate::ledger) fn has_extras(&self) -> bool {
+        self.is_invalid() | self.has_details()
+    }
+
+    /// Returns whether its amount was added to the debits and credits of its accounts.
+    #[inline(always)]
+    pub(in crate::ledger) fn has_posted(&self) -> bool {
+        (self.result == TransferResult::Ok as u8)
+            & (self.flags & (Transfer::PENDING | Transfer::VOID_PENDING) == 0)
+    }
+
+    #[inline(always)]
+    pub(in crate::ledger) fn get_amounts(&self, details: &RecordDetails) -> Amounts {
+        let is_ok = self.result == TransferResult::Ok as u8;
+        let select_amount = |flags| if is_ok && self.flags & flags != 0 { self.amount } else { 0 };
+        Amounts {
+            posted: if self.has_posted() { self.amount } else { 0 },
+            held: select_amount(Transfer::PENDING),
+            released: select_amount(Transfer::POST_PENDING | Transfer::VOID_PENDING)
+                .wrapping_add(details.released_remainder),
+        }
+    }
+
     /// Returns whether the transfer has an invalid field, and therefore needs [`RawFields`].
     #[inline(always)]
     pub(in crate::ledger) fn is_invalid(&self) -> bool {
@@ -63,8 +97,37 @@ pub(in crate::ledger) struct RawFields {
     pub(in crate::ledger) flags: u16,
 }
 
-/// A record and, if it is invalid, its raw fields, unless release 0.1.0 stored it.
-pub(in crate::ledger) type FullRecord = (TransferRecord, Option<RawFields>);
+/// What a record cannot express of a transfer that is not plain.
+#[derive(Clone, Copy, Default, PartialEq, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub(in crate::ledger) struct RecordDetails {
+    pub(in crate::ledger) optional_words: OptionalWords,
+    /// The submitted amount minus that of the record, modulo 2^64.
+    pub(in crate::ledger) amount_difference: u64,
+    /// What a post has released without posting it.
+    pub(in crate::ledger) released_remainder: u64,
+}
+
+impl RecordDetails {
+    pub(in crate::ledger) fn new(transfer: &Transfer) -> Self {
+        Self { optional_words: transfer.get_optional_words(), ..Self::default() }
+    }
+}
+
+/// What only some records have.
+#[derive(Clone, Copy, Default)]
+pub(in crate::ledger) struct RecordExtras {
+    /// An invalid record has them, unless release 0.1.0 stored it.
+    pub(in crate::ledger) raw_fields: Option<RawFields>,
+    pub(in crate::ledger) details: RecordDetails,
+}
+
+pub(in crate::ledger) type FullRecord = (TransferRecord, RecordExtras);
+
+/// Returns the value of the record at `index` in a sorted `list` that has one.
+fn find_listed_value<T: Copy>(list: &[(u16, T)], index: usize) -> T {
+    list[list.partition_point(|(other, _)| usize::from(*other) < index)].1
+}
 
 #[derive(Clone, Copy, FromZeros)]
 #[repr(C, packed(8))]
@@ -85,21 +148,30 @@ pub(in crate::ledger) struct RecordPage {
     ops: Vec<[u64; 2]>,
     /// The index and the fields of each invalid record, in order.
     raw_fields: Vec<(u16, RawFields)>,
+    /// The same for the records with details.
+    details: Vec<(u16, RecordDetails)>,
 }
 
 impl RecordPage {
     pub(super) fn new(memory: PageMemory) -> Self {
-        Self { records: memory, record_count: 0, ops: Vec::new(), raw_fields: Vec::new() }
+        Self {
+            records: memory,
+            record_count: 0,
+            ops: Vec::new(),
+            raw_fields: Vec::new(),
+            details: Vec::new(),
+        }
     }
 
     pub(super) fn clear_records(&mut self) {
         self.record_count = 0;
         self.ops.clear();
-        self.raw_fields = Vec::new();
+        (self.raw_fields, self.details) = Default::default();
     }
 
-    pub(super) fn get_raw_field_bytes(&self) -> usize {
+    pub(super) fn get_extra_bytes(&self) -> usize {
         self.raw_fields.capacity() * size_of::<(u16, RawFields)>()
+            + self.details.capacity() * size_of::<(u16, RecordDetails)>()
     }
 
     pub(super) fn count_records(&self) -> usize {
@@ -111,25 +183,33 @@ impl RecordPage {
     pub(super) fn append_record(
         &mut self,
         record: &TransferRecord,
-        get_raw_fields: impl FnOnce() -> RawFields,
+        get_extras: impl FnOnce() -> RecordExtras,
     ) {
         if self.ops.last().is_none_or(|&[op, _]| op != record.op) {
             self.ops.push([record.op, record.timestamp_ns]);
         }
-        let &TransferRecord { id, amount, rows, item_index, code, result, is_linked, .. } = record;
+        let &TransferRecord { id, amount, rows, item_index, code, result, flags, .. } = record;
         let details = u64::from(code)
             | u64::from(item_index) << ITEM_INDEX_SHIFT
             | u64::from(result) << RESULT_SHIFT
-            | u64::from(is_linked) << LINKED_SHIFT
+            | u64::from(flags) << FLAGS_SHIFT
             | (self.ops.len() as u64 - 1) << OP_INDEX_SHIFT;
         let index = self.record_count;
         self.records[index] = PackedRecord { id, amount, rows, details };
         // Stores that miss the cache would fill the store buffer.
         prefetch(self.records.as_ptr().wrapping_add(index + 16));
-        if record.is_invalid() {
-            self.raw_fields.push((index as u16, get_raw_fields()));
+        if record.has_extras() {
+            self.append_extras(record, get_extras());
         }
         self.record_count += 1;
+    }
+
+    #[inline(never)]
+    fn append_extras(&mut self, record: &TransferRecord, extras: RecordExtras) {
+        let index = self.record_count as u16;
+        assert_eq!(extras.raw_fields.is_some(), record.is_invalid());
+        self.raw_fields.extend(extras.raw_fields.map(|fields| (index, fields)));
+        self.details.extend(record.has_details().then_some((index, extras.details)));
     }
 
     /// Makes the records at `indexes` equal to those of `other`, and all others unspecified.
@@ -137,6 +217,7 @@ impl RecordPage {
         self.records[indexes.clone()].copy_from_slice(&other.records[indexes]);
         self.ops.clone_from(&other.ops);
         self.raw_fields.clone_from(&other.raw_fields);
+        self.details.clone_from(&other.details);
         self.record_count = other.record_count;
     }
 
@@ -173,21 +254,17 @@ impl RecordPage {
             rows,
             item_index: extract_bits(ITEM_INDEX_SHIFT, RESULT_SHIFT) as u16,
             code: details as u16,
-            result: extract_bits(RESULT_SHIFT, LINKED_SHIFT) as u8,
-            is_linked: extract_bits(LINKED_SHIFT, OP_INDEX_SHIFT) != 0,
+            result: extract_bits(RESULT_SHIFT, FLAGS_SHIFT) as u8,
+            flags: extract_bits(FLAGS_SHIFT, OP_INDEX_SHIFT) as u16,
         }
     }
 
     #[inline(always)]
     pub(in crate::ledger) fn get_full_record(&self, index: usize) -> FullRecord {
         let record = self.get_record(index);
-        (record, record.is_invalid().then(|| self.get_raw_fields(index)))
-    }
-
-    #[inline(never)]
-    pub(in crate::ledger) fn get_raw_fields(&self, index: usize) -> RawFields {
-        let position = self.raw_fields.partition_point(|(other, _)| usize::from(*other) < index);
-        self.raw_fields[position].1
+        let raw_fields = record.is_invalid().then(|| find_listed_value(&self.raw_fields, index));
+        let details = record.has_details().then(|| find_listed_value(&self.details, index));
+        (record, RecordExtras { raw_fields, details: details.unwrap_or_default() })
     }
 }
 

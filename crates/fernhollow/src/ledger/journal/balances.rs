@@ -6,13 +6,14 @@ use foldhash::HashMap;
 use vsrlog::CheckpointError;
 
 use super::JournalView;
-use super::past_totals::find_next_copies;
+use super::past_totals::{find_next_copies, split_copy};
 use super::transfer_chunks::visit_records;
 use crate::decisions::ExportedTransfer;
 use crate::ledger::accounts::AccountRow;
 use crate::ledger::checkpoint::{GROUP_ACCOUNTS, build_format_error, decode_run};
-use crate::ledger::history::{RecordRange, TransferRecord};
+use crate::ledger::history::{FullRecord, RecordRange};
 use crate::ledger::totals::{CREDIT, DEBIT};
+use crate::records::AccountState;
 use crate::results::TransferResult;
 use crate::wire::history::{ExportPage, ExportRange, LaterTotals, Progress, TransferSums};
 
@@ -51,9 +52,13 @@ impl TransferAdder {
 
     pub(in crate::ledger) fn add_ranges(&mut self, ranges: &[RecordRange]) {
         for range in ranges {
-            for record in range.iter_records() {
+            for (index, record) in range.indexes.clone().zip(range.iter_records()) {
                 if record.rows.iter().any(|&row| self.filter[row as usize % FILTER_SIZE]) {
-                    add_record(&mut self.accounts, self.first_op, &record);
+                    add_record(
+                        &mut self.accounts,
+                        self.first_op,
+                        &range.page.get_full_record(index),
+                    );
                 }
             }
         }
@@ -67,14 +72,17 @@ fn add_amount(sums: &mut TransferSums, side: usize, amount: u64) {
 fn add_record(
     accounts: &mut HashMap<AccountRow, (u64, TransferSums)>,
     first_op: u64,
-    record: &TransferRecord,
+    (record, extras): &FullRecord,
 ) {
+    let amounts = record.get_amounts(&extras.details);
     for side in [DEBIT, CREDIT] {
         if let Some((last_op, sums)) = accounts.get_mut(&record.rows[side])
-            && record.result == TransferResult::Ok as u8
             && (first_op..=*last_op).contains(&record.op)
         {
-            add_amount(sums, side, record.amount);
+            add_amount(sums, side, amounts.posted);
+            sums.pending[side] = sums.pending[side]
+                .wrapping_add(amounts.held.into())
+                .wrapping_sub(amounts.released.into());
         }
     }
 }
@@ -103,22 +111,33 @@ impl JournalView {
             group_count += usize::from(copy.is_some());
             let is_pending = copy.is_some() && group_count > MAX_STEP_GROUP_COUNT;
             for (_, totals) in &mut items {
-                (totals.state.debits, totals.state.credits) = (0, 0);
+                let AccountState { account, controls, .. } = totals.state;
+                totals.state = AccountState { account, controls, ..AccountState::default() };
                 (totals.op, totals.is_pending) =
                     (copy.map_or(op, |copy| copy.0), is_pending.into());
             }
             let Some((_, chunks)) = copy.filter(|_| !is_pending) else { continue };
             items.sort_by_key(|(index, _)| *index);
-            let mut start = 0;
-            let mut set_total = |number: usize, total| {
-                start += items[start..].iter().take_while(|(index, _)| *index < number / 2).count();
-                for (_, totals) in items[start..].iter_mut().take_while(|it| it.0 == number / 2) {
-                    *[&mut totals.state.debits, &mut totals.state.credits][number % 2] = total;
-                }
-                Some(())
-            };
-            decode_run(&self.source.read_chunks(chunks)?.concat(), &mut set_total)
-                .ok_or_else(|| build_format_error(chunks[0].get_key()))?;
+            for (kind, chunks) in
+                split_copy(chunks).into_iter().enumerate().filter(|it| !it.1.is_empty())
+            {
+                let mut start = 0;
+                let mut set_total = |number: usize, total| {
+                    start +=
+                        items[start..].iter().take_while(|(index, _)| *index < number / 2).count();
+                    for (_, totals) in items[start..].iter_mut().take_while(|it| it.0 == number / 2)
+                    {
+                        let AccountState {
+                            debits, credits, debits_pending, credits_pending, ..
+                        } = &mut totals.state;
+                        *[[debits, credits], [debits_pending, credits_pending]][kind][number % 2] =
+                            total;
+                    }
+                    Some(())
+                };
+                decode_run(&self.source.read_chunks(chunks)?.concat(), &mut set_total)
+                    .ok_or_else(|| build_format_error(chunks[0].get_key()))?;
+            }
         }
         Ok(())
     }
@@ -138,7 +157,7 @@ impl JournalView {
             let is_selected = |[debit, credit]: [u64; 2]| {
                 filter[debit as usize % FILTER_SIZE] | filter[credit as usize % FILTER_SIZE]
             };
-            visit_records(chunk.get_key(), &bytes, is_selected, |(record, _)| {
+            visit_records(chunk.get_key(), &bytes, is_selected, |record| {
                 add_record(accounts, *first_op, &record);
             })?;
         }

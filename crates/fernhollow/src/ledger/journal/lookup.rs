@@ -35,7 +35,7 @@ pub(in crate::ledger) fn find_records(
         let is_old = |id: &u128| times_ms.contains(&get_id_time_ms(*id));
         let old_ids: Vec<_> = ids.iter().copied().filter(is_old).collect();
         let old_records = first_format::find_records(source, cache, &old_ids)?;
-        records.extend(old_records.into_iter().map(|record| (record, None)));
+        records.extend(old_records.into_iter().map(|record| (record, Default::default())));
     }
     let wide_times_ms = journal.wide_times_ms.as_ref();
     wide_ids.retain(|&id| wide_times_ms.is_some_and(|it| it.contains(&get_id_time_ms(id))));

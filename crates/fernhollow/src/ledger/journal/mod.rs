@@ -43,7 +43,7 @@ pub(super) use self::relocation::compute_max_copied_count;
 use self::residency::{Residency, join_ranges};
 pub(super) use self::source::{ChunkSource, StoredChunk};
 pub(super) use self::time_search::TimeSearch;
-pub(super) use self::view::{JournalView, resolve_records};
+pub(super) use self::view::{JournalView, resolve_records, resolve_transfer};
 pub(super) use self::write_times::{WriteTime, WriteTimes};
 use super::first_format::FirstFormatIds;
 use super::history::{IdWindow, RecordRange, Span};

@@ -9,10 +9,13 @@ use serde::{Deserialize, Serialize};
 use vsrlog::{CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE};
 
 use super::source::{ChunkSource, StoredChunk};
-use crate::ledger::checkpoint::{ChunkKind, GROUP_ACCOUNTS, split_op_key};
+use crate::ledger::checkpoint::{ChunkKind, GROUP_ACCOUNTS, encode_run, split_op_key};
+use crate::ledger::tables::AccountStatus;
 
 /// All groups are copied once in this many transfers for each account.
 const TRANSFERS_PER_ACCOUNT: usize = 4;
+/// The index of the first chunk of a copy that has pending totals.
+const FIRST_PENDING_INDEX: usize = 1 << 31;
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct CopySchedule {
@@ -44,20 +47,32 @@ impl CopySchedule {
     }
 }
 
-/// Adds `run`, which has the whole totals of `group` after `op`.
+/// Adds `run` and the pending totals of `statuses`, which are the whole totals of `group` after `op`.
 pub(in crate::ledger) fn write_copy(
     writer: &mut CheckpointWriter<'_>,
     op: u64,
     group: usize,
     run: &[u8],
+    statuses: &[AccountStatus],
 ) -> Result<(), CheckpointError> {
+    let pending_run = encode_run(
+        statuses.iter().flat_map(|it| (2 * (it.row as usize % GROUP_ACCOUNTS)..).zip(it.pending)),
+    );
     // Totals of zero are an empty run, which also needs its key.
-    for index in 0..run.len().div_ceil(MAX_CHUNK_SIZE).max(1) {
+    let chunks = (0..).zip(run.chunks(MAX_CHUNK_SIZE).chain(run.is_empty().then_some(run)));
+    for (index, bytes) in
+        chunks.chain((FIRST_PENDING_INDEX..).zip(pending_run.chunks(MAX_CHUNK_SIZE)))
+    {
         let key = ChunkKind::PastTotals.compose_op_key(op, (group << 32 | index) as u64);
-        let bytes = &run[index * MAX_CHUNK_SIZE..run.len().min((index + 1) * MAX_CHUNK_SIZE)];
         writer.write_history_chunk(key, op, bytes)?;
     }
     Ok(())
+}
+
+/// Divides the `chunks` of a copy into those of its posted and of its pending totals.
+pub(super) fn split_copy(chunks: &[StoredChunk]) -> [&[StoredChunk]; 2] {
+    let is_posted = |chunk: &StoredChunk| (chunk.get_key() as u32 as usize) < FIRST_PENDING_INDEX;
+    chunks.split_at(chunks.partition_point(is_posted)).into()
 }
 
 /// The first copy of each group at or after an op.

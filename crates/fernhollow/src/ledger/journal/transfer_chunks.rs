@@ -1,6 +1,6 @@
 //! The chunks of the journal: the records of whole ops in order, in pages that are read separately.
 //!
-//! A page has a layout, packed rows, and the [`RawFields`] of its invalid records. A chunk's key has its
+//! A page has a layout, packed rows, and the [`RecordExtras`] of the records that have some. A chunk's key has its
 //! last op and that op's timestamp, so the history finds a position by either without reading a chunk.
 
 use std::ops::RangeInclusive;
@@ -10,8 +10,10 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use super::PAGE_SIZE;
 use crate::ledger::checkpoint::{ChunkKind, Layout, build_format_error};
-use crate::ledger::history::{FullRecord, RawFields, RecordRange, TransferRecord, WINDOW_MS};
-use crate::records::{compose_transfer_id, get_id_time_ms};
+use crate::ledger::history::{
+    FullRecord, RawFields, RecordDetails, RecordExtras, RecordRange, TransferRecord, WINDOW_MS,
+};
+use crate::records::{OptionalWords, compose_transfer_id, get_id_time_ms};
 use crate::wire::MAX_BATCH_SIZE;
 
 /// An op begins a new chunk if the current one has this many records.
@@ -19,12 +21,27 @@ const MIN_CHUNK_RECORDS: usize = 3_000;
 /// With 128 bits of id, 64 of op, timestamp and amount, 14 of item index, 16 of code and 7 of outcome. An
 /// invalid record has raw fields, and its two rows widen those of the others to at most 32 bits.
 const MAX_RECORD_SIZE: usize = 16 + 3 * 8 + 2 + 2 + 1 + 2 * 4 + size_of::<RawFields>();
+/// The same for one op, without its op and timestamp, with 10 more flags, and with the details of a failed transfer.
+/// Those of a successful one are 16 bytes longer, but it has no raw fields.
+const MAX_DETAILED_RECORD_BITS: usize = 128
+    + 64
+    + 14
+    + 16
+    + 17
+    + 2 * 31
+    + 8 * (size_of::<RawFields>() + 1 + size_of::<OptionalWords>());
+/// A chunk with details and more records has only one op.
+const MAX_MIXED_CHUNK_RECORDS: usize = 2 * MIN_CHUNK_RECORDS;
 /// Bounds the rows that have no bits at all.
 const MAX_PAGE_RECORDS: usize = 4_096;
 const PAGE_CAPACITY: usize = PAGE_SIZE - RecordLayout::PAGE_HEADER_SIZE;
 /// The first three are those that scans and lookups filter by. A later format appends its own.
 const COLUMN_COUNT: usize = 11;
 const ITEM_INDEX_COLUMN: usize = 8;
+/// From the lowest bit: `linked`, the result, and the other flags.
+const OUTCOME_COLUMN: usize = 10;
+const RESULT_BITS: u32 = 6;
+const DETAILS_BIT: u64 = (TransferRecord::HAS_DETAILS as u64) << RESULT_BITS;
 
 type RecordLayout = Layout<COLUMN_COUNT>;
 type Row = [u64; COLUMN_COUNT];
@@ -34,6 +51,10 @@ const _: () = assert!(
     MIN_CHUNK_RECORDS.div_ceil(PAGE_CAPACITY / MAX_RECORD_SIZE)
         + MAX_BATCH_SIZE.div_ceil(PAGE_CAPACITY / (MAX_RECORD_SIZE - 16))
         < MAX_CHUNK_SIZE / PAGE_SIZE
+        && MAX_BATCH_SIZE.div_ceil(8 * PAGE_CAPACITY / MAX_DETAILED_RECORD_BITS)
+            < MAX_CHUNK_SIZE / PAGE_SIZE
+        && MAX_MIXED_CHUNK_RECORDS.div_ceil(8 * PAGE_CAPACITY / (MAX_DETAILED_RECORD_BITS + 128))
+            < MAX_CHUNK_SIZE / PAGE_SIZE
         && MAX_CHUNK_SIZE / PAGE_SIZE <= 1 << u8::BITS
 );
 
@@ -52,7 +73,9 @@ fn convert_to_row(record: &TransferRecord) -> Row {
         record.amount,
         record.item_index.into(),
         record.code.into(),
-        u64::from(record.result) << 1 | u64::from(record.is_linked),
+        u64::from(record.flags & !1) << RESULT_BITS
+            | u64::from(record.result) << 1
+            | u64::from(record.flags & 1),
     ]
 }
 
@@ -75,9 +98,37 @@ fn convert_to_record(row: Row, index: usize) -> TransferRecord {
         rows: [debit as u32, credit as u32],
         item_index: item.wrapping_add(index as u64).wrapping_sub(MAX_PAGE_RECORDS as u64) as u16,
         code: code as u16,
-        result: (outcome >> 1) as u8,
-        is_linked: outcome & 1 != 0,
+        result: (outcome >> 1) as u8 % (1 << RESULT_BITS),
+        flags: (outcome >> RESULT_BITS & !1 | outcome & 1) as u16,
     }
+}
+
+/// Appends the raw fields, and then a byte with a bit for each word of the details that is not zero, and those words.
+fn encode_extras((record, extras): &FullRecord, bytes: &mut Vec<u8>) {
+    bytes.extend_from_slice(extras.raw_fields.as_slice().as_bytes());
+    if record.has_details() {
+        let words: [u64; 8] = zerocopy::transmute!(extras.details);
+        bytes.push(words.iter().rfold(0, |mask, &word| mask << 1 | u8::from(word != 0)));
+        bytes.extend(words.into_iter().filter(|&word| word != 0).flat_map(u64::to_le_bytes));
+    }
+}
+
+fn take_value<T: FromBytes>(bytes: &mut &[u8]) -> Option<T> {
+    T::read_from_bytes(bytes.split_off(..size_of::<T>())?).ok()
+}
+
+/// Removes what [`encode_extras`] appended from the start of `bytes`.
+#[inline(never)]
+fn take_extras(bytes: &mut &[u8], is_invalid: bool, has_details: bool) -> Option<RecordExtras> {
+    let raw_fields = if is_invalid { Some(take_value(bytes)?) } else { None };
+    let (mask, mut words) = (if has_details { take_value(bytes)? } else { 0_u8 }, [0_u64; 8]);
+    for (_, word) in words.iter_mut().enumerate().filter(|(index, _)| mask >> index & 1 != 0) {
+        *word = take_value(bytes)?;
+    }
+    Some(RecordExtras {
+        raw_fields,
+        details: RecordDetails::read_from_bytes(words.as_bytes()).ok()?,
+    })
 }
 
 /// What the residency of a chunk depends on.
@@ -98,7 +149,11 @@ pub(super) struct WrittenChunks {
 #[derive(Default)]
 struct ChunkBuilder {
     rows: Vec<Row>,
-    raw_fields: Vec<RawFields>,
+    /// The encoded extras of all rows, and their size for each row.
+    extras: Vec<u8>,
+    extra_sizes: Vec<u8>,
+    /// The bitwise OR of the flags of all rows.
+    flags: u16,
     last_op: u64,
     last_timestamp_ns: u64,
     bytes: Vec<u8>,
@@ -118,29 +173,44 @@ pub(super) fn write_records(
                 // The ids before and after a step of the clock are released at different times.
                 let step_ms = record.timestamp_ns.abs_diff(builder.last_timestamp_ns) / 1_000_000;
                 if builder.rows.len() >= MIN_CHUNK_RECORDS || step_ms > WINDOW_MS {
-                    builder.write_chunk(writer)?;
+                    builder.write_rows(writer)?;
                 }
                 (builder.last_op, builder.last_timestamp_ns) = (record.op, record.timestamp_ns);
             }
             builder.rows.push(convert_to_row(&record));
-            if record.is_invalid() {
-                builder.raw_fields.push(range.page.get_raw_fields(index));
+            let start = builder.extras.len();
+            if record.has_extras() {
+                encode_extras(&range.page.get_full_record(index), &mut builder.extras);
             }
+            builder.extra_sizes.push((builder.extras.len() - start) as u8);
+            builder.flags |= record.flags;
         }
     }
-    builder.write_chunk(writer)?;
+    builder.write_rows(writer)?;
     Ok(builder.written)
 }
 
 impl ChunkBuilder {
     /// Writes and removes all rows.
-    fn write_chunk(&mut self, writer: &mut CheckpointWriter<'_>) -> Result<(), CheckpointError> {
-        if self.rows.is_empty() {
-            return Ok(());
+    fn write_rows(&mut self, writer: &mut CheckpointWriter<'_>) -> Result<(), CheckpointError> {
+        let has_details = std::mem::take(&mut self.flags) & TransferRecord::HAS_DETAILS != 0;
+        if has_details && self.rows.len() > MAX_MIXED_CHUNK_RECORDS {
+            let is_earlier = |row: &Row| convert_to_record(*row, 0).op < self.last_op;
+            self.write_chunk(writer, self.rows.partition_point(is_earlier))?;
         }
-        let (bytes, mut rows, mut raw_fields) =
-            (&mut self.bytes, &self.rows[..], &self.raw_fields[..]);
-        let is_invalid = |row: &Row| row[0] == row[1];
+        self.write_chunk(writer, self.rows.len())
+    }
+
+    /// Writes and removes the first `count` rows, which are whole ops.
+    fn write_chunk(
+        &mut self,
+        writer: &mut CheckpointWriter<'_>,
+        count: usize,
+    ) -> Result<(), CheckpointError> {
+        let Some(&last_row) = self.rows[..count].last() else { return Ok(()) };
+        let TransferRecord { op: last_op, timestamp_ns, .. } = convert_to_record(last_row, 0);
+        let (bytes, mut rows) = (&mut self.bytes, &self.rows[..count]);
+        let (mut extras, mut extra_sizes) = (&self.extras[..], &self.extra_sizes[..count]);
         bytes.clear();
         while !rows.is_empty() {
             bytes.resize(bytes.len().next_multiple_of(PAGE_SIZE), 0);
@@ -148,30 +218,29 @@ impl ChunkBuilder {
             let get_row = |index| convert_to_stored_row(rows[index], index);
             let row_count = rows.len().min(MAX_PAGE_RECORDS);
             let layout = RecordLayout::fit_page(row_count, PAGE_CAPACITY, |index| {
-                (get_row(index), usize::from(is_invalid(&rows[index])) * size_of::<RawFields>())
+                (get_row(index), extra_sizes[index].into())
             });
             layout.encode_page_header(bytes);
             layout.encode_rows((0..layout.count_rows()).map(get_row), bytes);
             let page_rows = rows.split_off(..layout.count_rows()).expect("the rows were fitted");
-            if !raw_fields.is_empty() {
-                let raw_count = page_rows.iter().filter(|row| is_invalid(row)).count();
-                let fields = raw_fields.split_off(..raw_count).expect("each invalid row has some");
-                bytes.extend_from_slice(fields.as_bytes());
-            }
+            let sizes = extra_sizes.split_off(..page_rows.len()).expect("each row has a size");
+            let size = sizes.iter().copied().map(usize::from).sum();
+            bytes.extend_from_slice(extras.split_off(..size).expect("the sizes are exact"));
             self.written.page_indexes.extend(std::iter::repeat_n(page_index, page_rows.len()));
         }
-        let key = ChunkKind::Journal.compose_op_key(self.last_op, self.last_timestamp_ns);
-        writer.write_history_chunk(key, self.last_op, bytes)?;
-        let times_ms = self.rows.iter().map(|row| get_id_time_ms(convert_to_record(*row, 0).id));
+        let key = ChunkKind::Journal.compose_op_key(last_op, timestamp_ns);
+        writer.write_history_chunk(key, last_op, bytes)?;
+        self.extras.drain(..self.extras.len() - extras.len());
+        self.extra_sizes.drain(..count);
+        let times_ms =
+            self.rows.drain(..count).map(|row| get_id_time_ms(convert_to_record(row, 0).id));
         let (first_ms, last_ms) =
             times_ms.fold((u64::MAX, 0), |(first, last), time| (time.min(first), time.max(last)));
         self.written.summaries.push(ChunkSummary {
-            last_op: self.last_op,
-            timestamp_ms: self.last_timestamp_ns / 1_000_000,
+            last_op,
+            timestamp_ms: timestamp_ns / 1_000_000,
             id_times_ms: first_ms..=last_ms,
         });
-        self.rows.clear();
-        self.raw_fields.clear();
         Ok(())
     }
 }
@@ -189,17 +258,25 @@ pub(super) fn visit_records<const M: usize>(
     for page in pages.chunks(PAGE_SIZE) {
         let (layout, rows) =
             RecordLayout::split_page(page).ok_or_else(|| build_format_error(key))?;
-        let mut raw_bytes = &rows[layout.locate_rows(0..layout.count_rows()).end..];
+        let mut extra_bytes = &rows[layout.locate_rows(0..layout.count_rows()).end..];
+        let may_have_details = *layout.get_bounds(OUTCOME_COLUMN).end() >= DETAILS_BIT;
         for index in 0..layout.count_rows() {
             let columns: [u64; M] = layout.decode_first_columns(rows, index);
-            let mut raw_fields = None;
-            if columns[0] == columns[1] {
-                let (fields, later_bytes) =
-                    RawFields::read_from_prefix(raw_bytes).map_err(|_| build_format_error(key))?;
-                (raw_fields, raw_bytes) = (Some(fields), later_bytes);
+            let is_invalid = columns[0] == columns[1];
+            let has_details = may_have_details
+                && layout.decode_row(rows, index)[OUTCOME_COLUMN] & DETAILS_BIT != 0;
+            let mut extras = None;
+            if is_invalid || has_details {
+                extras = Some(
+                    take_extras(&mut extra_bytes, is_invalid, has_details)
+                        .ok_or_else(|| build_format_error(key))?,
+                );
             }
             if is_selected(columns) {
-                visit((convert_to_record(layout.decode_row(rows, index), index), raw_fields));
+                visit((
+                    convert_to_record(layout.decode_row(rows, index), index),
+                    extras.unwrap_or_default(),
+                ));
             }
         }
     }

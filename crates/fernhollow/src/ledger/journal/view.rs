@@ -8,7 +8,7 @@ use super::{ChunkSource, HistoryEdits, JournalState};
 use crate::decisions::{ExportedTransfer, LostFields};
 use crate::ledger::account_fields::FieldTable;
 use crate::ledger::first_format::{FirstFormatIds, SharedCatalog};
-use crate::ledger::history::FullRecord;
+use crate::ledger::history::{FullRecord, TransferRecord};
 use crate::records::Transfer;
 use crate::results::TransferResult;
 use crate::wire::LedgerTime;
@@ -45,6 +45,31 @@ impl JournalView {
     }
 }
 
+/// Returns the transfer of a record.
+#[inline(always)]
+pub(in crate::ledger) fn resolve_transfer(
+    (record, extras): &FullRecord,
+    fields: &FieldTable,
+) -> Transfer {
+    let mut transfer = Transfer {
+        id: record.id,
+        amount: record.amount.wrapping_add(extras.details.amount_difference),
+        code: record.code,
+        flags: record.flags & !TransferRecord::HAS_DETAILS,
+        ..Transfer::default().with_optional_words(extras.details.optional_words)
+    };
+    if !record.is_invalid() {
+        let (debit, credit) =
+            (fields.get_fields(record.rows[0]), fields.get_fields(record.rows[1]));
+        (transfer.debit_account_id, transfer.credit_account_id) = (debit.id, credit.id);
+        transfer.ledger = debit.ledger;
+    } else if let Some(raw_fields) = extras.raw_fields {
+        [transfer.debit_account_id, transfer.credit_account_id] = raw_fields.account_ids;
+        (transfer.ledger, transfer.flags) = (raw_fields.ledger, raw_fields.flags);
+    }
+    transfer
+}
+
 /// Turns the rows of `records` into account ids.
 pub(in crate::ledger) fn resolve_records(
     records: &[FullRecord],
@@ -52,25 +77,15 @@ pub(in crate::ledger) fn resolve_records(
     journal: &JournalState,
 ) -> Vec<ExportedTransfer> {
     let first_format_last_op = journal.get_first_format_last_op();
-    let resolve_record = |&(record, raw_fields): &FullRecord| {
+    let resolve_record = |full_record: &FullRecord| {
+        let (record, extras) = full_record;
         let is_first_format = record.op <= first_format_last_op;
-        let (id, amount, code) = (record.id, record.amount, record.code);
-        let mut transfer =
-            Transfer { id, amount, code, flags: record.is_linked.into(), ..Transfer::default() };
-        if !record.is_invalid() {
-            let (debit, credit) =
-                (fields.get_fields(record.rows[0]), fields.get_fields(record.rows[1]));
-            (transfer.debit_account_id, transfer.credit_account_id) = (debit.id, credit.id);
-            transfer.ledger = debit.ledger;
-        } else if let Some(raw_fields) = raw_fields {
-            [transfer.debit_account_id, transfer.credit_account_id] = raw_fields.account_ids;
-            (transfer.ledger, transfer.flags) = (raw_fields.ledger, raw_fields.flags);
-        }
         ExportedTransfer {
             op: OpNumber(record.op),
             item_index: record.item_index.into(),
             timestamp_ns: record.timestamp_ns,
-            transfer,
+            transfer: resolve_transfer(full_record, fields),
+            amounts: record.get_amounts(&extras.details),
             result: TransferResult::from_code(record.result),
             lost_fields: LostFields {
                 timestamp: is_first_format,

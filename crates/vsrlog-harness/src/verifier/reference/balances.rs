@@ -1,18 +1,10 @@
 //! The accounts, and the result of each transfer given the class of its id.
 
+use super::accounts::{AccountRow, MAX_ACCOUNT_COUNT};
+use super::transfers::{Change, Tables};
 use super::{IdClass, PREFETCH_ITEM_COUNT};
-use crate::records::{
-    Account, AccountResult, AccountState, Batch, Summary, Transfer, TransferResult,
-};
-use crate::verifier::table::{IdTable, Row};
-
-const MAX_ACCOUNT_COUNT: usize = 500_000_000;
-
-impl Row for AccountState {
-    fn get_id(&self) -> u128 {
-        self.account.id
-    }
-}
+use crate::records::{Account, AccountState, Batch, Summary, Transfer, TransferResult};
+use crate::verifier::table::IdTable;
 
 #[derive(Clone, Copy)]
 enum ChainOutcome {
@@ -31,13 +23,16 @@ fn is_linked(transfer: &Transfer) -> bool {
 
 #[derive(Default)]
 pub(in crate::verifier) struct Balances {
-    accounts: IdTable<AccountState>,
+    pub(super) accounts: IdTable<AccountRow>,
+    pub(super) tables: Tables,
+    /// Those of the current chain.
+    changes: Vec<Change>,
     /// Whether the first result of an id was `ok`, by period number and id number.
     first_successes: Vec<Vec<bool>>,
     pub(super) total_debits: u128,
     batch_count: u64,
     transfer_count: u64,
-    ok_transfer_count: u64,
+    pub(super) ok_transfer_count: u64,
 }
 
 impl Balances {
@@ -56,13 +51,15 @@ impl Balances {
     ) {
         match batch {
             Batch::Accounts(accounts) => {
-                for group in accounts.chunks(PREFETCH_ITEM_COUNT) {
-                    group.iter().for_each(|account| self.accounts.prefetch_slot(account.id));
-                    result_codes.extend(group.iter().map(|item| self.create_account(item) as u8));
+                let mut later_accounts = accounts.iter().skip(PREFETCH_ITEM_COUNT);
+                for chain in accounts.chunk_by(|account, _| account.flags & Account::LINKED != 0) {
+                    later_accounts.next().inspect(|later| self.accounts.prefetch_slot(later.id));
+                    self.create_chain(chain, result_codes);
                 }
             }
             Batch::Transfers(transfers) => {
                 self.batch_count += 1;
+                self.tables.forget_old_references();
                 self.transfer_count += transfers.len() as u64;
                 let (mut start, mut prefetched_count) = (0, 0);
                 for chain in transfers.chunk_by(|transfer, _| is_linked(transfer)) {
@@ -78,7 +75,7 @@ impl Balances {
     }
 
     pub(in crate::verifier) fn lookup_account(&self, id: u128) -> Option<AccountState> {
-        self.accounts.find_row(id).copied()
+        self.accounts.find_row(id).map(|row| self.get_state(row))
     }
 
     pub(in crate::verifier) fn compute_summary(&self, remembered_id_count: u64) -> Summary {
@@ -91,7 +88,10 @@ impl Balances {
             transfer_count: self.transfer_count,
             ok_transfer_count: self.ok_transfer_count,
             remembered_id_count,
-            balance_digest: compute_balance_digest(accounts),
+            balance_digest: accounts
+                .iter()
+                .map(|row| compute_balance_digest(&[self.get_state(row)]))
+                .fold(0, u64::wrapping_add),
         }
     }
 
@@ -107,26 +107,6 @@ impl Balances {
         for transfer in transfers {
             self.accounts.prefetch_row(transfer.debit_account_id);
             self.accounts.prefetch_row(transfer.credit_account_id);
-        }
-    }
-
-    pub(super) fn create_account(&mut self, account: &Account) -> AccountResult {
-        if account.id == 0 {
-            return AccountResult::IdMustNotBeZero;
-        }
-        if account.flags & !Account::DEBITS_MUST_NOT_EXCEED_CREDITS != 0 {
-            return AccountResult::ReservedField;
-        }
-        match self.accounts.find_row(account.id) {
-            Some(existing) if existing.account == *account => AccountResult::Exists,
-            Some(_) => AccountResult::ExistsWithDifferentFields,
-            None if self.accounts.get_rows().len() >= MAX_ACCOUNT_COUNT => {
-                AccountResult::AccountLimitReached
-            }
-            None => {
-                self.accounts.insert_row(AccountState { account: *account, debits: 0, credits: 0 });
-                AccountResult::Ok
-            }
         }
     }
 
@@ -151,24 +131,20 @@ impl Balances {
     }
 
     fn execute_chain(&mut self, chain: &[Transfer]) -> ChainOutcome {
+        self.changes.clear();
         for (item_index, transfer) in chain.iter().enumerate() {
-            let result = self.move_money(transfer);
-            if result != TransferResult::Ok {
-                chain[..item_index].iter().for_each(|earlier| self.revert_transfer(earlier));
-                return ChainOutcome::Failed { item_index, result };
+            match self.execute_transfer(transfer) {
+                Ok(change) if is_linked(transfer) => self.changes.push(change),
+                Ok(_) => {}
+                Err(result) => {
+                    while let Some(change) = self.changes.pop() {
+                        self.revert_change(change);
+                    }
+                    return ChainOutcome::Failed { item_index, result };
+                }
             }
         }
         ChainOutcome::Succeeded
-    }
-
-    fn revert_transfer(&mut self, transfer: &Transfer) {
-        let [debit_index, credit_index] = [transfer.debit_account_id, transfer.credit_account_id]
-            .map(|id| self.accounts.find_index(id).expect("the transfer succeeded"));
-        let amount = u128::from(transfer.amount);
-        self.total_debits -= amount;
-        self.accounts.get_row_mut(debit_index).debits -= amount;
-        self.accounts.get_row_mut(credit_index).credits -= amount;
-        self.ok_transfer_count -= 1;
     }
 
     /// Returns the result of a transfer, and remembers it if its id is new.
@@ -178,6 +154,7 @@ impl Balances {
         result_if_new: TransferResult,
     ) -> TransferResult {
         match class {
+            IdClass::Reserved => TransferResult::IdReserved,
             IdClass::OutOfWindow => TransferResult::IdOutOfWindow,
             IdClass::Repeated { period_number, id_number, has_equal_fields } => {
                 if !self.first_successes[period_number as usize][id_number as usize] {
@@ -198,44 +175,6 @@ impl Balances {
                 result_if_new
             }
         }
-    }
-
-    fn move_money(&mut self, transfer: &Transfer) -> TransferResult {
-        if transfer.flags & !Transfer::LINKED != 0 {
-            return TransferResult::ReservedFlag;
-        }
-        if transfer.debit_account_id == transfer.credit_account_id {
-            return TransferResult::AccountsMustBeDifferent;
-        }
-        if transfer.amount == 0 {
-            return TransferResult::AmountMustNotBeZero;
-        }
-        let Some(debit_index) = self.accounts.find_index(transfer.debit_account_id) else {
-            return TransferResult::DebitAccountNotFound;
-        };
-        let Some(credit_index) = self.accounts.find_index(transfer.credit_account_id) else {
-            return TransferResult::CreditAccountNotFound;
-        };
-        let rows = self.accounts.get_rows();
-        let (payer, payee) = (&rows[debit_index], &rows[credit_index]);
-        if payer.account.ledger != transfer.ledger || payee.account.ledger != transfer.ledger {
-            return TransferResult::LedgerMismatch;
-        }
-        let amount = u128::from(transfer.amount);
-        // No account's total exceeds this sum, so the additions below cannot overflow.
-        let Some(total_debits) = self.total_debits.checked_add(amount) else {
-            return TransferResult::Overflow;
-        };
-        if payer.account.flags & Account::DEBITS_MUST_NOT_EXCEED_CREDITS != 0
-            && payer.debits + amount > payer.credits
-        {
-            return TransferResult::ExceedsCredits;
-        }
-        self.total_debits = total_debits;
-        self.accounts.get_row_mut(debit_index).debits += amount;
-        self.accounts.get_row_mut(credit_index).credits += amount;
-        self.ok_transfer_count += 1;
-        TransferResult::Ok
     }
 }
 

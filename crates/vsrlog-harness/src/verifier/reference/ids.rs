@@ -22,6 +22,7 @@ const WINDOW_FUTURE_MS: u64 = 60_000;
 /// first ids, and so are the ids of each period.
 #[derive(Clone, Copy)]
 pub(in crate::verifier) enum IdClass {
+    Reserved,
     OutOfWindow,
     /// Without a period, the id does not occur again, and is only counted.
     New {
@@ -98,6 +99,10 @@ fn get_id_time_ms(id: u128) -> u64 {
     (id >> 80) as u64
 }
 
+fn is_reserved(id: u128) -> bool {
+    id << 48 >> 80 == 0x8e0f_b7a1_d5c3
+}
+
 impl IdWindow {
     pub(super) fn new(id_budget: usize) -> Self {
         Self { id_budget, ..Self::default() }
@@ -130,14 +135,15 @@ impl IdWindow {
         let window = self.start_ms..=self.end_ms;
         let find_period = |transfer: &Transfer| {
             let id_time_ms = get_id_time_ms(transfer.id);
-            window.contains(&id_time_ms).then_some(id_time_ms / PERIOD_MS)
+            (window.contains(&id_time_ms) && !is_reserved(transfer.id))
+                .then_some(id_time_ms / PERIOD_MS)
         };
         for run in transfers.chunk_by(|a, b| find_period(a) == find_period(b)) {
             let Some(key) = find_period(&run[0]) else {
-                classes
-                    .extend(run.iter().map(|transfer| {
-                        self.find_old_id(transfer).unwrap_or(IdClass::OutOfWindow)
-                    }));
+                classes.extend(run.iter().map(|transfer| match is_reserved(transfer.id) {
+                    true => IdClass::Reserved,
+                    false => self.find_old_id(transfer).unwrap_or(IdClass::OutOfWindow),
+                }));
                 continue;
             };
             let period = match self.periods.get_mut(&key) {
@@ -156,6 +162,22 @@ impl IdWindow {
             }
             self.remembered_count += period.id_count - previous_count;
         }
+    }
+
+    /// Moves the window for `count` expiries, and counts their ids. Returns false if the window is empty.
+    pub(super) fn add_expiry_ids(&mut self, timestamp_ns: u64, count: usize) -> bool {
+        self.move_window(timestamp_ns / 1_000_000, count);
+        if self.start_ms > self.end_ms {
+            return false;
+        }
+        let key = self.start_ms.max(timestamp_ns / 1_000_000) / PERIOD_MS;
+        let period = match self.periods.get_mut(&key) {
+            Some(period) => period,
+            None => self.add_period(key),
+        };
+        period.id_count += count;
+        self.remembered_count += count;
+        true
     }
 
     fn find_old_id(&self, transfer: &Transfer) -> Option<IdClass> {

@@ -4,13 +4,17 @@
 //! Whether an id is new depends on no balance and no result. The ledger therefore has two halves,
 //! which a replay runs on two threads: the id window classifies ids, and the balances do the rest.
 
+mod accounts;
 mod balances;
 mod ids;
+mod transfers;
 
 pub(super) use self::balances::Balances;
 pub use self::balances::compute_balance_digest;
 pub(super) use self::ids::{IdClass, IdWindow};
-use crate::records::{AccountState, Batch, Summary};
+use crate::records::{
+    AccountControls, AccountResult, AccountState, Batch, Summary, TableLimits, Transfer,
+};
 
 const ID_BUDGET: usize = 13_000_000_000;
 
@@ -43,6 +47,43 @@ impl ReferenceLedger {
         self.balances.apply_batch(batch, &classes, result_codes);
     }
 
+    /// Sets the cluster's running time for the following calls.
+    pub fn set_running_time(&mut self, running_time_ns: u64) {
+        self.balances.tables.running_time_ns = running_time_ns;
+    }
+
+    /// Applies an op of the timer, and returns each hold that it releases, with its remaining amount.
+    pub fn apply_timer(&mut self, timestamp_ns: u64) -> Vec<Transfer> {
+        self.balances.tables.forget_old_references();
+        let holds = self.balances.tables.list_expired_holds();
+        if holds.is_empty() || !self.ids.add_expiry_ids(timestamp_ns, holds.len()) {
+            return Vec::new();
+        }
+        holds.iter().for_each(|hold| _ = self.balances.tables.replace_hold(hold.id, None));
+        holds
+    }
+
+    /// Applies one item of `update_accounts`. `update` has the expected version.
+    pub fn update_account(&mut self, id: u128, update: AccountControls) -> AccountResult {
+        self.balances.update_account(id, update)
+    }
+
+    /// Applies a valid `set_table_limits`.
+    pub fn set_table_limits(&mut self, limits: TableLimits) {
+        self.balances.tables.limits = limits;
+        self.balances.tables.forget_old_references();
+    }
+
+    /// Yields the pending transfer of each open hold, with its remaining amount.
+    pub fn iter_holds(&self) -> impl Iterator<Item = Transfer> {
+        self.balances.tables.holds.values().map(|hold| hold.transfer)
+    }
+
+    /// Yields the ledger and the value of each remembered reference, and the id of its transfer.
+    pub fn iter_references(&self) -> impl Iterator<Item = ((u32, u128), u128)> {
+        self.balances.tables.references.iter().map(|(&key, &id)| (key, id))
+    }
+
     /// Returns the account with `id`, if there is one.
     pub fn lookup_account(&self, id: u128) -> Option<AccountState> {
         self.balances.lookup_account(id)
@@ -58,7 +99,7 @@ impl ReferenceLedger {
 mod tests {
     use super::ids::PERIOD_MS;
     use super::*;
-    use crate::records::{Account, AccountResult, Transfer, TransferResult};
+    use crate::records::{Account, TransferResult};
 
     const NOW_MS: u64 = 1_000_000 * PERIOD_MS;
 
@@ -69,6 +110,7 @@ mod tests {
             ledger,
             code: 0,
             flags,
+            ..Account::default()
         });
         ledger.apply_batch(&Batch::Accounts(accounts.into()), 0, &mut Vec::new());
         ledger
@@ -85,6 +127,7 @@ mod tests {
             ledger: 840,
             code: 0,
             flags: 0,
+            ..Transfer::default()
         }
     }
 
@@ -99,13 +142,19 @@ mod tests {
         let mut ledger = create_ledger(ID_BUDGET);
         for (id, code, flags, expected) in [
             (0, 0, 2, AccountResult::IdMustNotBeZero),
-            (1, 0, 2, AccountResult::ReservedField),
+            (1, 0, 8, AccountResult::ReservedField),
             (1, 0, 0, AccountResult::Exists),
             (1, 9, 0, AccountResult::ExistsWithDifferentFields),
             (4, 9, 1, AccountResult::Ok),
         ] {
             assert_eq!(
-                ledger.balances.create_account(&Account { id, ledger: 840, code, flags }),
+                ledger.balances.create_account(&Account {
+                    id,
+                    ledger: 840,
+                    code,
+                    flags,
+                    ..Account::default()
+                }),
                 expected
             );
         }
@@ -117,7 +166,7 @@ mod tests {
         use TransferResult::*;
         let mut ledger = create_ledger(ID_BUDGET);
         let cases = [
-            (8, 8, 0, 2, ReservedFlag),
+            (8, 8, 0, 1 << 15, ReservedFlag),
             (8, 8, 0, 0, AccountsMustBeDifferent),
             (8, 9, 0, 0, AmountMustNotBeZero),
             (8, 9, 5, 0, DebitAccountNotFound),
@@ -201,7 +250,8 @@ mod tests {
     #[test]
     fn digest_matches_the_documented_formula() {
         let account = Account { id: 7 << 64 | 9, ..Account::default() };
-        let state = AccountState { account, debits: 1 << 64 | 3, credits: 4 };
+        let state =
+            AccountState { account, debits: 1 << 64 | 3, credits: 4, ..AccountState::default() };
         assert_eq!(compute_balance_digest(&[state]), 0x9dbd_3c81_e348_4d54);
     }
 }

@@ -29,6 +29,7 @@ fn create_transfer(number: u128, debit_id: u128, credit_id: u128, amount: u64) -
         ledger: 840,
         code: 7,
         flags: 0,
+        ..Transfer::default()
     }
 }
 
@@ -85,6 +86,7 @@ impl Run {
             ledger: 840,
             code: 7,
             flags,
+            ..Account::default()
         });
         let pay_once = |number, credit_id, amount| {
             Batch::Transfers(vec![create_transfer(number, BANK, credit_id, amount)])
@@ -221,8 +223,8 @@ fn create_entry(parent: &LogHead, timestamp_ns: u64, content: EntryContent) -> E
 
 /// Returns a read of Alice's account that takes 10 ns.
 fn create_read(sent_at_ns: u64, op: u64, debits: u128, credits: u128) -> Read {
-    let account = Account { id: ALICE, ledger: 840, code: 7, flags: 1 };
-    let state = Some(AccountState { account, debits, credits });
+    let account = Account { id: ALICE, ledger: 840, code: 7, flags: 1, ..Account::default() };
+    let state = Some(AccountState { account, debits, credits, ..AccountState::default() });
     let lookups = vec![AccountLookup { id: ALICE, state }];
     Read { sent_at_ns, replied_at_ns: sent_at_ns + 10, op, lookups }
 }

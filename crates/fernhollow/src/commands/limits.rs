@@ -1,0 +1,49 @@
+//! `fernhollow limits`: the numbers of holds and unique references, and their limits.
+
+use std::io::Write;
+use std::time::Duration;
+
+use fernhollow::{LedgerClient, TableLimits};
+use vsrlog_cli::ClientArguments;
+
+use super::{parse_seconds, run_with_ledger};
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// Set the maximum number of open holds.
+    #[arg(long, value_name = "COUNT")]
+    max_holds: Option<u64>,
+    /// Set the maximum number of remembered unique references.
+    #[arg(long, value_name = "COUNT")]
+    max_references: Option<u64>,
+    /// Set the time for which a reference stays unique, such as 7days. A lower one forgets the older references.
+    #[arg(long, value_name = "DURATION", value_parser = parse_seconds)]
+    reference_age: Option<u32>,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { max_holds, max_references, reference_age, client } = arguments;
+    let usage = if (max_holds, max_references, reference_age) == (None, None, None) {
+        run_with_ledger(&client, async |client| Ok(client.get_table_usage().await?))?
+    } else {
+        client.run_with_operator(async |client| {
+            let client = LedgerClient::new(client.clone());
+            let current = client.get_table_usage().await?.limits;
+            let limits = TableLimits {
+                max_hold_count: max_holds.unwrap_or(current.max_hold_count),
+                max_reference_count: max_references.unwrap_or(current.max_reference_count),
+                reference_age_s: reference_age.map_or(current.reference_age_s, u64::from),
+            };
+            client.set_table_limits(limits).await?;
+            Ok(client.get_table_usage().await?)
+        })?
+    };
+    let (mut output, limits) = (std::io::stdout(), usage.limits);
+    let age = humantime::format_duration(Duration::from_secs(limits.reference_age_s));
+    writeln!(output, "Open holds: {} of at most {}", usage.hold_count, limits.max_hold_count)?;
+    writeln!(output, "Expired holds: {}", usage.expired_hold_count)?;
+    let (count, max_count) = (usage.reference_count, limits.max_reference_count);
+    Ok(writeln!(output, "Unique references: {count} of at most {max_count}, each for {age}")?)
+}

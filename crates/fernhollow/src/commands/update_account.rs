@@ -1,0 +1,67 @@
+//! `fernhollow update-account`. It keeps the controls that it is not given.
+
+use std::io::Write;
+
+use anyhow::{Context, bail};
+use fernhollow::{AccountControls, AccountResult, AccountUpdate};
+use vsrlog_cli::ClientArguments;
+
+use super::{parse_id, run_with_ledger};
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// The account's id.
+    #[arg(value_parser = parse_id)]
+    id: u128,
+    #[command(flatten)]
+    changes: Changes,
+    /// Fail unless the controls have this version [default: the version that the command reads first].
+    #[arg(long, value_name = "VERSION")]
+    expected_version: Option<u32>,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+#[derive(clap::Args)]
+#[group(required = true)]
+struct Changes {
+    /// Whether the account cannot pay.
+    #[arg(long, value_name = "BOOL")]
+    debits_frozen: Option<bool>,
+    /// Whether the account cannot receive.
+    #[arg(long, value_name = "BOOL")]
+    credits_frozen: Option<bool>,
+    /// Whether the account is closed, which needs a balance of zero and no open hold.
+    #[arg(long, value_name = "BOOL")]
+    closed: Option<bool>,
+    /// How far an account with a limit may exceed it.
+    #[arg(long, value_name = "AMOUNT")]
+    overdraft_limit: Option<u64>,
+}
+
+pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { id, changes, expected_version, client } = arguments;
+    let reply = run_with_ledger(&client, async |client| {
+        let state = client.lookup_accounts(&[id]).await?.results[0];
+        let current = state.with_context(|| format!("account {id} does not exist"))?.controls;
+        let select_flag = |is_set: Option<bool>, flag| {
+            is_set.map_or(current.flags & flag, |it| u32::from(it) * flag)
+        };
+        let update = AccountUpdate {
+            id,
+            overdraft_limit: changes.overdraft_limit.unwrap_or(current.overdraft_limit),
+            expected_version: expected_version.unwrap_or(current.version),
+            flags: select_flag(changes.debits_frozen, AccountControls::DEBITS_FROZEN)
+                | select_flag(changes.credits_frozen, AccountControls::CREDITS_FROZEN)
+                | select_flag(changes.closed, AccountControls::CLOSED),
+        };
+        Ok(client.update_accounts(&[update]).await?)
+    })?;
+    let mut output = std::io::stdout();
+    match reply.results[0] {
+        AccountResult::Ok => writeln!(output, "Updated account {id} at op {}", reply.op)?,
+        AccountResult::Exists => writeln!(output, "Account {id} already has this update")?,
+        failure => bail!("account {id} was not updated: {failure}"),
+    }
+    Ok(())
+}

@@ -1,0 +1,72 @@
+//! The rules of linked transfers.
+
+use std::ops::Range;
+
+use crate::results::TransferResult;
+use crate::wire::TransferItem;
+
+/// Executes the transfers of one batch, which it knows by index.
+pub(super) trait TransferExecutor {
+    /// Executes a new transfer with valid fields, or returns the reason for which it fails.
+    fn execute_transfer(&mut self, index: usize) -> TransferResult;
+
+    /// Reverts the latest transfers, which are linked and have succeeded.
+    fn revert_transfers(&mut self, indexes: Range<usize>);
+}
+
+/// Decides the transfers at `indexes`, which ascend, and all of their chains. Only a result of `ok` is not final.
+#[inline(always)]
+pub(super) fn decide_transfers(
+    executor: &mut impl TransferExecutor,
+    items: &[TransferItem],
+    indexes: impl Iterator<Item = usize>,
+    results: &mut [TransferResult],
+) {
+    let mut chain_end = 0;
+    for start in indexes {
+        if start < chain_end {
+            continue;
+        }
+        if !items[start].is_linked() {
+            if results[start] == TransferResult::Ok {
+                results[start] = executor.execute_transfer(start);
+            }
+            continue;
+        }
+        let last = (start..items.len()).find(|&index| !items[index].is_linked());
+        chain_end = last.map_or(items.len(), |last| last + 1);
+        let results = &mut results[start..chain_end];
+        if last.is_none() {
+            fail_new_transfers(results, TransferResult::LinkedChainOpen);
+        } else {
+            execute_chain(executor, start, results);
+        }
+    }
+}
+
+/// Executes the chain that begins at index `start` and has `results`.
+fn execute_chain(
+    executor: &mut impl TransferExecutor,
+    start: usize,
+    results: &mut [TransferResult],
+) {
+    if !results.iter().all(|result| result.is_remembered()) {
+        return fail_new_transfers(results, TransferResult::LinkedTransferFailed);
+    }
+    for offset in 0..results.len() {
+        let result = match results[offset] {
+            TransferResult::Ok => executor.execute_transfer(start + offset),
+            failure => failure,
+        };
+        if result != TransferResult::Ok {
+            executor.revert_transfers(start..start + offset);
+            results.fill(TransferResult::LinkedTransferFailed);
+            results[offset] = result;
+            return;
+        }
+    }
+}
+
+fn fail_new_transfers(results: &mut [TransferResult], failure: TransferResult) {
+    results.iter_mut().filter(|result| result.is_remembered()).for_each(|result| *result = failure);
+}

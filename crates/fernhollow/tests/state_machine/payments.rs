@@ -1,0 +1,213 @@
+//! Holds and references at their bounds: ages, batch sizes, page sizes and deleted history.
+
+use std::time::Duration;
+
+use fernhollow::TransferResult::{
+    DuplicateReference, ExceedsCredits, Exists, ExistsWithDifferentFields, IdReserved, Ok,
+    PendingNotOpen,
+};
+use fernhollow::wire::{Operation, ReplyError, decode_reply, encode_request};
+use fernhollow::{
+    Account, Hold, MAX_BATCH_SIZE, Refusal, TableLimits, TableUsage, Transfer, TransferResult,
+};
+
+use crate::fixture::{DAY_MS, START_MS, TestLedger, build_account, build_transfer};
+
+impl TestLedger {
+    pub(crate) fn set_table_limits(&mut self, limits: TableLimits) -> Result<(), ReplyError> {
+        self.apply_edit(&encode_request(Operation::SetTableLimits, &[limits]))
+    }
+
+    pub(crate) fn get_table_usage(&mut self) -> TableUsage {
+        let reply = self.read_query(&encode_request::<u8>(Operation::GetTableUsage, &[]));
+        decode_reply(&reply, 1, Some).unwrap().1[0]
+    }
+
+    pub(crate) fn lookup_hold(&mut self, id: u128) -> Option<Hold> {
+        let reply = self.read_query(&encode_request(Operation::LookupHolds, &[id]));
+        Some(decode_reply::<Hold, _>(&reply, 1, Some).unwrap().1[0]).filter(|hold| hold.id == id)
+    }
+
+    fn advance_time(&mut self, duration_ms: u64) {
+        self.now_ms += duration_ms;
+        self.running_time += Duration::from_millis(duration_ms);
+    }
+
+    fn take_and_restore_checkpoint(&mut self) {
+        self.take_checkpoint();
+        self.restore_checkpoint();
+    }
+}
+
+fn build_hold(suffix: u128, timeout_s: u32) -> Transfer {
+    Transfer { flags: Transfer::PENDING, timeout_s, ..build_transfer(START_MS, suffix) }
+}
+
+fn build_post(time_ms: u64, suffix: u128, hold: &Transfer, amount: u64) -> Transfer {
+    let id = build_transfer(time_ms, suffix).id;
+    Transfer {
+        id,
+        pending_id: hold.id,
+        amount,
+        flags: Transfer::POST_PENDING,
+        ..Transfer::default()
+    }
+}
+
+#[test]
+fn hold_reserves_funds_and_its_post_releases_the_remainder() {
+    let mut ledger = TestLedger::new();
+    ledger.create_accounts(&[Account {
+        flags: Account::DEBITS_MUST_NOT_EXCEED_CREDITS,
+        ..build_account(3)
+    }]);
+    let hold = Transfer { debit_account_id: 3, ..build_hold(1, 0) };
+    let build_payment = |suffix, amount| Transfer {
+        debit_account_id: 3,
+        amount,
+        ..build_transfer(START_MS, suffix)
+    };
+    let deposit = Transfer { credit_account_id: 3, ..build_transfer(START_MS, 0) };
+    assert_eq!(ledger.create_transfers(&[deposit, hold]), [Ok, Ok]);
+    assert_eq!(ledger.create_transfer(build_payment(2, 1)), ExceedsCredits);
+    let post = build_post(START_MS, 3, &hold, 4);
+    let retries = [
+        post,
+        Transfer { debit_account_id: 3, ledger: 1, ..post },
+        Transfer { debit_account_id: 1, ..post },
+    ];
+    assert_eq!(ledger.create_transfer(post), Ok);
+    assert_eq!(ledger.create_transfers(&retries), [Exists, Exists, ExistsWithDifferentFields]);
+    assert_eq!(ledger.create_transfer(build_post(START_MS, 4, &hold, 1)), PendingNotOpen);
+    assert_eq!(
+        ledger.create_transfers(&[build_payment(5, 7), build_payment(6, 6)]),
+        [ExceedsCredits, Ok]
+    );
+    assert_eq!(ledger.get_totals(3), (10, 10));
+}
+
+#[test]
+fn hold_outlives_the_id_window_and_its_history() {
+    let (mut ledger, hold) = (TestLedger::new(), build_hold(1, 31 * 86_400));
+    ledger.create_transfer(hold);
+    ledger.advance_time(30 * DAY_MS);
+    ledger.create_transfer(build_transfer(ledger.now_ms, 2));
+    ledger.take_checkpoint();
+    ledger.delete_before_op(ledger.op.0);
+    ledger.take_and_restore_checkpoint();
+    assert!(!ledger.apply_due_timer());
+    assert_eq!(
+        ledger.create_transfer(build_post(ledger.now_ms, 3, &hold, Transfer::WHOLE_AMOUNT)),
+        Ok
+    );
+    assert_eq!((ledger.get_totals(2), ledger.get_table_usage().total_pending), ((0, 20), 0));
+}
+
+#[test]
+fn timer_releases_each_expired_hold_once_and_one_batch_at_a_time() {
+    let mut ledger = TestLedger::new();
+    let holds = Vec::from_iter((0..2 * MAX_BATCH_SIZE as u128).map(|suffix| build_hold(suffix, 1)));
+    holds.chunks(MAX_BATCH_SIZE).for_each(|batch| _ = ledger.create_transfers(batch));
+    ledger.now_ms += 3_600_000;
+    ledger.advance_time(999);
+    assert!(!ledger.apply_due_timer());
+    ledger.advance_time(1);
+    assert_eq!(ledger.create_transfer(build_post(START_MS, 1 << 70, &holds[0], 1)), PendingNotOpen);
+    let first_op = ledger.op.0 + 1;
+    for remaining_count in [MAX_BATCH_SIZE as u64, 0] {
+        assert!(ledger.apply_due_timer());
+        ledger.take_and_restore_checkpoint();
+        assert_eq!(ledger.get_table_usage().hold_count, remaining_count);
+    }
+    assert!(!ledger.apply_due_timer());
+    let expiries = ledger.export_transfers(first_op).unwrap();
+    assert!(expiries.iter().map(|it| it.transfer.pending_id).eq(holds.iter().map(|it| it.id)));
+    let id = expiries[0].transfer.id;
+    assert_eq!(ledger.create_transfer(Transfer { id, ..build_transfer(0, 0) }), IdReserved);
+    assert_eq!(ledger.lookup_transfer(id), expiries[0].into());
+}
+
+/// The references fill several pages, and a failed chain reverts across the end of one.
+#[test]
+fn reference_is_unique_until_its_age_across_pages_and_restores() {
+    let mut ledger = TestLedger::new();
+    ledger.set_table_limits(TableLimits { reference_age_s: 10, ..TableLimits::INITIAL }).unwrap();
+    let mut next_suffix = 0..;
+    let mut submit_references =
+        |ledger: &mut TestLedger, first: u128, flags: u16| -> Vec<TransferResult> {
+            let build = |(reference, suffix)| Transfer {
+                reference,
+                flags: flags | Transfer::UNIQUE_REFERENCE,
+                ..build_transfer(ledger.now_ms, suffix)
+            };
+            let mut transfers =
+                Vec::from_iter((first..first + 7_000).zip(&mut next_suffix).map(build));
+            if flags != 0 {
+                transfers.push(Transfer { amount: 0, ..build_transfer(ledger.now_ms, 1 << 70) });
+            }
+            let mut results = ledger.create_transfers(&transfers);
+            results.dedup();
+            results
+        };
+    for second in 0..25 {
+        let first = 1 + 7_000 * second;
+        assert_ne!(submit_references(&mut ledger, first, Transfer::LINKED)[0], Ok);
+        assert_eq!(submit_references(&mut ledger, first, 0), [Ok]);
+        if second % 4 == 3 {
+            ledger.take_and_restore_checkpoint();
+        }
+        assert_eq!(
+            submit_references(&mut ledger, 1 + 7_000 * second.saturating_sub(9), 0),
+            [DuplicateReference]
+        );
+        assert_eq!(
+            u128::from(ledger.get_table_usage().reference_count),
+            7_000 * (second + 1).min(10)
+        );
+        ledger.advance_time(1_000);
+    }
+    assert_eq!(submit_references(&mut ledger, 1 + 7_000 * 15, 0), [Ok]);
+    ledger.advance_time(DAY_MS);
+    assert!(ledger.apply_due_timer());
+    ledger.take_and_restore_checkpoint();
+    assert_eq!((ledger.get_table_usage().reference_count, ledger.apply_due_timer()), (0, false));
+}
+
+#[test]
+fn limits_out_of_range_are_refused() {
+    let (mut ledger, initial) = (TestLedger::new(), TableLimits::INITIAL);
+    for limits in [
+        TableLimits { reference_age_s: 0, ..initial },
+        TableLimits { max_reference_count: u64::MAX, ..initial },
+    ] {
+        assert_eq!(
+            ledger.set_table_limits(limits),
+            Err(ReplyError::Refused(Refusal::LimitOutOfRange))
+        );
+    }
+    assert_eq!(ledger.get_table_usage().limits, initial);
+}
+
+/// The failed transfers have the largest records.
+#[test]
+fn full_batches_with_random_optional_fields_are_stored_exactly() {
+    let (mut ledger, mut rng) = (TestLedger::new(), vsrlog::testing::Rng::with_seed(1));
+    let mut transfers = Vec::new();
+    for count in [2_999, MAX_BATCH_SIZE, 1, MAX_BATCH_SIZE] {
+        let build = |index| {
+            let words: [u64; 14] = std::array::from_fn(|_| rng.u64(..));
+            let random: Transfer = zerocopy::transmute!(words);
+            let valid = build_transfer(START_MS - rng.u64(..DAY_MS), random.id);
+            if index % 50 == 0 {
+                Transfer { reference: random.reference, ..valid }
+            } else {
+                Transfer { id: valid.id, ..random }
+            }
+        };
+        let batch = Vec::from_iter((0..count).map(build));
+        ledger.create_transfers(&batch);
+        transfers.extend(batch);
+    }
+    ledger.take_and_restore_checkpoint();
+    assert!(ledger.export_transfers(1).unwrap().iter().map(|it| it.transfer).eq(transfers));
+}
