@@ -65,6 +65,10 @@ impl From<ClientError> for Failure {
                 | CallError::UnknownReplica { .. }
                 | CallError::ReadTooLarge,
             ) => "InvalidRequestError",
+            ClientError::Offset(_) => "InvalidRequestError",
+            ClientError::Fenced => "FencedError",
+            ClientError::WriterStopped => "WriterStoppedError",
+            ClientError::PositionMismatch { .. } => "PositionMismatchError",
             ClientError::RolledBack { .. } => "RolledBackError",
             ClientError::Inherited { .. } => "ForkError",
             ClientError::Config(_) | ClientError::Certificate(_) => "ConfigError",

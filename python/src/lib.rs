@@ -27,7 +27,11 @@ mod _native {
         lookup_transfers, set_table_limits, update_accounts,
     };
     #[pymodule_export]
-    use crate::log::{append_records, get_bounds, get_max_record_bytes, set_retention, trim_log};
+    use crate::log::{
+        LogWriter, acquire_writer, append_after, append_records, delete_offset, find_last_position,
+        find_offset, get_bounds, get_max_record_bytes, list_offsets, read_records, set_retention,
+        store_offset, trim_log,
+    };
     #[pymodule_export]
     use crate::notifier::Notifier;
     #[pymodule_export]

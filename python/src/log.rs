@@ -3,10 +3,32 @@
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
-use vsrlog::{LogBounds, OpNumber, Position, Retention};
+use vsrlog::{Append, LogBounds, OpNumber, Position, Retention};
 
 use crate::operation::{Operation, start_operation};
+use crate::process::ProcessLocal;
 use crate::session::{Session, convert_seconds};
+use crate::subscription::convert_records;
+
+type PositionRow = (u64, u32);
+
+fn convert_position(Position { op, index }: Position) -> PositionRow {
+    (op.0, index)
+}
+
+fn convert_row((op, index): PositionRow) -> Position {
+    Position { op: OpNumber(op), index }
+}
+
+fn start_append(
+    py: Python<'_>,
+    records: &[PyBackedBytes],
+    append: impl FnOnce(&[PyBackedBytes]) -> Append + Send,
+) -> Operation {
+    start_operation(py, records.iter().map(|record| record.len()).sum(), || {
+        Operation::new(append(records), |position, _| convert_position(position))
+    })
+}
 
 #[pyfunction]
 pub(crate) fn append_records(
@@ -15,8 +37,94 @@ pub(crate) fn append_records(
     records: Vec<PyBackedBytes>,
 ) -> PyResult<Operation> {
     let log = &session.get_clients()?.log;
-    Ok(start_operation(py, records.iter().map(|record| record.len()).sum(), || {
-        Operation::new(log.append_batch(&records), |Position { op, index }, _| (op.0, index))
+    Ok(start_append(py, &records, |records| log.append_batch(records)))
+}
+
+#[pyfunction]
+pub(crate) fn append_after(
+    py: Python<'_>,
+    session: &Session,
+    expected_last: Option<PositionRow>,
+    records: Vec<PyBackedBytes>,
+) -> PyResult<Operation> {
+    let (log, expected_last) = (&session.get_clients()?.log, expected_last.map(convert_row));
+    Ok(start_append(py, &records, |records| log.append_after(expected_last, records)))
+}
+
+#[pyclass(frozen, module = "vsrlog._native")]
+pub(crate) struct LogWriter(ProcessLocal<vsrlog::LogWriter>);
+
+#[pymethods]
+impl LogWriter {
+    fn get_previous_position(&self) -> PyResult<Option<PositionRow>> {
+        Ok(self.0.get_value()?.get_previous_position().map(convert_position))
+    }
+
+    fn get_max_record_bytes(&self) -> PyResult<usize> {
+        Ok(self.0.get_value()?.get_max_record_bytes())
+    }
+
+    fn append_records(&self, py: Python<'_>, records: Vec<PyBackedBytes>) -> PyResult<Operation> {
+        let writer = self.0.get_value()?;
+        Ok(start_append(py, &records, |records| writer.append_batch(records)))
+    }
+
+    fn release_log(&self) -> PyResult<Operation> {
+        Ok(Operation::new(self.0.get_value()?.release_log(), |(), py| py.None()))
+    }
+}
+
+#[pyfunction]
+pub(crate) fn acquire_writer(session: &Session) -> PyResult<Operation> {
+    let future = session.get_clients()?.log.acquire_writer();
+    Ok(Operation::new(future, |writer, _| LogWriter(ProcessLocal::new(writer))))
+}
+
+#[pyfunction]
+pub(crate) fn read_records(
+    session: &Session,
+    start: PositionRow,
+    max_count: usize,
+) -> PyResult<Operation> {
+    let log = session.get_clients()?.log.clone();
+    let future = async move { log.read_records(convert_row(start), max_count).await };
+    Ok(Operation::new(future, convert_records))
+}
+
+#[pyfunction]
+pub(crate) fn find_last_position(session: &Session) -> PyResult<Operation> {
+    let log = session.get_clients()?.log.clone();
+    let future = async move { log.find_last_position().await };
+    Ok(Operation::new(future, |position, _| position.map(convert_position)))
+}
+
+#[pyfunction]
+pub(crate) fn store_offset(
+    session: &Session,
+    consumer: &str,
+    position: PositionRow,
+) -> PyResult<Operation> {
+    let future = session.get_clients()?.log.store_offset(consumer, convert_row(position));
+    Ok(Operation::new(future, |(), py| py.None()))
+}
+
+#[pyfunction]
+pub(crate) fn delete_offset(session: &Session, consumer: &str) -> PyResult<Operation> {
+    Ok(Operation::new(session.get_clients()?.log.delete_offset(consumer), |(), py| py.None()))
+}
+
+#[pyfunction]
+pub(crate) fn find_offset(session: &Session, consumer: String) -> PyResult<Operation> {
+    let log = session.get_clients()?.log.clone();
+    let future = async move { log.find_offset(&consumer).await };
+    Ok(Operation::new(future, |position, _| position.map(convert_position)))
+}
+
+#[pyfunction]
+pub(crate) fn list_offsets(session: &Session) -> PyResult<Operation> {
+    let log = session.get_clients()?.log.clone();
+    Ok(Operation::new(async move { log.list_offsets().await }, |offsets, _| {
+        Vec::from_iter(offsets.into_iter().map(|(name, it)| (name, convert_position(it))))
     }))
 }
 

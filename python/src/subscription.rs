@@ -95,14 +95,19 @@ pub(crate) fn subscribe_to_records(
         |it| it.get_position().op,
         |source| {
             let future = fetch_from(source, vsrlog::Subscription::next_batch);
-            Operation::new(future, |records, py| {
-                let convert_record = |Record { position, timestamp, body, .. }| {
-                    (position.op.0, position.index, timestamp.0, PyBytes::new(py, &body).unbind())
-                };
-                records.into_iter().map(convert_record).collect::<Vec<_>>()
-            })
+            Operation::new(future, convert_records)
         },
     ))
+}
+
+pub(crate) fn convert_records(
+    records: Vec<Record>,
+    py: Python<'_>,
+) -> Vec<(u64, u32, u64, Py<PyBytes>)> {
+    let convert_record = |Record { position, timestamp, body, .. }| {
+        (position.op.0, position.index, timestamp.0, PyBytes::new(py, &body).unbind())
+    };
+    records.into_iter().map(convert_record).collect::<Vec<_>>()
 }
 
 /// With `as_buffers`, a batch has one row: the position of its last transfer, and all of them as bytes.

@@ -10,20 +10,25 @@ from .errors import (
     ConnectError,
     Error,
     Execution,
+    FencedError,
     ForkError,
     InvalidRequestError,
     LostHistoryError,
     NotPermittedError,
+    PositionMismatchError,
     QueueFullError,
     RolledBackError,
     TrimmedError,
+    WriterStoppedError,
 )
 from .log import AsyncLogClient, LogBounds, LogClient
 from .subscription import AsyncSubscription, Position, Record, Subscription
+from .writer import AsyncLogWriter, LogWriter
 
 __all__ = [
     "AsyncClient",
     "AsyncLogClient",
+    "AsyncLogWriter",
     "AsyncSubscription",
     "Call",
     "CallCancelledError",
@@ -34,17 +39,21 @@ __all__ = [
     "ConnectError",
     "Error",
     "Execution",
+    "FencedError",
     "ForkError",
     "InvalidRequestError",
     "LogBounds",
     "LogClient",
+    "LogWriter",
     "LostHistoryError",
     "NotPermittedError",
     "Position",
+    "PositionMismatchError",
     "QueueFullError",
     "Record",
     "Reply",
     "RolledBackError",
     "Subscription",
     "TrimmedError",
+    "WriterStoppedError",
 ]

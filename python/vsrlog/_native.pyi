@@ -2,6 +2,7 @@ import os
 from typing import Any, final
 
 __all__ = [
+    "LogWriter",
     "MAX_BATCH_SIZE",
     "Notifier",
     "Operation",
@@ -9,21 +10,29 @@ __all__ = [
     "Subscription",
     "WaiterGuard",
     "WaiterLock",
+    "acquire_writer",
+    "append_after",
     "append_records",
     "connect_session",
     "create_accounts",
     "create_transfers",
     "delete_history",
+    "delete_offset",
+    "find_last_position",
+    "find_offset",
     "find_op_at_time",
     "generate_transfer_id",
     "generate_transfer_ids",
     "get_bounds",
     "get_max_record_bytes",
     "get_summary",
+    "list_offsets",
     "list_result_names",
     "lookup_accounts",
     "lookup_transfers",
+    "read_records",
     "set_retention",
+    "store_offset",
     "subscribe_to_records",
     "subscribe_to_transfers",
     "trim_log",
@@ -68,6 +77,13 @@ class Subscription:
     def fetch_batch(self) -> Operation: ...
     def find_awaited_op(self) -> int | None: ...
 
+@final
+class LogWriter:
+    def get_previous_position(self) -> tuple[int, int] | None: ...
+    def get_max_record_bytes(self) -> int: ...
+    def append_records(self, records: list[bytes]) -> Operation: ...
+    def release_log(self) -> Operation: ...
+
 def connect_session(
     config_path: str | os.PathLike[str],
     timeout: float,
@@ -76,6 +92,16 @@ def connect_session(
     operator: bool,
 ) -> Operation: ...
 def append_records(session: Session, records: list[bytes]) -> Operation: ...
+def append_after(
+    session: Session, expected_last: tuple[int, int] | None, records: list[bytes]
+) -> Operation: ...
+def acquire_writer(session: Session) -> Operation: ...
+def read_records(session: Session, start: tuple[int, int], max_count: int) -> Operation: ...
+def find_last_position(session: Session) -> Operation: ...
+def store_offset(session: Session, consumer: str, position: tuple[int, int]) -> Operation: ...
+def delete_offset(session: Session, consumer: str) -> Operation: ...
+def find_offset(session: Session, consumer: str) -> Operation: ...
+def list_offsets(session: Session) -> Operation: ...
 def get_max_record_bytes(session: Session) -> int: ...
 def get_bounds(session: Session) -> Operation: ...
 def trim_log(session: Session, first_op: int) -> Operation: ...

@@ -77,5 +77,17 @@ class RolledBackError(Error):
     """The log differs from what was consumed, because all disks were rolled back."""
 
 
+class FencedError(Error):
+    """Another writer has acquired the log."""
+
+
+class WriterStoppedError(Error):
+    """An earlier append of this writer has failed. Acquire a new writer."""
+
+
+class PositionMismatchError(Error):
+    """The log's last record is not at the position that `append_after` expected."""
+
+
 class ForkError(Error):
     """The object was created before `fork`, and only the parent process can use it."""

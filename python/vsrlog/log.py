@@ -13,8 +13,10 @@ from .subscription import (
     Position,
     Record,
     Subscription,
+    convert_optional_position,
     create_record_subscription,
 )
+from .writer import AsyncLogWriter, LogWriter
 
 
 class LogBounds(NamedTuple):
@@ -49,6 +51,49 @@ class AsyncLogClient(AsyncSession):
         """
         operation = _native.append_records(self._session, list(map(copy_bytes, records)))
         return self._create_call(operation, Position._make)
+
+    def append_after(
+        self, expected_last: Position | None, records: Iterable[Buffer]
+    ) -> Call[Position]:
+        """Append as `append_batch` does, but only if the last record is at `expected_last`."""
+        bodies = list(map(copy_bytes, records))
+        operation = _native.append_after(self._session, expected_last, bodies)
+        return self._create_call(operation, Position._make)
+
+    def acquire_writer(self) -> Call[AsyncLogWriter]:
+        """Return the log's only writer. Every other append then raises `FencedError`."""
+        create_writer = functools.partial(AsyncLogWriter, owner=self._owner)
+        return self._create_call(_native.acquire_writer(self._session), create_writer)
+
+    def read_records(self, start: int | Position, max_count: int) -> Call[list[Record]]:
+        """Return the first `max_count` records from `start` on, or fewer at the end of the log."""
+        position = start if isinstance(start, tuple) else Position(start)
+        operation = _native.read_records(self._session, position, max_count)
+        return self._create_call(operation, lambda rows: list(map(Record._make, rows)))
+
+    def find_last_position(self) -> Call[Position | None]:
+        """Return the position of the last record that was appended, even if it is trimmed."""
+        operation = _native.find_last_position(self._session)
+        return self._create_call(operation, convert_optional_position)
+
+    def store_offset(self, consumer: str, position: Position) -> Call[None]:
+        """Store `position` as the one at which `consumer` continues."""
+        operation = _native.store_offset(self._session, consumer, position)
+        return self._create_call(operation, return_none)
+
+    def delete_offset(self, consumer: str) -> Call[None]:
+        """Delete the offset of `consumer`, if it has one."""
+        return self._create_call(_native.delete_offset(self._session, consumer), return_none)
+
+    def find_offset(self, consumer: str) -> Call[Position | None]:
+        """Return the offset of `consumer`, or None."""
+        operation = _native.find_offset(self._session, consumer)
+        return self._create_call(operation, convert_optional_position)
+
+    def list_offsets(self) -> Call[dict[str, Position]]:
+        """Return the offsets of all consumers."""
+        operation = _native.list_offsets(self._session)
+        return self._create_call(operation, lambda rows: {name: Position(*it) for name, it in rows})
 
     def subscribe(
         self,
@@ -85,6 +130,13 @@ class LogClient(Session[AsyncLogClient]):
 
     append = make_blocking(AsyncLogClient.append)
     append_batch = make_blocking(AsyncLogClient.append_batch)
+    append_after = make_blocking(AsyncLogClient.append_after)
+    read_records = make_blocking(AsyncLogClient.read_records)
+    find_last_position = make_blocking(AsyncLogClient.find_last_position)
+    store_offset = make_blocking(AsyncLogClient.store_offset)
+    delete_offset = make_blocking(AsyncLogClient.delete_offset)
+    find_offset = make_blocking(AsyncLogClient.find_offset)
+    list_offsets = make_blocking(AsyncLogClient.list_offsets)
     get_bounds = make_blocking(AsyncLogClient.get_bounds)
     trim = make_blocking(AsyncLogClient.trim)
     set_retention = make_blocking(AsyncLogClient.set_retention)
@@ -93,6 +145,10 @@ class LogClient(Session[AsyncLogClient]):
     def max_record_bytes(self) -> int:
         """The size limit of a record. In a batch, each further record takes 4 more bytes."""
         return self.nonblocking.max_record_bytes
+
+    def acquire_writer(self) -> LogWriter:
+        """Return the log's only writer. Every other append then raises `FencedError`."""
+        return LogWriter(self.nonblocking.acquire_writer().wait())
 
     def subscribe(
         self,

@@ -25,6 +25,11 @@ class Position(NamedTuple):
     """The index among the records of that op."""
 
 
+def convert_optional_position(row: tuple[int, int] | None) -> Position | None:
+    """Convert a position that the native module has returned."""
+    return None if row is None else Position(*row)
+
+
 class Record(NamedTuple):
     """A committed record of a plain log, or a committed request."""
 

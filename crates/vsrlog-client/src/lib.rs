@@ -55,4 +55,4 @@ pub use crate::config::{
     ArchiveConfig, CONFIG_FILE_NAME, Config, ConfigError, NetworkConfig, ReplicaConfig,
     ReplicaLocation, StorageConfig,
 };
-pub use crate::plain_log::{Append, LogBounds, LogClient, Retention};
+pub use crate::plain_log::{Append, LogBounds, LogClient, LogWriter, OffsetError, Retention};

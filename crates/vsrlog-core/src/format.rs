@@ -17,7 +17,7 @@ pub(crate) const SECOND_FORMAT: u32 = 2;
 pub const FOURTH_FORMAT: u32 = 4;
 /// The format in which every checkpoint value has its hashed collections in a fixed order, and in which
 /// replicas compare digests of values instead of their bytes.
-pub(crate) const SIXTH_FORMAT: u32 = 6;
+pub const SIXTH_FORMAT: u32 = 6;
 /// The format in which this binary starts views.
 pub const CURRENT_FORMAT: u32 = 6;
 

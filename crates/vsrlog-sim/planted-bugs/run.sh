@@ -55,10 +55,11 @@ find_failure() {
     awk '/^seed [0-9]+ failed: / && !count++ { sub(/^seed /, ""); sub(/ failed:/, ""); print }' <<<"$output"
 }
 
-# Succeeds if the test $1 of tests/hazards has the result $2.
+# Succeeds if the test $1 of tests/hazards, or of the plain log, has the result $2.
 has_test_result() {
-    local output
-    output=$(cargo test --release -p vsrlog-sim --test hazards -- --exact "$1" 2>&1) || true
+    local output target=(-p vsrlog-sim --test hazards)
+    [[ $1 != plain_log::* ]] || target=(-p vsrlog --lib)
+    output=$(cargo test --release "${target[@]}" -- --exact "$1" 2>&1) || true
     [[ $output == *"test $1 ... $2"* ]] || { echo "$output" >&2; return 1; }
 }
 

@@ -214,3 +214,46 @@ fn concurrent_retention_commands_keep_both_limits() {
         assert!(output.ends_with(&expected), "round {round}: {output}");
     }
 }
+
+#[test]
+fn fenced_and_conditional_appends_refuse_other_writers() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    let summary = cluster.run_client("append --after none a b");
+    let last = summary.split_whitespace().last().unwrap();
+    expect_error(&mut cluster.build_client_command("append --after none lost"), last);
+    cluster.run_client(&format!("append --after {last} c"));
+
+    let mut deposed = spawn_with_pipes(&cluster, "append --fence");
+    deposed.stdin.as_mut().unwrap().write_all(b"d\n").unwrap();
+    wait_until("the writer appends", || (cluster.read_output("tail -n 1") == b"d\n").then_some(()));
+    expect_error(&mut cluster.build_client_command("append lost"), "another writer");
+    cluster.run_client("append --fence e");
+    deposed.stdin.as_mut().unwrap().write_all(b"lost\n").unwrap();
+    let (code, message) = wait_for_exit(deposed);
+    assert!(code == Some(1) && message.contains("another writer"), "{message}");
+    cluster.run_client("append f");
+    assert_eq!(cluster.read_output("read 1 -n 100"), b"a\nb\nc\nd\ne\nf\n");
+}
+
+#[test]
+fn read_continues_at_a_stored_offset() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    let summary = cluster.run_client("append a b");
+    let last = summary.split_whitespace().last().unwrap();
+    cluster.run_client("append c d");
+    cluster.run_client(&format!("offset Zürich --set {last}"));
+    assert_eq!(cluster.run_client("offset Zürich").trim(), last);
+    assert_eq!(cluster.run_client("offset").trim(), format!("{last}\tZürich"));
+    assert_eq!(cluster.read_output(&format!("read {last} --raw")), b"b");
+    assert_eq!(cluster.read_output(&format!("read {last} -n 2")), b"b\nc\n");
+    cluster.run_client("offset Zürich --delete");
+    for (arguments, expected) in [
+        ("offset Zürich", "has no stored offset"),
+        ("offset Zürich --set 9999", "after the end of the log"),
+        ("read 1", "no record at position 1.0"),
+    ] {
+        expect_error(&mut cluster.build_client_command(arguments), expected);
+    }
+}

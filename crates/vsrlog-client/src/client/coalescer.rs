@@ -368,7 +368,7 @@ pub struct CoalescedCall {
 }
 
 impl CoalescedCall {
-    fn from_error(error: impl Into<ClientError>) -> Self {
+    pub(crate) fn from_error(error: impl Into<ClientError>) -> Self {
         let completion = Completion { result: Err(error.into()).into(), ..Completion::default() };
         let process = OwnerProcess::default();
         Self { completion: Arc::new(completion), first_index: 0, waker_index: None, process }

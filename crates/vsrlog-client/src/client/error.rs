@@ -15,6 +15,7 @@ use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
 
 use super::Position;
 use crate::config::ConfigError;
+use crate::plain_log::OffsetError;
 
 /// A client's failure. [`ClientError::get_execution`] says whether a request took effect.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -86,6 +87,23 @@ pub enum ClientError {
          the cluster was restored"
     )]
     RolledBack { position: Position },
+    /// Another [`LogWriter`](crate::LogWriter) has acquired the plain log.
+    #[error("another writer has acquired the log; the call had no effect")]
+    Fenced,
+    /// An earlier append of this [`LogWriter`](crate::LogWriter) has failed.
+    #[error(
+        "an earlier append of this writer has failed, so acquire a new one; the call had no effect"
+    )]
+    WriterStopped,
+    /// The plain log's last record is at `last`, and not where [`append_after`](crate::LogClient::append_after) expected it.
+    #[error(
+        "the position of the last record is {}, which is not the expected one; the call had no effect",
+        last.map_or("none".to_owned(), |position| position.to_string())
+    )]
+    PositionMismatch { last: Option<Position> },
+    /// The plain log has refused to store an offset.
+    #[error(transparent)]
+    Offset(#[from] OffsetError),
     /// The status of `replica` is of another version; `message` is the parse error.
     #[error("cannot parse the status of replica {replica}: {message}")]
     InvalidStatus { replica: ReplicaId, message: String },

@@ -1,7 +1,12 @@
 //! The client of the plain log.
 
+mod offsets;
+mod reads;
+mod writer;
+
 use std::pin::Pin;
-use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -9,6 +14,8 @@ use vsrlog_core::client::{CallError, Execution, Reply};
 use vsrlog_core::typed::EncodingError;
 use vsrlog_core::types::{ClientRole, OpNumber};
 
+pub use self::offsets::OffsetError;
+pub use self::writer::LogWriter;
 use super::format::{
     Frame, MAX_APPEND_BYTES, Query, Request, Response, decode_message, encode_message, encode_size,
     take_record,
@@ -34,7 +41,7 @@ const RECORDS: Source = Source {
 ///
 /// Appends, trims and changes of the retention start when they are called, from any thread, and execute
 /// once each and in that order. Concurrent appends share an op. If one call fails, later ones may
-/// still succeed.
+/// still succeed; a [`LogWriter`] stops instead.
 #[derive(Clone, Debug)]
 pub struct LogClient {
     client: Client,
@@ -77,19 +84,28 @@ impl LogClient {
     /// Appends `record`, and returns its position once it is synced on a quorum.
     pub fn append(&self, record: impl AsRef<[u8]>) -> Append {
         let record = record.as_ref();
-        Append(self.coalescer.submit_parts(&APPEND_HEADER, 1, &[&encode_size(record), record]))
+        Append::new(self.coalescer.submit_parts(&APPEND_HEADER, 1, &[&encode_size(record), record]))
     }
 
     /// Appends all of `records` or none, and returns the position of the first. The others have the
     /// same op and the following indexes. An empty batch gets an op of its own, which has no record.
     pub fn append_batch(&self, records: impl IntoIterator<Item: AsRef<[u8]>>) -> Append {
-        let (mut bytes, mut record_count) = (Vec::new(), 0);
-        for record in records {
-            bytes.extend_from_slice(&encode_size(record.as_ref()));
-            bytes.extend_from_slice(record.as_ref());
-            record_count += 1;
-        }
-        Append(self.coalescer.submit(&APPEND_HEADER, record_count, &bytes))
+        let (bytes, record_count) = encode_records(records);
+        Append::new(self.coalescer.submit(&APPEND_HEADER, record_count, &bytes))
+    }
+
+    /// Like [`LogClient::append_batch`], but only if the last record that was appended is at `expected_last`, or for
+    /// `None` if there has been none. Otherwise it fails with [`ClientError::PositionMismatch`].
+    ///
+    /// Repeating a call with an unknown outcome never appends twice. The size limit is 16 bytes lower.
+    pub fn append_after(
+        &self,
+        expected_last: Option<Position>,
+        records: impl IntoIterator<Item: AsRef<[u8]>>,
+    ) -> Append {
+        let header = encode_message(&Request::AppendAfter(expected_last), &[]);
+        // Without items, it shares its request with no call that expects the same position.
+        Append::new(self.coalescer.submit(&header, 0, &encode_records(records).0))
     }
 
     /// Waits until the client has room for an append of any size. A producer that does not limit
@@ -164,16 +180,42 @@ impl LogClient {
 /// An append that has started, and yields its position. Dropping it does not cancel it.
 #[derive(Debug)]
 #[must_use = "only the result tells whether the records are in the log"]
-pub struct Append(CoalescedCall);
+pub struct Append {
+    call: CoalescedCall,
+    /// The flag of the [`LogWriter`] that has started it, which an error sets.
+    has_writer_failed: Option<Arc<AtomicBool>>,
+}
+
+impl Append {
+    fn new(call: CoalescedCall) -> Self {
+        Self { call, has_writer_failed: None }
+    }
+}
 
 impl Future for Append {
     type Output = Result<Position, ClientError>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let reply = ready!(Pin::new(&mut self.0).poll(context))?;
-        decode_success(&reply.body)?;
-        Poll::Ready(Ok(Position { op: reply.op, index: reply.first_index as u32 }))
+        let result = ready!(Pin::new(&mut self.call).poll(context)).and_then(|reply| {
+            decode_success(&reply.body)?;
+            Ok(Position { op: reply.op, index: reply.first_index as u32 })
+        });
+        if let (Err(_), Some(has_failed)) = (&result, &self.has_writer_failed) {
+            has_failed.store(true, Ordering::Relaxed);
+        }
+        Poll::Ready(result)
     }
+}
+
+/// Returns the encoding of `records`, and their count.
+fn encode_records(records: impl IntoIterator<Item: AsRef<[u8]>>) -> (Vec<u8>, usize) {
+    let (mut bytes, mut record_count) = (Vec::new(), 0);
+    for record in records {
+        bytes.extend_from_slice(&encode_size(record.as_ref()));
+        bytes.extend_from_slice(record.as_ref());
+        record_count += 1;
+    }
+    (bytes, record_count)
 }
 
 fn decode_records(reply: Reply, records: &mut Vec<Record>) -> Result<OpNumber, ClientError> {
@@ -212,6 +254,12 @@ fn convert_failure(reply: &[u8]) -> ClientError {
         Some((Response::NotPermitted, _)) => {
             return CallError::NotPermitted { required: ClientRole::Operator }.into();
         }
+        Some((Response::Fenced, _)) => return ClientError::Fenced,
+        Some((Response::MissingBatch, _)) => return ClientError::WriterStopped,
+        Some((Response::PositionMismatch { last }, _)) => {
+            return ClientError::PositionMismatch { last };
+        }
+        Some((Response::InvalidOffset(error), _)) => return error.into(),
         Some((Response::Malformed, _)) => {
             ("the plain log cannot decode the call", Execution::NotExecuted)
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use vsrlog_core::types::OpNumber;
 
-pub use self::client::{Append, LogClient};
+pub use self::client::{Append, LogClient, LogWriter, OffsetError};
 
 /// The name of the state machine.
 pub const NAME: &str = "vsrlog";

@@ -5,7 +5,12 @@
 //! transferred, so a record stays on every replica, or in the archive, until a committed request removes it.
 
 mod blocks;
+mod fence;
+#[cfg(test)]
+mod fence_tests;
 mod migration;
+mod offsets;
+mod record_index;
 mod spans;
 mod state_machine;
 #[cfg(test)]

@@ -7,20 +7,23 @@
 
 use std::collections::VecDeque;
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
-use vsrlog_core::format::{FIRST_FORMAT, FOURTH_FORMAT};
+use vsrlog_core::format::{FIRST_FORMAT, FOURTH_FORMAT, SIXTH_FORMAT};
 use vsrlog_core::state_machine::{ApplyContext, ReadJob, StateMachine, StoredData};
 use vsrlog_core::types::{OpNumber, Timestamp};
 
-use super::blocks::{Block, NANOSECONDS_PER_MS, read_block, write_blocks};
+use super::blocks::{Block, NANOSECONDS_PER_MS, compose_key, read_block, write_blocks};
+use super::fence::{Fence, admit_batches};
 use super::format::{
-    FRAME_HEADER_SIZE, Frame, MAX_APPEND_BYTES, Query, Request, Response, decode_message,
-    encode_message, take_record,
+    FRAME_HEADER_SIZE, Frame, MAX_APPEND_BYTES, Query, Request, Response, WriterToken,
+    decode_message, encode_message, take_record,
 };
 use super::migration::list_first_format_spans;
+use super::offsets::Offsets;
+use super::record_index::{IndexCache, RecordIndex, RecordRead};
 use super::spans::{PRECISION_DIVISOR, Span, Spans};
 use super::{LogBounds, Retention};
 use crate::Position;
@@ -57,6 +60,11 @@ pub struct PlainLog {
     spare_buffers: Vec<Vec<u8>>,
     /// The last op in a block of a finished checkpoint.
     stored_op: OpNumber,
+    fence: Option<Fence>,
+    offsets: Offsets,
+    index_cache: IndexCache,
+    /// Covers the part of `open_frames` that the last read saw.
+    open_index: Mutex<RecordIndex>,
 }
 
 /// The value of a checkpoint of the first format.
@@ -76,9 +84,42 @@ struct StoredState {
     last_record_count: Option<u32>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     removed_op: Option<OpNumber>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    fence: Option<Fence>,
+    #[serde(default, skip_serializing_if = "Offsets::is_empty")]
+    offsets: Offsets,
+}
+
+/// Decodes `request` as the releases with `format` did.
+fn decode_request(request: &[u8], format: u32) -> Option<(Request, &[u8])> {
+    decode_message(request).filter(|(request, _)| match request {
+        Request::AcquireWriter(_)
+        | Request::ReleaseWriter(_)
+        | Request::WriterAppend(_)
+        | Request::AppendAfter(_)
+        | Request::SetOffset { .. } => format >= SIXTH_FORMAT,
+        _ => true,
+    })
 }
 
 impl PlainLog {
+    fn append_batches(
+        &mut self,
+        context: &ApplyContext,
+        token: WriterToken,
+        batches: &[u8],
+    ) -> Response {
+        let (records, fence) = match admit_batches(self.fence, token, batches) {
+            Ok(admitted) => admitted,
+            Err(refusal) => return refusal,
+        };
+        let response = self.append_records(context, &records);
+        if matches!(response, Response::Done) {
+            self.fence = Some(fence);
+        }
+        response
+    }
+
     fn append_records(&mut self, context: &ApplyContext, records: &[u8]) -> Response {
         let mut remainder = records;
         let record_count = std::iter::from_fn(|| take_record(&mut remainder)).count();
@@ -95,6 +136,7 @@ impl PlainLog {
             self.seal_block();
         }
         if self.open_frames.is_empty() {
+            self.open_index = Mutex::default();
             self.open_frames.reserve_exact((FRAME_HEADER_SIZE + size).max(BLOCK_BYTES));
             if context.format >= FOURTH_FORMAT {
                 Frame::create_link(self.get_end()).append_to(&mut self.open_frames);
@@ -189,45 +231,77 @@ impl PlainLog {
         Position { op: self.summary.last_op, index: self.last_record_count.unwrap_or(u32::MAX) }
     }
 
+    /// The index is 0 if an earlier format has appended the record.
+    fn find_last_position(&self) -> Option<Position> {
+        let (op, record_count) = (self.summary.last_op, self.last_record_count.unwrap_or(1));
+        (op > OpNumber(0)).then(|| Position { op, index: record_count - 1 })
+    }
+
     /// Returns the op whose block answers a fetch from `position`, unless a record from there on is known to be removed.
     fn find_fetched_op(&self, position: Position) -> Option<OpNumber> {
         (self.removed_op.is_none_or(|op| position > op.into()))
             .then(|| position.op.max(self.summary.trimmed_op + 1))
     }
 
-    fn fetch_frames(&self, position: Position, first_op: OpNumber) -> Vec<u8> {
+    /// Answers a fetch, or with a `max_count` a read, from the blocks in memory.
+    fn read_from_memory(&self, position: Position, max_count: Option<u32>) -> Vec<u8> {
+        let Summary { trimmed_op, last_op, .. } = self.summary;
+        let Some(first_op) = self.find_fetched_op(position) else {
+            return encode_trimmed(trimmed_op + 1);
+        };
         assert!(first_op > self.stored_op, "defer_read answers for stored blocks");
-        if first_op > self.summary.last_op {
-            return encode_frames(&[], position, first_op, Some(self.get_end()));
-        }
         let block = self.blocks.get(self.count_blocks_through(first_op - 1));
-        encode_frames(
-            block.map_or(&self.open_frames, |block| &block.frames),
-            position,
-            first_op,
-            None,
-        )
+        let (frames, previous_end) = match first_op > last_op {
+            true => (&[][..], Some(self.get_end())),
+            false => (&block.map_or(&self.open_frames, |block| &block.frames)[..], None),
+        };
+        if is_record_trimmed(frames, position, first_op, previous_end) {
+            return encode_trimmed(first_op);
+        }
+        let Some(max_count) = max_count else { return encode_frames(frames, first_op) };
+        let read = RecordRead { from: position.max(first_op.into()), max_count, last_op };
+        if first_op > last_op {
+            encode_message(&Response::Records { next_op: None }, &[])
+        } else if let Some(block) = block {
+            let key = compose_key(block.last_op, block.last_timestamp_ms);
+            self.index_cache.get_index(key, frames).answer_read(read, frames)
+        } else {
+            let mut index = self.open_index.lock().expect("a panic stops the replica");
+            index.extend_to(frames);
+            index.answer_read(read, frames)
+        }
     }
 }
 
-/// Returns the reply with those of `frames` that are not before `first_op`, or `Trimmed` if that may omit a record
-/// from `position` on. `previous_end` is the position after the last record before `frames`, if it is known.
-fn encode_frames(
-    mut frames: &[u8],
-    position: Position,
-    first_op: OpNumber,
-    previous_end: Option<Position>,
-) -> Vec<u8> {
+/// Returns the last of `frames` before `first_op`, and the frames after that one.
+fn split_frames(mut frames: &[u8], first_op: OpNumber) -> (Option<Frame<'_>>, &[u8]) {
     let (mut remainder, mut skipped) = (frames, None);
     while let Some(frame) = Frame::take_from(&mut remainder).filter(|frame| frame.op < first_op) {
         (frames, skipped) = (remainder, Some(frame));
     }
-    if position.op < first_op
-        && skipped.map(Frame::compute_end).or(previous_end).is_none_or(|end| position < end)
-    {
-        return encode_message(&Response::Trimmed { first_op }, &[]);
-    }
-    encode_message(&Response::Done, frames)
+    (skipped, frames)
+}
+
+/// Returns whether a record from `position` on may precede `first_op`. `previous_end` is the position after the last
+/// record before `frames`, if it is known.
+fn is_record_trimmed(
+    frames: &[u8],
+    position: Position,
+    first_op: OpNumber,
+    previous_end: Option<Position>,
+) -> bool {
+    position.op < first_op
+        && (split_frames(frames, first_op).0.map(Frame::compute_end).or(previous_end))
+            .is_none_or(|end| position < end)
+}
+
+fn encode_trimmed(first_op: OpNumber) -> Vec<u8> {
+    encode_message(&Response::Trimmed { first_op }, &[])
+}
+
+/// Returns the reply with those of `frames` that are not before `first_op`.
+fn encode_frames(frames: &[u8], first_op: OpNumber) -> Vec<u8> {
+    encode_message(&Response::Done, split_frames(frames, first_op).1)
 }
 
 impl StateMachine for PlainLog {
@@ -277,8 +351,30 @@ impl StateMachine for PlainLog {
     }
 
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
-        let response = match decode_message(request) {
-            Some((Request::Append, records)) => self.append_records(context, records),
+        let response = match decode_request(request, context.format) {
+            Some((Request::Append | Request::AppendAfter(_), _)) if self.fence.is_some() => {
+                Response::Fenced
+            }
+            Some((Request::AppendAfter(expected), _)) if expected != self.find_last_position() => {
+                Response::PositionMismatch { last: self.find_last_position() }
+            }
+            Some((Request::Append | Request::AppendAfter(_), records)) => {
+                self.append_records(context, records)
+            }
+            Some((Request::WriterAppend(token), batches)) => {
+                self.append_batches(context, token, batches)
+            }
+            Some((Request::AcquireWriter(token), [])) => {
+                self.fence = Some(Fence { token, batch_count: 0 });
+                Response::LastPosition(self.find_last_position())
+            }
+            Some((Request::ReleaseWriter(token), [])) => {
+                self.fence.take_if(|fence| fence.token == token);
+                Response::Done
+            }
+            Some((Request::SetOffset { consumer, position }, [])) => {
+                self.offsets.set_offset(context, consumer, position)
+            }
             Some(_) if !context.has_operator_permission() => Response::NotPermitted,
             Some((Request::CheckedTrim { first_op: op }, []))
                 if op != OpNumber(u64::MAX)
@@ -312,28 +408,44 @@ impl StateMachine for PlainLog {
         query: &[u8],
         checkpoint: &Checkpoint,
     ) -> Result<Option<ReadJob>, CheckpointError> {
-        match decode_message(query) {
-            Some((Query::Fetch(position), []))
-                if let Some(first_op) = self.find_fetched_op(position)
-                    && first_op <= self.stored_op =>
-            {
-                let checkpoint = checkpoint.clone();
-                let job = move || {
-                    Ok(encode_frames(&read_block(&checkpoint, first_op)?, position, first_op, None))
-                };
-                Ok(Some(Box::new(job)))
+        let (position, max_count) = match decode_message(query) {
+            Some((Query::Fetch(position), [])) => (position, None),
+            Some((Query::Read { from, max_count }, [])) => (from, Some(max_count)),
+            _ => return Ok(None),
+        };
+        let Some(first_op) = self.find_fetched_op(position).filter(|&op| op <= self.stored_op)
+        else {
+            return Ok(None);
+        };
+        let (checkpoint, index_cache) = (checkpoint.clone(), self.index_cache.clone());
+        let (from, last_op) = (position.max(first_op.into()), self.summary.last_op);
+        let read = max_count.map(|max_count| RecordRead { from, max_count, last_op });
+        Ok(Some(Box::new(move || {
+            let mut frames = Vec::new();
+            if read.is_none() || position.op < first_op {
+                frames = read_block(&checkpoint, first_op)?;
             }
-            _ => Ok(None),
-        }
+            match read {
+                _ if is_record_trimmed(&frames, position, first_op, None) => {
+                    Ok(encode_trimmed(first_op))
+                }
+                Some(read) => index_cache.answer_stored_read(&checkpoint, read),
+                None => Ok(encode_frames(&frames, first_op)),
+            }
+        })))
     }
 
     fn read(&self, query: &[u8]) -> Vec<u8> {
         let Summary { trimmed_op, last_op, retention } = self.summary;
         let response = match decode_message(query) {
-            Some((Query::Fetch(position), [])) if let Some(op) = self.find_fetched_op(position) => {
-                return self.fetch_frames(position, op);
+            Some((Query::Fetch(position), [])) => return self.read_from_memory(position, None),
+            Some((Query::Read { from, max_count }, [])) => {
+                return self.read_from_memory(from, Some(max_count));
             }
-            Some((Query::Fetch(_), [])) => Response::Trimmed { first_op: trimmed_op + 1 },
+            Some((Query::FindLastPosition, [])) => {
+                Response::LastPosition(self.find_last_position())
+            }
+            Some((Query::ListOffsets { consumer }, [])) => self.offsets.list_offsets(consumer),
             Some((Query::GetBounds, [])) => {
                 let (first_op, size_bytes) = (trimmed_op + 1, self.get_size_bytes());
                 Response::Bounds(LogBounds::new(first_op, last_op, size_bytes, retention))
@@ -345,9 +457,9 @@ impl StateMachine for PlainLog {
 
     fn capture(&mut self) -> Box<dyn Snapshot> {
         self.seal_block();
-        let Self { summary, last_record_count, removed_op, .. } = *self;
-        let state =
-            StoredState { summary, spans: self.spans.to_vec(), last_record_count, removed_op };
+        let Self { summary, last_record_count, removed_op, fence, .. } = *self;
+        let (spans, offsets) = (self.spans.to_vec(), self.offsets.clone());
+        let state = StoredState { summary, spans, last_record_count, removed_op, fence, offsets };
         let first_index = self.count_blocks_through(self.captured_op);
         let new_blocks: Vec<Block> = self.blocks.range(first_index..).cloned().collect();
         self.captured_op = self.summary.last_op;
@@ -376,15 +488,16 @@ impl StateMachine for PlainLog {
     }
 
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
-        let StoredState { summary, spans, last_record_count, removed_op } = if checkpoint
-            .has_first_format_value()
-        {
-            let summary: Summary = checkpoint.read_value()?;
-            let spans = list_first_format_spans(checkpoint, summary.trimmed_op, summary.last_op)?;
-            StoredState { summary, spans, last_record_count: None, removed_op: None }
-        } else {
-            checkpoint.read_value()?
-        };
+        let StoredState { summary, spans, last_record_count, removed_op, fence, offsets } =
+            if checkpoint.has_first_format_value() {
+                let summary: Summary = checkpoint.read_value()?;
+                let spans =
+                    list_first_format_spans(checkpoint, summary.trimmed_op, summary.last_op)?;
+                let (last_record_count, removed_op, fence, offsets) = Default::default();
+                StoredState { summary, spans, last_record_count, removed_op, fence, offsets }
+            } else {
+                checkpoint.read_value()?
+            };
         let (captured_op, stored_op) = (summary.last_op, summary.last_op);
         *self = Self {
             summary,
@@ -393,6 +506,8 @@ impl StateMachine for PlainLog {
             captured_op,
             captured_spans: spans.clone(),
             stored_op,
+            fence,
+            offsets,
             ..Self::default()
         };
         spans.into_iter().for_each(|span| self.spans.push_span(span));

@@ -21,6 +21,7 @@ mod local_reads;
 mod membership;
 mod new_replica_certificates;
 mod plain_log;
+mod plain_log_writer;
 mod positions;
 mod read_back;
 mod read_network;

@@ -12,7 +12,7 @@ use vsrlog::{
 use crate::fixture::{RequestCounter, wait_until};
 
 /// Starts a cluster that checkpoints and trims its write-ahead log every 256 KiB.
-async fn start_log() -> (TestCluster<PlainLog>, LogClient) {
+pub(crate) async fn start_log() -> (TestCluster<PlainLog>, LogClient) {
     let mut cluster = TestCluster::create(3, PlainLog::default).unwrap();
     let config = cluster.get_config_mut();
     config.protocol.checkpoint_interval_bytes = 256 << 10;

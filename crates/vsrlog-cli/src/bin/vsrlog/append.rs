@@ -12,16 +12,21 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
-use vsrlog::{Execution, LogClient, Position};
+use vsrlog::{Execution, LogClient, LogWriter, Position};
 use vsrlog_cli::{ClientArguments, Interrupted, watch_stop_signals};
 
 use crate::json;
+use crate::tail::parse_position;
 
+const NOT_RELEASED: &str =
+    "the log may refuse other appends until another `append --fence` has ended";
 const READ_BYTES: usize = 64 << 10;
 /// The reads that may wait while a batch is in flight.
 const MAX_QUEUED_READ_COUNT: usize = 16;
 /// What a record adds to the size of a batch.
 const RECORD_OVERHEAD_BYTES: usize = 4;
+/// See [`LogClient::append_after`].
+const POSITION_OVERHEAD_BYTES: usize = 16;
 /// JSON may write a byte as `\u0000`, and a line has other fields.
 const MAX_JSON_EXPANSION: usize = 7;
 /// After Ctrl-C, the time for which the result of the batch in flight is awaited.
@@ -45,21 +50,48 @@ pub(crate) struct Arguments {
     /// Each line is a JSON object with the field `text` or `base64`, as `tail --json` prints it.
     #[arg(long, group = "format")]
     json: bool,
+    /// Refuse all other appends until this command ends, and those of earlier writers permanently.
+    #[arg(long)]
+    fence: bool,
+    /// Append only directly after the record at OP.INDEX, or for `none` to a log that has had no record.
+    #[arg(long, value_name = "POSITION", conflicts_with = "fence", value_parser = parse_condition)]
+    after: Option<Condition>,
     #[command(flatten)]
     client: ClientArguments,
 }
 
+/// What the log checks before it appends a batch.
+#[derive(Clone)]
+enum Condition {
+    Writer(LogWriter),
+    LastPosition(Option<Position>),
+}
+
+fn parse_condition(text: &str) -> Result<Condition, &'static str> {
+    let position = (text != "none").then(|| parse_position(text)).transpose();
+    position.map(Condition::LastPosition).map_err(|_| "expected OP.INDEX or none")
+}
+
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let summary = arguments.client.run_with_client(async |client| {
+        let log = LogClient::new(client.clone());
+        let writer = if arguments.fence { Some(log.acquire_writer().await?) } else { None };
         let stop_signal = pin!(watch_stop_signals()?);
-        let mut appender = Appender::new(LogClient::new(client.clone()), stop_signal);
+        let condition = writer.clone().map(Condition::Writer).or(arguments.after.clone());
+        let mut appender = Appender::new(log, condition, stop_signal);
         let result = if arguments.records.is_empty() {
             appender.append_input(&arguments).await
         } else {
             appender.append_arguments(&arguments.records).await
         };
         // Invalid input does not affect the records before it.
-        let result = appender.send_batch().await.and(result);
+        let mut result = appender.send_batch().await.and(result);
+        if let Some(writer) = writer {
+            let limit = if result.is_ok() { client.get_timeout() } else { INTERRUPT_TIMEOUT };
+            if !matches!(timeout(limit, writer.release_log()).await, Ok(Ok(()))) {
+                result = result.context(NOT_RELEASED).and(Err(anyhow!(NOT_RELEASED)));
+            }
+        }
         result.map(|()| appender.format_summary()).with_context(|| appender.format_summary())
     })?;
     // The error is not chained, because a closed pipe would then print nothing.
@@ -69,6 +101,7 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 
 struct Appender<'a> {
     log: LogClient,
+    condition: Option<Condition>,
     max_record_bytes: usize,
     /// It is not polled again after it has caused an error, because the batch is then empty.
     stop_signal: Pin<&'a mut dyn Future<Output = ()>>,
@@ -79,11 +112,22 @@ struct Appender<'a> {
 }
 
 impl<'a> Appender<'a> {
-    fn new(log: LogClient, stop_signal: Pin<&'a mut dyn Future<Output = ()>>) -> Self {
-        let max_record_bytes = log.get_max_record_bytes();
+    fn new(
+        log: LogClient,
+        condition: Option<Condition>,
+        stop_signal: Pin<&'a mut dyn Future<Output = ()>>,
+    ) -> Self {
+        let max_record_bytes = match &condition {
+            Some(Condition::Writer(writer)) => writer.get_max_record_bytes(),
+            Some(Condition::LastPosition(_)) => {
+                log.get_max_record_bytes().saturating_sub(POSITION_OVERHEAD_BYTES)
+            }
+            None => log.get_max_record_bytes(),
+        };
         let (batch, batch_bytes, appended_count, last_position) = Default::default();
         Self {
             log,
+            condition,
             max_record_bytes,
             stop_signal,
             batch,
@@ -173,7 +217,12 @@ impl<'a> Appender<'a> {
         if record_count == 0 {
             return Ok(());
         }
-        let mut append = self.log.append_batch(self.batch.drain(..));
+        let batch = std::mem::take(&mut self.batch);
+        let mut append: Pin<Box<dyn Future<Output = _>>> = match &self.condition {
+            Some(Condition::Writer(writer)) => Box::pin(writer.append_batch(batch)),
+            Some(Condition::LastPosition(last)) => Box::pin(self.log.append_after(*last, batch)),
+            None => Box::pin(self.log.append_batch(batch)),
+        };
         self.batch_bytes = 0;
         let uncertainty =
             || format!("the next {record_count} are either all in the log or none is");
@@ -191,6 +240,9 @@ impl<'a> Appender<'a> {
         self.appended_count += record_count;
         self.last_position =
             Some(Position { index: first.index + record_count as u32 - 1, ..first });
+        if let Some(Condition::LastPosition(last)) = &mut self.condition {
+            *last = self.last_position;
+        }
         ensure!(!is_interrupted, Interrupted);
         Ok(())
     }

@@ -3,6 +3,8 @@
 
 mod append;
 mod json;
+mod offset;
+mod read;
 mod retention;
 mod tail;
 
@@ -26,6 +28,10 @@ enum Command {
     Append(append::Arguments),
     /// Print the records of the log, one per line.
     Tail(tail::Arguments),
+    /// Print the record at a position, or a number of records from there on.
+    Read(read::Arguments),
+    /// List, show, store or delete the positions at which consumers continue.
+    Offset(offset::Arguments),
     /// Permanently remove the records before an op. Needs the operator's certificate.
     Trim(retention::TrimArguments),
     /// Show the size of the log, and show or set the limits at which it removes old records.
@@ -38,6 +44,8 @@ fn main() -> ExitCode {
     let result = match CommandLine::parse().command {
         Command::Append(arguments) => append::run_command(arguments),
         Command::Tail(arguments) => tail::run_command(arguments),
+        Command::Read(arguments) => read::run_command(arguments),
+        Command::Offset(arguments) => offset::run_command(arguments),
         Command::Trim(arguments) => retention::run_trim(arguments),
         Command::Retention(arguments) => retention::run_command(arguments),
         Command::Operator(command) => command.run_command(|| Ok(PlainLog::default())),

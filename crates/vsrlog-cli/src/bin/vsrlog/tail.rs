@@ -12,7 +12,6 @@ use vsrlog_cli::{ClientArguments, exit_when_output_closes, report_outage};
 use crate::json;
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("format").multiple(false))]
 pub(crate) struct Arguments {
     /// Start at this op, or at the position OP.INDEX [default: the first record].
     #[arg(long, value_name = "POSITION", value_parser = parse_position)]
@@ -29,6 +28,15 @@ pub(crate) struct Arguments {
     /// Read from this replica only.
     #[arg(long, short, value_name = "ID")]
     replica: Option<u8>,
+    #[command(flatten)]
+    format: OutputFormat,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+#[derive(clap::Args)]
+#[group(multiple = false)]
+pub(crate) struct OutputFormat {
     /// End each record with a NUL byte instead of a newline.
     #[arg(long, short, group = "format")]
     zero_terminated: bool,
@@ -38,8 +46,6 @@ pub(crate) struct Arguments {
     /// Print JSON Lines, with each record's position, time, and `text` or `base64`.
     #[arg(long, group = "format")]
     json: bool,
-    #[command(flatten)]
-    client: ClientArguments,
 }
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -127,7 +133,7 @@ async fn print_records(
             Err(error) => return Err(error.into()),
         };
         for record in records.iter().filter(|record| record.position >= start) {
-            write_record(&mut output, record, arguments, &mut has_warned)?;
+            write_record(&mut output, record, &arguments.format, &mut has_warned)?;
             may_advance_start = false;
         }
         output.flush()?;
@@ -261,20 +267,20 @@ async fn list_last_positions(
     }
 }
 
-fn write_record(
+pub(crate) fn write_record(
     output: &mut impl Write,
     record: &Record,
-    arguments: &Arguments,
+    format: &OutputFormat,
     has_warned: &mut bool,
 ) -> io::Result<()> {
-    if arguments.json {
+    if format.json {
         return json::write_record(output, record);
     }
     output.write_all(&record.body)?;
-    if arguments.raw {
+    if format.raw {
         return Ok(());
     }
-    let delimiter = if arguments.zero_terminated { 0 } else { b'\n' };
+    let delimiter = if format.zero_terminated { 0 } else { b'\n' };
     if !*has_warned && record.body.contains(&delimiter) {
         *has_warned = true;
         let _ = writeln!(
@@ -286,7 +292,7 @@ fn write_record(
     output.write_all(&[delimiter])
 }
 
-fn parse_position(text: &str) -> Result<Position, &'static str> {
+pub(crate) fn parse_position(text: &str) -> Result<Position, &'static str> {
     let (op, index) = text.split_once('.').unwrap_or((text, "0"));
     let position = op.parse().ok().zip(index.parse().ok());
     position

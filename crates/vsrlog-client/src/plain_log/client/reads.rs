@@ -1,0 +1,56 @@
+//! Linearizable reads of records, which never wait for new ones.
+
+use vsrlog_core::types::OpNumber;
+
+use super::{LogClient, convert_failure};
+use crate::client::{ClientError, Position, Record};
+use crate::plain_log::format::{LocatedRecord, Query, Response, decode_message, encode_message};
+
+impl LogClient {
+    /// Returns the first `max_count` records at or after `from`, or fewer at the end of the log, and transfers no
+    /// others. It sees every append that completed before this call.
+    ///
+    /// It fails for a trimmed or lost position as a [subscription](LogClient::subscribe) does. The timeout applies to
+    /// each 512 KiB of the log.
+    pub async fn read_records(
+        &self,
+        from: impl Into<Position>,
+        max_count: usize,
+    ) -> Result<Vec<Record>, ClientError> {
+        let start = from.into().max(OpNumber(1).into());
+        let (mut records, mut next_position) = (Vec::new(), Some(start));
+        while let Some(from) = next_position.filter(|_| records.len() < max_count) {
+            let max_count = u32::try_from(max_count - records.len()).unwrap_or(u32::MAX);
+            let query = encode_message(&Query::Read { from, max_count }, &[]);
+            let reply = self.client.read(query).await?.body;
+            let Some((Response::Records { next_op }, mut payload)) = decode_message(&reply) else {
+                return Err(convert_failure(&reply));
+            };
+            while let Some(record) = LocatedRecord::take_from(&mut payload) {
+                let LocatedRecord { position, timestamp, body } = record;
+                records.push(Record { position, timestamp, body: reply.slice_ref(body) });
+            }
+            next_position = next_op.map(Position::from);
+        }
+        // An op that has a record is of this cluster's history.
+        if records.first().is_none_or(|record| record.position.op != start.op) {
+            self.client.resolve_position(start).await?;
+        }
+        Ok(records)
+    }
+
+    /// Returns the position of the last record that was appended, even if it is trimmed.
+    ///
+    /// If a release before the state format 4 has appended it, the index is 0.
+    pub async fn find_last_position(&self) -> Result<Option<Position>, ClientError> {
+        let reply = self.client.read(encode_message(&Query::FindLastPosition, &[])).await?;
+        decode_last_position(&reply.body)
+    }
+}
+
+pub(super) fn decode_last_position(reply: &[u8]) -> Result<Option<Position>, ClientError> {
+    match decode_message(reply) {
+        Some((Response::LastPosition(position), [])) => Ok(position),
+        _ => Err(convert_failure(reply)),
+    }
+}

@@ -1,0 +1,156 @@
+//! Finds a few records in a block without reading or scanning all of it.
+//!
+//! An index is built at the first read of its block, and is only cached. So it works for the blocks of every release,
+//! and a log that is never read this way has none. `journal/plain-log-writer.md` has the figures.
+
+use std::sync::Arc;
+
+use vsrlog_core::checkpoint::{Checkpoint, CheckpointError};
+use vsrlog_core::types::{OpNumber, Timestamp};
+
+use super::blocks::{NANOSECONDS_PER_MS, compose_key, read_block};
+use super::format::{FRAME_HEADER_SIZE, LocatedRecord, Response, encode_message, take_record};
+use crate::Position;
+
+/// An index has 1% of the size of its block.
+const CURSOR_INTERVAL_BYTES: u32 = 4 << 10;
+/// They take up to 40 MiB, and cover 4 GiB of records.
+const MAX_CACHED_INDEX_COUNT: usize = 8192;
+
+/// The state of a scan of a block, between two records.
+#[derive(Clone, Copy, Default)]
+struct Cursor {
+    /// It is above every earlier record, and not above any later one.
+    position: Position,
+    timestamp: Timestamp,
+    offset: u32,
+    frame_end: u32,
+    /// The number of earlier records in the block.
+    record_count: u32,
+}
+
+impl Cursor {
+    /// Removes the next record from `bytes`, which start at `offset`.
+    fn take_record<'a>(&mut self, bytes: &mut &'a [u8]) -> Option<LocatedRecord<'a>> {
+        while self.offset == self.frame_end {
+            // `bytes` may end within the frame.
+            let (op, remainder) = bytes.split_first_chunk()?;
+            let (timestamp, remainder) = remainder.split_first_chunk()?;
+            let (size, remainder) = remainder.split_first_chunk()?;
+            *bytes = remainder;
+            self.position = OpNumber(u64::from_le_bytes(*op)).into();
+            self.timestamp = Timestamp(u64::from_le_bytes(*timestamp));
+            self.offset += FRAME_HEADER_SIZE as u32;
+            self.frame_end = self.offset + u32::from_le_bytes(*size);
+        }
+        let (position, body) = (self.position, take_record(bytes)?);
+        self.position = position.to_next();
+        self.offset += (size_of::<u32>() + body.len()) as u32;
+        self.record_count += 1;
+        Some(LocatedRecord { position, timestamp: self.timestamp, body })
+    }
+}
+
+/// A read of records that are not trimmed.
+#[derive(Clone, Copy)]
+pub(super) struct RecordRead {
+    pub(super) from: Position,
+    pub(super) max_count: u32,
+    /// That of the whole log.
+    pub(super) last_op: OpNumber,
+}
+
+#[derive(Default)]
+pub(super) struct RecordIndex {
+    cursors: Vec<Cursor>,
+    end: Cursor,
+    first_op: Option<OpNumber>,
+}
+
+impl RecordIndex {
+    /// Adds the part of `frames` that the index does not cover yet.
+    pub(super) fn extend_to(&mut self, frames: &[u8]) {
+        let mut remainder = &frames[self.end.offset as usize..];
+        while let Some(record) = self.end.take_record(&mut remainder) {
+            self.first_op.get_or_insert(record.position.op);
+            let last_offset = self.cursors.last().map_or(0, |cursor| cursor.offset);
+            if self.end.offset - last_offset >= CURSOR_INTERVAL_BYTES {
+                self.cursors.push(self.end);
+            }
+        }
+    }
+
+    /// Returns the cursors between which the block has the records of `read`.
+    fn find_range(&self, read: RecordRead) -> (Cursor, Cursor) {
+        let get_cursor = |index| self.cursors.get(index).copied().unwrap_or(self.end);
+        let next_index = self.cursors.partition_point(|it| it.position <= read.from);
+        let end_count = get_cursor(next_index).record_count.saturating_add(read.max_count) - 1;
+        let end_index = self.cursors.partition_point(|it| it.record_count < end_count);
+        let start = self.cursors[..next_index].last().copied().unwrap_or_default();
+        (start, get_cursor(end_index.max(next_index)))
+    }
+
+    /// Returns the reply to `read` from all `frames` of the block.
+    pub(super) fn answer_read(&self, read: RecordRead, frames: &[u8]) -> Vec<u8> {
+        let (start, end) = self.find_range(read);
+        self.encode_reply(read, start, &frames[start.offset as usize..end.offset as usize])
+    }
+
+    fn encode_reply(&self, read: RecordRead, mut cursor: Cursor, mut bytes: &[u8]) -> Vec<u8> {
+        let next_op = Some(self.end.position.op + 1).filter(|&op| op <= read.last_op);
+        let mut reply = encode_message(&Response::Records { next_op }, &[]);
+        std::iter::from_fn(|| cursor.take_record(&mut bytes))
+            .skip_while(|record| record.position < read.from)
+            .take(read.max_count as usize)
+            .for_each(|record| record.append_to(&mut reply));
+        reply
+    }
+}
+
+/// The indexes of sealed blocks, by the key of their first chunk. Clones share them.
+#[derive(Clone)]
+pub(super) struct IndexCache(Arc<quick_cache::sync::Cache<u128, Arc<RecordIndex>>>);
+
+impl Default for IndexCache {
+    fn default() -> Self {
+        Self(Arc::new(quick_cache::sync::Cache::new(MAX_CACHED_INDEX_COUNT)))
+    }
+}
+
+impl IndexCache {
+    /// Returns the index of the block with `key` and `frames`.
+    pub(super) fn get_index(&self, key: u128, frames: &[u8]) -> Arc<RecordIndex> {
+        self.0.get(&key).unwrap_or_else(|| self.add_index(frames))
+    }
+
+    fn add_index(&self, frames: &[u8]) -> Arc<RecordIndex> {
+        let mut index = RecordIndex::default();
+        index.extend_to(frames);
+        let key = compose_key(index.end.position.op, index.end.timestamp.0 / NANOSECONDS_PER_MS);
+        let index = Arc::new(index);
+        self.0.insert(key, Arc::clone(&index));
+        index
+    }
+
+    /// Returns the reply to `read` from a block of `checkpoint`. It may wait for peers or for the archive.
+    pub(super) fn answer_stored_read(
+        &self,
+        checkpoint: &Checkpoint,
+        read: RecordRead,
+    ) -> Result<Vec<u8>, CheckpointError> {
+        let (history, op) = (checkpoint.get_history(), read.from.op);
+        if let Some(chunk) =
+            history.iter_chunks(compose_key(op, 0)..=u128::MAX).next().transpose()?
+            && let Some(index) = self.0.get(&chunk.get_key())
+            && index.first_op.is_some_and(|first_op| first_op <= op)
+            && index.end.offset as usize == chunk.get_size()
+        {
+            let (start, end) = index.find_range(read);
+            let ranges =
+                history.read_ranges(&[(chunk, start.offset as usize..end.offset as usize)])?;
+            return Ok(index.encode_reply(read, start, &ranges[0]));
+        }
+        let frames = read_block(checkpoint, op)?;
+        Ok(self.add_index(&frames).answer_read(read, &frames))
+    }
+}
