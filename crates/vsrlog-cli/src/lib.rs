@@ -68,7 +68,7 @@ pub use self::process::{
     Interrupted, convert_later_error, exit_when_output_closes, install_logger, report_error,
     report_outage, watch_stop_signals,
 };
-pub use self::start::run_replica;
+pub use self::start::{register_metrics, run_replica};
 
 /// Runs the operator command on this process's command line, and returns its exit code.
 /// `create_state_machine` returns the initial state, and is called only to start a replica.

@@ -39,7 +39,7 @@ pub mod workload;
 pub use config::ProtocolConfig;
 pub use executor::{DeferredRead, Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
 pub use replica::{
-    Action, CertificateExpiry, ClockStatus, ClockWarning, DiskStatus, FatalError,
+    Action, CertificateExpiry, ClockStatus, ClockWarning, DiskStatus, FatalError, LogProgress,
     MAX_PREPARED_COUNT, Now, ReplayMismatch, Replica, ReplicaOptions, ReplicaStatus, TraceEvent,
     TransferProgress, ViewChangeReport, WaitReason,
 };

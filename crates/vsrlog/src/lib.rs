@@ -30,6 +30,7 @@ mod storage_options;
 #[cfg(feature = "testing")]
 pub mod testing;
 
+pub use prometheus_client;
 #[doc(inline)]
 pub use vsrlog_client::*;
 pub use vsrlog_core::checkpoint::{

@@ -143,10 +143,16 @@ impl State {
                 Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
                 Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {reason}\n")),
             },
-            "/metrics" => {
-                content_type = METRICS_CONTENT_TYPE;
-                (StatusCode::OK, format_metrics(self.replica.get().map(|it| &**it)))
-            }
+            "/metrics" => match format_metrics(self.replica.get().map(|it| &**it)) {
+                Ok(text) => {
+                    content_type = METRICS_CONTENT_TYPE;
+                    (StatusCode::OK, text)
+                }
+                Err(_) => (
+                    StatusCode::INTERNAL_SERVER_ERROR,
+                    "a metric of the application failed\n".to_owned(),
+                ),
+            },
             _ => (StatusCode::NOT_FOUND, "expected /metrics, /health or /ready\n".to_owned()),
         };
         let builder = Response::builder().status(status_code).header(CONTENT_TYPE, content_type);

@@ -1,125 +1,49 @@
-//! A replica's Prometheus metrics. They are computed from its status at each request, so they cost
-//! nothing on the path of a commit.
+//! The metrics of a server process: its replica's, its own, and the application's.
 
-use std::time::UNIX_EPOCH;
+use std::sync::{LazyLock, Mutex, PoisonError};
 
-use prometheus_client::encoding::text::encode;
-use prometheus_client::metrics::counter::ConstCounter;
-use prometheus_client::metrics::gauge::ConstGauge;
-use prometheus_client::metrics::info::Info;
-use prometheus_client::registry::Registry;
-use vsrlog::{Replica, ReplicaStatus, Role, Standing, TransportStatistics};
+use vsrlog::Replica;
+use vsrlog::prometheus_client::encoding::text::{encode_eof, encode_registry};
+use vsrlog::prometheus_client::metrics::counter::ConstCounter;
+use vsrlog::prometheus_client::metrics::gauge::ConstGauge;
+use vsrlog::prometheus_client::registry::Registry;
 
 use crate::process::get_dropped_log_line_count;
 
 pub(super) const METRICS_CONTENT_TYPE: &str =
     "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// `replica` is `None` while it opens its log.
-pub(super) fn format_metrics(replica: Option<&Replica>) -> String {
-    let status = replica.map(Replica::get_status);
-    let is_ready = status.as_ref().is_some_and(ReplicaStatus::is_ready);
-    let mut registry = Registry::with_prefix("vsrlog");
-    registry.register("ready", "Whether /ready succeeds", ConstGauge::new(i64::from(is_ready)));
+static APPLICATION_REGISTRY: LazyLock<Mutex<Registry>> = LazyLock::new(Mutex::default);
+
+/// Calls `register` with the registry whose metrics this process serves at `/metrics`, beside those of its replica.
+/// Call it at any time, for example where the state machine is created.
+///
+/// ```
+/// use vsrlog::prometheus_client::metrics::counter::Counter;
+///
+/// let order_count = Counter::<u64>::default();
+/// vsrlog_cli::register_metrics(|registry| {
+///     registry.register("shop_orders", "The applied orders", order_count.clone());
+/// });
+/// order_count.inc();
+/// ```
+pub fn register_metrics<T>(register: impl FnOnce(&mut Registry) -> T) -> T {
+    register(&mut APPLICATION_REGISTRY.lock().unwrap_or_else(PoisonError::into_inner))
+}
+
+/// `replica` is `None` while it opens its log. Only a collector of the application can fail.
+pub(super) fn format_metrics(replica: Option<&Replica>) -> Result<String, std::fmt::Error> {
+    let mut registry = Registry::default();
     let help = "The log lines that it dropped because standard error was blocked";
-    registry.register("dropped_log_lines", help, ConstCounter::new(get_dropped_log_line_count()));
-    if let Some((replica, status)) = replica.zip(status) {
-        register_status(&mut registry, &status);
-        register_transport(&mut registry, &replica.get_transport_statistics());
+    let dropped_count = ConstCounter::new(get_dropped_log_line_count());
+    registry.register("vsrlog_dropped_log_lines", help, dropped_count);
+    match replica {
+        Some(replica) => replica.register_metrics(&mut registry),
+        None => registry.register("vsrlog_ready", "Whether it is ready", ConstGauge::new(0_i64)),
     }
     let mut text = String::new();
-    encode(&mut text, &registry).expect("writing to a string succeeds");
-    text
-}
-
-fn register_status(registry: &mut Registry, status: &ReplicaStatus) {
-    let labels = [
-        ("replica", status.id.to_string()),
-        ("zone", status.zone.to_string()),
-        ("version", env!("CARGO_PKG_VERSION").to_owned()),
-    ];
-    registry.register("replica", "The replica's id, zone and vsrlog version", Info::new(labels));
-    let transfer_bytes = status.transfer.map_or(0, |transfer| transfer.remaining_bytes);
-    let history = status.history.clone().unwrap_or_default();
-    let disk = status.disk.unwrap_or_default();
-    #[rustfmt::skip]
-    let gauges: [(_, _, u64); _] = [
-        ("primary", "Whether it is the primary", (status.role == Role::Primary).into()),
-        ("serving", "Whether it is a primary that can commit requests", status.is_serving.into()),
-        ("verified", "Whether it may acknowledge", (status.standing == Standing::Verified).into()),
-        ("view", "Its view", status.view.0.into()),
-        ("head_op", "The last op of its log", status.head.op.0),
-        ("synced_op", "The highest synced op", status.synced_op.0),
-        ("commit_op", "The highest op that it knows to be committed", status.commit.0),
-        ("applied_op", "The highest applied op", status.applied_op.0),
-        ("checkpoint_op", "The op of its latest checkpoint", status.checkpoint.head.op.0),
-        ("trimmed_op", "The op after which its log starts", status.trimmed_op.0),
-        ("linked_replicas", "The peers with which it exchanges heartbeats", status.linked_replicas.len() as u64),
-        ("damaged_ops", "The entries that await repair", status.damaged_op_count),
-        ("damaged_chunks", "The chunks that await repair", status.damaged_chunk_count as u64),
-        ("waiting_for_checkpoint", "Whether the next checkpoint waits for the previous one", status.is_waiting_for_checkpoint.into()),
-        ("diverged", "Whether the replicas' results differ", status.divergence.is_some().into()),
-        ("state_refused", "Whether it refuses clients because of a divergence", status.is_state_refused.into()),
-        ("transfer_remaining_bytes", "What its state transfer has yet to fetch", transfer_bytes),
-        ("disk_bytes", "The size of the file system of its data directory", disk.total_bytes),
-        ("disk_available_bytes", "The free space of that file system", disk.available_bytes),
-        ("disk_log_bytes", "The size of the files of its write-ahead log", disk.log_bytes),
-        ("disk_reserve_bytes", "The space that it has allocated for a way out of a full disk", disk.reserve_bytes),
-        ("disk_remaining_bytes", "What can be added to the disk before it refuses requests", disk.remaining_bytes),
-        ("history_bytes", "The size of the history", history.total_bytes),
-        ("history_local_bytes", "The part of the history that is on its disk", history.local_bytes),
-        ("history_missing_bytes", "The part of the history that it has yet to copy", history.missing_bytes),
-        ("history_copies", "The replicas that lack no part of the history", history.copy_count as u64),
-        ("history_damaged_segments", "The segments on its disk that await repair", history.damaged_segment_count as u64),
-        ("history_lost_segments", "The segments of which no intact copy is left", history.lost_segment_count),
-        ("archive_bytes", "The part of the history that is verified in the archive", history.archived_bytes.unwrap_or(0)),
-        ("archive_damaged_objects", "The objects that it found missing or damaged", history.damaged_object_count as u64),
-        ("archive_failing", "Whether its last request to the archive failed", history.archive_error.is_some().into()),
-    ];
-    for (name, help, value) in gauges {
-        registry.register(name, help, ConstGauge::new(value.cast_signed()));
-    }
-    let (name, help) =
-        ("disk_time_until_full_seconds", "When its disk is full at the current rate");
-    let time_s = disk.time_until_full_s.map_or(f64::INFINITY, |time_s| time_s as f64);
-    registry.register(name, help, ConstGauge::new(time_s));
-    #[rustfmt::skip]
-    let offsets_ms = [
-        ("clock_offset_seconds", "How far its wall clock is ahead of the cluster's time", status.clock.offset_ms),
-        ("pending_clock_jump_seconds", "The jump of the wall clocks that log time has not adopted", Some(status.clock.pending_jump_ms)),
-        ("log_time_lead_seconds", "How far log time is ahead of the wall clocks", Some(status.clock.log_time_lead_ms)),
-    ];
-    for (name, help, offset_ms) in offsets_ms {
-        let offset_s = offset_ms.map_or(f64::NAN, |offset_ms| offset_ms as f64 / 1e3);
-        registry.register(name, help, ConstGauge::new(offset_s));
-    }
-    if let Some(time) =
-        status.certificate.and_then(|it| it.expiry_time.duration_since(UNIX_EPOCH).ok())
-    {
-        let (name, help) = ("certificate_expiry_time_seconds", "When its certificate expires");
-        registry.register(name, help, ConstGauge::new(time.as_secs().cast_signed()));
-    }
-    for (name, help, value) in [
-        ("checkpoints", "The checkpoints that it has taken", status.checkpoint_count),
-        ("state_transfers", "The checkpoints that it has begun to fetch", status.transfer_count),
-        ("repair_requests", "Its requests for ranges of the log", status.repair_request_count),
-    ] {
-        registry.register(name, help, ConstCounter::new(value));
-    }
-}
-
-fn register_transport(registry: &mut Registry, totals: &TransportStatistics) {
-    #[rustfmt::skip]
-    let counters = [
-        ("rejected_messages", "The damaged, truncated or forbidden messages that it received", totals.rejected_message_count),
-        ("dropped_messages", "The messages that it dropped for a full queue or an absent peer", totals.dropped_message_count),
-        ("established_connections", "The connections that it has established", totals.established_connection_count),
-        ("refused_connections", "The connections refused for a certificate, id, version or limit", totals.refused_connection_count),
-        ("slow_clients", "The clients that it disconnected for not reading", totals.slow_client_count),
-        ("lost_packets", "The packets that it sent and that were lost", totals.lost_packet_count),
-        ("mtu_fallbacks", "The falls to the minimum packet size", totals.mtu_fallback_count),
-    ];
-    for (name, help, value) in counters {
-        registry.register(name, help, ConstCounter::new(value));
-    }
+    encode_registry(&mut text, &registry)?;
+    register_metrics(|registry| encode_registry(&mut text, registry))?;
+    encode_eof(&mut text)?;
+    Ok(text)
 }

@@ -11,6 +11,7 @@ use tokio::task::spawn_blocking;
 use vsrlog::{Config, Replica, ReplicaId, ReplicaOptions, StateMachine};
 
 use self::endpoint::{Endpoint, EndpointArguments};
+pub use self::metrics::register_metrics;
 use crate::arguments::ConfigArguments;
 use crate::process::{install_server_logger, run_async, watch_stop_signals};
 

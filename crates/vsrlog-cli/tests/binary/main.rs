@@ -26,6 +26,7 @@ mod lost_quorum;
 mod member;
 mod monitoring;
 mod positions;
+mod prometheus;
 mod records;
 mod release_fixture;
 mod releases;

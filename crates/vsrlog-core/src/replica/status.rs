@@ -241,7 +241,27 @@ pub enum WaitReason {
     RequiredPeer { replica: ReplicaId, peer: ReplicaId },
 }
 
+/// The result of [`Replica::find_primary_progress`].
+#[derive(Clone, Copy, Debug)]
+pub struct LogProgress {
+    /// The primary's view.
+    pub view: View,
+    /// The last op of its log.
+    pub head_op: OpNumber,
+    /// The last committed op.
+    pub commit_op: OpNumber,
+}
+
 impl Replica {
+    /// Returns the progress of the log if this replica is the primary. It is cheap enough for every step.
+    pub fn find_primary_progress(&self) -> Option<LogProgress> {
+        matches!(self.phase, Phase::Primary(_)).then(|| LogProgress {
+            view: self.view,
+            head_op: self.log.get_head().op,
+            commit_op: self.log.get_commit(),
+        })
+    }
+
     /// Returns a snapshot of the replica's state.
     pub fn get_status(&self) -> ReplicaStatus {
         ReplicaStatus {

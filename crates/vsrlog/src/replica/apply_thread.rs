@@ -5,6 +5,7 @@ use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
+use std::time::Instant;
 
 use bytes::Bytes;
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, Snapshot};
@@ -226,11 +227,15 @@ pub(super) fn run_executor(
     let mut job_store = ManagedStore::new(context);
     let fatal_error = Cell::new(None);
     let replies = ReplyBatch::default();
+    // The start of the running read, until a query thread takes it over.
+    let read_start_time = Cell::new(None);
     let mut emit = |output| match output {
         ExecutorOutput::SendToClient(connection, message) => {
             replies.send_reply(clients, connection, message);
         }
-        ExecutorOutput::RunRead(read) => query_pool.queue_read(read),
+        ExecutorOutput::RunRead(read) => {
+            query_pool.queue_read(read, read_start_time.take().unwrap_or_else(Instant::now));
+        }
         ExecutorOutput::WriteCheckpoint(mut job) => {
             job_store = ManagedStore::new(context);
             job.set_store(Arc::new(JobStore::new(job_store.clone(), job.get_op())));
@@ -258,13 +263,16 @@ pub(super) fn run_executor(
     };
     let result = catch_unwind(AssertUnwindSafe(|| {
         let mut queue = CommandQueue::new(commands);
-        while let Some(Task { command, is_expired }) =
+        while let Some(Task { command, is_expired, start_time }) =
             queue.wait_for_task(|it| clients.can_answer(it))
             && !lifecycle.is_stopping()
         {
             if let ExecutorCommand::Restore(checkpoint) = &command {
                 tracker.restored_op.set(Some(checkpoint.head.op));
             }
+            let is_apply = matches!(command, ExecutorCommand::Apply(_));
+            read_start_time
+                .set(matches!(command, ExecutorCommand::Read { .. }).then_some(start_time));
             replies.begin_command(&command);
             match command {
                 ExecutorCommand::Read { connection, read_id, query } if is_expired => {
@@ -273,6 +281,11 @@ pub(super) fn run_executor(
                 _ => executor.handle_command(command, &mut emit),
             }
             replies.wake_threads();
+            if is_apply {
+                lifecycle.latencies.apply.record_duration(start_time.elapsed());
+            } else if read_start_time.take().is_some() {
+                lifecycle.latencies.read.record_duration(start_time.elapsed());
+            }
             if let Some(error) = fatal_error.take() {
                 return Err(error);
             }

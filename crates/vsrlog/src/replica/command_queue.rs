@@ -21,6 +21,8 @@ pub(super) struct Task {
     pub(super) command: ExecutorCommand,
     /// Whether it is a read that the executor must not answer.
     pub(super) is_expired: bool,
+    /// When a read was queued, or another command was started.
+    pub(super) start_time: Instant,
 }
 
 pub(super) struct CommandQueue<'a> {
@@ -96,12 +98,16 @@ impl<'a> CommandQueue<'a> {
         };
         if let Some(turn) = turn {
             self.running_task = Some((now, Some(turn.connection)));
-            return Some(Task { command: turn.read, is_expired: turn.is_expired });
+            return Some(Task {
+                command: turn.read,
+                is_expired: turn.is_expired,
+                start_time: turn.queue_time,
+            });
         }
         let command = self.next_command.take()?;
         self.running_task = Some((now, None));
         self.receive_commands(now);
-        Some(Task { command, is_expired: false })
+        Some(Task { command, is_expired: false, start_time: now })
     }
 
     fn finish_task(&mut self, now: Instant) {
@@ -139,7 +145,7 @@ mod tests {
         let (mut queue, mut now) = (CommandQueue::new(&receiver), Instant::now());
         let run_task = || {
             queue.receive_commands(now);
-            let Task { command, is_expired } = queue.start_task(now, |_| true)?;
+            let Task { command, is_expired, .. } = queue.start_task(now, |_| true)?;
             now += Duration::from_millis(1);
             queue.finish_task(now);
             Some(match command {

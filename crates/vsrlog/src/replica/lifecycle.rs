@@ -19,9 +19,11 @@ use vsrlog_storage::StorageError;
 use vsrlog_transport::{ConnectionError, PoolOptions, ReplicaEvent, ThreadClass, ThreadPool};
 
 use super::ReplicaError;
+use super::metrics::Latencies;
 
 pub(super) struct Lifecycle {
     pub(super) replica: ReplicaId,
+    pub(super) latencies: Latencies,
     data_directory: PathBuf,
     /// The protocol thread hands over if it must, and then requests the stop.
     is_shutting_down: AtomicBool,
@@ -46,6 +48,7 @@ impl Lifecycle {
         let (stop_sender, stop_receiver) = crossbeam_channel::bounded(0);
         Self {
             replica,
+            latencies: Latencies::default(),
             data_directory,
             is_shutting_down: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),

@@ -161,7 +161,7 @@ impl ProtocolHost {
     fn run_entries_turn(&mut self, pending: &mut PendingSends) -> Result<bool, FatalError> {
         let (now, clients) = (Instant::now(), &self.clients);
         let turn = self.query_queues.entries.start_turn(now, |id, _| clients.can_answer(id));
-        let Some(Turn { connection, read, is_expired }) = turn else { return Ok(false) };
+        let Some(Turn { connection, read, is_expired, .. }) = turn else { return Ok(false) };
         if is_expired {
             let (Work::Query(_, message, _) | Work::Entries(message)) = &read;
             self.clients.add_message(connection, create_expiry_notice(message), pending);

@@ -28,7 +28,8 @@ const THREAD_COUNT: usize = 12;
 pub(super) const MAX_REMOTE_THREAD_COUNT: usize = THREAD_COUNT - 4;
 const MAX_CONNECTION_THREAD_COUNT: usize = MAX_REMOTE_THREAD_COUNT / 2;
 
-type QueuedRead = (DeferredRead, Option<StageGuard>);
+/// The time is that at which the read reached the apply thread.
+type QueuedRead = (DeferredRead, Option<StageGuard>, Instant);
 
 #[derive(Default)]
 struct State {
@@ -67,11 +68,11 @@ impl QueryPool {
         }))
     }
 
-    pub(super) fn queue_read(self: &Arc<Self>, read: DeferredRead) {
+    pub(super) fn queue_read(self: &Arc<Self>, read: DeferredRead, arrival_time: Instant) {
         let (connection, read_id) = (read.get_connection(), read.get_read_id());
         let stage = self.clients.read_progress.begin_stage(connection, read_id, ReadStage::Job);
         let mut state = self.lock_state();
-        state.reads.push_read(Instant::now(), connection, (read, stage));
+        state.reads.push_read(Instant::now(), connection, (read, stage, arrival_time));
         self.wake_worker(state);
     }
 
@@ -136,8 +137,9 @@ impl QueryPool {
             ExecutorOutput::Event(event) => self.protocol.send_event(Event::Executor(event)),
             _ => unreachable!("a deferred read yields {output:?}"),
         };
-        while let Some(Turn { connection, read: (read, _stage), is_expired }) =
-            self.wait_for_turn(lifecycle, index)
+        while let Some(Turn {
+            connection, read: (read, _stage, arrival_time), is_expired, ..
+        }) = self.wait_for_turn(lifecycle, index)
         {
             let (start_time, op) = (Instant::now(), read.get_op());
             let run_job = || {
@@ -159,6 +161,7 @@ impl QueryPool {
             {
                 return Err(ReplicaError::Fatal(FatalError::Checkpoint(message)));
             }
+            lifecycle.latencies.read.record_duration(arrival_time.elapsed());
             self.lock_state().reads.finish_turn(connection, start_time.elapsed());
         }
         Ok(())

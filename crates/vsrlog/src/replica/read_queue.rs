@@ -25,6 +25,7 @@ pub(super) struct Turn<T> {
     pub(super) connection: ConnectionId,
     pub(super) read: T,
     pub(super) is_expired: bool,
+    pub(super) queue_time: Instant,
 }
 
 struct Account<T> {
@@ -110,14 +111,15 @@ impl<T> ReadQueue<T> {
             } else if account.waiting.is_empty() && account.running_count == 0 {
                 self.accounts.remove(&connection);
             } else if (is_expired || can_start(connection, account.running_count))
-                && let Some((_, read)) = account.waiting.pop_front()
+                && let Some((expiry_time, read)) = account.waiting.pop_front()
             {
                 self.virtual_time = self.virtual_time.max(used_time);
                 self.waiting_count -= 1;
                 account.running_count += 1;
                 account.used_time += MIN_TURN_COST;
                 self.order.insert((account.used_time, connection));
-                return Some(Turn { connection, read, is_expired });
+                let queue_time = expiry_time - READ_TIMEOUT;
+                return Some(Turn { connection, read, is_expired, queue_time });
             } else {
                 self.suspended.insert(connection);
             }

@@ -95,7 +95,10 @@ pub(super) fn run_writer(
             if matches!(queue[0].operation, WriteOperation::ResetLog(_)) {
                 writer.record_commit(disk_load.get_synced_commit());
             }
-            writer.write_batch(&mut queue)
+            let start_time = Instant::now();
+            let result = writer.write_batch(&mut queue);
+            lifecycle.latencies.sync.record_duration(start_time.elapsed());
+            result
         };
         if preserved_ops != writer.list_preserved_ops() {
             preserved_ops = writer.list_preserved_ops();

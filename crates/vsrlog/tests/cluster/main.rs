@@ -19,6 +19,7 @@ mod history;
 mod large_replies;
 mod local_reads;
 mod membership;
+mod metrics;
 mod new_replica_certificates;
 mod plain_log;
 mod plain_log_writer;
