@@ -2,8 +2,8 @@ import os
 from typing import Any, final
 
 __all__ = [
-    "LogWriter",
     "MAX_BATCH_SIZE",
+    "LogWriter",
     "Notifier",
     "Operation",
     "Session",

@@ -115,8 +115,11 @@ impl CommitTimer {
 mod tests {
     use super::*;
 
-    /// Each step is its time in ms and the primary's view, head and commit. Returns the buckets that are not empty.
-    fn measure_steps(steps: &[(u64, Option<(u32, u64, u64)>)]) -> Vec<(f64, u64)> {
+    /// Its time in ms, and the primary's view, head and commit.
+    type Step = (u64, Option<(u32, u64, u64)>);
+
+    /// Returns the buckets that are not empty.
+    fn measure_steps(steps: &[Step]) -> Vec<(f64, u64)> {
         let (mut timer, histogram) = (CommitTimer::default(), Histogram::default());
         let start_time = Instant::now();
         for &(time_ms, progress) in steps {
