@@ -118,7 +118,6 @@ impl Message {
         let payload = join_payload(header, body)?;
         let has_zero_reserved_bytes = match &payload {
             Payload::DoViewChange(vote, _) => is_zero(&vote.reserved),
-            Payload::Prepare(prepare, _) => is_zero(&prepare.reserved),
             Payload::ViewNotice(notice) => is_zero(&notice.reserved),
             Payload::BodyReceipt(receipt) => is_zero(&receipt.reserved),
             Payload::ForwardedRequest(fields, _) => is_zero(&fields.reserved),

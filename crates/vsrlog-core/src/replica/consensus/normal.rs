@@ -56,9 +56,8 @@ impl Replica {
         entries: &EntryRange,
         entry_points: ReplicaSet,
     ) {
-        let entry_points = self.record_commit_waiters(entries, entry_points);
-        let prepare = Prepare { entry_points, ..Prepare::new(self.log.get_commit(), 0) };
-        self.record_sync_waiters(entries, entry_points);
+        let prepare = self.record_commit_waiters(entries, entry_points);
+        self.record_sync_waiters(entries, prepare);
         self.stream_entries(prepare, entries);
         self.record_entries_sent(entries);
     }
@@ -75,7 +74,7 @@ impl Replica {
             self.repair.received_range_count += 1;
         } else if view == self.view {
             self.record_stream_arrival(sender, entries.get_last_op());
-            self.record_sync_waiters(entries, prepare.entry_points);
+            self.record_sync_waiters(entries, prepare);
         }
         if self.log.find_missing_after(OpNumber(0)).is_some()
             && let Some(entries) = entries.slice_ops(OpNumber(0), self.log.get_head().op)

@@ -5,11 +5,14 @@
 //! a round trip before the primary's commit could arrive. It needs only the acknowledgements that arrive no
 //! later than its own: those of the primary and of its own zone. The primary's `Commit` serves the entry
 //! points in its own zone, and the others when one of those three disks is slow.
+//!
+//! For a large range, a few more messages cost little. Its *origins*, whose clients wait for it, get every
+//! acknowledgement that can complete their quorum, and get it first. See `journal/critical-path.md`.
 
 use std::collections::VecDeque;
 
 use crate::entry::EntryRange;
-use crate::message::{Commit, Payload, PrepareOk, Standing};
+use crate::message::{Commit, Payload, Prepare, PrepareOk, Standing};
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::{Replica, ResendTimer};
 use crate::types::{OpNumber, ReplicaId, ReplicaSet};
@@ -42,6 +45,7 @@ pub(in crate::replica) struct Acknowledgements {
     pub(in crate::replica) ops: [OpNumber; MAX_REPLICA_COUNT],
     resend_timer: ResendTimer,
     sync_waiters: Waiters,
+    origins: Waiters,
     /// Empty at a backup.
     commit_waiters: Waiters,
 }
@@ -53,35 +57,41 @@ impl Acknowledgements {
 }
 
 impl Replica {
-    /// Records at the primary that `entry_points` wait for its new `entries`. Returns the replicas that
-    /// are to count their acknowledgements.
+    /// Records at the primary that `entry_points` wait for its new `entries`. Returns the fields of
+    /// their `Prepare`.
     pub(in crate::replica) fn record_commit_waiters(
         &mut self,
         entries: &EntryRange,
         entry_points: ReplicaSet,
-    ) -> ReplicaSet {
-        let (mut notified, mut counting) = (entry_points, entry_points);
+    ) -> Prepare {
+        let mut notified = entry_points;
+        let mut prepare = Prepare { entry_points, ..Prepare::new(self.log.get_commit(), 0) };
         if entries.compute_encoded_size() >= MIN_AWAITED_RANGE_BYTES {
-            counting = self.membership.iter_replicas().collect();
-            counting
+            prepare.origins = entry_points;
+            prepare.entry_points = self.membership.iter_replicas().collect();
+            (prepare.entry_points)
                 .iter()
                 .filter(|&it| self.is_in_own_zone(it))
                 .for_each(|it| notified.insert(it));
         }
         self.acknowledgements.commit_waiters.add_waiters(entries.get_last_op(), notified);
-        counting
+        prepare
     }
 
-    /// Records that `entry_points` count the acknowledgements of new `entries`.
+    /// Records the replicas that count the acknowledgements of new `entries`, as their `prepare` names them.
     pub(in crate::replica) fn record_sync_waiters(
         &mut self,
         entries: &EntryRange,
-        entry_points: ReplicaSet,
+        prepare: Prepare,
     ) {
-        let waiters = &mut self.acknowledgements.sync_waiters;
-        waiters.take_through(self.known_commit);
-        waiters.add_waiters(entries.get_last_op(), entry_points);
-        if entry_points.contains(self.id) {
+        let Acknowledgements { sync_waiters, origins, .. } = &mut self.acknowledgements;
+        for (waiters, replicas) in
+            [(sync_waiters, prepare.entry_points), (origins, prepare.origins)]
+        {
+            waiters.take_through(self.known_commit);
+            waiters.add_waiters(entries.get_last_op(), replicas);
+        }
+        if prepare.entry_points.contains(self.id) {
             self.confirm_submissions(entries);
         }
     }
@@ -98,14 +108,30 @@ impl Replica {
             return;
         }
         let waiters = self.acknowledgements.sync_waiters.take_through(op);
-        for replica in self.iter_other_replicas() {
+        let origins: ReplicaSet = (self.acknowledgements.origins.take_through(op).iter())
+            .filter(|&it| self.can_complete_quorum(it))
+            .collect();
+        let others = self.iter_other_replicas().filter(|&it| !origins.contains(it));
+        for replica in origins.iter().chain(others) {
             if replica == primary
+                || origins.contains(replica)
                 || waiters.contains(replica) && self.is_early_acknowledger(replica)
             {
                 let boots_checksum = self.get_boots_checksum();
                 self.send_to_replica(replica, Payload::PrepareOk(PrepareOk { op, boots_checksum }));
             }
         }
+    }
+
+    /// Returns whether this replica's acknowledgement reaches `origin` after two crossings between zones. From
+    /// a third zone it takes three.
+    fn can_complete_quorum(&self, origin: ReplicaId) -> bool {
+        let (primary, find_zone) = (self.get_primary(), |it| self.membership.find_zone(it));
+        origin != self.id
+            && self.peers.get_linked().contains(origin)
+            && (self.is_in_own_zone(origin)
+                || self.is_in_own_zone(primary)
+                || find_zone(origin) == find_zone(primary))
     }
 
     /// Returns whether `entry_point` needs this replica's acknowledgement to commit ahead of the primary.

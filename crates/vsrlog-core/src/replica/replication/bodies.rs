@@ -167,7 +167,14 @@ impl Replica {
             .filter(|header| header.body_size as usize >= self.config.large_request_bytes)
             .filter_map(|header| Some((header, self.bodies.store.take_body(header)?)))
             .collect();
-        for backup in self.iter_streamed_backups() {
+        let mut backups: Vec<ReplicaId> = self.iter_streamed_backups().collect();
+        if let Some(origin) = prepare.origins.iter().next() {
+            // The quorum waits for another zone, and that of the origin has the shortest path back to it.
+            let find_zone = |it| self.membership.find_zone(it);
+            backups
+                .sort_by_key(|&it| (self.is_in_own_zone(it), find_zone(it) != find_zone(origin)));
+        }
+        for backup in backups {
             let mut next_op = entries.get_first_op();
             for (header, stored) in distributed.iter().filter(|it| it.1.holders.contains(backup)) {
                 if let Some(preceding) = entries.slice_ops(next_op, header.op - 1) {

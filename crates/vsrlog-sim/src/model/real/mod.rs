@@ -29,7 +29,7 @@ const IGNORED_FIELDS: [&str; 4] =
     ["random: ", "write_count: ", "attempt_count: ", "view_unsynced_since: "];
 /// These decide only timing, repair transfers, the routes of large bodies and the acknowledgements to an entry
 /// point other than the primary, none of which the model has.
-const IGNORED_STRUCTS: [&str; 8] = [
+const IGNORED_STRUCTS: [&str; 9] = [
     " heartbeats: HeartbeatSchedule {",
     " bodies: Bodies {",
     " body_receipts: BodyReceipts {",
@@ -38,6 +38,7 @@ const IGNORED_STRUCTS: [&str; 8] = [
     " health: Health {",
     " idle: IdleState {",
     " sync_waiters: Waiters(",
+    " origins: Waiters(",
 ];
 
 /// Removes from `text` the first structure that begins with `start`, whose last character opens it.
