@@ -207,6 +207,11 @@ impl Driver {
         &self.socket
     }
 
+    /// Returns when the oldest command in the mailbox was queued.
+    pub(crate) fn find_queue_time(&self) -> Option<Instant> {
+        self.mailbox.find_queue_time()
+    }
+
     pub(crate) fn has_commands(&self) -> bool {
         self.mailbox.has_commands()
     }

@@ -5,6 +5,7 @@
 
 use std::mem;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Instant;
 
 use vsrlog_core::message::Message;
 
@@ -70,6 +71,8 @@ impl Drop for PendingSends {
 struct State {
     commands: Vec<Command>,
     queued_bytes: usize,
+    /// When the first of `commands` was queued.
+    queued_at: Option<Instant>,
     is_parked: bool,
     is_closed: bool,
 }
@@ -112,12 +115,17 @@ impl Mailbox {
             return PushOutcome::Dropped;
         }
         state.queued_bytes += size;
+        state.queued_at.get_or_insert_with(Instant::now);
         state.commands.push(command);
         if mem::take(&mut state.is_parked) { PushOutcome::NeedsWakeUp } else { PushOutcome::Queued }
     }
 
     pub(crate) fn wake_driver(&self) {
         (self.wake_driver)();
+    }
+
+    pub(crate) fn find_queue_time(&self) -> Option<Instant> {
+        self.lock_state().queued_at
     }
 
     pub(crate) fn has_commands(&self) -> bool {
@@ -132,7 +140,7 @@ impl Mailbox {
     pub(crate) fn take_commands(&self, commands: &mut Vec<Command>) {
         let mut state = self.lock_state();
         mem::swap(&mut state.commands, commands);
-        state.queued_bytes = 0;
+        (state.queued_bytes, state.queued_at) = (0, None);
         state.is_parked = false;
     }
 

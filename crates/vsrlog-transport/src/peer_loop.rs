@@ -24,8 +24,9 @@ use crate::{PoolOptions, ThreadClass, ThreadPool};
 
 /// Encrypting this many bytes for one peer takes about as long as a wake-up.
 const MIN_OFFLOADED_BYTES: usize = 64 << 10;
-/// The bytes that the loop receives from one peer before a protocol step, in about 0.3 ms.
-const MAX_RECEIVED_BYTES: usize = 256 << 10;
+/// The bytes that the loop receives from one peer before a protocol step, in about 0.5 ms. The largest batch
+/// of a ledger fits, so its connection does not move to a sender thread while it arrives.
+const MAX_RECEIVED_BYTES: usize = 512 << 10;
 
 /// A driver, and the result of its last turn.
 struct Peer {
@@ -119,29 +120,40 @@ impl PeerLoop {
         }
     }
 
-    /// Sends what has been queued for the other replicas, together with the ACKs of what was received.
+    /// Sends what has been queued for the other replicas, together with the ACKs of what was received. The
+    /// peers take turns in the order of their first messages.
     pub fn send_messages(&mut self) {
         self.take_arrivals();
-        self.offload_peers(|peer| peer.driver.get_command_bytes() >= MIN_OFFLOADED_BYTES);
         let now = Instant::now();
-        for peer in &mut self.peers {
+        self.peers.sort_by_cached_key(|peer| peer.driver.find_queue_time().unwrap_or(now));
+        let has_bulk = |peer: &Peer| peer.driver.get_command_bytes() >= MIN_OFFLOADED_BYTES;
+        self.offload_peers(has_bulk, |peer| {
             let is_due = matches!(peer.next_step, NextStep::Wait(Some(time)) if time <= now);
             if is_due || peer.has_work() {
                 peer.next_step = peer.driver.finish_turn();
             }
-        }
-        self.offload_peers(|peer| peer.driver.has_bulk_backlog());
+        });
+        self.offload_peers(|peer| peer.driver.has_bulk_backlog(), |_| {});
     }
 
-    /// Until a sender thread is idle or has started, a peer stays and gets one turn per iteration of the loop.
-    fn offload_peers(&mut self, is_busy: impl Fn(&Peer) -> bool) {
-        let busy_count = self.peers.iter().filter(|peer| is_busy(peer)).count();
-        if busy_count == 0 {
-            return;
-        }
-        let thread_count = self.senders.reserve_threads(self.offloaded_count + busy_count);
-        let idle_count = thread_count.saturating_sub(self.offloaded_count);
-        for peer in self.peers.extract_if(.., |peer| is_busy(peer)).take(idle_count) {
+    /// Moves each busy peer to a sender thread, and calls `run_inline` for each other one, in order. Until a
+    /// sender thread is idle or has started, a busy peer stays and gets one turn per iteration of the loop.
+    fn offload_peers(&mut self, is_busy: impl Fn(&Peer) -> bool, run_inline: impl Fn(&mut Peer)) {
+        let mut idle_count = match self.peers.iter().filter(|peer| is_busy(peer)).count() {
+            0 => 0,
+            busy_count => (self.senders.reserve_threads(self.offloaded_count + busy_count))
+                .saturating_sub(self.offloaded_count),
+        };
+        let offloaded_peers = self.peers.extract_if(.., |peer| {
+            let is_offloaded = idle_count > 0 && is_busy(peer);
+            if is_offloaded {
+                idle_count -= 1;
+            } else {
+                run_inline(peer);
+            }
+            is_offloaded
+        });
+        for peer in offloaded_peers {
             self.offloaded_count += 1;
             let context = Arc::clone(&self.sender_context);
             self.senders.queue_task(move || {

@@ -14,7 +14,7 @@ use super::reassembly::PartialMessage;
 use crate::profile::{MIN_CLIENT_WINDOW_BYTES, get_lane_limits};
 
 /// Bytes read from a stream in one turn, which bounds the delay of other streams.
-const READ_QUANTUM_BYTES: usize = 256 << 10;
+const READ_QUANTUM_BYTES: usize = 512 << 10;
 
 /// The delivered and unprocessed messages of one client, weighted as in [`MessageBatch::new`]. The
 /// protocol handles clients' messages in order, so this bounds how long a flood delays other clients.
