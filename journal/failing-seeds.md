@@ -32,6 +32,7 @@ committed entry, but a run ends at its first violation. Any change of the schedu
 | 318325, 498125 | [A full disk blocked reads](bugs/full-disk-blocks-transfer.md) | `backup_whose_checkpoint_does_not_fit` |
 | 168768, 553889, 693466, 791540 | [Files below the saved bound stayed](bugs/segment-files-below-saved-bound.md) | `file_below_the_deleted_segments_is_recorded`, in `vsrlog-core` |
 | 47699, 140799, 199799, 328449 | [Headers inflated the primary's window](bugs/seed-47699-headers-inflate-window.md) | `acknowledged_headers_do_not_let_the_primary_queue` |
+| 182799, 232349, 533649, 559249, 586949 | [The clients' first windows filled the links into their entry points](credit.md) | `first_windows_of_the_clients_do_not_lower_the_goodput` |
 
 ## Open
 
@@ -40,7 +41,6 @@ The scripts are expected to fail, except that of 990265.
 | Seeds | Cause | Script |
 |---|---|---|
 | 635179 | The disk lost the write that lowers `unlinked_end`, and no boot looks for a segment file below that bound. The file of a deleted segment stays. The script restores such a file instead of losing the write. | `file_of_a_deleted_segment_below_the_saved_bound_is_freed` |
-| 182799, 232349, 533649, 559249, 586949 | The clients' first windows of 512 KiB fill the links into their entry points, and goodput drops for seconds. | `first_windows_of_the_clients_do_not_lower_the_goodput` |
 | 760199 | Inferred: an entry point keeps sending bodies to a backup that trails, and queues 1.15 s of them. | None. Its parameters pass with 100 other schedules. |
 | 11549 (inferred from its parameters), 50449, 303049, 575299, 598949 | The check: the queue for a slow backup includes the headers of small entries, and its bound does not. The excess is about 1%. | `queue_of_small_requests_for_a_slow_backup_is_within_its_bound` |
 | 310599 | The check: a client's survey shares its link of 21 KB/s with a sample of the latency. | `latency_on_the_narrow_link_of_a_client_returns_to_normal` |

@@ -1,5 +1,7 @@
 # The client's window under overload
 
+[Credit](credit.md) has replaced this window.
+
 ## Problem
 
 `overload.toml` offers 15 million transfers/s for two seconds. The cluster could commit about 1.5 million, and instead fell

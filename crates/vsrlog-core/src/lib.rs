@@ -24,6 +24,7 @@ pub mod message;
 pub mod op_gaps;
 pub mod operator;
 pub mod quorum;
+mod recent_bytes;
 pub mod replica;
 mod restart_record;
 pub mod session;

@@ -224,6 +224,8 @@ fn create_samples() -> Vec<Message> {
             body.clone(),
         ),
         Payload::Probe(Probe { sent_at: Instant(1) }),
+        Payload::CreditRequest(CreditRequest { id: 1, min_bytes: 2, max_bytes: 3 }),
+        Payload::Credit(Credit { id: 1, granted_bytes: 2, window_bytes: 3, ..Credit::DEFAULT }),
         Payload::CloseSession(CloseSession { session }),
         Payload::Read(Read { read_id: 1 }, body.clone()),
         Payload::StaleRead(StaleRead { read_id: 1, min_op: op }, body.clone()),

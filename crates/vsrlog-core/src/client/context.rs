@@ -89,6 +89,10 @@ impl Context {
         pending_bytes == 0 || size.saturating_add(HEADER_SIZE) <= available_bytes
     }
 
+    pub(super) fn get_pending_bytes(&self, budget: Budget) -> usize {
+        self.pending_bytes[budget as usize]
+    }
+
     pub(super) fn retain_call(&mut self, call: &Call) {
         self.pending_count += 1;
         self.pending_bytes[call.budget as usize] += call.get_message_size();

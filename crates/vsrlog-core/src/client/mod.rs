@@ -11,6 +11,7 @@
 //! messages, but the timers assume that it rarely does.
 
 mod context;
+mod credit;
 mod error;
 mod queries;
 mod random;
@@ -35,7 +36,9 @@ use self::requests::RequestPipeline;
 use self::reservations::Reservations;
 pub use self::topology::Topology;
 use crate::entry::{Body, MAX_PAYLOAD_SIZE};
-use crate::message::{LogTrimmed, LostHistory, Message, Payload, ReadReply, RejectionReason};
+use crate::message::{
+    CreditRequest, LogTrimmed, LostHistory, Message, Payload, ReadReply, RejectionReason,
+};
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet, SessionId, View};
 
@@ -409,6 +412,14 @@ impl Client {
             }
             Payload::Reply(reply, body) => {
                 self.requests.handle_reply(context, &reply, body.get_bytes().clone());
+            }
+            Payload::Credit(credit) => {
+                let is_awaited = message.sender == self.entry_point
+                    && self.requests.handle_credit(context, credit);
+                if !is_awaited && credit.granted_bytes > 0 {
+                    let release = CreditRequest::create_release(credit.id);
+                    context.send(message.sender, Payload::CreditRequest(release));
+                }
             }
             Payload::ReplyUnavailable(notice) => {
                 self.requests.handle_reply_unavailable(context, &notice);

@@ -1,6 +1,6 @@
 //! The session and its pipeline of requests.
 //!
-//! A request waits without a number until the window has room. From its first transmission on it
+//! A request waits without a number until the window has room and the entry point has given credit. From its first transmission on it
 //! has a number, and the primary admits no later request before it. So a numbered request is
 //! retried until it is answered or the session ends, even if its caller has timed out or
 //! cancelled; that also keeps it ordered before the caller's later requests.
@@ -26,11 +26,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::context::{Call, Context};
+use super::context::{Budget, Call, Context};
+use super::credit::SendCredit;
 use super::window::SendWindow;
 use super::{CallError, CallId, Execution, Reply};
 use crate::message::{
-    self, CloseSession, Payload, Register, Registered, Rejection, RejectionReason,
+    self, CloseSession, Credit, Payload, Register, Registered, Rejection, RejectionReason,
     ReplyUnavailable, Request,
 };
 use crate::session::RequestChain;
@@ -63,8 +64,6 @@ struct NumberedRequest {
     is_reported: bool,
     /// The time of the first transmission.
     numbered_at: Instant,
-    /// When the window last admitted the request.
-    sent_at: Instant,
     transmission_count: u64,
 }
 
@@ -110,6 +109,7 @@ pub(super) struct RequestPipeline {
     /// The size of the unanswered requests before `send_index`.
     in_flight_bytes: usize,
     window: SendWindow,
+    credit: SendCredit,
     retry_time: Option<Instant>,
     retry_count: u32,
     /// When the transport last reported progress, since the last answer or rejection.
@@ -136,7 +136,10 @@ impl RequestPipeline {
     }
 
     pub(super) fn get_next_deadline(&self) -> Option<Instant> {
-        self.retry_time.into_iter().chain(self.resume_time).min()
+        [self.retry_time, self.resume_time, self.credit.get_next_deadline()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub(super) fn push_call(&mut self, context: &mut Context, call: Call) {
@@ -145,7 +148,7 @@ impl RequestPipeline {
             && was_idle
             && context.now - last_answer_time >= context.config.retry_timeout
         {
-            self.window.reset_request_count();
+            self.window.start_burst();
         }
         self.waiting.push_back(call);
         if was_idle {
@@ -211,7 +214,6 @@ impl RequestPipeline {
             let is_rejected = self.last_rejection.is_some_and(|it| it != RejectionReason::Lost);
             let is_probe_answered =
                 self.retry_count > 1 && context.router.is_entry_point_keeping_up();
-            self.window.record_timeout(context.now);
             context.router.handle_timeout(
                 context.now,
                 self.retry_count,
@@ -228,6 +230,16 @@ impl RequestPipeline {
         self.send_requests(context);
     }
 
+    /// Handles a message of the entry point. Returns whether it has the awaited grant.
+    pub(super) fn handle_credit(&mut self, context: &mut Context, credit: Credit) -> bool {
+        let is_awaited = self.credit.handle_credit(credit);
+        if is_awaited && self.in_flight_bytes == 0 {
+            (self.retry_time, self.retry_count) = (None, 0);
+        }
+        self.send_requests(context);
+        is_awaited
+    }
+
     pub(super) fn record_transfer(&mut self, now: Instant) {
         self.transfer_time = Some(now);
     }
@@ -238,9 +250,6 @@ impl RequestPipeline {
             && self.transfer_time.is_some_and(is_recent)
             && context.now - *self.first_postponement_time.get_or_insert(context.now)
                 < self.get_max_postponement();
-        if self.is_retry_postponed {
-            self.window.record_timeout(context.now);
-        }
         self.is_retry_postponed
     }
 
@@ -339,7 +348,7 @@ impl RequestPipeline {
         self.last_use_time = self.last_use_time.max(request.numbered_at);
         let size = call.get_message_size();
         if index < self.send_index {
-            self.window.record_answer(context.now, request.sent_at, size, self.in_flight_bytes);
+            self.window.record_answer(context.now, size);
             self.in_flight_bytes -= size;
         }
         if let Session::Active { last_answer_time, .. } = &mut self.session {
@@ -376,7 +385,7 @@ impl RequestPipeline {
                 Some(index),
             ) => {
                 self.rewind_to(index);
-                self.window.reduce_to(context.now, self.in_flight_bytes);
+                self.window.record_rejection();
                 self.start_backoff(context, reason);
             }
             (RejectionReason::Lost, Some(index)) => {
@@ -412,7 +421,7 @@ impl RequestPipeline {
         if self.first_postponement_time.take_if(|time| context.now - *time >= limit).is_some() {
             self.slow_entry_point_count += 1;
         }
-        self.window.record_new_path();
+        self.credit = SendCredit::default();
         self.rewind_to(0);
         self.send_registration(context);
         self.send_requests(context);
@@ -522,22 +531,8 @@ impl RequestPipeline {
             self.session = Session::Registering(context.draw_nonce());
             self.send_registration(context);
         }
-        // Without a connection, requests stay unnumbered, so that their outcome stays certain.
-        if let Session::Active { registered, .. } = self.session
-            && self.resume_time.is_none()
-            && context.is_entry_point_connected()
-        {
-            while self.window.has_room(self.in_flight_bytes, context.config.max_in_flight_bytes)
-                && self.window.has_reply_room(self.send_index, &context.config)
-                && (self.send_index < self.numbered.len()
-                    || self.number_next_request(context, &registered))
-            {
-                self.transmit_request(context, self.send_index);
-                self.in_flight_bytes += self.numbered[self.send_index].get_unanswered_bytes();
-                self.numbered[self.send_index].sent_at = context.now;
-                self.send_index += 1;
-            }
-        }
+        let demand = self.transmit_allowed_requests(context);
+        self.credit.update_demand(context, demand);
         if self.is_idle() {
             (self.retry_time, self.resume_time, self.retry_count) = (None, None, 0);
         } else if self.retry_time.is_none() {
@@ -546,38 +541,71 @@ impl RequestPipeline {
         }
     }
 
-    /// Returns whether a waiting request got the next number.
-    fn number_next_request(&mut self, context: &mut Context, registered: &Registered) -> bool {
-        if self.may_session_expire(context) {
-            return false;
+    /// If the next request lacks only credit, returns its size and that of all which the window would allow.
+    fn transmit_allowed_requests(&mut self, context: &mut Context) -> Option<(usize, usize)> {
+        let Session::Active { registered, .. } = self.session else { return None };
+        // Without a connection, requests stay unnumbered, so that their outcome stays certain.
+        if self.resume_time.is_some() || !context.is_entry_point_connected() {
+            return None;
         }
-        while self.numbered.len() < registered.max_requests_in_flight.max(1) as usize
-            && !self.is_retry_postponed
-            && let Some(call) = self.waiting.pop_front()
+        let limit_bytes = self.window.get_limit_bytes(context.now, &context.config);
+        while (self.in_flight_bytes == 0 || self.in_flight_bytes < limit_bytes)
+            && self.window.has_reply_room(self.send_index, &context.config)
         {
+            let size = match self.numbered.get(self.send_index) {
+                Some(request) => request.get_unanswered_bytes(),
+                None => self.find_next_call(context, &registered)?.get_message_size(),
+            };
+            if size > 0 && !self.credit.try_use_credit(size, self.in_flight_bytes) {
+                let max_bytes = limit_bytes.min(context.get_pending_bytes(Budget::OtherCalls));
+                return Some((size, max_bytes.saturating_sub(self.in_flight_bytes)));
+            }
+            if self.send_index == self.numbered.len() {
+                self.number_next_request(context.now);
+            }
+            self.transmit_request(context, self.send_index);
+            self.in_flight_bytes += size;
+            self.send_index += 1;
+        }
+        None
+    }
+
+    /// Returns the first waiting request if it may get the next number. It fails those that never will.
+    fn find_next_call(&mut self, context: &mut Context, registered: &Registered) -> Option<&Call> {
+        if self.may_session_expire(context)
+            || self.numbered.len() >= registered.max_requests_in_flight.max(1) as usize
+            || self.is_retry_postponed
+        {
+            return None;
+        }
+        loop {
+            let call = self.waiting.front()?;
             let (size, limit) =
                 (call.body.get_bytes().len(), registered.max_request_bytes as usize);
-            if size > limit {
-                context.finish_call(&call, Err(CallError::RequestTooLarge { size, limit }));
+            let error = if size > limit {
+                CallError::RequestTooLarge { size, limit }
             } else if call.deadline <= context.now {
                 let (execution, last_rejection) = (Execution::NotExecuted, self.last_rejection);
-                context.finish_call(&call, Err(CallError::Timeout { execution, last_rejection }));
+                CallError::Timeout { execution, last_rejection }
             } else {
-                self.chain = self.chain.append_request(call.body.get_checksum().to_u64());
-                let request = NumberedRequest {
-                    id: call.id,
-                    chain: self.chain,
-                    call: Some(call),
-                    is_reported: false,
-                    numbered_at: context.now,
-                    sent_at: context.now,
-                    transmission_count: 0,
-                };
-                self.numbered.push_back(request);
-                return true;
-            }
+                return self.waiting.front();
+            };
+            context.finish_call(call, Err(error));
+            self.waiting.pop_front();
         }
-        false
+    }
+
+    fn number_next_request(&mut self, now: Instant) {
+        let call = self.waiting.pop_front().expect("a request is waiting");
+        self.chain = self.chain.append_request(call.body.get_checksum().to_u64());
+        self.numbered.push_back(NumberedRequest {
+            id: call.id,
+            chain: self.chain,
+            call: Some(call),
+            is_reported: false,
+            numbered_at: now,
+            transmission_count: 0,
+        });
     }
 
     fn transmit_request(&mut self, context: &mut Context, index: usize) {

@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 
 use super::queries::{ANNOUNCED_ANSWER_TIMEOUT, PROGRESS_TIMEOUT};
 use super::*;
-use crate::message::{self, CLIENT, EntryPoints, Registered, Rejection, ViewNotice};
+use crate::message::{self, CLIENT, Credit, EntryPoints, Registered, Rejection, ViewNotice};
 use crate::session::RequestChain;
 use crate::types::{Epoch, RegistrationNonce, RequestNumber, View};
 
@@ -23,6 +23,8 @@ struct Fixture {
     /// The receivers of probes, which `sent` omits.
     probed: Vec<u8>,
     results: BTreeMap<CallId, Result<Reply, CallError>>,
+    /// Whether each request for credit is granted at once, and `sent` omits it.
+    grants_credit: bool,
 }
 
 impl Fixture {
@@ -39,6 +41,7 @@ impl Fixture {
             probed: Vec::new(),
             checksums: BTreeMap::new(),
             results: BTreeMap::new(),
+            grants_credit: true,
         }
     }
 
@@ -55,6 +58,14 @@ impl Fixture {
             match action {
                 ClientAction::Send(replica, Message { payload: Payload::Probe(_), .. }) => {
                     self.probed.push(replica.0)
+                }
+                ClientAction::Send(
+                    replica,
+                    Message { payload: Payload::CreditRequest(request), .. },
+                ) if self.grants_credit => {
+                    let granted_bytes = request.min_bytes;
+                    let credit = Credit { id: request.id, granted_bytes, ..Credit::DEFAULT };
+                    self.deliver_from(replica.0, 1, Payload::Credit(credit));
                 }
                 ClientAction::Send(replica, message) => {
                     if let Payload::Request(request, body) = &message.payload {
@@ -554,15 +565,12 @@ fn large_requests_are_all_resent_only_after_a_confirmed_loss() {
     fixture.deliver_reply(1, 1);
     assert_eq!(fixture.take_requests(), []);
     fixture.advance_to_deadline();
-    // The timeouts have shrunk the window to one such request.
-    assert_eq!(fixture.take_requests(), [(0, 2)]);
-    fixture.deliver_reply(1, 2);
-    assert_eq!(fixture.take_requests(), [(0, 3)]);
+    assert_eq!(fixture.take_requests(), [(0, 2), (0, 3)]);
 }
 
 #[test]
 fn overload_pauses_and_shrinks_the_window() {
-    let (mut fixture, _) = Fixture::with_requests(4, 1);
+    let (mut fixture, _) = Fixture::with_requests(4, 40 << 10);
     fixture.sent.clear();
     fixture.deliver_rejection(1, RejectionReason::Overloaded, 2);
     fixture.deliver_reply(1, 1);
@@ -570,6 +578,29 @@ fn overload_pauses_and_shrinks_the_window() {
     fixture.advance_to_deadline();
     assert!(fixture.now - Instant(0) < ClientConfig::default().retry_timeout);
     assert_eq!(fixture.take_requests(), [(0, 2), (0, 3)]);
+}
+
+#[test]
+fn large_request_waits_for_its_grant_and_the_unused_part_is_released() {
+    let (mut fixture, _) = Fixture::with_requests(1, 1);
+    fixture.deliver_reply(1, 1);
+    fixture.sent.clear();
+    fixture.grants_credit = false;
+    fixture.submit_request(10_000);
+    let [(0, Payload::CreditRequest(request))] = fixture.sent[..] else { panic!("no request") };
+    assert_eq!(request.min_bytes, 10_128);
+    fixture.sent.clear();
+    fixture.advance_to_deadline();
+    assert_eq!(fixture.sent, [(0, Payload::CreditRequest(request))]);
+    fixture.sent.clear();
+
+    let grant = Credit { id: request.id, granted_bytes: 20_000, ..Credit::DEFAULT };
+    let release = Payload::CreditRequest(CreditRequest::create_release(request.id));
+    fixture.deliver_from(1, 1, Payload::Credit(grant));
+    assert_eq!(std::mem::take(&mut fixture.sent), [(1, release.clone())]);
+    fixture.deliver_from(0, 1, Payload::Credit(grant));
+    assert_eq!(fixture.sent.last(), Some(&(0, release)));
+    assert_eq!(fixture.take_requests(), [(0, 2)]);
 }
 
 /// Known bug: equal requests of two runs of a memory image are equal messages, so only one executes.

@@ -1,32 +1,27 @@
-//! How many bytes of requests a client keeps in flight.
+//! How much a client keeps in flight, whatever its entry point allows.
 //!
-//! Under overload, requests should wait at their clients. At the entry point they would overflow its
-//! queue, and each rejection wastes a window of bytes. So the window halves when an answer has waited
-//! in queues for long, and otherwise grows while it limits the client. See `journal/overload.md`.
+//! Credit protects the cluster. These limits protect the client's own link, on which reads and probes wait
+//! behind its requests, and the queue of its replies.
 
 use std::time::Duration;
 
 use super::ClientConfig;
+use crate::recent_bytes::RecentBytes;
 use crate::types::Instant;
 
 /// Two of the ledger's largest batches start at once.
 const INITIAL_BYTES: usize = 512 << 10;
 const MIN_BYTES: usize = 32 << 10;
-/// The latency above the lowest one that counts as a queue. It is far below the retry timeout.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(40);
-/// A delay that remains after this long at the minimum size is not this client's queue.
-const REBASE_INTERVAL: Duration = Duration::from_secs(5);
+/// The client keeps in flight what was answered in this time.
+const TARGET_LATENCY: Duration = Duration::from_secs(1);
 /// The requests that may be in flight whatever the size of their replies.
 const MIN_REQUEST_COUNT: usize = 2;
 
 #[derive(Clone, Debug)]
 pub(super) struct SendWindow {
-    bytes: usize,
-    min_latency: Duration,
-    /// The answers to requests that were sent earlier say nothing about the current size.
-    reduced_at: Instant,
-    /// Since when the size has been below twice `MIN_BYTES`, and the lowest latency since then.
-    minimum_period: Option<(Instant, Duration)>,
+    answered: RecentBytes,
+    /// The part of [`INITIAL_BYTES`] that no answer has replaced.
+    initial_bytes: usize,
     /// A decaying maximum of the sizes of replies.
     reply_bytes: usize,
     /// The limit of the requests in flight, if it is above `initial_request_count`.
@@ -35,21 +30,16 @@ pub(super) struct SendWindow {
 
 impl Default for SendWindow {
     fn default() -> Self {
-        Self {
-            bytes: INITIAL_BYTES,
-            min_latency: Duration::MAX,
-            reduced_at: Instant(0),
-            minimum_period: None,
-            reply_bytes: 0,
-            max_request_count: 0,
-        }
+        let answered = RecentBytes::default();
+        Self { answered, initial_bytes: INITIAL_BYTES, reply_bytes: 0, max_request_count: 0 }
     }
 }
 
 impl SendWindow {
-    /// Returns whether another request may be sent. One is always allowed.
-    pub(super) fn has_room(&self, in_flight_bytes: usize, max_bytes: usize) -> bool {
-        in_flight_bytes == 0 || in_flight_bytes < self.bytes.min(max_bytes)
+    /// Returns the size in flight from which no further request is sent.
+    pub(super) fn get_limit_bytes(&self, now: Instant, config: &ClientConfig) -> usize {
+        let bytes = self.answered.get_bytes(now, TARGET_LATENCY) + self.initial_bytes;
+        (MIN_BYTES + bytes).min(config.max_in_flight_bytes)
     }
 
     /// Returns whether `request_count` requests in flight leave room for the reply to another. A
@@ -72,63 +62,20 @@ impl SendWindow {
         self.max_request_count = limit + usize::from(2 * request_count > limit);
     }
 
-    /// Starts a new burst, whose replies may have another size than those of the last.
-    pub(super) fn reset_request_count(&mut self) {
-        self.max_request_count = 0;
+    /// Starts a new burst, whose requests and replies may have other sizes than those of the last.
+    pub(super) fn start_burst(&mut self) {
+        (self.initial_bytes, self.max_request_count) = (INITIAL_BYTES, 0);
     }
 
-    /// Records the answer to a request of `size` bytes, which `in_flight_bytes` still includes.
-    pub(super) fn record_answer(
-        &mut self,
-        now: Instant,
-        sent_at: Instant,
-        size: usize,
-        in_flight_bytes: usize,
-    ) {
-        let latency = now - sent_at;
-        self.update_min_latency(now, latency);
-        let queue_delay = latency - self.min_latency;
-        if queue_delay > MAX_QUEUE_DELAY {
-            if sent_at >= self.reduced_at {
-                self.reduce_to(now, (self.bytes / 2).max(MIN_BYTES));
-            }
-        } else if self.bytes < INITIAL_BYTES.max(2 * in_flight_bytes) {
-            self.bytes += if queue_delay < MAX_QUEUE_DELAY / 4 { size } else { size / 4 };
-        }
+    /// Records the answer to a request of `size` bytes.
+    pub(super) fn record_answer(&mut self, now: Instant, size: usize) {
+        self.answered.add_bytes(now, TARGET_LATENCY, size);
+        self.initial_bytes = self.initial_bytes.saturating_sub(size / 4);
     }
 
-    fn update_min_latency(&mut self, now: Instant, latency: Duration) {
-        self.min_latency = self.min_latency.min(latency);
-        let (started_at, period_latency) = self.minimum_period.take().unwrap_or((now, latency));
-        if self.bytes >= 2 * MIN_BYTES {
-            return;
-        }
-        let period_latency = period_latency.min(latency);
-        if now - started_at >= REBASE_INTERVAL {
-            self.min_latency = period_latency;
-        } else {
-            self.minimum_period = Some((started_at, period_latency));
-        }
-    }
-
-    /// Records that a request has waited for a whole retry timeout, which is far longer than a queue should be.
-    pub(super) fn record_timeout(&mut self, now: Instant) {
-        self.reduce_to(now, MIN_BYTES);
-    }
-
-    /// Forgets the latency of the previous path. The size stays, so that a move does not add to an overload.
-    pub(super) fn record_new_path(&mut self) {
-        *self = Self {
-            bytes: self.bytes,
-            reply_bytes: self.reply_bytes,
-            max_request_count: self.max_request_count,
-            ..Self::default()
-        };
-    }
-
-    /// Records that the primary admitted only `admitted_bytes`.
-    pub(super) fn reduce_to(&mut self, now: Instant, admitted_bytes: usize) {
-        (self.bytes, self.reduced_at) = (self.bytes.min(admitted_bytes), now);
+    /// Records a refusal, which makes the requests behind the refused one useless.
+    pub(super) fn record_rejection(&mut self) {
+        (self.answered, self.initial_bytes) = Default::default();
     }
 }
 
@@ -136,29 +83,23 @@ impl SendWindow {
 mod tests {
     use super::*;
 
-    /// Answers a full window per round, each after `latency_ms`, and returns the final size.
-    fn run_rounds(
-        window: &mut SendWindow,
-        now: &mut Instant,
-        count: u32,
-        latency_ms: u64,
-    ) -> usize {
-        for _ in 0..count {
-            let (sent_at, bytes) = (*now, window.bytes);
-            *now = *now + Duration::from_millis(latency_ms);
-            (0..bytes / 1024).for_each(|_| window.record_answer(*now, sent_at, 1024, bytes));
+    /// Answers requests of 1 KiB at `kib_per_s` for 20 s, and returns the final limit in KiB.
+    fn run_at_rate(window: &mut SendWindow, now: &mut Instant, kib_per_s: u32) -> usize {
+        for _ in 0..20 * kib_per_s {
+            *now = *now + Duration::from_secs(1) / kib_per_s;
+            window.record_answer(*now, 1024);
         }
-        window.bytes
+        window.get_limit_bytes(*now, &ClientConfig::default()) >> 10
     }
 
     #[test]
-    fn window_halves_once_per_round_of_queueing_and_ignores_distance() {
+    fn limit_follows_the_rate_of_answers() {
         let (mut window, mut now) = (SendWindow::default(), Instant(0));
-        assert_eq!(run_rounds(&mut window, &mut now, 2, 200), 4 * INITIAL_BYTES);
-        assert_eq!(run_rounds(&mut window, &mut now, 1, 300), 2 * INITIAL_BYTES);
-        assert_eq!(run_rounds(&mut window, &mut now, 10, 300), MIN_BYTES);
-        assert!(window.has_room(0, 0) && !window.has_room(MIN_BYTES, usize::MAX));
-        assert_eq!(run_rounds(&mut window, &mut now, 4, 200), INITIAL_BYTES);
+        assert!((220..=240).contains(&run_at_rate(&mut window, &mut now, 200)));
+        assert_eq!(run_at_rate(&mut window, &mut now, 20_000), 8 << 10);
+        assert!((40..=44).contains(&run_at_rate(&mut window, &mut now, 10)));
+        window.start_burst();
+        assert!(window.get_limit_bytes(now, &ClientConfig::default()) > INITIAL_BYTES);
     }
 
     #[test]
@@ -172,22 +113,9 @@ mod tests {
         assert!(!window.has_reply_room(4096, config));
         (0..1024).for_each(|_| window.record_reply(8, 1, config));
         assert!(window.has_reply_room(16_384, config));
-        window.reset_request_count();
+        window.start_burst();
         assert!(!window.has_reply_room(16, config));
         window.record_reply(1 << 20, 1, config);
         assert!(window.has_reply_room(7, config) && !window.has_reply_room(8, config));
-    }
-
-    #[test]
-    fn window_recovers_from_a_lasting_latency_increase() {
-        let (mut window, mut now) = (SendWindow::default(), Instant(0));
-        // Two periods of 4 s at the minimum do not add up.
-        for _ in 0..2 {
-            run_rounds(&mut window, &mut now, 4, 1);
-            assert_eq!(run_rounds(&mut window, &mut now, 48, 100), MIN_BYTES);
-        }
-        assert!(run_rounds(&mut window, &mut now, 12, 100) >= INITIAL_BYTES);
-        // A queue above the new base still reduces it.
-        assert_eq!(run_rounds(&mut window, &mut now, 20, 150), MIN_BYTES);
     }
 }

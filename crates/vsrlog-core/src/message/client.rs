@@ -1,8 +1,10 @@
 //! The fields of messages between a client and a replica.
 
+use std::time::Duration;
+
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
-use super::{EntryPoints, define_wire_struct};
+use super::{EntryPoints, HEADER_SIZE, define_wire_struct};
 use crate::session::RequestChain;
 use crate::types::{Instant, OpNumber, RegistrationNonce, ReplicaId, RequestNumber, SessionId};
 
@@ -46,6 +48,56 @@ define_wire_struct! {
         /// How often the client has sent the request before. Only a retry may have executed already.
         retry_count: u64,
     }
+}
+
+define_wire_struct! {
+    /// Asks the entry point for a grant, without which the next [`Request`] may not be sent. A client repeats it
+    /// while it waits, and keeps its position. Sizes are those of whole messages.
+    CreditRequest {
+        /// Chosen by the client, and not zero. Another id replaces the connection's request or grant.
+        id: u64,
+        /// The size of the next request, or zero to release what remains of the grant with `id`.
+        min_bytes: u64,
+        /// The size of all requests that the client could send at once.
+        max_bytes: u64,
+    }
+}
+
+impl CreditRequest {
+    /// The longest time between two repetitions.
+    pub const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(1);
+
+    /// Returns the message that releases the grant with `id`.
+    pub fn create_release(id: u64) -> Self {
+        Self { id, min_bytes: 0, max_bytes: 0 }
+    }
+}
+
+define_wire_struct! {
+    /// What a client may send to the entry point. The windows apply until the next such message.
+    Credit {
+        /// The [`CreditRequest`] that this grants, or zero.
+        id: u64,
+        /// The size of the requests that may be sent now, whatever is in flight.
+        granted_bytes: u64,
+        /// A request needs no grant while the unanswered ones have at most this size, its own included.
+        window_bytes: u64,
+        /// The same for a small request. One of them may always be in flight.
+        small_window_bytes: u32,
+        /// The size of the largest small request.
+        max_small_bytes: u32,
+    }
+}
+
+impl Credit {
+    /// What a client may send before the first such message of an entry point.
+    pub const DEFAULT: Self = Self {
+        id: 0,
+        granted_bytes: 0,
+        window_bytes: 0,
+        small_window_bytes: 32 << 10,
+        max_small_bytes: HEADER_SIZE as u32 + (4 << 10),
+    };
 }
 
 define_wire_struct! {

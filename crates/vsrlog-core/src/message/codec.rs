@@ -265,12 +265,14 @@ define_commands! {
         Probe = 69,
         RequestEntries = 71,
         CheckOp = 80,
+        CreditRequest = 81,
         Registered = 128,
         Rejection = 131,
         ViewNotice = 132,
         LogTrimmed = 135,
         LostHistory = 144,
         ReplyUnavailable = 150,
+        Credit = 151,
     }
     with_body {
         Chunk = 17,

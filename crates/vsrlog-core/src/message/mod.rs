@@ -89,6 +89,7 @@ pub enum Payload {
     // From a client.
     Register(Register),
     Request(Request, Body),
+    CreditRequest(CreditRequest),
     Probe(Probe),
     CloseSession(CloseSession),
     Read(Read, Body),
@@ -99,6 +100,7 @@ pub enum Payload {
     OperatorRequest(StatusQuery, Body),
     // To a client.
     Registered(Registered),
+    Credit(Credit),
     Reply(Reply, Body),
     ReplyUnavailable(ReplyUnavailable),
     ReadReply(ReadReply, Body),
@@ -190,6 +192,7 @@ impl Payload {
             | Self::ReadIndex(_) => Lane::Control,
             Self::Register(_)
             | Self::Request(..)
+            | Self::CreditRequest(_)
             | Self::Probe(_)
             | Self::CloseSession(_)
             | Self::OperatorRequest(..)
@@ -200,6 +203,7 @@ impl Payload {
             | Self::RequestStatus(_) => Lane::FromClient,
             Self::ReadReply(..) | Self::Entries(..) => Lane::Answers,
             Self::Registered(_)
+            | Self::Credit(_)
             | Self::Reply(..)
             | Self::ReplyUnavailable(_)
             | Self::LogTrimmed(_)

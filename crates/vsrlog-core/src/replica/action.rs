@@ -213,6 +213,8 @@ define_trace_events! {
     ExcludedEntryPoint,
     /// A repeated request or registration was recognized.
     DeduplicatedRequest,
+    /// An entry point granted a request for credit.
+    GrantedCredit,
     /// A request was refused because its entry point's queue was full.
     RejectedOverload,
     /// A request was refused because the log was full.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use vsrlog_core::ProtocolConfig;
 use vsrlog_core::entry::ENTRY_HEADER_SIZE;
-use vsrlog_core::message::{HEADER_SIZE, Heartbeat, Lane, Payload};
+use vsrlog_core::message::{Credit, HEADER_SIZE, Heartbeat, Lane, Payload};
 use vsrlog_core::types::{Instant, ReplicaId};
 
 use super::Verbosity;
@@ -73,6 +73,8 @@ struct Overload {
 #[derive(Default)]
 struct Traffic {
     requests: u64,
+    /// The number of requests among them that are not retries.
+    first_attempt_count: usize,
     /// On the lanes of entries, by replica.
     entries: Vec<u64>,
 }
@@ -152,14 +154,14 @@ impl Overload {
         let traffic = count_traffic(cluster);
 
         self.impair_backups(cluster);
-        let request_count = self.drain_burst(cluster, &clients);
+        let request_count = self.drain_burst(cluster, &clients, &traffic);
         cluster.wait_for_convergence();
 
         let is_shared = self.topology == Topology::EntryPoints;
         let amplification = if is_shared { MAX_SHARED_AMPLIFICATION } else { MAX_AMPLIFICATION };
         let max_bytes = ((request_count * (self.request_bytes + REQUEST_OVERHEAD_BYTES)) as f64
             * amplification) as u64;
-        let Traffic { requests, entries } = traffic.take();
+        let Traffic { requests, entries, .. } = traffic.take();
         assert!(requests <= max_bytes, "overload: clients sent {requests} bytes, over {max_bytes}");
         for (replica, bytes) in entries.into_iter().enumerate() {
             assert!(
@@ -240,7 +242,12 @@ impl Overload {
     }
 
     /// Offers the burst, runs until it is answered, and returns the number of its requests.
-    fn drain_burst(self, cluster: &mut Cluster, clients: &[ClientId]) -> usize {
+    fn drain_burst(
+        self,
+        cluster: &mut Cluster,
+        clients: &[ClientId],
+        traffic: &RefCell<Traffic>,
+    ) -> usize {
         let count_requests = |time: Duration| {
             (self.capacity as f64 * time.as_secs_f64()) as usize / self.request_bytes
         };
@@ -268,6 +275,10 @@ impl Overload {
             let (now, answered_count) = (cluster.get_time(), submitted_count - pending_count);
             if answered_count == request_count {
                 return request_count;
+            }
+            if elapsed_time >= BACKLOG_TIME / 2 {
+                let arrived_count = traffic.borrow().first_attempt_count;
+                self.check_admission(cluster, arrived_count.saturating_sub(answered_count));
             }
             if is_shared {
                 // The clients' first windows take the ingress, and the answers catch up later.
@@ -302,6 +313,23 @@ impl Overload {
         );
     }
 
+    /// Checks that the backlog waits at the clients, while `admitted_count` requests have arrived and have no answer.
+    fn check_admission(self, cluster: &Cluster, admitted_count: usize) {
+        let range_bytes = cluster.get_options().protocol.max_range_bytes.max(self.request_bytes);
+        let entry_point_count = if self.topology == Topology::EntryPoints {
+            cluster.iter_replicas().count()
+        } else {
+            1
+        };
+        let Credit { max_small_bytes, small_window_bytes, .. } = Credit::DEFAULT;
+        let is_small = HEADER_SIZE + self.request_bytes <= max_small_bytes as usize;
+        let max_bytes = entry_point_count * MAX_QUEUE_RANGE_COUNT * range_bytes
+            + (self.capacity as f64 * MAX_QUEUE_TIME.as_secs_f64()) as usize
+            + usize::from(is_small) * self.client_count * small_window_bytes as usize;
+        let bytes = admitted_count * self.request_bytes;
+        assert!(bytes <= max_bytes, "overload: {bytes} bytes are admitted, over {max_bytes}");
+    }
+
     fn check_queues(self, cluster: &Cluster) {
         let range_bytes = cluster.get_options().protocol.max_range_bytes.max(self.request_bytes);
         let max_bytes = (MAX_QUEUE_RANGE_COUNT * range_bytes) as u64
@@ -318,12 +346,13 @@ impl Overload {
 
 fn count_traffic(cluster: &mut Cluster) -> Rc<RefCell<Traffic>> {
     let entries = vec![0; cluster.iter_replicas().count()];
-    let traffic = Rc::new(RefCell::new(Traffic { requests: 0, entries }));
+    let traffic = Rc::new(RefCell::new(Traffic { entries, ..Default::default() }));
     let counts = traffic.clone();
     cluster.copy_packets(move |packet| {
         let (mut counts, payload) = (counts.borrow_mut(), &packet.message.payload);
         let bytes = compute_wire_bytes(&packet.message);
-        if matches!(payload, Payload::Request(..)) {
+        if let Payload::Request(request, _) = payload {
+            counts.first_attempt_count += usize::from(request.retry_count == 0);
             counts.requests += bytes;
         } else if matches!(payload.get_lane(), Lane::Replication | Lane::Bulk)
             && let Node::Replica(replica) = packet.destination
@@ -365,7 +394,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "overload: the goodput is")]
     fn first_windows_of_the_clients_do_not_lower_the_goodput() {
         let mut cluster = Cluster::start(ENTRY_POINTS.create_options(8_000, THREE_ZONES, 0));
         let clients = ENTRY_POINTS.add_clients(&mut cluster);

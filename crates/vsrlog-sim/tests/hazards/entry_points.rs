@@ -12,8 +12,8 @@ use vsrlog_sim::{LinkState, Packet, RuleId, Stage};
 use crate::script::*;
 
 const FAILOVER_BUDGET: Duration = Duration::from_millis(100);
-/// Longer than a client's survey and the review after it.
-const SETTLING_TIME: Duration = Duration::from_secs(6);
+/// Longer than a client's survey and the review after it, and shorter than the 6 s until its next survey.
+const SETTLING_TIME: Duration = Duration::from_millis(5_500);
 
 /// Makes one call every 100 ms.
 fn run_light_load(cluster: &mut Cluster, clients: &[ClientId], duration: Duration) {
@@ -180,8 +180,23 @@ fn distant_entry_point_does_not_count_as_slow() {
 }
 
 #[test]
+fn overload_of_backlogged_entry_points_excludes_none() {
+    assert_eq!(run_overload(true), 0);
+}
+
+#[test]
 fn overload_leaves_a_majority_of_the_entry_points_and_moves_no_client_back_and_forth() {
-    let (mut cluster, _) = start_with_protocol(configure_single_entry_ranges());
+    assert!(run_overload(false) > 0);
+}
+
+/// Overloads the state machines, checks the recommendations and the clients' moves, and returns the number of
+/// exclusions. The requests exceed what an entry point admits only if `is_backlogged`.
+fn run_overload(is_backlogged: bool) -> u64 {
+    let mut protocol = configure_single_entry_ranges();
+    if !is_backlogged {
+        protocol.max_range_bytes = ProtocolConfig::default().max_range_bytes;
+    }
+    let (mut cluster, _) = start_with_protocol(protocol);
     let clients = ALL.map(|replica| add_settled_client(&mut cluster, replica));
     for (replica, factor) in ALL.into_iter().zip([400, 410, 420, 430, 440, 450]) {
         cluster.slow_stage(replica, Stage::Apply, factor);
@@ -193,7 +208,6 @@ fn overload_leaves_a_majority_of_the_entry_points_and_moves_no_client_back_and_f
         (0..1_800).map(|index| cluster.submit_request(clients[index % 6])).collect();
     calls.into_iter().for_each(|call| _ = cluster.wait_for_answer(call));
 
-    assert!(cluster.count_event(TraceEvent::ExcludedEntryPoint) > 0);
     for packet in cluster.get_matched_packets(notices) {
         let Payload::ViewNotice(notice) = packet.message.payload else { unreachable!() };
         assert!(notice.entry_points.replicas.count_replicas() >= 4, "{notice:?}");
@@ -207,6 +221,7 @@ fn overload_leaves_a_majority_of_the_entry_points_and_moves_no_client_back_and_f
         entry_points.pop_if(|last| *last == own);
         assert!(entry_points.len() <= 3, "{entry_points:?}");
     }
+    cluster.count_event(TraceEvent::ExcludedEntryPoint)
 }
 
 #[test]

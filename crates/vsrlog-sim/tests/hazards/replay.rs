@@ -143,6 +143,8 @@ fn lagging_replica_fetches_the_checkpoint_that_its_peers_have_restored() {
         cluster.kill_replica(C);
         cluster.commit_request(client);
         shut_down_replicas(&mut cluster, &[A, B]);
+        // A heartbeat that is still in transit would show C a process that has executed those requests.
+        cluster.run_for(compute_latency_bound(&cluster));
 
         // The view starts before C has a checkpoint to compare.
         cluster.stall_stage(C, Stage::Checkpoint);

@@ -37,24 +37,22 @@ impl DrainWindow {
     }
 
     /// Confirms the ranges up to `op`, and sets the limit to what drains in `target_latency`, within
-    /// `allowed_bytes`. Returns whether the last of them took longer than that.
+    /// `allowed_bytes`.
     pub(in crate::replica) fn confirm_through(
         &mut self,
         now: Instant,
         op: OpNumber,
         target_latency: Duration,
         allowed_bytes: RangeInclusive<usize>,
-    ) -> bool {
-        let mut is_late = false;
+    ) {
         if let Some((sent_at, backlog_bytes)) = self.unconfirmed.release_through(op) {
             let latency = now - sent_at;
             let bytes = (backlog_bytes as f64 * target_latency.div_duration_f64(latency)) as usize;
             // A small backlog that drains in time shows only a lower bound of the rate.
-            is_late = latency > target_latency;
+            let is_late = latency > target_latency;
             self.limit_bytes = if is_late { bytes } else { bytes.max(self.limit_bytes) };
         }
         self.limit_bytes = self.limit_bytes.min(*allowed_bytes.end()).max(*allowed_bytes.start());
-        is_late
     }
 }
 

@@ -8,17 +8,21 @@
 //! - The primary has refused it, or has answered a registration.
 //! - A fence shows that the primary has lost or ignored it. The client is told to resend it.
 //!
-//! Nothing is kept about a client that has no pending submission. Nothing here affects safety: the primary
+//! Apart from its `credit`, nothing is kept about a client that has no pending submission. Nothing here affects safety: the primary
 //! judges every submission, and the executor gives a reply only to the owner of its session.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use crate::config::ProtocolConfig;
 use crate::entry::{EntryHeader, EntryKind, EntryRange};
 use crate::executor::{ExecutorCommand, Retry};
-use crate::message::{Forwarded, Payload, Registered, RejectionReason, Standing, Submission};
+use crate::message::{
+    CreditRequest, Forwarded, Payload, Registered, RejectionReason, Standing, Submission,
+};
 use crate::replica::Replica;
 use crate::replica::action::{Action, TraceEvent};
+use crate::replica::ingress::credit::{CreditIssuer, Load};
 use crate::replica::ingress::fair_queue::{Charge, FairQueue};
 use crate::replica::replication::forwarding::ForwardingStream;
 use crate::types::{
@@ -69,6 +73,7 @@ pub(in crate::replica) struct EntryPoint {
     /// Each item has its arrival index. One that is no longer pending is skipped.
     queue: FairQueue<(u64, ClientIdentity, Submission)>,
     arrival_count: u64,
+    credit: CreditIssuer,
     pub(in crate::replica) stream: ForwardingStream,
     /// The last op, the size and the charges of the submissions in each range that the executor has.
     executing: VecDeque<(OpNumber, usize, Vec<Charge>)>,
@@ -79,13 +84,14 @@ pub(in crate::replica) struct EntryPoint {
 }
 
 impl EntryPoint {
-    pub(in crate::replica) fn new(boot_id: BootId) -> Self {
+    pub(in crate::replica) fn new(boot_id: BootId, config: &ProtocolConfig) -> Self {
         let (pending, queue, executing, retries) = Default::default();
         let stream = ForwardingStream::new(boot_id);
         Self {
             pending,
             queue,
             arrival_count: 0,
+            credit: CreditIssuer::new(config),
             stream,
             executing,
             executing_bytes: 0,
@@ -128,6 +134,14 @@ impl Replica {
         if client.identity.get_role() < ClientRole::Client {
             return self.reject_subject(client.connection, key.0, RejectionReason::NotPermitted);
         }
+        let (now, credit) = (self.get_now(), &mut self.entry_point.credit);
+        match submission {
+            Submission::Register(_) => credit.handle_registration(now, client.connection),
+            Submission::Request(..) => {
+                credit.record_arrival(now, client.connection, submission.get_size())
+            }
+            Submission::Close(_) => credit.handle_session_end(client.connection),
+        }
         if !self.determinism.can_answer_requests() && !matches!(submission, Submission::Close(_)) {
             return self.reject_subject(client.connection, key.0, RejectionReason::Diverged);
         }
@@ -139,7 +153,7 @@ impl Replica {
                 self.end_submission(key);
             }
         }
-        let (now, outstanding_bytes) = (self.get_now(), self.entry_point.get_outstanding_bytes());
+        let outstanding_bytes = self.entry_point.get_outstanding_bytes();
         let EntryPoint { pending, queue, arrival_count, stream, .. } = &mut self.entry_point;
         match pending.entry(key) {
             Entry::Occupied(entry) => {
@@ -160,6 +174,22 @@ impl Replica {
                 self.reject_subject(client.connection, key.0, RejectionReason::Overloaded);
             }
         }
+    }
+
+    pub(in crate::replica) fn handle_credit_request(
+        &mut self,
+        client: ClientAddress,
+        request: CreditRequest,
+    ) {
+        if client.identity.get_role() >= ClientRole::Client {
+            let now = self.get_now();
+            self.entry_point.credit.handle_credit_request(now, client.connection, request);
+        }
+    }
+
+    /// Returns whether requests wait for a cluster that takes them, but more slowly than they come.
+    pub(in crate::replica) fn is_backlogged(&self) -> bool {
+        self.entry_point.credit.is_backlogged(self.get_now())
     }
 
     /// Without this lookup the retry is still forwarded, and a fence makes the client repeat it.
@@ -250,14 +280,30 @@ impl Replica {
         }
         self.release_applied_submissions();
         self.advance_forwarding();
+        self.issue_credit();
+    }
+
+    fn issue_credit(&mut self) {
+        let queued_bytes = self.entry_point.queue.get_bytes();
+        let pending_bytes = queued_bytes + self.entry_point.get_outstanding_bytes();
+        let (now, resend_interval) = (self.get_now(), self.peers.get_resend_interval());
+        let load = Load { pending_bytes, queued_bytes, resend_interval };
+        self.entry_point.credit.issue_credit(now, load);
+        while let Some((connection, credit)) = self.entry_point.credit.poll_message() {
+            if credit.granted_bytes > 0 {
+                self.trace_event(TraceEvent::GrantedCredit);
+            }
+            self.send_to_client(connection, Payload::Credit(credit));
+        }
     }
 
     /// Returns the shares of the applied requests to their clients.
     fn release_applied_submissions(&mut self) {
         let (now, applied_op) = (self.get_now(), self.apply_feed.get_applied_op());
-        let EntryPoint { queue, executing, executing_bytes, .. } = &mut self.entry_point;
+        let EntryPoint { queue, credit, executing, executing_bytes, .. } = &mut self.entry_point;
         while let Some((_, bytes, charges)) = executing.pop_front_if(|(op, ..)| *op <= applied_op) {
             *executing_bytes -= bytes;
+            credit.record_completion(now, bytes);
             queue.release_charges(now, charges, &self.config);
         }
     }

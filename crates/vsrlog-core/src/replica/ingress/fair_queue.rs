@@ -70,6 +70,10 @@ impl<T> FairQueue<T> {
         self.queue.is_empty()
     }
 
+    pub(super) fn get_bytes(&self) -> usize {
+        self.total_bytes
+    }
+
     /// Returns whether an item of `connection` may be pushed. A connection may defer only as many bytes
     /// as remain free, so `n` that flood leave room of `max_queue_bytes / (n + 1)` to the others.
     pub(in crate::replica) fn has_room(

@@ -1,5 +1,6 @@
 pub(super) mod admission;
 mod awaited_data;
+mod credit;
 pub(super) mod drain_window;
 pub(super) mod entry_point;
 pub(super) mod fair_queue;

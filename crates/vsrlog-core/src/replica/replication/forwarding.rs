@@ -27,8 +27,6 @@ use crate::types::{BootId, ClientIdentity, Epoch, Instant, OpNumber, View};
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(40);
 /// The window holds at least this many of the largest ranges.
 const MIN_WINDOW_RANGE_COUNT: usize = 2;
-/// An entry point counts as backlogged for this long after a late confirmation in a full window.
-const BACKLOG_MEMORY: Duration = Duration::from_secs(5);
 /// The shortest time between two bundles under a high load.
 const BUNDLE_INTERVAL: Duration = Duration::from_micros(500);
 
@@ -53,7 +51,6 @@ pub(in crate::replica) struct ForwardingStream {
     /// It counts in tokens instead of ops.
     window: DrainWindow,
     confirmed_token: u64,
-    backlogged_until: Instant,
     fence_timer: ResendTimer,
     /// An answered fence whose op has not gone to the executor.
     committed_fence: Option<ForwardingFence>,
@@ -190,17 +187,7 @@ impl Replica {
         let min_bytes = max_bytes.min(MIN_WINDOW_RANGE_COUNT * self.config.max_range_bytes);
         let (now, stream) = (self.get_now(), &mut self.entry_point.stream);
         let token = OpNumber(stream.confirmed_token.max(stream.first_token - 1));
-        let was_full = stream.window.get_unconfirmed_bytes() >= stream.window.get_limit_bytes();
-        let is_late =
-            stream.window.confirm_through(now, token, target_latency, min_bytes..=max_bytes);
-        if was_full && is_late {
-            stream.backlogged_until = now + BACKLOG_MEMORY;
-        }
-    }
-
-    /// Returns whether submissions wait here for a primary that takes them, but more slowly than they come.
-    pub(in crate::replica) fn is_backlogged(&self) -> bool {
-        self.get_now() < self.entry_point.stream.backlogged_until
+        stream.window.confirm_through(now, token, target_latency, min_bytes..=max_bytes);
     }
 
     /// Returns for how long the first submission has been sent and unconfirmed, in this view and earlier ones.

@@ -1,0 +1,131 @@
+use super::*;
+
+const BATCH_BYTES: usize = 256 << 10;
+
+struct Fixture {
+    issuer: CreditIssuer,
+    now: Instant,
+    load: Load,
+    /// By connection: the window in its last message.
+    windows: BTreeMap<u64, u64>,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let issuer = CreditIssuer::new(&ProtocolConfig::default());
+        Self { issuer, now: Instant(0), load: Load::default(), windows: BTreeMap::new() }
+    }
+
+    fn request_batches(&mut self, connections: impl IntoIterator<Item = u64>) {
+        let request = CreditRequest { id: 1, min_bytes: BATCH_BYTES as u64, max_bytes: 0 };
+        for connection in connections {
+            self.issuer.handle_credit_request(self.now, ConnectionId(connection), request);
+        }
+    }
+
+    fn register_clients(&mut self, connections: impl IntoIterator<Item = u64>) {
+        for connection in connections {
+            self.issuer.handle_registration(self.now, ConnectionId(connection));
+        }
+    }
+
+    /// Returns the connections that get a grant after `delay_ms`.
+    fn issue_after(&mut self, delay_ms: u64) -> Vec<u64> {
+        self.now = self.now + Duration::from_millis(delay_ms);
+        self.issuer.issue_credit(self.now, self.load);
+        let messages: Vec<_> = std::iter::from_fn(|| self.issuer.poll_message()).collect();
+        self.windows.extend(messages.iter().map(|(id, credit)| (id.0, credit.window_bytes)));
+        messages.iter().filter(|(_, it)| it.granted_bytes > 0).map(|(id, _)| id.0).collect()
+    }
+}
+
+#[test]
+fn grants_keep_their_order_and_grow_with_the_completed_bytes() {
+    let mut fixture = Fixture::new();
+    fixture.request_batches(0..40);
+    assert_eq!(fixture.issue_after(0), [0, 1, 2, 3]);
+    fixture.request_batches((4..40).rev());
+    (0..4).for_each(|id| fixture.issuer.record_arrival(fixture.now, ConnectionId(id), BATCH_BYTES));
+    fixture.load.pending_bytes = 4 * BATCH_BYTES;
+    assert_eq!(fixture.issue_after(10), []);
+
+    fixture.issuer.record_completion(fixture.now, std::mem::take(&mut fixture.load.pending_bytes));
+    assert!(fixture.issue_after(0).into_iter().eq(4..12));
+}
+
+#[test]
+fn requests_without_credit_leave_half_of_the_throughput_to_the_grants() {
+    let mut fixture = Fixture::new();
+    fixture.load.pending_bytes = 100 << 20;
+    fixture.request_batches(0..40);
+    let mut grant_count = 0;
+    for _ in 0..20 {
+        fixture.issuer.record_completion(fixture.now, BATCH_BYTES);
+        grant_count += fixture.issue_after(10).len();
+    }
+    assert_eq!(grant_count, 10);
+}
+
+#[test]
+fn dead_clients_delay_a_live_one_by_the_request_timeout_at_most() {
+    let mut fixture = Fixture::new();
+    fixture.request_batches(0..=1000);
+    while !fixture.issue_after(100).contains(&1000) {
+        assert!(fixture.now - Instant(0) <= REQUEST_TIMEOUT + 3 * TARGET_QUEUE_DELAY);
+        fixture.request_batches([1000]);
+    }
+}
+
+#[test]
+fn released_grant_goes_to_the_next_client_and_a_repeated_request_gets_its_grant_again() {
+    let mut fixture = Fixture::new();
+    fixture.request_batches(0..6);
+    fixture.issue_after(0);
+    fixture.request_batches([2]);
+    for (connection, id) in [(0, 1), (1, 7)] {
+        let release = CreditRequest::create_release(id);
+        fixture.issuer.handle_credit_request(fixture.now, ConnectionId(connection), release);
+    }
+    assert_eq!(fixture.issue_after(1), [2, 4]);
+}
+
+#[test]
+fn windows_are_bounded_and_move_from_idle_clients_to_one_that_needs_them() {
+    let mut fixture = Fixture::new();
+    fixture.register_clients(0..100);
+    fixture.issue_after(2_000);
+    assert_eq!(fixture.windows.values().sum::<u64>(), 16 << 20);
+    assert_eq!(fixture.windows[&99], 0);
+
+    fixture.issuer.record_arrival(fixture.now, ConnectionId(0), 1);
+    fixture.request_batches([99]);
+    assert_eq!(fixture.issue_after(0), [99]);
+    fixture.windows.retain(|_, bytes| *bytes > 0);
+    assert!(fixture.windows.keys().eq(&[0, 99]));
+}
+
+#[test]
+fn congestion_revokes_the_windows_and_is_a_backlog_only_during_progress() {
+    let mut fixture = Fixture::new();
+    fixture.register_clients(0..2);
+    fixture.load.pending_bytes = 8 << 20;
+    for (delay_ms, has_windows) in [(0, true), (50, true), (50, false)] {
+        fixture.issue_after(delay_ms);
+        assert!(fixture.windows.values().all(|&bytes| (bytes > 0) == has_windows));
+        assert_eq!(fixture.issuer.is_backlogged(fixture.now), !has_windows);
+    }
+    fixture.issue_after(5_000);
+    assert!(!fixture.issuer.is_backlogged(fixture.now));
+    fixture.issuer.record_completion(fixture.now, 1);
+    fixture.issue_after(1_000);
+    assert!(fixture.issuer.is_backlogged(fixture.now));
+}
+
+#[test]
+fn half_full_queue_allows_each_client_one_small_request() {
+    let mut fixture = Fixture::new();
+    fixture.load.queued_bytes = 32 << 20;
+    fixture.issue_after(0);
+    fixture.issuer.record_arrival(fixture.now, ConnectionId(0), 200);
+    assert_eq!(fixture.issuer.poll_message().unwrap().1.small_window_bytes, 0);
+}
