@@ -20,6 +20,7 @@ check_dependencies() {
 
 check_dependencies "$test_tools|$server_parts" -p fernhollow --no-default-features
 check_dependencies "$test_tools|$server_parts" -p vsrlog-python
+check_dependencies "$test_tools|$server_parts" -p vsrlog-c
 check_dependencies "$test_tools" -p fernhollow --no-default-features --features cli
 check_dependencies "$test_tools" -p vsrlog-cli
 

@@ -8,8 +8,8 @@ use std::hash::{BuildHasher, Hasher};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use rand::TryRng;
-use rand::rngs::SysRng;
+use rand::rngs::{StdRng, SysRng};
+use rand::{RngExt, SeedableRng, TryRng};
 
 const COUNTER_BITS: u32 = 42;
 const COUNTER_MASK: u64 = (1 << COUNTER_BITS) - 1;
@@ -22,15 +22,28 @@ static LAST_STATE: AtomicU64 = AtomicU64::new(0);
 /// Returns a new transfer id: a UUIDv7 with the current time. The ids of a process ascend unless its
 /// clock is set back. It may be called in a forked child.
 pub fn generate_transfer_id() -> u128 {
-    generate_id(&LAST_STATE, || {
-        SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
-    })
+    generate_id(&LAST_STATE, read_wall_time_ms)
+}
+
+/// Returns `count` ids like those of [`generate_transfer_id`]. A system call for each would cost more than all the
+/// rest of a transfer, so one seeds a generator for all of them. Consume the iterator before a `fork`.
+pub fn generate_transfer_ids(count: usize) -> impl Iterator<Item = u128> {
+    let mut generator =
+        StdRng::try_from_rng(&mut SysRng).expect("the operating system provides random bytes");
+    (0..count).map(move |_| compose_id(&LAST_STATE, read_wall_time_ms, generator.random()))
+}
+
+fn read_wall_time_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
 fn generate_id(last_state: &AtomicU64, read_time_ms: impl Fn() -> u64) -> u128 {
     let mut bytes = [0; 16];
     SysRng.try_fill_bytes(&mut bytes).expect("the operating system provides random bytes");
-    let random = u128::from_le_bytes(bytes);
+    compose_id(last_state, read_time_ms, u128::from_le_bytes(bytes))
+}
+
+fn compose_id(last_state: &AtomicU64, read_time_ms: impl Fn() -> u64, random: u128) -> u128 {
     let (mut time_ms, mut counter) = (0, 0);
     // The clock is read in each attempt, so that a delayed thread does not store an earlier time.
     last_state.update(Ordering::SeqCst, Ordering::SeqCst, |state| {
@@ -87,6 +100,12 @@ mod tests {
         for id in ids.into_iter().map(uuid::Uuid::from_u128) {
             assert_eq!((id.get_version_num(), id.get_variant()), (7, uuid::Variant::RFC4122));
         }
+    }
+
+    #[test]
+    fn ids_of_a_batch_are_distinct() {
+        let ids: std::collections::HashSet<_> = generate_transfer_ids(100_000).collect();
+        assert_eq!(ids.len(), 100_000);
     }
 
     /// A fork copies the state.

@@ -26,7 +26,7 @@ pub use client::{
     WriteBatch,
 };
 pub use decisions::{ExportedTransfer, LostFields, TransferState, TransferStateBytes};
-pub use ids::generate_transfer_id;
+pub use ids::{generate_transfer_id, generate_transfer_ids};
 #[cfg(feature = "server")]
 pub use ledger::{Ledger, LedgerLimits};
 pub use records::{

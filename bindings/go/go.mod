@@ -1,0 +1,3 @@
+module vsrlog
+
+go 1.23

@@ -1,0 +1,119 @@
+package vsrlog_test
+
+import (
+	"encoding/json"
+	"math"
+	"os"
+	"testing"
+
+	. "vsrlog"
+)
+
+// createAccounts returns an account without a limit, and one that cannot be overdrawn.
+func createAccounts(t *testing.T, ledger *LedgerClient) (Uint128, Uint128) {
+	ids := GenerateTransferIDs(2)
+	accounts := []Account{
+		{ID: ids[0], Ledger: 7},
+		{ID: ids[1], Ledger: 7, Code: 65535, Flags: AccountDebitsMustNotExceedCredits, UserData: math.MaxUint64},
+	}
+	assertEqual(t, unwrapResult(ledger.CreateAccounts(ctx, accounts)).Results, []AccountResult{AccountResultOK, AccountResultOK})
+	states := unwrapResult(ledger.LookupAccounts(ctx, []Uint128{ids[1], GenerateTransferID()})).Results
+	assertEqual(t, states, []*AccountState{{Account: accounts[1]}, nil})
+	return ids[0], ids[1]
+}
+
+func TestTransfersExecuteOnceAndInOrderAcrossFailover(t *testing.T) {
+	const batchCount, batchSize, maxCallCount = 60, 500, 8
+	ledger := connectLedger(t)
+	bank, customer := createAccounts(t, ledger)
+	export := ledger.ExportTransfers(Position{Op: unwrapResult(ledger.GetSummary(ctx)).Op + 1})
+	defer export.Close()
+	var submitted []Transfer
+	var calls []*Call[BatchReply[TransferOutcome]]
+	for batchIndex := range batchCount {
+		if batchIndex >= maxCallCount {
+			unwrapResult(calls[batchIndex-maxCallCount].Wait(ctx))
+		}
+		for _, id := range GenerateTransferIDs(batchSize) {
+			submitted = append(submitted, Transfer{ID: id, DebitAccountID: bank, CreditAccountID: customer, Amount: 3, Ledger: 7})
+		}
+		calls = append(calls, ledger.StartCreateTransfers(submitted[batchIndex*batchSize:]))
+		if batchIndex == batchCount/2 {
+			killPrimary(t, "LEDGER_PRIMARY_PID")
+		}
+	}
+	for index, state := range readItems(export, len(submitted)) {
+		reply := unwrapResult(calls[index/batchSize].Wait(ctx))
+		assertEqual(t, reply.Results[index%batchSize].Result, TransferResultOK)
+		assertEqual(t, state, TransferState{
+			Transfer: submitted[index], TimestampNs: reply.TimestampNs, Amounts: Amounts{Posted: 3}, Presence: PresenceFound,
+			Position: Position{Op: reply.Op, Index: reply.FirstItemIndex + uint32(index%batchSize)},
+		})
+	}
+	assertEqual(t, unwrapResult(ledger.CreateTransfers(ctx, submitted[:1])).Results[0].Result, TransferResultExists)
+	state := unwrapResult(ledger.LookupAccounts(ctx, []Uint128{bank})).Results[0]
+	assertEqual(t, state.Balance().Int64(), -3*batchCount*batchSize)
+}
+
+func TestHoldsReferencesAndControls(t *testing.T) {
+	ledger := connectLedger(t)
+	bank, customer := createAccounts(t, ledger)
+	ids, reference := GenerateTransferIDs(7), Uint128{Low: 1, High: math.MaxUint64}
+	hold := Transfer{
+		ID: ids[1], DebitAccountID: customer, CreditAccountID: bank, Amount: 80, Ledger: 7, Code: 9, TimeoutS: 3600,
+		Flags: TransferPending | TransferUniqueReference, Reference: reference, UserData: 5, ValueDate: 20300101,
+	}
+	duplicate := hold
+	duplicate.ID = ids[2]
+	first := unwrapResult(ledger.CreateTransfers(ctx, []Transfer{
+		{ID: ids[0], DebitAccountID: bank, CreditAccountID: customer, Amount: 100, Ledger: 7}, hold, duplicate,
+		{ID: ids[3], DebitAccountID: customer, CreditAccountID: bank, Amount: 21, Ledger: 7},
+	}))
+	assertEqual(t, first.Results, []TransferOutcome{{}, {}, {Result: TransferResultDuplicateReference}, {Result: TransferResultExceedsCredits}})
+	assertEqual(t, unwrapResult(ledger.LookupHolds(ctx, ids[:2])).Results, []*Hold{
+		nil, {ID: hold.ID, DebitAccountID: customer, CreditAccountID: bank, RemainingAmount: 80, Ledger: 7, Code: 9},
+	})
+	assertEqual(t, unwrapResult(ledger.LookupReferences(ctx, 7, []Uint128{reference, bank})).Results, []*Uint128{&hold.ID, nil})
+
+	post := Transfer{ID: ids[4], PendingID: hold.ID, Amount: TransferWholeAmount, Flags: TransferPostPending}
+	assertEqual(t, unwrapResult(ledger.CreateTransfers(ctx, []Transfer{post})).Results, []TransferOutcome{{Amount: 80}})
+	states := unwrapResult(ledger.LookupTransfers(ctx, []Uint128{hold.ID, post.ID, ids[6]})).Results
+	assertEqual(t, states[0].Transfer, hold)
+	assertEqual(t, states[1].Amounts, Amounts{Posted: 80, Released: 80})
+	assertEqual(t, states[2], TransferState{Presence: PresenceNotFound, Result: TransferResultUnknown})
+	past := unwrapResult(ledger.LookupAccountsAt(ctx, first.Op, []Uint128{customer})).Results[0]
+	assertEqual(t, []Uint128{past.Debits, past.Credits, past.DebitsPending}, []Uint128{{}, NewUint128(100), NewUint128(80)})
+	export := ledger.ExportTransfers(unwrapResult(ledger.FindPositionAtTime(ctx, first.TimestampNs)))
+	assertEqual(t, readItems(export, 2)[1], states[0])
+
+	update := AccountUpdate{ID: customer, OverdraftLimit: 50, Flags: AccountControlsCreditsFrozen}
+	assertEqual(t, unwrapResult(ledger.UpdateAccounts(ctx, []AccountUpdate{update})).Results, []AccountResult{AccountResultOK})
+	controls := unwrapResult(ledger.LookupAccounts(ctx, []Uint128{customer})).Results[0].Controls
+	assertEqual(t, controls, AccountControls{OverdraftLimit: 50, Version: 1, Flags: update.Flags})
+	payment := Transfer{ID: ids[5], DebitAccountID: bank, CreditAccountID: customer, Amount: 1, Ledger: 7}
+	assertEqual(t, unwrapResult(ledger.CreateTransfers(ctx, []Transfer{payment})).Results[0].Result.String(), "credits_frozen")
+}
+
+func TestInvalidLedgerCallsHaveNoEffect(t *testing.T) {
+	ledger := connectLedger(t)
+	assertRefusal(t, getError(ledger.CreateTransfers(ctx, nil)), ErrorKindInvalidRequest)
+	unwrapResult(ledger.LookupAccounts(ctx, make([]Uint128, MaxBatchSize)))
+	assertRefusal(t, getError(ledger.LookupAccounts(ctx, make([]Uint128, MaxBatchSize+1))), ErrorKindInvalidRequest)
+	assertRefusal(t, getError(ConnectLedger(ctx, t.TempDir()+"/missing.toml", options)), ErrorKindConfig)
+	assertRefusal(t, getError(ConnectLedger(ctx, os.Getenv("LEDGER_CONFIG"), Options{Timeout: -1})), ErrorKindInvalidRequest)
+	wrongClient := unwrapResult(ConnectLedger(ctx, os.Getenv("LOG_CONFIG"), options))
+	defer wrongClient.Close()
+	assertRefusal(t, getError(wrongClient.GetSummary(ctx)), ErrorKindConnect)
+}
+
+func TestUint128KeepsAllBits(t *testing.T) {
+	value := Uint128{High: math.MaxUint64, Low: 2}
+	text := unwrapResult(json.Marshal(value))
+	assertEqual(t, string(text), `"340282366920938463444927863358058659842"`)
+	var decoded Uint128
+	assertEqual(t, json.Unmarshal(text, &decoded), nil)
+	assertEqual(t, decoded, value)
+	for _, text := range []string{"", "-1", "1.5", "340282366920938463463374607431768211456"} {
+		assertRefusal(t, getError(ParseUint128(text)), ErrorKindInvalidRequest)
+	}
+}

@@ -1,0 +1,154 @@
+package vsrlog
+
+import (
+	"context"
+	"fmt"
+)
+
+// Record is a committed record of a plain log.
+type Record struct {
+	Position Position
+	// The time at which the primary ordered its op, in Unix nanoseconds.
+	TimestampNs uint64
+	// It shares the memory of its whole batch, so copy a body that you keep for long.
+	Body []byte
+}
+
+// Next returns the position from which a subscription continues after the item at this one.
+func (position Position) Next() Position {
+	return Position{Op: position.Op, Index: max(position.Index, position.Index+1)}
+}
+
+// String returns the form OP.INDEX, which the commands accept.
+func (position Position) String() string {
+	return fmt.Sprintf("%d.%d", position.Op, position.Index)
+}
+
+// LogClient is a session with a cluster that runs a plain log. Its writes execute in the order in which they start.
+type LogClient struct {
+	*session
+}
+
+// ConnectLog connects to the cluster of a configuration file. The caller must close the client.
+func ConnectLog(ctx context.Context, configPath string, options Options) (*LogClient, error) {
+	s, err := connectSession(ctx, configPath, options)
+	if err != nil {
+		return nil, err
+	}
+	return &LogClient{s}, nil
+}
+
+// Append appends all of records or none, and returns the position of the first once they are synced on a quorum.
+func (log *LogClient) Append(ctx context.Context, records ...[]byte) (Position, error) {
+	return runCall(ctx, log.session, operationAppend, arguments{}, encodeRecords(records), decodePosition)
+}
+
+// StartAppend is like Append, but does not wait. It copies records.
+func (log *LogClient) StartAppend(records ...[]byte) *Call[Position] {
+	return startCall(log.session, operationAppend, arguments{}, encodeRecords(records), decodePosition)
+}
+
+// AppendAfter is like Append, but fails with [ErrorKindPositionMismatch] unless expectedLast equals the result of
+// FindLastPosition. Repeating it after an unknown outcome never appends twice.
+func (log *LogClient) AppendAfter(ctx context.Context, expectedLast Position, records ...[]byte) (Position, error) {
+	args := arguments{Position: expectedLast}
+	return runCall(ctx, log.session, operationAppendAfter, args, encodeRecords(records), decodePosition)
+}
+
+// FindLastPosition returns the position of the last record, or the zero position if there has been none.
+func (log *LogClient) FindLastPosition(ctx context.Context) (Position, error) {
+	return runCall(ctx, log.session, operationFindLastPosition, arguments{}, nil, decodePosition)
+}
+
+// ReadRecords returns up to maxCount records from a position on. It waits for no new record.
+func (log *LogClient) ReadRecords(ctx context.Context, from Position, maxCount uint) ([]Record, error) {
+	args := arguments{Position: from, MaxCount: uint64(maxCount)}
+	return runCall(ctx, log.session, operationReadRecords, args, nil, decodeRecords)
+}
+
+// Subscribe returns the records from a position on.
+func (log *LogClient) Subscribe(from Position) *Subscription[Record] {
+	return openSubscription(log.session, operationSubscribe, arguments{Position: from}, decodeRecords)
+}
+
+// SubscribeAfter returns the records after one that the caller has consumed. Reads fail with [ErrorKindRolledBack]
+// if the log has no record with that position and timestamp.
+func (log *LogClient) SubscribeAfter(consumed Position, timestampNs uint64) *Subscription[Record] {
+	args := arguments{Position: consumed, TimestampNs: timestampNs}
+	if timestampNs == 0 {
+		args.Position = consumed.Next()
+	}
+	return openSubscription(log.session, operationSubscribe, args, decodeRecords)
+}
+
+// GetBounds returns what the log holds.
+func (log *LogClient) GetBounds(ctx context.Context) (LogBounds, error) {
+	return runCall(ctx, log.session, operationGetBounds, arguments{}, nil, decodeItem[LogBounds])
+}
+
+// Trim permanently removes the records before firstOp. It needs [Options.IsOperator].
+func (log *LogClient) Trim(ctx context.Context, firstOp uint64) error {
+	_, err := runCall(ctx, log.session, operationTrim, arguments{Position: Position{Op: firstOp}}, nil, decodeNothing)
+	return err
+}
+
+// StoreOffset stores the position at which consumer continues.
+func (log *LogClient) StoreOffset(ctx context.Context, consumer string, position Position) error {
+	args := arguments{Position: position}
+	_, err := runCall(ctx, log.session, operationStoreOffset, args, []byte(consumer), decodeNothing)
+	return err
+}
+
+// FindOffset returns the stored position of consumer, and whether it has one.
+func (log *LogClient) FindOffset(ctx context.Context, consumer string) (Position, bool, error) {
+	positions, err := runCall(ctx, log.session, operationFindOffset, arguments{}, []byte(consumer), decodeItems[Position])
+	if len(positions) == 0 {
+		return Position{}, false, err
+	}
+	return positions[0], true, nil
+}
+
+// DeleteOffset deletes the stored position of consumer, if it has one.
+func (log *LogClient) DeleteOffset(ctx context.Context, consumer string) error {
+	_, err := runCall(ctx, log.session, operationDeleteOffset, arguments{}, []byte(consumer), decodeNothing)
+	return err
+}
+
+// LogWriter is the only client that may append to a log. The log holds a prefix of its appends, so a success confirms
+// all earlier ones. After one has failed in the cluster, new ones fail with [ErrorKindWriterStopped].
+type LogWriter struct {
+	// The position of the last record before this writer, or the zero position. A recovery replays up to there.
+	PreviousPosition Position
+
+	session *session
+	args    arguments
+}
+
+// AcquireWriter returns the log's only writer. From then on, every other append fails with [ErrorKindFenced].
+func (log *LogClient) AcquireWriter(ctx context.Context) (*LogWriter, error) {
+	return runCall(ctx, log.session, operationAcquireWriter, arguments{}, nil, func(header *completion, _ []byte) *LogWriter {
+		return &LogWriter{header.Position, log.session, arguments{Handle: header.CallID}}
+	})
+}
+
+// Append is like [LogClient.Append]. It starts even if ctx has ended, so that no later append follows a gap.
+func (writer *LogWriter) Append(ctx context.Context, records ...[]byte) (Position, error) {
+	return writer.StartAppend(records...).Wait(ctx)
+}
+
+// StartAppend is like [LogClient.StartAppend].
+func (writer *LogWriter) StartAppend(records ...[]byte) *Call[Position] {
+	return startCall(writer.session, operationAppend, writer.args, encodeRecords(records), decodePosition)
+}
+
+// ReleaseLog ends this writer after its earlier appends, and lets clients append without a writer again.
+func (writer *LogWriter) ReleaseLog(ctx context.Context) error {
+	_, err := runCall(ctx, writer.session, operationReleaseLog, writer.args, nil, decodeNothing)
+	return err
+}
+
+// Close frees the writer. Like a crash, it does not release the log. It always returns nil.
+func (writer *LogWriter) Close() error {
+	writer.session.freeHandle(writer.args.Handle)
+	return nil
+}

@@ -1,0 +1,78 @@
+package vsrlog
+
+import (
+	"context"
+	"iter"
+)
+
+// Subscription returns committed items in log order, each once, across failovers. It waits without a limit while
+// the log is idle. An error or the end of a context loses nothing: the next call continues at the same position.
+//
+// Only one goroutine at a time may read from it. Any may call Close.
+type Subscription[T any] struct {
+	session *session
+	handle  uint64
+	decode  decoder[[]T]
+	// The fetch that has started and whose result has not been returned.
+	fetch *Call[[]T]
+	// The items that were fetched and not returned.
+	buffer []T
+}
+
+func openSubscription[T any](s *session, op operation, args arguments, decode decoder[[]T]) *Subscription[T] {
+	return &Subscription[T]{session: s, handle: startCall(s, op, args, nil, decodeNothing).id, decode: decode}
+}
+
+// NextBatch waits for the next item, and returns it with all that were fetched together with it.
+func (subscription *Subscription[T]) NextBatch(ctx context.Context) ([]T, error) {
+	if err := subscription.fillBuffer(ctx); err != nil {
+		return nil, err
+	}
+	batch := subscription.buffer
+	subscription.buffer = nil
+	return batch, nil
+}
+
+// All iterates over the items until the first error, which it yields. A later iteration continues after the last item.
+func (subscription *Subscription[T]) All(ctx context.Context) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		for {
+			var item T
+			err := subscription.fillBuffer(ctx)
+			if err == nil {
+				item, subscription.buffer = subscription.buffer[0], subscription.buffer[1:]
+			}
+			if !yield(item, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// Close frees the subscription, and fails a read that is waiting. It always returns nil.
+func (subscription *Subscription[T]) Close() error {
+	subscription.session.freeHandle(subscription.handle)
+	return nil
+}
+
+func (subscription *Subscription[T]) fillBuffer(ctx context.Context) error {
+	for ctx.Err() == nil {
+		if len(subscription.buffer) > 0 {
+			return nil
+		}
+		if subscription.fetch == nil {
+			args := arguments{Handle: subscription.handle}
+			subscription.fetch = startCall(subscription.session, operationFetchBatch, args, nil, subscription.decode)
+		}
+		select {
+		case <-ctx.Done():
+		case <-subscription.fetch.done:
+			fetch := subscription.fetch
+			subscription.fetch, subscription.buffer = nil, fetch.result
+			if fetch.err != nil {
+				return fetch.err
+			}
+		}
+	}
+	return newContextError(ctx, ExecutionNotExecuted)
+}

@@ -1,0 +1,135 @@
+package vsrlog;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.StampedLock;
+
+/** Owns a native client, and completes the futures of its calls. */
+final class Session {
+    /** Runs the callers' callbacks. It adds a thread while one waits for another future, so that cannot deadlock. */
+    private static final Executor CALLBACK_POOL = new ForkJoinPool(
+            Runtime.getRuntime().availableProcessors(), ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+
+    private final Map<Long, PendingCall<?>> pendingCalls = new ConcurrentHashMap<>();
+    private final AtomicLong lastCallId = new AtomicLong();
+    /** Its write lock is held while {@code client} is destroyed and set to 0. */
+    private final StampedLock clientLock = new StampedLock();
+    private long client = NativeLibrary.createClient();
+
+    private record PendingCall<T>(CompletableFuture<T> future, Codec.Decoder<T> decoder) {
+        void completeFuture(byte[] bytes) {
+            try {
+                ByteBuffer buffer = Codec.wrapBytes(bytes);
+                Completion header = Completion.readFrom(buffer, 0);
+                buffer.position(Completion.BYTES);
+                if (header.errorKind() == ErrorKind.NONE) {
+                    future.complete(decoder.decodeResult(header, buffer));
+                } else {
+                    String message = StandardCharsets.UTF_8.decode(buffer).toString();
+                    future.completeExceptionally(new VsrlogException(header, message));
+                }
+            } catch (RuntimeException | OutOfMemoryError error) {
+                future.completeExceptionally(error);
+            }
+        }
+    }
+
+    private Session() {
+        if (client == 0) {
+            throw VsrlogException.createRefusal(ErrorKind.OTHER, "cannot start the client's event loop");
+        }
+        Thread dispatcher = new Thread(this::dispatchCompletions, "vsrlog-completions");
+        dispatcher.setDaemon(true);
+        dispatcher.start();
+    }
+
+    static Session connectSession(Path configPath, ClientOptions options) {
+        byte[] path = Codec.encodeText(configPath.toString());
+        ByteBuffer request = Codec.allocateRequest(Codec.NO_ARGUMENTS, (long) ConnectSettings.BYTES + path.length);
+        options.toSettings().writeTo(request, Arguments.BYTES);
+        request.put(Arguments.BYTES + ConnectSettings.BYTES, path);
+        Session session = new Session();
+        try {
+            session.startCall(Operation.CONNECT, request, Codec::decodeNothing).join();
+            return session;
+        } catch (CompletionException error) {
+            session.closeSession();
+            throw VsrlogException.unwrapCause(error);
+        }
+    }
+
+    <T> CompletableFuture<T> startCall(Operation operation, ByteBuffer request, Codec.Decoder<T> decoder) {
+        return startCall(lastCallId.incrementAndGet(), operation, request, decoder);
+    }
+
+    <T> CompletableFuture<T> startCall(Operation operation, Arguments arguments, Codec.Decoder<T> decoder) {
+        return startCall(operation, Codec.allocateRequest(arguments, 0), decoder);
+    }
+
+    /** Starts an operation whose handle is usable at once, and returns that handle. */
+    long openHandle(Operation operation, Arguments arguments) {
+        long callId = lastCallId.incrementAndGet();
+        startCall(callId, operation, Codec.allocateRequest(arguments, 0), Codec::decodeNothing);
+        return callId;
+    }
+
+    void freeHandle(long handle) {
+        startCall(Operation.FREE_HANDLE, Arguments.builder().handle(handle).build(), Codec::decodeNothing);
+    }
+
+    /** The dispatcher then completes the remaining futures, and destroys the client. */
+    void closeSession() {
+        long stamp = clientLock.readLock();
+        try {
+            if (client != 0) {
+                NativeLibrary.closeClient(client);
+            }
+        } finally {
+            clientLock.unlockRead(stamp);
+        }
+    }
+
+    private <T> CompletableFuture<T> startCall(
+            long callId, Operation operation, ByteBuffer request, Codec.Decoder<T> decoder) {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        pendingCalls.put(callId, new PendingCall<>(future, decoder));
+        boolean hasStarted = false;
+        long stamp = clientLock.readLock();
+        try {
+            hasStarted = client != 0 && NativeLibrary.startCall(client, callId, operation.getCode(), request.array());
+        } finally {
+            clientLock.unlockRead(stamp);
+            if (!hasStarted) {
+                pendingCalls.remove(callId);
+                future.completeExceptionally(VsrlogException.createRefusal(ErrorKind.CLOSED, "the client is closed"));
+            }
+        }
+        return future;
+    }
+
+    private void dispatchCompletions() {
+        for (long completion; (completion = NativeLibrary.waitForCompletion(client)) != 0; ) {
+            PendingCall<?> call = pendingCalls.remove(NativeLibrary.getCallId(completion));
+            try {
+                byte[] bytes = NativeLibrary.copyCompletion(completion);
+                CALLBACK_POOL.execute(() -> call.completeFuture(bytes));
+            } catch (OutOfMemoryError error) {
+                CALLBACK_POOL.execute(() -> call.future().completeExceptionally(error));
+            } finally {
+                NativeLibrary.freeCompletion(completion);
+            }
+        }
+        long stamp = clientLock.writeLock();
+        NativeLibrary.destroyClient(client);
+        client = 0;
+        clientLock.unlockWrite(stamp);
+    }
+}

@@ -1,0 +1,59 @@
+package vsrlog;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * Committed items in log order, each once, across failovers. An exception or an interrupt loses nothing: the next
+ * call continues at the same position. Only one thread at a time may read from it. Any may close it.
+ *
+ * @param <T> The type of an item.
+ */
+public final class Subscription<T> implements AutoCloseable {
+    private final Session session;
+    private final long handle;
+    private final Codec.Decoder<List<T>> decoder;
+    /** The fetch that has started and whose result has not been returned. */
+    private CompletableFuture<List<T>> fetch;
+
+    Subscription(Session session, Operation operation, Arguments arguments, Codec.Decoder<List<T>> decoder) {
+        this.session = session;
+        this.handle = session.openHandle(operation, arguments);
+        this.decoder = decoder;
+    }
+
+    /** Waits for the next item, without a limit while the log is idle, and returns it with all that came with it. */
+    public List<T> nextBatch() throws InterruptedException {
+        return nextBatch(Duration.ofNanos(Long.MAX_VALUE));
+    }
+
+    /** Like {@link #nextBatch()}, but returns an empty list after {@code timeout}. */
+    public List<T> nextBatch(Duration timeout) throws InterruptedException {
+        if (fetch == null) {
+            fetch = session.startCall(Operation.FETCH_BATCH, Arguments.builder().handle(handle).build(), decoder);
+        }
+        try {
+            List<T> batch = fetch.get(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
+            fetch = null;
+            return batch;
+        } catch (TimeoutException error) {
+            return List.of();
+        } catch (ExecutionException error) {
+            // After any other failure a fetched batch is lost, so the subscription must not continue.
+            if (error.getCause() instanceof VsrlogException) {
+                fetch = null;
+            }
+            throw VsrlogException.unwrapCause(error);
+        }
+    }
+
+    /** Frees the subscription, and fails a read that is waiting. */
+    @Override
+    public void close() {
+        session.freeHandle(handle);
+    }
+}

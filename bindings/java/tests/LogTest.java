@@ -1,0 +1,121 @@
+package tests;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static tests.Assertions.*;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import vsrlog.*;
+
+final class LogTest {
+    private static final byte[] EMPTY = {};
+
+    private LogTest() {}
+
+    public static void main(String[] arguments) throws Exception {
+        try (LogClient log = LogClient.connect(LOG_CONFIG, OPTIONS)) {
+            testAppendsExecuteOnceAndInOrderAcrossFailover(log);
+            testWritersAndConditionalAppends(log);
+            testOffsetsAndTrim(log);
+            testInterruptLosesNoRecord(log);
+            testCallbacksMayWaitForCalls(log);
+        }
+        testCloseEndsIncompleteCalls();
+    }
+
+    private static void testAppendsExecuteOnceAndInOrderAcrossFailover(LogClient log) throws Exception {
+        int recordCount = 2000;
+        int maxCallCount = 100;
+        try (LogWriter writer = log.acquireWriter().join();
+                Subscription<LogRecord> subscription = log.subscribe(writer.getPreviousPosition().toNext())) {
+            List<CompletableFuture<Position>> calls = new ArrayList<>();
+            for (int index = 0; index < recordCount; index++) {
+                if (index >= maxCallCount) {
+                    calls.get(index - maxCallCount).join();
+                }
+                calls.add(writer.append(Integer.toString(index).getBytes(UTF_8)));
+                if (index == recordCount / 2) {
+                    killPrimary("LOG_PRIMARY_PID");
+                }
+            }
+            List<LogRecord> records = readItems(subscription, recordCount);
+            for (int index = 0; index < records.size(); index++) {
+                assertEqual(new String(records.get(index).body(), UTF_8), Integer.toString(index));
+                assertEqual(records.get(index).position(), calls.get(index).join());
+            }
+            writer.releaseLog().join();
+        }
+    }
+
+    private static void testWritersAndConditionalAppends(LogClient log) throws Exception {
+        LogWriter deposed = log.acquireWriter().join();
+        LogWriter writer = log.acquireWriter().join();
+        assertRefusal(ErrorKind.FENCED, () -> deposed.append(EMPTY).join());
+        assertRefusal(ErrorKind.WRITER_STOPPED, () -> deposed.append(EMPTY).join());
+        Position position = writer.append(new byte[] {1}).join();
+        writer.releaseLog().join();
+        writer.close();
+        assertRefusal(ErrorKind.CLOSED, () -> writer.append(EMPTY).join());
+        assertEqual(log.findLastPosition().join(), position);
+        var mismatch = assertRefusal(ErrorKind.POSITION_MISMATCH, () -> log.appendAfter(Position.ZERO, List.of(EMPTY)).join());
+        assertEqual(mismatch.getPosition(), position);
+        log.appendAfter(position, List.of(EMPTY, new byte[] {2, 3})).join();
+        List<LogRecord> records = log.readRecords(position, 10).join();
+        assertEqual(records.stream().map(record -> new String(record.body(), UTF_8)).toList(), List.of("\1", "", "\2\3"));
+        assertEqual(log.subscribeAfter(position, records.get(0).timestampNs()).nextBatch(), records.subList(1, 3));
+        assertRefusal(ErrorKind.ROLLED_BACK, () -> log.subscribeAfter(position, 1).nextBatch());
+    }
+
+    private static void testOffsetsAndTrim(LogClient log) {
+        Position first = log.append(EMPTY).join();
+        Position second = log.append(EMPTY).join();
+        String consumer = "gr\u00f6\u00dfe \ud83d\udcb6";
+        log.storeOffset(consumer, first.toNext()).join();
+        assertEqual(log.findOffset(consumer).join(), Optional.of(first.toNext()));
+        log.deleteOffset(consumer).join();
+        assertEqual(log.findOffset(consumer).join(), Optional.empty());
+        assertThrows(IllegalArgumentException.class, () -> log.findOffset("\ud83d"));
+        assertRefusal(ErrorKind.INVALID_REQUEST, () -> log.append(new byte[20 << 20]).join());
+
+        assertRefusal(ErrorKind.NOT_PERMITTED, () -> log.trim(second.op()).join());
+        try (LogClient operator = LogClient.connect(LOG_CONFIG, OPTIONS.withOperatorRole())) {
+            assertThrows(IllegalArgumentException.class, () -> operator.trim(-1));
+            operator.trim(second.op()).join();
+        }
+        LogBounds bounds = log.getBounds().join();
+        assertEqual(bounds.lastOp(), second.op());
+        assertEqual(assertRefusal(ErrorKind.TRIMMED, () -> log.readRecords(first, 1).join()).getPosition().op(), bounds.firstOp());
+    }
+
+    private static void testInterruptLosesNoRecord(LogClient log) throws Exception {
+        Subscription<LogRecord> subscription = log.subscribe(log.append(EMPTY).join().toNext());
+        assertEqual(subscription.nextBatch(Duration.ofMillis(20)), List.of());
+        Thread.currentThread().interrupt();
+        assertThrows(InterruptedException.class, subscription::nextBatch);
+        Position position = log.append(EMPTY).join();
+        assertEqual(subscription.nextBatch().get(0).position(), position);
+        new Thread(subscription::close).start();
+        assertRefusal(ErrorKind.CLOSED, subscription::nextBatch);
+    }
+
+    private static void testCallbacksMayWaitForCalls(LogClient log) {
+        List<CompletableFuture<Integer>> calls = new ArrayList<>();
+        for (int index = 0; index < 100; index++) {
+            calls.add(log.append(EMPTY).thenApply(first -> first.compareTo(log.append(EMPTY).join())));
+        }
+        calls.forEach(call -> assertEqual(call.join(), -1));
+    }
+
+    private static void testCloseEndsIncompleteCalls() throws Exception {
+        LogClient log = LogClient.connect(LOG_CONFIG, OPTIONS);
+        Subscription<LogRecord> subscription = log.subscribe(log.append(EMPTY).join().toNext());
+        assertEqual(subscription.nextBatch(Duration.ZERO), List.of());
+        log.close();
+        log.close();
+        assertEqual(assertThrows(VsrlogException.class, subscription::nextBatch).getKind(), ErrorKind.CLOSED);
+        assertRefusal(ErrorKind.CLOSED, () -> log.waitForCapacity().join());
+    }
+}

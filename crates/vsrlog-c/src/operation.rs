@@ -1,0 +1,71 @@
+//! The calls of the interface.
+
+use zerocopy::TryFromBytes;
+
+/// What a call does. Each description names the call's arguments and items, and then its result.
+///
+/// A record among the items is its size as a `uint32_t`, followed by its body. A record in a result is a
+/// `RecordHeader`, followed by its body. A completion of a batch of the ledger has the op, the index of the first
+/// item and the log time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes)]
+#[repr(u8)]
+pub enum Operation {
+    /// Starts the session. The items are `ConnectSettings`, followed by the UTF-8 path of the configuration file.
+    Connect = 1,
+    /// Completes when the client has room for a call of any size, or after the timeout.
+    WaitForCapacity = 2,
+    /// Frees `handle`, and fails its incomplete fetch. It does not release the log of a writer.
+    FreeHandle = 3,
+    /// Returns the next records of the subscription `handle`, or the next `TransferState`s of the export `handle`.
+    /// A handle has at most one incomplete fetch.
+    FetchBatch = 4,
+
+    /// Appends all records or none, through the writer `handle` if that is not 0. It returns the first position.
+    Append = 32,
+    /// Like `Append`, but only if the last record has `position`, or with op 0 if there has been none.
+    AppendAfter = 33,
+    /// Creates the handle of the log's only writer. It returns the last position before that writer, or op 0.
+    AcquireWriter = 34,
+    /// Ends the writer `handle`, and lets clients append without a writer again.
+    ReleaseLog = 35,
+    /// Returns the position of the last record, or op 0.
+    FindLastPosition = 36,
+    /// Returns up to `max_count` records from `position` on, and waits for no new one.
+    ReadRecords = 37,
+    /// Creates the handle of a subscription from `position`, which is usable at once. Unless `timestamp_ns` is 0, it
+    /// skips the record at `position`, and checks that it has that time.
+    Subscribe = 38,
+    /// Returns `LogBounds`.
+    GetBounds = 39,
+    /// Removes the records before the op of `position`.
+    Trim = 40,
+    /// Stores `position` as the offset of the consumer whose UTF-8 name is the items.
+    StoreOffset = 41,
+    /// Returns the `Position` that is stored for the consumer that the items name, or no item.
+    FindOffset = 42,
+    /// Deletes the offset of the consumer that the items name.
+    DeleteOffset = 43,
+
+    /// Takes `Account`s, and returns an `AccountResult` for each.
+    CreateAccounts = 64,
+    /// Takes `AccountUpdate`s, and returns an `AccountResult` for each.
+    UpdateAccounts = 65,
+    /// Takes `Transfer`s, and returns a `TransferOutcome` for each.
+    CreateTransfers = 66,
+    /// Takes ids, and returns an `AccountState` for each, which is all zeros for an unknown id.
+    LookupAccounts = 67,
+    /// Like `LookupAccounts`, with the totals exactly after the op of `position`.
+    LookupAccountsAt = 68,
+    /// Takes ids, and returns a `TransferState` for each.
+    LookupTransfers = 69,
+    /// Takes ids, and returns a `Hold` for each, which is all zeros unless that hold is open.
+    LookupHolds = 70,
+    /// Takes unique references of `ledger`, and returns for each the id of its transfer, or 0.
+    LookupReferences = 71,
+    /// Returns a `Summary`.
+    GetSummary = 72,
+    /// Returns the position from which an export has the transfers since `timestamp_ns`.
+    FindOpAtTime = 73,
+    /// Creates the handle of an export from `position` with `flags`, which is usable at once.
+    ExportTransfers = 74,
+}
