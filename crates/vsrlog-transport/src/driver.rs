@@ -343,8 +343,14 @@ impl Driver {
             return;
         }
         let Packet { source, local_ip, bytes } = packet;
+        // A stateless reset has random bytes where other packets have the route.
+        let may_be_reset = self.acceptor.is_none() && read_route(&bytes) != Some(self.route);
         self.send_buffer.clear();
-        match self.endpoint.handle(now, source, local_ip, None, bytes, &mut self.send_buffer) {
+        let event = self.endpoint.handle(now, source, local_ip, None, bytes, &mut self.send_buffer);
+        if may_be_reset && !matches!(event, Some(DatagramEvent::ConnectionEvent(..))) {
+            self.paths.record_unverified_reset(now, source);
+        }
+        match event {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                 let Slot { connection, backlog, .. } = self.activate_slot(handle);
                 *backlog = None;

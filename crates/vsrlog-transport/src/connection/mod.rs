@@ -501,10 +501,15 @@ impl Connection {
                 match self.prober.poll_action(now, self.quic.rtt()) {
                     Some(ProbeAction::SendPing { bypasses_window }) => {
                         self.send_ping(bypasses_window);
-                        if context.profile == Profile::ClientDialer
-                            && self.prober.is_silence_report_due(now, self.quic.rtt())
-                        {
-                            (self.owner.sink)(link, LinkEvent::Silent);
+                        if self.prober.is_silence_report_due(now, self.quic.rtt()) {
+                            // An acceptor that restarted with another private key has other reset tokens.
+                            // A forged reset can end only a connection that is already silent.
+                            if self.packet_sizer.has_unverified_reset_since(self.received_at) {
+                                return Err(ConnectionError::Reset);
+                            }
+                            if context.profile == Profile::ClientDialer {
+                                (self.owner.sink)(link, LinkEvent::Silent);
+                            }
                         }
                     }
                     Some(ProbeAction::GiveUp) => return Err(no_response),

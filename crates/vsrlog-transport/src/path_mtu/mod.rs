@@ -34,6 +34,8 @@ struct Path {
     local_ip: Option<IpAddr>,
     route: u8,
     discovery: Discovery,
+    /// The arrival of the last stateless reset whose token matched no connection.
+    unverified_reset_at: Option<Instant>,
 }
 
 impl Path {
@@ -90,6 +92,12 @@ impl PathTable {
         true
     }
 
+    pub(crate) fn record_unverified_reset(&self, now: Instant, source: SocketAddr) {
+        if let Some(path) = self.paths.get(&source).and_then(Weak::upgrade) {
+            lock_path(&path).unverified_reset_at = Some(now);
+        }
+    }
+
     fn join_path(&mut self, now: Instant, quic: &Connection) -> Arc<Mutex<Path>> {
         let (peer, local_ip) = (quic.remote_address(), quic.local_ip());
         if let Some(path) = self.paths.get(&peer).and_then(Weak::upgrade) {
@@ -99,7 +107,8 @@ impl PathTable {
             self.paths.retain(|_, path| path.strong_count() > 0);
             self.max_length = 2 * self.paths.len();
         }
-        let path = Path { peer, local_ip, route: self.route, discovery: Discovery::new(now) };
+        let discovery = Discovery::new(now);
+        let path = Path { peer, local_ip, route: self.route, discovery, unverified_reset_at: None };
         let path = Arc::new(Mutex::new(path));
         self.paths.insert(peer, Arc::downgrade(&path));
         path
@@ -122,6 +131,11 @@ impl PacketSizer {
 
     pub(crate) fn join_path(&mut self, now: Instant, quic: &Connection, table: &mut PathTable) {
         self.path = Some(table.join_path(now, quic));
+    }
+
+    /// Returns whether the peer's address has sent a stateless reset with an unknown token after `time`.
+    pub(crate) fn has_unverified_reset_since(&self, time: Instant) -> bool {
+        self.path.as_ref().is_some_and(|path| lock_path(path).unverified_reset_at > Some(time))
     }
 
     /// Returns the size of the next packets. Call it before each quantum of sending.

@@ -239,3 +239,32 @@ fn stalled_thread_delays_no_other_and_causes_no_reconnection() {
     (1..20).for_each(|_| assert_eq!(lanes.recv_timeout(TIMEOUT), Ok(Lane::Bulk)));
     assert_eq!(acceptor.get_statistics().established_connection_count, 2);
 }
+
+#[test]
+fn restart_with_another_key_is_detected_before_the_silence_timeout() {
+    let cluster = Cluster::new();
+    let (dialer, relay, acceptor) = connect_pair(&cluster, HEALTHY);
+    let client =
+        cluster.start_client(cluster.configure_client(&[dialer.get_address(), relay.address]));
+    client.wait_for_event(|it| matches!(it, ClientEvent::Connected(ReplicaId(1))).then_some(()));
+
+    relay.set_conditions(CUT);
+    drop(acceptor);
+    std::thread::sleep(Duration::from_millis(200));
+    // Each call issues a new private key.
+    let acceptor = cluster.start_replica(1, &[]);
+    relay.set_destination(acceptor.get_address());
+    relay.set_conditions(HEALTHY);
+
+    let replica_error = dialer.wait_for_event(|event| match event {
+        ReplicaEvent::ReplicaDisconnected(_, error) => Some(error),
+        _ => None,
+    });
+    let client_error = client.wait_for_event(|event| match event {
+        ClientEvent::Disconnected(_, error) => Some(error),
+        _ => None,
+    });
+    assert_eq!([replica_error, client_error], [ConnectionError::Reset, ConnectionError::Reset]);
+    dialer.wait_for_connections(5);
+    assert_delivery_on_both_connections(&dialer, &acceptor, 4);
+}
