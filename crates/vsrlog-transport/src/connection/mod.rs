@@ -348,13 +348,17 @@ impl Connection {
             writer.write_queue(&mut self.quic, usize::MAX);
         }
         let packet_size = self.packet_sizer.update_size(now, &mut self.quic);
+        let is_offloaded = self.packet_sizer.is_offload_enabled;
         for batch_index in 0..SEND_QUANTUM_BATCH_COUNT {
             if socket.is_send_blocked() {
                 break;
             }
             let is_urgent = mem::take(&mut self.is_next_packet_urgent);
-            let segment_count =
-                if is_urgent { 1 } else { socket.get_max_segment_count(packet_size) };
+            let segment_count = if is_urgent || !is_offloaded {
+                1
+            } else {
+                socket.get_max_segment_count(packet_size)
+            };
             buffer.clear();
             self.prober.set_window_bypassed(is_urgent);
             let transmit = self.quic.poll_transmit(now, segment_count, buffer);
@@ -370,12 +374,14 @@ impl Connection {
             let is_dialing = self.is_opening() && self.target.is_some() && self.is_peer_heard();
             let copy_count = self.prober.handle_sent(now, &transmit, &statistics);
             let copy_count = copy_count.max(1 + usize::from(is_dialing));
-            if batch_index == 0 && transmit.segment_size.is_none() && !is_urgent {
+            if !is_offloaded {
+                (0..copy_count).for_each(|_| socket.send_batch(&transmit, buffer));
+            } else if batch_index == 0 && transmit.segment_size.is_none() && !is_urgent {
                 (0..copy_count).for_each(|_| socket.queue_packet(&transmit, buffer));
             } else {
                 socket.send_copies(&transmit, buffer, copy_count);
             }
-            self.packet_sizer.handle_sent(now, &self.quic, &transmit, socket);
+            self.packet_sizer.handle_sent(now, &statistics.path, &transmit, copy_count, socket);
         }
         true
     }
@@ -501,6 +507,7 @@ impl Connection {
                 match self.prober.poll_action(now, self.quic.rtt()) {
                     Some(ProbeAction::SendPing { bypasses_window }) => {
                         self.send_ping(bypasses_window);
+                        self.packet_sizer.is_ack_overdue |= bypasses_window;
                         if self.prober.is_silence_report_due(now, self.quic.rtt()) {
                             // An acceptor that restarted with another private key has other reset tokens.
                             // A forged reset can end only a connection that is already silent.

@@ -26,9 +26,9 @@ const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 /// Added to two RTTs for the time after which an ACK or an echo is overdue.
 const RESPONSE_ALLOWANCE: Duration = Duration::from_millis(6);
 /// The pairs that are sent after a timeout, and after each small echo.
-const PAIR_COUNT: usize = 2;
+pub(super) const PAIR_COUNT: usize = 2;
 /// Four round trips of doubling.
-const FALLBACK_ECHO_COUNT: u32 = 30;
+pub(super) const FALLBACK_ECHO_COUNT: u32 = 30;
 /// Bounds the backoff of the pairs to a silent peer.
 const MAX_PAIR_INTERVAL: Duration = Duration::from_millis(100);
 

@@ -4,20 +4,25 @@
 //! probes. quinn's own discovery is off, because it takes random loss for a smaller MTU
 //! (`journal/path-mtu.md`). Probes are not QUIC packets, so their loss causes no retransmission and
 //! no congestion signal. There are no timers: a path probes only while it carries large packets.
+//!
+//! The same probes show whether a path carries the batches of segmentation offload (see [`offload`]).
 
 mod discovery;
+mod offload;
 mod probe;
 mod quic_config;
 
+use std::mem;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Instant;
 
 use foldhash::HashMap;
-use quinn_proto::{Connection, Transmit};
+use quinn_proto::{Connection, PathStats, Transmit};
 
 use self::discovery::Discovery;
+use self::offload::OffloadCheck;
 use self::probe::{Probe, ProbeKind};
 pub(crate) use self::quic_config::QuicConfig;
 use crate::congestion::{PathSignals, get_path_signals};
@@ -34,6 +39,7 @@ struct Path {
     local_ip: Option<IpAddr>,
     route: u8,
     discovery: Discovery,
+    offload: OffloadCheck,
     /// The arrival of the last stateless reset whose token matched no connection.
     unverified_reset_at: Option<Instant>,
 }
@@ -42,7 +48,15 @@ impl Path {
     fn send_probes(&mut self, socket: &mut PacketSocket) {
         while let Some((size, token)) = self.discovery.poll_probe() {
             let probe = Probe { kind: ProbeKind::Request, route: self.route, size, token };
-            probe.send(socket, self.peer, self.local_ip);
+            probe.send(1, socket, self.peer, self.local_ip);
+        }
+        while let Some((segment_count, token)) = self.offload.poll_probe() {
+            let size = self.discovery.get_packet_size();
+            // A kernel without offload sends no batches, so none can be dropped.
+            if socket.get_max_segment_count(size.into()) > 1 {
+                let probe = Probe { kind: ProbeKind::Request, route: self.route, size, token };
+                probe.send(segment_count, socket, self.peer, self.local_ip);
+            }
         }
     }
 }
@@ -75,11 +89,23 @@ impl PathTable {
     ) -> bool {
         let Some(probe) = Probe::decode(&packet.bytes) else { return false };
         if probe.kind == ProbeKind::Request {
-            Probe { kind: ProbeKind::Echo, ..probe }.send(socket, packet.source, packet.local_ip);
+            Probe { kind: ProbeKind::Echo, ..probe }.send(
+                1,
+                socket,
+                packet.source,
+                packet.local_ip,
+            );
         } else if let Some(path) = self.paths.get(&packet.source).and_then(Weak::upgrade) {
             let mut path = lock_path(&path);
             let (peer, previous_size) = (path.peer, path.discovery.get_packet_size());
             path.discovery.handle_echo(now, probe.size, probe.token);
+            let was_offloaded = path.offload.is_enabled();
+            path.offload.handle_echo(probe.token);
+            if was_offloaded && !path.offload.is_enabled() {
+                tracing::warn!(
+                    "batches of UDP segmentation offload do not reach {peer}, so packets are sent singly"
+                );
+            }
             path.send_probes(socket);
             let size = path.discovery.get_packet_size();
             if size < previous_size {
@@ -107,8 +133,8 @@ impl PathTable {
             self.paths.retain(|_, path| path.strong_count() > 0);
             self.max_length = 2 * self.paths.len();
         }
-        let discovery = Discovery::new(now);
-        let path = Path { peer, local_ip, route: self.route, discovery, unverified_reset_at: None };
+        let (route, discovery, offload) = (self.route, Discovery::new(now), OffloadCheck::new(now));
+        let path = Path { peer, local_ip, route, discovery, offload, unverified_reset_at: None };
         let path = Arc::new(Mutex::new(path));
         self.paths.insert(peer, Arc::downgrade(&path));
         path
@@ -121,12 +147,24 @@ pub(crate) struct PacketSizer {
     signals: Arc<PathSignals>,
     /// Absent until the peer is authenticated.
     path: Option<Arc<Mutex<Path>>>,
+    /// The path's state at the last [`Self::update_size`]. A handshake has no path, and uses no offload.
+    pub(crate) is_offload_enabled: bool,
+    /// The last value of quinn's counter of lost packets, and whether an ACK has been overdue since.
+    lost_packet_count: u64,
+    pub(crate) is_ack_overdue: bool,
 }
 
 impl PacketSizer {
     /// `quic` was created from `config`.
     pub(crate) fn new(config: QuicConfig, quic: &Connection) -> Self {
-        Self { config, signals: get_path_signals(quic), path: None }
+        Self {
+            config,
+            signals: get_path_signals(quic),
+            path: None,
+            is_offload_enabled: false,
+            lost_packet_count: 0,
+            is_ack_overdue: false,
+        }
     }
 
     pub(crate) fn join_path(&mut self, now: Instant, quic: &Connection, table: &mut PathTable) {
@@ -141,7 +179,8 @@ impl PacketSizer {
     /// Returns the size of the next packets. Call it before each quantum of sending.
     pub(crate) fn update_size(&mut self, now: Instant, quic: &mut Connection) -> usize {
         if let Some(path) = &self.path {
-            let discovery = &mut lock_path(path).discovery;
+            let Path { discovery, offload, .. } = &mut *lock_path(path);
+            self.is_offload_enabled = offload.is_enabled();
             discovery.handle_delivered(self.signals.max_acknowledged_size.swap(0, Relaxed));
             if discovery.get_packet_size() != quic.current_mtu() {
                 self.config.set_packet_size(now, quic, discovery.get_packet_size());
@@ -152,16 +191,26 @@ impl PacketSizer {
 
     /// Takes note of a batch that was just sent, and sends the probes that are due after it.
     pub(crate) fn handle_sent(
-        &self,
+        &mut self,
         now: Instant,
-        quic: &Connection,
+        statistics: &PathStats,
         batch: &Transmit,
+        copy_count: usize,
         socket: &mut PacketSocket,
     ) {
         let Some(path) = &self.path else { return };
+        // The socket also forms batches, from copies and from the packets of a path's connections.
+        let is_shared = Arc::strong_count(path) > 1;
         let mut path = lock_path(path);
         let size = batch.segment_size.unwrap_or(batch.size) as u16;
-        path.discovery.handle_sent(now, size, quic.rtt());
+        path.discovery.handle_sent(now, size, statistics.rtt);
+        if batch.size >= path.discovery.get_packet_size().into() || copy_count > 1 || is_shared {
+            path.offload.handle_batch(now);
+        }
+        let previous_count = mem::replace(&mut self.lost_packet_count, statistics.lost_packets);
+        if mem::take(&mut self.is_ack_overdue) || previous_count != statistics.lost_packets {
+            path.offload.handle_loss(now);
+        }
         path.send_probes(socket);
     }
 }

@@ -58,15 +58,18 @@ impl Probe {
         bytes
     }
 
+    /// Sends `segment_count` copies in one batch.
     pub(super) fn send(
         self,
+        segment_count: usize,
         socket: &mut PacketSocket,
         destination: SocketAddr,
         src_ip: Option<IpAddr>,
     ) {
-        let bytes = self.encode();
+        let bytes = self.encode().repeat(segment_count);
         let size = bytes.len();
-        let transmit = Transmit { destination, ecn: None, size, segment_size: None, src_ip };
+        let segment_size = (segment_count > 1).then_some(size / segment_count);
+        let transmit = Transmit { destination, ecn: None, size, segment_size, src_ip };
         socket.send_batch(&transmit, &bytes);
     }
 }

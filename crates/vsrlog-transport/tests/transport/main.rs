@@ -6,6 +6,7 @@ mod damage;
 mod delivery;
 mod expiry;
 mod limits;
+mod offload;
 mod path_mtu;
 mod raw_client;
 mod recovery;
