@@ -54,7 +54,7 @@ pub struct ProtocolConfig {
     pub large_request_bytes: usize,
     /// The rate from which requests below 64 KiB wait for up to 1.5 ms, so that they share messages.
     pub batching_ops_per_s: u64,
-    /// The largest number of sessions.
+    /// The largest number of sessions. Operators may register 16 more.
     pub max_sessions: usize,
     /// The largest number of requests that a session may have in flight.
     pub max_requests_in_flight: u16,
@@ -177,6 +177,11 @@ pub struct InvalidConfig {
 }
 
 impl ProtocolConfig {
+    /// Returns the idle time after which a registration may replace one of the newest sessions of a full table.
+    pub fn get_eviction_timeout_ms(&self) -> u64 {
+        self.session_timeout_ms.min(4_000)
+    }
+
     /// Returns the stall or lag after which a replica is not ready: five times the larger of
     /// `lag_timeout_ms` and `suspicion_timeout_ms`.
     pub fn get_health_timeout(&self) -> Duration {

@@ -14,6 +14,8 @@ use vsrlog_core::types::{Checksum, Instant, SessionId};
 pub(crate) struct SessionChecker {
     /// The true time before which no session may expire. It is zero once a monotonic clock has been wrong.
     min_idle_time: Duration,
+    /// The same for an eviction by a registration.
+    min_eviction_idle_time: Duration,
     /// The sessions that a client has asked to close.
     closed: BTreeSet<SessionId>,
     /// When each entry that is not checked yet was created.
@@ -27,11 +29,19 @@ impl SessionChecker {
     pub(crate) fn new(config: &ProtocolConfig) -> Self {
         let (closed, creation_times, active_times) = Default::default();
         let min_idle_time = Duration::from_millis(config.session_timeout_ms);
-        Self { min_idle_time, closed, creation_times, active_times, checked_count: 0 }
+        let min_eviction_idle_time = Duration::from_millis(config.get_eviction_timeout_ms());
+        Self {
+            min_idle_time,
+            min_eviction_idle_time,
+            closed,
+            creation_times,
+            active_times,
+            checked_count: 0,
+        }
     }
 
     pub(crate) fn record_wrong_monotonic_clock(&mut self) {
-        self.min_idle_time = Duration::ZERO;
+        (self.min_idle_time, self.min_eviction_idle_time) = (Duration::ZERO, Duration::ZERO);
     }
 
     pub(crate) fn observe_client_message(&mut self, payload: &Payload) {
@@ -61,8 +71,12 @@ impl SessionChecker {
             && let Some(active_at) = self.active_times.remove(&session)
         {
             let idle_time = created_at - active_at;
+            let min_idle_time = match kind {
+                EntryKind::Register => self.min_eviction_idle_time,
+                _ => self.min_idle_time,
+            };
             assert!(
-                self.closed.contains(&session) || idle_time >= self.min_idle_time,
+                self.closed.contains(&session) || idle_time >= min_idle_time,
                 "op {op} expires session {session}, which has been idle for only {idle_time:?}"
             );
         }

@@ -206,3 +206,76 @@ fn live_session_survives_view_changes_and_jumps_of_all_wall_clocks() {
     assert!(cluster.count_committed_entries(EntryKind::SessionTick) > 64);
     assert_eq!(cluster.get_client(client).get_session(), session);
 }
+
+/// Returns a cluster whose table of four sessions is full, its operator, and the client of the newest session.
+fn start_with_full_table() -> (Cluster, ClientId, ClientId) {
+    let protocol = ProtocolConfig {
+        max_sessions: 4,
+        session_timeout_ms: 3_600_000,
+        ..ClusterOptions::default().protocol
+    };
+    let (mut cluster, operator) = start_with_protocol(protocol);
+    let client = cluster.add_client();
+    for _ in 0..3 {
+        cluster.restart_client(client);
+        cluster.commit_request(client);
+    }
+    (cluster, operator, client)
+}
+
+#[test]
+fn abandoned_sessions_of_a_full_table_do_not_refuse_new_clients() {
+    let (mut cluster, _, client) = start_with_full_table();
+    for expected_version in 5..10 {
+        cluster.restart_client(client);
+        let start = cluster.get_time();
+        assert_eq!(cluster.commit_request(client).state.version, expected_version);
+        assert!(cluster.get_time() - start < Duration::from_secs(8));
+        restart_primary(&mut cluster);
+    }
+}
+
+#[test]
+fn operator_registers_in_a_full_table_without_a_rejection() {
+    let (mut cluster, operator, _) = start_with_full_table();
+    let rejections = cluster.copy_packets(match_packets!(Payload::Rejection(_)));
+    cluster.restart_client(operator);
+    cluster.commit_request(operator);
+    assert_eq!(cluster.get_matched_packets(rejections).len(), 0);
+}
+
+#[test]
+fn evicted_client_gets_no_error_and_its_duplicates_execute_nothing() {
+    let (mut cluster, oldest_client, evicted_client) = start_with_full_table();
+    let duplicates = cluster.copy_packets(match_packets!(Payload::Request(..)));
+    assert_eq!(cluster.commit_request(evicted_client).state.version, 5);
+    cluster.remove_rule(duplicates);
+    let get_sessions = |cluster: &Cluster| {
+        [oldest_client, evicted_client].map(|client| cluster.get_client(client).get_session())
+    };
+    let [oldest_session, evicted_session] = get_sessions(&cluster);
+
+    let new_client = cluster.add_client();
+    assert_eq!(cluster.commit_request(new_client).state.version, 6);
+    cluster.replay_packets(duplicates);
+    cluster.run_for_timeouts(1);
+
+    assert_eq!(cluster.commit_request(evicted_client).state.version, 7);
+    assert_eq!(cluster.commit_request(oldest_client).state.version, 8);
+    assert_eq!(get_sessions(&cluster)[0], oldest_session);
+    assert_ne!(get_sessions(&cluster)[1], evicted_session);
+}
+
+#[test]
+fn active_session_of_a_full_table_is_not_evicted() {
+    let (mut cluster, _, active_client) = start_with_full_table();
+    let (session, new_client) =
+        (cluster.get_client(active_client).get_session(), cluster.add_client());
+    let call = cluster.submit_request(new_client);
+    for _ in 0..8 {
+        cluster.run_for(Duration::from_secs(1));
+        cluster.commit_request(active_client);
+    }
+    assert_eq!(cluster.find_executed_op(call), None);
+    assert_eq!(cluster.get_client(active_client).get_session(), session);
+}

@@ -558,7 +558,7 @@ impl Replica {
             Submission::Register(register) => self
                 .judge_registration(sessions, identity, register, op)
                 .map(|(content, session)| {
-                    let registered = self.create_registered(register, session);
+                    let registered = self.create_registered(sessions, register, session);
                     let answer = ForwardedRegistration { token, registered };
                     (content, Some(Payload::ForwardedRegistration(answer)))
                 }),
@@ -577,11 +577,16 @@ impl Replica {
         })
     }
 
-    fn create_registered(&self, register: Register, session: SessionId) -> Registered {
+    fn create_registered(
+        &self,
+        sessions: &Sessions,
+        register: Register,
+        session: SessionId,
+    ) -> Registered {
         Registered {
             nonce: register.nonce,
             session,
-            session_timeout_ms: self.config.session_timeout_ms,
+            session_timeout_ms: sessions.get_granted_timeout_ms(&self.config),
             max_request_bytes: self.config.max_request_bytes as u32,
             max_requests_in_flight: self.config.max_requests_in_flight.into(),
         }
@@ -603,8 +608,10 @@ impl Replica {
             if sessions.find_owned(register.previous_session, identity).is_some() {
                 ended_id = register.previous_session;
                 sessions.remove_session(ended_id, op);
-            } else if sessions.count_sessions() >= self.config.max_sessions {
-                return Err(RejectionReason::TooManySessions);
+            } else {
+                ended_id = sessions
+                    .reserve_session(&self.config, identity.get_role(), self.get_now(), op)
+                    .ok_or(RejectionReason::TooManySessions)?;
             }
             let (last_request, idle_units) = Default::default();
             let summary = SessionSummary { id, registration, last_request, idle_units };

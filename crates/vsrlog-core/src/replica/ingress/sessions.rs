@@ -5,19 +5,27 @@
 //! stays silent, the primary appends `SessionTick` entries. Each reports the time since the
 //! primary created the previous one, or applied it in an earlier view. The replicated table sums the ticks
 //! since each session's last entry, and the next primary starts from that lower bound of the idle time.
+//!
+//! The sessions after the oldest three quarters of `max_sessions` are *evictable*: in a full table, a registration
+//! replaces one that has been idle for the eviction timeout. The rank of a session by age only falls. So an evictable
+//! one was evictable at its registration, in whichever view, and its client was told that shorter timeout. It
+//! therefore renews an idle session before it sends, and an eviction costs it no error.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::config::ProtocolConfig;
 use crate::entry::{Body, EntryContent, EntryKind};
 use crate::replica::Replica;
 use crate::session::{MAX_TICK_UNITS, Registration, SessionSummary, UNITS_PER_TIMEOUT};
-use crate::types::{ClientIdentity, Instant, OpNumber, RequestNumber, SessionId};
+use crate::types::{ClientIdentity, ClientRole, Instant, OpNumber, RequestNumber, SessionId};
 
 /// The number of scans for idle sessions per session timeout.
 const EXPIRY_SCAN_COUNT: u32 = 8;
 /// The most `SessionTick` entries per session timeout.
 const MAX_TICK_COUNT: u32 = 64;
+/// The sessions that operators may register beyond `max_sessions`, so that they do not compete with clients.
+const OPERATOR_RESERVE_COUNT: usize = 16;
 
 #[derive(Clone, Debug)]
 pub(in crate::replica) struct Session {
@@ -58,6 +66,9 @@ pub(in crate::replica) struct Sessions {
     next_scan_at: Instant,
     /// What the last scan found and the pipeline has had no room for.
     pub(in crate::replica) idle_ids: Vec<SessionId>,
+    next_eviction_scan_at: Instant,
+    /// The evictable sessions that the last scan found idle, the longest idle one last.
+    eviction_candidates: Vec<SessionId>,
     /// The op of the last `SessionTick` entry in this view, and the time of its creation.
     last_tick: Option<(OpNumber, Instant)>,
     /// Whether every session has been heard in this view. That does not change again.
@@ -128,8 +139,39 @@ impl Sessions {
         EntryContent::new(EntryKind::SessionTick, Body::new(vec![units]))
     }
 
-    pub(super) fn count_sessions(&self) -> usize {
-        self.by_id.len()
+    /// Returns the idle time that a session which is registered now is sure to survive.
+    pub(super) fn get_granted_timeout_ms(&self, config: &ProtocolConfig) -> u64 {
+        match self.count_evictable_sessions(config) {
+            0 => config.session_timeout_ms,
+            _ => config.get_eviction_timeout_ms(),
+        }
+    }
+
+    /// Makes room for a session that `role` registers at `op`. Returns the session that it evicts, or zero.
+    pub(super) fn reserve_session(
+        &mut self,
+        config: &ProtocolConfig,
+        role: ClientRole,
+        now: Instant,
+        op: OpNumber,
+    ) -> Option<SessionId> {
+        if self.by_id.len() < config.max_sessions {
+            return Some(SessionId(0));
+        }
+        let timeout = Duration::from_millis(config.get_eviction_timeout_ms());
+        while let Some(id) = self.eviction_candidates.pop() {
+            if self.by_id.get(&id).is_some_and(|session| session.get_idle_time(now) >= timeout) {
+                self.remove_session(id, op);
+                return Some(id);
+            }
+        }
+        let has_reserve = self.by_id.len() - config.max_sessions < OPERATOR_RESERVE_COUNT;
+        (role == ClientRole::Operator && has_reserve).then_some(SessionId(0))
+    }
+
+    fn count_evictable_sessions(&self, config: &ProtocolConfig) -> usize {
+        let protected_count = (config.max_sessions - config.max_sessions.div_ceil(4)).max(1);
+        self.by_id.len().saturating_sub(protected_count)
     }
 
     pub(super) fn find_id(&self, registration: &Registration) -> Option<SessionId> {
@@ -147,6 +189,7 @@ impl Sessions {
 
 impl Replica {
     pub(super) fn scan_idle_sessions(&self, sessions: &mut Sessions) {
+        self.scan_evictable_sessions(sessions);
         let (now, timeout) = (self.get_now(), sessions.timeout);
         if now < sessions.next_scan_at {
             return;
@@ -160,6 +203,26 @@ impl Replica {
         let idle_sessions =
             sessions.by_id.iter().filter(|(_, it)| it.get_idle_time(now) >= timeout);
         sessions.idle_ids = idle_sessions.rev().map(|(&id, _)| id).collect();
+    }
+
+    fn scan_evictable_sessions(&self, sessions: &mut Sessions) {
+        let (now, processed_op) = (self.get_now(), self.get_processed_op());
+        if now < sessions.next_eviction_scan_at {
+            return;
+        }
+        let timeout = Duration::from_millis(self.config.get_eviction_timeout_ms());
+        sessions.next_eviction_scan_at = now + timeout / EXPIRY_SCAN_COUNT;
+        let evictable_count = sessions.count_evictable_sessions(&self.config);
+        let mut candidates = Vec::new();
+        for (&id, session) in sessions.by_id.iter_mut().rev().take(evictable_count) {
+            if session.last_op > processed_op {
+                session.record_activity(now);
+            } else if session.get_idle_time(now) >= timeout {
+                candidates.push((session.get_idle_time(now), id));
+            }
+        }
+        candidates.sort_unstable();
+        sessions.eviction_candidates = candidates.into_iter().map(|(_, id)| id).collect();
     }
 
     /// Returns the time that a `SessionTick` entry should report now, if one is due. None is while the log
