@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::types::ReplicaId;
 
-use crate::config::{Config, ConfigError, resolve_address};
+use crate::config::{Config, ConfigError, resolve_addresses};
 
 /// The host name of a replica that is not connected is looked up this often.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
@@ -21,7 +21,7 @@ const START_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 struct Lookup {
-    address: Option<SocketAddr>,
+    addresses: Vec<SocketAddr>,
     /// When the last lookup ended, or `None` while one is running.
     ended_at: Option<Instant>,
 }
@@ -32,9 +32,9 @@ pub struct Resolver(Arc<Mutex<HashMap<String, Lookup>>>);
 
 impl Resolver {
     /// Returns what `name` last resolved to, and starts another lookup if that is old.
-    pub fn poll_address(&self, name: &str) -> Option<SocketAddr> {
+    pub fn poll_addresses(&self, name: &str) -> Vec<SocketAddr> {
         if let Ok(address) = name.parse() {
-            return Some(address);
+            return vec![address];
         }
         let mut lookups = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         let is_old =
@@ -45,30 +45,34 @@ impl Resolver {
             let has_failed = thread.spawn(move || drop(resolver.look_up(&owned_name))).is_err();
             lookups.entry(name.to_owned()).or_default().ended_at = has_failed.then(Instant::now);
         }
-        lookups[name].address
+        lookups[name].addresses.clone()
     }
 
-    /// Blocks on DNS. After a failure the last address stays in use.
-    fn look_up(&self, name: &str) -> Result<SocketAddr, ConfigError> {
-        self.record_result(name, resolve_address("address", name))
+    /// Blocks on DNS. After a failure the last addresses stay in use.
+    fn look_up(&self, name: &str) -> Result<Vec<SocketAddr>, ConfigError> {
+        self.record_result(name, resolve_addresses("address", name))
     }
 
     /// A wildcard, which is the answer of a DNS sinkhole, counts as a failure.
     fn record_result(
         &self,
         name: &str,
-        result: Result<SocketAddr, ConfigError>,
-    ) -> Result<SocketAddr, ConfigError> {
-        let result = result.and_then(|address| match address.ip().is_unspecified() {
-            true => Err(create_lookup_error(
-                name,
-                io::Error::other(format!("it resolves to the wildcard {}", address.ip())),
-            )),
-            false => Ok(address),
+        result: Result<Vec<SocketAddr>, ConfigError>,
+    ) -> Result<Vec<SocketAddr>, ConfigError> {
+        let result = result.and_then(|mut addresses| {
+            match addresses.extract_if(.., |address| address.ip().is_unspecified()).last() {
+                Some(wildcard) if addresses.is_empty() => Err(create_lookup_error(
+                    name,
+                    io::Error::other(format!("it resolves to the wildcard {}", wildcard.ip())),
+                )),
+                _ => Ok(addresses),
+            }
         });
         let mut lookups = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         let lookup = lookups.entry(name.to_owned()).or_default();
-        lookup.address = result.as_ref().ok().copied().or(lookup.address);
+        if let Ok(addresses) = &result {
+            lookup.addresses.clone_from(addresses);
+        }
         lookup.ended_at = Some(Instant::now());
         result
     }
@@ -82,7 +86,8 @@ fn create_lookup_error(name: &str, cause: io::Error) -> ConfigError {
 #[derive(Clone)]
 struct Peer {
     name: String,
-    address: Option<SocketAddr>,
+    /// Empty until `name` resolves.
+    addresses: Vec<SocketAddr>,
 }
 
 /// The addresses that one transport dials.
@@ -100,13 +105,13 @@ impl PeerAddresses {
         config: &Config,
         own_id: Option<ReplicaId>,
     ) -> Result<Self, ConfigError> {
-        Self::resolve_concurrently(config, own_id, |name| resolve_address("address", name))
+        Self::resolve_concurrently(config, own_id, |name| resolve_addresses("address", name))
     }
 
     fn resolve_concurrently(
         config: &Config,
         own_id: Option<ReplicaId>,
-        resolve_name: fn(&str) -> Result<SocketAddr, ConfigError>,
+        resolve_name: fn(&str) -> Result<Vec<SocketAddr>, ConfigError>,
     ) -> Result<Self, ConfigError> {
         let names = config.iter_replicas().map(|(id, replica)| (id, replica.address.clone()));
         let configured_names = Arc::new(BTreeMap::from_iter(names));
@@ -114,7 +119,7 @@ impl PeerAddresses {
         let resolver = Resolver(Arc::new(Mutex::new(lookups.collect())));
         let ((sender, results), mut peers) = (mpsc::channel(), BTreeMap::new());
         for (&id, name) in &*configured_names {
-            peers.insert(id, Peer { name: name.clone(), address: None });
+            peers.insert(id, Peer { name: name.clone(), addresses: Vec::new() });
             let is_inline = Some(id) == own_id || name.parse::<SocketAddr>().is_ok();
             let (resolver, sender, name) = (resolver.clone(), sender.clone(), name.clone());
             let run_lookup =
@@ -131,28 +136,33 @@ impl PeerAddresses {
             None => results.recv().ok(),
         } {
             match result {
-                Ok(address) => {
-                    peers.entry(id).and_modify(|peer| peer.address = Some(address));
+                Ok(addresses) => {
+                    peers.entry(id).and_modify(|peer| peer.addresses = addresses);
                     deadline.get_or_insert_with(|| Instant::now() + START_TIMEOUT);
                 }
                 Err(error) => last_error = Some(error),
             }
         }
-        match last_error.filter(|_| peers.values().all(|peer| peer.address.is_none())) {
+        match last_error.filter(|_| peers.values().all(|peer| peer.addresses.is_empty())) {
             Some(error) => Err(error),
             None => Ok(Self { configured_names, resolver, peers }),
         }
     }
 
     /// Iterates over the replicas that are dialed, or would be if their names resolved.
-    pub fn iter_addresses(&self) -> impl Iterator<Item = (ReplicaId, Option<SocketAddr>)> {
-        self.peers.iter().map(|(&id, peer)| (id, peer.address))
+    pub fn iter_addresses(&self) -> impl Iterator<Item = (ReplicaId, &[SocketAddr])> {
+        self.peers.iter().map(|(&id, peer)| (id, &peer.addresses[..]))
     }
 
-    /// Returns the addresses with which a transport starts, by replica id.
+    /// Returns the first address of each replica, by id.
     pub fn list_addresses(&self) -> Vec<Option<SocketAddr>> {
         let ids = (0..=self.peers.keys().last().map_or(0, |id| id.0)).map(ReplicaId);
-        ids.map(|id| self.peers.get(&id)?.address).collect()
+        ids.map(|id| self.peers.get(&id)?.addresses.first().copied()).collect()
+    }
+
+    /// Returns whether any replica has a host name.
+    pub fn has_host_names(&self) -> bool {
+        self.peers.keys().any(|&replica| self.has_host_name(replica))
     }
 
     /// Returns whether [`Self::update_peers`] may find a new address for `replica` by waiting.
@@ -161,14 +171,14 @@ impl PeerAddresses {
     }
 
     /// Returns, in order, the changes after which the transport dials the members of `membership`.
-    /// `None` ends a link. Unless the membership `is_current`, the other configured replicas stay
+    /// An empty list ends a link. Unless the membership `is_current`, the other configured replicas stay
     /// too, because they may be the only ones that know a later one.
     pub fn update_peers(
         &mut self,
         membership: &Membership,
         is_current: bool,
         is_connected: impl Fn(ReplicaId) -> bool,
-    ) -> Vec<(ReplicaId, Option<SocketAddr>)> {
+    ) -> Vec<(ReplicaId, Vec<SocketAddr>)> {
         let mut names: BTreeMap<ReplicaId, &String> =
             self.configured_names.iter().map(|(&id, name)| (id, name)).collect();
         names.retain(|&id, _| membership.contains(id) || !is_current);
@@ -176,14 +186,17 @@ impl PeerAddresses {
         names.extend(members.filter_map(|member| Some((member.id, member.address.as_ref()?))));
 
         let ended = self.peers.extract_if(.., |id, peer| names.get(id) != Some(&&peer.name));
-        let mut changes: Vec<_> = ended.map(|(id, _)| (id, None)).collect();
+        let mut changes: Vec<_> = ended.map(|(id, _)| (id, Vec::new())).collect();
         for (id, name) in names {
-            let peer =
-                self.peers.entry(id).or_insert_with(|| Peer { name: name.clone(), address: None });
-            if peer.address.is_none() || !is_connected(id) {
-                let address = self.resolver.poll_address(name);
-                if std::mem::replace(&mut peer.address, address) != address {
-                    changes.push((id, address));
+            let peer = self
+                .peers
+                .entry(id)
+                .or_insert_with(|| Peer { name: name.clone(), addresses: Vec::new() });
+            if peer.addresses.is_empty() || !is_connected(id) {
+                let addresses = self.resolver.poll_addresses(name);
+                if peer.addresses != addresses {
+                    peer.addresses.clone_from(&addresses);
+                    changes.push((id, addresses));
                 }
             }
         }
@@ -223,26 +236,28 @@ mod tests {
         let mut peers = resolve_names(&["127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"]).unwrap();
         let membership = create_membership(&[(0, None), (1, Some("127.0.0.1:9"))]);
 
-        let moved = [(ReplicaId(1), None), (ReplicaId(1), "127.0.0.1:9".parse().ok())];
+        let moved = [(ReplicaId(1), vec![]), (ReplicaId(1), vec!["127.0.0.1:9".parse().unwrap()])];
         assert_eq!(peers.update_peers(&membership, false, |_| true), moved);
-        assert_eq!(peers.update_peers(&membership, true, |_| false), [(ReplicaId(2), None)]);
+        assert_eq!(peers.update_peers(&membership, true, |_| false), [(ReplicaId(2), vec![])]);
         assert_eq!(peers.update_peers(&membership, true, |_| false), []);
     }
 
     #[test]
     fn host_name_is_looked_up_again_while_its_replica_is_not_connected() {
         let mut peers = resolve_names(&["localhost:1"]).unwrap();
-        let (membership, old_address) =
-            (create_membership(&[(0, None)]), "127.0.0.9:1".parse().ok());
-        let address = std::mem::replace(
-            &mut peers.peers.get_mut(&ReplicaId(0)).unwrap().address,
-            old_address,
+        let (membership, old_addresses) =
+            (create_membership(&[(0, None)]), vec!["127.0.0.9:1".parse().unwrap()]);
+        let addresses = std::mem::replace(
+            &mut peers.peers.get_mut(&ReplicaId(0)).unwrap().addresses,
+            old_addresses.clone(),
         );
-        peers.resolver.0.lock().unwrap().get_mut("localhost:1").unwrap().address = old_address;
+        peers.resolver.0.lock().unwrap().get_mut("localhost:1").unwrap().addresses = old_addresses;
 
         assert_eq!(peers.update_peers(&membership, true, |_| true), []);
         let deadline = Instant::now() + vsrlog::testing::TEST_TIMEOUT;
-        while peers.update_peers(&membership, true, |_| false) != [(ReplicaId(0), address)] {
+        while peers.update_peers(&membership, true, |_| false)
+            != [(ReplicaId(0), addresses.clone())]
+        {
             assert!(Instant::now() < deadline);
             std::thread::sleep(Duration::from_millis(10));
         }
@@ -254,18 +269,21 @@ mod tests {
             if name == "slow:1" {
                 std::thread::sleep(vsrlog::testing::TEST_TIMEOUT);
             }
-            Ok((if name == "wildcard:1" { [0; 4] } else { [127, 0, 0, 1] }, 1).into())
+            let ips = [[0; 4], [127, 0, 0, 1], [127, 0, 0, 2]];
+            let ip_count = if name == "wildcard:1" { 1 } else { ips.len() };
+            Ok(ips[..ip_count].iter().map(|&ip| (ip, 1).into()).collect())
         };
         let config = create_config(&["slow:1", "wildcard:1", "valid:1"]);
         let peers = PeerAddresses::resolve_concurrently(&config, None, resolve_name).unwrap();
         assert_eq!(peers.list_addresses(), [None, None, "127.0.0.1:1".parse().ok()]);
+        assert!(peers.iter_addresses().map(|(_, addresses)| addresses.len()).eq([0, 0, 2]));
     }
 
     /// A name without a port fails without a query.
     #[test]
     fn start_fails_only_if_no_name_resolves() {
         let peers = resolve_names(&["dead", "127.0.0.1:2"]).unwrap();
-        assert!(peers.iter_addresses().map(|(_, address)| address.is_some()).eq([false, true]));
+        assert!(peers.iter_addresses().map(|(_, addresses)| addresses.len()).eq([0, 1]));
         assert!(matches!(resolve_names(&["dead"]), Err(ConfigError::UnresolvedAddress { .. })));
     }
 }

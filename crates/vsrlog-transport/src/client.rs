@@ -24,7 +24,9 @@ use crate::certificates::{Credentials, Identity};
 use crate::connection::MessageBatch;
 use crate::driver::{Driver, DriverConfig, NextStep};
 use crate::error::{ConnectionError, TransportError};
-use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner, validate_address, validate_addresses};
+use crate::link::{
+    DialTarget, LinkEvent, LinkId, LinkOwner, create_address_list, validate_addresses,
+};
 use crate::mailbox::{Command, Mailbox};
 use crate::profile::{NetworkOptions, Profile};
 use crate::routing::allocate_client_route;
@@ -44,6 +46,8 @@ pub struct ClientTransportConfig {
     /// The address of each replica, indexed by id. One that is `None` is not dialed until
     /// [`ClientTransport::set_replica_address`].
     pub replica_addresses: Vec<Option<SocketAddr>>,
+    /// Whether a replica may later get an address of another kind: IPv4 or IPv6, and loopback or not.
+    pub has_host_names: bool,
     /// The credentials of a client or an operator.
     pub credentials: Credentials,
     /// Packet and buffer sizes.
@@ -58,7 +62,13 @@ impl ClientTransportConfig {
         credentials: Credentials,
     ) -> Self {
         let replica_addresses = replica_addresses.into_iter().map(Into::into).collect();
-        Self { cluster_id, replica_addresses, credentials, network: NetworkOptions::default() }
+        Self {
+            cluster_id,
+            replica_addresses,
+            has_host_names: false,
+            credentials,
+            network: NetworkOptions::default(),
+        }
     }
 
     fn validate(&self) -> Result<(), TransportError> {
@@ -155,7 +165,7 @@ impl PoolState {
     ) -> Result<Arc<SharedSocket>, TransportError> {
         let key = SocketKey {
             index: self.client_count % self.socket_count,
-            local_address: select_dial_address(&config.replica_addresses),
+            local_address: select_dial_address(&config.replica_addresses, config.has_host_names),
             options: config.network,
         };
         self.client_count += 1;
@@ -262,17 +272,32 @@ impl ClientTransport {
     }
 
     /// Sets the address at which `replica` is dialed from now on. A working connection stays, and a
-    /// dial in progress ends within a second. The address must be of the same kind as the initial
-    /// ones: IPv4 or IPv6, and loopback or not.
+    /// dial in progress ends within a second. Without `has_host_names`, the address must be of the same
+    /// kind as the initial ones: IPv4 or IPv6, and loopback or not.
     pub fn set_replica_address(
         &self,
         replica: ReplicaId,
         address: SocketAddr,
     ) -> Result<(), TransportError> {
-        validate_address(replica, address)?;
-        let link = self.find_link(replica).expect("`validate_address` checks the range of the id");
+        self.set_replica_addresses(replica, &[address])
+    }
+
+    /// Like [`Self::set_replica_address`], for `addresses` that are dialed in turn until the replica answers at one.
+    pub fn set_replica_addresses(
+        &self,
+        replica: ReplicaId,
+        addresses: &[SocketAddr],
+    ) -> Result<(), TransportError> {
+        let addresses = create_address_list(replica, addresses)?;
+        let link =
+            self.find_link(replica).expect("`create_address_list` checks the range of the id");
         let owner = self.owner.clone();
-        self.socket.0.push_command(Command::AddLink(DialTarget { link, replica, address, owner }));
+        self.socket.0.push_command(Command::AddLink(DialTarget {
+            link,
+            replica,
+            addresses,
+            owner,
+        }));
         Ok(())
     }
 

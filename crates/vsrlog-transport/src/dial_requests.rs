@@ -9,6 +9,7 @@
 //! repeated without a backoff until it is answered.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use vsrlog_core::quorum::MAX_REPLICA_COUNT;
@@ -23,15 +24,15 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum RequestAction {
-    SendRequest { address: SocketAddr, own_address: SocketAddr },
+    SendRequest { addresses: Arc<[SocketAddr]>, own_address: SocketAddr },
     StartDialing(SocketAddr),
     StopDialing,
 }
 
 #[derive(Default)]
 struct Peer {
-    /// The address that the transport's user has set. A request never overrides it.
-    address: Option<SocketAddr>,
+    /// The addresses that the transport's user has set. A request never overrides them.
+    addresses: Option<Arc<[SocketAddr]>>,
     is_connected: bool,
     /// For a lower id: when the next request is due.
     request_time: Option<Instant>,
@@ -46,9 +47,13 @@ pub(crate) struct DialRequests([Peer; MAX_REPLICA_COUNT]);
 
 impl DialRequests {
     /// The caller also changes or removes the link.
-    pub(crate) fn set_address(&mut self, replica: ReplicaId, address: Option<SocketAddr>) {
+    pub(crate) fn set_addresses(
+        &mut self,
+        replica: ReplicaId,
+        addresses: Option<Arc<[SocketAddr]>>,
+    ) {
         if let Some(peer) = self.0.get_mut(replica.to_index()) {
-            (peer.address, peer.last_request, peer.requested_address) = (address, None, None);
+            (peer.addresses, peer.last_request, peer.requested_address) = (addresses, None, None);
         }
     }
 
@@ -59,7 +64,7 @@ impl DialRequests {
     }
 
     pub(crate) fn record_request(&mut self, now: Instant, sender: ReplicaId, address: SocketAddr) {
-        if let Some(peer) = self.0.get_mut(sender.to_index()).filter(|it| it.address.is_none()) {
+        if let Some(peer) = self.0.get_mut(sender.to_index()).filter(|it| it.addresses.is_none()) {
             peer.last_request = Some((address, now));
         }
     }
@@ -70,7 +75,7 @@ impl DialRequests {
         own_id: ReplicaId,
         is_heard: impl Fn(ReplicaId) -> bool,
     ) -> Vec<(ReplicaId, RequestAction)> {
-        let own_address = self.0[own_id.to_index()].address;
+        let own_address = self.0[own_id.to_index()].addresses.as_ref().map(|it| it[0]);
         let poll_peer = |(id, peer): (ReplicaId, &mut Peer)| match id < own_id {
             true => Some((id, peer.poll_request(now, own_address?, is_heard(id))?)),
             false => Some((id, peer.poll_dialing(now)?)),
@@ -90,11 +95,11 @@ impl Peer {
             self.request_time = None;
             return None;
         }
-        let address = self.address?;
+        let addresses = self.addresses.clone()?;
         let request_time = self.request_time.get_or_insert(now + REQUEST_INTERVAL);
         (now >= *request_time).then(|| {
             *request_time = now + REQUEST_INTERVAL;
-            RequestAction::SendRequest { address, own_address }
+            RequestAction::SendRequest { addresses, own_address }
         })
     }
 
@@ -114,7 +119,9 @@ mod tests {
     fn silent_connection_gets_a_request_before_it_times_out() {
         let (mut requests, start) = (DialRequests::default(), Instant::now());
         let ([lower, own_id], address) = ([0, 1].map(ReplicaId), ([127, 0, 0, 1], 1).into());
-        [lower, own_id].into_iter().for_each(|id| requests.set_address(id, Some(address)));
+        [lower, own_id]
+            .into_iter()
+            .for_each(|id| requests.set_addresses(id, Some([address].into())));
         requests.set_connected(lower, true);
         for (index, is_heard) in (0..).zip([true, true, false, true, false]) {
             assert_eq!(
@@ -122,7 +129,10 @@ mod tests {
                 []
             );
         }
-        let expected = [(lower, RequestAction::SendRequest { address, own_address: address })];
+        let expected = [(
+            lower,
+            RequestAction::SendRequest { addresses: [address].into(), own_address: address },
+        )];
         assert_eq!(
             requests.poll_actions(start + REQUEST_INTERVAL * 5, own_id, |_| false),
             expected
@@ -134,7 +144,7 @@ mod tests {
         let (mut requests, now) = (DialRequests::default(), Instant::now());
         let [own_id, known, unknown] = [0, 1, 2].map(ReplicaId);
         let address = SocketAddr::from(([127, 0, 0, 1], 2));
-        requests.set_address(known, Some(([127, 0, 0, 1], 1).into()));
+        requests.set_addresses(known, Some([([127, 0, 0, 1], 1).into()].into()));
         requests.record_request(now, known, address);
         requests.record_request(now, unknown, address);
         let expected = [(unknown, RequestAction::StartDialing(address))];

@@ -4,6 +4,8 @@
 //! While a destination is unreachable, one link dials it continuously and the others wait. While
 //! it is reachable, one connection is probed, and the others only when that one is reset. Idle
 //! and disconnected links thus cost almost nothing, and all of them notice a restart promptly.
+//!
+//! A link with several addresses dials them in turn, and reports a failure only after a round of all.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::mem;
@@ -25,15 +27,20 @@ const TIMEOUT_COUNT_PER_PORT: u32 = 3;
 pub(crate) enum DialAction {
     /// The destination has neither a connection nor a dial in progress.
     ChangeSourcePort(SocketAddr),
-    Dial(DialTarget),
+    Dial(DialTarget, SocketAddr),
     /// Probe the link's connection if no ACK has arrived for this long.
     Probe(LinkId, Duration),
 }
 
 struct Link {
     target: DialTarget,
-    /// Replaces the address of `target` when its current dial or connection ends.
-    next_address: SocketAddr,
+    /// The key of its destination. It changes only when its current dial or connection has ended.
+    address: SocketAddr,
+    /// The index in `target.addresses` of the next dial.
+    next_index: usize,
+    /// The failed dials of the current round, and the first error among them that was not a timeout.
+    failure_count: usize,
+    round_error: Option<ConnectionError>,
     /// The last error that the owner was told, so that retries do not repeat it.
     reported_error: Option<ConnectionError>,
 }
@@ -66,18 +73,26 @@ impl Dialer {
         Self { links, destinations, delayed, probe_interval, probe_at: now, may_dial: false }
     }
 
-    /// Adds a link, or changes its address. An established connection stays, because its peer is
+    /// Adds a link, or changes its addresses. An established connection stays, because its peer is
     /// authenticated.
     pub(crate) fn add_link(&mut self, target: DialTarget) {
-        let (id, next_address) = (target.link, target.address);
+        let id = target.link;
         if let Some((link, destination)) = self.get_link(id) {
-            let is_changed = mem::replace(&mut link.next_address, next_address) != next_address;
-            if !is_changed || !destination.waiting.contains(&id) {
+            if link.target.addresses == target.addresses {
+                return;
+            }
+            link.target.addresses = target.addresses;
+            (link.next_index, link.failure_count, link.round_error) = (0, 0, None);
+            if !destination.waiting.contains(&id) {
                 return;
             }
             destination.waiting.retain(|&other| other != id);
         } else {
-            self.links.insert(id, Link { target, next_address, reported_error: None });
+            let (next_index, failure_count, round_error, reported_error) = Default::default();
+            let address = target.addresses[0];
+            let link =
+                Link { target, address, next_index, failure_count, round_error, reported_error };
+            self.links.insert(id, link);
         }
         self.enqueue_link(id);
     }
@@ -99,7 +114,7 @@ impl Dialer {
     /// Returns false if the link has been removed.
     pub(crate) fn handle_connected(&mut self, id: LinkId) -> bool {
         let Some((link, destination)) = self.get_link(id) else { return false };
-        link.reported_error = None;
+        (link.reported_error, link.failure_count, link.round_error) = (None, 0, None);
         destination.dialing.remove(&id);
         destination.connected.insert(id);
         destination.may_have_restarted |= !destination.is_reachable;
@@ -111,23 +126,27 @@ impl Dialer {
     /// Reports the end of a dial or of a connection to the owner, and schedules the next dial.
     pub(crate) fn handle_failed(&mut self, now: Instant, id: LinkId, error: &ConnectionError) {
         let Some((link, destination)) = self.get_link(id) else { return };
-        link.report_error(error);
-        let address = link.target.address;
         destination.dialing.remove(&id);
         let was_connected = destination.connected.remove(&id);
+        let is_round_complete = link.record_failure(error, was_connected);
         let is_silent = matches!(error, ConnectionError::NoResponse(_));
         destination.is_reachable = !is_silent && *error != ConnectionError::Closed;
         destination.may_have_restarted |= was_connected && *error == ConnectionError::Reset;
         if !was_connected && !is_silent {
-            let delay = if error.is_refusal() { REFUSAL_DELAY } else { RETRY_DELAY };
+            let delay =
+                if error.is_refusal() && is_round_complete { REFUSAL_DELAY } else { RETRY_DELAY };
             self.delayed.insert((now + delay, id));
             return;
         }
         if is_silent && !was_connected && destination.connected.is_empty() {
             destination.timeout_count += u32::from(destination.dialing.is_empty());
             // The dial was made on behalf of all waiting links.
-            for id in &self.destinations[&address].waiting {
-                self.links.get_mut(id).expect("a waiting link exists").report_error(error);
+            for id in mem::take(&mut destination.waiting) {
+                self.links
+                    .get_mut(&id)
+                    .expect("a waiting link exists")
+                    .record_failure(error, false);
+                self.enqueue_link(id);
             }
         }
         self.enqueue_link(id);
@@ -159,7 +178,7 @@ impl Dialer {
                     && let Some(id) = destination.waiting.pop_front()
                 {
                     destination.dialing.insert(id);
-                    actions.push(DialAction::Dial(self.links[&id].target.clone()));
+                    actions.push(DialAction::Dial(self.links[&id].target.clone(), address));
                 }
             }
         }
@@ -178,10 +197,12 @@ impl Dialer {
     /// Makes a link that is in no set of its destination wait for a dial, unless it was removed.
     fn enqueue_link(&mut self, id: LinkId) {
         let Some(link) = self.links.get_mut(&id) else { return };
-        let previous_address = mem::replace(&mut link.target.address, link.next_address);
-        self.destinations.entry(link.next_address).or_default().waiting.push_back(id);
+        let previous_address =
+            mem::replace(&mut link.address, link.target.addresses[link.next_index]);
+        self.destinations.entry(link.address).or_default().waiting.push_back(id);
         self.may_dial = true;
-        if previous_address != link.next_address {
+        // A destination keeps its `timeout_count` from one round to the next.
+        if !link.target.addresses.contains(&previous_address) {
             self.remove_unused_destinations();
         }
     }
@@ -196,12 +217,35 @@ impl Dialer {
     fn get_link(&mut self, id: LinkId) -> Option<(&mut Link, &mut Destination)> {
         self.may_dial = true;
         let link = self.links.get_mut(&id)?;
-        let destination = self.destinations.entry(link.target.address).or_default();
+        let destination = self.destinations.entry(link.address).or_default();
         Some((link, destination))
     }
 }
 
 impl Link {
+    /// Selects the next address. Returns whether the round is complete, and then reports its error.
+    fn record_failure(&mut self, error: &ConnectionError, was_connected: bool) -> bool {
+        let addresses = &self.target.addresses;
+        let mut round_error = None;
+        if !was_connected
+            && error.may_be_wrong_address()
+            && addresses[self.next_index] == self.address
+        {
+            self.next_index = (self.next_index + 1) % addresses.len();
+            self.failure_count += 1;
+            if !matches!(error, ConnectionError::NoResponse(_)) {
+                self.round_error.get_or_insert_with(|| error.clone());
+            }
+            if self.failure_count < addresses.len() {
+                return false;
+            }
+            round_error = self.round_error.take();
+        }
+        (self.failure_count, self.round_error) = (0, None);
+        self.report_error(round_error.as_ref().unwrap_or(error));
+        true
+    }
+
     fn report_error(&mut self, error: &ConnectionError) {
         if self.reported_error.as_ref() != Some(error) {
             self.reported_error = Some(error.clone());

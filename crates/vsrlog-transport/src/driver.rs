@@ -471,7 +471,7 @@ impl Driver {
         for action in self.dialer.poll_actions(now) {
             match action {
                 DialAction::ChangeSourcePort(address) => self.change_source_port(address),
-                DialAction::Dial(target) => self.dial_target(now, target),
+                DialAction::Dial(target, address) => self.dial_target(now, target, address),
                 DialAction::Probe(link, idle_time) => self.probe_link(now, link, idle_time),
             }
         }
@@ -489,9 +489,9 @@ impl Driver {
         }
     }
 
-    fn dial_target(&mut self, now: Instant, target: DialTarget) {
+    fn dial_target(&mut self, now: Instant, target: DialTarget, address: SocketAddr) {
         let (route, profile) = (self.route, self.context.profile);
-        let address = convert_address_family(target.address, self.socket.get_local_address());
+        let address = convert_address_family(address, self.socket.get_local_address());
         let config = profile.build_quic_config(Side::Client, self.options, self.is_dense());
         let (config, result) = QuicConfig::create_connection(config, |transport| {
             let mut config = ClientConfig::new(target.owner.credentials.dialer_tls.clone());
@@ -584,7 +584,7 @@ impl Driver {
     }
 
     fn establish_connection(&mut self, now: Instant, handle: ConnectionHandle, peer: &Identity) {
-        let Connection { target, owner, peer_process, .. } =
+        let connection @ Connection { target, owner, peer_process, .. } =
             &get_slot(&mut self.slots, handle).connection;
         let link = match (target, &mut self.acceptor) {
             // A replica dials its own address once, to learn whether another process has it.
@@ -600,9 +600,17 @@ impl Driver {
             (Some(target), _) if self.dialer.handle_connected(target.link) => Ok(target.link),
             (None, Some(acceptor)) => {
                 match (peer, peer_process.and_then(|it| it.find_greeting_event())) {
-                    (Identity::Replica(id), Some(event))
+                    (Identity::Replica(id), Some(mut event))
                         if self.context.profile == Profile::Bulk =>
                     {
+                        // The sender's machine may map its own name to a loopback address.
+                        if let LinkEvent::DialRequested(address) = &mut event
+                            && let source_ip = connection.get_peer_address().ip()
+                            && address.ip().is_loopback()
+                            && !source_ip.is_loopback()
+                        {
+                            address.set_ip(source_ip);
+                        }
                         (owner.sink)(id.0.into(), event);
                         Err(ConnectionError::Closed)
                     }

@@ -68,6 +68,18 @@ impl ConnectionError {
         self.is_permanent() || *self == Self::TooManyClients
     }
 
+    /// Returns whether a dial did not reach its replica, so that another address of it may work.
+    pub(crate) fn may_be_wrong_address(&self) -> bool {
+        matches!(
+            self,
+            Self::NoResponse(_)
+                | Self::UntrustedPeer(_)
+                | Self::WrongCluster { .. }
+                | Self::WrongReplica { .. }
+                | Self::Protocol(_)
+        )
+    }
+
     /// Returns whether the error persists until a configuration or a certificate is changed.
     pub fn is_permanent(&self) -> bool {
         matches!(

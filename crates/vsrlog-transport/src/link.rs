@@ -96,7 +96,8 @@ pub(crate) struct LinkOwner {
 pub(crate) struct DialTarget {
     pub(crate) link: LinkId,
     pub(crate) replica: ReplicaId,
-    pub(crate) address: SocketAddr,
+    /// Not empty. They are dialed in turn until the replica answers at one.
+    pub(crate) addresses: Arc<[SocketAddr]>,
     pub(crate) owner: Arc<LinkOwner>,
 }
 
@@ -116,10 +117,7 @@ pub(crate) fn validate_addresses(
     })
 }
 
-pub(crate) fn validate_address(
-    replica: ReplicaId,
-    address: SocketAddr,
-) -> Result<(), TransportError> {
+fn validate_address(replica: ReplicaId, address: SocketAddr) -> Result<(), TransportError> {
     let problem = if replica.to_index() >= MAX_REPLICA_COUNT {
         format!("the replica id is {replica}, expected one below {MAX_REPLICA_COUNT}")
     } else if address.port() == 0 || address.ip().is_unspecified() {
@@ -128,4 +126,15 @@ pub(crate) fn validate_address(
         return Ok(());
     };
     Err(TransportError::InvalidConfig(problem))
+}
+
+/// Returns the `addresses` of a [`DialTarget`] for `replica`.
+pub(crate) fn create_address_list(
+    replica: ReplicaId,
+    addresses: &[SocketAddr],
+) -> Result<Arc<[SocketAddr]>, TransportError> {
+    if addresses.is_empty() {
+        return Err(TransportError::InvalidConfig(format!("replica {replica} has no address")));
+    }
+    addresses.iter().map(|&address| validate_address(replica, address).map(|()| address)).collect()
 }

@@ -27,7 +27,7 @@ use crate::driver::{Acceptor, AdmitPeer, Driver, DriverConfig};
 use crate::duplicates::compute_location;
 use crate::error::{ConnectionError, TransportError};
 use crate::link::{
-    DialTarget, EncodedAddress, LinkEvent, LinkId, LinkOwner, ReplicaProcess, validate_address,
+    DialTarget, EncodedAddress, LinkEvent, LinkId, LinkOwner, ReplicaProcess, create_address_list,
     validate_addresses,
 };
 use crate::mailbox::{Command, Mailbox, PendingSends};
@@ -56,6 +56,8 @@ pub struct ReplicaTransportConfig {
     /// Its own is dialed once, if that is not `listen_address`, to find another process that runs as this replica.
     /// One that is `None` is not dialed until [`ReplicaTransport::set_replica_address`].
     pub replica_addresses: Vec<Option<SocketAddr>>,
+    /// Whether a replica may later get an address of another kind: IPv4 or IPv6, and loopback or not.
+    pub has_host_names: bool,
     /// The credentials of `replica_id`.
     pub credentials: Credentials,
     /// The number of threads for clients, 1 to 16. The default is 2 from 8 cores on, and 1 below. More
@@ -86,6 +88,7 @@ impl ReplicaTransportConfig {
             state_machine: StateMachineName::default(),
             listen_address,
             replica_addresses: replica_addresses.into_iter().map(Into::into).collect(),
+            has_host_names: false,
             credentials,
             client_thread_count: (core_count / 4).clamp(1, 2) as u8,
             sender_thread_count: core_count.saturating_sub(2).min(5) as u8,
@@ -223,7 +226,7 @@ impl ReplicaTransport {
         let create_owner =
             |profile| create_owner(&config, process, profile, &sink, &bulk_mailbox, &dial_requests);
         let dial_settings = DialSettings {
-            local_address: select_dial_address(&config.replica_addresses),
+            local_address: select_dial_address(&config.replica_addresses, config.has_host_names),
             options: config.network,
             counters: Arc::default(),
             body_pool: BodyPool::start()?,
@@ -252,13 +255,13 @@ impl ReplicaTransport {
         }
         if let Some(address) = config.replica_addresses[replica.to_index()]
             && address != config.listen_address
-            && validate_address(replica, address).is_ok()
+            && let Ok(addresses) = create_address_list(replica, &[address])
         {
             let (link, owner) = (replica.0.into(), transport.dial_owners[1].clone());
             bulk_mailbox.push_command(Command::AddLink(DialTarget {
                 link,
                 replica,
-                address,
+                addresses,
                 owner,
             }));
         }
@@ -266,23 +269,32 @@ impl ReplicaTransport {
     }
 
     /// Sets the address at which `replica` is dialed from now on. A working connection stays, and a
-    /// dial in progress ends within a second. The address must be of the same kind as the initial
-    /// ones: IPv4 or IPv6, and loopback or not.
+    /// dial in progress ends within a second. Without `has_host_names`, the address must be of the same
+    /// kind as the initial ones: IPv4 or IPv6, and loopback or not.
     pub fn set_replica_address(
         &self,
         replica: ReplicaId,
         address: SocketAddr,
     ) -> Result<(), TransportError> {
+        self.set_replica_addresses(replica, &[address])
+    }
+
+    /// Like [`Self::set_replica_address`], for `addresses` that are dialed in turn until the replica answers at one.
+    pub fn set_replica_addresses(
+        &self,
+        replica: ReplicaId,
+        addresses: &[SocketAddr],
+    ) -> Result<(), TransportError> {
         let mut requests = lock_requests(&self.dial_requests);
-        let validity = validate_address(replica, address);
-        if validity.is_ok() {
-            requests.set_address(replica, Some(address));
+        let addresses = create_address_list(replica, addresses);
+        if let Ok(addresses) = &addresses {
+            requests.set_addresses(replica, Some(addresses.clone()));
         }
         // A replica with a lower id dials this one.
         if replica <= self.routing_table.replica {
             return Ok(());
         }
-        validity.and_then(|()| self.start_dialing(replica, address))
+        self.start_dialing(replica, &addresses?)
     }
 
     /// Asks the lower replicas that are not connected, or for which `is_heard` returns false, to dial this one. Dials
@@ -297,13 +309,13 @@ impl ReplicaTransport {
             requests.poll_actions(Instant::now(), self.routing_table.replica, is_heard)
         {
             match action {
-                RequestAction::SendRequest { address, own_address } => {
-                    self.send_dial_request(replica, address, own_address)
+                RequestAction::SendRequest { addresses, own_address } => {
+                    self.send_dial_request(replica, addresses, own_address)
                 }
                 RequestAction::StartDialing(address) => {
-                    if let Err(error) = self.start_dialing(replica, address) {
+                    if let Err(error) = self.start_dialing(replica, &[address].into()) {
                         // The next request repeats the attempt.
-                        requests.set_address(replica, None);
+                        requests.set_addresses(replica, None);
                         result = Err(error);
                     }
                 }
@@ -313,7 +325,12 @@ impl ReplicaTransport {
         result
     }
 
-    fn send_dial_request(&self, replica: ReplicaId, address: SocketAddr, own_address: SocketAddr) {
+    fn send_dial_request(
+        &self,
+        replica: ReplicaId,
+        addresses: Arc<[SocketAddr]>,
+        own_address: SocketAddr,
+    ) {
         let LinkOwner { cluster_id, process, .. } = *self.dial_owners[1];
         let requested_address = EncodedAddress::encode_address(own_address);
         let mailbox = self.bulk_dialer.mailbox.clone();
@@ -328,16 +345,16 @@ impl ReplicaTransport {
                 }
             }),
         });
-        let target = DialTarget { link: replica.0.into(), replica, address, owner };
+        let target = DialTarget { link: replica.0.into(), replica, addresses, owner };
         self.bulk_dialer.mailbox.push_command(Command::AddLink(target));
     }
 
-    /// Makes one attempt, of about a second, to tell `replica` at `address` that it is no member in `epoch`. Does
+    /// Makes one attempt, of about a second per address, to tell `replica` that it is no member in `epoch`. Does
     /// nothing while the previous attempt lasts, or for epoch 0, which has removed no replica.
-    pub fn send_removal_notice(&self, replica: ReplicaId, address: SocketAddr, epoch: Epoch) {
-        if epoch == Epoch(0) || validate_address(replica, address).is_err() {
+    pub fn send_removal_notice(&self, replica: ReplicaId, addresses: &[SocketAddr], epoch: Epoch) {
+        let (Ok(addresses), Epoch(1..)) = (create_address_list(replica, addresses), epoch) else {
             return;
-        }
+        };
         let LinkOwner { cluster_id, process, .. } = *self.dial_owners[1];
         let (removal_epoch, mailbox) = (epoch.0.to_le_bytes(), self.bulk_dialer.mailbox.clone());
         let owner = Arc::new(LinkOwner {
@@ -350,14 +367,19 @@ impl ReplicaTransport {
         });
         // The replica may also have its ordinary link, after a dial request.
         let link = (MAX_REPLICA_COUNT + replica.to_index()) as LinkId;
-        let target = DialTarget { link, replica, address, owner };
+        let target = DialTarget { link, replica, addresses, owner };
         self.bulk_dialer.mailbox.push_command(Command::AddLink(target));
     }
 
-    fn start_dialing(&self, replica: ReplicaId, address: SocketAddr) -> Result<(), TransportError> {
+    fn start_dialing(
+        &self,
+        replica: ReplicaId,
+        addresses: &Arc<[SocketAddr]>,
+    ) -> Result<(), TransportError> {
         let mailboxes = [self.get_or_start_dialer(replica)?, &self.bulk_dialer.mailbox];
         for (mailbox, owner) in mailboxes.into_iter().zip(self.dial_owners.clone()) {
-            let target = DialTarget { link: replica.0.into(), replica, address, owner };
+            let target =
+                DialTarget { link: replica.0.into(), replica, addresses: addresses.clone(), owner };
             mailbox.push_command(Command::AddLink(target));
         }
         Ok(())
@@ -366,7 +388,7 @@ impl ReplicaTransport {
     /// Stops dialing `replica`, and closes the connections to it if this replica had dialed them.
     pub fn remove_replica(&self, replica: ReplicaId) {
         let mut requests = lock_requests(&self.dial_requests);
-        requests.set_address(replica, None);
+        requests.set_addresses(replica, None);
         self.stop_dialing(replica, &mut requests);
         if replica < self.routing_table.replica {
             // This ends an unanswered dial request.

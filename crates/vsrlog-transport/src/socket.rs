@@ -239,9 +239,12 @@ impl PacketSocket {
 }
 
 /// Returns the narrowest local address from which all `destinations` are reachable. An unknown
-/// one may have any address of a family that this host supports.
-pub(crate) fn select_dial_address(destinations: &[Option<SocketAddr>]) -> SocketAddr {
-    if destinations.contains(&None) {
+/// one, and a host name, may have any address of a family that this host supports.
+pub(crate) fn select_dial_address(
+    destinations: &[Option<SocketAddr>],
+    has_host_names: bool,
+) -> SocketAddr {
+    if has_host_names || destinations.contains(&None) {
         let has_ipv6 = Socket::new(Domain::IPV6, Type::DGRAM, None).is_ok();
         let ip: IpAddr =
             if has_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
-use std::net::{SocketAddrV4, TcpListener};
+use std::net::{SocketAddrV4, TcpListener, UdpSocket};
 use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -134,4 +134,18 @@ fn start_waits_for_a_missing_address_until_sigterm() {
     });
     send_signal(process.id(), Signal::TERM);
     assert!(process.wait().unwrap().success());
+}
+
+#[test]
+fn replica_whose_name_maps_to_a_loopback_address_is_reachable_at_another_one() {
+    let mut cluster = TestCluster::create(1);
+    // Other tests use the configured port on other loopback addresses.
+    let port = UdpSocket::bind("0.0.0.0:0").unwrap().local_addr().unwrap().port();
+    // This host name resolves to 127.0.1.1 without DNS.
+    cluster.edit_config(|it| it.replicas[0].address = format!("0x7f000101:{port}"));
+    let _processes = cluster.start_replicas();
+    let mut command = cluster.build_misconfigured_command("append record", |config| {
+        config.replicas[0].address = format!("127.0.0.1:{port}");
+    });
+    assert!(command.stdout(Stdio::null()).status().unwrap().success());
 }

@@ -93,6 +93,7 @@ impl Connector {
         let addresses = peers.list_addresses();
         let mut transport_config =
             ClientTransportConfig::new(config.cluster_id, addresses, credentials);
+        transport_config.has_host_names = peers.has_host_names();
         config.network.apply_to(&mut transport_config.network);
         Ok(Self {
             membership,

@@ -346,8 +346,13 @@ impl Driver {
                     deadline = deadline.min(now + INCOMPATIBILITY_TIMEOUT)
                 }
                 None if now >= deadline => {
-                    let addresses =
-                        self.lock_state().peers.iter_addresses().filter_map(|it| it.1).collect();
+                    let addresses = self
+                        .lock_state()
+                        .peers
+                        .iter_addresses()
+                        .flat_map(|it| it.1)
+                        .copied()
+                        .collect();
                     return Err(ClientError::Unreachable { timeout, addresses });
                 }
                 _ => {}
@@ -516,10 +521,11 @@ impl State {
         let is_settled = |replica: ReplicaId| {
             !self.dialed.contains(replica) || matches!(self.links[replica.to_index()], Link::Up)
         };
-        for (replica, address) in self.peers.update_peers(membership, self.has_reply, is_settled) {
+        for (replica, addresses) in self.peers.update_peers(membership, self.has_reply, is_settled)
+        {
             self.required = None;
             if self.dialed.contains(replica) {
-                self.dial_replica(now, replica, address);
+                self.dial_replica(now, replica, &addresses);
             }
         }
         let mut unconnected = self.dialed.iter().filter(|&id| !self.is_connected(id));
@@ -532,12 +538,17 @@ impl State {
             && let required = self.core.find_required_replicas()
             && self.required.replace(required) != Some(required)
         {
-            let addresses: BTreeMap<_, _> = self.peers.iter_addresses().collect();
+            let addresses: BTreeMap<_, _> =
+                self.peers.iter_addresses().map(|(id, it)| (id, it.to_vec())).collect();
             let replicas = required.unwrap_or_else(|| addresses.keys().copied().collect());
             let previous = std::mem::replace(&mut self.dialed, replicas);
             for replica in ReplicaSet(previous.0 ^ replicas.0).iter() {
                 if replicas.contains(replica) {
-                    self.dial_replica(now, replica, addresses.get(&replica).copied().flatten());
+                    self.dial_replica(
+                        now,
+                        replica,
+                        addresses.get(&replica).map_or(&[], Vec::as_slice),
+                    );
                 } else if let Some(transport) = &self.transport {
                     transport.remove_replica(replica);
                     self.set_network_link(now, replica, Link::Untried);
@@ -547,9 +558,9 @@ impl State {
     }
 
     /// An address that cannot be dialed leaves the replica disconnected.
-    fn dial_replica(&mut self, now: Instant, replica: ReplicaId, address: Option<SocketAddr>) {
+    fn dial_replica(&mut self, now: Instant, replica: ReplicaId, addresses: &[SocketAddr]) {
         if let Some(transport) = &self.transport
-            && address.is_none_or(|it| transport.set_replica_address(replica, it).is_err())
+            && transport.set_replica_addresses(replica, addresses).is_err()
         {
             transport.remove_replica(replica);
             self.set_network_link(now, replica, Link::Down);
@@ -597,7 +608,7 @@ impl State {
 
     fn to_error(&self, replica: ReplicaId) -> Option<ClientError> {
         let Link::Incompatible(cause) = self.links.get(replica.to_index())? else { return None };
-        let address = self.peers.iter_addresses().find(|&(id, _)| id == replica)?.1?;
+        let address = *self.peers.iter_addresses().find(|&(id, _)| id == replica)?.1.first()?;
         Some(ClientError::Incompatible { replica, address, cause: cause.clone() })
     }
 

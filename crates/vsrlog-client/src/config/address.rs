@@ -43,10 +43,17 @@ pub(crate) fn check_address(address: &str) -> Result<(), ConfigError> {
     }
 }
 
-/// Picks the lowest address, IPv4 first, so that all hosts agree whatever their resolvers' order.
-pub(crate) fn resolve_address(key: &str, address: &str) -> Result<SocketAddr, ConfigError> {
-    let no_address = || io::Error::new(io::ErrorKind::NotFound, "the host name has no address");
-    let result = address.to_socket_addrs().and_then(|list| list.min().ok_or_else(no_address));
+/// Returns at least one address. Loopback ones come last, and IPv4 before IPv6, whatever the resolver's order.
+pub(crate) fn resolve_addresses(key: &str, address: &str) -> Result<Vec<SocketAddr>, ConfigError> {
+    let result = address.to_socket_addrs().and_then(|addresses| {
+        let mut addresses = Vec::from_iter(addresses);
+        addresses.sort_by_key(|address| (address.ip().is_loopback(), *address));
+        addresses.dedup();
+        match addresses.is_empty() {
+            true => Err(io::Error::new(io::ErrorKind::NotFound, "the host name has no address")),
+            false => Ok(addresses),
+        }
+    });
     result.map_err(|cause| ConfigError::UnresolvedAddress {
         key: key.to_owned(),
         address: address.to_owned(),

@@ -5,13 +5,13 @@
 
 mod address;
 mod archive;
+mod listen_address;
 mod new_replica;
 mod syntax;
 #[cfg(test)]
 mod tests;
 mod tuning;
 
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -24,7 +24,7 @@ use vsrlog_core::types::{ClusterId, Epoch, ReplicaId};
 use vsrlog_transport::CertificateError;
 
 use self::address::Address;
-pub(crate) use self::address::{check_address, resolve_address};
+pub(crate) use self::address::{check_address, resolve_addresses};
 pub use self::archive::ArchiveConfig;
 pub use self::new_replica::ReplicaLocation;
 pub use self::syntax::parse_toml;
@@ -232,16 +232,6 @@ impl Config {
         let (tolerance, range) = (self.protocol.rollback_tolerance, 0..=MAX_ROLLBACK_TOLERANCE);
         tuning::check_range("protocol.rollback_tolerance", tolerance, range)
             .map_err(ConfigError::InvalidValue)
-    }
-
-    /// Resolves the address that `replica` binds. It may block on DNS.
-    #[doc(hidden)]
-    pub fn resolve_listen_address(&self, replica: ReplicaId) -> Result<SocketAddr, ConfigError> {
-        let (key, address) = match &self.replicas[replica.to_index()] {
-            ReplicaConfig { listen_address: Some(address), .. } => ("listen_address", address),
-            ReplicaConfig { address, .. } => ("address", address),
-        };
-        resolve_address(&format!("replicas[{replica}].{key}"), address)
     }
 
     /// Parses and validates the content of a file in `directory`.

@@ -1,3 +1,5 @@
+use std::net::SocketAddr;
+
 use super::*;
 
 const VALID_FILE: &str = r#"cluster_id = "000102030405060708090a0b0c0d0e0f"
@@ -41,10 +43,7 @@ fn host_names_and_ipv6_addresses_resolve() {
     let (config, _) = load_bytes(VALID_FILE).unwrap();
     let expected: [SocketAddr; 2] = ["127.0.0.1:7000", "[::1]:7001"].map(|a| a.parse().unwrap());
     let peers = crate::peer_addresses::PeerAddresses::resolve_configured(&config, None).unwrap();
-    assert_eq!(
-        peers.iter_addresses().filter_map(|(_, address)| address).collect::<Vec<_>>(),
-        expected
-    );
+    assert_eq!(peers.list_addresses().into_iter().flatten().collect::<Vec<_>>(), expected);
 }
 
 #[test]

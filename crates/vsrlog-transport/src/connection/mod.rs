@@ -18,6 +18,7 @@ mod receiver;
 
 use std::cell::Cell;
 use std::mem;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -183,6 +184,15 @@ impl Connection {
         match self.phase {
             Phase::Established { link, .. } => Some(link),
             _ => None,
+        }
+    }
+
+    /// Returns an IPv4 address as such, also on a socket of both families.
+    pub(crate) fn get_peer_address(&self) -> SocketAddr {
+        let address = self.quic.remote_address();
+        match address.ip().to_canonical() {
+            ip if ip.is_ipv4() => SocketAddr::new(ip, address.port()),
+            _ => address,
         }
     }
 
@@ -438,9 +448,9 @@ impl Connection {
             let validity = end_time.duration_since(SystemTime::now()).unwrap_or_default();
             self.expiry_deadline = Instant::now().checked_add(validity);
         }
-        if let Some(DialTarget { replica, address, .. }) = self.target {
+        if let Some(DialTarget { replica, .. }) = self.target {
             if identity != Identity::Replica(replica) {
-                let (expected, actual) = (replica, identity);
+                let (address, expected, actual) = (self.get_peer_address(), replica, identity);
                 return Err(ConnectionError::WrongReplica { address, expected, actual });
             }
             greeting::send_greeting(&mut self.quic, &self.owner);
@@ -455,7 +465,7 @@ impl Connection {
         now: Instant,
         context: &Context,
     ) -> Result<Option<Identity>, ConnectionError> {
-        let no_response = ConnectionError::NoResponse(self.quic.remote_address());
+        let no_response = ConnectionError::NoResponse(self.get_peer_address());
         let is_peer_heard = self.is_opening() && self.is_peer_heard();
         match &mut self.phase {
             Phase::Opening { peer, greeting, ping_at } => {

@@ -268,3 +268,44 @@ fn restart_with_another_key_is_detected_before_the_silence_timeout() {
     dialer.wait_for_connections(5);
     assert_delivery_on_both_connections(&dialer, &acceptor, 4);
 }
+
+#[test]
+fn silent_and_foreign_addresses_are_skipped_without_an_error() {
+    let cluster = Cluster::new();
+    let silent_socket = std::net::UdpSocket::bind(ANY_PORT).unwrap();
+    let foreign_replica = Cluster::new().start_replica(1, &[]);
+    let (other_replica, acceptor) = (cluster.start_replica(2, &[]), cluster.start_replica(1, &[]));
+    let addresses = [
+        silent_socket.local_addr().unwrap(),
+        foreign_replica.get_address(),
+        other_replica.get_address(),
+        acceptor.get_address(),
+    ];
+    let mut config = cluster.configure_replica(0, &[ANY_PORT]);
+    config.replica_addresses[1] = None;
+    let dialer = Replica::start(config);
+    dialer.transport.set_replica_addresses(ReplicaId(1), &addresses).unwrap();
+    let mut config = cluster.configure_client(&[]);
+    config.replica_addresses = vec![None; 2];
+    let clients: Vec<_> = (0..20).map(|_| cluster.start_client(config.clone())).collect();
+    for client in &clients {
+        client.transport.set_replica_addresses(ReplicaId(1), &addresses).unwrap();
+    }
+
+    for client in &clients {
+        client.wait_for_event(|event| match event {
+            ClientEvent::Disconnected(_, error) => panic!("unexpected {error}"),
+            event => matches!(event, ClientEvent::Connected(_)).then_some(()),
+        });
+    }
+    dialer.wait_for_connections(2);
+    assert_delivery_on_both_connections(&dialer, &acceptor, 1);
+
+    let client = cluster.start_client(config);
+    client.transport.set_replica_addresses(ReplicaId(1), &[addresses[1], addresses[0]]).unwrap();
+    let event = client.wait_for_event(Some);
+    assert!(
+        matches!(event, ClientEvent::Disconnected(_, ConnectionError::UntrustedPeer(_))),
+        "{event:?}"
+    );
+}

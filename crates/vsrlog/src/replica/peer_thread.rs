@@ -1,8 +1,10 @@
 //! Makes the transport follow the replica's membership, and logs each new one.
 
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use vsrlog_core::ReplicaStatus;
+use vsrlog_core::types::ReplicaId;
 use vsrlog_transport::ReplicaTransport;
 
 use super::lifecycle::Lifecycle;
@@ -21,27 +23,35 @@ pub(super) fn follow_membership(
     transport: &ReplicaTransport,
 ) {
     let (replica, mut logged_epoch) = (lifecycle.replica.0, Default::default());
+    let set_addresses = |peer: ReplicaId, addresses: &[SocketAddr]| {
+        if addresses.is_empty() {
+            transport.remove_replica(peer);
+        } else if let Err(error) = transport.set_replica_addresses(peer, addresses) {
+            tracing::error!(replica, peer = peer.0, "cannot dial: {error}");
+        }
+    };
+    // The transport has started with only the first address of each name.
+    for (peer, addresses) in peers.iter_addresses().filter(|(_, addresses)| addresses.len() > 1) {
+        set_addresses(peer, addresses);
+    }
     loop {
         let ReplicaStatus { membership, linked_replicas, wait_reason, .. } =
             shared_status.get_status();
         let is_linked = |peer| peer == lifecycle.replica || linked_replicas.contains(&peer);
-        for (peer, address) in peers.update_peers(&membership, wait_reason.is_none(), is_linked) {
-            match address.map(|address| transport.set_replica_address(peer, address)) {
-                None => transport.remove_replica(peer),
-                Some(Ok(())) => {}
-                Some(Err(error)) => tracing::error!(replica, peer = peer.0, "cannot dial: {error}"),
-            }
+        for (peer, addresses) in peers.update_peers(&membership, wait_reason.is_none(), is_linked) {
+            set_addresses(peer, &addresses);
         }
         if let Err(error) = transport.process_dial_requests(is_linked) {
             tracing::error!(replica, "cannot dial a replica that requested it: {error}");
         }
         let (epoch, version) = (membership.get_epoch(), membership.get_version());
         let has_linked_peer =
-            |address| peers.iter_addresses().any(|(id, it)| it == Some(address) && is_linked(id));
-        for (peer, address) in notices.poll_receivers(Instant::now(), &membership, has_linked_peer)
+            |address| peers.iter_addresses().any(|(id, it)| it.contains(&address) && is_linked(id));
+        for (peer, addresses) in
+            notices.poll_receivers(Instant::now(), &membership, has_linked_peer)
         {
             if peer != lifecycle.replica {
-                transport.send_removal_notice(peer, address, epoch);
+                transport.send_removal_notice(peer, &addresses, epoch);
             }
         }
         if std::mem::replace(&mut logged_epoch, epoch) != epoch {

@@ -39,7 +39,7 @@ impl RemovalNotices {
         now: Instant,
         membership: &Membership,
         has_linked_peer: impl Fn(SocketAddr) -> bool,
-    ) -> Vec<(ReplicaId, SocketAddr)> {
+    ) -> Vec<(ReplicaId, Vec<SocketAddr>)> {
         let members = membership.get_members().iter();
         self.names.extend(members.filter_map(|member| Some((member.id, member.address.clone()?))));
         if now < self.due_at {
@@ -47,8 +47,8 @@ impl RemovalNotices {
         }
         self.due_at = now + NOTICE_INTERVAL;
         (self.names.iter().filter(|&(&id, _)| !membership.contains(id)))
-            .filter_map(|(&id, name)| Some((id, self.resolver.poll_address(name)?)))
-            .filter(|&(_, address)| !has_linked_peer(address))
+            .map(|(&id, name)| (id, self.resolver.poll_addresses(name)))
+            .filter(|(_, addresses)| !addresses.iter().all(|&address| has_linked_peer(address)))
             .collect()
     }
 }
@@ -81,7 +81,7 @@ mod tests {
                 &membership,
                 |address| address.port() == port,
             );
-            Vec::from_iter(receivers.iter().map(|(id, address)| (id.0, address.port())))
+            Vec::from_iter(receivers.iter().map(|(id, addresses)| (id.0, addresses[0].port())))
         };
         assert_eq!(poll_ports(0, 2, 3), [(0, 1)]);
         assert_eq!(poll_ports(0, 3, 4), []);
