@@ -4,6 +4,7 @@
 //! While a destination is unreachable, one link dials it continuously and the others wait. While
 //! it is reachable, one connection is probed, and the others only when that one is reset. Idle
 //! and disconnected links thus cost almost nothing, and all of them notice a restart promptly.
+//! A client's driver that has sent nothing for a while has no pending call, and probes rarely.
 //!
 //! A link with several addresses dials them in turn, and reports a failure only after a round of all.
 
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use crate::error::ConnectionError;
 use crate::link::{DialTarget, LinkEvent, LinkId};
+use crate::profile::Profile;
 
 /// Concurrent handshakes with a reachable destination.
 const MAX_HANDSHAKE_COUNT: usize = 16;
@@ -23,6 +25,8 @@ const REFUSAL_DELAY: Duration = Duration::from_millis(500);
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 /// A destination without a connection gets a new source port after this many dials have timed out.
 const TIMEOUT_COUNT_PER_PORT: u32 = 3;
+/// A driver is inactive this long after its last message. A pending call repeats its message sooner.
+const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) enum DialAction {
     /// The destination has neither a connection nor a dial in progress.
@@ -63,14 +67,32 @@ pub(crate) struct Dialer {
     /// Links whose last dial failed, by the time of the next one.
     delayed: BTreeSet<(Instant, LinkId)>,
     probe_interval: Duration,
+    /// Replaces `probe_interval` from `inactive_at` on.
+    inactive_probe_interval: Duration,
+    inactive_at: Instant,
     probe_at: Instant,
     may_dial: bool,
 }
 
 impl Dialer {
-    pub(crate) fn new(probe_interval: Duration, now: Instant) -> Self {
+    pub(crate) fn new(profile: Profile, now: Instant) -> Self {
         let (links, destinations, delayed) = Default::default();
-        Self { links, destinations, delayed, probe_interval, probe_at: now, may_dial: false }
+        Self {
+            links,
+            destinations,
+            delayed,
+            probe_interval: profile.get_idle_probe_interval(),
+            inactive_probe_interval: profile.get_inactive_probe_interval(),
+            inactive_at: now + ACTIVITY_TIMEOUT,
+            probe_at: now,
+            may_dial: false,
+        }
+    }
+
+    /// Takes note of a message to send, or of the end of a connection.
+    pub(crate) fn record_activity(&mut self, now: Instant) {
+        self.inactive_at = now + ACTIVITY_TIMEOUT;
+        self.probe_at = self.probe_at.min(now + self.probe_interval);
     }
 
     /// Adds a link, or changes its addresses. An established connection stays, because its peer is
@@ -183,7 +205,9 @@ impl Dialer {
             }
         }
         if now >= self.probe_at {
-            self.probe_at = now + self.probe_interval;
+            let is_active = now < self.inactive_at;
+            self.probe_at =
+                now + if is_active { self.probe_interval } else { self.inactive_probe_interval };
             for destination in self.destinations.values_mut() {
                 let is_restarted = mem::take(&mut destination.may_have_restarted);
                 let links = destination.connected.iter();
@@ -251,5 +275,46 @@ impl Link {
             self.reported_error = Some(error.clone());
             (self.target.owner.sink)(self.target.link, LinkEvent::Disconnected(error.clone()));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use vsrlog_core::types::ReplicaId;
+
+    use super::*;
+    use crate::certificates::{CertificateAuthority, Identity};
+    use crate::link::LinkOwner;
+
+    #[test]
+    fn client_probes_often_only_after_activity() {
+        let authority = CertificateAuthority::generate().unwrap();
+        let owner = Arc::new(LinkOwner {
+            cluster_id: 1.into(),
+            process: None,
+            credentials: authority.issue_credentials(&Identity::Client("test".into())).unwrap(),
+            sink: Box::new(|_, _| {}),
+        });
+        let (start, addresses) = (Instant::now(), [([127, 0, 0, 1], 1).into()].into());
+        let mut dialer = Dialer::new(Profile::ClientDialer, start);
+        dialer.add_link(DialTarget { link: 0, replica: ReplicaId(0), addresses, owner });
+        dialer.poll_actions(start);
+        dialer.handle_connected(0);
+        let count_probes = |dialer: &mut Dialer, end_s| {
+            let mut probe_count = 0;
+            while let Some(now) =
+                dialer.get_deadline().filter(|&it| it <= start + Duration::from_secs(end_s))
+            {
+                probe_count += dialer.poll_actions(now).len();
+            }
+            probe_count
+        };
+
+        assert_eq!(count_probes(&mut dialer, 3), 30);
+        assert_eq!(count_probes(&mut dialer, 63), 12);
+        dialer.record_activity(start + Duration::from_secs(64));
+        assert_eq!(count_probes(&mut dialer, 65), 10);
     }
 }

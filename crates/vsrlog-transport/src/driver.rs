@@ -180,7 +180,7 @@ impl Driver {
             },
             mailbox,
             acceptor,
-            dialer: Dialer::new(profile.get_idle_probe_interval(), Instant::now()),
+            dialer: Dialer::new(profile, Instant::now()),
             options,
             server_config,
             route,
@@ -275,6 +275,9 @@ impl Driver {
         let now = Instant::now();
         let mut commands = mem::take(&mut self.commands);
         self.mailbox.take_commands(&mut commands);
+        if commands.iter().any(|command| matches!(command, Command::Send(..))) {
+            self.dialer.record_activity(now);
+        }
         for command in commands.drain(..) {
             self.is_stopped = self.is_stopped || !self.handle_command(now, command);
         }
@@ -695,6 +698,7 @@ impl Driver {
         }
         if let Some(link) = link {
             self.links.remove(&link);
+            self.dialer.record_activity(now);
         }
         match (&connection.target, link) {
             (Some(target), _) => self.dialer.handle_failed(now, target.link, error),

@@ -106,6 +106,14 @@ impl Profile {
         })
     }
 
+    /// Returns that interval for a driver that has sent no message for a while.
+    pub(crate) fn get_inactive_probe_interval(self) -> Duration {
+        match self {
+            Self::ClientDialer => Duration::from_secs(5),
+            _ => self.get_idle_probe_interval(),
+        }
+    }
+
     /// Returns the limit of unread bytes on all streams of the `connection_count`th connection of a
     /// driver. Between replicas there is none, because it would let one lane block another.
     pub(crate) fn get_receive_window(self, connection_count: usize) -> Option<u32> {
