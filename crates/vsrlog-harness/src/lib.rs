@@ -13,6 +13,7 @@ pub mod link;
 mod load;
 mod metrics;
 mod monitor;
+mod placement;
 pub mod plot;
 mod processors;
 pub mod records;

@@ -134,6 +134,8 @@ pub struct Report {
     pub existing_cluster: bool,
     /// Whether the links inside each zone bypassed the emulator, and so had the MTU of loopback.
     pub direct_links: bool,
+    /// The number of cores that each replica had to itself. `None` if the processes shared them.
+    pub cores_per_replica: Option<usize>,
     /// Whether `[expect]` was ignored.
     pub answers_only: bool,
     /// What went wrong, apart from `[expect]`.
@@ -259,6 +261,12 @@ impl fmt::Display for Report {
                 ", emulator {:.3} ms ({} unintended drops)",
                 self.emulator.lateness_p99_us as f64 / 1e3,
                 self.emulator.packets.count_unintended_drops(),
+            )?;
+        }
+        if let Some(count) = self.cores_per_replica {
+            write!(
+                formatter,
+                "\neach replica had {count} cores to itself, and pinned its event loop"
             )?;
         }
         if self.direct_links {

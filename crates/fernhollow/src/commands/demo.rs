@@ -47,7 +47,8 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let rate = &mut scenario.load.transfers_per_s;
     *rate = rate.min(TRANSFERS_PER_S_PER_FURTHER_CORE * (core_count as f64 - 1.0).max(0.25));
-    let mut options = RunOptions { directory: arguments.directory, ..RunOptions::default() };
+    let mut options =
+        RunOptions { directory: arguments.directory, shared_cores: true, ..RunOptions::default() };
     if core_count < MIN_DEFAULT_TUNING_CORE_COUNT {
         options.status_interval = Some(Duration::from_millis(100));
         scenario.cluster.insert("heartbeat_interval_ms".into(), 10.into());

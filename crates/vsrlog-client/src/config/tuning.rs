@@ -123,9 +123,9 @@ pub struct NetworkConfig {
     pub socket_buffer_bytes: usize,
     /// The number of a replica's threads for client connections. The default depends on the cores.
     pub client_thread_count: Option<u8>,
-    /// Whether a replica's event loop gets a processor that its other threads avoid. It is off because it gained
-    /// nothing measurable, and the loop cannot leave a processor that another process uses
-    /// (`journal/event-loop.md`). Try it on a machine that runs nothing else, if the loop waits in run queues.
+    /// Whether a replica's event loop gets a processor that its other threads avoid. It gains 0.35 ms at the median
+    /// of a full batch (`journal/core-placement.md`), and is off because the loop cannot leave a processor that another
+    /// process uses. Turn it on where the replica has its processors to itself.
     pub pins_event_loop: bool,
     /// The algorithm that limits what this process sends.
     pub congestion_control: CongestionControl,

@@ -33,6 +33,8 @@ pub struct EmulatorConfig {
     /// The number of relay threads. Half of them relay between replicas, and client flows are
     /// spread over the others.
     pub thread_count: usize,
+    /// The cores that the relay threads are pinned to, one each and in turn. Empty leaves them unpinned.
+    pub cores: Vec<usize>,
     /// The bound on upstream sockets, lowered to fit the hard limit on open files. Each thread has
     /// an equal share, and evicts its least recently active flow to stay within it.
     pub max_flow_count: usize,
@@ -48,6 +50,7 @@ impl EmulatorConfig {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             thread_count: core_count.max(MIN_THREAD_COUNT).min(2 * replica_addresses.len()),
+            cores: Vec::new(),
             replica_addresses,
             zone_count,
             seed,

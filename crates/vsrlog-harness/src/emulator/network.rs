@@ -10,6 +10,7 @@ use super::rules::RuleTable;
 use super::socket::RelaySocket;
 use super::worker::{Route, SharedState, Worker, WorkerHandle};
 use super::{Counters, EmulatorConfig, EmulatorError, Rules};
+use crate::placement::pin_current_thread;
 
 /// The descriptors that a thread needs besides its sockets, with a margin for standard streams.
 const DESCRIPTORS_PER_THREAD: usize = 16;
@@ -46,9 +47,11 @@ impl Network {
             let seed = shared.config.seed.rotate_left(8) ^ index;
             let (worker, handle) = Worker::new(Arc::clone(&shared), routes, max_flow_count, seed)
                 .map_err(EmulatorError::describe_io("create a poller"))?;
+            let core = shared.config.cores.iter().copied().cycle().nth(workers.len());
             std::thread::Builder::new()
                 .name(format!("emulator-{index}"))
                 .spawn(move || {
+                    pin_current_thread(core.as_slice());
                     // The controller learns of the exit from its next request for counters.
                     if let Err(error) = worker.relay_packets() {
                         eprintln!("emulator thread {index} failed: {error}");

@@ -232,7 +232,10 @@ impl<D: Driver> OpenLoop<D> {
         let spawn_generator = |(shard, queues): (usize, Vec<_>)| {
             let (load, schedule) =
                 (Arc::clone(self), Schedule::new(&self.scenario, shard, shard_count));
-            spawn_thread("generator", move || load.generate_batches(schedule, &queues))
+            spawn_thread("generator", move || {
+                crate::placement::pin_current_thread(&load.threads.cores);
+                load.generate_batches(schedule, &queues)
+            })
         };
         let generators: Vec<_> =
             queues_by_shard.into_iter().enumerate().map(spawn_generator).collect();

@@ -15,22 +15,35 @@ use tokio::io::unix::AsyncFd;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
+use crate::placement::pin_current_thread;
+
 /// Single-threaded runtimes, which stop when this is dropped.
 pub(crate) struct ClientThreads {
     runtimes: Vec<(Handle, oneshot::Sender<()>)>,
+    /// The cores that they are pinned to. Empty if they are not.
+    pub(super) cores: Vec<usize>,
 }
 
 impl ClientThreads {
     pub(crate) fn start_threads(thread_count: usize) -> io::Result<Self> {
+        Self::start_pinned_threads(thread_count, &[])
+    }
+
+    pub(crate) fn start_pinned_threads(thread_count: usize, cores: &[usize]) -> io::Result<Self> {
         let start_thread = |index| {
             let runtime = Builder::new_current_thread().enable_all().build()?;
             let (handle, (stop_sender, stop_signal)) =
                 (runtime.handle().clone(), oneshot::channel());
             let builder = std::thread::Builder::new().name(format!("clients-{index}"));
-            builder.spawn(move || runtime.block_on(stop_signal))?;
+            let cores = cores.to_vec();
+            builder.spawn(move || {
+                pin_current_thread(&cores);
+                runtime.block_on(stop_signal)
+            })?;
             Ok((handle, stop_sender))
         };
-        Ok(Self { runtimes: (0..thread_count).map(start_thread).collect::<io::Result<_>>()? })
+        let runtimes = (0..thread_count).map(start_thread).collect::<io::Result<_>>()?;
+        Ok(Self { runtimes, cores: cores.to_vec() })
     }
 
     pub(crate) fn count_threads(&self) -> usize {

@@ -26,6 +26,7 @@ use crate::launcher::{
     ProcessGroup, ReplicaProcesses, TemporaryDirectory, check_free_resources, get_disk_usage_bytes,
     is_in_memory,
 };
+use crate::placement::CorePlacement;
 use crate::scenario::{Archive, FaultKind, Phase, Scenario, ZONE_COUNT};
 
 const CLUSTER_DIRECTORY_NAME: &str = "cluster";
@@ -52,6 +53,8 @@ pub(super) struct Cluster {
     pub(super) backup_directory: PathBuf,
     /// Present if the phase takes a backup.
     restoration: Mutex<Option<Restoration>>,
+    /// `None` if the processes share all cores.
+    pub(super) placement: Option<CorePlacement>,
     peak_disk_bytes: AtomicU64,
     peak_history_bytes: AtomicU64,
     _emulator_group: ProcessGroup,
@@ -62,6 +65,7 @@ pub(super) struct Cluster {
 pub(super) struct Directories {
     root: Arc<TemporaryDirectory>,
     config: Config,
+    placement: Option<CorePlacement>,
 }
 
 /// Returns a free address and a zone for each of `replica_count` replicas.
@@ -81,6 +85,7 @@ impl Cluster {
         commands: &dyn Commands,
         parent_directory: &Path,
         archive_url: Option<String>,
+        placement: Option<CorePlacement>,
     ) -> anyhow::Result<Self> {
         let (protocol, storage) = parse_tuning(&scenario.cluster)?;
         let root = TemporaryDirectory::create(parent_directory).with_context(|| {
@@ -113,13 +118,14 @@ impl Cluster {
         if config.archive.is_some() {
             vsrlog::mark_archive(&config)?;
         }
-        let directories = Directories { root: Arc::new(root), config };
+        let directories = Directories { root: Arc::new(root), config, placement };
         Self::start_processes(scenario, scenario.list_phases()[0], commands, directories)
     }
 
     /// Stops the cluster and deletes everything but its backup. Then restores that, and deletes it too.
     pub(super) fn restore_directories(self, scenario: &Scenario) -> anyhow::Result<Directories> {
         let (root, backup_directory) = (Arc::clone(&self.directory), self.backup_directory.clone());
+        let placement = self.placement.clone();
         drop(self);
         for entry in std::fs::read_dir(root.get_path())? {
             let path = entry?.path();
@@ -140,14 +146,14 @@ impl Cluster {
             std::fs::write(prefix.join("marker"), "")?;
         }
         std::fs::remove_dir_all(backup_directory)?;
-        Ok(Directories { root, config })
+        Ok(Directories { root, config, placement })
     }
 
     pub(super) fn start_processes(
         scenario: &Scenario,
         phase: Phase,
         commands: &dyn Commands,
-        Directories { root, config }: Directories,
+        Directories { root, config, placement }: Directories,
     ) -> anyhow::Result<Self> {
         let directory = root.get_path().join(CLUSTER_DIRECTORY_NAME);
         let replica_count = config.replicas.len();
@@ -157,7 +163,8 @@ impl Cluster {
         let mut emulator_command = commands.create_emulator_command();
         emulator_group.add_command(&mut emulator_command);
         let rules = build_initial_rules(scenario, replica_count);
-        let emulator_config = EmulatorConfig::new(addresses, ZONE_COUNT, scenario.seed);
+        let mut emulator_config = EmulatorConfig::new(addresses, ZONE_COUNT, scenario.seed);
+        emulator_config.cores.extend(placement.iter().flat_map(CorePlacement::get_emulator_cores));
         let emulator = Emulator::start_process(emulator_command, emulator_config, &rules)?;
         let create_config = |node: Node| {
             let (mut routed, topology) =
@@ -173,8 +180,14 @@ impl Cluster {
         let mut replica_commands = Vec::new();
         for replica in 0..replica_count {
             let path = directory.join(format!("replica-{replica}.toml"));
-            create_config(Node::Replica(replica)).save(&path)?;
-            replica_commands.push(commands.create_replica_command(&path, replica));
+            let mut replica_config = create_config(Node::Replica(replica));
+            let mut command = commands.create_replica_command(&path, replica);
+            if let Some(placement) = &placement {
+                replica_config.network.pins_event_loop = true;
+                placement.pin_replica_command(&mut command, replica);
+            }
+            replica_config.save(&path)?;
+            replica_commands.push(command);
         }
         let client_configs =
             (0..ZONE_COUNT).map(|zone| create_config(Node::Clients(zone))).collect();
@@ -196,6 +209,7 @@ impl Cluster {
             injector: Arc::new(injector),
             direct_config: config,
             client_configs,
+            placement,
             peak_disk_bytes: AtomicU64::new(0),
             peak_history_bytes: AtomicU64::new(0),
             _emulator_group: emulator_group,

@@ -33,6 +33,7 @@ use self::progress::Progress;
 use crate::driver::Driver;
 use crate::launcher::{is_in_memory, watch_termination_signals};
 use crate::load::{ClientThreads, Share, Workload};
+use crate::placement::CorePlacement;
 use crate::report::Report;
 use crate::scenario::{Scale, Scenario, ZONE_COUNT};
 
@@ -68,6 +69,10 @@ pub struct RunOptions {
     /// Verify the answers, but ignore the scenario's `[expect]` table
     #[arg(long)]
     pub answers_only: bool,
+    /// Let all processes share the cores, instead of giving each replica its own; implied by
+    /// --answers-only
+    #[arg(long)]
+    pub shared_cores: bool,
     /// Continue an unmeasured load until every fault with `for_s` or `until_lag_ops` has ended
     #[arg(long)]
     pub complete_faults: bool,
@@ -135,7 +140,11 @@ pub fn run_scenario<D: Driver>(
             let path = directory.display();
             let count = scaled.replicas;
             progress.print_line(&format!("starting {count} replicas in 3 zones under {path}"));
-            let cluster = Cluster::start(&scaled, commands, &directory, options.archive.clone())?;
+            let placement = CorePlacement::divide_available_cores(count)?
+                .filter(|_| !options.shared_cores && !options.answers_only);
+            report.cores_per_replica = placement.as_ref().map(|it| it.count_cores_per_replica());
+            let archive_url = options.archive.clone();
+            let cluster = Cluster::start(&scaled, commands, &directory, archive_url, placement)?;
             (cluster.direct_config.clone(), Some(cluster))
         }
     };
@@ -208,13 +217,16 @@ impl<D> Run<D> {
         progress: Arc<Progress>,
     ) -> std::io::Result<Self> {
         let thread_count = count_client_threads(&scenario, local.is_some());
+        let placement = local.as_ref().and_then(|cluster| cluster.placement.as_ref());
+        let cores = placement.map_or(&[][..], CorePlacement::get_client_cores);
+        let client_threads = Arc::new(ClientThreads::start_pinned_threads(thread_count, cores)?);
         Ok(Self {
             workload: Arc::new(Workload::new(&scenario)),
             scenario: Arc::new(scenario),
             options: options.clone(),
             config,
             local,
-            client_threads: Arc::new(ClientThreads::start_threads(thread_count)?),
+            client_threads,
             share: options
                 .processes
                 .map_or(Share::WHOLE, |it| Share { index: 0, count: it.into() }),
