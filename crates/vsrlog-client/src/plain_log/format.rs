@@ -2,7 +2,7 @@
 //!
 //! | Item | Encoding |
 //! |---|---|
-//! | Request, query or reply | [`MAGIC`], the `postcard` encoding of its enum, and a payload |
+//! | Request, query or reply | `MAGIC`, the `postcard` encoding of its enum, and a payload |
 //! | Payload of an append | Records |
 //! | Payload of a writer's append | Batches |
 //! | Batch | Its number among those of its writer (8), size (4), records |
