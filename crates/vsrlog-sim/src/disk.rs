@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use fastrand::Rng;
 use vsrlog_core::entry::{ENTRY_HEADER_SIZE, Entry};
 use vsrlog_core::types::OpNumber;
-use vsrlog_storage::memory_disk::{FaultProbabilities, MemoryDisk, WriteFault};
+use vsrlog_storage::memory_disk::{FaultProbabilities, MemoryDisk, SECTOR_SIZE, WriteFault};
 use vsrlog_storage::{
     BLOCK_SIZE, Block, Disk, DiskSpace, EntryLocation, LogIterator, SUPERBLOCK_FILE_NAMES,
     StorageError,
@@ -24,8 +24,10 @@ use zerocopy::IntoBytes;
 
 use crate::random::RngExt;
 
-/// The byte of a record header that is 1 in a sync marker.
-const SYNC_MARKER_FLAG_OFFSET: usize = 205;
+/// The byte of a record header that is 1 in a sync marker, and 2 in a trailer.
+const MARKER_KIND_OFFSET: usize = 205;
+/// The bytes of a sector of the log before its stamp.
+const SECTOR_CONTENT_SIZE: usize = SECTOR_SIZE - 8;
 
 /// The probabilities of random disk faults per operation. The default is no faults.
 #[derive(Clone, Copy, Debug, Default)]
@@ -66,7 +68,7 @@ struct Observations {
     last_record: (String, Range<u64>),
     /// Whether the last log record is damaged. The next record makes that detectable.
     is_last_record_damaged: bool,
-    /// The file and the block of the sync marker after the last record, while that marker is intact.
+    /// The file and the block of the sync marker or trailer after the last record, while it is intact.
     intact_sync_marker: Option<(String, u64)>,
     /// Whether any file may be an old version of itself.
     may_be_stale: bool,
@@ -82,6 +84,19 @@ struct Observations {
     read_error_count: u64,
     /// The number of calls that failed in a way that stops a replica.
     failure_count: u64,
+}
+
+/// Iterates over the sectors of `block` of the log, without their stamps.
+fn iter_content(block: &Block) -> impl Iterator<Item = &[u8]> {
+    block.0.chunks(SECTOR_SIZE).map(|sector| &sector[..SECTOR_CONTENT_SIZE])
+}
+
+fn has_content(block: &Block) -> bool {
+    iter_content(block).any(|content| content != [0; SECTOR_CONTENT_SIZE])
+}
+
+fn is_trailer(block: &Block) -> bool {
+    block.0[16..].starts_with(b"vsrlogWR") && block.0[MARKER_KIND_OFFSET] == 2
 }
 
 pub(crate) fn is_log_file(name: &str) -> bool {
@@ -264,7 +279,8 @@ impl SimulatedDisk {
     }
 
     /// Returns whether a fault since the last call can look like a torn write or an intact disk:
-    /// damage to both the last record and its sync marker, a lost superblock write, or a restored file.
+    /// damage to both the last record and its marker, which one lost write with a trailer causes, a lost
+    /// superblock write, or a restored file.
     pub(crate) fn take_undetectable_fault(&self) -> bool {
         let observations = &mut *self.lock_observations();
         let is_last_write_lost = observations.intact_sync_marker.is_none()
@@ -363,7 +379,7 @@ impl Disk for SimulatedDisk {
     fn write_blocks(&self, name: &str, first_block: u64, blocks: &[Block]) -> io::Result<()> {
         let observations = &mut *self.lock_observations();
         let Observations { rng, faults, next_record_fault, .. } = observations;
-        let is_record = is_log_file(name) && blocks.first().is_some_and(|block| !block.is_zero());
+        let is_record = is_log_file(name) && blocks.first().is_some_and(has_content);
         let fault = (next_record_fault.take_if(|_| is_record))
             .or_else(|| rng.draw_chance(faults.lost_write).then_some(WriteFault::Lost))
             .or_else(|| {
@@ -374,7 +390,7 @@ impl Disk for SimulatedDisk {
             self.memory.schedule_write_fault(0, fault);
         }
         let is_sync_marker =
-            matches!(blocks, [block] if is_record && block.0[SYNC_MARKER_FLAG_OFFSET] == 1);
+            matches!(blocks, [block] if is_record && block.0[MARKER_KIND_OFFSET] == 1);
         // A misdirected sync marker may overwrite its own record.
         let previous_record = (is_sync_marker && matches!(fault, Some(WriteFault::Misdirected)))
             .then(|| self.copy_blocks(&observations.last_record));
@@ -393,12 +409,15 @@ impl Disk for SimulatedDisk {
                 observations.intact_sync_marker = Some((name.to_owned(), first_block));
             }
         } else if result.is_ok() {
-            observations.intact_sync_marker = None;
-            observations.written_bytes.extend_from_slice(blocks.as_bytes());
-            observations.last_record.0.replace_range(.., name);
-            // The block of zeros after a record is not part of it.
-            let block_count = blocks.iter().take_while(|block| !block.is_zero()).count();
-            observations.last_record.1 = first_block..first_block + block_count as u64;
+            // The terminator or the trailer is not part of the record.
+            let is_in_record = |block: &&Block| has_content(block) && !is_trailer(block);
+            let end = first_block + blocks.iter().take_while(is_in_record).count() as u64;
+            let has_intact_trailer = !is_silent_fault && blocks.last().is_some_and(is_trailer);
+            observations.intact_sync_marker = has_intact_trailer.then(|| (name.to_owned(), end));
+            for content in blocks.iter().filter(|block| !is_trailer(block)).flat_map(iter_content) {
+                observations.written_bytes.extend_from_slice(content);
+            }
+            observations.last_record = (name.to_owned(), first_block..end);
             observations.is_last_record_damaged = is_silent_fault;
         } else {
             observations.is_last_record_damaged |= is_silent_fault;

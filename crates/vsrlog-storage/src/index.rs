@@ -13,9 +13,13 @@ use crate::disk::BLOCK_SIZE;
 use crate::retention::FinishedSegment;
 use crate::segment::Position;
 use crate::space::LogTail;
+use crate::stamp::Layout;
 
 /// Bounds the bytes that are read and verified in vain to reach one entry.
 const MAX_EXTENT_SIZE: usize = 64 << 10;
+
+/// Set in [`Extent::offset`] if the record has stamps. A field of its own would enlarge each extent by a quarter.
+const STAMPED_FLAG: u32 = 1 << 31;
 
 /// Adjacent entries of one record: `skipped_count` superseded ones, `op_count` current ones, and
 /// possibly more superseded ones.
@@ -24,7 +28,7 @@ pub(crate) struct Extent {
     /// The op number of the first current entry.
     pub(crate) first_op: OpNumber,
     pub(crate) record: Position,
-    /// The distance from the start of the record in bytes.
+    /// The distance from the start of the record in bytes without stamps, plus any [`STAMPED_FLAG`].
     offset: u32,
     pub(crate) size: u32,
     pub(crate) view: View,
@@ -42,10 +46,22 @@ impl Extent {
         self.first_op - u64::from(self.skipped_count)
     }
 
+    pub(crate) fn get_layout(&self) -> Layout {
+        if self.offset & STAMPED_FLAG == 0 { Layout::Contiguous } else { Layout::Stamped }
+    }
+
+    /// Returns the offsets of the entries in the content of the blocks from `first_block` on.
+    pub(crate) fn get_content_range(&self, first_block: usize) -> Range<usize> {
+        let block_size = self.get_layout().get_block_content_size();
+        let start = self.record.block as usize * block_size
+            + (self.offset & !STAMPED_FLAG) as usize
+            - first_block * block_size;
+        start..start + self.size as usize
+    }
+
     /// Returns the bytes of the segment file that hold the entries.
     pub(crate) fn get_byte_range(&self) -> Range<usize> {
-        let start = self.record.block as usize * BLOCK_SIZE + self.offset as usize;
-        start..start + self.size as usize
+        self.get_layout().to_byte_range(self.get_content_range(0))
     }
 
     /// Returns the part from `first_op` to `last_op`, if there is one.
@@ -69,8 +85,9 @@ pub(crate) struct ExtentList {
 }
 
 impl ExtentList {
-    pub(crate) fn new(record: Position, offset: usize, view: View) -> Self {
-        Self { extents: Vec::new(), record, offset: offset as u32, view }
+    pub(crate) fn new(record: Position, offset: usize, view: View, layout: Layout) -> Self {
+        let flag = if layout == Layout::Stamped { STAMPED_FLAG } else { 0 };
+        Self { extents: Vec::new(), record, offset: offset as u32 | flag, view }
     }
 
     pub(crate) fn add_entry(&mut self, op: OpNumber, size: usize) {

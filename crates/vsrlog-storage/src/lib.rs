@@ -63,6 +63,7 @@ mod scan;
 mod scrubber;
 mod segment;
 mod space;
+mod stamp;
 mod superblock;
 mod tail;
 mod usage;

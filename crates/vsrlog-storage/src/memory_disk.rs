@@ -14,9 +14,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use fastrand::Rng;
 
 use crate::disk::{BLOCK_SIZE, Block, Disk, DiskSpace};
-
-/// The unit that a power loss cannot tear, in bytes.
-pub const SECTOR_SIZE: usize = 512;
+use crate::segment::parse_segment_name;
+pub use crate::stamp::SECTOR_SIZE;
+use crate::stamp::{Layout, has_content};
 
 /// A fault of one call of [`Disk::write_blocks`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -253,11 +253,14 @@ impl MemoryDisk {
         self.lock_state().has_power
     }
 
-    /// Returns the file name and the index of each block that has been written with nonzero data.
+    /// Returns the file name and the index of each block that has been written with nonzero data other than stamps.
     pub fn list_used_blocks(&self) -> Vec<(String, u64)> {
         let mut used_blocks = Vec::new();
         for (name, file) in &self.lock_state().files {
-            let blocks = (0..).zip(&file.blocks).filter(|(_, block)| block.is_some());
+            let is_segment = parse_segment_name(name).is_some();
+            let blocks = (0..).zip(&file.blocks).filter(|(_, block)| {
+                block.as_ref().is_some_and(|bytes| !is_segment || has_content(bytes))
+            });
             used_blocks.extend(blocks.map(|(index, _)| (name.clone(), index)));
         }
         used_blocks
@@ -276,10 +279,11 @@ impl MemoryDisk {
     pub fn flip_random_bit(&self) -> Option<(String, u64)> {
         let used_blocks = self.list_used_blocks();
         let (name, index) = self.lock_state().rng.choice(used_blocks)?;
-        let last_offset = self.change_file(&name, |file| {
-            file.get_block_mut(index as usize).iter().rposition(|&byte| byte != 0).unwrap_or(0)
-        });
-        let offset = self.lock_state().rng.usize(..=last_offset);
+        let layout = parse_segment_name(&name).map_or(Layout::Contiguous, |_| Layout::Stamped);
+        let block = self.change_file(&name, |file| Block(*file.get_block_mut(index as usize)));
+        let content = layout.read_content(&[block], 0..BLOCK_SIZE);
+        let last_offset = content.iter().rposition(|&byte| byte != 0).unwrap_or(0);
+        let offset = layout.to_byte_offset(self.lock_state().rng.usize(..=last_offset));
         self.flip_bit(&name, index as usize * BLOCK_SIZE + offset);
         Some((name, index))
     }

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use vsrlog_core::entry::{Entry, EntryRange};
 use vsrlog_core::storage::{ReadCommand, ReadOutcome};
 use vsrlog_core::types::OpNumber;
-use zerocopy::IntoBytes;
 
 use crate::disk::{BLOCK_SIZE, Block, Disk, read_surviving_blocks, reserve_blocks};
 use crate::error::StorageError;
@@ -141,12 +140,12 @@ impl LogReader {
             Lookup::Found(extents) => extents[0],
             Lookup::Damaged(_) | Lookup::Absent | Lookup::Unscanned => return Ok(None),
         };
-        let Range { start, end } = extent.get_byte_range();
-        let bytes = self.read_bytes(extent.record.segment, start..end)?;
-        let mut offset = start;
-        Ok(decode_entries(bytes, extent.get_first_stored_op(), extent.view).find_map(|stored| {
-            let byte_range = offset..offset + get_entry_size(&stored.header);
-            offset = byte_range.end;
+        let (first_block, blocks) = self.read_extent_blocks(&[extent])?;
+        let mut offset = extent.get_content_range(0).start;
+        Ok(decode_extent(&extent, first_block, blocks).find_map(|stored| {
+            let content_range = offset..offset + get_entry_size(&stored.header);
+            offset = content_range.end;
+            let byte_range = extent.get_layout().to_byte_range(content_range);
             let file_name = || format_segment_name(extent.record.segment);
             (stored.header.op == op).then(|| EntryLocation { file_name: file_name(), byte_range })
         }))
@@ -172,10 +171,14 @@ impl LogReader {
         Ok(buffer)
     }
 
-    fn read_bytes(&mut self, segment: u32, bytes: Range<usize>) -> Result<&[u8], StorageError> {
-        let blocks = bytes.start / BLOCK_SIZE..bytes.end.div_ceil(BLOCK_SIZE);
-        Ok(&self.read_blocks(segment, blocks)?.as_bytes()[bytes.start % BLOCK_SIZE..]
-            [..bytes.len()])
+    /// Reads the blocks of `extents`, which ascend in one segment. Also returns the index of the first.
+    fn read_extent_blocks(
+        &mut self,
+        extents: &[Extent],
+    ) -> Result<(usize, &[Block]), StorageError> {
+        let start = extents[0].get_byte_range().start / BLOCK_SIZE;
+        let end = extents[extents.len() - 1].get_byte_range().end.div_ceil(BLOCK_SIZE);
+        Ok((start, self.read_blocks(extents[0].record.segment, start..end)?))
     }
 
     /// Reads `extents`, which ascend in one segment, and decodes their current entries on demand.
@@ -183,16 +186,23 @@ impl LogReader {
         &mut self,
         extents: &[Extent],
     ) -> Result<impl Iterator<Item = StoredEntry>, StorageError> {
-        let start = extents[0].get_byte_range().start;
-        let end = extents[extents.len() - 1].get_byte_range().end;
-        let bytes = self.read_bytes(extents[0].record.segment, start..end)?;
+        let (first_block, blocks) = self.read_extent_blocks(extents)?;
         Ok(extents.iter().flat_map(move |extent| {
-            let bytes = &bytes[extent.get_byte_range().start - start..][..extent.size as usize];
-            decode_entries(bytes, extent.get_first_stored_op(), extent.view)
+            decode_extent(extent, first_block, blocks)
                 .skip_while(|stored| stored.header.op < extent.first_op)
                 .take(extent.op_count.into())
         }))
     }
+}
+
+/// Decodes the stored entries of `extent` from `blocks`, which start at `first_block` of its segment.
+fn decode_extent(
+    extent: &Extent,
+    first_block: usize,
+    blocks: &[Block],
+) -> impl Iterator<Item = StoredEntry> + use<> {
+    let content = extent.get_layout().read_content(blocks, extent.get_content_range(first_block));
+    decode_entries(content, extent.get_first_stored_op(), extent.view)
 }
 
 /// Returns the prefix of `extents` that one disk read should fetch for `command`.

@@ -1,10 +1,11 @@
 //! A record is one write to the WAL: a header, consecutive entries of one view, and zero padding up
-//! to a block boundary. The same write puts a *terminator*, a block of zeros, where the next record
-//! will start, so that a torn write can be told from the old content of a recycled segment.
+//! to a block boundary. The same write fills the block at which the next record will start, so that damage
+//! to a completed write differs from a torn write:
 //!
-//! Once a record with entries is synced, a second write replaces its terminator with a *sync marker*: a
-//! header without entries, which the next record overwrites. Only then is the write complete, so damage to
-//! a completed write differs from a torn write.
+//! - If the record overwrites only [stamped](crate::stamp) sectors, that block is a *trailer*: a header without
+//!   entries. It proves that the record was synced, unless an old stamp shows that the record is torn.
+//! - Otherwise it is a *terminator*, which has no content. A second write replaces it with a *sync marker*, a
+//!   header without entries that proves the same unconditionally. Only then is the write complete.
 //!
 //! A record is issued only when all earlier ones are synced, so a valid header proves that
 //! everything before its position was durable. The header's checksum covers only the header:
@@ -18,13 +19,19 @@ use vsrlog_core::message::DecodeError;
 use vsrlog_core::types::{Checksum, ClusterId, OpNumber, ReplicaId, View};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
-use crate::disk::{BLOCK_SIZE, Block};
+use crate::disk::{Block, Disk, read_surviving_blocks};
+use crate::error::StorageError;
 use crate::index::{Extent, ExtentList};
-use crate::segment::Position;
+use crate::segment::{Position, format_segment_name};
+use crate::stamp::{Layout, iter_tags, stamp_blocks, write_content};
 
 pub(crate) const RECORD_MAGIC: [u8; 8] = *b"vsrlogWR";
 pub(crate) const RECORD_HEADER_SIZE: usize = 224;
 const _: () = assert!(size_of::<RecordHeader>() == RECORD_HEADER_SIZE);
+
+/// The [`RecordHeader::marker_kind`] of a sync marker.
+pub(crate) const SYNC_MARKER_KIND: u8 = 1;
+const TRAILER_KIND: u8 = 2;
 
 /// No op number, generation or sequence number reaches this, so arithmetic on them cannot overflow.
 pub(crate) const MAX_COUNTER: u64 = 1 << 62;
@@ -63,9 +70,15 @@ pub(crate) struct RecordHeader {
     /// the two must survive the loss of the superblock together.
     pub(crate) replica_view: View,
     pub(crate) replica: ReplicaId,
-    /// 1 in a sync marker, and 0 in a record.
-    pub(crate) sync_marker_flag: u8,
-    pub(crate) reserved: [u8; 18],
+    /// 0 in a record, 1 in a sync marker, and 2 in a trailer.
+    pub(crate) marker_kind: u8,
+    /// 1 for [`Layout::Stamped`], and 0 before format version 4.
+    pub(crate) stamped_flag: u8,
+    pub(crate) reserved: [u8; 9],
+    /// In a trailer, the first block of its record.
+    pub(crate) record_block: u32,
+    /// In a trailer, the tag in the stamps of its record.
+    pub(crate) record_tag: u32,
 }
 
 /// The entries of a record that passed verification.
@@ -76,8 +89,8 @@ pub(crate) struct VerifiedEntries {
 }
 
 /// Returns the number of blocks in a record with `payload_size` bytes of entries.
-pub(crate) fn count_record_blocks(payload_size: usize) -> u32 {
-    (RECORD_HEADER_SIZE + payload_size).div_ceil(BLOCK_SIZE) as u32
+pub(crate) fn count_record_blocks(payload_size: usize, layout: Layout) -> u32 {
+    (RECORD_HEADER_SIZE + payload_size).div_ceil(layout.get_block_content_size()) as u32
 }
 
 impl RecordHeader {
@@ -109,17 +122,55 @@ impl RecordHeader {
         Checksum::compute_salted(segment_salt, &self.as_bytes()[size_of::<Checksum>()..])
     }
 
-    pub(crate) fn is_sync_marker(&self) -> bool {
-        self.sync_marker_flag != 0
+    /// Returns the tag in the stamps of this record.
+    fn compute_tag(&self) -> u32 {
+        self.compute_checksum().to_u64() as u32
+    }
+
+    fn get_layout(&self) -> Layout {
+        if self.stamped_flag == 0 { Layout::Contiguous } else { Layout::Stamped }
+    }
+
+    /// Returns whether this is a sync marker or a trailer.
+    pub(crate) fn is_marker(&self) -> bool {
+        self.marker_kind != 0
+    }
+
+    /// Returns the trailer of this record.
+    pub(crate) fn create_trailer(&self) -> Self {
+        Self {
+            position: self.get_end(),
+            previous_head: self.head,
+            first_op: OpNumber(0),
+            last_entry_checksum: Checksum::default(),
+            view: View(0),
+            payload_size: 0,
+            marker_kind: TRAILER_KIND,
+            record_block: self.position.block,
+            record_tag: self.compute_tag(),
+            ..*self
+        }
+    }
+
+    /// Returns whether this is a trailer, and a sector of its record on `disk` has the stamp of another write.
+    pub(crate) fn is_trailer_of_torn_record(&self, disk: &dyn Disk) -> Result<bool, StorageError> {
+        if self.marker_kind != TRAILER_KIND {
+            return Ok(false);
+        }
+        let Self { position, record_block, record_tag, .. } = *self;
+        let mut blocks = Block::allocate_zeroed((record_block..position.block).len());
+        let name = format_segment_name(position.segment);
+        read_surviving_blocks(disk, &name, record_block.into(), &mut blocks)?;
+        Ok(iter_tags(&blocks, record_block).any(|tag| tag != record_tag))
     }
 
     pub(crate) fn count_blocks(&self) -> u32 {
-        count_record_blocks(self.payload_size as usize)
+        count_record_blocks(self.payload_size as usize, self.get_layout())
     }
 
     /// Returns the position of the next record.
     pub(crate) fn get_end(&self) -> Position {
-        let block_count = if self.is_sync_marker() { 0 } else { self.count_blocks() };
+        let block_count = if self.is_marker() { 0 } else { self.count_blocks() };
         Position { block: self.position.block + block_count, ..self.position }
     }
 
@@ -134,13 +185,12 @@ impl RecordHeader {
         }
     }
 
-    /// Fills `blocks` with this header, `entries` and zeros, and returns where the entries are.
+    /// Fills `blocks` with this header, `entries`, zeros and stamps, and returns where the entries are.
     pub(crate) fn encode_record(mut self, entries: &[&Entry], blocks: &mut [Block]) -> Vec<Extent> {
         self.checksum = self.compute_checksum();
-        let bytes = blocks.as_mut_bytes();
         let mut size = 0;
         let mut append_bytes = |source: &[u8]| {
-            bytes[size..size + source.len()].copy_from_slice(source);
+            write_content(blocks, size, source);
             size += source.len();
         };
         append_bytes(self.as_bytes());
@@ -150,14 +200,15 @@ impl RecordHeader {
             append_bytes(entry.get_body());
             extents.add_entry(entry.get_header().op, entry.get_encoded_size());
         }
-        bytes[size..].fill(0);
+        blocks.as_mut_bytes()[Layout::Stamped.to_byte_offset(size)..].fill(0);
+        stamp_blocks(blocks, self.position.block, self.compute_tag());
         extents.into_extents()
     }
 
     /// Verifies the entries in `blocks`, which start with this header and may end early.
     pub(crate) fn verify_entries(&self, blocks: &[Block]) -> VerifiedEntries {
-        let payload = &blocks.as_bytes()[RECORD_HEADER_SIZE..];
-        let payload = &payload[..payload.len().min(self.payload_size as usize)];
+        let payload_range = RECORD_HEADER_SIZE..RECORD_HEADER_SIZE + self.payload_size as usize;
+        let payload = self.get_layout().read_content(blocks, payload_range);
         let mut extents = self.create_extent_list();
         let (mut intact_size, mut last_checksum) = (0, Checksum::default());
         for StoredEntry { header, entry } in decode_entries(payload, self.first_op, self.view) {
@@ -175,7 +226,7 @@ impl RecordHeader {
     }
 
     fn create_extent_list(&self) -> ExtentList {
-        ExtentList::new(self.position, RECORD_HEADER_SIZE, self.view)
+        ExtentList::new(self.position, RECORD_HEADER_SIZE, self.view, self.get_layout())
     }
 }
 
@@ -202,16 +253,15 @@ pub(crate) fn get_entry_size(header: &EntryHeader) -> usize {
     size_of::<EntryHeader>() + header.body_size as usize
 }
 
-/// Decodes a copy of `bytes` as chained entries of `view` from `first_op` on.
+/// Decodes `bytes` as chained entries of `view` from `first_op` on.
 ///
 /// It ends at the first damaged entry header. Searching for the next one would be unsafe, because
 /// entry checksums are not salted and a client can put a valid entry into a request body.
 pub(crate) fn decode_entries(
-    bytes: &[u8],
+    mut bytes: Bytes,
     first_op: OpNumber,
     view: View,
 ) -> impl Iterator<Item = StoredEntry> + use<> {
-    let mut bytes = Bytes::copy_from_slice(bytes);
     let (mut op, mut parent_checksum) = (first_op, None);
     std::iter::from_fn(move || {
         let (header, _) = EntryHeader::try_read_from_prefix(&bytes).ok()?;

@@ -6,8 +6,8 @@
 //!    shorter log.
 //! 2. A missing record may have truncated the log. An earlier entry is therefore kept only if a
 //!    viewstamp or a commit proves that it still belongs there; see [`Replay::restore_head`].
-//! 3. An incomplete record is corrupt if a later header, a sync marker or the anchor proves that it was synced.
-//!    Otherwise it is torn, and is discarded whole.
+//! 3. An incomplete record is corrupt if a later header, a sync marker, a trailer or the anchor proves that it
+//!    was synced. Otherwise it is torn, and is discarded whole.
 //!
 //! A scan can therefore also skip segments, as if they were damaged after their first header.
 
@@ -23,6 +23,7 @@ use crate::error::StorageError;
 use crate::index::{Extent, LogIndex};
 use crate::record::{RecordHeader, VerifiedEntries};
 use crate::segment::{Position, format_segment_name};
+use crate::stamp::has_content;
 use crate::superblock::Anchor;
 use crate::tail::{Tail, classify_tail};
 
@@ -134,7 +135,7 @@ fn scan_segments(
         }
         // A later segment than the anchor's is a spare, unless the superblock is stale.
         let is_after_anchor = anchor.is_some_and(|anchor| file.segment > anchor.position.segment);
-        if is_after_anchor && read_block(disk, file, 0)?.is_zero() {
+        if is_after_anchor && !has_content(&read_block(disk, file, 0)?.0) {
             continue;
         }
         let name = format_segment_name(file.segment);
@@ -246,9 +247,13 @@ impl Replay<'_> {
             // discarded write, with newer records inside its blocks.
             position.block += 1;
             if let Some(header) = header.filter(|header| !self.was_discarded(header)) {
+                let is_record_kept = header.position == self.log.end;
+                if !is_record_kept && header.is_trailer_of_torn_record(window.disk)? {
+                    continue;
+                }
                 let blocks = window.load_blocks(header.position.block, header.count_blocks())?;
                 let entries = header.verify_entries(blocks);
-                if entries.is_complete && !header.is_sync_marker() {
+                if entries.is_complete && !header.is_marker() {
                     position = header.get_end();
                 }
                 self.replay_record(header, entries);

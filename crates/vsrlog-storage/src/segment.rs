@@ -6,6 +6,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::disk::{Block, Disk};
 use crate::error::StorageError;
+use crate::stamp::stamp_blocks;
 
 const FILE_NAME_PREFIX: &str = "wal-";
 
@@ -42,16 +43,17 @@ pub(crate) fn parse_segment_name(name: &str) -> Option<u32> {
     (format_segment_name(segment) == name).then_some(segment)
 }
 
-/// Overwrites `blocks` of `segment` with zeros.
+/// Overwrites `blocks` of `segment` with zeros and stamps.
 pub(crate) fn write_zeros(
     disk: &dyn Disk,
     segment: u32,
     blocks: Range<u32>,
 ) -> Result<(), StorageError> {
     let name = format_segment_name(segment);
-    let zeros = Block::allocate_zeroed(blocks.len().min(ZERO_WRITE_BLOCK_COUNT as usize));
+    let mut zeros = Block::allocate_zeroed(blocks.len().min(ZERO_WRITE_BLOCK_COUNT as usize));
     for first_block in blocks.clone().step_by(ZERO_WRITE_BLOCK_COUNT as usize) {
         let block_count = zeros.len().min((blocks.end - first_block) as usize);
+        stamp_blocks(&mut zeros, first_block, 0);
         disk.write_blocks(&name, first_block.into(), &zeros[..block_count])
             .map_err(StorageError::from_io("write", &name))?;
     }

@@ -101,7 +101,7 @@ pub(crate) struct Anchor {
     /// The viewstamps up to `head` and of all records of this generation.
     pub(crate) history: ViewHistory,
     pub(crate) start: LogStart,
-    /// Whether a sync marker or a record follows every completed write from `position` on.
+    /// Whether a sync marker, a trailer or a record follows every completed write from `position` on.
     pub(crate) has_sync_markers: bool,
 }
 

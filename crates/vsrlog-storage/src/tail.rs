@@ -1,6 +1,6 @@
 //! Decides whether the blocks after the last record that a scan kept may be discarded.
 //!
-//! A write completes only after its sync marker is durable. The tail therefore holds no completed write
+//! A write completes only after its *marker*, a sync marker or a trailer, is durable. The tail therefore holds no completed write
 //! if every block that could hold its marker was read, and none does.
 
 use std::collections::BTreeSet;
@@ -10,17 +10,18 @@ use crate::error::StorageError;
 use crate::record::RecordHeader;
 use crate::scan::{SegmentFile, read_block};
 use crate::segment::Position;
+use crate::stamp::has_content;
 use crate::superblock::Anchor;
 
 /// What follows the last record that a scan kept.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Tail {
-    /// A terminator or a sync marker.
+    /// A terminator or a marker.
     #[default]
     Empty,
-    /// A write that did not complete, or a damaged terminator or sync marker.
+    /// A write that did not complete, or a damaged terminator or marker.
     Torn,
-    /// Possibly completed writes, whose sync marker may be the unreadable block at this position.
+    /// Possibly completed writes, whose marker may be the unreadable block at this position.
     Unreadable(Position),
 }
 
@@ -36,7 +37,7 @@ pub(crate) fn classify_tail(
     let block = read_block(disk, file, end.block)?;
     let was_scanned = !unreadable_blocks.contains(&end);
     let header = RecordHeader::decode(&block, end, salt).filter(|_| was_scanned);
-    if was_scanned && block.is_zero() || header.is_some_and(|it| it.is_sync_marker()) {
+    if was_scanned && !has_content(&block.0) || header.is_some_and(|it| it.is_marker()) {
         return Ok(Tail::Empty);
     }
     let Some(anchor) = anchor else { return Ok(Tail::Torn) };

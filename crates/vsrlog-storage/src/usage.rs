@@ -90,8 +90,8 @@ pub fn list_history_blocks(disk: Arc<dyn Disk>) -> Result<Vec<UsedBlocks>, Check
     Ok(used)
 }
 
-/// Follows the record headers of the superblock's generation from its anchor. Also returns the sync marker at
-/// the end, if there is one.
+/// Follows the record headers of the superblock's generation from its anchor. Also returns the sync marker or
+/// trailer at the end, if there is one.
 ///
 /// An invalid header is the end only if no header of that generation follows it in the segment.
 pub(crate) fn find_log_end(
@@ -113,7 +113,10 @@ pub(crate) fn find_log_end(
                     return Err(StorageError::from_unreadable_position(end));
                 }
                 Some(header) if header.generation == anchor.generation => {
-                    if header.is_sync_marker() {
+                    if header.is_trailer_of_torn_record(disk)? {
+                        return Ok((end, None));
+                    }
+                    if header.is_marker() {
                         return Ok((next, Some(header)));
                     }
                     end = header.get_end();

@@ -23,10 +23,13 @@ use crate::error::StorageError;
 use crate::options::StorageOptions;
 use crate::preparer::SegmentPool;
 use crate::reader::LogReader;
-use crate::record::{RECORD_HEADER_SIZE, RECORD_MAGIC, RecordHeader, count_record_blocks};
+use crate::record::{
+    RECORD_HEADER_SIZE, RECORD_MAGIC, RecordHeader, SYNC_MARKER_KIND, count_record_blocks,
+};
 use crate::scrubber::RewriteRequests;
-use crate::segment::{Position, format_segment_name};
+use crate::segment::{Position, ZERO_WRITE_BLOCK_COUNT, format_segment_name};
 use crate::space::LogTail;
+use crate::stamp::Layout;
 use crate::superblock::{Anchor, Superblock, SuperblockFiles};
 
 /// The most bytes of entries in one record, unless a single entry is larger. It bounds the buffer,
@@ -51,6 +54,8 @@ pub struct LogWriter {
     saved_position: Position,
     /// Whether the last change is followed by a record that proves it was synced.
     is_sealed: bool,
+    /// The blocks of the current segment from the anchor's position up to this one have stamps.
+    stamped_end: u32,
     /// The trimmed op on disk.
     saved_trimmed_op: OpNumber,
     saved_first_segment: u32,
@@ -89,6 +94,7 @@ impl LogWriter {
             superblock_files,
             is_superblock_dirty: false,
             is_sealed: true,
+            stamped_end: 0,
             has_unsaved_commit: false,
             overtaking_state: None,
             promised_write_id: 0,
@@ -172,7 +178,7 @@ impl LogWriter {
         };
     }
 
-    /// Makes the end of the log independent of its last sync marker, and returns whether it
+    /// Makes the end of the log independent of its last trailer or sync marker, and returns whether it
     /// wrote anything. Call it, until it returns false, when no command has arrived for a while.
     ///
     /// The first step appends a record without entries. The second moves the superblock's anchor.
@@ -183,7 +189,7 @@ impl LogWriter {
                 return Ok(true);
             }
             let anchor = &writer.superblock.anchor;
-            if !writer.is_sealed && writer.count_free_blocks() > 0 {
+            if !writer.is_sealed() {
                 writer.write_record(&[], anchor.head, anchor.commit)?;
                 return Ok(true);
             }
@@ -191,6 +197,12 @@ impl LogWriter {
                 || anchor.position != writer.saved_position;
             writer.flush_superblock()
         })
+    }
+
+    /// Returns whether the next idle step has no seal to write. Until then, a write that the device has
+    /// silently dropped can look like a torn one.
+    pub fn is_sealed(&self) -> bool {
+        self.is_sealed || self.count_free_blocks() == 0
     }
 
     /// Syncs `marker` in the superblock, whose anchor then covers every completed write. Call it after the
@@ -468,7 +480,6 @@ impl LogWriter {
             commit = commit.max(command_commit.min(head.op));
         }
         self.write_record(&group, head, commit)?;
-        self.write_sync_marker()?;
         Ok(group.len())
     }
 
@@ -495,7 +506,6 @@ impl LogWriter {
             return Ok(stored_count);
         }
         self.write_record(&group, self.superblock.anchor.head, self.superblock.anchor.commit)?;
-        self.write_sync_marker()?;
         Ok(group.len())
     }
 
@@ -549,8 +559,10 @@ impl LogWriter {
 
     /// Moves to a new segment unless `entry` fits, and returns the bytes available for entries.
     fn reserve_space(&mut self, entry: &Entry) -> Result<usize, StorageError> {
-        self.ensure_free_blocks(count_record_blocks(entry.get_encoded_size()))?;
-        let free_size = self.count_free_blocks() as usize * BLOCK_SIZE - RECORD_HEADER_SIZE;
+        self.ensure_free_blocks(count_record_blocks(entry.get_encoded_size(), Layout::Stamped))?;
+        let free_size = self.count_free_blocks() as usize
+            * Layout::Stamped.get_block_content_size()
+            - RECORD_HEADER_SIZE;
         Ok(free_size.min(MAX_GROUP_SIZE))
     }
 
@@ -558,14 +570,16 @@ impl LogWriter {
     fn ensure_free_blocks(&mut self, min_block_count: u32) -> Result<(), StorageError> {
         if self.count_free_blocks() < min_block_count {
             let finished_block_count = self.count_segment_blocks()?;
-            let (segment, block_count) = self.pool.take_segment(min_block_count)?;
+            let (segment, unstamped_blocks) =
+                self.pool.take_segment(min_block_count, self.stamped_end)?;
             let anchor = &mut self.superblock.anchor;
             if anchor.position.segment > 0 {
                 let mut index = self.reader.index.lock_exclusive();
                 index.finish_segment(anchor.position.segment, finished_block_count);
             }
             anchor.position = Position { segment, block: 0 };
-            anchor.segment_block_count = block_count;
+            (self.stamped_end, anchor.segment_block_count) =
+                (unstamped_blocks.start, unstamped_blocks.end);
             // The superblock names the last segment, so that its loss is detected.
             self.start_generation();
         }
@@ -622,6 +636,7 @@ impl LogWriter {
             previous_head: anchor.head,
             head: anchor.head,
             commit: anchor.commit,
+            stamped_flag: 1,
             ..RecordHeader::new_zeroed()
         }
     }
@@ -636,7 +651,7 @@ impl LogWriter {
         if !has_free_block {
             return Ok(());
         }
-        let header = RecordHeader { sync_marker_flag: 1, ..self.create_header() };
+        let header = RecordHeader { marker_kind: SYNC_MARKER_KIND, ..self.create_header() };
         let blocks = reserve_blocks(&mut self.buffer, 1);
         header.encode_record(&[], blocks);
         let name = format_segment_name(header.position.segment);
@@ -661,7 +676,7 @@ impl LogWriter {
         is_readable(&mut self.reader)
     }
 
-    /// Appends a record with `entries`, after which the log has `head` and `commit`.
+    /// Appends a record with `entries`, after which the log has `head` and `commit`, and its trailer or sync marker.
     fn write_record(
         &mut self,
         entries: &[&Entry],
@@ -673,10 +688,17 @@ impl LogWriter {
         let anchor = &mut self.superblock.anchor;
         header.describe_entries(entries);
         assert!(header.get_end().block <= anchor.segment_block_count && commit <= head.op);
-        let has_terminator = header.get_end().block < anchor.segment_block_count;
-        let block_count = header.count_blocks() as usize + usize::from(has_terminator);
-        let blocks = reserve_blocks(&mut self.buffer, block_count);
+        let (start, end) = (header.position.block, header.get_end().block);
+        let has_old_stamps = end <= self.stamped_end;
+        let has_trailer = has_old_stamps && end < anchor.segment_block_count && !entries.is_empty();
+        // A small write to blocks without stamps also stamps those of the next records.
+        let min_end = if has_old_stamps { 0 } else { start + ZERO_WRITE_BLOCK_COUNT };
+        let write_end = (end + 1).max(min_end).min(anchor.segment_block_count);
+        let blocks = reserve_blocks(&mut self.buffer, (write_end - start) as usize);
         let extents = header.encode_record(entries, blocks);
+        if has_trailer {
+            header.create_trailer().encode_record(&[], &mut blocks[(end - start) as usize..]);
+        }
         let name = format_segment_name(anchor.position.segment);
         (self.reader.disk)
             .write_blocks(&name, anchor.position.block.into(), blocks)
@@ -684,14 +706,14 @@ impl LogWriter {
 
         (anchor.position, anchor.head, anchor.commit) = (header.get_end(), head, commit);
         self.reader.index.lock_exclusive().insert_extents(&extents, head.op);
-        self.is_sealed = entries.is_empty();
+        (self.is_sealed, self.stamped_end) = (entries.is_empty(), self.stamped_end.max(write_end));
         let entry_bytes: u64 = extents.iter().map(|extent| u64::from(extent.size)).sum();
         self.set_tail(LogTail {
             entry_bytes: self.tail.entry_bytes + entry_bytes,
             stored_bytes: self.tail.stored_bytes
                 + u64::from(header.count_blocks()) * BLOCK_SIZE as u64,
         });
-        Ok(())
+        if has_trailer || entries.is_empty() { Ok(()) } else { self.write_sync_marker() }
     }
 }
 

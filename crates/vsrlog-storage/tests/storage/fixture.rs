@@ -253,7 +253,7 @@ impl Fixture {
         self.disk.flip_bit(&file_name, byte_range.start - 1);
     }
 
-    /// Restores the state before the last write's sync marker, in which that write may be torn.
+    /// Restores the state before the last write's sync marker or trailer, in which that write may be torn.
     pub(crate) fn erase_sync_marker(&self) {
         let is_marker = |(name, block): &(String, u64)| {
             let mut blocks = Block::allocate_zeroed(1);
@@ -261,7 +261,7 @@ impl Fixture {
             let bytes = &blocks[0].0;
             let segment = u32::from_le_bytes(bytes[48..52].try_into().unwrap());
             &bytes[16..24] == b"vsrlogWR"
-                && bytes[205] == 1
+                && bytes[205] != 0
                 && *name == format!("wal-{segment:010}")
         };
         let (name, block) = self.disk.list_used_blocks().into_iter().rfind(is_marker).unwrap();

@@ -19,8 +19,8 @@ use super::protocol_runner::ProtocolRunner;
 use super::retained_log::ScanQueue;
 
 /// The time without commands after which the log is sealed.
-const IDLE_DELAY: Duration = Duration::from_millis(10);
-/// How often the writer of a sealed log checks for rewrites and free space.
+const SEAL_DELAY: Duration = Duration::from_millis(3);
+/// How often the writer of a sealed log moves the anchor, and checks for rewrites and free space.
 const SEALED_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The base rate of zero-filling.
@@ -39,7 +39,7 @@ pub(super) fn run_writer(
     disk_load: &DiskLoad,
 ) -> Result<(), StorageError> {
     let mut queue = VecDeque::new();
-    let (mut space, mut is_sealed) = (LogSpace::default(), false);
+    let mut space = LogSpace::default();
     let mut trimmed_op = writer.get_trimmed_op();
     let mut preserved_ops = writer.list_preserved_ops();
     let mut rate_meter = RateMeter::new(Instant::now());
@@ -69,10 +69,10 @@ pub(super) fn run_writer(
         let counted_command_count = queue.len();
         // A new command ends the wait for space, because a vote can overtake the blocked write.
         if queue.is_empty() || space.is_write_blocked {
-            let timeout = match (space.is_write_blocked, is_sealed) {
+            let timeout = match (space.is_write_blocked, writer.is_sealed()) {
                 (true, _) => DISK_FULL_RETRY_INTERVAL,
                 (false, true) => SEALED_POLL_INTERVAL,
-                (false, false) => IDLE_DELAY,
+                (false, false) => SEAL_DELAY,
             };
             match commands.recv_timeout(timeout) {
                 Ok(command) => queue.push_back(command),
@@ -85,11 +85,10 @@ pub(super) fn run_writer(
         if let Some(bytes_per_s) = rate_meter.record_bytes(new_bytes, Instant::now()) {
             disk_load.set_log_rate(bytes_per_s);
         }
-        is_sealed = false;
         writer.set_excess_checkpoint_bytes(disk_load.get_excess_checkpoint_bytes());
         let result = if queue.is_empty() {
             writer.record_commit(disk_load.get_synced_commit());
-            writer.run_idle_step().inspect(|has_written| is_sealed = !has_written).map(|_| None)
+            writer.run_idle_step().map(|_| None)
         } else {
             // A reset preserves only the entries that are recorded as committed.
             if matches!(queue[0].operation, WriteOperation::ResetLog(_)) {
