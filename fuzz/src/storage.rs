@@ -10,7 +10,7 @@ use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHe
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::storage::{DurableState, ReadCommand, ReadOutcome, WriteCommand, WriteOperation};
 use vsrlog_core::types::{Checksum, Epoch, OpNumber, ReplicaId, View};
-use vsrlog_storage::memory_disk::MemoryDisk;
+use vsrlog_storage::memory_disk::{MemoryDisk, SECTOR_SIZE};
 use vsrlog_storage::{
     BLOCK_SIZE, Block, Disk, ReplicaIdentity, SUPERBLOCK_FILE_NAMES, Storage, StorageError,
     StorageOptions, format_directory,
@@ -29,6 +29,7 @@ const RECORD_HEADER_SIZE: usize = 224;
 const RECORD_SEGMENT_OFFSET: usize = 48;
 const RECORD_LAST_CHECKSUM_OFFSET: usize = 160;
 const RECORD_PAYLOAD_SIZE_OFFSET: usize = 196;
+const SECTOR_CONTENT_SIZE: usize = SECTOR_SIZE - 8;
 const SUPERBLOCK_SIZE_OFFSET: usize = 28;
 
 type Files = BTreeMap<String, Vec<Block>>;
@@ -110,7 +111,9 @@ pub fn check_superblock(input: &[u8]) -> bool {
 
 /// Recomputes the checksums of a record, and those of its entries if they lie in its first block.
 fn seal_record(block: &mut [u8]) {
-    let (header, payload) = block.split_at_mut(RECORD_HEADER_SIZE);
+    let sectors = block.chunks(SECTOR_SIZE);
+    let mut content: Vec<u8> = sectors.flat_map(|it| &it[..SECTOR_CONTENT_SIZE]).copied().collect();
+    let (header, payload) = content.split_at_mut(RECORD_HEADER_SIZE);
     let payload_size = read_u32(header, RECORD_PAYLOAD_SIZE_OFFSET) as usize;
     if let Some(checksum) = payload.get_mut(..payload_size).and_then(seal_entries) {
         write_bytes(header, RECORD_LAST_CHECKSUM_OFFSET, &checksum);
@@ -118,6 +121,9 @@ fn seal_record(block: &mut [u8]) {
     let salt = SALT + u64::from(read_u32(header, RECORD_SEGMENT_OFFSET));
     let checksum = Checksum::compute_salted(salt, &header[CHECKSUM_SIZE..]);
     write_bytes(header, 0, checksum.as_bytes());
+    for (sector, part) in block.chunks_mut(SECTOR_SIZE).zip(content.chunks(SECTOR_CONTENT_SIZE)) {
+        write_bytes(sector, 0, part);
+    }
 }
 
 /// Returns whether the directory opens, with data and without damage.

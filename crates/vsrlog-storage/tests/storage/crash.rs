@@ -123,6 +123,8 @@ fn live_scan_does_not_end_at_a_damaged_record_header() {
 fn append_can_be_repeated_after_its_sync_marker_found_no_space() {
     let mut fixture = Fixture::new(create_options());
     fixture.append_entries(1, &[10]);
+    // The first record of a boot gets no trailer.
+    fixture.restart_storage();
     fixture.disk.schedule_write_fault(1, WriteFault::NoSpace);
     assert!(fixture.replace_entries(1, 1, &[10, 10], 3).unwrap_err().is_retryable());
     fixture.replace_entries(1, 1, &[10, 10], 3).unwrap();
@@ -185,6 +187,8 @@ fn s5_truncated_suffix_stays_removed_when_the_rewrite_is_lost() {
         let mut fixture = Fixture::new(create_options());
         fixture.append_entries(1, &[10, 10]);
         fixture.append_entries(old_view, &[10, 10, 10]);
+        // The first record of a boot gets a sync marker.
+        fixture.restart_storage();
         fixture.disk.schedule_write_fault(2, WriteFault::Lost);
         fixture.replace_entries(2, new_view, &[20], 0).unwrap();
 
@@ -272,10 +276,14 @@ fn request_body_cannot_pass_as_a_record() {
     let mut fixture = Fixture::new(create_options());
     fixture.append_entries(1, &[10]);
     let body_offset = fixture.locate_entry(1).byte_range.end - 10;
-    let body = [&vec![1; BLOCK_SIZE - body_offset], &record[0].0[..]].concat();
+    let content: Vec<u8> = record[0].0.chunks(512).flat_map(|it| &it[..504]).copied().collect();
+    let body = [vec![1; content.len() - body_offset], content].concat();
     let entries = EntryRange::new(vec![create_entry(&get_head(&fixture.log), 1, body)]).unwrap();
     let operation = WriteOperation::Append { entries, commit: OpNumber(0) };
     write_operation(&mut fixture.storage.writer, operation).unwrap();
+    let mut stored = Block::allocate_zeroed(1);
+    fixture.disk.read_blocks(&name, 2, &mut stored).unwrap();
+    assert_eq!(stored[0].0[..504], record[0].0[..504], "the body holds the record at its position");
     fixture.erase_sync_marker();
     fixture.damage_record_header(2);
     assert_eq!(fixture.restart_and_compare().head.op, OpNumber(1));

@@ -159,5 +159,5 @@ fn format_version_4_has_fixed_bytes() {
         fixture.disk.read_blocks(&name, block, &mut blocks).unwrap();
         bytes.extend([name.as_bytes(), &block.to_le_bytes(), blocks.as_bytes()].concat());
     }
-    assert_eq!(Checksum::compute(&bytes).to_string(), "c0a1225a5181eedb1e68b7c233031077");
+    assert_eq!(Checksum::compute(&bytes).to_string(), "097fae727dc575a905dcba02cf7a557c");
 }

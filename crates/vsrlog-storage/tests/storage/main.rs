@@ -14,4 +14,5 @@ mod model;
 mod read_errors;
 mod read_write;
 mod space;
+mod stamps;
 mod trimming;

@@ -75,8 +75,12 @@ fn recycling_bounds_the_disk_use_and_no_clean_restart_reports_a_torn_write() {
 #[test]
 fn recycling_writes_one_block_and_opening_reads_no_trimmed_segment() {
     let mut fixture = create_fixture(0);
+    let disk = ObservedDisk::attach_to(&mut fixture);
     append_records(&mut fixture, 40);
     fixture.save_checkpoint(38).unwrap();
+    disk.take_writes();
+    while fixture.storage.preparer.run_step().unwrap().is_some() {}
+    assert_eq!(disk.take_writes(), [1, 1]);
     let disk = ObservedDisk::attach_to(&mut fixture);
     let mut names = disk.take_reads().into_iter().map(|(name, _)| name);
     assert!(names.all(|name| name.starts_with("superblock") || name == "wal-0000000010"));
@@ -84,7 +88,8 @@ fn recycling_writes_one_block_and_opening_reads_no_trimmed_segment() {
         let disk = ObservedDisk::attach_to(&mut fixture);
         disk.take_writes();
         while fixture.storage.preparer.run_step().unwrap().is_some() {}
-        assert_eq!(disk.take_writes(), [1, 1]);
+        // A boot does not know which blocks have stamps.
+        assert_eq!(disk.take_writes(), [1, 1, 16, 16]);
     }
 }
 
