@@ -15,8 +15,10 @@ use fastrand::Rng;
 
 use crate::disk::{BLOCK_SIZE, Block, Disk, DiskSpace};
 use crate::segment::parse_segment_name;
-pub use crate::stamp::SECTOR_SIZE;
-use crate::stamp::{Layout, has_content};
+use crate::stamp::{self, Layout, has_content};
+
+/// The unit that a power loss cannot tear, in bytes.
+pub const SECTOR_SIZE: usize = stamp::SECTOR_SIZE;
 
 /// A fault of one call of [`Disk::write_blocks`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

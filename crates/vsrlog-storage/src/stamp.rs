@@ -12,7 +12,7 @@ use zerocopy::IntoBytes;
 use crate::disk::{BLOCK_SIZE, Block};
 
 /// The unit that a power loss cannot tear, in bytes.
-pub const SECTOR_SIZE: usize = 512;
+pub(crate) const SECTOR_SIZE: usize = 512;
 const SECTOR_CONTENT_SIZE: usize = SECTOR_SIZE - size_of::<u64>();
 const SECTORS_PER_BLOCK: usize = BLOCK_SIZE / SECTOR_SIZE;
 

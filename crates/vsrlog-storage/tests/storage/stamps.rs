@@ -101,7 +101,8 @@ fn record_with_one_old_sector_is_discarded_in_spite_of_its_trailer() {
 fn power_loss_leaves_no_damage_in_partly_stamped_segments() {
     run_seeds(|seed| {
         let rng = &mut Rng::with_seed(seed);
-        let options = StorageOptions { segment_size: 1 << 20, log_retention: 0, ..create_options() };
+        let options =
+            StorageOptions { segment_size: 1 << 20, log_retention: 0, ..create_options() };
         let mut fixture = Fixture::new(options);
         fixture.disk.set_seed(seed);
         for _ in 0..4 {
