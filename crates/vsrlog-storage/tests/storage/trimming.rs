@@ -81,6 +81,10 @@ fn recycling_writes_one_block_and_opening_reads_no_trimmed_segment() {
     disk.take_writes();
     while fixture.storage.preparer.run_step().unwrap().is_some() {}
     assert_eq!(disk.take_writes(), [1, 1]);
+
+    let mut fixture = create_fixture(0);
+    append_records(&mut fixture, 40);
+    fixture.save_checkpoint(38).unwrap();
     let disk = ObservedDisk::attach_to(&mut fixture);
     let mut names = disk.take_reads().into_iter().map(|(name, _)| name);
     assert!(names.all(|name| name.starts_with("superblock") || name == "wal-0000000010"));
