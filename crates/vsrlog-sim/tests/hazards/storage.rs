@@ -163,7 +163,7 @@ fn s04_view_starts_without_an_uncommitted_entry_whose_only_copy_is_damaged() {
 
 #[test]
 fn s05_lost_rewrite_does_not_restore_a_truncated_suffix() {
-    for has_later_write in [false, true] {
+    for (has_later_write, has_seal) in [(false, false), (false, true), (true, false)] {
         let (mut cluster, client) = start_cluster();
         let common_op = cluster.get_commit();
         let (_, x) = cluster.prepare_on(&[A, D], client, 3);
@@ -181,10 +181,17 @@ fn s05_lost_rewrite_does_not_restore_a_truncated_suffix() {
             cluster.commit_request(client);
             cluster.wait_for_convergence();
         }
+        if has_seal {
+            cluster.run_for_timeouts(1);
+        }
         cluster.restart_replica(D);
 
         let (status, lost_op_count) = (cluster.get_status(D), x.op.count_since(common_op));
-        let expected = (x.op + u64::from(has_later_write), lost_op_count);
+        // The trailer is lost with its record, so only a later write reveals the loss.
+        let expected = match has_later_write || has_seal {
+            true => (x.op + u64::from(has_later_write), lost_op_count),
+            false => (common_op, 0),
+        };
         assert_eq!((status.head.op, status.damaged_op_count), expected);
         assert_eq!(cluster.list_holders(x), [A]);
         let answer = cluster.commit_request(client);
