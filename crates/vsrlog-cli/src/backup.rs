@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use vsrlog::backup::{
-    BackupError, BackupOptions, BackupVerification, Repository, create_backup, prune_backups_for,
-    restore_backup_with_archive,
+    BackupError, BackupOptions, BackupVerification, Repository, create_backup_with_store,
+    prune_backups_for, restore_backup_with_archive,
 };
 use vsrlog::op_ranges::parse_op_range;
 use vsrlog::{Client, Config, OpNumber, ReplicaId, Role, StateMachine, View};
@@ -19,6 +19,7 @@ use crate::init::{ArchiveArguments, LayoutArguments, print_new_cluster};
 use crate::inspect::DirectoryArguments;
 use crate::output::{create_header, format_head, format_mib, format_table};
 use crate::process::{install_logger, run_async};
+use crate::restorer::create_restorer;
 use crate::status::ClusterStatus;
 
 /// The time for which a replica that is down delays a round of statuses.
@@ -97,9 +98,12 @@ pub struct RestoreArguments {
     allow_history_loss: bool,
 }
 
-pub(crate) fn run_command<S: StateMachine>(command: Command) -> anyhow::Result<()> {
+pub(crate) fn run_command<S: StateMachine>(
+    command: Command,
+    create_state_machine: impl FnOnce() -> anyhow::Result<S>,
+) -> anyhow::Result<()> {
     let report = match command {
-        Command::Create(arguments) => run_create::<S>(&arguments)?,
+        Command::Create(arguments) => run_create(&arguments, create_state_machine)?,
         Command::List(arguments) => format_ranges(&Repository::open(arguments.location)?),
         Command::Verify(arguments) => run_verify(&Repository::open(arguments.location)?)?,
         Command::Prune { repository, keep } => {
@@ -147,7 +151,10 @@ pub(crate) fn install_progress_logger() {
     install_logger(&format!("{CLIENT_LOG_FILTER},vsrlog::backup={level}"));
 }
 
-fn run_create<S: StateMachine>(arguments: &CreateArguments) -> anyhow::Result<String> {
+fn run_create<S: StateMachine>(
+    arguments: &CreateArguments,
+    create_state_machine: impl FnOnce() -> anyhow::Result<S>,
+) -> anyhow::Result<String> {
     install_progress_logger();
     let (config, data_directory) =
         (arguments.source.config.load_config()?, arguments.source.find_path()?);
@@ -162,7 +169,9 @@ fn run_create<S: StateMachine>(arguments: &CreateArguments) -> anyhow::Result<St
         })?;
         (options.commit, options.trimmed_ops) = (Some(commit), list_trimmed_ops(&status));
     }
-    let summary = create_backup(&config, data_directory, &arguments.repository.location, &options)?;
+    let (location, restorer) =
+        (&arguments.repository.location, create_restorer(create_state_machine));
+    let summary = create_backup_with_store(&config, data_directory, location, &options, restorer)?;
     Ok(format!(
         "{}Backed up to {}: copied {}, reused {}\n",
         format_gaps(&summary.gaps),

@@ -137,6 +137,10 @@ pub(crate) fn run_verify(arguments: &DirectoryArguments) -> anyhow::Result<()> {
             report += &format!("{count} segments of the history {state}\n");
         }
     }
+    if verification.external_chunk_count > 0 {
+        let count = verification.external_chunk_count;
+        report += &format!("{count} chunks belong to the embedded store, and were not read\n");
+    }
     if verification.has_torn_write {
         report += "note: the last write is incomplete, as after a crash; a start discards it\n";
     }

@@ -54,6 +54,7 @@ mod output;
 mod ownership;
 mod process;
 mod reset_time;
+mod restorer;
 mod start;
 mod status;
 
@@ -71,7 +72,7 @@ pub use self::process::{
 pub use self::start::{register_metrics, run_replica};
 
 /// Runs the operator command on this process's command line, and returns its exit code.
-/// `create_state_machine` returns the initial state, and is called only to start a replica.
+/// `create_state_machine` returns the initial state, and is called only to start a replica or to read an embedded store.
 /// `--version` prints the version of this library.
 pub fn run_server<S: StateMachine + Send + 'static>(
     create_state_machine: impl FnOnce() -> S,
@@ -138,7 +139,7 @@ impl OperatorCommand {
     }
 
     /// Runs the command, outside any async runtime. `create_state_machine` returns the initial state,
-    /// and is called only to start a replica.
+    /// and is called only to start a replica or to read an embedded store.
     pub fn run_command<S: StateMachine + Send + 'static>(
         self,
         create_state_machine: impl FnOnce() -> anyhow::Result<S>,
@@ -157,9 +158,11 @@ impl OperatorCommand {
             Self::Inspect(arguments) => inspect::run_inspect(&arguments),
             Self::Verify(arguments) => inspect::run_verify(&arguments),
             Self::MarkArchive(arguments) => mark_archive::run_command(&arguments),
-            Self::Backup(command) => backup::run_command::<S>(command),
+            Self::Backup(command) => backup::run_command(command, create_state_machine),
             Self::Restore(arguments) => backup::run_restore::<S>(&arguments),
-            Self::ForceNewCluster(arguments) => lost_quorum::run_command::<S>(&arguments),
+            Self::ForceNewCluster(arguments) => {
+                lost_quorum::run_command(&arguments, create_state_machine)
+            }
         }
     }
 }

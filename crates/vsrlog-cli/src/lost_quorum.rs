@@ -17,6 +17,7 @@ use crate::arguments::ConfigArguments;
 use crate::backup::{explain_lost_segment, install_progress_logger};
 use crate::init::{LayoutArguments, print_new_cluster};
 use crate::output::{create_header, format_head, format_list, format_table};
+use crate::restorer::create_restorer;
 
 #[derive(clap::Args)]
 #[command(
@@ -48,14 +49,22 @@ pub struct Arguments {
     layout: LayoutArguments,
 }
 
-pub(crate) fn run_command<S: StateMachine>(arguments: &Arguments) -> anyhow::Result<()> {
+pub(crate) fn run_command<S: StateMachine>(
+    arguments: &Arguments,
+    create_state_machine: impl FnOnce() -> anyhow::Result<S>,
+) -> anyhow::Result<()> {
     let config = arguments.config.load_config()?;
     let timeout = Duration::from_millis(arguments.timeout_ms.into());
     let configured = config.iter_replicas().map(|(id, it)| (id, it.address.clone())).collect();
     check_replicas_are_stopped(&configured, timeout)?;
-    let mut survivors = Survivors::read_directories(&config, &arguments.data_directories)?
-        .with_state_machine::<S>()
-        .with_skipped_ops(arguments.skip_ops.clone());
+    let restore_state = create_restorer(create_state_machine);
+    let mut survivors = Survivors::read_directories_with_stores(
+        &config,
+        &arguments.data_directories,
+        restore_state,
+    )?
+    .with_state_machine::<S>()
+    .with_skipped_ops(arguments.skip_ops.clone());
     check_replicas_are_stopped(&(&survivors.list_member_addresses() - &configured), timeout)?;
     let locations = arguments.layout.to_locations(Some(survivors.list_locations()))?;
     std::io::stdout().write_all(format_report(&survivors).as_bytes())?;

@@ -28,8 +28,8 @@ pub use vsrlog_core::message::{RejectionReason, Role, Standing, ViewChangeReason
 pub use vsrlog_core::operator::{ChangeRefusal, OperatorError};
 pub use vsrlog_core::quorum::{Durability, InvalidMembership, Member, MemberRole, Membership};
 pub use vsrlog_core::typed::{
-    EncodingError, TypedStateMachine, decode_input, decode_output, decode_unchanged_input,
-    encode_input,
+    EncodingError, TypedInterface, TypedStateMachine, decode_input, decode_output,
+    decode_unchanged_input, encode_input,
 };
 pub use vsrlog_core::types::{
     BootId, Checksum, ClientIdentity, ClientRole, ClusterId, Epoch, OpNumber, ReplicaId, SessionId,

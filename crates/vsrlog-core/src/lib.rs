@@ -30,6 +30,7 @@ mod restart_record;
 pub mod session;
 pub mod state_machine;
 pub mod storage;
+pub mod store;
 pub mod timer;
 pub mod typed;
 pub mod types;

@@ -5,6 +5,9 @@
 //! previews, snapshots and restores under every fault. Its requests, replies and chunks stay in
 //! shared tables, and only their call ids and checkpoint numbers cross the simulated links and disks.
 //! That keeps the simulator's tiny limits and its checkers valid for an application of any size.
+//!
+//! Each replica also has an embedded store, which no fault changes. So a guest finds it current after a crash, behind after a
+//! state transfer, and ahead after the erasure or the rollback of its disk.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -12,12 +15,17 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
-use vsrlog_core::checkpoint::{Checkpoint, CheckpointWriter, ChunkId, MemoryChunkStore};
+use vsrlog_core::checkpoint::{
+    Checkpoint, CheckpointError, CheckpointWriter, ChunkId, ChunkStore, ExternalChunkStore,
+    MemoryChunkStore,
+};
 use vsrlog_core::client::{CallError, Reply};
 use vsrlog_core::state_machine::{
     ApplyContext, Prepared, StateMachine, answer_query, apply_request,
 };
+use vsrlog_core::store::MemoryStore;
 use vsrlog_core::timer::Deadline;
+use vsrlog_core::types::ReplicaId;
 use vsrlog_core::workload::{Rng, Workload};
 
 use crate::checker::history::CallKind;
@@ -44,16 +52,16 @@ where
     let create_state_machine = Arc::new(create_state_machine);
     let mut request_count = 0;
     for seed in seeds {
+        let chunks = Arc::new(MemoryChunkStore::default());
         let tables = Arc::new(Mutex::new(Tables {
             workload: Box::new(create_workload()),
             rng: Rng::with_seed(seed).fork(),
             inputs: Vec::new(),
             replies: BTreeMap::new(),
             answers: BTreeMap::new(),
-            checkpoints: vec![(
-                Checkpoint::new(Arc::new(MemoryChunkStore::default())),
-                ChunkId::default(),
-            )],
+            checkpoints: vec![(Checkpoint::new(chunks.clone()), ChunkId::default())],
+            chunks,
+            stores: BTreeMap::new(),
         }));
         let (create_state_machine, tables_of_run) = (create_state_machine.clone(), tables.clone());
         let application = Application(Arc::new(TypedApplication {
@@ -89,7 +97,7 @@ impl fmt::Debug for Application {
 }
 
 pub(crate) trait ApplicationHooks: Send + Sync {
-    fn create_guest(&self) -> Box<dyn Guest>;
+    fn create_guest(&self, replica: ReplicaId) -> Box<dyn Guest>;
     /// Draws the input of the call with the next id.
     fn record_invocation(&self, kind: CallKind);
     fn record_result(&self, call: CallId, kind: CallKind, result: &Result<Reply, CallError>);
@@ -119,6 +127,9 @@ struct Tables<S> {
     answers: BTreeMap<(CallId, u64), Bytes>,
     /// Each checkpoint and its root, by number. Number 0 is the empty one.
     checkpoints: Vec<(Checkpoint, ChunkId)>,
+    /// Those of all checkpoints, including the external ones.
+    chunks: Arc<MemoryChunkStore>,
+    stores: BTreeMap<ReplicaId, Arc<MemoryStore>>,
 }
 
 fn lock_tables<S>(tables: &Mutex<Tables<S>>) -> MutexGuard<'_, Tables<S>> {
@@ -131,8 +142,14 @@ struct TypedApplication<S> {
 }
 
 impl<S: StateMachine + 'static> ApplicationHooks for TypedApplication<S> {
-    fn create_guest(&self) -> Box<dyn Guest> {
+    fn create_guest(&self, replica: ReplicaId) -> Box<dyn Guest> {
+        let Tables { chunks, stores, .. } = &mut *lock_tables(&self.tables);
+        let store = Arc::clone(stores.entry(replica).or_default());
         Box::new(TypedGuest {
+            chunks: Arc::new(ExternalChunkStore::new(
+                chunks.clone(),
+                move |_, _| Ok(store.clone()),
+            )),
             state_machine: (self.create_state_machine)(),
             checkpoint_number: 0,
             tables: Arc::clone(&self.tables),
@@ -163,9 +180,20 @@ impl<S: StateMachine + 'static> ApplicationHooks for TypedApplication<S> {
 
 struct TypedGuest<S> {
     state_machine: S,
+    chunks: Arc<dyn ChunkStore>,
     /// The last checkpoint that was finished or restored.
     checkpoint_number: usize,
     tables: Arc<Mutex<Tables<S>>>,
+}
+
+impl<S> Tables<S> {
+    /// Returns the checkpoint with `number` in the store `chunks` of a guest.
+    fn open_checkpoint(&self, number: usize, chunks: Arc<dyn ChunkStore>) -> Checkpoint {
+        match number {
+            0 => Checkpoint::new(chunks),
+            _ => Checkpoint::open(chunks, self.checkpoints[number].1).expect("no chunk is freed"),
+        }
+    }
 }
 
 impl<S: StateMachine> TypedGuest<S> {
@@ -228,17 +256,28 @@ impl<S: StateMachine + 'static> Guest for TypedGuest<S> {
 
     fn capture_state(&mut self) -> (usize, Box<dyn FnOnce() + Send>) {
         let (mut snapshot, number) = (self.state_machine.capture(), self.checkpoint_number + 1);
-        let tables = Arc::clone(&self.tables);
+        let (tables, chunks) = (Arc::clone(&self.tables), Arc::clone(&self.chunks));
         let write_checkpoint = move || {
-            let checkpoints = &mut lock_tables(&tables).checkpoints;
-            let mut writer = CheckpointWriter::new(&checkpoints[number - 1].0);
-            let result = snapshot.write_to(&mut writer).and_then(|()| writer.finish_checkpoint());
-            let (checkpoint, root) = result.expect("a snapshot failed on an intact store");
-            if checkpoints.len() == number {
-                checkpoints.push((checkpoint, root));
+            let tables = &mut *lock_tables(&tables);
+            let previous = tables.open_checkpoint(number - 1, Arc::clone(&chunks));
+            let mut writer = CheckpointWriter::new(&previous);
+            let (checkpoint, root) =
+                match snapshot.write_to(&mut writer).and_then(|()| writer.finish_checkpoint()) {
+                    // A restore has superseded it.
+                    Err(CheckpointError::Cancelled) => return,
+                    result => result.expect("a snapshot failed on an intact store"),
+                };
+            if tables.checkpoints.len() == number {
+                for id in checkpoint.get_manifest().iter_external_chunks() {
+                    let content = chunks.read_chunk(id).expect("the embedded store lacks a page");
+                    tables.chunks.lock_chunks().insert(id, content);
+                }
+                let checkpoint =
+                    Checkpoint::open(tables.chunks.clone(), root).expect("it was just written");
+                tables.checkpoints.push((checkpoint, root));
             }
             assert!(
-                checkpoints[number].1 == root,
+                tables.checkpoints[number].1 == root,
                 "replicas write different checkpoints; look for a HashMap, a HashSet, a local time \
                  or a cache in the state"
             );
@@ -254,8 +293,10 @@ impl<S: StateMachine + 'static> Guest for TypedGuest<S> {
     fn restore_state(&mut self, checkpoint_number: usize) {
         self.checkpoint_number = checkpoint_number;
         let tables = lock_tables(&self.tables);
-        (self.state_machine.restore(&tables.checkpoints[checkpoint_number].0))
-            .expect("restore failed on an intact checkpoint");
+        (self
+            .state_machine
+            .restore(&tables.open_checkpoint(checkpoint_number, Arc::clone(&self.chunks))))
+        .expect("restore failed on an intact checkpoint");
         tables.workload.check_state(&self.state_machine);
     }
 }

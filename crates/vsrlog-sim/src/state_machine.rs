@@ -17,6 +17,7 @@ use vsrlog_core::checkpoint::{
 };
 use vsrlog_core::state_machine::{ApplyContext, Prepared, ReadJob, RequestSelector, StateMachine};
 use vsrlog_core::timer::Deadline;
+use vsrlog_core::types::ReplicaId;
 use vsrlog_core::types::{Checksum, OpNumber};
 
 use crate::application::{Application, Guest};
@@ -132,10 +133,10 @@ pub(crate) struct HashChain {
 impl HashChain {
     pub(crate) fn new(
         deviation: Deviation,
-        application: Option<&Application>,
+        application: Option<(&Application, ReplicaId)>,
         supported_version: u32,
     ) -> Self {
-        let guest = application.map(|application| application.0.create_guest());
+        let guest = application.map(|(application, id)| application.0.create_guest(id));
         Self { deviation, supported_version, guest, ..Self::default() }
     }
 

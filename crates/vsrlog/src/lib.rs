@@ -8,6 +8,7 @@
 //! |---|---|---|
 //! | A log of opaque records | [`PlainLog`] | [`LogClient`] |
 //! | A `serde` state that fits in memory | Your [`TypedStateMachine`] | [`TypedClient`] |
+//! | Tables in an embedded store | Your [`store::StoredStateMachine`] | [`TypedClient`] |
 //! | Any state and any encoding | Your [`StateMachine`] | [`Client`] |
 //!
 //! Clients are async, and [`Wait`] makes them blocking. The module `testing`, behind the default
@@ -27,6 +28,7 @@ mod objects;
 mod plain_log;
 mod replica;
 mod storage_options;
+pub mod store;
 #[cfg(feature = "testing")]
 pub mod testing;
 

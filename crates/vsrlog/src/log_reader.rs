@@ -14,6 +14,8 @@ use vsrlog_core::op_gaps::OpGaps;
 use vsrlog_core::types::{OpNumber, StateMachineName, View};
 use vsrlog_storage::{DirectoryMetadata, FileDisk, LogIterator, ReplicaIdentity, StorageError};
 
+use crate::store::add_embedded_store;
+
 /// Opens the log in `data_directory` without changing it. Fails while a replica runs there.
 pub fn read_log(data_directory: impl AsRef<Path>) -> Result<LogReader, StorageError> {
     let disk = Arc::new(FileDisk::open_read_only(data_directory)?);
@@ -52,6 +54,8 @@ pub struct Verification {
     pub entry_count: u64,
     /// The number of intact chunks of the checkpoint.
     pub chunk_count: u64,
+    /// The number of its other chunks, which are in an [embedded store](crate::store) and were not read.
+    pub external_chunk_count: u64,
     /// The ops that cannot be read, numbered like [`LogReader::get_trimmed_op`]. Those up to that op are in a
     /// preserved log.
     pub damaged_ops: Vec<RangeInclusive<OpNumber>>,
@@ -99,8 +103,35 @@ impl LogReader {
 
     /// Returns the last segment of the checkpoint's history, if there is one and the manifest is intact.
     pub fn find_last_segment(&self) -> Option<SegmentId> {
-        let root = self.metadata.checkpoint.find_manifest()?;
-        Checkpoint::open(self.metadata.chunks.clone(), root).ok()?.get_history().get_last_segment()
+        self.open_checkpoint()?.get_history().get_last_segment()
+    }
+
+    /// Makes the chunks of the embedded store in `data_directory` readable, if the checkpoint needs any.
+    pub(crate) fn attach_store(
+        &mut self,
+        data_directory: &Path,
+        restore_state: impl FnOnce(&Checkpoint) -> Result<(), CheckpointError>,
+    ) {
+        self.metadata.chunks = add_embedded_store(self.metadata.chunks.clone(), data_directory);
+        if let Some(checkpoint) = self.open_checkpoint()
+            && checkpoint
+                .get_manifest()
+                .iter_external_chunks()
+                .any(|id| !self.metadata.chunks.contains_chunk(id))
+            && let Err(error) = restore_state(&checkpoint)
+        {
+            // Its chunks then count as damaged.
+            tracing::warn!(
+                "cannot read the embedded store in {}: {error}",
+                data_directory.display()
+            );
+        }
+    }
+
+    /// Returns the checkpoint, if there is one and its manifest is intact.
+    pub(crate) fn open_checkpoint(&self) -> Option<Checkpoint> {
+        Checkpoint::open(self.metadata.chunks.clone(), self.metadata.checkpoint.find_manifest()?)
+            .ok()
     }
 
     /// Returns the highest op that the log records as committed. Later entries may or may not be.
@@ -116,7 +147,8 @@ impl LogReader {
     /// Reads every entry, every chunk of the checkpoint and the local history, checks their checksums and the chain of the
     /// entries, and leaves the iteration at its end. Damage is a result, not an error.
     pub fn verify_data(&mut self) -> Result<Verification, CheckpointError> {
-        let (mut result, history) = (self.verify_live_data()?, verify_history(&self.metadata)?);
+        let (mut result, history) =
+            (self.verify_live_data(false)?, verify_history(&self.metadata)?);
         result.damaged_ops.splice(..0, self.entries.list_damaged_preserved_ops()?);
         if let Some(gaps) = &self.op_gaps {
             result.damaged_ops.iter_mut().for_each(|ops| *ops = to_original_ops(gaps, ops));
@@ -126,13 +158,24 @@ impl LogReader {
         Ok(Verification { history, restorable_head, ..result })
     }
 
-    /// Does the same, but takes the history as intact, omits a preserved log, and returns stored ops.
-    pub(crate) fn verify_live_data(&mut self) -> Result<Verification, CheckpointError> {
+    /// Does the same, but takes the history as intact, omits a preserved log, and returns stored ops. If it
+    /// `requires_external_chunks`, those that no attached store supplies are damaged.
+    pub(crate) fn verify_live_data(
+        &mut self,
+        requires_external_chunks: bool,
+    ) -> Result<Verification, CheckpointError> {
         let (checkpoint, state) = (self.get_checkpoint(), self.entries.get_stored_state());
         let metadata = &self.metadata;
-        let (chunk_count, damaged_chunks) = verify_checkpoint(&*metadata.chunks, &checkpoint)?;
+        let (chunk_count, mut damaged_chunks) = verify_checkpoint(&*metadata.chunks, &checkpoint)?;
+        let mut external_chunk_count = 0;
+        if !requires_external_chunks && let Some(checkpoint) = self.open_checkpoint() {
+            let ids = BTreeSet::from_iter(checkpoint.get_manifest().iter_external_chunks());
+            external_chunk_count =
+                damaged_chunks.extract_if(.., |id| ids.contains(id)).count() as u64;
+        }
         let mut result = Verification {
             chunk_count,
+            external_chunk_count,
             restorable_head: damaged_chunks.is_empty().then_some(checkpoint.head),
             damaged_chunks,
             is_empty: state.durable_state.is_empty,
@@ -164,6 +207,13 @@ impl LogReader {
         }
         Ok(result)
     }
+}
+
+/// The argument of [`LogReader::attach_store`] without a state machine.
+pub(crate) fn refuse_restore(_: &Checkpoint) -> Result<(), CheckpointError> {
+    Err(CheckpointError::from_cause(
+        "that needs `create_backup_with_store` or `read_directories_with_stores`",
+    ))
 }
 
 fn to_original_ops(

@@ -1,4 +1,4 @@
-//! The client of a [`TypedStateMachine`]: a [`Client`] that encodes inputs and decodes outputs.
+//! The client of a state machine with a [`TypedInterface`]: a [`Client`] that encodes inputs and decodes outputs.
 
 use std::fmt;
 use std::marker::PhantomData;
@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use vsrlog_core::client::Reply;
-use vsrlog_core::typed::{TypedStateMachine, decode_output, encode_input};
+use vsrlog_core::typed::{TypedInterface, decode_output, encode_input};
 use vsrlog_core::types::{OpNumber, ReplicaId};
 
 use super::{Client, ClientError};
@@ -31,7 +31,7 @@ pub struct TypedClient<S> {
     _state_machine: PhantomData<fn() -> S>,
 }
 
-impl<S: TypedStateMachine> TypedClient<S> {
+impl<S: TypedInterface> TypedClient<S> {
     /// Connects with the default options.
     pub async fn connect(config: &Config) -> Result<Self, ClientError> {
         Client::connect(config).await.map(Self::new)
@@ -39,7 +39,7 @@ impl<S: TypedStateMachine> TypedClient<S> {
 
     /// Uses the session of `client`.
     pub fn new(client: Client) -> Self {
-        Self { client: client.with_state_machine(S::NAME), _state_machine: PhantomData }
+        Self { client: client.with_state_machine(S::get_name()), _state_machine: PhantomData }
     }
 
     /// Returns the underlying client, which subscribes, reports status and closes the session.

@@ -33,6 +33,8 @@ pub(crate) enum Section {
     Value,
     /// The state machine's chunks.
     Chunks,
+    /// The [external](super::ExternalChunkStore) chunks. It must be the last section.
+    External,
 }
 
 type Page = Vec<((Section, u128), ChunkId)>;
@@ -45,7 +47,7 @@ pub struct Manifest {
     pub(super) entries: BTreeMap<(Section, u128), ChunkId>,
     pub(crate) history: Arc<HistoryRoot>,
     /// The root and the pages, once the manifest is stored.
-    own_chunks: Vec<ChunkId>,
+    pub(super) own_chunks: Vec<ChunkId>,
     pub(super) section_digests: SectionDigests,
     /// Zero until the manifest is stored.
     digest: u64,

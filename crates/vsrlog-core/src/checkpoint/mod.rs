@@ -12,6 +12,7 @@
 pub mod block;
 mod checkpointer;
 mod comparison;
+mod external;
 mod manifest;
 mod mirror;
 mod reader;
@@ -22,6 +23,8 @@ mod writer;
 
 pub use checkpointer::{CheckpointJob, Checkpointer, CheckpointerEvent};
 pub use comparison::StateComparison;
+pub(crate) use external::ChunkSource;
+pub use external::{ChunkSources, ExternalChunkStore, StoreOpener};
 pub use manifest::Manifest;
 pub(crate) use manifest::{Section, check_chunk_size};
 pub use mirror::MirroredChunkStore;

@@ -9,6 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+use super::ExternalChunkStore;
+
 /// The largest chunk, in bytes.
 pub const MAX_CHUNK_SIZE: usize = 1 << 20;
 
@@ -125,6 +127,16 @@ pub trait ChunkStore: Send + Sync {
     fn is_lost(&self, id: ChunkId) -> bool {
         let _ = id;
         false
+    }
+
+    /// Returns the layer that reads the chunks of an embedded store, if there is one.
+    fn find_external_store(&self) -> Option<&ExternalChunkStore> {
+        None
+    }
+
+    /// Fails if the caller's work is cancelled. Long work that reads and writes no chunk calls it.
+    fn check_active(&self) -> Result<(), CheckpointError> {
+        Ok(())
     }
 
     /// Makes every chunk that has been written survive a crash.

@@ -177,7 +177,11 @@ impl ChunkWorker {
         root: ChunkId,
         sources: &SegmentSources,
     ) -> Result<(Option<Vec<ChunkId>>, Option<u64>), CheckpointError> {
-        let is_missing = |id: &ChunkId| !self.store.contains_chunk(*id);
+        // An import of the checkpoint overwrites the embedded store, so it must not depend on that.
+        let external = self.store.find_external_store();
+        let is_missing = |&id: &ChunkId| {
+            !self.store.contains_chunk(id) || external.is_some_and(|it| it.is_only_external(id))
+        };
         let (mut missing, history, _) = Manifest::load_root(&*self.store, root)?;
         missing.retain(is_missing);
         if !missing.is_empty() {
@@ -199,12 +203,15 @@ impl ChunkWorker {
         required: &[ChunkId],
         optional: &[ChunkId],
     ) -> Result<(), CheckpointError> {
-        let mut retained = BTreeSet::new();
+        let (mut retained, external) = (BTreeSet::new(), self.store.find_external_store());
         for root in required.iter().chain(optional) {
             if retained.contains(root) {
                 continue;
             }
             match Manifest::load_from(&*self.store, *root) {
+                Ok(manifest) if external.is_some_and(|it| it.has_source(&manifest)) => {
+                    retained.extend(manifest.iter_stored_chunks())
+                }
                 Ok(manifest) => retained.extend(manifest.iter_chunks()),
                 Err(CheckpointError::Unavailable(_)) if !required.contains(root) => {}
                 Err(error) => return Err(error),

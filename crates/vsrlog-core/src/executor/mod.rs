@@ -273,7 +273,7 @@ impl<S: StateMachine> Executor<S> {
             emit(ExecutorOutput::Event(ExecutorEvent::RequestSelectorChanged(selector)));
         }
         let history = Arc::clone(&self.checkpoint.manifest.history);
-        let chunk_bytes = self.checkpoint.manifest.iter_chunks().map(|id| id.size).sum();
+        let chunk_bytes = self.checkpoint.manifest.iter_stored_chunks().map(|id| id.size).sum();
         let digest = self.checkpoint.manifest.get_digest();
         emit(ExecutorOutput::Event(ExecutorEvent::CheckpointAdopted {
             history,

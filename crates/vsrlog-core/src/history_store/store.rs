@@ -13,7 +13,7 @@ use super::piece::{Piece, PieceCache};
 use super::segment::SegmentId;
 use super::staging::{STAGED_FILE_FLAG, SegmentWriters};
 use crate::checkpoint::block::{BLOCK_SIZE, PAYLOAD_SIZE};
-use crate::checkpoint::{CheckpointError, ChunkId, ChunkStore};
+use crate::checkpoint::{CheckpointError, ChunkId, ChunkStore, ExternalChunkStore};
 
 /// The number of the file that lists the segments that a replica holds.
 pub const HOLDINGS_FILE_NUMBER: u64 = u64::MAX;
@@ -490,6 +490,10 @@ impl ChunkStore for TieredStore {
 
     fn is_lost(&self, id: ChunkId) -> bool {
         id.find_segment_number().is_some_and(|it| self.lock_state().holdings.lost.contains(&it))
+    }
+
+    fn find_external_store(&self) -> Option<&ExternalChunkStore> {
+        self.chunks.find_external_store()
     }
 
     /// A segment is durable when it is written.

@@ -192,7 +192,9 @@ fn decode_logged_input<T: Serialize + DeserializeOwned>(
 }
 
 /// Decodes a request or a query as a client has sent it. Only the log may have an earlier format.
-fn decode_new_input<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, EncodingError> {
+pub(crate) fn decode_new_input<T: Serialize + DeserializeOwned>(
+    bytes: &[u8],
+) -> Result<T, EncodingError> {
     let result = match bytes.strip_suffix(INPUT_SUFFIX) {
         Some(bytes) => decode_untrusted(bytes).map_err(|error| error.to_string()),
         None => Err("they lack the suffix that `encode_input` appends".to_owned()),
@@ -207,12 +209,13 @@ fn create_input_error<T>(cause: String) -> EncodingError {
     }
 }
 
-fn validate_request<S: TypedStateMachine>(
-    request: Result<S::Request, EncodingError>,
+/// Returns why `request` is invalid in the `active` version.
+pub(crate) fn check_request_version<R>(
+    request: Result<R, EncodingError>,
+    get_version: fn(&R) -> u32,
     active: u32,
 ) -> Result<(), String> {
-    let request = request.map_err(|error| error.message)?;
-    match S::get_request_version(&request) {
+    match get_version(&request.map_err(|error| error.message)?) {
         required if required <= active => Ok(()),
         required => Err(format!("it requires version {required}, and version {active} is active")),
     }
@@ -220,7 +223,7 @@ fn validate_request<S: TypedStateMachine>(
 
 /// Replies are compared between replicas, so these messages contain nothing that a new compiler or
 /// a new version of a library could change, such as the name of a type.
-fn process_input<I, O: PartialEq + Serialize + DeserializeOwned>(
+pub(crate) fn process_input<I, O: PartialEq + Serialize + DeserializeOwned>(
     bytes: &[u8],
     input: Result<I, EncodingError>,
     process: impl FnOnce(I) -> O,
@@ -249,6 +252,48 @@ fn process_input<I, O: PartialEq + Serialize + DeserializeOwned>(
     })
 }
 
+/// Like [`process_input`], for a committed request of a state machine with the replay `validator`.
+pub(crate) fn process_request<I, O: PartialEq + Serialize + DeserializeOwned>(
+    context: &ApplyContext,
+    validator: Option<RequestValidator>,
+    request: &[u8],
+    input: Result<I, EncodingError>,
+    process: impl FnOnce(I) -> O,
+) -> Vec<u8> {
+    // Other replicas may apply a request that this type's validator has accepted, so it must not be
+    // skipped. A wrapper with another validator may pass malformed bytes, which get an error reply.
+    if let Err(error) = &input
+        && !request.is_empty()
+        && context.validator_address == validator.map(|it| it as usize)
+    {
+        panic!(
+            "the request of op {} passed validation, and then failed to decode: {}",
+            context.op, error.message
+        );
+    }
+    process_input(request, input, process)
+}
+
+/// The types of a state machine's calls, for its client. The library implements it for every [`TypedStateMachine`] and
+/// [`Stored`](crate::store::Stored).
+pub trait TypedInterface: StateMachine + Sized {
+    /// See [`TypedStateMachine::Request`].
+    type Request: PartialEq + Serialize + DeserializeOwned;
+    /// See [`TypedStateMachine::Reply`].
+    type Reply: PartialEq + Serialize + DeserializeOwned;
+    /// See [`TypedStateMachine::Query`].
+    type Query: PartialEq + Serialize + DeserializeOwned;
+    /// See [`TypedStateMachine::Answer`].
+    type Answer: PartialEq + Serialize + DeserializeOwned;
+}
+
+impl<S: TypedStateMachine> TypedInterface for S {
+    type Request = S::Request;
+    type Reply = S::Reply;
+    type Query = S::Query;
+    type Answer = S::Answer;
+}
+
 impl<S: TypedStateMachine> StateMachine for S {
     fn get_name() -> &'static str {
         S::NAME
@@ -259,31 +304,26 @@ impl<S: TypedStateMachine> StateMachine for S {
     }
 
     fn get_request_validator(&self) -> Option<RequestValidator> {
-        Some(|request, version| validate_request::<S>(decode_new_input(request), version))
+        Some(|request, version| {
+            check_request_version(decode_new_input(request), S::get_request_version, version)
+        })
     }
 
-    // `apply` compares the address of the result, which inlining could duplicate.
+    // `process_request` compares the address of the result, which inlining could duplicate.
     #[inline(never)]
     fn get_replay_validator(&self) -> Option<RequestValidator> {
         Some(|request, version| {
-            validate_request::<S>(decode_logged_input(request, S::HAS_UNCHANGED_TYPES), version)
+            let request = decode_logged_input(request, S::HAS_UNCHANGED_TYPES);
+            check_request_version(request, S::get_request_version, version)
         })
     }
 
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         let input = decode_logged_input(request, S::HAS_UNCHANGED_TYPES);
-        // Other replicas may apply a request that this type's validator has accepted, so it must not be
-        // skipped. A wrapper with another validator may pass malformed bytes, which get an error reply.
-        if let Err(error) = &input
-            && !request.is_empty()
-            && context.validator_address == self.get_replay_validator().map(|it| it as usize)
-        {
-            panic!(
-                "the request of op {} passed validation, and then failed to decode: {}",
-                context.op, error.message
-            );
-        }
-        process_input(request, input, |request| self.apply_request(context, request))
+        let validator = self.get_replay_validator();
+        process_request(context, validator, request, input, |request| {
+            self.apply_request(context, request)
+        })
     }
 
     fn compute_reply_digest(&self, request: &[u8], reply: &[u8]) -> Option<u64> {

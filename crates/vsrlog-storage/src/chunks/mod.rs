@@ -119,7 +119,7 @@ impl DiskChunkStore {
     fn has_unlisted_chunk(&self, root: ChunkId) -> bool {
         let is_unlisted = |id| self.table.lock_shared().find_chunk(id).is_none();
         match Manifest::load_from(self, root) {
-            Ok(manifest) => manifest.iter_chunks().any(is_unlisted),
+            Ok(manifest) => manifest.iter_stored_chunks().any(is_unlisted),
             Err(error) => matches!(error, CheckpointError::Unavailable(id) if is_unlisted(id)),
         }
     }

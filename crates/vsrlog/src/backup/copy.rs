@@ -13,7 +13,9 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointError, ChunkId, ChunkStore};
+use vsrlog_core::checkpoint::{
+    Checkpoint, CheckpointDescriptor, CheckpointError, ChunkId, ChunkStore,
+};
 use vsrlog_core::entry::{Entry, LogHead};
 use vsrlog_core::history_store::SegmentId;
 use vsrlog_core::types::{OpNumber, ReplicaId, StateMachineName, View};
@@ -25,11 +27,13 @@ use super::parallel::run_in_parallel;
 use super::reply_marks::find_covered_op;
 use super::required_log::{RequiredOpReader, check_unconfirmed_ops};
 use super::sources::{
-    find_segment_numbers, iter_segments_after, open_checkpoint, read_directories,
+    create_reader, find_segment_numbers, iter_segments_after, open_checkpoint, read_directories,
 };
 use super::{BackupError, Progress, Repository, check_cluster, create_storage_error};
+use crate::log_reader::{read_log, refuse_restore};
 use crate::objects::SegmentObjects;
 use crate::replica::limit_read_rate;
+use crate::store::PageClient;
 use crate::{Config, PlainLog, StateMachine};
 
 const LOG_PIECE_BYTES: usize = 8 << 20;
@@ -95,8 +99,27 @@ pub fn create_backup(
     location: impl AsRef<Path>,
     options: &BackupOptions,
 ) -> Result<BackupSummary, BackupError> {
-    let archive = SegmentObjects::open_archive(config)?;
-    let source = Source { config, data_directory: data_directory.as_ref(), options, archive };
+    create_backup_with_store(config, data_directory, location, options, refuse_restore)
+}
+
+/// Does the same, also for a stopped replica with an [embedded store](crate::store). That replica cannot start during
+/// the call. `restore_state` passes its checkpoint to [`StateMachine::restore`], which opens the store as a start does.
+pub fn create_backup_with_store(
+    config: &Config,
+    data_directory: impl AsRef<Path>,
+    location: impl AsRef<Path>,
+    options: &BackupOptions,
+    restore_state: impl FnOnce(&Checkpoint) -> Result<(), CheckpointError>,
+) -> Result<BackupSummary, BackupError> {
+    let (archive, data_directory) =
+        (SegmentObjects::open_archive(config)?, data_directory.as_ref());
+    let mut source = Source { config, data_directory, options, archive, stopped_chunks: None };
+    // Its lock fails while the replica runs.
+    let mut reader = source.has_embedded_store()?.then(|| read_log(data_directory).ok()).flatten();
+    if let Some(reader) = &mut reader {
+        reader.attach_store(data_directory, restore_state);
+        source.stopped_chunks = Some(&reader.metadata.chunks);
+    }
     let DirectoryMetadata { identity, state_machine, .. } = source.read_metadata()?;
     let covered_commit = match options.commit {
         Some((_, commit)) => source.wait_for_reply_mark(commit)?.then_some(commit),
@@ -133,6 +156,8 @@ pub(super) struct Source<'a> {
     data_directory: &'a Path,
     options: &'a BackupOptions,
     archive: Option<Arc<SegmentObjects>>,
+    /// The chunks of a stopped replica, with those of its embedded store.
+    stopped_chunks: Option<&'a Arc<dyn ChunkStore>>,
 }
 
 impl Source<'_> {
@@ -181,7 +206,33 @@ impl Source<'_> {
         &self,
         metadata: &DirectoryMetadata,
     ) -> Result<Arc<dyn ChunkStore>, CheckpointError> {
-        read_directories([metadata], self.archive.clone())
+        let chunks = read_directories([metadata], self.archive.clone())?;
+        let stopped_chunks = self.stopped_chunks.cloned();
+        let client =
+            PageClient::connect(self.data_directory, self.options.rate_mib_s).map(Mutex::new);
+        if stopped_chunks.is_none() && client.is_err() {
+            return Ok(chunks);
+        }
+        Ok(create_reader(move |id| {
+            match chunks.read_chunk(id) {
+                Err(CheckpointError::Unavailable(_)) if !id.is_segment() => {}
+                result => return result.map(Some),
+            }
+            match (&stopped_chunks, &client) {
+                (Some(chunks), _) => chunks.read_chunk(id).map(Some),
+                // The next attempt has a new connection.
+                (None, Ok(client)) => {
+                    Ok(client.lock().expect("no holder panics").read_chunk(id).unwrap_or(None))
+                }
+                (None, Err(_)) => Ok(None),
+            }
+        }))
+    }
+
+    fn has_embedded_store(&self) -> Result<bool, BackupError> {
+        let DirectoryMetadata { chunks, checkpoint, .. } = self.read_metadata()?;
+        let checkpoint = open_checkpoint(chunks, &checkpoint);
+        Ok(checkpoint.is_ok_and(|it| it.get_manifest().iter_external_chunks().next().is_some()))
     }
 
     fn report_unavailable(&self, reason: impl ToString) -> BackupError {
@@ -503,7 +554,10 @@ impl Backup<'_> {
         let segments = iter_segments_after(&history, self.last_segment).map_err(to_error)?;
         let chunk_bytes: u64 = chunks.iter().map(|id| id.size).sum();
         let total_bytes = chunk_bytes + history.find_size_bytes().map_err(to_error)?;
-        let ids = chunks.into_iter().map(Ok).chain(segments).map(|id| id.map_err(to_error));
+        // The external ones outlast it.
+        let external_ids = BTreeSet::from_iter(checkpoint.get_manifest().iter_external_chunks());
+        let chunks = chunks.difference(&external_ids).chain(&external_ids).copied();
+        let ids = chunks.map(Ok).chain(segments).map(|id| id.map_err(to_error));
         let previous_bytes = self.progress.get_copied_bytes();
         let resident_numbers =
             find_segment_numbers(&checkpoint.get_resident_history()).map_err(to_error)?;

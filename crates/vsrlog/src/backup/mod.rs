@@ -38,7 +38,7 @@ use vsrlog_core::verdict::Verdict;
 use vsrlog_storage::StorageError;
 
 pub use self::catalog::RestoreRange;
-pub use self::copy::{BackupOptions, BackupSummary, create_backup};
+pub use self::copy::{BackupOptions, BackupSummary, create_backup, create_backup_with_store};
 pub use self::prune::{prune_backups, prune_backups_for};
 pub use self::repository::Repository;
 pub use self::restore::{restore_backup, restore_backup_with_archive};

@@ -12,7 +12,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use vsrlog_core::checkpoint::ChunkStore;
+use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, ChunkStore};
 use vsrlog_core::entry::LogHead;
 use vsrlog_core::op_gaps::OpGaps;
 use vsrlog_core::quorum::Membership;
@@ -31,7 +31,7 @@ use super::required_log::{
 use super::restore::{State, lacks_space};
 use super::sources::{read_directories, require_archive_marker};
 use super::{BackupError, check_cluster, create_storage_error};
-use crate::log_reader::verify_checkpoint;
+use crate::log_reader::{refuse_restore, verify_checkpoint};
 use crate::objects::SegmentObjects;
 use crate::{Config, LogReader, ReplicaLocation, read_log};
 
@@ -70,6 +70,16 @@ impl Survivors {
         config: &Config,
         data_directories: &[PathBuf],
     ) -> Result<Self, BackupError> {
+        Self::read_directories_with_stores(config, data_directories, refuse_restore)
+    }
+
+    /// Does the same for a state machine with an [embedded store](crate::store). `restore_state` passes the checkpoint
+    /// of each directory that has one to [`StateMachine::restore`], which opens that store as a start does.
+    pub fn read_directories_with_stores(
+        config: &Config,
+        data_directories: &[PathBuf],
+        mut restore_state: impl FnMut(&Checkpoint) -> Result<(), CheckpointError>,
+    ) -> Result<Self, BackupError> {
         let (mut survivors, mut readers) = (Vec::<Survivor>::new(), Vec::new());
         let mut memberships = Vec::new();
         for path in data_directories {
@@ -93,8 +103,9 @@ impl Survivors {
                 }
                 None => {}
             }
+            reader.attach_store(path, &mut restore_state);
             // Any directory can supply a segment, so the best log counts even if its history is incomplete.
-            let verification = reader.verify_live_data()?;
+            let verification = reader.verify_live_data(true)?;
             survivors.push(Survivor {
                 data_directory: path.clone(),
                 replica,

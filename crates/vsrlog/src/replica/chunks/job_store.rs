@@ -13,7 +13,9 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use vsrlog_core::checkpoint::{CheckpointError, ChunkId, ChunkStore, MAX_CHUNK_SIZE};
+use vsrlog_core::checkpoint::{
+    CheckpointError, ChunkId, ChunkStore, ExternalChunkStore, MAX_CHUNK_SIZE,
+};
 use vsrlog_core::history_store::{PaceFn, SegmentId};
 use vsrlog_core::types::OpNumber;
 
@@ -190,6 +192,14 @@ impl ChunkStore for JobStore {
         ranges: &[(ChunkId, Range<usize>)],
     ) -> Result<Vec<Bytes>, CheckpointError> {
         self.job.store.read_ranges(ranges)
+    }
+
+    fn find_external_store(&self) -> Option<&ExternalChunkStore> {
+        self.job.store.find_external_store()
+    }
+
+    fn check_active(&self) -> Result<(), CheckpointError> {
+        self.job.store.check_active()
     }
 
     /// This is the last step of a job.

@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use vsrlog_core::checkpoint::{
-    CheckpointError, ChunkEvent, ChunkId, ChunkStore, MirroredChunkStore,
+    CheckpointError, ChunkEvent, ChunkId, ChunkStore, ExternalChunkStore, MirroredChunkStore,
 };
 use vsrlog_core::history_store::{SegmentId, TieredStore};
 use vsrlog_core::types::ReplicaId;
@@ -106,18 +106,6 @@ impl ManagedStore {
     /// Makes all further reads and writes fail.
     pub(super) fn cancel_calls(&self) {
         self.is_cancelled.store(true, Ordering::Relaxed);
-    }
-
-    /// The core never acts on these errors. It performs no action that follows from an event sent after a
-    /// stop request, and it ignores every error of a superseded job except [`CheckpointError::Fatal`].
-    fn check_active(&self) -> Result<(), CheckpointError> {
-        if self.context.lifecycle.is_stopping() {
-            Err(CheckpointError::from_cause("cancelled by a shutdown"))
-        } else if self.is_cancelled.load(Ordering::Relaxed) {
-            Err(CheckpointError::Cancelled)
-        } else {
-            Ok(())
-        }
     }
 
     /// After the local disk, asks the source that is likely to have the segment, and then the other.
@@ -235,6 +223,22 @@ impl ChunkStore for ManagedStore {
         self.context.cold_read_pool.read_ranges(ranges, NonZeroUsize::MIN, move |range| {
             store.read_cold_range(range, &permit, repair_timeout)
         })
+    }
+
+    /// The core never acts on these errors. It performs no action that follows from an event sent after a
+    /// stop request, and it ignores every error of a superseded job except [`CheckpointError::Fatal`].
+    fn check_active(&self) -> Result<(), CheckpointError> {
+        if self.context.lifecycle.is_stopping() {
+            Err(CheckpointError::from_cause("cancelled by a shutdown"))
+        } else if self.is_cancelled.load(Ordering::Relaxed) {
+            Err(CheckpointError::Cancelled)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn find_external_store(&self) -> Option<&ExternalChunkStore> {
+        self.context.store.find_external_store()
     }
 
     fn is_lost(&self, id: ChunkId) -> bool {

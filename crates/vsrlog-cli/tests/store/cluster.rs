@@ -1,0 +1,274 @@
+//! Replicas on redb files: restarts, state transfers, damage, divergence and backups.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use vsrlog::backup::{
+    BackupOptions, Repository, Survivors, create_backup, create_backup_with_store, restore_backup,
+};
+use vsrlog::store::Stored;
+use vsrlog::testing::{TestCluster, find_free_address};
+use vsrlog::{
+    Config, OpNumber, Replica, ReplicaId, ReplicaLocation, ReplicaOptions, StateMachine,
+    TypedClient, Wait, read_log,
+};
+
+use crate::job_queue::{JobQueue, Reply, Request};
+use crate::map::{Change, Map};
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+const KEY_COUNT: u32 = 200;
+const TEXT: &str = "content of a value ";
+const REPEAT_COUNT: u32 = 300;
+
+#[track_caller]
+fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < TIMEOUT, "timeout while waiting until {description}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+fn check_values(
+    client: &TypedClient<Stored<Map>>,
+    replica: u8,
+    min_op: OpNumber,
+    round_count: usize,
+) {
+    let answer = client.read_at(Some(ReplicaId(replica)), min_op, &(0, KEY_COUNT)).wait().unwrap();
+    let size = round_count * TEXT.len() * REPEAT_COUNT as usize;
+    assert_eq!(answer.value, Vec::from_iter((0..KEY_COUNT).map(|key| (key, size))));
+}
+
+struct Fixture {
+    cluster: TestCluster<Stored<Map>>,
+    client: TypedClient<Stored<Map>>,
+    last_op: OpNumber,
+    round_count: usize,
+}
+
+impl Fixture {
+    /// After its three rounds, most of the state is in the stores alone.
+    fn start(replica_count: u8) -> Self {
+        let mut cluster = TestCluster::create(replica_count, Stored::<Map>::default).unwrap();
+        cluster.get_config_mut().storage.log_retention_mib = 0;
+        cluster.start_stopped_replicas().unwrap();
+        let client =
+            TypedClient::new(cluster.connect_client().wait().unwrap()).with_timeout(TIMEOUT);
+        let mut fixture = Self { cluster, client, last_op: OpNumber(0), round_count: 0 };
+        (0..3).for_each(|_| fixture.run_round());
+        fixture
+    }
+
+    /// Extends each value once, so that a lost or repeated request changes its size.
+    fn extend_values(&mut self) {
+        let create_change = |first_key| Change {
+            first_key,
+            key_count: 1,
+            suffix: Some((TEXT.to_owned(), REPEAT_COUNT)),
+        };
+        let calls =
+            Vec::from_iter((0..KEY_COUNT).map(|key| self.client.submit(&create_change(key))));
+        calls.into_iter().for_each(|call| self.last_op = call.wait().unwrap().op);
+        self.round_count += 1;
+    }
+
+    fn run_round(&mut self) {
+        self.extend_values();
+        self.wait_for_checkpoint();
+    }
+
+    fn wait_for_checkpoint(&self) {
+        self.cluster.connect_operator().wait().unwrap().request_checkpoint().wait().unwrap();
+        wait_until("each replica has a checkpoint", || {
+            self.cluster
+                .iter_replicas()
+                .all(|(_, it)| it.get_status().checkpoint.head.op > self.last_op)
+        });
+    }
+
+    fn check_replica(&self, replica: u8) {
+        check_values(&self.client, replica, self.last_op, self.round_count);
+    }
+
+    fn get_store_path(&self, replica: u8) -> PathBuf {
+        self.cluster.get_data_directory(ReplicaId(replica)).join("store/state.redb")
+    }
+
+    /// Creates a cluster of one replica with `create_cluster`, and checks its state.
+    fn check_new_cluster(
+        &self,
+        create_cluster: impl FnOnce(PathBuf, &[ReplicaLocation]) -> Config,
+    ) {
+        let directory = tempfile::tempdir().unwrap();
+        let config = create_cluster(
+            directory.path().join("new"),
+            &[ReplicaLocation::new(find_free_address().unwrap(), 0)],
+        );
+        for _ in 0..2 {
+            let replica = Replica::start(
+                &config,
+                ReplicaId(0),
+                ReplicaOptions::default(),
+                Stored::<Map>::default(),
+            )
+            .unwrap();
+            let client = TypedClient::connect(&config).wait().unwrap().with_timeout(TIMEOUT);
+            check_values(&client, 0, client.read(&(0, 0)).wait().unwrap().op, self.round_count);
+            replica.shutdown().unwrap();
+        }
+    }
+}
+
+#[test]
+fn requests_execute_once_across_crashes_of_all_replicas() {
+    let mut fixture = Fixture::start(3);
+    for _ in 0..2 {
+        fixture.extend_values();
+        fixture.cluster.stop_all_replicas().unwrap();
+        let verification = read_log(fixture.cluster.get_data_directory(ReplicaId(0)))
+            .unwrap()
+            .verify_data()
+            .unwrap();
+        assert!(
+            verification.damaged_chunks.is_empty() && verification.external_chunk_count > 10,
+            "{verification:?}"
+        );
+        fixture.cluster.start_stopped_replicas().unwrap();
+        (0..3).for_each(|replica| fixture.check_replica(replica));
+        fixture.run_round();
+    }
+    assert!(fixture.cluster.iter_replicas().all(|(_, it)| it.get_status().transfer_count == 0));
+}
+
+#[test]
+fn erased_replica_and_deleted_store_get_the_state_from_peers() {
+    let mut fixture = Fixture::start(3);
+    fixture.cluster.erase_replica(ReplicaId(2)).unwrap();
+    // The log no longer reaches back to op 1.
+    for _ in 0..12 {
+        fixture
+            .client
+            .submit(&Change { first_key: 0, key_count: 0, suffix: Some(("a".repeat(1 << 19), 0)) })
+            .wait()
+            .unwrap();
+    }
+    (0..2).for_each(|_| fixture.run_round());
+    fixture.cluster.start_stopped_replicas().unwrap();
+    fixture.check_replica(2);
+    assert!(fixture.cluster.get_replica(ReplicaId(2)).get_status().transfer_count > 0);
+    fixture.run_round();
+
+    fixture.cluster.stop_replica(ReplicaId(1)).unwrap();
+    fs::remove_file(fixture.get_store_path(1)).unwrap();
+    fixture.cluster.start_stopped_replicas().unwrap();
+    fixture.check_replica(1);
+}
+
+#[test]
+fn damaged_value_stops_its_replica_and_the_next_start_repairs_it() {
+    let mut fixture = Fixture::start(3);
+    // The values are no longer among the changes of the checkpoint.
+    for _ in 0..2 {
+        fixture.last_op = fixture
+            .client
+            .submit(&Change { first_key: 0, key_count: 0, suffix: None })
+            .wait()
+            .unwrap()
+            .op;
+        fixture.wait_for_checkpoint();
+    }
+    fixture.cluster.stop_replica(ReplicaId(2)).unwrap();
+    let mut bytes = fs::read(fixture.get_store_path(2)).unwrap();
+    let offsets = Vec::from_iter(
+        (0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(TEXT.as_bytes())),
+    );
+    offsets.into_iter().step_by(1000).for_each(|offset| bytes[offset] = b'X');
+    fs::write(fixture.get_store_path(2), bytes).unwrap();
+
+    fixture.cluster.start_replica(ReplicaId(2)).unwrap();
+    let _read = fixture.client.read_at(Some(ReplicaId(2)), fixture.last_op, &(0, KEY_COUNT));
+    let error = fixture.cluster.get_replica(ReplicaId(2)).wait().unwrap_err().to_string();
+    assert!(error.contains("is damaged at or after key"), "{error}");
+    fixture.cluster.stop_replica(ReplicaId(2)).unwrap_err();
+    fixture.cluster.start_replica(ReplicaId(2)).unwrap();
+    fixture.check_replica(2);
+}
+
+#[test]
+fn replica_with_another_state_and_the_same_replies_is_outvoted() {
+    let mut cluster = TestCluster::create(3, Stored::<Map>::default).unwrap();
+    cluster
+        .start_replica_with(ReplicaId(2), ReplicaOptions::default(), Stored::<Map<7>>::default())
+        .unwrap();
+    cluster.start_stopped_replicas().unwrap();
+    let client = TypedClient::<Stored<Map>>::new(cluster.connect_client().wait().unwrap())
+        .with_timeout(TIMEOUT);
+    client.submit(&Change { first_key: 0, key_count: 1, suffix: None }).wait().unwrap();
+    let error = cluster.get_replica(ReplicaId(2)).wait().unwrap_err().to_string();
+    assert!(error.contains("disagrees with a majority"), "{error}");
+    cluster.stop_replica(ReplicaId(2)).unwrap_err();
+}
+
+#[test]
+fn backups_and_a_forced_cluster_have_the_whole_state() {
+    let mut fixture = Fixture::start(3);
+    let (config, directory) =
+        (fixture.cluster.get_config().clone(), fixture.cluster.get_directory().to_owned());
+    let data_directories =
+        [0, 1].map(|id| fixture.cluster.get_data_directory(ReplicaId(id)).to_owned());
+    let check_backup = |fixture: &Fixture, name| {
+        let repository = Repository::open(directory.join(name)).unwrap();
+        fixture.check_new_cluster(|path, locations| {
+            restore_backup(&repository, None, path, locations).unwrap().0
+        });
+    };
+    create_backup(
+        &config,
+        &data_directories[0],
+        directory.join("running"),
+        &BackupOptions::default(),
+    )
+    .unwrap();
+    check_backup(&fixture, "running");
+
+    fixture.run_round();
+    fixture.cluster.stop_all_replicas().unwrap();
+    let mut state_machine = Stored::<Map>::default();
+    let (location, options) = (directory.join("stopped"), BackupOptions::default());
+    create_backup_with_store(&config, &data_directories[0], location, &options, |it| {
+        Stored::<Map>::default().restore(it)
+    })
+    .unwrap();
+    check_backup(&fixture, "stopped");
+
+    let survivors = Survivors::read_directories_with_stores(&config, &data_directories, |it| {
+        state_machine.restore(it)
+    })
+    .unwrap();
+    assert!(survivors.get_survivors().iter().all(|it| it.restorable_head.is_some()));
+    fixture.check_new_cluster(|path, locations| survivors.create_cluster(path, locations).unwrap());
+}
+
+#[test]
+fn lease_expires_after_a_restart() {
+    let mut cluster = TestCluster::start(3, Stored::<JobQueue>::default).unwrap();
+    let queue = TypedClient::<Stored<JobQueue>>::new(cluster.connect_client().wait().unwrap())
+        .with_timeout(TIMEOUT);
+    let submit_request = |request| queue.submit(&request).wait().unwrap().value;
+    submit_request(Request::Add("job".to_owned()));
+    let Reply::Claimed(first_lease, _) = submit_request(Request::Claim(Duration::from_secs(2)))
+    else {
+        panic!()
+    };
+    cluster.stop_all_replicas().unwrap();
+    cluster.start_stopped_replicas().unwrap();
+    wait_until("the job returns to the queue", || match submit_request(Request::Claim(TIMEOUT)) {
+        Reply::Claimed(lease, _) => submit_request(Request::Complete(lease)) == Reply::Completed,
+        _ => false,
+    });
+    assert_eq!(submit_request(Request::Complete(first_lease)), Reply::LeaseEnded);
+    assert_eq!(queue.read(&()).wait().unwrap().value, 0);
+}

@@ -1,0 +1,176 @@
+//! Chunks that a state machine computes on demand from its [embedded store](crate::store), and that therefore take no
+//! space in the chunk store. Peers, backups and the scrubber read them like any other chunk.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::{Arc, OnceLock, PoisonError, RwLock};
+
+use bytes::Bytes;
+
+use super::manifest::{Manifest, Section};
+use super::{Checkpoint, CheckpointError, CheckpointWriter, ChunkId, ChunkStore};
+use crate::store::KeyValueStore;
+
+/// Supplies the external chunks of one checkpoint.
+pub(crate) trait ChunkSource: Send + Sync {
+    fn contains_chunk(&self, id: ChunkId) -> bool;
+
+    /// Returns the verified content of a chunk that it contains.
+    fn read_chunk(&self, id: ChunkId) -> Result<Bytes, CheckpointError>;
+}
+
+/// The sources of checkpoints, each by a stored chunk that only its checkpoint has. Clones share them.
+#[derive(Clone, Default)]
+pub struct ChunkSources(Arc<RwLock<BTreeMap<ChunkId, Arc<dyn ChunkSource>>>>);
+
+impl ChunkSources {
+    /// Returns the current sources, which the result keeps also after their checkpoints are freed.
+    pub fn copy_sources(&self) -> Self {
+        Self(Arc::new(self.0.read().unwrap_or_else(PoisonError::into_inner).clone().into()))
+    }
+
+    /// Reads the external chunk `id`.
+    pub fn read_chunk(&self, id: ChunkId) -> Result<Bytes, CheckpointError> {
+        self.find_source(id).ok_or(CheckpointError::Unavailable(id))?.read_chunk(id)
+    }
+
+    fn find_source(&self, id: ChunkId) -> Option<Arc<dyn ChunkSource>> {
+        let sources = self.0.read().unwrap_or_else(PoisonError::into_inner);
+        sources.values().find(|source| source.contains_chunk(id)).cloned()
+    }
+}
+
+/// Calls [`StoredStateMachine::open_store`](crate::store::StoredStateMachine::open_store).
+pub type StoreOpener = fn(&Path) -> io::Result<Arc<dyn KeyValueStore>>;
+
+type StoreProvider =
+    dyn Fn(StoreOpener, &ChunkSources) -> io::Result<Arc<dyn KeyValueStore>> + Send + Sync;
+
+/// A [`ChunkStore`] that also reads the external chunks of the checkpoints that this process has written or restored.
+pub struct ExternalChunkStore {
+    disk: Arc<dyn ChunkStore>,
+    provide_store: Box<StoreProvider>,
+    store: OnceLock<Arc<dyn KeyValueStore>>,
+    sources: ChunkSources,
+}
+
+impl ExternalChunkStore {
+    /// Wraps `disk`, which gets every write. `provide_store` returns the embedded store that belongs to `disk`.
+    pub fn new(
+        disk: Arc<dyn ChunkStore>,
+        provide_store: impl Fn(StoreOpener, &ChunkSources) -> io::Result<Arc<dyn KeyValueStore>>
+        + Send
+        + Sync
+        + 'static,
+    ) -> Self {
+        Self {
+            disk,
+            provide_store: Box::new(provide_store),
+            store: OnceLock::new(),
+            sources: ChunkSources::default(),
+        }
+    }
+
+    pub(crate) fn open_store(&self, opener: StoreOpener) -> io::Result<Arc<dyn KeyValueStore>> {
+        let store = (self.provide_store)(opener, &self.sources)?;
+        Ok(Arc::clone(self.store.get_or_init(|| store)))
+    }
+
+    pub(crate) fn has_opened(&self, store: &Arc<dyn KeyValueStore>) -> bool {
+        self.store.get().is_some_and(|own| Arc::ptr_eq(own, store))
+    }
+
+    /// A restore of the checkpoint with the chunk `header` must be able to attach an equal source after a crash,
+    /// because stored copies of its chunks are now freed.
+    pub(crate) fn attach_source(&self, header: ChunkId, source: Arc<dyn ChunkSource>) {
+        self.sources.0.write().unwrap_or_else(PoisonError::into_inner).insert(header, source);
+    }
+
+    /// Returns whether a source supplies the external chunks of `manifest`.
+    pub fn has_source(&self, manifest: &Manifest) -> bool {
+        let sources = self.sources.0.read().unwrap_or_else(PoisonError::into_inner);
+        manifest.iter_stored_chunks().any(|id| sources.contains_key(&id))
+    }
+
+    /// Returns whether `id` can be read only through a source. The checkpoint of that source keeps it durable, and no other.
+    pub(crate) fn is_only_external(&self, id: ChunkId) -> bool {
+        !self.disk.contains_chunk(id) && self.sources.find_source(id).is_some()
+    }
+}
+
+impl ChunkStore for ExternalChunkStore {
+    fn contains_chunk(&self, id: ChunkId) -> bool {
+        self.disk.contains_chunk(id) || self.sources.find_source(id).is_some()
+    }
+
+    fn write_chunk(&self, id: ChunkId, bytes: &[u8]) -> Result<(), CheckpointError> {
+        self.disk.write_chunk(id, bytes)
+    }
+
+    fn pin_chunk(&self, id: ChunkId, bytes: Bytes) {
+        self.disk.pin_chunk(id, bytes);
+    }
+
+    fn read_ranges(
+        &self,
+        ranges: &[(ChunkId, Range<usize>)],
+    ) -> Result<Vec<Bytes>, CheckpointError> {
+        let read_range = |range: &(ChunkId, Range<usize>)| {
+            let result = self.disk.read_ranges(std::slice::from_ref(range));
+            if matches!(result, Err(CheckpointError::Unavailable(_)))
+                && let Some(source) = self.sources.find_source(range.0)
+            {
+                return Ok(source.read_chunk(range.0)?.slice(range.1.clone()));
+            }
+            Ok(result?.swap_remove(0))
+        };
+        ranges.iter().map(read_range).collect()
+    }
+
+    fn sync_chunks(&self) -> Result<(), CheckpointError> {
+        self.disk.sync_chunks()
+    }
+
+    fn retain_chunks(&self, retained: &BTreeSet<ChunkId>) -> Result<(), CheckpointError> {
+        let mut sources = self.sources.0.write().unwrap_or_else(PoisonError::into_inner);
+        let freed: Vec<_> = sources.extract_if(.., |id, _| !retained.contains(id)).collect();
+        // Readers must not wait while the memory is freed.
+        drop(sources);
+        drop(freed);
+        self.disk.retain_chunks(retained)
+    }
+
+    fn find_external_store(&self) -> Option<&ExternalChunkStore> {
+        Some(self)
+    }
+}
+
+impl Manifest {
+    /// Like [`Manifest::iter_chunks`], without the chunks that an embedded store supplies.
+    pub fn iter_stored_chunks(&self) -> impl Iterator<Item = ChunkId> {
+        let entries = self.entries.range(..(Section::External, 0));
+        self.own_chunks.iter().chain(entries.map(|(_, id)| id)).copied()
+    }
+
+    /// Iterates over the other chunks, in the order in which they were set.
+    pub fn iter_external_chunks(&self) -> impl Iterator<Item = ChunkId> {
+        self.entries.range((Section::External, 0)..).map(|(_, &id)| id)
+    }
+}
+
+impl CheckpointWriter<'_> {
+    /// Replaces the checkpoint's external chunks.
+    pub(crate) fn set_external_chunks(&mut self, ids: impl Iterator<Item = ChunkId>) {
+        self.manifest.entries.split_off(&(Section::External, 0));
+        self.manifest.entries.extend((0..).map(|key| (Section::External, key)).zip(ids));
+    }
+}
+
+impl Checkpoint {
+    /// Returns the store of its chunks.
+    pub(crate) fn get_store(&self) -> &dyn ChunkStore {
+        &*self.store
+    }
+}

@@ -1,0 +1,221 @@
+//! State machines whose state is in an embedded key-value store, and may exceed memory.
+//!
+//! The store holds the state of one checkpoint, and the changes after it are in memory. The replica's log makes those
+//! durable, so a request writes nothing to the store, and a restart applies no request twice.
+//!
+//! A checkpoint divides the keys into *pages*. It lists the hash of each page as an
+//! [external chunk](crate::checkpoint::ExternalChunkStore), and stores only the changes since the previous checkpoint.
+//! A page is read from the store when a peer or a backup asks for it.
+//!
+//! The changes of a checkpoint enter the store as the first step of the next one, when it is known to be saved. So after
+//! any crash the store has the state of the saved checkpoint or of its predecessor, and a *marker* in it says which.
+//! `journal/embedded-store.md` has the alternatives.
+
+mod backend;
+mod key;
+mod page;
+mod restore;
+mod shared;
+mod table;
+mod transaction;
+mod version;
+
+use std::io;
+use std::marker::PhantomData;
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use self::backend::{Entries, KeyValueStore, MemoryStore, StoreSnapshot};
+pub use self::key::Key;
+use self::shared::SharedStore;
+pub use self::table::Table;
+pub use self::transaction::Transaction;
+use self::version::Version;
+use crate::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
+use crate::memory::RequestMemory;
+use crate::quorum::INITIAL_VERSION;
+use crate::state_machine::{ApplyContext, RequestValidator, StateMachine};
+use crate::timer::Deadline;
+use crate::typed::{
+    TypedInterface, check_request_version, decode_input, decode_new_input, find_reply_value,
+    process_input, process_request,
+};
+use crate::value::compute_message_digest;
+
+/// The changes of three checkpoints are in memory at once, and so are the pages that the store rewrites. With these
+/// estimates, the default interval of 256 MiB holds up to 65,000 requests or 32 MiB, which bounds a replay.
+const UNSAVED_BYTES_PER_REQUEST: u64 = 8 << 10;
+const UNSAVED_BYTES_PER_REQUEST_BYTE: u64 = 16;
+
+/// A deterministic application whose whole state is in [`Table`]s. Run it as [`Stored<Self>`].
+///
+/// Its messages follow the rules of [`TypedStateMachine`](crate::typed::TypedStateMachine). An `io::Error` stops this
+/// replica before it replies, so pass on those of the tables, and report a refused request in the `Reply`.
+pub trait StoredStateMachine: 'static {
+    /// A name that never changes. See [`StateMachine::get_name`].
+    const NAME: &'static str;
+
+    /// See [`StateMachine::get_version`].
+    const VERSION: u32 = INITIAL_VERSION;
+
+    /// A change of the state.
+    type Request: PartialEq + Serialize + DeserializeOwned;
+    /// The result of a request.
+    type Reply: PartialEq + Serialize + DeserializeOwned;
+    /// A question about the state.
+    type Query: PartialEq + Serialize + DeserializeOwned;
+    /// The result of a query.
+    type Answer: PartialEq + Serialize + DeserializeOwned;
+
+    /// Opens or creates the store in `directory`, which exists within the replica's data directory.
+    fn open_store(directory: &Path) -> io::Result<impl KeyValueStore + 'static>;
+
+    /// Applies a committed request. The changes and the reply may depend only on the arguments.
+    fn apply_request(
+        transaction: &mut Transaction,
+        context: &ApplyContext,
+        request: Self::Request,
+    ) -> io::Result<Self::Reply>;
+
+    /// Answers a query from the current state.
+    fn answer_query(transaction: &Transaction, query: Self::Query) -> io::Result<Self::Answer>;
+
+    /// See [`TypedStateMachine::get_request_version`](crate::typed::TypedStateMachine::get_request_version).
+    fn get_request_version(request: &Self::Request) -> u32 {
+        let _ = request;
+        INITIAL_VERSION
+    }
+
+    /// Returns the earliest deadline in the state. See [`StateMachine::find_next_deadline`].
+    fn find_earliest_deadline(transaction: &Transaction) -> io::Result<Option<Deadline>> {
+        let _ = transaction;
+        Ok(None)
+    }
+
+    /// Handles and removes the deadlines that `context` has reached. See [`StateMachine::apply_timer`].
+    fn handle_deadline(transaction: &mut Transaction, context: &ApplyContext) -> io::Result<()> {
+        let _ = (transaction, context);
+        Ok(())
+    }
+}
+
+/// The [`StateMachine`] that runs `A`. Its default value has the initial state, in which every table is empty.
+pub struct Stored<A> {
+    transaction: Transaction,
+    /// That of the last finished or restored checkpoint.
+    version: Arc<Version>,
+    /// The result of the captured snapshot.
+    next_version: Arc<OnceLock<Arc<Version>>>,
+    application: PhantomData<fn() -> A>,
+}
+
+impl<A: StoredStateMachine> Default for Stored<A> {
+    fn default() -> Self {
+        let store = SharedStore::new(|directory| Ok(Arc::new(A::open_store(directory)?)));
+        Self::from_version(Arc::new(Version::create_initial(store)))
+    }
+}
+
+impl<A> Stored<A> {
+    fn from_version(version: Arc<Version>) -> Self {
+        let transaction = Transaction::new(Arc::clone(&version));
+        Self { transaction, version, next_version: Arc::default(), application: PhantomData }
+    }
+
+    /// Returns the current state, for the checks of a test.
+    pub fn get_transaction(&self) -> &Transaction {
+        &self.transaction
+    }
+}
+
+/// Stops the replica after an error. It has replied to nothing that saw the unfinished changes, and it saves none.
+fn expect_success<T>(result: io::Result<T>) -> T {
+    result.unwrap_or_else(|error| panic!("I/O error in the embedded store: {error}"))
+}
+
+impl<A: StoredStateMachine> TypedInterface for Stored<A> {
+    type Request = A::Request;
+    type Reply = A::Reply;
+    type Query = A::Query;
+    type Answer = A::Answer;
+}
+
+impl<A: StoredStateMachine> StateMachine for Stored<A> {
+    fn get_name() -> &'static str {
+        A::NAME
+    }
+
+    fn get_version(&self) -> u32 {
+        A::VERSION
+    }
+
+    fn get_request_validator(&self) -> Option<RequestValidator> {
+        Some(|request, version| {
+            check_request_version(decode_new_input(request), A::get_request_version, version)
+        })
+    }
+
+    // `process_request` compares the address of the result, which inlining could duplicate.
+    #[inline(never)]
+    fn get_replay_validator(&self) -> Option<RequestValidator> {
+        Some(|request, version| {
+            check_request_version(decode_input(request), A::get_request_version, version)
+        })
+    }
+
+    fn estimate_request_memory(request: &[u8]) -> RequestMemory {
+        let unsaved_bytes =
+            UNSAVED_BYTES_PER_REQUEST + UNSAVED_BYTES_PER_REQUEST_BYTE * request.len() as u64;
+        RequestMemory { unsaved_bytes, state_bytes: 0 }
+    }
+
+    fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
+        let validator = self.get_replay_validator();
+        process_request(context, validator, request, decode_input(request), |request| {
+            expect_success(A::apply_request(&mut self.transaction, context, request))
+        })
+    }
+
+    fn compute_reply_digest(&self, request: &[u8], reply: &[u8]) -> Option<u64> {
+        compute_message_digest::<A::Reply>(find_reply_value(request, reply)?)
+    }
+
+    fn read(&self, query: &[u8]) -> Vec<u8> {
+        process_input(query, decode_new_input(query), |query| {
+            expect_success(A::answer_query(&self.transaction, query))
+        })
+    }
+
+    fn find_next_deadline(&self) -> Option<Deadline> {
+        expect_success(A::find_earliest_deadline(&self.transaction))
+    }
+
+    fn apply_timer(&mut self, context: &ApplyContext) {
+        expect_success(A::handle_deadline(&mut self.transaction, context));
+    }
+
+    fn capture(&mut self) -> Box<dyn Snapshot> {
+        self.next_version = Arc::default();
+        let (previous, result) = (Arc::clone(&self.version), Arc::clone(&self.next_version));
+        let changes = self.transaction.capture_changes();
+        Box::new(move |writer: &mut CheckpointWriter<'_>| {
+            let version = previous.write_successor(Arc::clone(&changes), writer)?;
+            // A repeated call has an equal result.
+            let _ = result.set(version);
+            Ok(())
+        })
+    }
+
+    fn finish_checkpoint(&mut self) {
+        self.version = Arc::clone(self.next_version.get().expect("the snapshot was written"));
+        self.transaction.adopt_version(Arc::clone(&self.version));
+    }
+
+    fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
+        *self = Self::from_version(restore::restore_version(&self.version.store, checkpoint)?);
+        Ok(())
+    }
+}

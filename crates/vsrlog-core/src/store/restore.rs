@@ -1,0 +1,123 @@
+//! Makes the store match a checkpoint.
+//!
+//! After a restart its marker matches, and no page is read. After a state transfer, a restore of a backup or damage, each
+//! page is compared with its hash, and only those that differ are replaced.
+
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+use zerocopy::FromBytes;
+
+use super::page::{Changes, MergedEntries, Page, decode_entries};
+use super::shared::{Digest, SharedStore, StoreWriter, convert_error};
+use super::version::{CHANGES_KEY, HEADER_KEY, Header, INDEX_KEY, Version, get_end_key};
+use crate::checkpoint::{Checkpoint, CheckpointError, ChunkStore};
+
+/// Bounds the memory of an import, and what a crash makes it repeat.
+const IMPORT_BATCH_BYTES: usize = 16 << 20;
+/// The memory of an entry in a batch, apart from its key and value.
+const ENTRY_OVERHEAD_BYTES: usize = 128;
+
+pub(super) fn restore_version(
+    store: &SharedStore,
+    checkpoint: &Checkpoint,
+) -> Result<Arc<Version>, CheckpointError> {
+    let store = store.supersede_writers(checkpoint.get_store());
+    let header = Header::read_from_bytes(&checkpoint.read_chunk(HEADER_KEY)?).ok();
+    let (header, pages) = header.zip(read_pages(checkpoint)?).ok_or_else(|| {
+        CheckpointError::from_cause("the checkpoint is not that of a StoredStateMachine")
+    })?;
+    let writer = store.open_writer(checkpoint.get_store())?;
+    let mut changes = Changes::new();
+    if !writer.has_marker(&header.digest)? {
+        changes = read_entries(checkpoint, CHANGES_KEY)?;
+        if !writer.has_marker(&header.previous_digest)? {
+            import_pages(&writer, &header.digest, &pages, &changes, checkpoint.get_store())?;
+            changes.clear();
+        }
+    }
+    let (snapshot, changes) = (writer.open_snapshot()?, Arc::new(changes));
+    Ok(Version { store, header, pages, snapshot, changes }.attach_to(checkpoint.get_store()))
+}
+
+fn read_entries(checkpoint: &Checkpoint, first_key: u128) -> Result<Changes, CheckpointError> {
+    let chunks = checkpoint.iter_chunks(first_key..=first_key + u128::from(u64::MAX));
+    let ranges = Vec::from_iter(chunks.map(|(key, size)| (key, 0..size)));
+    decode_entries(checkpoint.read_ranges(&ranges)?.concat().into()).map_err(convert_error)
+}
+
+/// Returns `None` if the index does not match the manifest.
+fn read_pages(checkpoint: &Checkpoint) -> Result<Option<Vec<Page>>, CheckpointError> {
+    let mut ids = checkpoint.get_manifest().iter_external_chunks();
+    let create_page = |(first_key, value): (Bytes, Option<Bytes>)| {
+        let chunks =
+            (0..value?.try_get_u32_le().ok()?).map(|_| ids.next()).collect::<Option<_>>()?;
+        Some(Page { first_key, chunks })
+    };
+    let pages: Option<Vec<_>> =
+        read_entries(checkpoint, INDEX_KEY)?.into_iter().map(create_page).collect();
+    Ok(pages.filter(|pages| !pages.is_empty() && ids.next().is_none()))
+}
+
+/// Makes the store hold exactly `pages`, whatever it held. It can be repeated after an error or a crash.
+///
+/// `changes` come first, because the store may be a damaged copy of the previous state, and the only one of the pages.
+pub(super) fn import_pages(
+    writer: &StoreWriter<'_>,
+    digest: &Digest,
+    pages: &[Page],
+    changes: &Changes,
+    chunks: &dyn ChunkStore,
+) -> Result<(), CheckpointError> {
+    writer.write_changes(changes, None)?;
+    let mut batch = ImportBatch { writer, changes: Changes::new(), size: 0 };
+    let result = (0..pages.len())
+        .try_for_each(|index| batch.import_page(&pages[index], &get_end_key(pages, index), chunks));
+    // The pages that were fetched are kept also after an error.
+    writer.write_changes(&batch.changes, result.is_ok().then_some(digest))?;
+    result
+}
+
+struct ImportBatch<'a> {
+    writer: &'a StoreWriter<'a>,
+    changes: Changes,
+    size: usize,
+}
+
+impl ImportBatch<'_> {
+    fn import_page(
+        &mut self,
+        page: &Page,
+        end_key: &Bytes,
+        chunks: &dyn ChunkStore,
+    ) -> Result<(), CheckpointError> {
+        chunks.check_active()?;
+        let snapshot = self.writer.open_snapshot()?;
+        let entries = MergedEntries::new(&*snapshot, &[], &page.first_key, end_key);
+        if page.matches_bytes(
+            &entries.and_then(|it| it.encode_page(page.get_size())).map_err(convert_error)?,
+        ) {
+            return Ok(());
+        }
+        let pieces =
+            page.chunks.iter().map(|&id| chunks.read_chunk(id)).collect::<Result<Vec<_>, _>>()?;
+        let entries = decode_entries(pieces.concat().into()).map_err(convert_error)?;
+        for entry in snapshot.iter_entries(&page.first_key, end_key).map_err(convert_error)? {
+            let (key, _) = entry.map_err(convert_error)?;
+            if !entries.contains_key(&key) {
+                self.add_change(key, None)?;
+            }
+        }
+        entries.into_iter().try_for_each(|(key, value)| self.add_change(key, value))
+    }
+
+    fn add_change(&mut self, key: Bytes, value: Option<Bytes>) -> Result<(), CheckpointError> {
+        self.size += ENTRY_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len);
+        self.changes.insert(key, value);
+        if self.size >= IMPORT_BATCH_BYTES {
+            self.size = 0;
+            self.writer.write_changes(&std::mem::take(&mut self.changes), None)?;
+        }
+        Ok(())
+    }
+}

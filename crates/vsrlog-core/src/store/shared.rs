@@ -1,0 +1,128 @@
+//! The one writer of a replica's store, and the marker that names its content.
+
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use bytes::Bytes;
+
+use super::page::Changes;
+use super::{KeyValueStore, MemoryStore, StoreSnapshot};
+use crate::checkpoint::{CheckpointError, ChunkStore, StoreOpener};
+
+/// It is above every other key. Its value is the [`Digest`] of those, and it is absent if they are not known.
+pub(super) const MARKER_KEY: &[u8] = &[u8::MAX];
+
+/// The hash of the pages of a state.
+pub(super) type Digest = [u8; 32];
+
+/// Shared by a state machine, its snapshots and its sources of chunks. The store is opened at its first use.
+#[derive(Clone)]
+pub(super) struct SharedStore {
+    open_store: StoreOpener,
+    state: Arc<Mutex<State>>,
+    /// A handle may write only while this equals that of `state`.
+    generation: u64,
+}
+
+#[derive(Default)]
+struct State {
+    store: Option<Arc<dyn KeyValueStore>>,
+    generation: u64,
+    /// It makes every handle fail until a restore.
+    damage: Option<String>,
+}
+
+/// An open store. Its calls fail once a restore has superseded its handle.
+pub(super) struct StoreWriter<'a> {
+    store: Arc<dyn KeyValueStore>,
+    handle: &'a SharedStore,
+}
+
+pub(super) fn convert_error(error: io::Error) -> CheckpointError {
+    CheckpointError::Fatal(format!("I/O error in the embedded store: {error}"))
+}
+
+impl SharedStore {
+    pub(super) fn new(open_store: StoreOpener) -> Self {
+        Self { open_store, state: Arc::default(), generation: 0 }
+    }
+
+    /// Returns a handle that makes all earlier ones fail. A restore thereby excludes the snapshot that it supersedes.
+    /// If `chunks` belong to another directory than the open store, the handle is for the store of that one.
+    pub(super) fn supersede_writers(&self, chunks: &dyn ChunkStore) -> Self {
+        let mut state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
+        if let (Some(store), Some(external)) = (&state.store, chunks.find_external_store())
+            && !external.has_opened(store)
+        {
+            return Self::new(self.open_store);
+        }
+        (state.generation, state.damage) = (state.generation + 1, None);
+        Self { generation: state.generation, ..self.clone() }
+    }
+
+    /// Opens the store beside `chunks`. If those have none, as in the testing kit, it is in memory.
+    pub(super) fn open_writer(
+        &self,
+        chunks: &dyn ChunkStore,
+    ) -> Result<StoreWriter<'_>, CheckpointError> {
+        let mut state = self.lock_state()?;
+        let store = match (&state.store, chunks.find_external_store()) {
+            (Some(store), _) => Arc::clone(store),
+            (None, Some(external)) => {
+                external.open_store(self.open_store).map_err(convert_error)?
+            }
+            (None, None) => Arc::new(MemoryStore::default()),
+        };
+        state.store = Some(Arc::clone(&store));
+        Ok(StoreWriter { store, handle: self })
+    }
+
+    fn lock_state(&self) -> Result<MutexGuard<'_, State>, CheckpointError> {
+        let state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(message) = &state.damage {
+            return Err(convert_error(io::Error::other(message.clone())));
+        }
+        (state.generation == self.generation).then_some(state).ok_or(CheckpointError::Cancelled)
+    }
+
+    /// Removes the marker, so that the next start compares every page. Returns the error that stops the replica.
+    pub(super) fn report_damage(&self, key: &[u8]) -> io::Error {
+        let mut state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
+        let result = state
+            .store
+            .as_ref()
+            .map(|store| store.write_batch(&mut [(MARKER_KEY, None)].into_iter()));
+        let remedy = match result {
+            Some(Err(error)) => format!("it cannot be marked for a repair: {error}"),
+            _ => "the next start repairs it from the peers".to_owned(),
+        };
+        let key = Bytes::copy_from_slice(&key[..key.len().min(64)]);
+        let message =
+            state.damage.insert(format!("it is damaged at or after key {key:?}; {remedy}"));
+        io::Error::new(io::ErrorKind::InvalidData, message.clone())
+    }
+}
+
+impl StoreWriter<'_> {
+    pub(super) fn open_snapshot(&self) -> Result<Arc<dyn StoreSnapshot>, CheckpointError> {
+        let _state = self.handle.lock_state()?;
+        self.store.open_snapshot().map_err(convert_error)
+    }
+
+    pub(super) fn has_marker(&self, digest: &Digest) -> Result<bool, CheckpointError> {
+        let marker = self.open_snapshot()?.find_value(MARKER_KEY).map_err(convert_error)?;
+        Ok(marker.is_some_and(|marker| *marker == *digest))
+    }
+
+    /// Writes `changes` and the marker in one atomic step.
+    pub(super) fn write_changes(
+        &self,
+        changes: &Changes,
+        marker: Option<&Digest>,
+    ) -> Result<(), CheckpointError> {
+        let changes = changes.iter().map(|(key, value)| (&key[..], value.as_deref()));
+        let marker = (MARKER_KEY, marker.map(Digest::as_slice));
+        let _state = self.handle.lock_state()?;
+        self.store.write_batch(&mut changes.chain([marker])).map_err(convert_error)
+    }
+}

@@ -1,0 +1,138 @@
+//! The current state: the store's snapshot under three layers of changes.
+
+use std::cell::RefCell;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rangemap::RangeSet;
+
+use super::page::{Changes, MergedEntries};
+use super::version::Version;
+use crate::types::Checksum;
+
+/// A scan that skips this many removed keys records their range, so that taking the first entry of a queue does not
+/// become slower with each removal.
+const MIN_RECORDED_REMOVAL_COUNT: usize = 8;
+
+/// The state of all [`Table`](super::Table)s, including the changes of the current request.
+pub struct Transaction {
+    version: Arc<Version>,
+    /// Those of the snapshot that is being written.
+    captured_changes: Arc<Changes>,
+    changes: Changes,
+    /// A cache of ranges that have no entry.
+    empty_ranges: RefCell<RangeSet<Bytes>>,
+}
+
+/// It follows each value, because stores need not verify what they read.
+fn compute_checksum(key: &[u8], value: &[u8]) -> [u8; 8] {
+    Checksum::compute_salted(Checksum::compute(key).to_u64(), value).to_u64().to_le_bytes()
+}
+
+fn compute_successor(key: &[u8]) -> Bytes {
+    [key, &[0]].concat().into()
+}
+
+impl Transaction {
+    pub(super) fn new(version: Arc<Version>) -> Self {
+        let (captured_changes, changes, empty_ranges) = Default::default();
+        Self { version, captured_changes, changes, empty_ranges }
+    }
+
+    pub(super) fn capture_changes(&mut self) -> Arc<Changes> {
+        self.captured_changes = Arc::new(std::mem::take(&mut self.changes));
+        Arc::clone(&self.captured_changes)
+    }
+
+    /// `version` includes the captured changes.
+    pub(super) fn adopt_version(&mut self, version: Arc<Version>) {
+        (self.version, self.captured_changes) = (version, Arc::default());
+        self.empty_ranges.take();
+    }
+
+    pub(super) fn set_value(&mut self, key: Bytes, mut value: Vec<u8>) {
+        let empty_ranges = self.empty_ranges.get_mut();
+        if empty_ranges.contains(&key) {
+            empty_ranges.remove(key.clone()..compute_successor(&key));
+        }
+        value.extend(compute_checksum(&key, &value));
+        self.changes.insert(key, Some(value.into_boxed_slice().into()));
+    }
+
+    pub(super) fn remove_key(&mut self, key: Bytes) {
+        self.changes.insert(key, None);
+    }
+
+    pub(super) fn find_value(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+        let value = match self.list_layers().into_iter().find_map(|layer| layer.get(key)) {
+            Some(value) => value.clone(),
+            None => self.version.snapshot.find_value(key)?,
+        };
+        value.map(|value| self.verify_value(key, value)).transpose()
+    }
+
+    /// Iterates over the entries from `start` on and before `end`. It ends after an error.
+    pub(super) fn iter_entries(
+        &self,
+        start: Bytes,
+        end: Bytes,
+    ) -> impl Iterator<Item = io::Result<(Bytes, Bytes)>> {
+        let (mut start, mut entries) = (Some(start), None);
+        std::iter::from_fn(move || {
+            let entry = self.find_next_entry(start.take()?, &end, &mut entries).transpose()?;
+            start = entry.as_ref().ok().map(|(key, _)| compute_successor(key));
+            Some(entry)
+        })
+    }
+
+    /// `entries` is `None`, or continues at `start`.
+    fn find_next_entry<'a>(
+        &'a self,
+        start: Bytes,
+        end: &Bytes,
+        entries: &mut Option<MergedEntries<'a>>,
+    ) -> io::Result<Option<(Bytes, Bytes)>> {
+        let mut empty_ranges = self.empty_ranges.borrow_mut();
+        let (mut position, mut removal_count) = (start.clone(), 0);
+        let entry = loop {
+            if let Some(range) = empty_ranges.get(&position) {
+                (position, *entries) = (range.end.clone(), None);
+            }
+            if position >= *end {
+                break None;
+            }
+            let entries = match entries {
+                Some(entries) => entries,
+                None => {
+                    let (snapshot, layers) = (&*self.version.snapshot, self.list_layers());
+                    entries.insert(MergedEntries::new(snapshot, &layers, &position, end)?)
+                }
+            };
+            match entries.take_entry()? {
+                Some((key, Some(value))) => break Some((key, value)),
+                Some((key, None)) => (position, removal_count) = (key, removal_count + 1),
+                None => break None,
+            }
+        };
+        if removal_count >= MIN_RECORDED_REMOVAL_COUNT {
+            empty_ranges.insert(start..entry.as_ref().map_or(end, |(key, _)| key).clone());
+        }
+        entry.map(|(key, value)| self.verify_value(&key, value).map(|it| (key, it))).transpose()
+    }
+
+    /// The newest is first.
+    fn list_layers(&self) -> [&Changes; 3] {
+        [&self.changes, &self.captured_changes, &self.version.changes]
+    }
+
+    /// Returns `value` without its checksum.
+    fn verify_value(&self, key: &[u8], value: Bytes) -> io::Result<Bytes> {
+        match value.split_last_chunk() {
+            Some((body, checksum)) if *checksum == compute_checksum(key, body) => {
+                Ok(value.slice(..body.len()))
+            }
+            _ => Err(self.version.store.report_damage(key)),
+        }
+    }
+}

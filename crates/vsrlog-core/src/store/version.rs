@@ -1,0 +1,247 @@
+//! The state at one checkpoint, and how the next checkpoint is written.
+//!
+//! | Chunks of a checkpoint | Content |
+//! |---|---|
+//! | [`HEADER_KEY`] | The [`Header`] |
+//! | From [`INDEX_KEY`] | Entries with the first key of each page, and the number of its chunks (4) |
+//! | From [`CHANGES_KEY`] | The changes since the previous checkpoint |
+//! | External | The pages |
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use zerocopy::little_endian::U64;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use super::StoreSnapshot;
+use super::page::{Changes, MergedEntries, Page, compute_chunk_ids, decode_entries, encode_entry};
+use super::restore::import_pages;
+use super::shared::{Digest, MARKER_KEY, SharedStore, convert_error};
+use crate::checkpoint::{
+    CheckpointError, CheckpointWriter, ChunkId, ChunkSource, ChunkStore, MAX_CHUNK_SIZE,
+};
+
+pub(super) const HEADER_KEY: u128 = 0;
+pub(super) const INDEX_KEY: u128 = 1 << 64;
+pub(super) const CHANGES_KEY: u128 = 2 << 64;
+
+/// A checkpoint reads and hashes each page with a change, and a page costs about 300 bytes of memory. A page is split
+/// at twice this size, and joins the next one below a quarter of it. All replicas must use the same value.
+const PAGE_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub(super) struct Header {
+    /// It counts the checkpoints, so that each has its own header.
+    number: U64,
+    pub(super) digest: Digest,
+    pub(super) previous_digest: Digest,
+}
+
+/// The state at one checkpoint.
+pub(super) struct Version {
+    pub(super) store: SharedStore,
+    pub(super) header: Header,
+    /// There is at least one, and the first starts at the lowest key.
+    pub(super) pages: Vec<Page>,
+    /// The state is `snapshot` with `changes`.
+    pub(super) snapshot: Arc<dyn StoreSnapshot>,
+    pub(super) changes: Arc<Changes>,
+}
+
+fn encode_index(pages: &[Page]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for Page { first_key, chunks } in pages {
+        encode_entry(first_key, Some(&(chunks.len() as u32).to_le_bytes()), &mut bytes);
+    }
+    bytes
+}
+
+fn compute_digest(index: &[u8], pages: &[Page]) -> Digest {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&(index.len() as u64).to_le_bytes()).update(index);
+    pages.iter().for_each(|page| _ = hasher.update(page.chunks.as_bytes()));
+    hasher.finalize().into()
+}
+
+/// Returns the key before which the page at `index` ends.
+pub(super) fn get_end_key(pages: &[Page], index: usize) -> Bytes {
+    pages.get(index + 1).map_or(Bytes::from_static(MARKER_KEY), |page| page.first_key.clone())
+}
+
+impl Version {
+    /// Returns the state before the first checkpoint. It ignores what the store holds.
+    pub(super) fn create_initial(store: SharedStore) -> Self {
+        let pages = vec![Page { first_key: Bytes::from_static(&[0]), chunks: Vec::new() }];
+        let digest = compute_digest(&encode_index(&pages), &pages);
+        let header = Header { number: 0.into(), digest, previous_digest: digest };
+        Self { store, header, pages, snapshot: Arc::new(BTreeMap::new()), changes: Arc::default() }
+    }
+
+    /// Writes the checkpoint of this state with `changes`. The checkpoint of this state must be the saved one.
+    pub(super) fn write_successor(
+        &self,
+        changes: Arc<Changes>,
+        writer: &mut CheckpointWriter<'_>,
+    ) -> Result<Arc<Self>, CheckpointError> {
+        let chunks = writer.get_previous().get_store();
+        let snapshot = self.update_store(chunks)?;
+        let pages = self.update_pages(&*snapshot, &changes, chunks)?;
+        let (index, mut encoded_changes) = (encode_index(&pages), Vec::new());
+        for (key, value) in changes.iter() {
+            encode_entry(key, value.as_deref(), &mut encoded_changes);
+        }
+        let header = Header {
+            number: self.header.number + 1,
+            digest: compute_digest(&index, &pages),
+            previous_digest: self.header.digest,
+        };
+        for (key, _) in writer.get_previous().iter_chunks(0..=u128::MAX) {
+            writer.remove_chunk(key);
+        }
+        for (first_key, bytes) in
+            [(HEADER_KEY, header.as_bytes()), (INDEX_KEY, &index), (CHANGES_KEY, &encoded_changes)]
+        {
+            for (key, piece) in (first_key..).zip(bytes.chunks(MAX_CHUNK_SIZE)) {
+                writer.write_chunk(key, piece)?;
+            }
+        }
+        writer.set_external_chunks(pages.iter().flat_map(|page| &page.chunks).copied());
+        Ok(Self { store: self.store.clone(), header, pages, snapshot, changes }.attach_to(chunks))
+    }
+
+    /// Makes the store hold this state, and returns a snapshot of it.
+    fn update_store(
+        &self,
+        chunks: &dyn ChunkStore,
+    ) -> Result<Arc<dyn StoreSnapshot>, CheckpointError> {
+        let (writer, header) = (self.store.open_writer(chunks)?, &self.header);
+        if writer.has_marker(&header.digest)? {
+            return writer.open_snapshot();
+        } else if header.number == 0 {
+            import_pages(&writer, &header.digest, &self.pages, &self.changes, chunks)?;
+        } else if writer.has_marker(&header.previous_digest)? {
+            writer.write_changes(&self.changes, Some(&header.digest))?;
+        } else {
+            let cause = "the embedded store has lost a write, or another process has changed it";
+            return Err(CheckpointError::from_cause(cause));
+        }
+        writer.open_snapshot()
+    }
+
+    /// Returns the pages of this state with `changes`. `snapshot` holds this state.
+    fn update_pages(
+        &self,
+        snapshot: &dyn StoreSnapshot,
+        changes: &Changes,
+        chunks: &dyn ChunkStore,
+    ) -> Result<Vec<Page>, CheckpointError> {
+        let mut pages = Vec::with_capacity(self.pages.len());
+        // The entries of the previous pages that are too few for a page.
+        let mut remainder: Option<(Bytes, Changes)> = None;
+        for (index, page) in self.pages.iter().enumerate() {
+            let end_key = get_end_key(&self.pages, index);
+            let mut page_changes = changes.range::<Bytes, _>(&page.first_key..&end_key).peekable();
+            if remainder.is_none() && page_changes.peek().is_none() {
+                pages.push(page.clone());
+                continue;
+            }
+            chunks.check_active()?;
+            // The verification keeps damage out of the checkpoint.
+            let bytes = self.read_page(snapshot, &[], index)?;
+            let mut entries = decode_entries(bytes).map_err(convert_error)?;
+            entries.extend(page_changes.map(|(key, value)| (key.clone(), value.clone())));
+            entries.retain(|_, value| value.is_some());
+            let (first_key, earlier_entries) =
+                remainder.take().unwrap_or((page.first_key.clone(), Changes::new()));
+            entries.extend(earlier_entries);
+            let size = entries.iter().map(compute_entry_size).sum();
+            if size < PAGE_BYTES / 4 && index + 1 < self.pages.len() {
+                remainder = Some((first_key, entries));
+            } else if size > 0 || pages.is_empty() {
+                split_entries(first_key, &entries, size, chunks, &mut pages)?;
+            }
+        }
+        Ok(pages)
+    }
+
+    /// Returns the verified encoding of the page at `index`. `snapshot` with `layers` holds this state.
+    fn read_page(
+        &self,
+        snapshot: &dyn StoreSnapshot,
+        layers: &[&Changes],
+        index: usize,
+    ) -> Result<Bytes, CheckpointError> {
+        let (page, end_key) = (&self.pages[index], get_end_key(&self.pages, index));
+        let entries = MergedEntries::new(snapshot, layers, &page.first_key, &end_key);
+        match entries.and_then(|it| it.encode_page(page.get_size())).map_err(convert_error)? {
+            bytes if page.matches_bytes(&bytes) => Ok(bytes.into()),
+            _ => Err(convert_error(self.store.report_damage(&page.first_key))),
+        }
+    }
+
+    /// Lets `chunks` read the pages, for as long as it keeps the header.
+    pub(super) fn attach_to(self, chunks: &dyn ChunkStore) -> Arc<Self> {
+        let version = Arc::new(self);
+        if let Some(external) = chunks.find_external_store() {
+            let pages = version.pages.iter().enumerate();
+            let page_indexes =
+                pages.flat_map(|(index, page)| page.chunks.iter().map(move |&id| (id, index)));
+            let source =
+                PageSource { page_indexes: page_indexes.collect(), version: Arc::clone(&version) };
+            external.attach_source(ChunkId::compute(version.header.as_bytes()), Arc::new(source));
+        }
+        version
+    }
+}
+
+fn compute_entry_size((key, value): (&Bytes, &Option<Bytes>)) -> usize {
+    2 * size_of::<u32>() + key.len() + value.as_ref().map_or(0, Bytes::len)
+}
+
+/// Adds `entries`, which have `size` bytes, to `pages`. Without external chunks, `chunks` gets their content.
+fn split_entries(
+    mut first_key: Bytes,
+    entries: &Changes,
+    size: usize,
+    chunks: &dyn ChunkStore,
+    pages: &mut Vec<Page>,
+) -> Result<(), CheckpointError> {
+    let page_size = size.div_ceil((size / PAGE_BYTES).max(1));
+    let (mut entries, mut bytes) = (entries.iter().peekable(), Vec::with_capacity(page_size));
+    loop {
+        while let Some((key, value)) = entries.next_if(|_| bytes.len() < page_size) {
+            encode_entry(key, value.as_deref(), &mut bytes);
+        }
+        let ids = compute_chunk_ids(&bytes);
+        if chunks.find_external_store().is_none() {
+            (ids.iter().zip(bytes.chunks(MAX_CHUNK_SIZE)))
+                .try_for_each(|(&id, piece)| chunks.write_chunk(id, piece))?;
+        }
+        pages.push(Page { first_key, chunks: ids });
+        let Some((key, _)) = entries.peek() else { return Ok(()) };
+        // A slice would keep the whole previous page in memory.
+        first_key = Bytes::copy_from_slice(key);
+        bytes.clear();
+    }
+}
+
+struct PageSource {
+    version: Arc<Version>,
+    page_indexes: HashMap<ChunkId, usize>,
+}
+
+impl ChunkSource for PageSource {
+    fn contains_chunk(&self, id: ChunkId) -> bool {
+        self.page_indexes.contains_key(&id)
+    }
+
+    fn read_chunk(&self, id: ChunkId) -> Result<Bytes, CheckpointError> {
+        let (version, index) = (&self.version, self.page_indexes[&id]);
+        let bytes = version.read_page(&*version.snapshot, &[&version.changes], index)?;
+        let earlier_chunks = version.pages[index].chunks.iter().take_while(|&&other| other != id);
+        let offset = earlier_chunks.count() * MAX_CHUNK_SIZE;
+        Ok(bytes.slice(offset..offset + id.size as usize))
+    }
+}

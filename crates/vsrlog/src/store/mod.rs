@@ -1,0 +1,50 @@
+//! State machines whose state is in an embedded key-value store. `docs/embedded-store.md` has an example.
+
+mod page_socket;
+#[cfg(feature = "redb")]
+mod redb_store;
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+
+use vsrlog_core::checkpoint::{ChunkStore, ExternalChunkStore};
+pub use vsrlog_core::store::{
+    Entries, Key, KeyValueStore, MemoryStore, StoreSnapshot, Stored, StoredStateMachine, Table,
+    Transaction,
+};
+
+pub(crate) use self::page_socket::PageClient;
+use self::page_socket::PageServer;
+#[cfg(feature = "redb")]
+pub use self::redb_store::RedbStore;
+
+const DIRECTORY_NAME: &str = "store";
+
+/// Returns `chunks` with the embedded store of `data_directory`. Only a [`Stored`] state machine creates or opens that.
+pub(crate) fn add_embedded_store(
+    chunks: Arc<dyn ChunkStore>,
+    data_directory: &Path,
+) -> Arc<dyn ChunkStore> {
+    let directory = data_directory.join(DIRECTORY_NAME);
+    let page_server = OnceLock::new();
+    Arc::new(ExternalChunkStore::new(chunks, move |open_store, sources| {
+        let open_directory = || {
+            fs::create_dir_all(&directory)?;
+            let store = open_store(&directory)?;
+            directory.ancestors().take(2).try_for_each(|path| File::open(path)?.sync_all())?;
+            match PageServer::start_thread(&directory, sources.clone()) {
+                Ok(server) => drop(page_server.set(server)),
+                Err(error) => tracing::warn!(
+                    "backups will fail, because no socket can be created in {}: {error}",
+                    directory.display()
+                ),
+            }
+            io::Result::Ok(store)
+        };
+        open_directory().map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot open {}: {error}", directory.display()))
+        })
+    }))
+}
