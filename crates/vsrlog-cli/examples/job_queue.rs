@@ -48,6 +48,15 @@ fn add_to_count(transaction: &mut Transaction, difference: i64) -> io::Result<()
     JOB_COUNT.set_value(transaction, &(), &count.strict_add_signed(difference))
 }
 
+fn mark_ready(
+    transaction: &mut Transaction,
+    context: &ApplyContext,
+    id: OpNumber,
+) -> io::Result<()> {
+    READY_JOBS.set_value(transaction, &id, &())?;
+    transaction.emit_event(context, "ready", id.to_string())
+}
+
 impl StoredStateMachine for JobQueue {
     const NAME: &'static str = "job-queue";
     type Request = Request;
@@ -68,7 +77,7 @@ impl StoredStateMachine for JobQueue {
         Ok(match request {
             Request::Add(payload) => {
                 PAYLOADS.set_value(transaction, &context.op, &payload)?;
-                READY_JOBS.set_value(transaction, &context.op, &())?;
+                mark_ready(transaction, context, context.op)?;
                 add_to_count(transaction, 1)?;
                 Reply::Added(context.op)
             }
@@ -106,7 +115,7 @@ impl StoredStateMachine for JobQueue {
                 break;
             };
             LEASES.remove_key(transaction, &lease);
-            READY_JOBS.set_value(transaction, &lease.1, &())?;
+            mark_ready(transaction, context, lease.1)?;
         }
         Ok(())
     }
@@ -126,7 +135,7 @@ enum Command {
         #[command(flatten)]
         client: ClientArguments,
     },
-    /// Print and complete each job.
+    /// Print and complete each job, and wait for new ones.
     Work(ClientArguments),
     /// Print the number of jobs that are not completed.
     Count(ClientArguments),
@@ -137,9 +146,12 @@ enum Command {
 async fn run_worker(queue: TypedClient<Stored<JobQueue>>) -> anyhow::Result<()> {
     loop {
         let reply = queue.submit(&Request::Claim(Duration::from_secs(30))).await?;
-        let Reply::Claimed(lease, text) = reply.value else { return Ok(()) };
-        println!("{text}");
-        queue.submit(&Request::Complete(lease)).await?;
+        if let Reply::Claimed(lease, text) = reply.value {
+            println!("{text}");
+            queue.submit(&Request::Complete(lease)).await?;
+        } else {
+            queue.watch_events("ready", reply.op + 1).next_event().await?;
+        }
     }
 }
 

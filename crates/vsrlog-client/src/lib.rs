@@ -47,7 +47,8 @@ pub use vsrlog_transport::{
 pub use crate::client::RollbackCheck;
 pub use crate::client::{
     Call, Client, ClientError, ClientOptions, CoalescedCall, CoalescedReply, Coalescer, Connector,
-    LongPoll, Position, Record, RequestEncoder, Subscription, TypedClient, TypedReply, Wait,
+    Event, LongPoll, Position, Record, RequestEncoder, Subscription, TypedClient, TypedReply, Wait,
+    Watch,
 };
 #[doc(hidden)]
 pub use crate::config::parse_toml;

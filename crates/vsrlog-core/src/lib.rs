@@ -13,6 +13,7 @@ pub mod checkpoint;
 pub mod client;
 pub mod config;
 pub mod entry;
+pub mod events;
 pub mod executor;
 pub mod format;
 pub mod history;

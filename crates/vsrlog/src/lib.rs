@@ -40,6 +40,7 @@ pub use vsrlog_core::checkpoint::{
     MAX_CHUNK_SIZE, Manifest, MemoryChunkStore, Snapshot, StateComparison, capture_value,
 };
 pub use vsrlog_core::entry::{Entry, EntryHeader, EntryKind, LogHead};
+pub use vsrlog_core::events::Events;
 pub use vsrlog_core::history_store::{
     History, HistoryChunk, HistoryStatus, HistoryVerification, SegmentId,
 };

@@ -265,10 +265,11 @@ fn lease_expires_after_a_restart() {
     };
     cluster.stop_all_replicas().unwrap();
     cluster.start_stopped_replicas().unwrap();
-    wait_until("the job returns to the queue", || match submit_request(Request::Claim(TIMEOUT)) {
-        Reply::Claimed(lease, _) => submit_request(Request::Complete(lease)) == Reply::Completed,
-        _ => false,
-    });
+    let mut watch = queue.watch_events("ready", OpNumber(0));
+    let [added, expired] = [(); 2].map(|()| watch.next_event().wait().unwrap());
+    assert!(added.position.op == first_lease.1 && expired.value == added.value);
+    let Reply::Claimed(lease, _) = submit_request(Request::Claim(TIMEOUT)) else { panic!() };
+    assert_eq!(submit_request(Request::Complete(lease)), Reply::Completed);
     assert_eq!(submit_request(Request::Complete(first_lease)), Reply::LeaseEnded);
     assert_eq!(queue.read(&()).wait().unwrap().value, 0);
 }

@@ -126,7 +126,8 @@ impl Connector {
     pub fn connect_in_background(&self) -> Result<Client, ClientError> {
         self.process.check_process(Execution::NotExecuted)?;
         let driver = Driver::start(self, self.select_runtime()?)?;
-        let owner = DriverOwner { driver, max_request_bytes: self.max_request_bytes };
+        let (max_request_bytes, watch_hub) = (self.max_request_bytes, Default::default());
+        let owner = DriverOwner { driver, max_request_bytes, watch_hub };
         Ok(Client {
             owner: Arc::new(owner),
             timeout: self.options.timeout,

@@ -15,6 +15,8 @@ mod rollback_check;
 mod runtime;
 mod subscription;
 mod typed;
+mod watch;
+mod watch_hub;
 
 use std::fmt;
 use std::pin::Pin;
@@ -45,6 +47,8 @@ pub use self::runtime::Wait;
 pub(crate) use self::subscription::Source;
 pub use self::subscription::{Position, Record, Subscription};
 pub use self::typed::{TypedClient, TypedReply};
+pub use self::watch::{Event, Watch};
+use self::watch_hub::WatchHub;
 use crate::config::Config;
 
 /// A session with a cluster. It finds a near replica, retries and reconnects by itself.
@@ -67,6 +71,7 @@ pub struct Client {
 struct DriverOwner {
     driver: Arc<Driver>,
     max_request_bytes: usize,
+    watch_hub: WatchHub,
 }
 
 impl Drop for DriverOwner {

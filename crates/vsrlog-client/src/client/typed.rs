@@ -10,7 +10,7 @@ use vsrlog_core::client::Reply;
 use vsrlog_core::typed::{TypedInterface, decode_output, encode_input};
 use vsrlog_core::types::{OpNumber, ReplicaId};
 
-use super::{Client, ClientError};
+use super::{Client, ClientError, Position, Watch};
 use crate::config::Config;
 
 /// The result of a successful call of a [`TypedClient`].
@@ -80,6 +80,11 @@ impl<S: TypedInterface> TypedClient<S> {
         query: &S::Query,
     ) -> impl Future<Output = CallResult<S::Answer>> + Send + use<S> {
         receive_output(start_call(query, |query| self.client.read_from(replica, query)))
+    }
+
+    /// Returns the events at or after `from` whose keys start with `prefix`.
+    pub fn watch_events(&self, prefix: impl AsRef<[u8]>, from: impl Into<Position>) -> Watch {
+        self.client.watch_events(prefix, from)
     }
 
     /// Reads the state of any one replica, which may be old. It needs no quorum.

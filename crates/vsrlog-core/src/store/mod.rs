@@ -12,6 +12,7 @@
 //! `journal/embedded-store.md` has the alternatives.
 
 mod backend;
+mod events;
 mod key;
 mod page;
 mod restore;
@@ -35,6 +36,7 @@ pub use self::table::Table;
 pub use self::transaction::Transaction;
 use self::version::Version;
 use crate::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
+use crate::events::decode_message;
 use crate::memory::RequestMemory;
 use crate::quorum::INITIAL_VERSION;
 use crate::state_machine::{ApplyContext, RequestValidator, StateMachine};
@@ -184,6 +186,9 @@ impl<A: StoredStateMachine> StateMachine for Stored<A> {
     }
 
     fn read(&self, query: &[u8]) -> Vec<u8> {
+        if let Some(query) = decode_message(query) {
+            return expect_success(self.transaction.answer_event_query(&query));
+        }
         process_input(query, decode_new_input(query), |query| {
             expect_success(A::answer_query(&self.transaction, query))
         })

@@ -14,7 +14,7 @@ use super::{Key, Transaction};
 use crate::value::{decode_value, encode_message};
 
 /// The ids from this one on are those of the library.
-const FIRST_LIBRARY_ID: u8 = 250;
+pub(super) const FIRST_LIBRARY_ID: u8 = 250;
 
 /// An ordered map in the store. Declare it as a constant.
 ///
@@ -29,6 +29,10 @@ impl<K: Key, V: PartialEq + Serialize + DeserializeOwned> Table<K, V> {
     /// Creates the table with `id`, which is below 250, differs from that of every other table, and never changes.
     pub const fn new(id: u8) -> Self {
         assert!(id < FIRST_LIBRARY_ID, "the id of a table must be below 250");
+        Self::with_any_id(id)
+    }
+
+    pub(super) const fn with_any_id(id: u8) -> Self {
         Self { id, types: PhantomData }
     }
 

@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 
 use crate::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
 use crate::client::Execution;
+use crate::events::Events;
 use crate::state_machine::{ApplyContext, RequestValidator, StateMachine};
 use crate::timer::Deadline;
 use crate::value::{
@@ -84,6 +85,11 @@ pub trait TypedStateMachine:
     /// Handles and removes the deadlines that `context` has reached. See [`StateMachine::apply_timer`].
     fn handle_deadline(&mut self, context: &ApplyContext) {
         let _ = context;
+    }
+
+    /// Returns the field of the state through which it emits events, if clients may watch any.
+    fn find_events(&self) -> Option<&Events> {
+        None
     }
 }
 
@@ -331,6 +337,9 @@ impl<S: TypedStateMachine> StateMachine for S {
     }
 
     fn read(&self, query: &[u8]) -> Vec<u8> {
+        if let Some(answer) = self.find_events().and_then(|events| events.answer_query(query)) {
+            return answer;
+        }
         process_input(query, decode_new_input(query), |query| self.answer_query(query))
     }
 

@@ -42,3 +42,4 @@ mod typed;
 mod typed_digest;
 mod typed_divergence;
 mod typed_state;
+mod watches;

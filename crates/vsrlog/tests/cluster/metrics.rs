@@ -2,6 +2,7 @@
 
 use vsrlog::prometheus_client::encoding::text::encode;
 use vsrlog::prometheus_client::registry::Registry;
+use vsrlog::testing::TestCluster;
 
 use crate::plain_log::start_log;
 
@@ -14,15 +15,25 @@ fn sum_samples(registry: &Registry, name: &str) -> (f64, usize) {
     values.fold((0.0, 0), |(sum, count), value| (sum + value, count + 1))
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn histograms_count_calls_until_the_replica_is_dropped() {
-    let (mut cluster, log) = start_log().await;
+/// Returns the number of samples in the histogram `name` of all replicas.
+pub(crate) fn count_samples<S>(cluster: &TestCluster<S>, name: &str) -> f64 {
+    sum_samples(&create_registry(cluster), &format!("vsrlog_{name}_duration_seconds_count")).0
+}
+
+fn create_registry<S>(cluster: &TestCluster<S>) -> Registry {
     let mut registry = Registry::default();
     for (id, replica) in cluster.iter_replicas() {
         replica.register_metrics(
             registry.sub_registry_with_label(("node".into(), id.to_string().into())),
         );
     }
+    registry
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn histograms_count_calls_until_the_replica_is_dropped() {
+    let (mut cluster, log) = start_log().await;
+    let registry = create_registry(&cluster);
     let get_count =
         |name| sum_samples(&registry, &format!("vsrlog_{name}_duration_seconds_count")).0;
     let names = ["commit", "sync", "apply", "read"];

@@ -1,0 +1,171 @@
+//! The events of a state machine with one prefix, in order.
+//!
+//! A watch reads until it has caught up, and then waits at the [hub](super::watch_hub), which polls for all idle
+//! watches of its client.
+
+use std::collections::VecDeque;
+use std::fmt;
+
+use bytes::Bytes;
+use vsrlog_core::client::{CallError, Execution, Reply};
+use vsrlog_core::events::{EventAnswer, EventQuery, decode_message, encode_message};
+use vsrlog_core::typed::EncodingError;
+use vsrlog_core::types::{OpNumber, Timestamp};
+
+use super::watch_hub::IdleWatch;
+use super::{Client, ClientError, LongPoll, Position, RollbackCheck};
+
+/// What a state machine has emitted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Event {
+    /// The op that emitted it, and its index among the events of that op.
+    pub position: Position,
+    /// The timestamp of that op.
+    pub timestamp: Timestamp,
+    /// The key, which starts with the watched prefix.
+    pub key: Bytes,
+    /// The value.
+    pub value: Bytes,
+}
+
+/// The matching events in one answer.
+pub(super) struct EventBatch {
+    pub(super) events: Vec<Event>,
+    /// It has all of them before this position.
+    pub(super) end: Position,
+    /// Whether the replica had no later event.
+    pub(super) is_complete: bool,
+}
+
+impl EventBatch {
+    pub(super) fn decode_reply(reply: Reply) -> Result<Self, ClientError> {
+        let convert_position = |(op, index)| Position { op, index };
+        let (events, next_position) = match decode_message(&reply.body) {
+            Some(EventAnswer::Events { events, next_position }) => (events, next_position),
+            Some(EventAnswer::Trimmed { first_op }) => {
+                return Err(CallError::Trimmed { first_op }.into());
+            }
+            None => {
+                let message = "the state machine has no events; implement `find_events`".to_owned();
+                return Err(EncodingError { message, execution: Execution::NotExecuted }.into());
+            }
+        };
+        let events = events.into_iter().map(|event| Event {
+            position: convert_position(event.position),
+            timestamp: event.timestamp,
+            key: event.key.into(),
+            value: event.value.into(),
+        });
+        let end = next_position.map_or((reply.op + 1).into(), convert_position);
+        Ok(Self { events: events.collect(), end, is_complete: next_position.is_none() })
+    }
+}
+
+pub(super) fn encode_query(from: Position, prefix: &[u8], omits_values: bool) -> Vec<u8> {
+    encode_message(&EventQuery {
+        from: (from.op, from.index),
+        prefix: prefix.to_vec(),
+        omits_values,
+    })
+}
+
+/// The events with one prefix, in order and each once, from any replica and across failovers.
+///
+/// It waits without a limit, and fails as a [`Subscription`](super::Subscription) does: with [`CallError::Trimmed`] if the
+/// state machine has dropped an event that the watch has not examined. An error or a cancelled call loses nothing.
+#[must_use = "a watch fetches events only when it is asked for them"]
+pub struct Watch {
+    client: Client,
+    prefix: Bytes,
+    /// The position after the buffered events.
+    fetch_position: Position,
+    rollback_check: RollbackCheck,
+    buffer: VecDeque<Event>,
+    poll: Option<LongPoll>,
+    idle_watch: Option<IdleWatch>,
+}
+
+impl Client {
+    /// Returns the events at or after `from` whose keys start with `prefix`.
+    ///
+    /// To follow a state without a gap, read it, and watch from the op after that of the answer.
+    pub fn watch_events(&self, prefix: impl AsRef<[u8]>, from: impl Into<Position>) -> Watch {
+        let from = from.into().max(OpNumber(1).into());
+        Watch {
+            client: self.clone(),
+            prefix: Bytes::copy_from_slice(prefix.as_ref()),
+            fetch_position: from,
+            rollback_check: RollbackCheck::new(from),
+            buffer: VecDeque::new(),
+            poll: None,
+            idle_watch: None,
+        }
+    }
+}
+
+impl Watch {
+    /// Waits for the next event.
+    pub async fn next_event(&mut self) -> Result<Event, ClientError> {
+        loop {
+            if let Some(event) = self.buffer.pop_front() {
+                return Ok(event);
+            }
+            self.client.owner.driver.process.check_process(Execution::NotExecuted)?;
+            if let Some(idle_watch) = &mut self.idle_watch {
+                self.fetch_position = self.fetch_position.max(idle_watch.wait_for_position().await);
+                self.idle_watch = None;
+            }
+            self.fetch_events().await?;
+        }
+    }
+
+    /// Returns the position from which a new watch would return the same events.
+    pub fn get_position(&self) -> Position {
+        let idle_position = self.idle_watch.as_ref().and_then(IdleWatch::find_position);
+        let next_position = self.fetch_position.max(idle_position.unwrap_or_default());
+        self.buffer.front().map_or(next_position, |event| event.position)
+    }
+
+    async fn fetch_events(&mut self) -> Result<(), ClientError> {
+        let (check, next_position) = (&mut self.rollback_check, self.fetch_position);
+        let from = check.get_request_position(next_position);
+        // The replica answers at once, also if the op of `from` does not exist yet.
+        let min_op = if from.index == 0 { from.op - 1 } else { from.op };
+        let poll = (self.poll).get_or_insert_with(|| {
+            self.client.start_long_poll(None, min_op, encode_query(from, &self.prefix, false))
+        });
+        let reply = poll.receive_reply().await;
+        let connection_number = poll.get_connection_number();
+        self.poll = None;
+        if reply.is_ok() && !check.accept_reply(next_position, connection_number) {
+            return Ok(());
+        }
+        let EventBatch { mut events, end, is_complete } =
+            match reply.and_then(EventBatch::decode_reply) {
+                Err(error) if check.ignore_error(next_position, &error) => return Ok(()),
+                batch => batch?,
+            };
+        check.compare_items(
+            next_position,
+            events.iter().map(|it| (it.position, it.timestamp)),
+            end,
+        )?;
+        events.retain(|event| event.position >= next_position);
+        if let Some(event) = events.last() {
+            check.record_item(event.position, event.timestamp);
+        }
+        (self.fetch_position, self.buffer) = (next_position.max(end), events.into());
+        if is_complete {
+            self.idle_watch =
+                Some(IdleWatch::register(&self.client, self.prefix.clone(), self.fetch_position));
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Debug for Watch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Watch").field(&self.prefix).field(&self.get_position()).finish()
+    }
+}

@@ -1,0 +1,194 @@
+//! One poll for all idle watches of a client, so that their number costs the cluster nothing.
+//!
+//! While any watch is idle, a task reads the keys of new events under the longest prefix that all of them share. It wakes
+//! a watch at its first matching event, and every watch at an error, which each then gets from a read of its own.
+
+use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::{Notify, oneshot};
+
+use super::watch::{EventBatch, encode_query};
+use super::{Client, Position};
+
+/// Every op ends a poll. So after one that has woken no watch, the next waits for this long.
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// A prefix, and a number that tells its watches apart.
+type WaiterKey = (Bytes, u64);
+
+struct Waiter {
+    position: Position,
+    /// Takes the position at which the watch continues.
+    sender: oneshot::Sender<Position>,
+}
+
+#[derive(Default)]
+pub(super) struct WatchHub {
+    state: Mutex<State>,
+    /// Ends the running poll.
+    interruption: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    /// None of them has an event from its position on and before `cursor`.
+    waiters: BTreeMap<WaiterKey, Waiter>,
+    /// Those that the running poll does not cover.
+    new_waiters: BTreeMap<WaiterKey, Waiter>,
+    /// `None` while there is no task.
+    cursor: Option<Position>,
+    waiter_count: u64,
+}
+
+impl WatchHub {
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl State {
+    /// Returns the position and the prefix of the next poll. Without a waiter, the task must end.
+    fn begin_poll(&mut self) -> Option<(Position, Bytes)> {
+        let cursor = self.cursor.take().filter(|_| !self.waiters.is_empty());
+        self.cursor = self.new_waiters.values().map(|it| it.position).chain(cursor).min();
+        self.waiters.extend(std::mem::take(&mut self.new_waiters));
+        let (((first, _), _), ((last, _), _)) =
+            self.waiters.first_key_value().zip(self.waiters.last_key_value())?;
+        let shared_size = first.iter().zip(last).take_while(|(first, last)| first == last).count();
+        Some((self.cursor?, first.slice(..shared_size)))
+    }
+
+    /// Returns whether a watch was woken.
+    fn finish_poll(&mut self, batch: &EventBatch) -> bool {
+        let previous_count = self.waiters.len();
+        for event in &batch.events {
+            // Each step finds the next registered prefix that is not longer than this part of the key.
+            let mut end = Some(event.key.clone());
+            while let Some(((prefix, _), _)) =
+                end.take().and_then(|end| self.waiters.range(..=(end, u64::MAX)).next_back())
+            {
+                let shared_size =
+                    prefix.iter().zip(&event.key).take_while(|(own, other)| own == other).count();
+                if shared_size < prefix.len() {
+                    end = Some(event.key.slice(..shared_size));
+                    continue;
+                }
+                let keys = (prefix.clone(), 0)..=(prefix.clone(), u64::MAX);
+                for (_, waiter) in
+                    self.waiters.extract_if(keys, |_, it| it.position <= event.position)
+                {
+                    let _ = waiter.sender.send(event.position);
+                }
+                end = shared_size.checked_sub(1).map(|size| event.key.slice(..size));
+            }
+        }
+        self.cursor = self.cursor.max(Some(batch.end));
+        self.waiters.len() < previous_count
+    }
+
+    fn wake_all(&mut self) {
+        for waiter in std::mem::take(&mut self.waiters).into_values() {
+            let _ = waiter.sender.send(self.cursor.unwrap_or_default());
+        }
+    }
+}
+
+/// Wakes every watch if the task is dropped with its runtime.
+struct HubTask(Option<Client>);
+
+impl HubTask {
+    async fn run_polls(mut self) {
+        let client = self.0.clone().expect("the task has not ended");
+        let hub = &client.owner.watch_hub;
+        while let Some((from, prefix)) = { hub.lock_state().begin_poll() } {
+            let mut poll = client.start_long_poll(None, from.op, encode_query(from, &prefix, true));
+            let reply = tokio::select! {
+                reply = poll.receive_reply() => reply,
+                () = hub.interruption.notified() => continue,
+            };
+            let must_wait = match reply.and_then(EventBatch::decode_reply) {
+                Ok(batch) => !hub.lock_state().finish_poll(&batch) && batch.is_complete,
+                Err(_) => {
+                    hub.lock_state().wake_all();
+                    true
+                }
+            };
+            if must_wait {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        }
+        self.0 = None;
+    }
+}
+
+impl Drop for HubTask {
+    fn drop(&mut self) {
+        if let Some(client) = &self.0 {
+            let mut state = client.owner.watch_hub.lock_state();
+            state.wake_all();
+            (state.new_waiters, state.cursor) = Default::default();
+        }
+    }
+}
+
+/// The registration of a watch that has caught up. Dropping it cancels that.
+pub(super) struct IdleWatch {
+    client: Client,
+    key: WaiterKey,
+    receiver: oneshot::Receiver<Position>,
+}
+
+impl IdleWatch {
+    pub(super) fn register(client: &Client, prefix: Bytes, position: Position) -> Self {
+        let (hub, (sender, receiver)) = (&client.owner.watch_hub, oneshot::channel());
+        let mut state = hub.lock_state();
+        state.waiter_count += 1;
+        let key = (prefix, state.waiter_count);
+        state.new_waiters.insert(key.clone(), Waiter { position, sender });
+        let cursor = state.cursor;
+        state.cursor.get_or_insert(position);
+        drop(state);
+        match cursor {
+            None => drop(
+                client.owner.driver.runtime.handle.spawn(HubTask(Some(client.clone())).run_polls()),
+            ),
+            // The running poll may wait for a later op.
+            Some(cursor) if position < cursor => hub.interruption.notify_one(),
+            Some(_) => {}
+        }
+        Self { client: client.clone(), key, receiver }
+    }
+
+    /// Waits for an event or an error. The watch has no event from its own position on and before the result.
+    pub(super) async fn wait_for_position(&mut self) -> Position {
+        (&mut self.receiver).await.unwrap_or_default()
+    }
+
+    /// Returns such a position while the watch is idle.
+    pub(super) fn find_position(&self) -> Option<Position> {
+        let state = self.lock_hub()?;
+        state.cursor.filter(|_| state.waiters.contains_key(&self.key))
+    }
+
+    /// Returns `None` in the child of a `fork`.
+    fn lock_hub(&self) -> Option<MutexGuard<'_, State>> {
+        let owner = &self.client.owner;
+        (!owner.driver.process.is_inherited()).then(|| owner.watch_hub.lock_state())
+    }
+}
+
+impl Drop for IdleWatch {
+    fn drop(&mut self) {
+        if let Some(mut state) = self.lock_hub() {
+            state.waiters.remove(&self.key);
+            state.new_waiters.remove(&self.key);
+            // The task keeps the client's session open.
+            if state.waiters.is_empty() {
+                self.client.owner.watch_hub.interruption.notify_one();
+            }
+        }
+    }
+}
