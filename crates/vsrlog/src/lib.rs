@@ -88,4 +88,7 @@ mod examples {
 
     #[doc = include_str!("../docs/state-machines.md")]
     struct StateMachines;
+
+    #[doc = include_str!("../docs/embedded-store.md")]
+    struct EmbeddedStore;
 }
