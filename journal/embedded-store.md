@@ -1,0 +1,32 @@
+# State in an embedded store
+
+A trial put a redb database behind `StateMachine`. It needed 183 lines of glue. One GB took 3.8 GB per replica, and 6.7 GB after random updates, because each checkpoint
+was a copy of the database. A restart took 9 s, and one after 500,000 small requests took 106 s, because the replay committed each request.
+
+## Options
+
+| Design | Why not |
+|---|---|
+| The application owns the store and records its applied op there, as with openraft | The store is then ahead of the saved checkpoint. The sessions' replies would have to be in its transaction, the comparison of a replay would come after the durable write, and nothing would compare the states. |
+| The same, and a log entry makes all replicas export a snapshot on demand | A replica that needs a state transfer may be the one without which that entry cannot commit. |
+| The same, and a replica exports without a log entry | Transfers, backups and repairs name data by its hash before they read it. Each would need a second mechanism. |
+| The library hashes an opaque export at each checkpoint | Each checkpoint reads the whole state, and the store needs snapshots that survive a restart. |
+| The library owns an ordered key-value store, and checkpoints list the hashes of its key ranges | Chosen. None of the others was built. |
+
+The protocol is unchanged, and `StateMachine` has no new method. The price is that an application cannot use SQL or the store's own tables.
+
+The store is written at the start of the next checkpoint, and not when its own is saved. That needs no further thread, and the simulator runs it. It costs the memory of one
+more set of changes, which a restart reads from the checkpoint.
+
+A state transfer fetches every page, also one that the local store could compute. The import overwrites the store, so a crash during it would otherwise leave a saved checkpoint
+with pages that exist nowhere on that disk.
+
+The first plan assumed that a backup fetches chunks as a peer does. It reads the files of a running replica, and redb admits one process. A client message would have
+needed certificates and a running protocol, and the replica frees the pages of a checkpoint within seconds under load. A connection to a local socket keeps them.
+
+Taking the first entry of a queue skips every key that was removed since the store's state, which is quadratic. A cache of empty ranges prevents that.
+
+## Watches
+
+A replica holds a poll for 200 ms, so 10,000 watches that each poll would cost 50,000 polls a second even if the replica filtered by prefix. The idle watches of a client
+therefore share one poll for keys. That needs no new message. Its cost follows the number of clients: up to 50 polls a second each, while the log is busy.
