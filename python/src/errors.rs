@@ -91,11 +91,13 @@ impl From<LedgerError> for Failure {
                 Refusal::DataDamaged | Refusal::MemoryLimitReached,
             )) => Self::new("Error", error.to_string(), execution),
             LedgerError::BatchSize { .. }
+            | LedgerError::AccountNotFound { .. }
             | LedgerError::FutureTime { .. }
             | LedgerError::Reply(ReplyError::Refused(_)) => {
                 Self::new("InvalidRequestError", error.to_string(), execution)
             }
-            LedgerError::IncompleteHistory { first_op } => Self {
+            LedgerError::IncompleteHistory { first_op }
+            | LedgerError::FirstFormatHistory { first_op } => Self {
                 ops: vec![("first_op", first_op)],
                 ..Self::new("TrimmedError", error.to_string(), execution)
             },

@@ -12,6 +12,7 @@ mod log;
 mod notifier;
 mod operation;
 mod process;
+mod reports;
 mod session;
 mod subscription;
 mod waiter_lock;
@@ -36,6 +37,8 @@ mod _native {
     use crate::notifier::Notifier;
     #[pymodule_export]
     use crate::operation::Operation;
+    #[pymodule_export]
+    use crate::reports::{AccountExport, continue_statement, get_statement, get_trial_balance};
     #[pymodule_export]
     use crate::session::{Session, connect_session};
     #[pymodule_export]

@@ -152,9 +152,9 @@ type TransferRow = (
     u32,
     u32,
 );
-type ExportedRow = (u64, u32, Option<u64>, TransferRow, Option<u8>, (u64, u64, u64));
+pub(crate) type ExportedRow = (u64, u32, Option<u64>, TransferRow, Option<u8>, (u64, u64, u64));
 
-fn convert_transfer(item: ExportedTransfer) -> ExportedRow {
+pub(crate) fn convert_transfer(item: ExportedTransfer) -> ExportedRow {
     let Transfer {
         id, amount, code, pending_id, reference, user_data, timeout_s, value_date, ..
     } = item.transfer;

@@ -22,7 +22,8 @@ mod table;
 pub mod wire;
 
 pub use client::{
-    BatchReply, DeletionOutcome, LedgerClient, LedgerError, SummaryReply, TransferExport,
+    AccountExport, BatchReply, DeletionOutcome, LedgerClient, LedgerError, LedgerTotals,
+    StatementCursor, StatementPage, StatementQuery, StatementRow, SummaryReply, TransferExport,
     WriteBatch,
 };
 pub use decisions::{ExportedTransfer, LostFields, TransferState, TransferStateBytes};
@@ -30,8 +31,8 @@ pub use ids::{generate_transfer_id, generate_transfer_ids};
 #[cfg(feature = "server")]
 pub use ledger::{Ledger, LedgerLimits};
 pub use records::{
-    Account, AccountControls, AccountState, AccountUpdate, Amounts, Hold, Summary, TableLimits,
-    TableUsage, Transfer, compose_transfer_id, get_id_time_ms,
+    Account, AccountControls, AccountState, AccountTotals, AccountUpdate, Amounts, Hold, Summary,
+    TableLimits, TableUsage, Transfer, compose_transfer_id, get_id_time_ms,
 };
 pub use results::{AccountResult, Refusal, TransferResult};
 pub use wire::MAX_BATCH_SIZE;

@@ -11,7 +11,7 @@ use vsrlog_cli::{OperatorCommand, report_error};
 
 use self::commands::{
     balance, create_account, delete_history, export, hold, import_log, limits, lookup_transfer,
-    transfer, update_account,
+    statement, transfer, update_account,
 };
 #[cfg(feature = "bench")]
 use self::commands::{bench, demo};
@@ -38,6 +38,12 @@ enum Command {
     Void(hold::ReleaseArguments),
     /// Show the totals of accounts.
     Balance(balance::Arguments),
+    /// Show the transfers of an account, each with the balance after it.
+    Statement(statement::Arguments),
+    /// Add up all accounts of each ledger at one op, and fail unless debits equal credits.
+    TrialBalance(balance::ReadArguments),
+    /// Print all accounts at one op, as JSON Lines.
+    ExportAccounts(balance::ReadArguments),
     /// Print the decided transfers and their results, as JSON Lines.
     Export(export::Arguments),
     /// Print the transfers with the given ids, of any age, as JSON Lines.
@@ -96,6 +102,9 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::LookupHold(arguments) => hold::run_lookup(arguments),
         Command::Limits(arguments) => limits::run_command(arguments),
         Command::Balance(arguments) => balance::run_command(arguments),
+        Command::Statement(arguments) => statement::run_command(arguments),
+        Command::TrialBalance(arguments) => balance::run_trial_balance(&arguments),
+        Command::ExportAccounts(arguments) => balance::run_export(&arguments),
         Command::Export(arguments) => export::run_command(arguments),
         Command::LookupTransfer(arguments) => lookup_transfer::run_command(arguments),
         Command::DeleteHistory(arguments) => delete_history::run_command(arguments),

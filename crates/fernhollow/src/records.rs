@@ -26,7 +26,8 @@ macro_rules! define_records {
     })*) => {$(
         $(#[doc = $documentation])*
         #[derive(
-            Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout,
+            Clone, Copy, Debug, Default, PartialEq, Eq, zerocopy::FromBytes, zerocopy::IntoBytes, zerocopy::Immutable,
+            zerocopy::KnownLayout,
         )]
         #[repr(C)]
         pub struct $name {
@@ -207,6 +208,18 @@ define_records! {
         flags: u32,
     }
 
+    /// The four totals of an account, as in [`AccountState`].
+    AccountTotals {
+        /// What it has paid.
+        debits: u128,
+        /// What it has received.
+        credits: u128,
+        /// What open holds reserve for payments from it.
+        debits_pending: u128,
+        /// What open holds reserve for payments to it.
+        credits_pending: u128,
+    }
+
     /// Replaces the controls of an account.
     AccountUpdate {
         /// The id of the account.
@@ -269,6 +282,46 @@ define_records! {
         expired_hold_count: u64,
         /// The current limits.
         limits: TableLimits,
+    }
+}
+
+impl AccountState {
+    /// Returns its four totals.
+    pub fn get_totals(&self) -> AccountTotals {
+        let Self { debits, credits, debits_pending, credits_pending, .. } = *self;
+        AccountTotals { debits, credits, debits_pending, credits_pending }
+    }
+}
+
+/// The arithmetic is modulo 2^128, because a change can lower a pending total.
+impl AccountTotals {
+    /// Returns what a transfer with `amounts` adds to its credit account, or else to its debit account.
+    pub fn from_amounts(amounts: Amounts, is_credit: bool) -> Self {
+        let (posted, pending) =
+            (amounts.posted.into(), u128::from(amounts.held).wrapping_sub(amounts.released.into()));
+        match is_credit {
+            true => Self { credits: posted, credits_pending: pending, ..Self::default() },
+            false => Self { debits: posted, debits_pending: pending, ..Self::default() },
+        }
+    }
+
+    /// Returns the sum of each total and that of `other`.
+    pub fn add_totals(self, other: Self) -> Self {
+        self.combine_totals(other, u128::wrapping_add)
+    }
+
+    /// Returns each total minus that of `other`.
+    pub fn subtract_totals(self, other: Self) -> Self {
+        self.combine_totals(other, u128::wrapping_sub)
+    }
+
+    fn combine_totals(self, other: Self, combine: impl Fn(u128, u128) -> u128) -> Self {
+        Self {
+            debits: combine(self.debits, other.debits),
+            credits: combine(self.credits, other.credits),
+            debits_pending: combine(self.debits_pending, other.debits_pending),
+            credits_pending: combine(self.credits_pending, other.credits_pending),
+        }
     }
 }
 

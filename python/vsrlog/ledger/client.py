@@ -1,6 +1,6 @@
 """The clients of the ledger. A batch has 1 to `MAX_BATCH_SIZE` items, as objects or in a buffer."""
 
-from collections.abc import Iterable
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from functools import partial
 
 from .. import _native
@@ -23,6 +23,8 @@ from .records import (
     ExportedBuffer,
     ExportedTransfer,
     Hold,
+    LedgerTotals,
+    StatementPage,
     Summary,
     TableLimits,
     TableUsage,
@@ -33,9 +35,12 @@ from .records import (
 from .replies import (
     BatchReply,
     WriteReply,
+    convert_account_batch,
     convert_exported_transfer,
+    convert_statement_page,
     convert_table_usage,
     convert_transfer_reply,
+    convert_trial_balance,
     decode_account_results,
     decode_account_states,
     decode_holds,
@@ -124,6 +129,51 @@ class AsyncLedgerClient(AsyncSession):
         """Read the ledger's totals and counters."""
         return self._create_call(_native.get_summary(self._session, replica), Summary._make)
 
+    def get_statement(
+        self,
+        account_id: int,
+        *,
+        from_time_ns: int | None = None,
+        to_time_ns: int | None = None,
+        newest_first: bool = False,
+        limit: int = 100,
+        replica: int | None = None,
+    ) -> Call[StatementPage]:
+        """Read the first `limit` transfers of an account from one time on and before another."""
+        query = (account_id, from_time_ns, to_time_ns, newest_first)
+        return self._create_call(
+            _native.get_statement(self._session, query, limit, replica), convert_statement_page
+        )
+
+    def continue_statement(
+        self, cursor: bytes, *, limit: int = 100, replica: int | None = None
+    ) -> Call[StatementPage]:
+        """Read the rows that follow the page with `cursor`."""
+        return self._create_call(
+            _native.continue_statement(self._session, cursor, limit, replica),
+            convert_statement_page,
+        )
+
+    def get_trial_balance(self, op: int, *, replica: int | None = None) -> Call[list[LedgerTotals]]:
+        """Add up all accounts of each ledger, exactly after `op`."""
+        return self._create_call(
+            _native.get_trial_balance(self._session, op, replica), convert_trial_balance
+        )
+
+    async def export_accounts(
+        self, op: int, *, replica: int | None = None
+    ) -> AsyncIterator[BatchReply[AccountState]]:
+        """Yield all accounts with their totals exactly after `op`, thousands at a time."""
+        fetch_batch = self._begin_account_export(op, replica)
+        while batch := await fetch_batch():
+            yield batch
+
+    def _begin_account_export(
+        self, op: int, replica: int | None
+    ) -> Callable[[], Call[BatchReply[AccountState] | None]]:
+        export = _native.AccountExport(self._session, op, replica)
+        return lambda: self._create_call(export.fetch_batch(), partial(convert_account_batch, op))
+
     def export_transfers(
         self, start: int | Position, *, replica: int | None = None, allow_incomplete: bool = False
     ) -> AsyncSubscription[ExportedTransfer]:
@@ -173,6 +223,17 @@ class LedgerClient(Session[AsyncLedgerClient]):
     get_summary = make_blocking(AsyncLedgerClient.get_summary)
     find_op_at_time = make_blocking(AsyncLedgerClient.find_op_at_time)
     delete_history = make_blocking(AsyncLedgerClient.delete_history)
+    get_statement = make_blocking(AsyncLedgerClient.get_statement)
+    continue_statement = make_blocking(AsyncLedgerClient.continue_statement)
+    get_trial_balance = make_blocking(AsyncLedgerClient.get_trial_balance)
+
+    def export_accounts(
+        self, op: int, *, replica: int | None = None
+    ) -> Iterator[BatchReply[AccountState]]:
+        """Yield all accounts with their totals exactly after `op`, thousands at a time."""
+        fetch_batch = self.nonblocking._begin_account_export(op, replica)
+        while batch := fetch_batch().wait():
+            yield batch
 
     def export_transfers(
         self, start: int | Position, *, replica: int | None = None, allow_incomplete: bool = False

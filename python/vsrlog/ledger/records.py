@@ -277,6 +277,50 @@ class ExportedBuffer(NamedTuple):
     """The transfers for `numpy.frombuffer`, in the layout `TRANSFER_STATE_DTYPE`."""
 
 
+class Totals(NamedTuple):
+    """The four totals of an account, as in `AccountState`."""
+
+    debits: int
+    credits: int
+    debits_pending: int
+    credits_pending: int
+
+    @property
+    def balance(self) -> int:
+        """`credits` minus `debits`."""
+        return self.credits - self.debits
+
+
+class StatementRow(NamedTuple):
+    """A successful transfer, and the totals of the statement's account after it."""
+
+    exported: ExportedTransfer
+    totals: Totals
+
+
+class StatementPage(NamedTuple):
+    """Consecutive rows of a statement."""
+
+    opening_totals: Totals
+    """The totals before the earliest of `rows`, or at their position if there are none."""
+    rows: list[StatementRow]
+    cursor: bytes | None
+    """The argument of `continue_statement`, if more rows follow."""
+    first_available_op: int
+    """If this is above 1, a statement without a start lacks the earlier ops."""
+
+
+class LedgerTotals(NamedTuple):
+    """The sums of the accounts of one ledger."""
+
+    ledger: int
+    account_count: int
+    totals: Totals
+    debit_balances: int
+    """The sum of the balances of the accounts whose debits exceed their credits."""
+    credit_balances: int
+
+
 class Summary(NamedTuple):
     """Counters of the whole ledger at `op`."""
 

@@ -11,9 +11,13 @@ from .records import (
     Amounts,
     ExportedTransfer,
     Hold,
+    LedgerTotals,
     Presence,
+    StatementPage,
+    StatementRow,
     TableLimits,
     TableUsage,
+    Totals,
     Transfer,
     TransferResult,
     TransferState,
@@ -165,3 +169,21 @@ def convert_exported_transfer(row: Any) -> ExportedTransfer:
 
 def convert_table_usage(row: Any) -> TableUsage:
     return TableUsage._make((*row[:-1], TableLimits._make(row[-1])))
+
+
+def convert_statement_page(page: Any) -> StatementPage:
+    rows = [
+        StatementRow(convert_exported_transfer(it), Totals._make(totals)) for it, totals in page[1]
+    ]
+    return StatementPage(Totals._make(page[0]), rows, page[2], page[3])
+
+
+def convert_trial_balance(rows: Any) -> list[LedgerTotals]:
+    return [LedgerTotals(row[0], row[1], Totals._make(row[2]), row[3], row[4]) for row in rows]
+
+
+def convert_account_batch(op: int, data: bytes | None) -> BatchReply[AccountState] | None:
+    def decode_states(data: bytes) -> Iterable[AccountState]:
+        return filter(None, decode_account_states(data))
+
+    return None if data is None else BatchReply(decode_states, (op, None, 0, data))

@@ -140,7 +140,7 @@ impl LedgerClient {
             .max(1)
     }
 
-    async fn read_past_states(
+    pub(super) async fn read_past_states(
         &self,
         op: OpNumber,
         ids: &[u128],

@@ -3,6 +3,7 @@
 //! A call starts when its method is called, from any thread, and not when its future is polled. The
 //! writes of one client execute in the order of the calls.
 
+mod account_export;
 mod deletion;
 mod export;
 mod history;
@@ -12,6 +13,7 @@ mod old_ids;
 mod old_log;
 #[cfg(feature = "server")]
 mod replay;
+mod statement;
 mod tables;
 mod writer;
 
@@ -25,8 +27,10 @@ use bytes::Bytes;
 use vsrlog::{CallError, Client, ClientError, Config, Execution, OpNumber, ReplicaId, Reply};
 use zerocopy::{Immutable, IntoBytes};
 
+pub use self::account_export::{AccountExport, LedgerTotals};
 pub use self::deletion::DeletionOutcome;
 pub use self::export::TransferExport;
+pub use self::statement::{StatementCursor, StatementPage, StatementQuery, StatementRow};
 use self::writer::{PendingWrite, WriteReply, Writer};
 use crate::records::{Account, AccountState, AccountUpdate, Summary, Transfer};
 use crate::results::{AccountResult, TransferResult};
@@ -57,6 +61,20 @@ pub enum LedgerError {
     IncompleteHistory {
         /// The first op of which no transfer is missing.
         first_op: OpNumber,
+    },
+    /// A statement or an export of accounts needs transfers that release 0.1.0 stored.
+    #[error(
+        "release 0.1.0 stored the transfers before op {first_op}; statements and exports of accounts begin with that op"
+    )]
+    FirstFormatHistory {
+        /// The first op that they can read.
+        first_op: OpNumber,
+    },
+    /// The account of a statement does not exist.
+    #[error("account {account_id} does not exist")]
+    AccountNotFound {
+        /// Its id.
+        account_id: u128,
     },
     /// The time of [`LedgerClient::delete_history_before_time`] or [`LedgerClient::find_op_at_time`] has not come.
     #[error(
@@ -163,6 +181,8 @@ impl LedgerError {
         match self {
             Self::BatchSize { .. }
             | Self::IncompleteHistory { .. }
+            | Self::FirstFormatHistory { .. }
+            | Self::AccountNotFound { .. }
             | Self::FutureTime { .. }
             | Self::Replay(_)
             | Self::LogUnavailable { .. }

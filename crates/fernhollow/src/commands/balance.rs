@@ -1,87 +1,178 @@
-//! `fernhollow balance`: accounts at one op, which is the current one unless an audit names another.
+//! `fernhollow balance`, `export-accounts` and `trial-balance`: accounts at one op, by default the current one.
 
-use std::io::Write;
-
-use anyhow::Context;
-use fernhollow::{Account, AccountControls, AccountState};
+use anyhow::{Context, ensure};
+use fernhollow::{AccountState, LedgerClient, LedgerTotals};
 use vsrlog::{OpNumber, ReplicaId};
-use vsrlog_cli::{ClientArguments, format_table};
+use vsrlog_cli::ClientArguments;
 
-use super::{parse_id, run_with_ledger};
+use super::output::{Cell, Format, FormatArguments, RowWriter, format_flags};
+use super::{parse_id, parse_time, run_with_ledger};
 
-const DETAIL_HEADINGS: [&str; 6] =
-    ["DEBITS_PENDING", "CREDITS_PENDING", "USER_DATA", "OVERDRAFT_LIMIT", "VERSION", "FLAGS"];
+const ACCOUNT_COLUMNS: &[&str] = &[
+    "account",
+    "ledger",
+    "debits",
+    "credits",
+    "balance",
+    "debits_pending",
+    "credits_pending",
+    "code",
+    "user_data",
+    "overdraft_limit",
+    "version",
+    "flags",
+    "controls",
+];
+/// Those of a table without `--details`.
+const BASIC_COLUMN_COUNT: usize = 5;
+const LEDGER_COLUMNS: &[&str] = &[
+    "op",
+    "ledger",
+    "accounts",
+    "debits",
+    "credits",
+    "debits_pending",
+    "credits_pending",
+    "debit_balances",
+    "credit_balances",
+];
+pub(super) const ACCOUNT_FLAG_NAMES: &[&str] =
+    &["debits_must_not_exceed_credits", "credits_must_not_exceed_debits"];
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// The accounts' ids.
     #[arg(required = true, value_name = "ACCOUNT", value_parser = parse_id)]
     ids: Vec<u128>,
+    /// Also show the pending totals, the user data and the current controls. JSON and CSV always have them.
+    #[arg(long)]
+    details: bool,
+    #[command(flatten)]
+    read: ReadArguments,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct ReadArguments {
     /// Read from this replica only. The answer is equally current.
     #[arg(long, short, value_name = "ID")]
     replica: Option<u8>,
     /// Show the totals exactly after this op, of any age.
     #[arg(long, value_name = "OP")]
     at_op: Option<u64>,
-    /// Also show the pending totals, the user data and the current controls.
-    #[arg(long)]
-    details: bool,
+    /// Show the totals of the transfers before this log time, such as 2027-01-31T00:00:00Z.
+    #[arg(long, value_name = "TIME", value_parser = parse_time, conflicts_with = "at_op")]
+    at_time: Option<u64>,
+    #[command(flatten)]
+    format: FormatArguments,
     #[command(flatten)]
     client: ClientArguments,
 }
 
-pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { ids, replica, at_op, details, client } = arguments;
-    let reply = run_with_ledger(&client, async |client| {
-        let client = client.with_read_replica(replica.map(ReplicaId));
-        Ok(match at_op {
-            Some(op) => client.lookup_accounts_at(OpNumber(op), &ids).await?,
+impl ReadArguments {
+    /// Calls `action` with a client, and with the op that the arguments name.
+    fn run_at_op<T>(
+        &self,
+        action: impl AsyncFnOnce(LedgerClient, Option<OpNumber>) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        run_with_ledger(&self.client, async |client| {
+            let client = client.with_read_replica(self.replica.map(ReplicaId));
+            let op = match self.at_time {
+                Some(timestamp_ns) => {
+                    Some(client.find_op_at_time(timestamp_ns).await?.0.saturating_sub(1))
+                }
+                None => self.at_op,
+            };
+            action(client, op.map(OpNumber)).await
+        })
+    }
+}
+
+async fn select_op(client: &LedgerClient, op: Option<OpNumber>) -> anyhow::Result<OpNumber> {
+    Ok(match op {
+        Some(op) => op,
+        None => client.get_summary().await?.op,
+    })
+}
+
+pub(crate) fn run_command(Arguments { ids, details, read }: Arguments) -> anyhow::Result<()> {
+    let reply = read.run_at_op(async |client, op| {
+        Ok(match op {
+            Some(op) => client.lookup_accounts_at(op, &ids).await?,
             None => client.lookup_accounts(&ids).await?,
         })
     })?;
-    let mut rows =
-        vec![["ACCOUNT", "LEDGER", "DEBITS", "CREDITS", "BALANCE"].map(str::to_owned).to_vec()];
-    if details {
-        rows[0].extend(DETAIL_HEADINGS.map(str::to_owned));
+    let has_details = details || read.format.get_format().is_some();
+    let mut output = read.format.create_writer(if has_details {
+        ACCOUNT_COLUMNS
+    } else {
+        &ACCOUNT_COLUMNS[..BASIC_COLUMN_COUNT]
+    });
+    for (&id, state) in ids.iter().zip(reply.results) {
+        write_account(
+            &mut output,
+            &state.with_context(|| format!("account {} does not exist", Cell::Id(id)))?,
+        )?;
     }
-    for (id, state) in ids.iter().zip(reply.results) {
-        let state = state.with_context(|| format!("account {id} does not exist"))?;
-        let AccountState { account, debits, credits, .. } = state;
-        let sign = if debits > credits { "-" } else { "" };
-        let mut row =
-            [*id, account.ledger.into(), debits, credits].map(|value| value.to_string()).to_vec();
-        row.push(format!("{sign}{}", credits.abs_diff(debits)));
-        if details {
-            row.extend(format_details(&state));
-        }
-        rows.push(row);
-    }
-    Ok(std::io::stdout().write_all(format_table(&rows).as_bytes())?)
+    Ok(output.flush_rows()?)
 }
 
-fn format_details(state: &AccountState) -> [String; DETAIL_HEADINGS.len()] {
-    let AccountState { account, controls, .. } = state;
-    let flags = [
-        (
-            account.flags & Account::DEBITS_MUST_NOT_EXCEED_CREDITS != 0,
-            "debits_must_not_exceed_credits",
-        ),
-        (
-            account.flags & Account::CREDITS_MUST_NOT_EXCEED_DEBITS != 0,
-            "credits_must_not_exceed_debits",
-        ),
-        (controls.flags & AccountControls::DEBITS_FROZEN != 0, "debits_frozen"),
-        (controls.flags & AccountControls::CREDITS_FROZEN != 0, "credits_frozen"),
-        (controls.flags & AccountControls::CLOSED != 0, "closed"),
-    ];
-    let names =
-        Vec::from_iter(flags.into_iter().filter_map(|(is_set, name)| is_set.then_some(name)));
-    [
-        state.debits_pending.to_string(),
-        state.credits_pending.to_string(),
-        account.user_data.to_string(),
-        controls.overdraft_limit.to_string(),
-        controls.version.to_string(),
-        if names.is_empty() { "none".to_owned() } else { names.join(",") },
-    ]
+pub(crate) fn run_export(arguments: &ReadArguments) -> anyhow::Result<()> {
+    arguments.run_at_op(async |client, op| {
+        let mut export = client.export_accounts(select_op(&client, op).await?);
+        let mut output =
+            RowWriter::new(arguments.format.get_format().unwrap_or(Format::Json), ACCOUNT_COLUMNS);
+        while let Some(states) = export.next_batch().await? {
+            states.iter().try_for_each(|state| write_account(&mut output, state))?;
+        }
+        Ok(output.flush_rows()?)
+    })
+}
+
+pub(crate) fn run_trial_balance(arguments: &ReadArguments) -> anyhow::Result<()> {
+    let (op, ledgers) = arguments.run_at_op(async |client, op| {
+        let op = select_op(&client, op).await?;
+        Ok((op, client.get_trial_balance(op).await?))
+    })?;
+    let mut output = arguments.format.create_writer(LEDGER_COLUMNS);
+    for &LedgerTotals { ledger, account_count, totals, debit_balances, credit_balances, .. } in
+        &ledgers
+    {
+        let numbers = [op.0, ledger.into(), account_count].map(Cell::Number);
+        let amounts = [
+            totals.debits,
+            totals.credits,
+            totals.debits_pending,
+            totals.credits_pending,
+            debit_balances,
+            credit_balances,
+        ];
+        output.write_row(&[&numbers[..], &amounts.map(Cell::Amount)].concat())?;
+    }
+    output.flush_rows()?;
+    for LedgerTotals { ledger, totals, .. } in ledgers {
+        let is_balanced =
+            (totals.debits, totals.debits_pending) == (totals.credits, totals.credits_pending);
+        ensure!(is_balanced, "the debits of ledger {ledger} differ from its credits");
+    }
+    Ok(())
+}
+
+fn write_account(output: &mut RowWriter, state: &AccountState) -> std::io::Result<()> {
+    let &AccountState { account, debits, credits, debits_pending, credits_pending, controls } =
+        state;
+    output.write_row(&[
+        Cell::Id(account.id),
+        Cell::Number(account.ledger.into()),
+        Cell::Amount(debits),
+        Cell::Amount(credits),
+        Cell::Difference(credits, debits),
+        Cell::Amount(debits_pending),
+        Cell::Amount(credits_pending),
+        Cell::Number(account.code.into()),
+        Cell::Amount(account.user_data.into()),
+        Cell::Amount(controls.overdraft_limit.into()),
+        Cell::Number(controls.version.into()),
+        Cell::Name(&format_flags(account.flags.into(), ACCOUNT_FLAG_NAMES)),
+        Cell::Name(&format_flags(controls.flags, &["debits_frozen", "credits_frozen", "closed"])),
+    ])
 }

@@ -12,6 +12,8 @@ pub(crate) mod hold;
 pub(crate) mod import_log;
 pub(crate) mod limits;
 pub(crate) mod lookup_transfer;
+mod output;
+pub(crate) mod statement;
 mod submission;
 pub(crate) mod transfer;
 pub(crate) mod update_account;

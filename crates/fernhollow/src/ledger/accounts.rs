@@ -30,7 +30,7 @@ pub(super) struct AccountFields {
 }
 
 impl AccountFields {
-    fn to_account(self, user_data: u64) -> Account {
+    pub(super) fn to_account(self, user_data: u64) -> Account {
         let Self { id, ledger, code, flags } = self;
         Account { id, ledger, code, flags, user_data }
     }

@@ -7,8 +7,9 @@ use super::history::{RawFields, RecordDetails};
 use super::tables::{AccountStatus, OpenHold};
 use crate::wire::TransferItem;
 
-/// The 10 bytes of an id below its time, 5 of its index entry, and 9 for id time, op, timestamp, item index and result.
-const BASE_RECORD_BYTES: u64 = 24;
+/// The 10 bytes of an id below its time, 5 of its index entry, 9 for id time, op, timestamp, item index and result, and 8 of the
+/// account index.
+const BASE_RECORD_BYTES: u64 = 32;
 
 /// Describes the batches since the latest capture.
 #[derive(Default)]

@@ -9,7 +9,8 @@ use zerocopy::{IntoBytes, Unalign};
 use super::Ledger;
 use super::history::{FullRecord, RecordRange};
 use super::journal::{
-    ChunkSource, JournalView, TimeSearch, TransferAdder, convert_to_id_end_ms, resolve_records,
+    AccountScan, ChunkSource, JournalView, TimeSearch, TransferAdder, convert_to_id_end_ms,
+    resolve_records,
 };
 use crate::decisions::TransferState;
 use crate::records::get_id_time_ms;
@@ -25,6 +26,8 @@ const MAX_INLINE_LOOKUP_COUNT: usize = 256;
 const PAGE_RECORD_COUNT: u64 = 12_000;
 /// The same for a step of a sum.
 const STEP_RECORD_COUNT: u64 = 4 << 20;
+/// The same for the records of one account, which are found through the index.
+const STEP_ACCOUNT_RECORD_COUNT: usize = 10_000;
 
 /// What memory shows of the ids of a lookup.
 #[derive(Default)]
@@ -48,7 +51,7 @@ fn encode_item(time: LedgerTime, item: &[u8]) -> Vec<u8> {
     [&begin_reply::<u8>(time, 1), item].concat()
 }
 
-fn create_job(
+pub(super) fn create_job(
     view: JournalView,
     answer: impl FnOnce(&JournalView) -> Result<Vec<u8>, CheckpointError> + Send + 'static,
 ) -> ReadJob {
@@ -176,6 +179,15 @@ impl Ledger {
             HistoryQuery::SumTransfers { first_op, accounts } => {
                 self.defer_sums(view, first_op, accounts)
             }
+            HistoryQuery::ListAccountTransfers(search) => {
+                self.defer_account_transfers(view, search)
+            }
+            HistoryQuery::ListAccounts { op, first_row } => {
+                self.defer_account_page(view, op, first_row)
+            }
+            HistoryQuery::ListPostings { first_op, first_row, last_ops } => {
+                self.defer_postings(view, first_op, first_row, last_ops)
+            }
             HistoryQuery::GetImportStatus => {
                 let status = ImportStatus {
                     next_op: self.edits.imported_ops.end.max(1),
@@ -198,7 +210,11 @@ impl Ledger {
     }
 
     /// Shares the unsaved records of `ops`, after shortening those to about `record_count` records.
-    fn share_unsaved(&mut self, ops: &mut ExportRange, record_count: u64) -> Vec<RecordRange> {
+    pub(super) fn share_unsaved(
+        &mut self,
+        ops: &mut ExportRange,
+        record_count: u64,
+    ) -> Vec<RecordRange> {
         ops.last_op =
             ops.last_op.min(self.find_later_op(ops.first_op, record_count).unwrap_or(u64::MAX));
         let recent = self.history.get_records();
@@ -286,6 +302,28 @@ impl Ledger {
         let rows: Vec<_> = states.map(|account| account.map(|(row, _)| row)).collect();
         let mut ops =
             ExportRange { first_op, last_op: last_ops.iter().copied().fold(first_op, u64::max) };
+        if let [Some(row)] = rows[..]
+            && first_op
+                >= self.edits.first_retained_op.max(self.journal.get_first_format_last_op() + 1)
+            && first_op <= self.counters.write_op
+        {
+            let scan = AccountScan {
+                row,
+                ops,
+                is_descending: false,
+                min_count: STEP_ACCOUNT_RECORD_COUNT,
+                records: Vec::new(),
+            };
+            return self.defer_account_scan(view, scan, move |view, scan| {
+                let mut adder = TransferAdder::new(first_op, [(row, last_ops[0])].into_iter());
+                adder.add_records(&scan.records);
+                encode_step(
+                    view.time,
+                    view.begin_progress(scan.ops.first_op),
+                    &[adder.get_sums(row)],
+                )
+            });
+        }
         let is_stored = first_op <= self.journal.get_last_op();
         let ranges =
             if is_stored { Vec::new() } else { self.share_unsaved(&mut ops, STEP_RECORD_COUNT) };

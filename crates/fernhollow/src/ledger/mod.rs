@@ -4,6 +4,7 @@
 //! pages, the progress of the background threads and which ids are in memory affect only speed.
 
 mod account_fields;
+mod account_queries;
 mod accounts;
 mod batch;
 mod chains;

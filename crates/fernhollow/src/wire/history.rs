@@ -4,8 +4,9 @@
 //! a large answer. History is immutable, so any replica can answer any step.
 
 use vsrlog::OpNumber;
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unalign};
+use zerocopy::{FromBytes, Immutable, IntoBytes, Unalign};
 
+use super::accounts::{AccountSearch, MAX_PAGE_COUNT};
 use super::column::{PackedColumn, SparseColumn, encode_column, encode_sparse_column};
 use super::items::{ReplyItem, append_items, read_items};
 use super::{
@@ -225,6 +226,9 @@ pub(crate) enum HistoryQuery<'a> {
     FindDeletedTransfer(DeletedRange),
     FindWriteTime { op: u64 },
     ListDeletionResults { end_op: u64 },
+    ListAccountTransfers(AccountSearch),
+    ListAccounts { op: u64, first_row: u64 },
+    ListPostings { first_op: u64, first_row: u64, last_ops: &'a [Unalign<u64>] },
 }
 
 impl<'a> HistoryQuery<'a> {
@@ -248,6 +252,19 @@ impl<'a> HistoryQuery<'a> {
             Ok(Self::FindWriteTime { op: decode_single_item(header, items)? })
         } else if header.operation == Operation::ListDeletionResults as u8 {
             Ok(Self::ListDeletionResults { end_op: decode_single_item(header, items)? })
+        } else if header.operation == Operation::ListAccountTransfers as u8 {
+            decode_single_item(header, items).map(Self::ListAccountTransfers)
+        } else if header.operation == Operation::ListAccounts as u8 {
+            decode_single_item(header, items)
+                .map(|[op, first_row]: [u64; 2]| Self::ListAccounts { op, first_row })
+        } else if header.operation == Operation::ListPostings as u8 {
+            let (first_op, items) = split_op()?;
+            match decode_batch::<u64>(header, items)? {
+                [first_row, last_ops @ ..] if last_ops.len() <= MAX_PAGE_COUNT => {
+                    Ok(Self::ListPostings { first_op, first_row: first_row.get(), last_ops })
+                }
+                _ => Err(Refusal::ItemCountOutOfRange),
+            }
         } else if header.operation != Operation::GetImportStatus as u8 {
             Err(Refusal::UnsupportedOperation)
         } else {
@@ -334,13 +351,8 @@ impl ExportPage {
     pub fn decode(body: &[u8]) -> Result<Self, ReplyError> {
         let (_, page) = decode_reply_body(body, |transfer_count, rest| {
             let (progress, rest) = Progress::read_from_prefix(rest).ok()?;
-            let (hints, mut rest) = FromBytes::read_from_prefix(rest).ok()?;
-            (transfer_count <= MAX_PAGE_TRANSFER_COUNT).then_some(())?;
-            let mut transfers = decode_decisions(&mut rest, transfer_count)?;
-            if !rest.is_empty() {
-                decode_optional_columns(&mut rest, &mut transfers)?;
-            }
-            rest.is_empty().then_some(Self { progress, hints, transfers })
+            let (hints, rest) = FromBytes::read_from_prefix(rest).ok()?;
+            Some(Self { progress, hints, transfers: decode_full_decisions(rest, transfer_count)? })
         })?;
         Ok(page)
     }
@@ -393,7 +405,7 @@ impl Import {
 }
 
 /// Appends a column for each field of `transfers`, but only those of a plain transfer if all are plain.
-fn encode_decisions(transfers: &[ExportedTransfer], body: &mut Vec<u8>) {
+pub(super) fn encode_decisions(transfers: &[ExportedTransfer], body: &mut Vec<u8>) {
     encode_column(transfers, |it| it.op.0, body);
     encode_column(transfers, |it| it.item_index.into(), body);
     encode_column(transfers, |it| it.timestamp_ns, body);
@@ -419,6 +431,19 @@ fn encode_decisions(transfers: &[ExportedTransfer], body: &mut Vec<u8>) {
     encode_column(transfers, |it| it.amounts.posted, body);
     encode_column(transfers, |it| it.amounts.held, body);
     encode_column(transfers, |it| it.amounts.released, body);
+}
+
+/// Returns `None` unless `body` is exactly what [`encode_decisions`] appends for `count` transfers.
+pub(super) fn decode_full_decisions(
+    mut body: &[u8],
+    count: usize,
+) -> Option<Vec<ExportedTransfer>> {
+    (count <= MAX_PAGE_TRANSFER_COUNT).then_some(())?;
+    let mut transfers = decode_decisions(&mut body, count)?;
+    if !body.is_empty() {
+        decode_optional_columns(&mut body, &mut transfers)?;
+    }
+    body.is_empty().then_some(transfers)
 }
 
 fn decode_decisions(body: &mut &[u8], count: usize) -> Option<Vec<ExportedTransfer>> {

@@ -4,6 +4,7 @@
 //! Requests are stored in the log, so the meaning of a version never changes. A body can start at
 //! any address, which is why decoded items are [`Unalign`]ed.
 
+pub mod accounts;
 mod column;
 pub mod history;
 mod items;
@@ -87,6 +88,13 @@ pub enum Operation {
     LookupHolds = 23,
     /// A read whose items are [`ReferenceKey`]s.
     LookupReferences = 24,
+    /// A read whose item is an [`AccountSearch`](accounts::AccountSearch).
+    ListAccountTransfers = 25,
+    /// A read of an [`AccountPage`](accounts::AccountPage). Its item is an op, and the index of the first account.
+    ListAccounts = 26,
+    /// A read of a [`PostingPage`](accounts::PostingPage) from an op on. Its items are the index of the first account, and the
+    /// last op that counts for each page of accounts.
+    ListPostings = 27,
 }
 
 define_records! {

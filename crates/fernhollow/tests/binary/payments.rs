@@ -95,3 +95,49 @@ fn account_is_frozen_swept_and_closed() {
         "debit_account_closed",
     );
 }
+
+#[test]
+fn statement_and_trial_balance_read_stored_and_unsaved_transfers() {
+    let cluster = TestCluster::create(1);
+    let processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    cluster.run_client("create-account 3 --ledger 392");
+    cluster.submit_transfer("--from 2 --to 1 --amount 30 --reference 9");
+    tokio::runtime::Runtime::new().unwrap().block_on(cluster.take_checkpoint());
+    drop(processes);
+    let _processes = cluster.start_replicas();
+    cluster.submit_transfer("--from 2 --to 1 --amount 5 --pending");
+    cluster.submit_transfer(&format!("--from 1 --to 2 --amount {}", u64::MAX));
+    let read_rows = |arguments: &str| -> Vec<Value> {
+        cluster
+            .run_client(&format!("{arguments} --json"))
+            .lines()
+            .map(|line| line.parse().unwrap())
+            .collect()
+    };
+    let rows = read_rows("statement 2");
+    let summaries = rows
+        .iter()
+        .map(|it| format!("{} {} {}", it["kind"], it["debit"], it["balance"]).replace('"', ""));
+    assert_eq!(
+        Vec::from_iter(summaries),
+        ["transfer 0 100", "transfer 30 70", "hold 0 70", "transfer 0 18446744073709551685"]
+    );
+    assert_eq!(
+        read_rows("statement 2 --newest-first --limit 2"),
+        [rows[3].clone(), rows[2].clone()]
+    );
+    let [from_time, to_time] = [1, 3].map(|index| rows[index]["time"].as_str().unwrap());
+    assert_eq!(
+        read_rows(&format!("statement 2 --from-time {from_time} --to-time {to_time}")),
+        rows[1..3]
+    );
+    cluster.expect_failure("statement 4", "account 4 does not exist");
+
+    let accounts = read_rows(&format!("export-accounts --at-time {to_time}"));
+    assert_eq!(Vec::from_iter(accounts.iter().map(|it| &it["balance"])), ["-70", "70", "0"]);
+    assert_eq!(read_rows(&format!("balance 1 2 3 --at-time {to_time}")), accounts);
+    let op = &rows[2]["op"];
+    let expected = format!("{op},1,2,130,130,5,5,70,70\n{op},392,1,0,0,0,0,0,0\n");
+    assert!(cluster.run_client(&format!("trial-balance --at-op {op} --csv")).ends_with(&expected));
+}

@@ -492,13 +492,16 @@ fn snapshot_that_outlives_a_restore_does_not_affect_the_ledger() {
 }
 
 #[test]
-fn snapshot_and_restore_pin_every_chunk_except_the_id_index() {
+fn snapshot_and_restore_pin_every_chunk_except_the_indexes() {
     let mut ledger = TestLedger::new();
     ledger.create_transfer(build_transfer(START_MS, 0));
     ledger.take_checkpoint();
     let written = std::mem::take(&mut *ledger.store.pinned_chunks.lock().unwrap());
     let chunks = ledger.checkpoint.get_manifest().iter_chunks();
-    assert_eq!(chunks.filter(|id| !written.contains(id)).count(), 1);
+    assert_eq!(
+        chunks.filter(|id| !written.contains(id)).count(),
+        1 + usize::from(ledger.format >= 6)
+    );
 
     ledger.restore_checkpoint();
 
@@ -514,13 +517,26 @@ fn chunk_with_an_invalid_format_is_a_fatal_error() {
     ledger.take_checkpoint();
     let query = encode_request(Operation::LookupTransfers, &[transfer.id]);
     let keys: Vec<_> = ledger.checkpoint.iter_chunks(0..=u128::MAX).collect();
-    assert_eq!(keys.len(), 3, "expected one chunk each of fields, totals and ids");
+    assert_eq!(
+        keys.len(),
+        3 + usize::from(ledger.format >= 6),
+        "expected one chunk each of fields, totals and the indexes"
+    );
+    let ops = fernhollow::wire::history::ExportRange { first_op: 1, last_op: u64::MAX };
+    let search = fernhollow::wire::accounts::AccountSearch {
+        account_id: 1,
+        ops,
+        min_count: 1,
+        is_descending: 0,
+    };
+    let search = encode_request(Operation::ListAccountTransfers, &[search]);
     for (key, size) in keys {
         let mut writer = CheckpointWriter::new(&ledger.checkpoint);
         writer.write_chunk(key, &vec![0xff; size]).unwrap();
         let (checkpoint, _) = writer.finish_checkpoint().unwrap();
         let result = (ledger.ledger.restore(&checkpoint))
-            .and_then(|()| answer_query(&mut ledger.ledger, &query, &checkpoint).map(drop));
+            .and_then(|()| answer_query(&mut ledger.ledger, &query, &checkpoint))
+            .and_then(|_| answer_query(&mut ledger.ledger, &search, &checkpoint).map(drop));
         assert!(matches!(result, Err(CheckpointError::Fatal(_))), "key {key:#x}: {result:?}");
     }
 }

@@ -9,6 +9,9 @@ use crate::fixture::{DAY_MS, PERIOD_MS, START_MS, TestLedger, build_state, build
 
 const DATE_MS: u64 = START_MS - 3_600_000;
 
+/// The account index follows it.
+const LAST_ID_INDEX_KEY: u128 = (15 << 124) - 1;
+
 /// Builds transfers with consecutive suffixes, whose id times cycle through `times_ms`.
 fn build_transfers(times_ms: Range<u64>, suffixes: Range<u128>) -> Vec<Transfer> {
     times_ms.cycle().zip(suffixes).map(|(time_ms, it)| build_transfer(time_ms, it)).collect()
@@ -117,7 +120,7 @@ fn repeated_id_has_its_first_outcome_and_checkpoints_do_not_depend_on_restores()
         ledger.now_ms += DAY_MS;
         ledger.create_transfer(build_transfer(ledger.now_ms, 0));
         roots.push(ledger.take_checkpoint());
-        assert_eq!(ledger.checkpoint.iter_chunks(12 << 124..=u128::MAX).count(), 0);
+        assert_eq!(ledger.checkpoint.iter_chunks(12 << 124..=LAST_ID_INDEX_KEY).count(), 0);
         assert_eq!(ledger.lookup_transfer(stored[39_999].id), last_state);
         let unused_id = build_transfer(DATE_MS, 40_000).id;
         assert_eq!(ledger.lookup_transfer(unused_id), TransferState::NotFound);
@@ -163,9 +166,9 @@ fn ids_of_a_clock_take_the_same_space_as_in_the_fifth_format() {
             ledger.take_checkpoint();
             // The manifest's root is excluded, because it has digests from format 6 on.
             let history = ledger.checkpoint.get_history();
-            let history_chunks = history.iter_chunks(0..=u128::MAX).map(Result::unwrap);
+            let history_chunks = history.iter_chunks(0..=LAST_ID_INDEX_KEY).map(Result::unwrap);
             let sizes = history_chunks.map(|chunk| (chunk.get_key(), chunk.get_size()));
-            Vec::from_iter(sizes.chain(ledger.checkpoint.iter_chunks(0..=u128::MAX)))
+            Vec::from_iter(sizes.chain(ledger.checkpoint.iter_chunks(0..=LAST_ID_INDEX_KEY)))
         });
         assert_eq!(fifth_sizes, sixth_sizes, "delays of {delays_ms:?} ms");
     }

@@ -21,6 +21,7 @@ mod rules;
 mod second_format;
 mod simulation;
 mod space;
+mod statements;
 mod steps;
 mod store;
 mod window;

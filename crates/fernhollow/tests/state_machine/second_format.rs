@@ -12,6 +12,7 @@ const LATER_FORMAT_TESTS: &[&str] = &[
     "payment_model::",
     "payments::",
     "space::",
+    "statements::",
     "write_times::",
     "deletion::unfinished_deletion_finds_its_transfer_after_a_later_one_has_freed_it",
     "deletion::deletion_of_a_whole_chunk_finds_its_transfer_without_the_archive",

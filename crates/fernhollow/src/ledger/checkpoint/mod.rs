@@ -28,10 +28,12 @@ use super::account_fields::FieldTable;
 use super::first_format::{self, FirstFormatIds};
 use super::history::{ClosedIds, FutureRecords, IdWindow, RecordRange, Span, list_period_spans};
 use super::id_filter::{FilterBuilder, IdFilter, find_late_start_ms};
-use super::journal::{HistoryEdits, JournalChanges, JournalState, WriteTimes, write_copy};
+use super::journal::{
+    HistoryEdits, IndexChanges, JournalChanges, JournalState, WriteTimes, write_copy,
+};
 use super::tables::{TableHeader, TableSnapshot, Tables};
 use super::user_data::UserDataTable;
-use super::{Counters, FIRST_FORMAT, FOURTH_FORMAT, Ledger, LedgerLimits};
+use super::{Counters, FIRST_FORMAT, FOURTH_FORMAT, Ledger, LedgerLimits, SIXTH_FORMAT};
 
 const FORMAT_VERSION: u32 = 2;
 /// The version of a value with `deleted_ids`. An older binary would ignore them, and must refuse it.
@@ -163,7 +165,19 @@ impl LedgerSnapshot {
         };
         if writer.get_format() >= FOURTH_FORMAT {
             // A segment has the highest stamp so far, so the stamps ascend, and end at the last transfer.
-            journal.write_changes(writer, &changes, filter)?;
+            let written = journal.write_changes(writer, &changes, filter)?;
+            if writer.get_format() >= SIXTH_FORMAT {
+                let (records, account_count) = (&self.records[..], header.mark.account_count);
+                let mut total_writer =
+                    self.total_writer.lock().map_err(CheckpointError::from_cause)?;
+                IndexChanges {
+                    records,
+                    written: &written,
+                    account_count,
+                    closed_groups: &copied_groups,
+                }
+                .write_runs(writer, total_writer.lend_buffer(2 * written.page_indexes.len()))?;
+            }
             let last_range = self.records.iter().rfind(|range| !range.indexes.is_empty());
             let last_record = last_range.map(|range| range.page.get_record(range.indexes.end - 1));
             self.write_totals(

@@ -37,6 +37,8 @@ pub(in crate::ledger) enum ChunkKind {
     WideOpenIndex = 12,
     WideDenseIndex = 13,
     WideSparseIndex = 14,
+    /// A further bit separates its ordinary chunks from those of the history.
+    AccountIndex = 15,
 }
 
 impl ChunkKind {

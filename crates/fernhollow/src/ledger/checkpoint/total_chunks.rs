@@ -7,7 +7,7 @@
 use std::io;
 
 use vsrlog::{Bytes, Checkpoint, CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE};
-use zerocopy::FromZeros;
+use zerocopy::{FromBytes, IntoBytes};
 
 use super::build_format_error;
 use super::packing::Layout;
@@ -31,7 +31,8 @@ type IncrementLayout = Layout<3>;
 
 /// One side of a successful transfer, in 8 bytes. From the lowest bit, it has the number of the total in
 /// its group, whether it is the second posting of a large amount, and its part of the amount.
-#[derive(Clone, Copy, FromZeros)]
+#[derive(Clone, Copy, FromBytes, IntoBytes)]
+#[repr(transparent)]
 struct Posting(u64);
 
 impl Posting {
@@ -83,6 +84,13 @@ impl TotalWriter {
     /// Commits the buffer for a checkpoint of `record_count` records in the background.
     pub(in crate::ledger) fn reserve_memory(&mut self, record_count: usize) {
         self.postings.reserve_memory(2 * record_count);
+    }
+
+    /// Returns `length` words of the buffer of postings, which is unused between two calls of [`Self::write_totals`].
+    pub(super) fn lend_buffer(&mut self, length: usize) -> &mut [u64] {
+        self.postings.clear_rows();
+        FromBytes::mut_from_bytes(self.postings.append_rows(length).as_mut_bytes())
+            .expect("a posting is one word")
     }
 
     /// Adds the successful transfers in `records` to the totals of `account_count` accounts. Each of

@@ -144,6 +144,10 @@ impl IdHistory {
         self.records.share_records(numbers)
     }
 
+    pub(super) fn share_unsaved_blocks(&mut self) -> Vec<Arc<[RecordRange]>> {
+        self.records.share_unsaved_blocks()
+    }
+
     pub(super) fn start_closed_ids(&mut self) {
         self.window.start_closed_ids();
     }

@@ -14,6 +14,9 @@ use super::record::{
 };
 use crate::table::RowPool;
 
+/// The records of a block of [`RecentRecords::share_unsaved_blocks`].
+const BLOCK_RECORDS: u64 = 32 * PAGE_RECORDS as u64;
+
 pub(in crate::ledger) struct RecentRecords {
     /// The first one holds the record with `first_number`, unless the open page does.
     full_pages: VecDeque<Arc<RecordPage>>,
@@ -30,6 +33,8 @@ pub(in crate::ledger) struct RecentRecords {
     end_number: u64,
     /// The memory of the extras of `full_pages`.
     extra_bytes: usize,
+    /// The first blocks of unsaved records, once a read has needed them.
+    shared_blocks: Vec<Arc<[RecordRange]>>,
 }
 
 impl RecentRecords {
@@ -45,6 +50,7 @@ impl RecentRecords {
             first_uncaptured_number: 0,
             end_number: 0,
             extra_bytes: 0,
+            shared_blocks: Vec::new(),
         })
     }
 
@@ -158,6 +164,20 @@ impl RecentRecords {
         ranges
     }
 
+    /// Shares all unsaved records. Full blocks are kept for the next call, which therefore touches few pages.
+    pub(super) fn share_unsaved_blocks(&mut self) -> Vec<Arc<[RecordRange]>> {
+        loop {
+            let block = self.first_unsaved_number / BLOCK_RECORDS + self.shared_blocks.len() as u64;
+            let (start, end) =
+                (self.first_unsaved_number.max(block * BLOCK_RECORDS), (block + 1) * BLOCK_RECORDS);
+            let ranges = self.share_records(start..end.min(self.end_number)).into();
+            if end > self.end_number {
+                return self.shared_blocks.iter().cloned().chain([ranges]).collect();
+            }
+            self.shared_blocks.push(ranges);
+        }
+    }
+
     /// Returns the records since the previous capture.
     pub(super) fn capture_records(&mut self) -> Vec<RecordRange> {
         assert_eq!(
@@ -171,6 +191,7 @@ impl RecentRecords {
     /// Notes that the latest checkpoint now holds the captured records.
     pub(super) fn finish_checkpoint(&mut self) {
         self.first_unsaved_number = self.first_uncaptured_number;
+        self.shared_blocks.clear();
     }
 
     /// Evicts saved records until `cache_size` records remain.

@@ -50,6 +50,10 @@ impl TransferAdder {
         self.accounts[&row].1
     }
 
+    pub(in crate::ledger) fn add_records(&mut self, records: &[FullRecord]) {
+        records.iter().for_each(|record| add_record(&mut self.accounts, self.first_op, record));
+    }
+
     pub(in crate::ledger) fn add_ranges(&mut self, ranges: &[RecordRange]) {
         for range in ranges {
             for (index, record) in range.indexes.clone().zip(range.iter_records()) {
@@ -152,16 +156,29 @@ impl JournalView {
             return self.sum_first_format(ops, adder);
         }
         let TransferAdder { first_op, accounts, filter } = adder;
-        let chunks = self.list_chunks(ops, STEP_SIZE, MAX_STEP_CHUNK_COUNT)?;
+        let is_selected = |[debit, credit]: [u64; 2]| {
+            filter[debit as usize % FILTER_SIZE] | filter[credit as usize % FILTER_SIZE]
+        };
+        let add_record = |record| add_record(accounts, *first_op, &record);
+        Ok(self.begin_progress(
+            self.visit_stored(ops, MAX_STEP_CHUNK_COUNT, is_selected, add_record)? + 1,
+        ))
+    }
+
+    /// Passes the records of the first chunks of `ops` to `visit`, if `is_selected` holds for their rows. Returns the last op of
+    /// `ops` that those chunks cover. They can also have other ops.
+    pub(in crate::ledger) fn visit_stored(
+        &self,
+        ops: ExportRange,
+        max_chunk_count: usize,
+        is_selected: impl Fn([u64; 2]) -> bool,
+        mut visit: impl FnMut(FullRecord),
+    ) -> Result<u64, CheckpointError> {
+        let chunks = self.list_chunks(ops, STEP_SIZE, max_chunk_count)?;
         for (chunk, bytes) in chunks.iter().zip(self.source.read_chunks(&chunks)?) {
-            let is_selected = |[debit, credit]: [u64; 2]| {
-                filter[debit as usize % FILTER_SIZE] | filter[credit as usize % FILTER_SIZE]
-            };
-            visit_records(chunk.get_key(), &bytes, is_selected, |record| {
-                add_record(accounts, *first_op, &record);
-            })?;
+            visit_records(chunk.get_key(), &bytes, &is_selected, &mut visit)?;
         }
-        Ok(self.begin_progress(self.get_covered_op(&chunks, ops) + 1))
+        Ok(self.get_covered_op(&chunks, ops))
     }
 
     /// A transfer whose result is lost makes the ops up to its own incomplete.

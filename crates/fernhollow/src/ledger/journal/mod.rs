@@ -4,6 +4,7 @@
 //! Nothing in the history is rewritten, and the stamp of each chunk is an op. `journal/book-of-record.md`
 //! compares the alternatives.
 
+mod account_index;
 mod balances;
 mod chunk_cache;
 mod deletion_results;
@@ -28,6 +29,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use vsrlog::{CheckpointError, CheckpointWriter};
 
+pub(super) use self::account_index::{AccountScan, IndexChanges};
 pub(super) use self::balances::TransferAdder;
 pub(super) use self::chunk_cache::ChunkCache;
 use self::deletion_results::SampledOps;
@@ -43,6 +45,7 @@ pub(super) use self::relocation::compute_max_copied_count;
 use self::residency::{Residency, join_ranges};
 pub(super) use self::source::{ChunkSource, StoredChunk};
 pub(super) use self::time_search::TimeSearch;
+use self::transfer_chunks::WrittenChunks;
 pub(super) use self::view::{JournalView, resolve_records, resolve_transfer};
 pub(super) use self::write_times::{WriteTime, WriteTimes};
 use super::first_format::FirstFormatIds;
@@ -74,6 +77,9 @@ pub(super) struct JournalState {
     /// Contains the time of each id with a wide hash.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     wide_times_ms: Option<RangeInclusive<u64>>,
+    /// The account index has the transfers from this op on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    first_indexed_op: Option<u64>,
     /// Derived from the checkpoint's edits. It is `None` until there is a checkpoint in the current format.
     #[serde(skip)]
     last_required_op: Option<u64>,
@@ -91,6 +97,7 @@ impl PartialEq for JournalState {
             write_times,
             sampled_ops,
             wide_times_ms,
+            first_indexed_op,
             last_required_op: _,
         } = self;
         *last_op == other.last_op
@@ -101,6 +108,7 @@ impl PartialEq for JournalState {
             && *write_times == other.write_times
             && *sampled_ops == other.sampled_ops
             && *wide_times_ms == other.wide_times_ms
+            && *first_indexed_op == other.first_indexed_op
     }
 }
 
@@ -199,7 +207,7 @@ impl JournalState {
         writer: &mut CheckpointWriter<'_>,
         changes: &JournalChanges<'_>,
         filter: &mut FilterBuilder,
-    ) -> Result<(), CheckpointError> {
+    ) -> Result<WrittenChunks, CheckpointError> {
         let &JournalChanges { records, spans, window, edits, write_op, checkpoint_count, .. } =
             changes;
         let written = transfer_chunks::write_records(writer, records)?;
@@ -212,11 +220,11 @@ impl JournalState {
         }
         let (residency, next_op) = (&mut self.residency, write_op + 1);
         let stamps = if writer.get_format() >= FOURTH_FORMAT {
-            residency.update_intervals(written.summaries, window, write_op);
+            residency.update_intervals(written.summaries.clone(), window, write_op);
             // A merged run can have entries of pinned ops, and must then stay as long as their copies.
             MinStamps { dense: 0, sparse: if residency.has_pinned_ops() { next_op } else { 0 } }
         } else {
-            residency.update_legacy_intervals(written.summaries, window);
+            residency.update_legacy_intervals(written.summaries.clone(), window);
             MinStamps { dense: write_op, sparse: write_op }
         };
         let selector = (writer.get_format() >= SIXTH_FORMAT).then(|| WidthSelector::new(records));
@@ -231,6 +239,9 @@ impl JournalState {
             .reduce(|first, second| join_ranges(&first, &second));
         self.write_times.write_chunks(writer, changes.write_times, last_transfer_op)?;
         residency.relocate_pinned_ops(writer, window, self.last_op, next_op)?;
+        if writer.get_format() >= SIXTH_FORMAT {
+            self.first_indexed_op.get_or_insert(self.last_op + 1);
+        }
         self.last_op = write_op;
         self.late_start_ms = find_late_start_ms(spans).or(self.late_start_ms);
         writer.release_history_before(self.residency.get_resident_stamp());
@@ -249,6 +260,6 @@ impl JournalState {
             }
         }
         self.update_last_required_op(edits);
-        Ok(())
+        Ok(written)
     }
 }

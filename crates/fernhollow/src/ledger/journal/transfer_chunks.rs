@@ -132,6 +132,7 @@ fn take_extras(bytes: &mut &[u8], is_invalid: bool, has_details: bool) -> Option
 }
 
 /// What the residency of a chunk depends on.
+#[derive(Clone)]
 pub(super) struct ChunkSummary {
     pub(super) last_op: u64,
     pub(super) timestamp_ms: u64,
@@ -140,10 +141,10 @@ pub(super) struct ChunkSummary {
 
 /// What [`write_records`] wrote.
 #[derive(Default)]
-pub(super) struct WrittenChunks {
+pub(in crate::ledger) struct WrittenChunks {
     pub(super) summaries: Vec<ChunkSummary>,
     /// For each record, the index of its page in its chunk.
-    pub(super) page_indexes: Vec<u8>,
+    pub(in crate::ledger) page_indexes: Vec<u8>,
 }
 
 #[derive(Default)]

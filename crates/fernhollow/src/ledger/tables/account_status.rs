@@ -1,5 +1,7 @@
 //! What only some accounts have: pending totals, controls, and a limit on the credit side.
 
+use std::ops::Range;
+
 use foldhash::HashMap;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -75,6 +77,16 @@ impl StatusTable {
             true => self.shards[row as usize / SHARD_ROWS][&row],
             false => AccountStatus::new(row),
         }
+    }
+
+    /// Returns the statuses that the table has of `rows`, in any order.
+    pub(in crate::ledger) fn list_statuses(&self, rows: Range<AccountRow>) -> Vec<AccountStatus> {
+        let shards = self
+            .shards
+            .iter()
+            .take((rows.end as usize).div_ceil(SHARD_ROWS))
+            .skip(rows.start as usize / SHARD_ROWS);
+        shards.flat_map(HashMap::values).filter(|it| rows.contains(&it.row)).copied().collect()
     }
 
     /// Replaces the status of `status.row`, and returns the previous one.

@@ -1,0 +1,233 @@
+//! Statements: the successful transfers of one account, each with the totals after it.
+
+use vsrlog::{CallError, ClientError, OpNumber};
+
+use super::{LedgerClient, LedgerError, check_batch_size, start_call};
+use crate::decisions::ExportedTransfer;
+use crate::records::{Account, AccountTotals, define_records};
+use crate::wire::accounts::{AccountSearch, AccountTransfers, AvailableOps};
+use crate::wire::history::ExportRange;
+use crate::wire::{LedgerTime, Operation, encode_request};
+
+/// Selects the rows of a statement. The default has no bounds, and ascends.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StatementQuery {
+    /// The id of the account.
+    pub account_id: u128,
+    /// The statement has the transfers from this log time on, in Unix nanoseconds.
+    pub from_time_ns: Option<u64>,
+    /// The statement has the transfers before this log time.
+    pub to_time_ns: Option<u64>,
+    /// Whether it begins with the latest transfer.
+    pub is_newest_first: bool,
+}
+
+define_records! {
+    /// Where a statement continues. Its bytes can be stored, and any client of the cluster can use them.
+    StatementCursor {
+        /// The id of the account.
+        account_id: u128,
+        /// The totals between the rows that were returned and the next one.
+        totals: AccountTotals,
+        /// The ops that have further rows.
+        ops: ExportRange,
+        /// The rows of the next op that were returned.
+        skipped_count: u64,
+        /// 1 if the statement descends, else 0.
+        is_newest_first: u64,
+    }
+}
+
+/// A transfer in a statement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct StatementRow {
+    /// It has succeeded, and one of its accounts is that of the statement.
+    pub exported: ExportedTransfer,
+    /// The totals of that account after it.
+    pub totals: AccountTotals,
+}
+
+/// Consecutive rows of a statement.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct StatementPage {
+    /// The account as it was created.
+    pub account: Account,
+    /// Its totals before the earliest of `rows`, or at their position if there are none.
+    pub opening_totals: AccountTotals,
+    /// In the order of the statement.
+    pub rows: Vec<StatementRow>,
+    /// It exists if more rows follow.
+    pub cursor: Option<StatementCursor>,
+    /// If this is above 1, a statement without a start lacks the earlier ops. They are deleted, or release 0.1.0
+    /// stored them.
+    pub first_available_op: OpNumber,
+}
+
+/// Fails unless the ops from `first_op` on are available.
+pub(super) fn check_availability(
+    available_ops: AvailableOps,
+    first_op: u64,
+) -> Result<(), LedgerError> {
+    if first_op < available_ops.first_retained_op {
+        Err(ClientError::from(CallError::Trimmed {
+            first_op: OpNumber(available_ops.first_retained_op),
+        })
+        .into())
+    } else if first_op < available_ops.first_journal_op {
+        Err(LedgerError::FirstFormatHistory { first_op: OpNumber(available_ops.first_journal_op) })
+    } else {
+        Ok(())
+    }
+}
+
+impl LedgerClient {
+    /// Returns the first 1 to [`MAX_BATCH_SIZE`](crate::MAX_BATCH_SIZE) rows of a statement, which ends with the latest write
+    /// before the call. It fails with [`CallError::Trimmed`] if it has a start, and transfers from then on are deleted.
+    pub fn get_statement(
+        &self,
+        query: StatementQuery,
+        max_row_count: usize,
+    ) -> impl Future<Output = Result<StatementPage, LedgerError>> + Send + use<> {
+        let client = self.clone();
+        start_call(async move { client.read_first_page(query, max_row_count).await })
+    }
+
+    /// Returns the next rows of a statement.
+    pub fn continue_statement(
+        &self,
+        cursor: StatementCursor,
+        max_row_count: usize,
+    ) -> impl Future<Output = Result<StatementPage, LedgerError>> + Send + use<> {
+        let client = self.clone();
+        start_call(async move {
+            check_batch_size(max_row_count)?;
+            // A restore may have discarded ops that the totals include.
+            client.client.resolve_position(OpNumber(cursor.ops.last_op.saturating_add(1))).await?;
+            let (_, reply) = client.search_account(&cursor, cursor.ops, max_row_count).await?;
+            client.fill_page(cursor, reply, max_row_count).await
+        })
+    }
+
+    /// Returns the first op with a transfer from `timestamp_ns` on, or an op that has not been written.
+    async fn find_bound(&self, timestamp_ns: u64) -> Result<u64, LedgerError> {
+        match self.find_op_at_time(timestamp_ns).await {
+            Err(LedgerError::FutureTime { .. }) => Ok(u64::MAX),
+            result => Ok(result?.0),
+        }
+    }
+
+    async fn read_first_page(
+        &self,
+        query: StatementQuery,
+        max_row_count: usize,
+    ) -> Result<StatementPage, LedgerError> {
+        check_batch_size(max_row_count)?;
+        let mut ops = ExportRange { first_op: 0, last_op: u64::MAX };
+        if let Some(timestamp_ns) = query.to_time_ns {
+            ops.last_op = self.find_bound(timestamp_ns).await?.saturating_sub(1);
+        }
+        if let Some(timestamp_ns) = query.from_time_ns {
+            ops.first_op = self.find_bound(timestamp_ns).await?;
+        }
+        let mut cursor = StatementCursor {
+            account_id: query.account_id,
+            is_newest_first: query.is_newest_first.into(),
+            ..StatementCursor::default()
+        };
+        let (time, reply) = self.search_account(&cursor, ops, max_row_count).await?;
+        let last_op = ops.last_op.min(time.write_op);
+        let first_op =
+            query.from_time_ns.map_or(reply.available_ops.get_first_op(), |_| ops.first_op);
+        cursor.ops = ExportRange { first_op: first_op.clamp(1, last_op + 1), last_op };
+        check_availability(reply.available_ops, cursor.ops.first_op)?;
+        cursor.totals = match if query.is_newest_first { last_op } else { cursor.ops.first_op - 1 }
+        {
+            op if op == time.write_op => reply.state.get_totals(),
+            0 => AccountTotals::default(),
+            op => self.read_past_states(OpNumber(op), &[query.account_id]).await?.1[0]
+                .unwrap_or_default()
+                .get_totals(),
+        };
+        self.fill_page(cursor, reply, max_row_count).await
+    }
+
+    /// Reads one step of the search for `row_count` rows after `cursor`, and for one more.
+    async fn search_account(
+        &self,
+        cursor: &StatementCursor,
+        ops: ExportRange,
+        row_count: usize,
+    ) -> Result<(LedgerTime, AccountTransfers), LedgerError> {
+        let (account_id, min_count) =
+            (cursor.account_id, cursor.skipped_count.saturating_add(row_count as u64 + 1));
+        let search =
+            AccountSearch { account_id, ops, min_count, is_descending: cursor.is_newest_first };
+        let reply = self
+            .start_read(encode_request(Operation::ListAccountTransfers, &[search]), None)
+            .await?;
+        let (time, reply) = AccountTransfers::decode(&reply.body)?;
+        if reply.state.account.id == 0 {
+            return Err(LedgerError::AccountNotFound { account_id });
+        }
+        Ok((time, reply))
+    }
+
+    /// Returns the rows after `cursor`. `reply` is the first step of their search.
+    async fn fill_page(
+        &self,
+        mut cursor: StatementCursor,
+        mut reply: AccountTransfers,
+        max_row_count: usize,
+    ) -> Result<StatementPage, LedgerError> {
+        let (mut rows, first_totals, mut skipped_count) =
+            (Vec::new(), cursor.totals, cursor.skipped_count as usize);
+        check_availability(reply.available_ops, cursor.ops.first_op)?;
+        let has_more_rows = 'search: loop {
+            let transfers = std::mem::take(&mut reply.transfers);
+            let start = skipped_count.min(transfers.len());
+            skipped_count -= start;
+            for exported in &transfers[start..] {
+                if rows.len() == max_row_count {
+                    break 'search true;
+                }
+                rows.push(cursor.advance_over(exported));
+            }
+            let ops = reply.remaining_ops;
+            if ops.first_op > ops.last_op {
+                break false;
+            }
+            reply = self.search_account(&cursor, ops, max_row_count - rows.len()).await?.1;
+            check_availability(reply.available_ops, ops.first_op)?;
+        };
+        Ok(StatementPage {
+            account: reply.state.account,
+            opening_totals: if cursor.is_newest_first != 0 { cursor.totals } else { first_totals },
+            rows,
+            cursor: has_more_rows.then_some(cursor),
+            first_available_op: OpNumber(reply.available_ops.get_first_op()),
+        })
+    }
+}
+
+impl StatementCursor {
+    /// Moves past `exported`, which is the next transfer, and returns its row.
+    fn advance_over(&mut self, exported: &ExportedTransfer) -> StatementRow {
+        let (is_newest_first, previous_totals) = (self.is_newest_first != 0, self.totals);
+        let next_op = if is_newest_first { &mut self.ops.last_op } else { &mut self.ops.first_op };
+        let is_same_op = std::mem::replace(next_op, exported.op.0) == exported.op.0;
+        self.skipped_count = if is_same_op { self.skipped_count + 1 } else { 1 };
+        let is_credit = exported.transfer.credit_account_id == self.account_id;
+        let change = AccountTotals::from_amounts(exported.amounts, is_credit);
+        self.totals = if is_newest_first {
+            previous_totals.subtract_totals(change)
+        } else {
+            previous_totals.add_totals(change)
+        };
+        StatementRow {
+            exported: *exported,
+            totals: if is_newest_first { previous_totals } else { self.totals },
+        }
+    }
+}

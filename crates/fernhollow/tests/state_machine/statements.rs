@@ -1,0 +1,190 @@
+//! The account index and the list of accounts agree with the export, wherever the records are.
+
+use std::collections::BTreeMap;
+
+use fernhollow::wire::accounts::{
+    AccountPage, AccountSearch, AccountTransfers, PAGE_ACCOUNT_COUNT, PostingPage,
+};
+use fernhollow::wire::history::{ExportRange, encode_query_at};
+use fernhollow::wire::{Operation, encode_request};
+use fernhollow::{AccountState, AccountTotals, ExportedTransfer, MAX_BATCH_SIZE, TransferResult};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::checkpoints::{create_numbered_accounts, generate_transfers};
+use crate::fixture::{CURRENT_FORMAT, TestLedger};
+use crate::payment_model::Model;
+
+const ALL_OPS: ExportRange = ExportRange { first_op: 0, last_op: u64::MAX };
+
+impl TestLedger {
+    fn read_search_step(&mut self, search: AccountSearch) -> AccountTransfers {
+        let reply = self.read_query(&encode_request(Operation::ListAccountTransfers, &[search]));
+        AccountTransfers::decode(&reply).unwrap().1
+    }
+
+    /// Returns the transfers of all steps, in the order of the log.
+    fn search_account(&mut self, mut search: AccountSearch) -> Vec<ExportedTransfer> {
+        let mut transfers = Vec::new();
+        while search.ops.first_op <= search.ops.last_op {
+            let step = self.read_search_step(search);
+            assert_ne!(step.remaining_ops, search.ops);
+            search.ops = step.remaining_ops;
+            transfers.extend(step.transfers);
+        }
+        if search.is_descending != 0 {
+            transfers.reverse();
+        }
+        transfers
+    }
+
+    /// Compares searches of random ops and in both orders with the export from `first_op` on.
+    fn check_searches(&mut self, rng: &mut SmallRng, first_op: u64, account_ids: &[u128]) {
+        let exported = self.export_transfers(first_op).unwrap();
+        for &account_id in account_ids {
+            let own_transfers = Vec::from_iter(exported.iter().filter(|it| {
+                it.result == Some(TransferResult::Ok)
+                    && [it.transfer.debit_account_id, it.transfer.credit_account_id]
+                        .contains(&account_id)
+            }));
+            let first_op = rng.random_range(0..=self.op.0);
+            for ops in
+                [ALL_OPS, ExportRange { first_op, last_op: rng.random_range(first_op..=self.op.0) }]
+            {
+                let expected = own_transfers
+                    .iter()
+                    .copied()
+                    .filter(|it| (ops.first_op..=ops.last_op).contains(&it.op.0));
+                for is_descending in [0, 1] {
+                    let search = AccountSearch {
+                        account_id,
+                        ops,
+                        min_count: 1 << rng.random_range(0..12),
+                        is_descending,
+                    };
+                    assert!(self.search_account(search).iter().eq(expected.clone()), "{search:?}");
+                }
+            }
+        }
+    }
+
+    /// Returns all accounts after `op`, as a client computes them.
+    fn list_accounts(&mut self, op: u64) -> Vec<AccountState> {
+        let (mut states, mut last_ops) = (Vec::new(), vec![0]);
+        while states.len() < self.ledger.get_summary().account_count as usize {
+            let query = encode_request(Operation::ListAccounts, &[[op, states.len() as u64]]);
+            let page = AccountPage::decode(&self.read_query(&query)).unwrap();
+            assert!(states.len().is_multiple_of(PAGE_ACCOUNT_COUNT));
+            states.extend(page.states);
+            last_ops.push(page.op);
+        }
+        let mut next_op = op + 1;
+        while last_ops.iter().any(|&last_op| last_op >= next_op) {
+            let query = encode_query_at(Operation::ListPostings, next_op, &last_ops);
+            let page = PostingPage::decode(&self.read_query(&query)).unwrap();
+            for posting in page.postings {
+                let state = &mut states[posting.number as usize / 2];
+                let totals = state.get_totals().subtract_totals(AccountTotals::from_amounts(
+                    posting.amounts,
+                    posting.number % 2 == 1,
+                ));
+                let AccountTotals { debits, credits, debits_pending, credits_pending } = totals;
+                *state =
+                    AccountState { debits, credits, debits_pending, credits_pending, ..*state };
+            }
+            next_op = page.next_op;
+        }
+        states
+    }
+
+    /// Adds a batch in which a tenth of the transfers name account 1.
+    fn add_skewed_batch(&mut self, rng: &mut SmallRng, account_count: u128, size: usize) {
+        let mut transfers = generate_transfers(rng, self.now_ms, account_count, size);
+        transfers.iter_mut().step_by(10).for_each(|transfer| transfer.credit_account_id = 1);
+        self.create_transfers(&transfers);
+    }
+}
+
+#[test]
+fn searches_and_lists_include_holds_and_expiries() {
+    for seed in 0..6 {
+        let (mut model, rng) = (Model::generate(seed, 200), &mut SmallRng::seed_from_u64(seed));
+        let ledger = &mut model.replicas[1];
+        let ids = Vec::from_iter(ledger.list_accounts(ledger.op.0).iter().map(|it| it.account.id));
+        ledger.check_searches(rng, 1, &ids);
+        for (&op, expected) in model.states_by_op.iter().step_by(5) {
+            let totals = BTreeMap::from_iter(
+                ledger.list_accounts(op).iter().map(|it| (it.account.id, it.get_totals())),
+            );
+            assert_eq!(totals.len(), ids.len());
+            for state in expected {
+                assert_eq!(totals[&state.account.id], state.get_totals(), "op {op}");
+                assert_eq!(
+                    ledger.read_past_states(op, &[state.account.id]).unwrap()[0].get_totals(),
+                    state.get_totals()
+                );
+            }
+        }
+    }
+}
+
+/// The first checkpoints have no index, open runs are merged and closed, and the last records are unsaved.
+#[test]
+fn searches_and_lists_agree_with_the_export_across_groups_runs_and_an_upgrade() {
+    const ACCOUNT_COUNT: u128 = 270_000;
+    let (mut ledger, rng) = (TestLedger::new(), &mut SmallRng::seed_from_u64(1));
+    create_numbered_accounts(&mut ledger, ACCOUNT_COUNT);
+    let (sample_ids, mut samples) = (Vec::from_iter((1..=ACCOUNT_COUNT).step_by(101)), Vec::new());
+    for round in 0..200 {
+        ledger.format = if round < 15 { CURRENT_FORMAT - 1 } else { CURRENT_FORMAT };
+        ledger.add_skewed_batch(rng, ACCOUNT_COUNT, MAX_BATCH_SIZE);
+        ledger.add_skewed_batch(rng, ACCOUNT_COUNT, 30);
+        if round % 5 == 4 && round < 160 {
+            ledger.take_checkpoint();
+        }
+        if round % 60 == 10 {
+            samples.push((ledger.op.0, ledger.lookup_accounts(&sample_ids)));
+        }
+    }
+    ledger.check_searches(rng, 1, &[1, 2, 100_000, 262_144, 262_145, ACCOUNT_COUNT]);
+    for (op, expected) in samples {
+        assert!(ledger.list_accounts(op).into_iter().step_by(101).eq(expected), "op {op}");
+    }
+
+    ledger.take_checkpoint();
+    ledger.store.take_counters();
+    let ops = ExportRange { first_op: 100, ..ALL_OPS };
+    let step = ledger.read_search_step(AccountSearch {
+        account_id: 7,
+        ops,
+        min_count: 100,
+        is_descending: 1,
+    });
+    assert!(step.transfers.len() > 3 && step.remaining_ops.last_op < 100, "{step:?}");
+    let counters = ledger.store.take_counters();
+    assert!(counters.read_bytes < 300_000 && counters.read_call_count < 12, "{counters:?}");
+}
+
+/// Each checkpoint closes a run, so a search takes several steps. Account 9 has no transfer.
+#[test]
+fn search_passes_many_runs_and_skips_deleted_ops() {
+    let (mut ledger, rng) = (TestLedger::new(), &mut SmallRng::seed_from_u64(2));
+    create_numbered_accounts(&mut ledger, 9);
+    for _ in 0..150 {
+        ledger.now_ms += 3_600_000;
+        ledger.add_skewed_batch(rng, 8, 40);
+        ledger.take_checkpoint();
+    }
+    ledger.check_searches(rng, 1, &[1, 5, 9]);
+    ledger.delete_before_op(70);
+    ledger.take_checkpoint();
+    ledger.restore_checkpoint();
+    ledger.check_searches(rng, 70, &[1, 5, 9]);
+    let step = ledger.read_search_step(AccountSearch {
+        account_id: 1,
+        ops: ALL_OPS,
+        min_count: 1,
+        is_descending: 0,
+    });
+    assert_eq!((step.available_ops.get_first_op(), step.transfers[0].op.0), (70, 70));
+}

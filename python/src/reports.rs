@@ -1,0 +1,99 @@
+//! Statements, the export of accounts and the trial balance.
+
+use std::sync::Arc;
+
+use fernhollow::{LedgerTotals, StatementCursor, StatementPage, StatementQuery};
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+use tokio::sync::Mutex;
+use vsrlog::OpNumber;
+use zerocopy::{FromBytes, IntoBytes};
+
+use crate::ledger::get_reader;
+use crate::operation::Operation;
+use crate::process::ProcessLocal;
+use crate::session::Session;
+use crate::subscription::{ExportedRow, convert_transfer};
+
+type TotalsRow = [u128; 4];
+type PageRow = (TotalsRow, Vec<(ExportedRow, TotalsRow)>, Option<Py<PyBytes>>, u64);
+
+fn convert_page(page: StatementPage, py: Python<'_>) -> PageRow {
+    let rows = page
+        .rows
+        .iter()
+        .map(|row| (convert_transfer(row.exported), zerocopy::transmute!(row.totals)));
+    let cursor = page.cursor.map(|cursor| PyBytes::new(py, cursor.as_bytes()).unbind());
+    (zerocopy::transmute!(page.opening_totals), rows.collect(), cursor, page.first_available_op.0)
+}
+
+#[pyfunction]
+pub(crate) fn get_statement(
+    session: &Session,
+    query: (u128, Option<u64>, Option<u64>, bool),
+    limit: usize,
+    replica: Option<u8>,
+) -> PyResult<Operation> {
+    let (account_id, from_time_ns, to_time_ns, is_newest_first) = query;
+    let query = StatementQuery { account_id, from_time_ns, to_time_ns, is_newest_first };
+    Ok(Operation::new(get_reader(session, replica)?.get_statement(query, limit), convert_page))
+}
+
+#[pyfunction]
+pub(crate) fn continue_statement(
+    session: &Session,
+    cursor: &[u8],
+    limit: usize,
+    replica: Option<u8>,
+) -> PyResult<Operation> {
+    let cursor = StatementCursor::read_from_bytes(cursor).map_err(|_| {
+        PyValueError::new_err(format!(
+            "the cursor has {} bytes, expected {}",
+            cursor.len(),
+            size_of::<StatementCursor>()
+        ))
+    })?;
+    Ok(Operation::new(
+        get_reader(session, replica)?.continue_statement(cursor, limit),
+        convert_page,
+    ))
+}
+
+#[pyfunction]
+pub(crate) fn get_trial_balance(
+    session: &Session,
+    op: u64,
+    replica: Option<u8>,
+) -> PyResult<Operation> {
+    Ok(Operation::new(
+        get_reader(session, replica)?.get_trial_balance(OpNumber(op)),
+        |ledgers, _| {
+            let convert_ledger = |it: LedgerTotals| {
+                let totals: TotalsRow = zerocopy::transmute!(it.totals);
+                (it.ledger, it.account_count, totals, it.debit_balances, it.credit_balances)
+            };
+            Vec::from_iter(ledgers.into_iter().map(convert_ledger))
+        },
+    ))
+}
+
+#[pyclass(frozen, module = "vsrlog._native")]
+pub(crate) struct AccountExport(ProcessLocal<Arc<Mutex<fernhollow::AccountExport>>>);
+
+#[pymethods]
+impl AccountExport {
+    #[new]
+    fn new(session: &Session, op: u64, replica: Option<u8>) -> PyResult<Self> {
+        let export = get_reader(session, replica)?.export_accounts(OpNumber(op));
+        Ok(Self(ProcessLocal::new(Arc::new(export.into()))))
+    }
+
+    /// Its result is the bytes of the next accounts, or `None` after the last one.
+    fn fetch_batch(&self) -> PyResult<Operation> {
+        let export = Arc::clone(self.0.get_value()?);
+        Ok(Operation::new(async move { export.lock().await.next_batch().await }, |states, py| {
+            states.map(|states| PyBytes::new(py, states.as_bytes()).unbind())
+        }))
+    }
+}
