@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use fernhollow::{AccountState, Summary, TransferResult};
+use fernhollow::{AccountState, ExportedTransfer, Summary, TransferResult};
 use vsrlog::{Execution, Standing};
 
 use crate::digest::Digest;
@@ -145,6 +145,12 @@ pub(crate) enum Event {
     /// A call reported that history is deleted, although no operator has deleted any.
     Deletion {
         call: String,
+    },
+    /// From an export of the ops up to the next barrier: the releases of expired holds, and the transfers with
+    /// the result `pending_not_open`.
+    Expiries {
+        expiries: Vec<ExportedTransfer>,
+        refused_release_ids: Vec<u128>,
     },
     /// Every call that started before a read of `op` was answered has been reported.
     Barrier {

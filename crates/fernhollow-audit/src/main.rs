@@ -11,6 +11,7 @@ mod digest;
 mod evidence;
 mod faults;
 mod history;
+mod payments;
 mod recorder;
 mod run;
 mod workload;

@@ -5,6 +5,8 @@
 use fastrand::Rng;
 use fernhollow::{Account, Transfer};
 
+use crate::payments::convert_to_payment;
+
 /// The largest number of items in a call.
 pub(crate) const MAX_BATCH_SIZE: usize = 8_000;
 /// The flag `linked` of a transfer.
@@ -54,25 +56,52 @@ pub(crate) struct BatchSeed {
     /// How far the id time of the transfers is before that.
     pub(crate) id_delay_ms: u16,
     pub(crate) size: u16,
+    /// It is set in a batch of payments, whose posts and voids name the transfers of this batch.
+    pub(crate) hold_source: Option<IdSource>,
 }
 
-impl BatchSeed {
-    pub(crate) fn is_long_lived(&self) -> bool {
+/// Determines the ids of a batch.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct IdSource {
+    number: u64,
+    id_time_ms: u64,
+    size: u16,
+}
+
+impl IdSource {
+    fn is_long_lived(self) -> bool {
         self.number % LONG_LIVED_INTERVAL == 1
     }
 
-    pub(crate) fn get_transfer_id(&self, index: u16) -> u128 {
+    fn get_transfer_id(self, index: u16) -> u128 {
         let random_bits = mix_bits(self.number << 16 | u64::from(index));
         let mark = if self.is_long_lived() { LONG_LIVED_ID_BIT } else { 0 };
-        let id_time_ms = self.time_ms - u64::from(self.id_delay_ms);
-        u128::from(id_time_ms) << 80 | mark | u128::from(index) << 64 | u128::from(random_bits)
+        u128::from(self.id_time_ms) << 80 | mark | u128::from(index) << 64 | u128::from(random_bits)
+    }
+}
+
+impl BatchSeed {
+    pub(crate) fn get_id_source(&self) -> IdSource {
+        IdSource {
+            number: self.number,
+            id_time_ms: self.time_ms - u64::from(self.id_delay_ms),
+            size: self.size,
+        }
+    }
+
+    pub(crate) fn is_long_lived(&self) -> bool {
+        self.get_id_source().is_long_lived()
+    }
+
+    pub(crate) fn get_transfer_id(&self, index: u16) -> u128 {
+        self.get_id_source().get_transfer_id(index)
     }
 
     fn create_transfer(&self, index: u16, account_count: u32) -> Transfer {
         let id = self.get_transfer_id(index);
         let mut rng = Rng::with_seed(id as u64);
         let is_linked = self.number.is_multiple_of(4) && rng.u8(..3) == 0;
-        Transfer {
+        let transfer = Transfer {
             id,
             debit_account_id: draw_account_id(&mut rng, account_count),
             credit_account_id: draw_account_id(&mut rng, account_count),
@@ -81,7 +110,15 @@ impl BatchSeed {
             code: 0,
             flags: if is_linked { LINKED_FLAG } else { 0 },
             ..Transfer::default()
-        }
+        };
+        self.hold_source.map_or(transfer, |source| {
+            convert_to_payment(
+                transfer,
+                source.get_transfer_id(rng.u16(..source.size)),
+                account_count,
+                &mut rng,
+            )
+        })
     }
 }
 
@@ -116,7 +153,10 @@ impl Batch {
         if let Some(Repetition { seed, has_other_amounts }) = self.repetition {
             transfers.extend((1..seed.size).map(|index| {
                 let transfer = seed.create_transfer(index, account_count);
-                Transfer { amount: transfer.amount + u64::from(has_other_amounts), ..transfer }
+                Transfer {
+                    amount: transfer.amount.wrapping_add(has_other_amounts.into()),
+                    ..transfer
+                }
             }));
         }
         transfers

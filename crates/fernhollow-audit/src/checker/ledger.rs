@@ -6,19 +6,19 @@
 
 use std::collections::BTreeMap;
 
-use fernhollow::{AccountState, Summary, Transfer, TransferResult};
+use fernhollow::{AccountState, Amounts, ExportedTransfer, Summary, Transfer, TransferResult};
 use foldhash::HashMap;
+use vsrlog::OpNumber;
 
+use super::rules::{Books, Effect};
 use crate::digest::hash_transfer;
 use crate::history::{Decision, Position};
-use crate::workload::{
-    LINKED_FLAG, LONG_LIVED_ID_BIT, create_account, get_account_index, get_id_time_ms, mix_bits,
-};
+use crate::workload::{LINKED_FLAG, LONG_LIVED_ID_BIT, create_account, get_id_time_ms, mix_bits};
 
 const PERIOD_MS: u64 = 4_096;
 
 pub(super) struct ReferenceLedger {
-    accounts: Vec<AccountState>,
+    pub(super) books: Books,
     decisions_by_period: BTreeMap<u64, HashMap<u128, Decision>>,
     old_decisions: HashMap<u128, Decision>,
     id_budget: u64,
@@ -56,17 +56,9 @@ pub(super) fn compute_initial_summary(account_count: u32) -> Summary {
 
 impl ReferenceLedger {
     pub(super) fn new(account_count: u32, id_budget: u64) -> Self {
-        let accounts: Vec<_> = (0..account_count)
-            .map(|index| AccountState {
-                account: create_account(index),
-                debits: 0,
-                credits: 0,
-                ..AccountState::default()
-            })
-            .collect();
         let summary = compute_initial_summary(account_count);
         Self {
-            accounts,
+            books: Books::new(account_count),
             decisions_by_period: BTreeMap::new(),
             old_decisions: HashMap::default(),
             id_budget,
@@ -80,7 +72,7 @@ impl ReferenceLedger {
     }
 
     pub(super) fn get_account(&self, id: u128) -> AccountState {
-        self.accounts[get_account_index(id) as usize]
+        self.books.get_account(id)
     }
 
     pub(super) fn find_decision(&self, id: u128) -> Option<Decision> {
@@ -93,6 +85,10 @@ impl ReferenceLedger {
     pub(super) fn start_request(&mut self, item_count: u64) {
         self.summary.batch_count += 1;
         self.summary.transfer_count += item_count;
+        self.move_window(item_count);
+    }
+
+    pub(super) fn move_window(&mut self, item_count: u64) {
         while self.summary.remembered_id_count + item_count > self.id_budget
             && let Some((period, decisions)) = self.decisions_by_period.pop_first()
         {
@@ -103,34 +99,75 @@ impl ReferenceLedger {
         }
     }
 
-    /// Executes one call of the current request, and returns its results.
+    /// Executes one call of the current request, and returns a row for each transfer.
     pub(super) fn execute_call(
         &mut self,
         position: Position,
         timestamp_ns: u64,
         transfers: &[Transfer],
-    ) -> Vec<TransferResult> {
-        let mut results = Vec::with_capacity(transfers.len());
+    ) -> Vec<ExportedTransfer> {
+        let mut rows = Vec::with_capacity(transfers.len());
         for chain in transfers.split_inclusive(|transfer| transfer.flags & LINKED_FLAG == 0) {
-            let offset = results.len();
-            results.extend(chain.iter().map(|transfer| self.check_id(transfer)));
-            self.execute_chain(chain, &mut results[offset..]);
-            for (index, transfer) in (offset..).zip(chain) {
-                if is_decision(results[index]) {
-                    let decision = Decision {
-                        op: position.op,
-                        item_index: position.item_index + index as u32,
-                        timestamp_ns,
-                        transfer_hash: hash_transfer(transfer),
-                        result: results[index],
-                    };
-                    let decisions = self.decisions_by_period.entry(get_period(transfer.id));
-                    decisions.or_default().insert(transfer.id, decision);
-                    self.summary.remembered_id_count += 1;
+            let mut results = Vec::from_iter(chain.iter().map(|transfer| self.check_id(transfer)));
+            let effects = self.execute_chain(chain, timestamp_ns, &mut results);
+            for (index, (transfer, result)) in chain.iter().zip(results).enumerate() {
+                let (transfer, amounts) = effects
+                    .get(index)
+                    .map_or((*transfer, Amounts::default()), |it| (it.transfer, it.amounts));
+                let item_index = position.item_index + rows.len() as u32;
+                let mut row = ExportedTransfer::new(
+                    OpNumber(position.op),
+                    item_index,
+                    timestamp_ns,
+                    transfer,
+                    Some(result),
+                );
+                row.amounts = amounts;
+                if is_decision(result) {
+                    self.remember_decision(&row, result);
                 }
+                rows.push(row);
             }
         }
-        results
+        rows
+    }
+
+    /// Releases the hold of an exported expiry, or else returns false because that is not correct.
+    pub(super) fn apply_expiry(&mut self, row: &ExportedTransfer) -> bool {
+        let Transfer { id, pending_id, amount, .. } = row.transfer;
+        let void = Transfer {
+            id,
+            pending_id,
+            amount,
+            flags: Transfer::VOID_PENDING | Transfer::EXPIRED,
+            ..Transfer::default()
+        };
+        let effect = self.books.plan_release(&void, row.timestamp_ns).ok().filter(|effect| {
+            effect.holds[0].is_some_and(|hold| hold.may_have_expired(row.timestamp_ns))
+                && (effect.transfer, effect.amounts, Some(TransferResult::Ok))
+                    == (row.transfer, row.amounts, row.result)
+                && self.find_decision(id).is_none()
+        });
+        let Some(effect) = effect else { return false };
+        self.books.apply_effect(&effect, 1);
+        self.remember_decision(row, TransferResult::Ok);
+        true
+    }
+
+    fn remember_decision(&mut self, row: &ExportedTransfer, result: TransferResult) {
+        let ExportedTransfer { op, item_index, timestamp_ns, ref transfer, .. } = *row;
+        let decision = Decision {
+            op: op.0,
+            item_index,
+            timestamp_ns,
+            transfer_hash: hash_transfer(transfer),
+            result,
+        };
+        self.decisions_by_period
+            .entry(get_period(transfer.id))
+            .or_default()
+            .insert(transfer.id, decision);
+        self.summary.remembered_id_count += 1;
     }
 
     /// Returns one of the results 1 to 4, or `Ok` for a new id.
@@ -144,55 +181,59 @@ impl ReferenceLedger {
         }
     }
 
-    /// Decides the new transfers of `chain`, which are those whose entry in `results` is `Ok`.
-    fn execute_chain(&mut self, chain: &[Transfer], results: &mut [TransferResult]) {
+    /// Decides the new transfers of `chain`, which are those whose entry in `results` is `Ok`. Returns their effects if all succeed.
+    fn execute_chain(
+        &mut self,
+        chain: &[Transfer],
+        timestamp_ns: u64,
+        results: &mut [TransferResult],
+    ) -> Vec<Effect> {
         let common_result = if chain.last().is_some_and(|last| last.flags & LINKED_FLAG != 0) {
             TransferResult::LinkedChainOpen
         } else if results.iter().any(|result| *result != TransferResult::Ok) {
             TransferResult::LinkedTransferFailed
-        } else if let Err((index, result)) = self.post_chain(chain) {
-            results[index] = result;
-            TransferResult::LinkedTransferFailed
         } else {
-            TransferResult::Ok
+            match self.post_chain(chain, timestamp_ns) {
+                Ok(effects) => return effects,
+                Err((index, result)) => results[index] = result,
+            }
+            TransferResult::LinkedTransferFailed
         };
         for result in results.iter_mut().filter(|result| **result == TransferResult::Ok) {
             *result = common_result;
         }
+        Vec::new()
     }
 
     /// Posts all of `chain`, or nothing and returns the index and result of the first failure.
-    fn post_chain(&mut self, chain: &[Transfer]) -> Result<(), (usize, TransferResult)> {
+    fn post_chain(
+        &mut self,
+        chain: &[Transfer],
+        timestamp_ns: u64,
+    ) -> Result<Vec<Effect>, (usize, TransferResult)> {
+        let mut effects = Vec::new();
         for (index, transfer) in chain.iter().enumerate() {
-            let payer = self.get_account(transfer.debit_account_id);
-            let is_overdraft = payer.debits + u128::from(transfer.amount) > payer.credits;
-            let failure = if transfer.debit_account_id == transfer.credit_account_id {
-                TransferResult::AccountsMustBeDifferent
-            } else if payer.account.flags != 0 && is_overdraft {
-                TransferResult::ExceedsCredits
-            } else {
-                self.post_transfer(transfer, 1);
-                continue;
-            };
-            chain[..index].iter().for_each(|posted| self.post_transfer(posted, -1));
-            return Err((index, failure));
+            match self.books.plan_transfer(transfer, timestamp_ns) {
+                Ok(effect) => {
+                    self.post_effect(&effect, 1);
+                    effects.push(effect);
+                }
+                Err(failure) => {
+                    effects.iter().rev().for_each(|effect| self.post_effect(effect, -1));
+                    return Err((index, failure));
+                }
+            }
         }
-        Ok(())
+        Ok(effects)
     }
 
-    /// Adds `transfer` to the totals if `sign` is 1, and removes it if `sign` is -1.
-    fn post_transfer(&mut self, transfer: &Transfer, sign: i64) {
-        let amount = i128::from(transfer.amount) * i128::from(sign);
-        let add_amount = |total: &mut u128| *total = total.wrapping_add_signed(amount);
-        add_amount(
-            &mut self.accounts[get_account_index(transfer.debit_account_id) as usize].debits,
-        );
-        add_amount(
-            &mut self.accounts[get_account_index(transfer.credit_account_id) as usize].credits,
-        );
-        let summary = &mut self.summary;
-        add_amount(&mut summary.total_debits);
-        add_amount(&mut summary.total_credits);
+    /// Applies `effect` if `sign` is 1, and reverts it if `sign` is -1.
+    fn post_effect(&mut self, effect: &Effect, sign: i64) {
+        self.books.apply_effect(effect, sign);
+        let (transfer, summary) = (&effect.transfer, &mut self.summary);
+        let amount = i128::from(effect.amounts.posted) * i128::from(sign);
+        summary.total_debits = summary.total_debits.wrapping_add_signed(amount);
+        summary.total_credits = summary.total_credits.wrapping_add_signed(amount);
         summary.ok_transfer_count = summary.ok_transfer_count.wrapping_add_signed(sign);
         let weight =
             get_weight(transfer.debit_account_id).wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(

@@ -5,6 +5,7 @@ mod availability;
 mod ledger;
 mod replay;
 mod report;
+mod rules;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -95,6 +96,9 @@ impl Checker {
             }
             Event::Read(read) => self.handle_read(read),
             Event::Stream { consumer, item } => self.streams[consumer as usize].add_item(item),
+            Event::Expiries { expiries, refused_release_ids } => {
+                self.replay.add_expiries(&expiries, refused_release_ids)
+            }
             Event::Barrier { op } => {
                 self.replay.advance_to(op, report);
                 self.streams.iter_mut().for_each(|stream| stream.check_items(&self.replay, report));

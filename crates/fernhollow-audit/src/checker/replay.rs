@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use fernhollow::Summary;
+use fernhollow::{ExportedTransfer, Summary};
 use vsrlog::Execution;
 
 use super::ledger::{ReferenceLedger, compute_initial_summary, is_decision};
@@ -26,7 +26,8 @@ pub(super) struct Request {
     /// Known if any of its calls got a reply.
     pub(super) timestamp_ns: Option<u64>,
     pub(super) export_digest: Digest,
-    pub(super) subscription_digest: Digest,
+    /// `None` for an op of expiries, which a subscription omits.
+    pub(super) subscription_digest: Option<Digest>,
     summary: Summary,
 }
 
@@ -37,6 +38,7 @@ pub(super) struct Replay {
     account_counts_by_op: BTreeMap<u64, u32>,
     pending_writes: BTreeMap<Position, Write>,
     pending_reads: BTreeMap<u64, Vec<Read>>,
+    pending_expiries: BTreeMap<u64, Vec<ExportedTransfer>>,
     requests: VecDeque<Request>,
     barrier_op: u64,
     last_timestamp_ns: u64,
@@ -55,6 +57,7 @@ impl Replay {
             account_counts_by_op: BTreeMap::new(),
             pending_writes: BTreeMap::new(),
             pending_reads: BTreeMap::new(),
+            pending_expiries: BTreeMap::new(),
             requests: VecDeque::new(),
             barrier_op: 0,
             last_timestamp_ns: 0,
@@ -68,9 +71,9 @@ impl Replay {
         self.barrier_op
     }
 
-    /// Returns the first retained request after `op`.
-    pub(super) fn find_request_after(&self, op: u64) -> Option<&Request> {
-        self.requests.get(self.requests.partition_point(|request| request.op <= op))
+    /// Yields the retained requests after `op`.
+    pub(super) fn iter_requests_after(&self, op: u64) -> impl Iterator<Item = &Request> {
+        self.requests.range(self.requests.partition_point(|request| request.op <= op)..)
     }
 
     /// Discards the oldest requests, but none after `exported_op`, since an export never skips one.
@@ -119,19 +122,60 @@ impl Replay {
         self.pending_reads.entry(read.op).or_default().push(read);
     }
 
+    pub(super) fn add_expiries(
+        &mut self,
+        expiries: &[ExportedTransfer],
+        refused_release_ids: Vec<u128>,
+    ) {
+        expiries
+            .iter()
+            .for_each(|&row| self.pending_expiries.entry(row.op.0).or_default().push(row));
+        self.ledger.books.refused_release_ids = refused_release_ids.into_iter().collect();
+    }
+
+    /// Replays the reads and the expiries before `end_op`.
+    fn advance_before(&mut self, end_op: u64, report: &mut Report) {
+        while let Some(entry) = self.pending_expiries.first_entry().filter(|it| *it.key() < end_op)
+        {
+            let (op, rows) = entry.remove_entry();
+            self.check_reads_before(op, report);
+            self.ledger.move_window(rows.len() as u64);
+            report.add_count("holds expired", rows.len() as u64);
+            let mut export_digest = Digest::default();
+            for row in &rows {
+                export_digest.add_exported(row);
+                if !self.ledger.apply_expiry(row) {
+                    report.add_violation(
+                        Check::Expiry,
+                        format_args!("no expired hold matches {row:?}"),
+                    );
+                }
+            }
+            let (timestamp_ns, summary) = (Some(rows[0].timestamp_ns), self.ledger.get_summary());
+            self.requests.push_back(Request {
+                op,
+                timestamp_ns,
+                export_digest,
+                subscription_digest: None,
+                summary,
+            });
+        }
+        self.check_reads_before(end_op, report);
+    }
+
     /// Replays the calls up to `barrier_op`.
     pub(super) fn advance_to(&mut self, barrier_op: u64, report: &mut Report) {
         while let Some(op) = self.pending_writes.keys().next().map(|position| position.op)
             && op <= barrier_op
         {
-            self.check_reads_before(op, report);
+            self.advance_before(op, report);
             let mut writes = Vec::new();
             while let Some(entry) = self.pending_writes.first_entry().filter(|e| e.key().op == op) {
                 writes.push(entry.remove_entry());
             }
             self.replay_request(op, &writes, report);
         }
-        self.check_reads_before(barrier_op + 1, report);
+        self.advance_before(barrier_op + 1, report);
         self.barrier_op = self.barrier_op.max(barrier_op);
     }
 
@@ -164,15 +208,18 @@ impl Replay {
             }
             self.check_write_order(write, report);
             let transfers = write.batch.list_transfers(self.account_count);
-            let expected =
+            let rows =
                 self.ledger.execute_call(*position, request_timestamp_ns.unwrap_or(0), &transfers);
-            for (transfer, &result) in transfers.iter().zip(&expected) {
-                subscription_digest.add_submitted(transfer.id, transfer.amount);
+            let expected = Vec::from_iter(rows.iter().filter_map(|row| row.result));
+            for (row, &result) in rows.iter().zip(&expected) {
+                subscription_digest.add_submitted(row.transfer.id, row.transfer.amount);
                 if is_decision(result) {
-                    export_digest.add_exported(transfer, item_index, Some(result));
+                    export_digest.add_exported(row);
                 }
-                item_index += 1;
             }
+            item_index += rows.len() as u32;
+            let release_count = rows.iter().filter(|row| row.amounts.released > 0).count();
+            report.add_count("holds posted or voided", release_count as u64);
             if let Outcome::Reply { timestamp_ns, results, .. } = &write.outcome {
                 if request_timestamp_ns != Some(*timestamp_ns) {
                     let evidence = format_args!("its op has {request_timestamp_ns:?}: {write:?}");
@@ -193,7 +240,7 @@ impl Replay {
             op,
             timestamp_ns,
             export_digest,
-            subscription_digest,
+            subscription_digest: Some(subscription_digest),
             summary,
         });
     }

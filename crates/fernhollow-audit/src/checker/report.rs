@@ -21,6 +21,7 @@ pub(crate) enum Check {
     ReadValues,
     MinimumOp,
     Conservation,
+    Expiry,
     Timestamps,
     Export,
     History,

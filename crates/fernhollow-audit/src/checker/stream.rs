@@ -53,12 +53,12 @@ impl Stream {
                 StreamItem::Request { op, timestamp_ns, ref digest } => {
                     report.add_count(&format!("{consumer:?} ops"), 1);
                     self.last_op = op;
-                    let expected = replay.find_request_after(previous_op).map(|request| {
+                    let expected = replay.iter_requests_after(previous_op).find_map(|request| {
                         let digest = match consumer {
-                            Consumer::Subscription => &request.subscription_digest,
+                            Consumer::Subscription => request.subscription_digest.as_ref()?,
                             Consumer::Export | Consumer::ResumedExport => &request.export_digest,
                         };
-                        (request.op, request.timestamp_ns.unwrap_or(timestamp_ns), digest)
+                        Some((request.op, request.timestamp_ns.unwrap_or(timestamp_ns), digest))
                     });
                     if expected != Some((op, timestamp_ns, digest)) {
                         let evidence =

@@ -9,7 +9,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
-use fernhollow::{LedgerClient, TransferState};
+use fernhollow::{LedgerClient, Transfer, TransferResult, TransferState};
+use tokio::sync::Mutex;
+use vsrlog::OpNumber;
 
 use super::reader::{Query, record_read};
 use super::{Recorder, sleep_ms};
@@ -64,6 +66,22 @@ pub(super) async fn record_barrier(
             recorder.run.send_event(Event::Write(write)).await;
         }
     }
+    record_expiries(recorder, client, op).await?;
     recorder.run.send_event(Event::Barrier { op }).await;
+    Ok(())
+}
+
+/// Reports what the ledger's deadlines have caused from the last barrier up to `op`, which no reply shows.
+async fn record_expiries(recorder: &Recorder, client: &LedgerClient, op: u64) -> Result<()> {
+    let first_op = recorder.barrier_op.fetch_max(op, Ordering::SeqCst) + 1;
+    let export = Mutex::new(client.export_transfers(OpNumber(first_op)));
+    let fetch_batch = || async { export.lock().await.next_batch_until(OpNumber(op)).await.ok() };
+    let (mut expiries, mut refused_release_ids) = (Vec::new(), Vec::new());
+    while let Some(rows) = recorder.retry_until("the expiries are exported", fetch_batch).await? {
+        expiries.extend(rows.iter().filter(|row| row.transfer.has_flag(Transfer::EXPIRED)));
+        let refusals = rows.iter().filter(|row| row.result == Some(TransferResult::PendingNotOpen));
+        refused_release_ids.extend(refusals.map(|row| row.transfer.id));
+    }
+    recorder.run.send_event(Event::Expiries { expiries, refused_release_ids }).await;
     Ok(())
 }

@@ -117,7 +117,7 @@ fn is_same_request(first: &ExportedTransfer, second: &ExportedTransfer) -> bool 
 
 fn digest_rows(rows: &[ExportedTransfer]) -> Digest {
     let mut digest = Digest::default();
-    rows.iter().for_each(|row| digest.add_exported(&row.transfer, row.item_index, row.result));
+    rows.iter().for_each(|row| digest.add_exported(row));
     digest
 }
 

@@ -16,13 +16,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
-use fernhollow::{AccountResult, LedgerClient, LedgerError};
+use fernhollow::{AccountControls, AccountResult, AccountUpdate, LedgerClient, LedgerError};
 use tokio::task::JoinSet;
 use vsrlog::{CallError, ClientError, ClientOptions, Config, Connector, ReplicaId};
 
 use crate::history::{Consumer, Event};
+use crate::payments::{create_initial_state, get_payment_indexes};
 use crate::run::Run;
-use crate::workload::{MAX_BATCH_SIZE, create_account};
+use crate::workload::MAX_BATCH_SIZE;
 
 #[derive(Clone, Debug, clap::Args)]
 pub(crate) struct LoadOptions {
@@ -56,6 +57,8 @@ struct Recorder {
     is_load_stopped: AtomicBool,
     /// The highest op of any reply to a write or a barrier.
     highest_op: AtomicU64,
+    /// The op of the last barrier.
+    barrier_op: AtomicU64,
     /// The time of the last reply to a write.
     reply_time_ms: AtomicU64,
     /// The last op that [`Consumer::Export`] has returned, once it has ended.
@@ -154,7 +157,8 @@ pub(crate) async fn create_accounts(config: &Config, run: &Run, account_count: u
     );
     for first_index in (0..account_count).step_by(MAX_BATCH_SIZE) {
         let indexes = (first_index..account_count).take(MAX_BATCH_SIZE);
-        let accounts: Vec<_> = indexes.map(create_account).collect();
+        let accounts: Vec<_> =
+            indexes.map(|index| create_initial_state(index, account_count).account).collect();
         let reply = client.create_accounts(&accounts).await?;
         let failure = reply.results.iter().find(|result| **result != AccountResult::Ok);
         ensure!(
@@ -163,6 +167,15 @@ pub(crate) async fn create_accounts(config: &Config, run: &Run, account_count: u
         );
         let account_count = first_index + accounts.len() as u32;
         run.send_event(Event::AccountCreation { op: reply.op.0, account_count }).await;
+    }
+    let states =
+        get_payment_indexes(account_count).map(|index| create_initial_state(index, account_count));
+    for state in states.filter(|state| state.controls.version > 0) {
+        let AccountControls { overdraft_limit, flags, .. } = state.controls;
+        let update =
+            AccountUpdate { id: state.account.id, overdraft_limit, expected_version: 0, flags };
+        let results = client.update_accounts(&[update]).await?.results;
+        ensure!(results == [AccountResult::Ok], "{update:?} has the results {results:?}");
     }
     Ok(())
 }
@@ -183,6 +196,7 @@ pub(crate) async fn record_history(
         origin: *run.evidence.origin.get_or_init(Instant::now),
         is_load_stopped: AtomicBool::new(false),
         highest_op: AtomicU64::new(0),
+        barrier_op: AtomicU64::new(0),
         reply_time_ms: AtomicU64::new(0),
         exported_op: AtomicU64::new(0),
         past_reads: Mutex::default(),

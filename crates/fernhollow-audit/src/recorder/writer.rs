@@ -20,7 +20,7 @@ use vsrlog_harness::scenario::{Load, Scenario};
 use super::{LoadOptions, Recorder, sleep_ms};
 use crate::get_unix_time;
 use crate::history::{Event, Outcome, Position, Write};
-use crate::workload::{Batch, BatchSeed, MAX_BATCH_SIZE, Repetition, mix_bits};
+use crate::workload::{Batch, BatchSeed, IdSource, MAX_BATCH_SIZE, Repetition, mix_bits};
 
 pub(super) const WRITER_COUNT: usize = 20;
 /// The smallest size, the largest size and the percentage of each class of batches.
@@ -29,6 +29,10 @@ const MAX_BURST_LENGTH: usize = 5;
 const SHORT_TIMEOUTS_MS: [u64; 4] = [3, 20, 100, 1_000];
 /// How many seconds of load may be unanswered. Writers then wait, and make up for it later.
 const MAX_BACKLOG_S: u64 = 5;
+/// One batch in this many has payments.
+const PAYMENT_INTERVAL: u64 = 7;
+/// At a low rate, the holds of the earliest of this many batches of payments are expiring.
+const HOLD_SOURCE_COUNT: usize = 16;
 const RECENT_SEED_COUNT: usize = 64;
 /// This many long-lived seeds are kept, which reaches beyond the id window.
 const OLD_SEED_COUNT: usize = 8_192;
@@ -46,6 +50,7 @@ struct Seeds {
     next_number: u64,
     recent: VecDeque<BatchSeed>,
     old: VecDeque<BatchSeed>,
+    hold_sources: VecDeque<IdSource>,
 }
 
 impl WriteState {
@@ -70,7 +75,12 @@ impl WriteState {
         let mut seeds = self.seeds.lock().unwrap();
         let (number, time_ms) = (seeds.next_number, get_unix_time().as_millis() as u64);
         let id_delay_ms = (mix_bits(number) % (max_delay_ms + 1)) as u16;
-        let seed = BatchSeed { number, time_ms, id_delay_ms, size };
+        let mut seed = BatchSeed { number, time_ms, id_delay_ms, size, hold_source: None };
+        if number.is_multiple_of(PAYMENT_INTERVAL) {
+            seeds.hold_sources.push_front(seed.get_id_source());
+            seeds.hold_sources.truncate(HOLD_SOURCE_COUNT);
+            seed.hold_source = Rng::with_seed(number).choice(&seeds.hold_sources).copied();
+        }
         seeds.next_number += 1;
         seeds.recent.push_front(seed);
         seeds.recent.truncate(RECENT_SEED_COUNT);

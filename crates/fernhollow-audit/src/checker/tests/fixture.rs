@@ -35,7 +35,13 @@ pub(super) fn get_time(op: u64, offset_ms: u64) -> Duration {
 }
 
 pub(super) fn create_seed(op: u64) -> BatchSeed {
-    BatchSeed { number: op, time_ms: ORIGIN_MS + 1_000 * op, id_delay_ms: 0, size: BATCH_SIZE }
+    BatchSeed {
+        number: op,
+        time_ms: ORIGIN_MS + 1_000 * op,
+        id_delay_ms: 0,
+        size: BATCH_SIZE,
+        hold_source: None,
+    }
 }
 
 /// Returns the reports of `replicas`, which are linked to each other, in a cluster of six voters.
@@ -92,14 +98,15 @@ impl History {
         let position = Position { op, item_index: 0 };
         ledger.start_request(transfers.len() as u64);
         let timestamp_ns = batch.seed.time_ms * 1_000_000;
-        let results = ledger.execute_call(position, timestamp_ns, &transfers);
+        let rows = ledger.execute_call(position, timestamp_ns, &transfers);
+        let results = Vec::from_iter(rows.iter().filter_map(|row| row.result));
         for consumer in Consumer::ALL {
             let mut digest = Digest::default();
-            for ((transfer, &result), index) in transfers.iter().zip(&results).zip(0..) {
+            for (row, &result) in rows.iter().zip(&results) {
                 if consumer == Consumer::Subscription {
-                    digest.add_submitted(transfer.id, transfer.amount);
+                    digest.add_submitted(row.transfer.id, row.transfer.amount);
                 } else if is_decision(result) {
-                    digest.add_exported(transfer, index, Some(result));
+                    digest.add_exported(row);
                 }
             }
             let item = StreamItem::Request { op, timestamp_ns, digest };

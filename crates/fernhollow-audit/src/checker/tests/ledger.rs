@@ -25,7 +25,11 @@ fn create_transfer(id: u128, payer: u32, payee: u32, amount: u64, is_linked: boo
 
 fn execute_request(ledger: &mut ReferenceLedger, transfers: &[Transfer]) -> Vec<TransferResult> {
     ledger.start_request(transfers.len() as u64);
-    ledger.execute_call(Position { op: 1, item_index: 0 }, 1, transfers)
+    ledger
+        .execute_call(Position { op: 1, item_index: 0 }, 1, transfers)
+        .iter()
+        .filter_map(|row| row.result)
+        .collect()
 }
 
 #[test]

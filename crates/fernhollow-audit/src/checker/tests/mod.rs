@@ -2,6 +2,7 @@
 
 mod fixture;
 mod ledger;
+mod payments;
 
 use std::time::Duration;
 
@@ -309,7 +310,13 @@ fn final_export_that_is_absent_or_lacks_an_op_is_rejected() {
 fn export_digest_depends_on_every_field_and_on_a_missing_result() {
     let compute_digest = |transfer, item_index, result| {
         let mut digest = Digest::default();
-        digest.add_exported(&transfer, item_index, result);
+        digest.add_exported(&fernhollow::ExportedTransfer::new(
+            vsrlog::OpNumber(0),
+            item_index,
+            0,
+            transfer,
+            result,
+        ));
         digest
     };
     let (transfer, ok) = (Transfer::default(), Some(TransferResult::Ok));
