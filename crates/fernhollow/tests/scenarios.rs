@@ -334,6 +334,29 @@ fn export_beside_the_load_is_compared_and_timed() {
     assert!(report["export_transfers_per_s"].is_f64());
 }
 
+/// It lasts until its holds of 30 s have expired.
+#[test]
+fn holds_references_and_statements_are_verified_through_a_failover() {
+    let fixture = Fixture::new();
+    let mut command = fixture.create_bench_command(&get_scenario_path("payments_day"));
+    command.args([
+        "--answers-only",
+        "--max-accounts=5000",
+        "--max-transfers-per-s=2000",
+        "--max-clients=12",
+    ]);
+    fixture.run_to_exit(
+        command.args(["--max-duration-s=8", "--complete-faults"]).args(CHECKPOINT_ARGUMENTS),
+        0,
+    );
+    let report = fixture.read_report();
+    assert!(
+        report["verified"] == true
+            && report["read_ratio"].is_f64()
+            && report["read_p99_ms"].is_f64()
+    );
+}
+
 #[test]
 fn id_history_is_loaded_and_verified() {
     let report = run_scaled_scenario("soak", 2, 0);

@@ -92,6 +92,7 @@ fn main() -> Result<()> {
         &clients,
         |&op| workload.generate_batch(op),
         |_| false,
+        |_| Vec::new(),
         op_count,
         log,
         &[replica],

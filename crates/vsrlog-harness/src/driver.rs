@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use vsrlog::ReplicaId;
 
-use crate::records::{AccountLookup, AccountState, Batch, Decision, Summary, TransferState};
+use crate::records::{
+    AccountLookup, AccountState, Batch, Decision, StatementRow, Summary, TransferState,
+};
 
 /// The reply to a write.
 #[derive(Clone, Debug)]
@@ -92,6 +94,16 @@ pub trait Driver: Send + Sync + 'static {
         replica: ReplicaId,
         ids: &[u128],
     ) -> impl Future<Output = Result<Vec<TransferState>, DriverError>> + Send;
+
+    /// Returns the latest write, and the latest `row_count` transfers of an account up to it, the latest first.
+    fn read_statement(
+        &self,
+        account_id: u128,
+        row_count: usize,
+    ) -> impl Future<Output = Result<(u64, Vec<StatementRow>), DriverError>> + Send;
+
+    /// Returns the number of open holds.
+    fn count_open_holds(&self) -> impl Future<Output = Result<u64, DriverError>> + Send;
 
     /// Reads the summary of `replica`.
     fn get_summary(

@@ -6,7 +6,9 @@
 //! *before* a call for `sent_at_ns`, and *after* the answer for `replied_at_ns`.
 
 use std::fmt;
+use std::hash::{BuildHasher, Hash};
 
+use foldhash::quality::FixedState;
 use serde::{Deserialize, Serialize};
 /// An account's immutable fields.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -85,7 +87,7 @@ impl Transfer {
 }
 
 /// The mutable settings of an account.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AccountControls {
     /// How far the account may exceed its limit.
     pub overdraft_limit: u64,
@@ -231,7 +233,7 @@ define_result! {
 }
 
 /// An account and its totals.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AccountState {
     /// The immutable fields.
     pub account: Account,
@@ -341,6 +343,49 @@ pub struct Read {
     pub op: u64,
     /// The accounts that were read.
     pub lookups: Vec<AccountLookup>,
+    /// A scheduled read has no `lookups`, which would not fit in memory, but its query and the [`hash_answer`] of its answer.
+    pub hashed_answer: Option<(ReadQuery, u64)>,
+}
+
+/// The latest transfers in a statement.
+pub const STATEMENT_ROW_COUNT: usize = 20;
+
+/// A scheduled read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadQuery {
+    /// Its answer has an `Option<AccountState>` for each account.
+    Balances {
+        /// Determines the accounts.
+        seed: u64,
+    },
+    /// Its answer has [`StatementRow`]s, the latest first.
+    Statement {
+        /// The account.
+        account_id: u128,
+    },
+}
+
+/// The id of a transfer, and the debits, credits, pending debits and pending credits of an account after it.
+pub type StatementRow = (u128, [u128; 4]);
+
+/// Hashes the items of an answer. The result is the same in each process of one binary.
+pub fn hash_answer(items: impl Iterator<Item = impl Hash>) -> u64 {
+    items.fold(0, |hash, item| FixedState::default().hash_one((hash, item)))
+}
+
+/// The release of an expired hold, as an export has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Expiry {
+    /// The op of the ledger's timer.
+    pub op: u64,
+    /// The log timestamp of that op.
+    pub timestamp_ns: u64,
+    /// The id that the ledger gave to the release.
+    pub id: u128,
+    /// The id of the hold.
+    pub hold_id: u128,
+    /// What remained of the hold.
+    pub amount: u64,
 }
 
 /// Names one write in a slice of [`ClientHistory`].
@@ -384,11 +429,18 @@ pub struct ClientHistory<D> {
     pub(crate) writes: Vec<Write<D>>,
     pub(crate) result_codes: Vec<u8>,
     pub(crate) reads: Vec<Read>,
+    /// In the order of the log. At most one history has any.
+    pub(crate) expiries: Vec<Expiry>,
 }
 
 impl<D> Default for ClientHistory<D> {
     fn default() -> Self {
-        Self { writes: Vec::new(), result_codes: Vec::new(), reads: Vec::new() }
+        Self {
+            writes: Vec::new(),
+            result_codes: Vec::new(),
+            reads: Vec::new(),
+            expiries: Vec::new(),
+        }
     }
 }
 
@@ -447,7 +499,7 @@ impl<D> ClientHistory<D> {
             Outcome::Unknown | Outcome::NotExecuted => false,
         });
         let (writes, result_codes) = (writes.cloned().collect(), self.result_codes.clone());
-        Self { writes, result_codes, reads: Vec::new() }
+        Self { writes, result_codes, ..Self::default() }
     }
 
     /// Replaces each send time by the first result of `convert_time`, and each reply time by the second.

@@ -21,6 +21,10 @@ pub struct Figures {
     /// From the intended send time to the reply: the worse of per request and per transfer.
     #[serde(flatten)]
     pub latency: Percentiles,
+    /// As `throughput_ratio`, for the worse of balance reads and statements.
+    pub read_ratio: Option<f64>,
+    /// As `p99_ms`, for the same.
+    pub read_p99_ms: Option<f64>,
     /// The longest time without any reply while a request was waiting.
     pub commit_gap_ms: f64,
     /// The median over faults of each one's longest gap.

@@ -58,6 +58,8 @@ pub struct StatementPage {
     pub opening_totals: AccountTotals,
     /// In the order of the statement.
     pub rows: Vec<StatementRow>,
+    /// Neither this page nor a later one has a transfer after this op.
+    pub last_op: OpNumber,
     /// It exists if more rows follow.
     pub cursor: Option<StatementCursor>,
     /// If this is above 1, a statement without a start lacks the earlier ops. They are deleted, or release 0.1.0
@@ -183,6 +185,7 @@ impl LedgerClient {
     ) -> Result<StatementPage, LedgerError> {
         let (mut rows, first_totals, mut skipped_count) =
             (Vec::new(), cursor.totals, cursor.skipped_count as usize);
+        let last_op = OpNumber(cursor.ops.last_op);
         check_availability(reply.available_ops, cursor.ops.first_op)?;
         let has_more_rows = 'search: loop {
             let transfers = std::mem::take(&mut reply.transfers);
@@ -205,6 +208,7 @@ impl LedgerClient {
             account: reply.state.account,
             opening_totals: if cursor.is_newest_first != 0 { cursor.totals } else { first_totals },
             rows,
+            last_op,
             cursor: has_more_rows.then_some(cursor),
             first_available_op: OpNumber(reply.available_ops.get_first_op()),
         })

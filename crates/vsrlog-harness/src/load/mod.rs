@@ -7,6 +7,8 @@
 //!
 //! Senders sleep until each intended send time. They never wait for a reply.
 
+mod payments;
+mod reads;
 mod recorder;
 mod schedule;
 #[cfg(test)]
@@ -218,7 +220,7 @@ impl<D: Driver> OpenLoop<D> {
     pub(crate) async fn send_requests(self: &Arc<Self>) -> u64 {
         let shard_count = count_shards(&self.scenario);
         let mut queues_by_shard = vec![Vec::new(); shard_count];
-        let mut senders = JoinSet::new();
+        let (mut senders, mut readers) = (JoinSet::new(), JoinSet::new());
         for thread_index in 0..self.threads.count_threads() {
             let open_queue = |queues: &mut Vec<_>| {
                 let (queue, batches) = sync_channel(MAX_QUEUED_BATCH_COUNT);
@@ -228,6 +230,10 @@ impl<D: Driver> OpenLoop<D> {
             let queues = queues_by_shard.iter_mut().map(open_queue).collect();
             let sender = Arc::clone(self).send_batches(queues);
             senders.spawn_on(sender, self.threads.get_runtime(thread_index));
+            readers.spawn_on(
+                Arc::clone(self).send_scheduled_reads(thread_index),
+                self.threads.get_runtime(thread_index),
+            );
         }
         let spawn_generator = |(shard, queues): (usize, Vec<_>)| {
             let (load, schedule) =
@@ -239,7 +245,8 @@ impl<D: Driver> OpenLoop<D> {
         };
         let generators: Vec<_> =
             queues_by_shard.into_iter().enumerate().map(spawn_generator).collect();
-        let (request_counts, ()) = tokio::join!(senders.join_all(), self.send_reads());
+        let (request_counts, _, ()) =
+            tokio::join!(senders.join_all(), readers.join_all(), self.send_reads());
         // The senders have seen every queue close, so this does not block for long.
         generators.into_iter().for_each(join_thread);
         request_counts.into_iter().sum()
@@ -256,12 +263,8 @@ impl<D: Driver> OpenLoop<D> {
             if lead > LOOKAHEAD {
                 std::thread::sleep((lead - LOOKAHEAD).max(MIN_GENERATOR_SLEEP));
             }
-            let description = BatchDescription::Transfers {
-                seed: arrival.seed,
-                id_time_ms: self.time_base.to_unix_time(arrival.created).as_millis() as u64,
-                count: arrival.transfer_count,
-                is_altered: false,
-            };
+            let description = arrival
+                .describe_batch(self.time_base.to_unix_time(arrival.created).as_millis() as u64);
             let request = D::prepare_request(&self.workload.generate_batch(&description));
             let queue = &queues[self.threads.get_thread_index(client)];
             if queue.send((arrival, description, request)).is_err() {

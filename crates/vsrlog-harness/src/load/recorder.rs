@@ -12,11 +12,14 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use vsrlog::ReplicaId;
 
-use super::workload::BatchDescription;
+use super::workload::{BatchDescription, Workload};
 use super::{Share, join_thread, spawn_thread};
 use crate::driver::{Driver, DriverError, WriteReply};
 use crate::metrics::{DurationHistogram, RequestTiming};
-use crate::records::{AccountLookup, Acknowledgement, ClientHistory, Read};
+use crate::records::{
+    AccountLookup, Acknowledgement, ClientHistory, Read, ReadQuery, STATEMENT_ROW_COUNT,
+    hash_answer,
+};
 
 /// The thread polls, because waking it would cost each sender a system call.
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -49,6 +52,13 @@ enum Event {
         op: u64,
         lookups: Vec<AccountLookup>,
     },
+    ScheduledRead {
+        sent: Instant,
+        completed: Instant,
+        query: ReadQuery,
+        timing: RequestTiming,
+        hash: u64,
+    },
     CopyHistory(oneshot::Sender<ClientHistory<BatchDescription>>),
     Finish,
 }
@@ -67,6 +77,8 @@ pub(crate) struct Recording {
     pub(crate) histories: Vec<ClientHistory<BatchDescription>>,
     /// One item per completed scheduled request, in no particular order.
     pub(crate) timings: Vec<RequestTiming>,
+    /// The same for the scheduled reads of balances, and for statements.
+    pub(crate) read_timings: [Vec<RequestTiming>; 2],
     /// From the intended to the actual send time.
     pub(crate) lateness: DurationHistogram,
     pub(crate) first_error: Option<DriverError>,
@@ -145,6 +157,10 @@ impl Recording {
             }
         }
         self.timings.extend(other.timings);
+        self.read_timings
+            .iter_mut()
+            .zip(other.read_timings)
+            .for_each(|(own, other)| own.extend(other));
         self.lateness.add_histogram(&other.lateness);
         self.first_error = self.first_error.take().or(other.first_error);
     }
@@ -192,7 +208,27 @@ impl Recording {
             }
             Event::Read { sent, completed, op, lookups } => {
                 let (sent_at_ns, replied_at_ns) = (to_ns(sent), to_ns(completed));
-                history.record_read(Read { sent_at_ns, replied_at_ns, op, lookups });
+                history.record_read(Read {
+                    sent_at_ns,
+                    replied_at_ns,
+                    op,
+                    lookups,
+                    hashed_answer: None,
+                });
+            }
+            Event::ScheduledRead { sent, completed, query, timing, hash } => {
+                self.read_timings[usize::from(matches!(query, ReadQuery::Statement { .. }))]
+                    .push(timing);
+                if let Some(op) = timing.op {
+                    let (sent_at_ns, replied_at_ns) = (to_ns(sent), to_ns(completed));
+                    history.record_read(Read {
+                        sent_at_ns,
+                        replied_at_ns,
+                        op,
+                        lookups: Vec::new(),
+                        hashed_answer: Some((query, hash)),
+                    });
+                }
             }
             Event::CopyHistory(sender) => _ = sender.send(history.clone()),
             Event::Finish => {}
@@ -238,6 +274,38 @@ impl<D: Driver> RecordedClient<D> {
         let (sender, receiver) = oneshot::channel();
         let _ = self.events.send((self.index, Event::CopyHistory(sender)));
         receiver.await.expect("the recorder runs")
+    }
+
+    /// Performs a read that was due at `intended` after `origin`.
+    pub(super) async fn perform_read(
+        &self,
+        workload: &Workload,
+        query: ReadQuery,
+        origin: Instant,
+        intended: Duration,
+    ) {
+        let sent = Instant::now();
+        let answer = match query {
+            ReadQuery::Balances { seed } => {
+                let reply = self.driver.lookup_accounts(None, &workload.list_read_ids(seed)).await;
+                reply.map(|reply| (reply.op, hash_answer(reply.states.into_iter())))
+            }
+            ReadQuery::Statement { account_id } => {
+                let reply = self.driver.read_statement(account_id, STATEMENT_ROW_COUNT).await;
+                reply.map(|(op, rows)| (op, hash_answer(rows.into_iter())))
+            }
+        };
+        let ((op, hash), completed) = (answer.ok().unzip(), Instant::now());
+        let timing = RequestTiming {
+            intended,
+            completed: completed - origin,
+            op,
+            transfer_count: 1,
+            is_duplicate: false,
+        };
+        let event =
+            Event::ScheduledRead { sent, completed, query, timing, hash: hash.unwrap_or(0) };
+        let _ = self.events.send((self.index, event));
     }
 
     /// Reads the accounts `ids`. A failed read promises nothing, so it is not recorded.

@@ -13,16 +13,19 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Exp1;
 
+use super::BatchDescription;
+use super::payments::PaymentMix;
 use crate::scenario::{Load, Scenario};
 
 const MAX_DUPLICATE_DELAY_S: f64 = 30.0;
+const MAX_FOLLOW_UP_DELAY_S: f64 = 20.0;
 
 /// A batch that is due.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Arrival {
     /// The intended send time, since the start of the warm-up.
     pub intended: Duration,
-    /// The intended send time of the first submission. It differs only for a duplicate.
+    /// The intended send time of the first submission. It differs only for a duplicate or a follow-up.
     pub created: Duration,
     /// Determines the transfers.
     pub seed: u64,
@@ -32,6 +35,24 @@ pub struct Arrival {
     pub client: u32,
     /// Whether another client has submitted the same batch.
     pub is_duplicate: bool,
+    /// If this batch has the posts, voids and resendings of the batch with `seed`, the size of that one.
+    pub original_count: Option<u16>,
+}
+
+impl Arrival {
+    /// `id_time_ms` is the Unix time of `created`.
+    pub(super) fn describe_batch(&self, id_time_ms: u64) -> BatchDescription {
+        let (seed, delay_ms) = (self.seed, (self.intended - self.created).as_millis() as u16);
+        match self.original_count {
+            Some(count) => BatchDescription::FollowUps { seed, id_time_ms, count, delay_ms },
+            None => BatchDescription::Transfers {
+                seed,
+                id_time_ms,
+                count: self.transfer_count,
+                is_altered: false,
+            },
+        }
+    }
 }
 
 /// The arrivals of one shard, in order of time.
@@ -44,6 +65,7 @@ pub struct Schedule {
     time_s: f64,
     rng: SmallRng,
     next_original: Option<Arrival>,
+    /// Also the follow-ups.
     duplicates: BinaryHeap<Reverse<Arrival>>,
 }
 
@@ -55,7 +77,9 @@ impl Schedule {
     pub fn new(scenario: &Scenario, shard: usize, shard_count: usize) -> Self {
         let load = scenario.load.clone();
         let end_s = scenario.warmup_s + scenario.duration_s;
-        let batches_per_s = load.transfers_per_s / load.get_mean_batch_size() / shard_count as f64;
+        let batches_per_s = load.transfers_per_s * PaymentMix::new(&load).original_fraction
+            / load.get_mean_batch_size()
+            / shard_count as f64;
         let steps = scenario.get_load_steps();
         let ends = steps.iter().skip(1).map(|step| step.0).chain([end_s]);
         let mut steps: Vec<_> = ends.zip(steps.iter().map(|step| step.1 * batches_per_s)).collect();
@@ -95,7 +119,19 @@ impl Schedule {
             transfer_count: self.rng.random_range(min..=max),
             client: self.rng.random_range(0..self.load.clients as u32),
             is_duplicate: false,
+            original_count: None,
         };
+        if let transfer_count @ 1.. =
+            PaymentMix::new(&self.load).count_follow_ups(arrival.seed, arrival.transfer_count)
+        {
+            // The same client sends it, so it executes after its original.
+            let intended = intended
+                + Duration::from_secs_f64(self.rng.random::<f64>() * MAX_FOLLOW_UP_DELAY_S);
+            let original_count = Some(arrival.transfer_count as u16);
+            let follow_up = Arrival { intended, transfer_count, original_count, ..arrival };
+            self.duplicates
+                .extend((intended.as_secs_f64() < self.end_s).then_some(Reverse(follow_up)));
+        }
         if self.rng.random_bool(self.load.duplicate_fraction) {
             let duplicate = self.draw_duplicate(arrival);
             self.duplicates.push(Reverse(duplicate));

@@ -67,6 +67,18 @@ impl Driver for StalledDriver {
         Err(create_read_error())
     }
 
+    async fn read_statement(
+        &self,
+        _: u128,
+        _: usize,
+    ) -> Result<(u64, Vec<crate::records::StatementRow>), DriverError> {
+        Err(create_read_error())
+    }
+
+    async fn count_open_holds(&self) -> Result<u64, DriverError> {
+        Err(create_read_error())
+    }
+
     async fn get_summary(&self, _: ReplicaId) -> Result<Summary, DriverError> {
         Err(create_read_error())
     }

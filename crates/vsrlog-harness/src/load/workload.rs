@@ -6,9 +6,11 @@ use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
 use serde::{Deserialize, Serialize};
 
+use super::payments::PaymentMix;
 use crate::records::{Account, Batch, Transfer};
 use crate::scenario::Scenario;
 
+pub(super) const ACCOUNTS_PER_BALANCE_READ: usize = 100;
 const LEDGER: u32 = 1;
 const MAX_AMOUNT: u64 = 100_000;
 /// A prime above the largest account count, so that multiplying by it permutes the ranks.
@@ -23,6 +25,8 @@ pub(crate) enum BatchDescription {
     Transfers { seed: u64, id_time_ms: u64, count: u32, is_altered: bool },
     /// Random transfers whose id times ascend evenly over `span_ms` from `first_time_ms`.
     OldTransfers { seed: u64, first_time_ms: u64, span_ms: u32, count: u16, is_altered: bool },
+    /// The posts, voids and resendings of the `Transfers` with these fields, whose ids are `delay_ms` later.
+    FollowUps { seed: u64, id_time_ms: u64, count: u16, delay_ms: u16 },
 }
 
 impl BatchDescription {
@@ -31,6 +35,7 @@ impl BatchDescription {
     pub(crate) fn get_seed(&self) -> Option<u64> {
         match *self {
             Self::Accounts { .. } => None,
+            Self::FollowUps { seed, .. } => Some(mix_bits(seed)),
             Self::Transfers { seed, .. } | Self::OldTransfers { seed, .. } => Some(seed),
         }
     }
@@ -53,6 +58,7 @@ pub(crate) struct Workload {
     rank_stride: u64,
     limited_fraction: f64,
     id_delay_ms: [u64; 2],
+    payment_mix: PaymentMix,
     /// `None` for uniform popularity.
     zipf: Option<Zipf<f64>>,
 }
@@ -81,6 +87,7 @@ impl Workload {
             rank_stride: RANK_MULTIPLIER % load.accounts,
             limited_fraction: load.limited_account_fraction,
             id_delay_ms: load.id_delay_ms,
+            payment_mix: PaymentMix::new(load),
             zipf: (load.zipf_exponent > 0.0).then_some(zipf),
         }
     }
@@ -95,7 +102,27 @@ impl Workload {
                 let rng = &mut SmallRng::seed_from_u64(seed);
                 let draw_transfer =
                     |_| self.draw_transfer(id_time_ms - self.draw_id_delay_ms(rng), rng);
-                ((0..count).map(draw_transfer).collect(), is_altered)
+                let mut transfers = Vec::from_iter((0..count).map(draw_transfer));
+                self.payment_mix.assign_roles(seed, &mut transfers);
+                (transfers, is_altered)
+            }
+            BatchDescription::FollowUps { seed, id_time_ms, count, delay_ms } => {
+                let original = BatchDescription::Transfers {
+                    seed,
+                    id_time_ms,
+                    count: count.into(),
+                    is_altered: false,
+                };
+                let rng = &mut SmallRng::seed_from_u64(mix_bits(seed));
+                let draw_id = || draw_transfer_id(id_time_ms + u64::from(delay_ms), rng);
+                (
+                    self.payment_mix.list_follow_ups(
+                        seed,
+                        self.generate_batch(&original).get_transfers(),
+                        draw_id,
+                    ),
+                    false,
+                )
             }
             BatchDescription::OldTransfers { seed, first_time_ms, span_ms, count, is_altered } => {
                 let (rng, count) = (&mut SmallRng::seed_from_u64(seed), u64::from(count));
@@ -119,6 +146,16 @@ impl Workload {
 
     pub(crate) fn draw_account_id(&self, rng: &mut SmallRng) -> u128 {
         self.get_id_of_rank(self.draw_rank(rng))
+    }
+
+    pub(super) fn draw_uniform_account_id(&self, rng: &mut SmallRng) -> u128 {
+        self.get_account_id(rng.random_range(0..self.account_count))
+    }
+
+    /// Returns the accounts of the read of balances with `seed`.
+    pub(crate) fn list_read_ids(&self, seed: u64) -> Vec<u128> {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        (0..ACCOUNTS_PER_BALANCE_READ).map(|_| self.draw_account_id(rng)).collect()
     }
 
     fn get_account(&self, index: u64) -> Account {

@@ -97,6 +97,29 @@ pub(super) fn fill_report(
     figures.catch_up_s = report.faults.iter().filter_map(|row| row.catch_up_s).reduce(f64::max);
 }
 
+/// Sets the figures of the scheduled reads, which has a list of `timings` for each kind.
+pub(super) fn fill_read_figures(
+    figures: &mut Figures,
+    scenario: &Scenario,
+    timings: &mut [Vec<RequestTiming>],
+) {
+    let window = scenario.get_warmup()..scenario.get_load_duration();
+    for timings in timings.iter_mut().filter(|timings| !timings.is_empty()) {
+        // A read that failed early must not improve the latency.
+        timings
+            .iter_mut()
+            .filter(|it| it.op.is_none())
+            .for_each(|it| it.completed = it.completed.max(window.end));
+        let throughput = compute_throughput(timings, &window);
+        let ratio =
+            throughput.acknowledged_transfers as f64 / throughput.scheduled_transfers.max(1) as f64;
+        let p99_ms =
+            compute_latency(timings.iter().filter(|timing| timing.intended >= window.start)).p99_ms;
+        figures.read_ratio = Some(figures.read_ratio.map_or(ratio, |other| other.min(ratio)));
+        figures.read_p99_ms = Some(figures.read_p99_ms.map_or(p99_ms, |other| other.max(p99_ms)));
+    }
+}
+
 fn fill_checkpoint_figures(
     figures: &mut Figures,
     samples: &[Vec<StatusSample>],

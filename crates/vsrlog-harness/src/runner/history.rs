@@ -195,7 +195,13 @@ impl<D: Driver> Run<D> {
                         .with_context(|| format!("replica {replica} has no balances at op {op}"))?;
                     // A read of the past has no order in real time.
                     let lookups = reply.into_lookups(&ids);
-                    reads.push(Read { sent_at_ns: 0, replied_at_ns: u64::MAX, op, lookups });
+                    reads.push(Read {
+                        sent_at_ns: 0,
+                        replied_at_ns: u64::MAX,
+                        op,
+                        lookups,
+                        hashed_answer: None,
+                    });
                 }
                 anyhow::Ok(reads)
             });

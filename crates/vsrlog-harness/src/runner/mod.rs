@@ -124,6 +124,7 @@ pub fn run_scenario<D: Driver>(
         ..Report::default()
     };
     scaled.verify_history |= options.verify_history;
+    scaled.validate_holds()?;
     anyhow::ensure!(
         usize::from(options.processes.unwrap_or(1)) <= scaled.load.clients,
         "--processes exceeds the scenario's {} clients",

@@ -10,7 +10,7 @@ use vsrlog::ReplicaStatus;
 use super::clients::create_connector;
 use super::cluster::{Cluster, Commands};
 use super::distributed::Coordinator;
-use super::verification::{Verification, read_final_states, wait_until_settled};
+use super::verification::{Verification, read_final_states, record_expiries, wait_until_settled};
 use super::{Run, existing, figures};
 use crate::driver::Driver;
 use crate::faults::FaultRecord;
@@ -220,6 +220,16 @@ impl<D: Driver> Run<D> {
         report.generator_lateness = recording.lateness.get_percentiles();
         // An export cannot be compared with a write whose outcome is unknown, which fails the run anyway.
         let checks_history = self.scenario.verify_history && recording.first_error.is_none();
+
+        figures::fill_read_figures(
+            &mut report.figures,
+            &self.scenario,
+            &mut recording.read_timings,
+        );
+        if self.scenario.load.hold_fraction > 0.0 {
+            self.progress.print_line("waiting until all holds have ended");
+            histories.push(record_expiries(monitor, driver, &histories).await?);
+        }
 
         self.progress.print_line("waiting until all replicas have applied the same log");
         let settled = wait_until_settled(monitor).await;

@@ -4,6 +4,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use foldhash::HashSet;
@@ -16,7 +17,7 @@ use crate::driver::Driver;
 use crate::faults::FaultRecord;
 use crate::load::{BatchDescription, Workload};
 use crate::monitor::{Monitor, is_serving};
-use crate::records::{ClientHistory, ReplicaState, Write};
+use crate::records::{ClientHistory, Decision, Expiry, ReplicaState, Transfer, Write};
 use crate::report::{Coverage, Report};
 use crate::verifier::verify_run;
 
@@ -25,6 +26,9 @@ const SAMPLED_ACCOUNT_COUNT: u64 = 4000;
 /// One transfer from each of this many writes is looked up on each replica.
 const SAMPLED_WRITE_COUNT: usize = 1000;
 const PROGRESS_STEP_COUNT: usize = 2000;
+/// Ten times the timeout of a hold.
+const EXPIRY_TIMEOUT: Duration = Duration::from_secs(300);
+const EXPIRY_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Returns transfer ids from writes that are spread evenly over the clients' histories, and beside
 /// some of them an id that nobody has sent.
@@ -65,6 +69,50 @@ pub(super) async fn wait_until_settled(monitor: &Monitor) -> anyhow::Result<Vec<
     // A status from before the last reply, or before the end of the last fault, proves nothing.
     monitor.refresh_statuses().await;
     monitor.wait_until("all replicas to apply the same log", find_statuses).await
+}
+
+/// Waits until no hold is open, and returns a history with the expiries. No reply shows those, so it exports them.
+pub(super) async fn record_expiries<D: Driver>(
+    monitor: &Monitor,
+    driver: &D,
+    histories: &[ClientHistory<BatchDescription>],
+) -> anyhow::Result<ClientHistory<BatchDescription>> {
+    let deadline = Instant::now() + EXPIRY_TIMEOUT;
+    while let count @ 1.. = driver.count_open_holds().await.context("cannot count the holds")? {
+        anyhow::ensure!(
+            Instant::now() < deadline,
+            "{count} holds have not expired {EXPIRY_TIMEOUT:?} after the load"
+        );
+        tokio::time::sleep(EXPIRY_POLL_INTERVAL).await;
+    }
+    let last_op = wait_until_settled(monitor).await?[0].head.op.0;
+    let load_ops = histories.iter().flat_map(|history| {
+        let writes = history
+            .writes
+            .iter()
+            .enumerate()
+            .filter(|(_, it)| matches!(it.description, BatchDescription::Transfers { .. }));
+        writes.filter_map(|(index, _)| Some(history.get_reply(index)?.0.op))
+    });
+    let (sender, mut receiver) = tokio::sync::mpsc::channel::<Vec<Decision>>(8);
+    let mut history = ClientHistory::default();
+    let collect_expiries = async {
+        while let Some(rows) = receiver.recv().await {
+            let rows = rows.into_iter().filter(|row| row.transfer.flags & Transfer::EXPIRED != 0);
+            history.expiries.extend(rows.map(|Decision { op, timestamp_ns, transfer, .. }| {
+                Expiry {
+                    op,
+                    timestamp_ns,
+                    id: transfer.id,
+                    hold_id: transfer.pending_id,
+                    amount: transfer.amount,
+                }
+            }));
+        }
+    };
+    let export = driver.export_transfers(None, load_ops.min().unwrap_or(1)..=last_op, sender);
+    tokio::join!(export, collect_expiries).0.context("cannot export the expiries")?;
+    Ok(history)
 }
 
 /// Returns the state of each replica once all have synced and applied the same log.
@@ -179,6 +227,7 @@ impl Verification {
             &self.histories,
             generate_batch,
             may_repeat,
+            |seed| self.workload.list_read_ids(seed),
             trimmed_op,
             log,
             &self.states,

@@ -172,6 +172,14 @@ pub struct Load {
     pub id_history_age_s: u32,
     /// The number of clients that export the `id_history` repeatedly during the load, at full speed.
     pub exporters: usize,
+    /// The fraction of transfers that open a hold. Their posts and voids count in `transfers_per_s`.
+    pub hold_fraction: f64,
+    /// The fraction of transfers with a unique reference.
+    pub reference_fraction: f64,
+    /// The rate of accounts that are read, in calls of 100.
+    pub balance_reads_per_s: f64,
+    /// The rate of statements.
+    pub statements_per_s: f64,
 }
 
 impl Default for Load {
@@ -189,6 +197,10 @@ impl Default for Load {
             id_history: 0,
             id_history_age_s: 72_000,
             exporters: 0,
+            hold_fraction: 0.0,
+            reference_fraction: 0.0,
+            balance_reads_per_s: 0.0,
+            statements_per_s: 0.0,
         }
     }
 }
@@ -265,6 +277,20 @@ impl Scenario {
         weighted_s * self.load.transfers_per_s + self.load.id_history as f64
     }
 
+    /// The checks of exports, of backups and of a shortened id window know no expiries.
+    pub(crate) fn validate_holds(&self) -> Result<(), ScenarioError> {
+        let has_backup = self.has_fault(FaultKind::Backup) || self.has_fault(FaultKind::Restore);
+        if self.load.hold_fraction > 0.0
+            && (self.verify_history || self.archive.is_some() || has_backup)
+        {
+            return reject_key(
+                "load.hold_fraction",
+                "cannot be combined with verify_history, an archive or a backup",
+            );
+        }
+        Ok(())
+    }
+
     fn validate_replica_count(&self) -> Result<(), ScenarioError> {
         let count = self.replicas;
         if ![ZONE_COUNT, REPLICA_COUNT].contains(&count) {
@@ -311,6 +337,7 @@ impl Scenario {
         if self.load.exporters > 0 && self.has_fault(FaultKind::Restore) {
             return reject_key("load.exporters", "cannot be combined with a restore");
         }
+        self.validate_holds()?;
         let known_keys = Figures::default().to_map();
         for (name, bounds) in &self.expect {
             let key = format!("expect.{name}");
@@ -375,6 +402,14 @@ impl Load {
         for &zone in &self.client_zones {
             check_range("load.client_zones", zone, 0..=ZONE_COUNT - 1)?;
         }
+        check_range("load.hold_fraction", self.hold_fraction, 0.0..=0.5)?;
+        check_range(
+            "load.reference_fraction",
+            self.reference_fraction,
+            0.0..=1.0 - self.hold_fraction,
+        )?;
+        check_range("load.balance_reads_per_s", self.balance_reads_per_s, 0.0..=1e9)?;
+        check_range("load.statements_per_s", self.statements_per_s, 0.0..=1e7)?;
         check_range("load.zipf_exponent", self.zipf_exponent, 0.0..=10.0)?;
         check_range("load.limited_account_fraction", self.limited_account_fraction, 0.0..=1.0)?;
         check_range("load.duplicate_fraction", self.duplicate_fraction, 0.0..=1.0)?;

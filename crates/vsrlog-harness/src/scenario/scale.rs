@@ -12,7 +12,7 @@ pub struct Scale {
     /// Use at most this many accounts, and reduce `id_history` in proportion
     #[arg(long, value_name = "COUNT")]
     pub max_accounts: Option<u64>,
-    /// Offer at most this many transfers per second, before `load` faults
+    /// Offer at most this many transfers per second, before `load` faults, and reduce the reads in proportion
     #[arg(long, value_name = "RATE")]
     pub max_transfers_per_s: Option<f64>,
     /// Measure for at most this long, and shorten the warm-up and the fault times in proportion
@@ -56,6 +56,9 @@ impl Scale {
             / u128::from(scenario.load.accounts)) as u64;
         load.id_history = load.id_history.max(scenario.load.id_history.min(1));
         load.transfers_per_s = load.transfers_per_s.min(self.max_transfers_per_s.unwrap_or(1e9));
+        let rate_factor = load.transfers_per_s / scenario.load.transfers_per_s;
+        load.balance_reads_per_s *= rate_factor;
+        load.statements_per_s *= rate_factor;
         load.clients = load.clients.min(self.max_clients.unwrap_or(usize::MAX));
 
         scaled.duration_s = scenario.duration_s.min(self.max_duration_s.unwrap_or(f64::MAX));

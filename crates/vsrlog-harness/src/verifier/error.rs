@@ -4,7 +4,9 @@ use std::fmt;
 
 use vsrlog_core::types::Checksum;
 
-use crate::records::{AccountState, Decision, RequestId, Summary, TransferState};
+use crate::records::{
+    AccountState, Decision, Expiry, ReadQuery, RequestId, Summary, TransferState,
+};
 
 /// A write or a read, as a participant in the real-time order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +32,14 @@ impl fmt::Display for Operation {
 pub enum VerificationError {
     #[error("no replica reported its final state")]
     NoReplicas,
+    #[error("no open hold has the amount of {expiry:?} and has reached its timeout")]
+    InvalidExpiry { expiry: Expiry },
+    #[error(
+        "hold {hold_id:#x} has neither a post, a void nor an expiry, but the cluster has no open hold"
+    )]
+    LostHold { hold_id: u128 },
+    #[error("client {client} got a wrong answer to {query:?} at op {op}")]
+    AnswerMismatch { op: u64, client: u32, query: ReadQuery },
     #[error(
         "replica {replica} ends at op {actual_op} with checksum {actual_checksum}, but replica 0 \
          ends at op {expected_op} with checksum {expected_checksum}"

@@ -72,13 +72,16 @@ pub struct VerificationReport {
 /// - `generate_batch` returns the batch that was sent for a description, on any thread.
 /// - `may_repeat` is false for a description whose transfer ids each occur only once in the run. Those
 ///   take no memory. If one is repeated after all, its correct result is reported as a violation.
+/// - `list_read_ids` returns the accounts of a scheduled read of balances, from its seed.
 /// - `log` is the log of any one replica after `trimmed_op`. It is read once, on the calling thread.
 /// - `replicas` holds the state of each replica after the last write and read.
 /// - `local_budget_mib` is that of the cluster's archive, which shortens the id window.
+#[expect(clippy::too_many_arguments, reason = "each is a separate record of the run")]
 pub fn verify_run<D: Sync, E: Display>(
     clients: &[ClientHistory<D>],
     generate_batch: impl Fn(&D) -> Batch + Sync,
     may_repeat: impl Fn(&D) -> bool + Sync,
+    list_read_ids: impl Fn(u64) -> Vec<u128> + Sync,
     trimmed_op: u64,
     log: impl IntoIterator<Item = Result<Entry, E>>,
     replicas: &[ReplicaState],
@@ -90,7 +93,7 @@ pub fn verify_run<D: Sync, E: Display>(
     let mut matcher = Matcher::new(history, head.head_op)?;
     let mut ids = IdWindow::create_for_client(local_budget_mib);
     let balances = Balances::with_capacity(head.summary.account_count as usize);
-    let mut replay = Replay::new(clients, replicas, balances);
+    let mut replay = Replay::new(clients, replicas, balances, &list_read_ids);
     let content_thread_count =
         thread::available_parallelism().map_or(1, usize::from).min(MAX_CONTENT_THREAD_COUNT);
     let result = thread::scope(|scope| {

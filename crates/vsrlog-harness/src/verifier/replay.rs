@@ -9,8 +9,8 @@ use super::order::OrderChecker;
 use super::reference::{Balances, IdClass, IdWindow, PREFETCH_ITEM_COUNT};
 use super::{VerificationError, VerificationReport};
 use crate::records::{
-    AccountLookup, AccountResult, Batch, ClientHistory, Decision, Read, ReplicaState, Summary,
-    Transfer, TransferResult, TransferState,
+    AccountLookup, AccountResult, Batch, ClientHistory, Decision, Expiry, Read, ReadQuery,
+    ReplicaState, Summary, Transfer, TransferResult, TransferState, hash_answer,
 };
 
 /// Returns the first transfer of each of `writes`. They are prefetched together, because the
@@ -28,6 +28,10 @@ pub(super) struct Replay<'a> {
     looked_up_transfers: HashMap<u128, TransferState>,
     /// All reads with their clients' indexes, by op number.
     reads: Vec<(u32, &'a Read)>,
+    list_read_ids: &'a (dyn Fn(u64) -> Vec<u128> + Sync),
+    /// Those that are not replayed yet.
+    expiries: &'a [Expiry],
+    expiry_count: u64,
     expected_codes: Vec<u8>,
     report: VerificationReport,
 }
@@ -36,19 +40,33 @@ impl<'a> Replay<'a> {
     pub(super) fn new<D>(
         clients: &'a [ClientHistory<D>],
         replicas: &[ReplicaState],
-        balances: Balances,
+        mut balances: Balances,
+        list_read_ids: &'a (dyn Fn(u64) -> Vec<u128> + Sync),
     ) -> Self {
         let mut reads: Vec<_> = (0..)
             .zip(clients)
             .flat_map(|(client, history)| history.reads.iter().map(move |read| (client, read)))
             .collect();
         reads.sort_by_key(|(_, read)| read.op);
+        for (_, read) in &reads {
+            if let Some((ReadQuery::Statement { account_id }, _)) = read.hashed_answer {
+                balances.watch_account(account_id);
+            }
+        }
+        let expiries = clients
+            .iter()
+            .map(|history| &history.expiries[..])
+            .find(|it| !it.is_empty())
+            .unwrap_or_default();
         let lookups = replicas.iter().flat_map(|state| &state.transfer_lookups);
         Self {
             balances,
             looked_up_transfers: lookups.map(|&(id, _)| (id, TransferState::NotFound)).collect(),
             order: OrderChecker::default(),
             reads,
+            list_read_ids,
+            expiries,
+            expiry_count: expiries.len() as u64,
             expected_codes: Vec::new(),
             report: VerificationReport::default(),
         }
@@ -78,9 +96,11 @@ impl<'a> Replay<'a> {
         batch: &Batch,
         classes: &[IdClass],
     ) -> Result<(), VerificationError> {
-        self.check_reads(write.op - 1)?;
+        self.replay_expiries(write.op - 1)?;
         self.order.check_write(write)?;
         self.expected_codes.clear();
+        // The history has no running time. Log time is never behind it, and differs only by outages.
+        self.balances.set_running_time(write.timestamp_ns);
         self.balances.apply_batch(batch, classes, &mut self.expected_codes);
         for (index, (transfer, class)) in batch.get_transfers().iter().zip(classes).enumerate() {
             if let Some(state) = self.looked_up_transfers.get_mut(&transfer.id)
@@ -113,6 +133,31 @@ impl<'a> Replay<'a> {
         check_results(write, batch, &self.expected_codes, actual_codes)
     }
 
+    /// Applies and checks the expiries up to `last_op`, and the reads around them.
+    fn replay_expiries(&mut self, last_op: u64) -> Result<(), VerificationError> {
+        while let [expiry, later @ ..] = self.expiries
+            && expiry.op <= last_op
+        {
+            self.check_reads(expiry.op - 1)?;
+            self.expiries = later;
+            if !self.balances.apply_expiry(expiry) {
+                return Err(VerificationError::InvalidExpiry { expiry: *expiry });
+            }
+        }
+        self.check_reads(last_op)
+    }
+
+    fn compute_answer_hash(&self, query: ReadQuery) -> u64 {
+        match query {
+            ReadQuery::Balances { seed } => hash_answer(
+                (self.list_read_ids)(seed).into_iter().map(|id| self.balances.lookup_account(id)),
+            ),
+            ReadQuery::Statement { account_id } => {
+                hash_answer(self.balances.iter_statement(account_id))
+            }
+        }
+    }
+
     /// Checks the remaining reads with op numbers up to `last_op` against the current state.
     fn check_reads(&mut self, last_op: u64) -> Result<(), VerificationError> {
         let remaining = &self.reads[self.report.read_count..];
@@ -120,6 +165,15 @@ impl<'a> Replay<'a> {
         self.order.check_reads(reads)?;
         for (client, read) in reads {
             self.check_lookups(read.op, &read.lookups, || format!("a read of client {client}"))?;
+            if let Some((query, hash)) = read.hashed_answer
+                && hash != self.compute_answer_hash(query)
+            {
+                return Err(VerificationError::AnswerMismatch {
+                    op: read.op,
+                    client: *client,
+                    query,
+                });
+            }
         }
         self.report.read_count += reads.len();
         Ok(())
@@ -155,11 +209,14 @@ impl<'a> Replay<'a> {
         head_op: u64,
         replicas: &[ReplicaState],
     ) -> Result<VerificationReport, VerificationError> {
-        self.check_reads(head_op)?;
+        self.replay_expiries(head_op)?;
+        if let Some(hold_id) = self.balances.find_open_hold() {
+            return Err(VerificationError::LostHold { hold_id });
+        }
         if let Some(&(client, read)) = self.reads.get(self.report.read_count) {
             return Err(VerificationError::ReadBeyondLog { op: read.op, client, head_op });
         }
-        let summary = self.balances.compute_summary(ids.count_remembered());
+        let summary = self.balances.compute_summary(ids.count_remembered() + self.expiry_count);
         for (replica, state) in replicas.iter().enumerate() {
             let Summary { total_debits, total_credits, .. } = state.summary;
             if total_debits != total_credits {

@@ -3,7 +3,8 @@
 use std::ops::RangeInclusive;
 
 use fernhollow::{
-    AccountResult, AccountState, BatchReply, LedgerClient, LedgerError, TransferResult, WriteBatch,
+    AccountResult, AccountState, BatchReply, LedgerClient, LedgerError, StatementQuery,
+    TransferResult, WriteBatch,
 };
 use tokio::sync::mpsc;
 use vsrlog::{Execution, OpNumber, ReplicaId};
@@ -104,6 +105,25 @@ impl Driver for LedgerDriver {
     ) -> Result<Vec<records::TransferState>, DriverError> {
         let reply = self.0.with_read_replica(Some(replica)).lookup_transfers(ids).await;
         Ok(reply.map_err(convert_error)?.results.into_iter().map(export_transfer_state).collect())
+    }
+
+    async fn read_statement(
+        &self,
+        account_id: u128,
+        row_count: usize,
+    ) -> Result<(u64, Vec<records::StatementRow>), DriverError> {
+        let query =
+            StatementQuery { account_id, is_newest_first: true, ..StatementQuery::default() };
+        let page = self.0.get_statement(query, row_count).await.map_err(convert_error)?;
+        let rows = page
+            .rows
+            .iter()
+            .map(|row| (row.exported.transfer.id, zerocopy::transmute!(row.totals)));
+        Ok((page.last_op.0, rows.collect()))
+    }
+
+    async fn count_open_holds(&self) -> Result<u64, DriverError> {
+        Ok(self.0.get_table_usage().await.map_err(convert_error)?.hold_count)
     }
 
     async fn get_summary(&self, replica: ReplicaId) -> Result<records::Summary, DriverError> {

@@ -6,7 +6,8 @@ use foldhash::HashMap;
 
 use super::Balances;
 use crate::records::{
-    Account, AccountControls, AccountState, TableLimits, Transfer, TransferResult,
+    Account, AccountControls, AccountState, Expiry, STATEMENT_ROW_COUNT, StatementRow, TableLimits,
+    Transfer, TransferResult,
 };
 
 const SECOND_NS: u64 = 1_000_000_000;
@@ -28,7 +29,9 @@ pub(super) struct Tables {
     pub(super) statuses: HashMap<u128, ([u128; 2], AccountControls)>,
     /// The id of the transfer, by ledger and reference.
     pub(super) references: HashMap<(u32, u128), u128>,
-    /// Their keys and running times, the oldest first.
+    /// The rows of the accounts whose statements are read, the oldest first.
+    statements: HashMap<u128, Vec<StatementRow>>,
+    /// The keys and running times of `references`, the oldest first.
     reference_times_ns: VecDeque<((u32, u128), u64)>,
 }
 
@@ -133,6 +136,48 @@ fn check_limits(
 }
 
 impl Balances {
+    pub(in crate::verifier) fn set_running_time(&mut self, running_time_ns: u64) {
+        self.tables.running_time_ns = running_time_ns;
+    }
+
+    /// Releases the hold of `expiry`, or else returns false because that is not correct.
+    pub(in crate::verifier) fn apply_expiry(&mut self, expiry: &Expiry) -> bool {
+        let Some(Hold { transfer, deadline_ns }) = self.tables.replace_hold(expiry.hold_id, None)
+        else {
+            return false;
+        };
+        self.add_statement_rows(expiry.id, [transfer.debit_account_id, transfer.credit_account_id]);
+        deadline_ns <= expiry.timestamp_ns && transfer.amount == expiry.amount
+    }
+
+    pub(in crate::verifier) fn find_open_hold(&self) -> Option<u128> {
+        self.tables.holds.keys().min().copied()
+    }
+
+    /// Keeps the statement of an account from now on.
+    pub(in crate::verifier) fn watch_account(&mut self, account_id: u128) {
+        self.tables.statements.entry(account_id).or_default();
+    }
+
+    pub(in crate::verifier) fn iter_statement(
+        &self,
+        account_id: u128,
+    ) -> impl Iterator<Item = &StatementRow> {
+        self.tables.statements[&account_id].iter().rev().take(STATEMENT_ROW_COUNT)
+    }
+
+    fn add_statement_rows(&mut self, transfer_id: u128, account_ids: [u128; 2]) {
+        for id in account_ids {
+            if self.tables.statements.contains_key(&id)
+                && let Some(state) = self.lookup_account(id)
+            {
+                let totals =
+                    [state.debits, state.credits, state.debits_pending, state.credits_pending];
+                self.tables.statements.entry(id).or_default().push((transfer_id, totals));
+            }
+        }
+    }
+
     fn find_accounts(&self, transfer: &Transfer) -> Result<[usize; 2], TransferResult> {
         fail_if(
             transfer.debit_account_id == transfer.credit_account_id,
@@ -242,6 +287,7 @@ impl Balances {
         self.accounts.get_row_mut(account_indexes[0]).debits += posted_amount;
         self.accounts.get_row_mut(account_indexes[1]).credits += posted_amount;
         self.ok_transfer_count += 1;
+        self.add_statement_rows(transfer.id, [payer.account.id, payee.account.id]);
         Ok(Change { account_indexes, posted_amount, hold, has_reference })
     }
 
@@ -251,6 +297,12 @@ impl Balances {
         self.accounts.get_row_mut(account_indexes[0]).debits -= posted_amount;
         self.accounts.get_row_mut(account_indexes[1]).credits -= posted_amount;
         self.ok_transfer_count -= 1;
+        for index in account_indexes {
+            self.tables
+                .statements
+                .get_mut(&self.accounts.get_rows()[index].account.id)
+                .and_then(Vec::pop);
+        }
         if let Some(hold) = hold {
             self.tables.replace_hold(hold.0, hold.1);
         }

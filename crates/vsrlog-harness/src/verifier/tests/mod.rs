@@ -204,7 +204,16 @@ impl Run {
         let log = log.into_iter().skip(self.trimmed_op as usize);
         let generate_batch = |&index: &usize| self.writes[index].batch.clone();
         let may_repeat = |index: &usize| !self.unique_writes.contains(index);
-        verify_run(&clients, generate_batch, may_repeat, self.trimmed_op, log, replicas, None)
+        verify_run(
+            &clients,
+            generate_batch,
+            may_repeat,
+            |seed| vec![seed.into()],
+            self.trimmed_op,
+            log,
+            replicas,
+            None,
+        )
     }
 
     fn verify_edited(
@@ -226,7 +235,7 @@ fn create_read(sent_at_ns: u64, op: u64, debits: u128, credits: u128) -> Read {
     let account = Account { id: ALICE, ledger: 840, code: 7, flags: 1, ..Account::default() };
     let state = Some(AccountState { account, debits, credits, ..AccountState::default() });
     let lookups = vec![AccountLookup { id: ALICE, state }];
-    Read { sent_at_ns, replied_at_ns: sent_at_ns + 10, op, lookups }
+    Read { sent_at_ns, replied_at_ns: sent_at_ns + 10, op, lookups, hashed_answer: None }
 }
 
 fn verify_with_run(edit: impl FnOnce(&mut Run)) -> Result<VerificationReport, VerificationError> {
@@ -248,6 +257,7 @@ macro_rules! assert_rejected {
     };
 }
 
+mod payments;
 mod trimmed;
 
 #[test]
