@@ -10,8 +10,8 @@ use fernhollow::Ledger;
 use vsrlog_cli::{OperatorCommand, report_error};
 
 use self::commands::{
-    balance, create_account, delete_history, export, hold, import_log, limits, lookup_transfer,
-    statement, transfer, update_account,
+    balance, create_account, delete_history, export, hold, import, import_log, limits,
+    lookup_transfer, statement, transfer, update_account,
 };
 #[cfg(feature = "bench")]
 use self::commands::{bench, demo};
@@ -36,6 +36,9 @@ enum Command {
     Post(hold::PostArguments),
     /// Release a hold.
     Void(hold::ReleaseArguments),
+    /// Import accounts, opening balances or transfers from a CSV file. It is safe to repeat.
+    #[command(subcommand)]
+    Import(import::Command),
     /// Show the totals of accounts.
     Balance(balance::Arguments),
     /// Show the transfers of an account, each with the balance after it.
@@ -101,6 +104,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Void(arguments) => hold::run_void(&arguments),
         Command::LookupHold(arguments) => hold::run_lookup(arguments),
         Command::Limits(arguments) => limits::run_command(arguments),
+        Command::Import(command) => import::run_command(command),
         Command::Balance(arguments) => balance::run_command(arguments),
         Command::Statement(arguments) => statement::run_command(arguments),
         Command::TrialBalance(arguments) => balance::run_trial_balance(&arguments),

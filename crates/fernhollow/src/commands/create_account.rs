@@ -1,11 +1,10 @@
 //! `fernhollow create-account`. Repeating it with the same fields succeeds.
 
-use std::io::Write;
-
 use anyhow::bail;
 use fernhollow::{Account, AccountResult};
 use vsrlog_cli::ClientArguments;
 
+use super::output::{Cell, FormatArguments};
 use super::{combine_flags, parse_id, run_with_ledger};
 
 #[derive(clap::Args)]
@@ -29,6 +28,8 @@ pub(crate) struct Arguments {
     #[arg(long, default_value_t = 0)]
     user_data: u64,
     #[command(flatten)]
+    format: FormatArguments,
+    #[command(flatten)]
     client: ClientArguments,
 }
 
@@ -37,15 +38,15 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         (arguments.debits_must_not_exceed_credits, Account::DEBITS_MUST_NOT_EXCEED_CREDITS),
         (arguments.credits_must_not_exceed_debits, Account::CREDITS_MUST_NOT_EXCEED_DEBITS),
     ]);
-    let Arguments { id, ledger, code, user_data, client, .. } = arguments;
+    let Arguments { id, ledger, code, user_data, format, client, .. } = arguments;
     let account = Account { id, ledger, code, flags, user_data };
     let reply =
         run_with_ledger(&client, async |client| Ok(client.create_accounts(&[account]).await?))?;
-    let mut output = std::io::stdout();
-    match reply.results[0] {
-        AccountResult::Ok => writeln!(output, "Created account {id} at op {}", reply.op)?,
-        AccountResult::Exists => writeln!(output, "Account {id} already exists with these fields")?,
+    let text = match reply.results[0] {
+        AccountResult::Ok => format!("Created account {id} at op {}", reply.op),
+        AccountResult::Exists => format!("Account {id} already exists with these fields"),
         failure => bail!("account {id} was not created: {failure}"),
-    }
-    Ok(())
+    };
+    let cells = [Cell::Id(id), Cell::Name(reply.results[0].get_name()), Cell::Number(reply.op.0)];
+    Ok(format.print_result(&text, &["account", "result", "op"], &cells)?)
 }

@@ -1,4 +1,4 @@
-//! `fernhollow export`: the decided transfers and their results, as JSON Lines in log order.
+//! `fernhollow export`: the decided transfers and their results, as JSON Lines or CSV in log order.
 
 use std::io::{self, Write};
 use std::sync::mpsc;
@@ -10,6 +10,8 @@ use tokio::sync::oneshot;
 use vsrlog::{OpNumber, ReplicaId};
 use vsrlog_cli::{ClientArguments, exit_when_output_closes, report_outage};
 
+use super::output::FormatArguments;
+use super::transfer_rows::{COLUMNS, convert_to_row};
 use super::{parse_time, run_with_ledger};
 
 /// The batches that are formatted at once, each on a thread, while an earlier one is written.
@@ -38,10 +40,14 @@ pub(crate) struct Arguments {
     #[arg(long, short, value_name = "ID")]
     replica: Option<u8>,
     #[command(flatten)]
+    format: FormatArguments,
+    #[command(flatten)]
     client: ClientArguments,
 }
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let format = arguments.format.get_format();
+    io::stdout().write_all(&format.map_or(Vec::new(), |format| format.encode_header(COLUMNS)))?;
     let (sender, receiver) = mpsc::sync_channel::<JoinHandle<Vec<u8>>>(MAX_QUEUED_BATCH_COUNT);
     let (exit_sender, writer_exit) = oneshot::channel();
     let writer = thread::spawn(move || {
@@ -52,7 +58,12 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let result = fetch_transfers(arguments, writer_exit, move |transfers| {
         let formatter = thread::spawn(move || {
             let mut lines = Vec::with_capacity(transfers.len() * TYPICAL_LINE_SIZE);
-            transfers.iter().for_each(|transfer| append_line(&mut lines, transfer));
+            transfers.iter().for_each(|transfer| match format {
+                Some(format) => {
+                    convert_to_row(transfer, |cells| format.append_line(COLUMNS, cells, &mut lines))
+                }
+                None => append_line(&mut lines, transfer),
+            });
             lines
         });
         sender.send(formatter).is_ok()
@@ -67,7 +78,7 @@ fn fetch_transfers(
     mut writer_exit: oneshot::Receiver<()>,
     consume: impl Fn(Vec<ExportedTransfer>) -> bool,
 ) -> anyhow::Result<()> {
-    let Arguments { from_op, from_time, to_op, follow, allow_incomplete, replica, client } =
+    let Arguments { from_op, from_time, to_op, follow, allow_incomplete, replica, client, .. } =
         arguments;
     if follow {
         exit_when_output_closes();

@@ -1,12 +1,10 @@
 //! `fernhollow post`, `void` and `lookup-hold`.
 
-use std::io::Write;
-
 use anyhow::Context;
 use fernhollow::{Transfer, generate_transfer_id};
-use uuid::Uuid;
-use vsrlog_cli::{ClientArguments, format_table};
+use vsrlog_cli::ClientArguments;
 
+use super::output::{Cell, FormatArguments};
 use super::submission::{DetailArguments, submit_transfers};
 use super::{combine_flags, parse_id, run_with_ledger};
 
@@ -39,6 +37,8 @@ pub(crate) struct LookupArguments {
     #[arg(required = true, value_name = "HOLD", value_parser = parse_id)]
     ids: Vec<u128>,
     #[command(flatten)]
+    format: FormatArguments,
+    #[command(flatten)]
     client: ClientArguments,
 }
 
@@ -56,21 +56,24 @@ fn submit_release(arguments: &ReleaseArguments, flags: u16, amount: u64) -> anyh
     let &ReleaseArguments { pending_id, ref details, ref client } = arguments;
     let id = details.id.unwrap_or_else(generate_transfer_id);
     let transfer = Transfer { id, pending_id, amount, flags, ..Transfer::default() };
-    submit_transfers(client, &[details.add_to(transfer)])
+    submit_transfers(client, details.format, &[details.add_to(transfer)])
 }
 
-pub(crate) fn run_lookup(LookupArguments { ids, client }: LookupArguments) -> anyhow::Result<()> {
+pub(crate) fn run_lookup(
+    LookupArguments { ids, format, client }: LookupArguments,
+) -> anyhow::Result<()> {
     let reply = run_with_ledger(&client, async |client| Ok(client.lookup_holds(&ids).await?))?;
-    let mut rows = vec![["HOLD", "FROM", "TO", "LEDGER", "REMAINING"].map(str::to_owned).to_vec()];
-    for (id, hold) in ids.into_iter().map(Uuid::from_u128).zip(reply.results) {
+    let mut output = format.create_writer(&["hold", "from", "to", "ledger", "remaining"]);
+    for (id, hold) in ids.into_iter().map(Cell::Id).zip(reply.results) {
         let hold = hold.with_context(|| format!("transfer {id} is not an open hold"))?;
-        let values = [
-            hold.debit_account_id,
-            hold.credit_account_id,
-            hold.ledger.into(),
-            hold.remaining_amount.into(),
-        ];
-        rows.push([id.to_string()].into_iter().chain(values.map(|it| it.to_string())).collect());
+        let [from, to] = [hold.debit_account_id, hold.credit_account_id].map(Cell::Id);
+        output.write_row(&[
+            id,
+            from,
+            to,
+            Cell::Number(hold.ledger.into()),
+            Cell::Amount(hold.remaining_amount.into()),
+        ])?;
     }
-    Ok(std::io::stdout().write_all(format_table(&rows).as_bytes())?)
+    Ok(output.flush_rows()?)
 }

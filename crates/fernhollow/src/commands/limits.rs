@@ -1,11 +1,11 @@
 //! `fernhollow limits`: the numbers of holds and unique references, and their limits.
 
-use std::io::Write;
 use std::time::Duration;
 
-use fernhollow::{LedgerClient, TableLimits};
+use fernhollow::{LedgerClient, TableLimits, TableUsage};
 use vsrlog_cli::ClientArguments;
 
+use super::output::{Cell, FormatArguments};
 use super::{parse_seconds, run_with_ledger};
 
 #[derive(clap::Args)]
@@ -20,11 +20,13 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "DURATION", value_parser = parse_seconds)]
     reference_age: Option<u32>,
     #[command(flatten)]
+    format: FormatArguments,
+    #[command(flatten)]
     client: ClientArguments,
 }
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { max_holds, max_references, reference_age, client } = arguments;
+    let Arguments { max_holds, max_references, reference_age, format, client } = arguments;
     let usage = if (max_holds, max_references, reference_age) == (None, None, None) {
         run_with_ledger(&client, async |client| Ok(client.get_table_usage().await?))?
     } else {
@@ -40,10 +42,22 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             Ok(client.get_table_usage().await?)
         })?
     };
-    let (mut output, limits) = (std::io::stdout(), usage.limits);
-    let age = humantime::format_duration(Duration::from_secs(limits.reference_age_s));
-    writeln!(output, "Open holds: {} of at most {}", usage.hold_count, limits.max_hold_count)?;
-    writeln!(output, "Expired holds: {}", usage.expired_hold_count)?;
-    let (count, max_count) = (usage.reference_count, limits.max_reference_count);
-    Ok(writeln!(output, "Unique references: {count} of at most {max_count}, each for {age}")?)
+    let TableUsage { hold_count, expired_hold_count, reference_count, limits, .. } = usage;
+    let TableLimits { max_hold_count, max_reference_count, reference_age_s } = limits;
+    let age = humantime::format_duration(Duration::from_secs(reference_age_s));
+    let text = format!(
+        "Open holds: {hold_count} of at most {max_hold_count}\nExpired holds: {expired_hold_count}\n\
+         Unique references: {reference_count} of at most {max_reference_count}, each for {age}"
+    );
+    let columns =
+        &["holds", "max_holds", "expired_holds", "references", "max_references", "reference_age_s"];
+    let counts = [
+        hold_count,
+        max_hold_count,
+        expired_hold_count,
+        reference_count,
+        max_reference_count,
+        reference_age_s,
+    ];
+    Ok(format.print_result(&text, columns, &counts.map(|count| Cell::Amount(count.into())))?)
 }

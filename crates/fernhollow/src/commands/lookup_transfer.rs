@@ -7,6 +7,8 @@ use fernhollow::TransferState;
 use vsrlog::ReplicaId;
 use vsrlog_cli::ClientArguments;
 
+use super::output::FormatArguments;
+use super::transfer_rows::{COLUMNS, convert_to_row};
 use super::{parse_id, run_with_ledger};
 
 #[derive(clap::Args)]
@@ -24,11 +26,13 @@ pub(crate) struct Arguments {
     #[arg(long, short, value_name = "ID")]
     replica: Option<u8>,
     #[command(flatten)]
+    format: FormatArguments,
+    #[command(flatten)]
     client: ClientArguments,
 }
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { mut ids, by_reference, ledger, replica, client } = arguments;
+    let Arguments { mut ids, by_reference, ledger, replica, format, client } = arguments;
     let reply = run_with_ledger(&client, async |client| {
         let client = client.with_read_replica(replica.map(ReplicaId));
         if by_reference {
@@ -41,14 +45,20 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
         Ok(client.lookup_transfers(&ids).await?)
     })?;
-    let mut lines = String::new();
+    let format = format.get_format();
+    let mut lines = format.map_or(Vec::new(), |format| format.encode_header(COLUMNS));
     for (id, state) in ids.iter().zip(reply.results) {
         let exported = match state.to_exported() {
             Some(exported) => exported,
             None if state == TransferState::NotFound => bail!("transfer {id} does not exist"),
             None => bail!("the history of the time of transfer {id} is deleted"),
         };
-        lines += &(serde_json::to_string(&exported)? + "\n");
+        match format {
+            Some(format) => {
+                convert_to_row(&exported, |cells| format.append_line(COLUMNS, cells, &mut lines))
+            }
+            None => lines.extend((serde_json::to_string(&exported)? + "\n").bytes()),
+        }
     }
-    Ok(std::io::stdout().write_all(lines.as_bytes())?)
+    Ok(std::io::stdout().write_all(&lines)?)
 }

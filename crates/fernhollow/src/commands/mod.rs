@@ -9,6 +9,7 @@ pub(crate) mod delete_history;
 pub(crate) mod demo;
 pub(crate) mod export;
 pub(crate) mod hold;
+pub(crate) mod import;
 pub(crate) mod import_log;
 pub(crate) mod limits;
 pub(crate) mod lookup_transfer;
@@ -16,6 +17,7 @@ mod output;
 pub(crate) mod statement;
 mod submission;
 pub(crate) mod transfer;
+mod transfer_rows;
 pub(crate) mod update_account;
 
 use std::time::UNIX_EPOCH;
@@ -43,6 +45,13 @@ fn parse_id(text: &str) -> Result<u128, String> {
         None => text.parse().ok(),
     };
     id.ok_or_else(|| "expected a 128-bit id: decimal, hexadecimal after 0x, or a UUID".to_owned())
+}
+
+/// Parses YYYY-MM-DD into the decimal number YYYYMMDD.
+fn parse_date(text: &str) -> Result<u32, String> {
+    (humantime::parse_rfc3339(&format!("{text}T00:00:00Z")).ok())
+        .and_then(|_| text.replace('-', "").parse().ok())
+        .ok_or_else(|| "expected a date from 1970 on as YYYY-MM-DD, such as 2027-01-31".to_owned())
 }
 
 /// Parses a duration into seconds.

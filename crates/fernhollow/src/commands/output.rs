@@ -16,6 +16,37 @@ pub(super) enum Format {
     Csv,
 }
 
+impl Format {
+    /// Returns the header line of CSV, or nothing.
+    pub(super) fn encode_header(self, columns: &[&str]) -> Vec<u8> {
+        if self == Self::Csv { (columns.join(",") + "\n").into() } else { Vec::new() }
+    }
+
+    /// Appends a line of CSV, or else of JSON.
+    pub(super) fn append_line(self, columns: &[&str], cells: &[Cell<'_>], buffer: &mut Vec<u8>) {
+        if self == Self::Csv {
+            for (cell, index) in cells.iter().zip(1..) {
+                cell.append_text(buffer);
+                buffer.push(if index < cells.len() { b',' } else { b'\n' });
+            }
+        } else {
+            for (index, (cell, name)) in cells.iter().zip(columns).enumerate() {
+                let (prefix, suffix) = match cell {
+                    Cell::Number(_) => ("", ""),
+                    Cell::Missing => ("null", ""),
+                    _ => ("\"", "\""),
+                };
+                for text in [if index == 0 { "{\"" } else { ",\"" }, name, "\":", prefix] {
+                    buffer.extend_from_slice(text.as_bytes());
+                }
+                cell.append_text(buffer);
+                buffer.extend_from_slice(suffix.as_bytes());
+            }
+            buffer.extend_from_slice(b"}\n");
+        }
+    }
+}
+
 #[derive(Clone, Copy, clap::Args)]
 pub(super) struct FormatArguments {
     /// Print JSON Lines, in which ids and amounts are strings.
@@ -29,6 +60,19 @@ pub(super) struct FormatArguments {
 impl FormatArguments {
     pub(super) fn get_format(self) -> Option<Format> {
         self.json.then_some(Format::Json).or(self.csv.then_some(Format::Csv))
+    }
+
+    /// Prints `cells` as one row if a format is selected, and else the line `text`.
+    pub(super) fn print_result(
+        self,
+        text: &str,
+        columns: &'static [&'static str],
+        cells: &[Cell<'_>],
+    ) -> io::Result<()> {
+        let Some(format) = self.get_format() else { return writeln!(io::stdout(), "{text}") };
+        let mut output = RowWriter::new(format, columns);
+        output.write_row(cells)?;
+        output.flush_rows()
     }
 
     /// Returns a writer that prints a table by default.
@@ -49,7 +93,7 @@ pub(super) enum Cell<'a> {
     Number(u64),
     /// In Unix nanoseconds.
     Time(u64),
-    /// Lowercase letters, underscores and spaces.
+    /// Lowercase letters, digits, underscores and spaces.
     Name(&'a str),
     Missing,
 }
@@ -106,44 +150,24 @@ pub(super) struct RowWriter {
 
 impl RowWriter {
     pub(super) fn new(format: Format, columns: &'static [&'static str]) -> Self {
-        let mut writer = Self { format, columns, rows: Vec::new(), buffer: Vec::new() };
-        match format {
-            Format::Table => {
-                writer.rows.push(columns.iter().map(|name| name.to_uppercase()).collect())
-            }
-            Format::Csv => writer.buffer = (columns.join(",") + "\n").into(),
-            Format::Json => {}
+        let mut writer =
+            Self { format, columns, rows: Vec::new(), buffer: format.encode_header(columns) };
+        if format == Format::Table {
+            writer.rows.push(columns.iter().map(|name| name.to_uppercase()).collect());
         }
         writer
     }
 
     /// Writes as many of `cells` as there are columns.
     pub(super) fn write_row(&mut self, cells: &[Cell<'_>]) -> io::Result<()> {
-        let (cells, buffer) = (&cells[..self.columns.len()], &mut self.buffer);
+        let cells = &cells[..self.columns.len()];
         if self.format == Format::Table {
             let format_cell = |cell: &Cell<'_>| {
                 Some(cell.to_string()).filter(|it| !it.is_empty()).unwrap_or("-".to_owned())
             };
             self.rows.push(cells.iter().map(format_cell).collect());
-        } else if self.format == Format::Csv {
-            for (cell, index) in cells.iter().zip(1..) {
-                cell.append_text(buffer);
-                buffer.push(if index < cells.len() { b',' } else { b'\n' });
-            }
         } else {
-            for (index, (cell, name)) in cells.iter().zip(self.columns).enumerate() {
-                let (prefix, suffix) = match cell {
-                    Cell::Number(_) => ("", ""),
-                    Cell::Missing => ("null", ""),
-                    _ => ("\"", "\""),
-                };
-                for text in [if index == 0 { "{\"" } else { ",\"" }, name, "\":", prefix] {
-                    buffer.extend_from_slice(text.as_bytes());
-                }
-                cell.append_text(buffer);
-                buffer.extend_from_slice(suffix.as_bytes());
-            }
-            buffer.extend_from_slice(b"}\n");
+            self.format.append_line(self.columns, cells, &mut self.buffer);
         }
         if self.buffer.len() + 100 * self.rows.len() < MAX_BUFFER_BYTES {
             Ok(())

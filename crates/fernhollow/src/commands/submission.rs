@@ -8,7 +8,8 @@ use uuid::Uuid;
 use vsrlog::Execution;
 use vsrlog_cli::{ClientArguments, Interrupted, watch_stop_signals};
 
-use super::{combine_flags, parse_id, run_with_ledger};
+use super::output::{Cell, FormatArguments};
+use super::{combine_flags, parse_date, parse_id, run_with_ledger};
 
 #[derive(clap::Args)]
 pub(super) struct DetailArguments {
@@ -27,6 +28,8 @@ pub(super) struct DetailArguments {
     /// A 64-bit number that is stored with the transfer.
     #[arg(long, default_value_t = 0)]
     user_data: u64,
+    #[command(flatten)]
+    pub(super) format: FormatArguments,
 }
 
 impl DetailArguments {
@@ -43,16 +46,10 @@ impl DetailArguments {
     }
 }
 
-/// Parses YYYY-MM-DD into the decimal number YYYYMMDD.
-fn parse_date(text: &str) -> Result<u32, String> {
-    (humantime::parse_rfc3339(&format!("{text}T00:00:00Z")).ok())
-        .and_then(|_| text.replace('-', "").parse().ok())
-        .ok_or_else(|| "expected a date from 1970 on as YYYY-MM-DD, such as 2027-01-31".to_owned())
-}
-
 /// Executes one transfer or one chain, and prints the outcome.
 pub(super) fn submit_transfers(
     client: &ClientArguments,
+    format: FormatArguments,
     transfers: &[Transfer],
 ) -> anyhow::Result<()> {
     let first_id = Uuid::from_u128(transfers[0].id);
@@ -104,6 +101,30 @@ pub(super) fn submit_transfers(
             reply.time.window_end_ms
         );
     };
+    if format.get_format().is_some() {
+        let mut output = format.create_writer(&["id", "result", "op", "computed_amount"]);
+        let write_row = |(index, transfer): (usize, &Transfer)| {
+            let result = reply.results[index];
+            let has_amount =
+                result == TransferResult::Ok && transfer.has_flag(Transfer::COMPUTED_AMOUNT_FLAGS);
+            let amount = if has_amount {
+                Cell::Amount(reply.get_amount(index).into())
+            } else {
+                Cell::Missing
+            };
+            output.write_row(&[
+                Cell::Id(transfer.id),
+                Cell::Name(result.get_name()),
+                Cell::Number(reply.op.0),
+                amount,
+            ])
+        };
+        let result =
+            transfers.iter().enumerate().try_for_each(write_row).and_then(|()| output.flush_rows());
+        return result.map_err(|error| {
+            anyhow!("transfer {first_id} {outcome}, but cannot write to standard output: {error}")
+        });
+    }
     for (index, transfer) in transfers.iter().enumerate() {
         let mut outcome = outcome.clone();
         if reply.results[index] == TransferResult::Ok

@@ -84,7 +84,7 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut transfers: Vec<_> = (0..).zip(links).map(to_transfer).collect();
     transfers[0] =
         details.add_to(Transfer { flags: transfers[0].flags | flags, timeout_s, ..transfers[0] });
-    submit_transfers(&client, &transfers)
+    submit_transfers(&client, details.format, &transfers)
 }
 
 fn parse_link(text: &str) -> anyhow::Result<Link> {

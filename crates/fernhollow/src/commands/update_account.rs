@@ -1,11 +1,10 @@
 //! `fernhollow update-account`. It keeps the controls that it is not given.
 
-use std::io::Write;
-
 use anyhow::{Context, bail};
 use fernhollow::{AccountControls, AccountResult, AccountUpdate};
 use vsrlog_cli::ClientArguments;
 
+use super::output::{Cell, FormatArguments};
 use super::{parse_id, run_with_ledger};
 
 #[derive(clap::Args)]
@@ -18,6 +17,8 @@ pub(crate) struct Arguments {
     /// Fail unless the controls have this version [default: the version that the command reads first].
     #[arg(long, value_name = "VERSION")]
     expected_version: Option<u32>,
+    #[command(flatten)]
+    format: FormatArguments,
     #[command(flatten)]
     client: ClientArguments,
 }
@@ -40,7 +41,7 @@ struct Changes {
 }
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { id, changes, expected_version, client } = arguments;
+    let Arguments { id, changes, expected_version, format, client } = arguments;
     let reply = run_with_ledger(&client, async |client| {
         let state = client.lookup_accounts(&[id]).await?.results[0];
         let current = state.with_context(|| format!("account {id} does not exist"))?.controls;
@@ -57,11 +58,11 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         };
         Ok(client.update_accounts(&[update]).await?)
     })?;
-    let mut output = std::io::stdout();
-    match reply.results[0] {
-        AccountResult::Ok => writeln!(output, "Updated account {id} at op {}", reply.op)?,
-        AccountResult::Exists => writeln!(output, "Account {id} already has this update")?,
+    let text = match reply.results[0] {
+        AccountResult::Ok => format!("Updated account {id} at op {}", reply.op),
+        AccountResult::Exists => format!("Account {id} already has this update"),
         failure => bail!("account {id} was not updated: {failure}"),
-    }
-    Ok(())
+    };
+    let cells = [Cell::Id(id), Cell::Name(reply.results[0].get_name()), Cell::Number(reply.op.0)];
+    Ok(format.print_result(&text, &["account", "result", "op"], &cells)?)
 }

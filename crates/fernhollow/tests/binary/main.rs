@@ -16,6 +16,7 @@ mod failover;
 mod fixture;
 mod full_disk;
 mod history;
+mod import;
 mod ledger_fixture;
 mod lost_history;
 mod payments;

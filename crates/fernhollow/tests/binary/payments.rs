@@ -137,6 +137,27 @@ fn statement_and_trial_balance_read_stored_and_unsaved_transfers() {
     let accounts = read_rows(&format!("export-accounts --at-time {to_time}"));
     assert_eq!(Vec::from_iter(accounts.iter().map(|it| &it["balance"])), ["-70", "70", "0"]);
     assert_eq!(read_rows(&format!("balance 1 2 3 --at-time {to_time}")), accounts);
+    let exported = read_rows("export");
+    assert_eq!(
+        [&exported[3]["id"], &exported[3]["time"], &exported[3]["amount"]],
+        [&rows[3]["id"], &rows[3]["time"], &rows[3]["credit"]]
+    );
+    assert_eq!(
+        read_rows(&format!("lookup-transfer {}", rows[2]["id"].as_str().unwrap())),
+        exported[2..3]
+    );
+    assert!(
+        cluster
+            .run_client("export --csv")
+            .lines()
+            .nth(3)
+            .unwrap()
+            .ends_with(",ok,2,1,5,1,0,pending,0,5,0,,,,,")
+    );
+    assert_eq!(
+        read_rows(&format!("void {}", rows[2]["id"].as_str().unwrap()))[0]["computed_amount"],
+        "5"
+    );
     let op = &rows[2]["op"];
     let expected = format!("{op},1,2,130,130,5,5,70,70\n{op},392,1,0,0,0,0,0,0\n");
     assert!(cluster.run_client(&format!("trial-balance --at-op {op} --csv")).ends_with(&expected));

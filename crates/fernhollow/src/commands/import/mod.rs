@@ -1,0 +1,218 @@
+//! `fernhollow import`: accounts, opening balances and transfers from CSV. It checks the whole file before it sends a row.
+
+mod submission;
+mod table;
+mod values;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use fernhollow::{Account, Transfer};
+use foldhash::HashMap;
+use vsrlog_cli::ClientArguments;
+use zerocopy::IntoBytes;
+
+use self::submission::{Line, Outcome, import_accounts, import_transfers};
+use self::table::{Column, Row, read_rows};
+use self::values::{Notation, compute_hash, parse_account_id, parse_reference};
+use super::balance::ACCOUNT_FLAG_NAMES;
+use super::output::{Cell, FormatArguments};
+use super::{parse_id, run_with_ledger};
+
+const ACCOUNT: Column = &["account", "account_id", "id"];
+const FROM: Column = &["from", "debit_account_id", "debit_account"];
+const TO: Column = &["to", "credit_account_id", "credit_account"];
+const AMOUNT: Column = &["amount"];
+const BALANCE: Column = &["balance", "opening_balance"];
+const LEDGER: Column = &["ledger"];
+const CODE: Column = &["code"];
+const FLAGS: Column = &["flags"];
+const USER_DATA: Column = &["user_data"];
+const REFERENCE: Column = &["reference"];
+const UNIQUE_REFERENCE: Column = &["unique_reference"];
+const VALUE_DATE: Column = &["value_date", "date"];
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Create accounts from the columns account and, optionally, ledger, code, flags and user_data.
+    Accounts(FileArguments),
+    /// Book the columns account and balance against one account. Each account gets one opening balance for each NAME.
+    Balances {
+        /// The account that pays the positive balances, and receives the negative ones.
+        #[arg(long, value_name = "ACCOUNT", value_parser = parse_id)]
+        against: u128,
+        #[command(flatten)]
+        arguments: TransferArguments,
+    },
+    /// Execute the columns from, to and amount and, optionally, ledger, code, user_data, value_date, and reference or unique_reference.
+    Transfers(TransferArguments),
+}
+
+#[derive(clap::Args)]
+pub(crate) struct FileArguments {
+    /// The CSV file.
+    file: PathBuf,
+    /// The currency of the rows that name none.
+    #[arg(long, default_value_t = 1)]
+    ledger: u32,
+    #[command(flatten)]
+    format: FormatArguments,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct TransferArguments {
+    #[command(flatten)]
+    file: FileArguments,
+    /// Identifies the import, such as payroll-2027-01. A row succeeds at most once under one name.
+    #[arg(long)]
+    name: String,
+    #[command(flatten)]
+    notation: Notation,
+}
+
+pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
+    let (lines, TransferArguments { file, name, .. }) = match command {
+        Command::Accounts(file) => {
+            let lines = read_accounts(&file.file, file.ledger)?;
+            let outcome = run_with_ledger(&file.client, async |client| {
+                import_accounts(&client, &lines).await
+            })?;
+            return report_outcome(&outcome, file.format);
+        }
+        Command::Balances { against, arguments } => {
+            (read_balances(&arguments, against)?, arguments)
+        }
+        Command::Transfers(arguments) => (read_transfers(&arguments)?, arguments),
+    };
+    let outcome = run_with_ledger(&file.client, async |client| {
+        import_transfers(&client, &name, lines).await
+    })?;
+    report_outcome(&outcome, file.format)
+}
+
+fn report_outcome(outcome: &Outcome, format: FormatArguments) -> anyhow::Result<()> {
+    let &Outcome { imported_count, existing_count, failed_count } = outcome;
+    let text = format!("Imported {imported_count} rows; {existing_count} were imported earlier");
+    format.print_result(
+        &text,
+        &["imported", "imported_earlier", "failed"],
+        &[imported_count, existing_count, failed_count].map(Cell::Number),
+    )?;
+    ensure!(
+        failed_count == 0,
+        "{failed_count} rows failed; repeat the command to try only those again"
+    );
+    Ok(())
+}
+
+fn parse_integer<T: std::str::FromStr>(row: &Row<'_>, column: Column) -> anyhow::Result<Option<T>> {
+    row.parse_optional(column, |text| {
+        text.parse()
+            .ok()
+            .with_context(|| format!("expected a whole number of {} bits", 8 * size_of::<T>()))
+    })
+}
+
+fn parse_flags(text: &str) -> anyhow::Result<u16> {
+    let bit = ACCOUNT_FLAG_NAMES.iter().position(|name| name.eq_ignore_ascii_case(text));
+    bit.map(|bit| 1 << bit)
+        .with_context(|| format!("expected nothing, {}", ACCOUNT_FLAG_NAMES.join(" or ")))
+}
+
+fn read_accounts(path: &Path, default_ledger: u32) -> anyhow::Result<Vec<Line<Account>>> {
+    read_rows(path, &[ACCOUNT], &[LEDGER, CODE, FLAGS, USER_DATA], |row| {
+        let account = Account {
+            id: row.parse_required(ACCOUNT, parse_account_id)?,
+            ledger: parse_integer(row, LEDGER)?.unwrap_or(default_ledger),
+            code: parse_integer(row, CODE)?.unwrap_or(0),
+            flags: row.parse_optional(FLAGS, parse_flags)?.unwrap_or(0),
+            user_data: parse_integer(row, USER_DATA)?.unwrap_or(0),
+        };
+        Ok((account, row.line))
+    })
+}
+
+/// Returns a transfer with the ledger and the value date of `row`.
+fn read_common_fields(row: &Row<'_>, arguments: &TransferArguments) -> anyhow::Result<Transfer> {
+    Ok(Transfer {
+        ledger: parse_integer(row, LEDGER)?.unwrap_or(arguments.file.ledger),
+        value_date: row
+            .parse_optional(VALUE_DATE, |text| arguments.notation.parse_date(text))?
+            .unwrap_or(0),
+        ..Transfer::default()
+    })
+}
+
+/// The id of a row depends only on its account, so a changed balance is not booked again.
+fn read_balances(
+    arguments: &TransferArguments,
+    against_id: u128,
+) -> anyhow::Result<Vec<Line<Transfer>>> {
+    let mut lines_by_account = HashMap::default();
+    let mut lines =
+        read_rows(&arguments.file.file, &[ACCOUNT, BALANCE], &[LEDGER, VALUE_DATE], |row| {
+            let account_id = row.parse_required(ACCOUNT, parse_account_id)?;
+            let balance =
+                row.parse_required(BALANCE, |text| arguments.notation.parse_amount(text))?;
+            if let Some(line) = lines_by_account.insert(account_id, row.line) {
+                bail!("line {line} has the same account");
+            }
+            let (debit_account_id, credit_account_id) =
+                if balance < 0 { (account_id, against_id) } else { (against_id, account_id) };
+            let (id, amount) = (compute_hash(account_id.as_bytes()), balance.unsigned_abs() as u64);
+            let flags = Transfer::ALLOW_OVERDRAFT;
+            Ok((
+                Transfer {
+                    id,
+                    debit_account_id,
+                    credit_account_id,
+                    amount,
+                    flags,
+                    ..read_common_fields(row, arguments)?
+                },
+                row.line,
+            ))
+        })?;
+    lines.retain(|(transfer, _)| {
+        transfer.amount > 0 && transfer.debit_account_id != transfer.credit_account_id
+    });
+    Ok(lines)
+}
+
+/// The id of a row depends on its fields and on the number of equal rows before it, so other rows can be edited.
+fn read_transfers(arguments: &TransferArguments) -> anyhow::Result<Vec<Line<Transfer>>> {
+    let mut counts_by_hash = HashMap::<[u64; 2], u32>::default();
+    let optional_columns = [LEDGER, CODE, USER_DATA, VALUE_DATE, REFERENCE, UNIQUE_REFERENCE];
+    read_rows(&arguments.file.file, &[FROM, TO, AMOUNT], &optional_columns, |row| {
+        let parse_amount = |text: &str| {
+            u64::try_from(arguments.notation.parse_amount(text)?)
+                .ok()
+                .filter(|&it| it > 0)
+                .context("expected an amount above zero")
+        };
+        let (reference, unique_reference) = (
+            row.parse_optional(REFERENCE, parse_reference)?,
+            row.parse_optional(UNIQUE_REFERENCE, parse_reference)?,
+        );
+        ensure!(
+            reference.is_none() || unique_reference.is_none(),
+            "it has both a reference and a unique_reference"
+        );
+        let transfer = Transfer {
+            debit_account_id: row.parse_required(FROM, parse_account_id)?,
+            credit_account_id: row.parse_required(TO, parse_account_id)?,
+            amount: row.parse_required(AMOUNT, parse_amount)?,
+            code: parse_integer(row, CODE)?.unwrap_or(0),
+            flags: unique_reference.map_or(0, |_| Transfer::UNIQUE_REFERENCE),
+            reference: reference.or(unique_reference).unwrap_or(0),
+            user_data: parse_integer(row, USER_DATA)?.unwrap_or(0),
+            ..read_common_fields(row, arguments)?
+        };
+        let hash = compute_hash(transfer.as_bytes());
+        let count = counts_by_hash.entry(zerocopy::transmute!(hash)).or_default();
+        *count += 1;
+        Ok((Transfer { id: hash.wrapping_add((*count).into()), ..transfer }, row.line))
+    })
+}

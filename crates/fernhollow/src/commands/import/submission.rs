@@ -1,0 +1,198 @@
+//! Submits the rows of an import so that each succeeds at most once, however often and however late it is repeated.
+//!
+//! A transfer id needs a recent time. Each *attempt* of a named import therefore stores its time in an account, which is
+//! permanent, and a row has one id in each attempt. A row moves on to the next attempt only if the ledger says that its
+//! id can never succeed. `journal/csv-import.md` compares the alternatives.
+
+use std::collections::VecDeque;
+
+use anyhow::{Context, ensure};
+use fernhollow::{
+    Account, AccountResult, BatchReply, LedgerClient, LedgerError, MAX_BATCH_SIZE, Transfer,
+    TransferResult, TransferState, compose_transfer_id, generate_transfer_id, get_id_time_ms,
+};
+use indicatif::{ProgressBar, ProgressFinish};
+
+use super::values::compute_hash;
+
+/// The ledger of the accounts that store the times of attempts.
+const MARKER_LEDGER: u32 = u32::MAX;
+const MAX_PENDING_BATCH_COUNT: usize = 4;
+const MAX_REPORTED_FAILURE_COUNT: u64 = 100;
+/// The version and the variant of a UUIDv7, and the other bits below its time.
+const ID_MARK: u128 = 0x7000_8000_0000_0000_0000;
+const ID_HASH_MASK: u128 = 0x0fff_3fff_ffff_ffff_ffff;
+
+/// An item, and its line in the file.
+pub(super) type Line<T> = (T, u64);
+
+#[derive(Default)]
+pub(super) struct Outcome {
+    pub(super) imported_count: u64,
+    pub(super) existing_count: u64,
+    pub(super) failed_count: u64,
+}
+
+impl Outcome {
+    fn report_failure(&mut self, line: u64, result: impl std::fmt::Display) {
+        self.failed_count += 1;
+        if self.failed_count <= MAX_REPORTED_FAILURE_COUNT {
+            eprintln!("line {line} failed: {result}");
+        }
+    }
+}
+
+/// Passes batches of `lines` to `submit` in order, several at a time, and then each with its reply to `handle_reply`.
+async fn submit_batches<T, R, F: Future<Output = Result<BatchReply<R>, LedgerError>>>(
+    client: &LedgerClient,
+    lines: &[Line<T>],
+    submit: impl Fn(&[Line<T>]) -> F,
+    mut handle_reply: impl FnMut(&[Line<T>], BatchReply<R>) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let progress = ProgressBar::new(lines.len() as u64).with_finish(ProgressFinish::AndClear);
+    let batch_size = (client.get_log_client().get_max_request_bytes()
+        / (size_of::<Transfer>() + 8))
+        .clamp(1, MAX_BATCH_SIZE);
+    let mut calls = lines.chunks(batch_size).map(|batch| (batch, submit(batch)));
+    let mut pending_calls = VecDeque::from_iter(calls.by_ref().take(MAX_PENDING_BATCH_COUNT));
+    while let Some((batch, call)) = pending_calls.pop_front() {
+        let reply = call.await.with_context(|| {
+            format!("the import stopped at line {}; it is safe to repeat the command", batch[0].1)
+        })?;
+        pending_calls.extend(calls.next());
+        handle_reply(batch, reply)?;
+        progress.inc(batch.len() as u64);
+    }
+    Ok(())
+}
+
+pub(super) async fn import_accounts(
+    client: &LedgerClient,
+    lines: &[Line<Account>],
+) -> anyhow::Result<Outcome> {
+    let mut outcome = Outcome::default();
+    let submit = |batch: &[Line<Account>]| {
+        client.create_accounts(&Vec::from_iter(batch.iter().map(|line| line.0)))
+    };
+    let handle_reply = |batch: &[Line<Account>], reply: BatchReply<AccountResult>| {
+        for (&(_, line), result) in batch.iter().zip(reply.results) {
+            match result {
+                AccountResult::Ok => outcome.imported_count += 1,
+                AccountResult::Exists => outcome.existing_count += 1,
+                failure => outcome.report_failure(line, failure),
+            }
+        }
+        Ok(())
+    };
+    submit_batches(client, lines, submit, handle_reply).await?;
+    Ok(outcome)
+}
+
+/// Returns the id time of the attempt with `marker_id`, and whether this call has begun it.
+async fn begin_attempt(client: &LedgerClient, marker_id: u128) -> anyhow::Result<(u64, bool)> {
+    let time_ms = get_id_time_ms(generate_transfer_id());
+    let marker =
+        Account { id: marker_id, ledger: MARKER_LEDGER, user_data: time_ms, ..Account::default() };
+    let result = client.create_accounts(&[marker]).await?.results[0];
+    let stored = client.lookup_accounts(&[marker_id]).await?.results[0]
+        .filter(|it| it.account.ledger == MARKER_LEDGER);
+    let stored = stored
+        .with_context(|| format!("cannot create the account that marks the import: {result}"))?;
+    Ok((stored.account.user_data, result == AccountResult::Ok))
+}
+
+fn compute_marker_id(name: &str, attempt: u64) -> u128 {
+    compute_hash(format!("fernhollow import {attempt} {name}").as_bytes())
+}
+
+fn assign_id(row: Transfer, marker_id: u128, time_ms: u64) -> Transfer {
+    Transfer {
+        id: compose_transfer_id(time_ms, (row.id ^ marker_id) & ID_HASH_MASK | ID_MARK),
+        ..row
+    }
+}
+
+/// Removes the rows that have succeeded after the first attempt. After a reset of log time, their unused earlier ids
+/// could be in the window again.
+async fn remove_later_successes(
+    client: &LedgerClient,
+    name: &str,
+    lines: &mut Vec<Line<Transfer>>,
+    outcome: &mut Outcome,
+) -> anyhow::Result<()> {
+    for marker_id in (1..).map(|attempt| compute_marker_id(name, attempt)) {
+        let Some(marker) = client.lookup_accounts(&[marker_id]).await?.results[0] else { break };
+        let convert_line =
+            |line: &Line<Transfer>| assign_id(line.0, marker_id, marker.account.user_data);
+        let look_up = |batch: &[Line<Transfer>]| {
+            client.lookup_transfers(&Vec::from_iter(batch.iter().map(|it| convert_line(it).id)))
+        };
+        let mut remaining_lines = Vec::new();
+        let handle_reply = |batch: &[Line<Transfer>], reply: BatchReply<TransferState>| {
+            for (line, state) in batch.iter().zip(reply.results) {
+                match state.to_exported().filter(|it| it.result == Some(TransferResult::Ok)) {
+                    Some(first) if first.transfer == convert_line(line) => {
+                        outcome.existing_count += 1
+                    }
+                    Some(_) => {
+                        outcome.report_failure(line.1, TransferResult::ExistsWithDifferentFields)
+                    }
+                    None => remaining_lines.push(*line),
+                }
+            }
+            Ok(())
+        };
+        submit_batches(client, lines, look_up, handle_reply).await?;
+        *lines = remaining_lines;
+    }
+    Ok(())
+}
+
+/// The `id` of each of `lines` identifies its row within the import `name`.
+pub(super) async fn import_transfers(
+    client: &LedgerClient,
+    name: &str,
+    mut lines: Vec<Line<Transfer>>,
+) -> anyhow::Result<Outcome> {
+    let mut outcome = Outcome::default();
+    remove_later_successes(client, name, &mut lines, &mut outcome).await?;
+    for attempt in 0.. {
+        if lines.is_empty() {
+            break;
+        }
+        let marker_id = compute_marker_id(name, attempt);
+        let ((time_ms, is_new), mut remaining_lines) =
+            (begin_attempt(client, marker_id).await?, Vec::new());
+        let submit = |batch: &[Line<Transfer>]| {
+            client.create_transfers(&Vec::from_iter(
+                batch.iter().map(|line| assign_id(line.0, marker_id, time_ms)),
+            ))
+        };
+        let handle_reply = |batch: &[Line<Transfer>], reply: BatchReply<TransferResult>| {
+            ensure!(
+                time_ms <= reply.time.window_end_ms,
+                "the import began at Unix time {time_ms} ms, which is ahead of the cluster's time; check the clocks, and repeat it once that time has come"
+            );
+            let is_clock_behind =
+                is_new && time_ms < reply.time.window_start_ms && batch[0].1 == lines[0].1;
+            ensure!(
+                !is_clock_behind,
+                "this machine's time, Unix time {time_ms} ms, is before the cluster's id window"
+            );
+            for (&line, result) in batch.iter().zip(reply.results) {
+                match result {
+                    TransferResult::Ok => outcome.imported_count += 1,
+                    TransferResult::Exists => outcome.existing_count += 1,
+                    TransferResult::IdAlreadyFailed | TransferResult::IdOutOfWindow => {
+                        remaining_lines.push(line)
+                    }
+                    failure => outcome.report_failure(line.1, failure),
+                }
+            }
+            Ok(())
+        };
+        submit_batches(client, &lines, submit, handle_reply).await?;
+        lines = remaining_lines;
+    }
+    Ok(outcome)
+}

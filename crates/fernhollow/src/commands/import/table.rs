@@ -1,0 +1,130 @@
+//! Reads the rows of a CSV file by the names in its header.
+
+use std::path::Path;
+
+use anyhow::{Context, anyhow, ensure};
+use csv::{ReaderBuilder, StringRecord, Trim};
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+/// A title or other lines may precede the header.
+const MAX_HEADER_INDEX: usize = 20;
+
+/// The names that a column may have. Errors use the first one.
+pub(super) type Column = &'static [&'static str];
+
+pub(super) struct Row<'a> {
+    pub(super) line: u64,
+    record: &'a StringRecord,
+    /// The first name and the index of each column that the file has.
+    indexes: &'a [(&'static str, usize)],
+}
+
+impl Row<'_> {
+    /// Returns `None` if the file lacks `column`, or if this row leaves it empty.
+    pub(super) fn parse_optional<T>(
+        &self,
+        column: Column,
+        parse: impl FnOnce(&str) -> anyhow::Result<T>,
+    ) -> anyhow::Result<Option<T>> {
+        let index = self.indexes.iter().find(|(name, _)| *name == column[0]);
+        let text = index.and_then(|&(_, index)| self.record.get(index)).unwrap_or("");
+        // Banks write a formula to keep a long number as text.
+        let text = text.strip_prefix("=\"").and_then(|it| it.strip_suffix('"')).unwrap_or(text);
+        (!text.is_empty())
+            .then(|| parse(text).with_context(|| format!("invalid {} {text:?}", column[0])))
+            .transpose()
+    }
+
+    pub(super) fn parse_required<T>(
+        &self,
+        column: Column,
+        parse: impl FnOnce(&str) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        self.parse_optional(column, parse)?.with_context(|| format!("{} is empty", column[0]))
+    }
+}
+
+fn normalize_name(name: &str) -> String {
+    name.to_lowercase().replace([' ', '-', '\u{a0}'], "_")
+}
+
+fn create_reader(text: &str, delimiter: u8) -> csv::Reader<&[u8]> {
+    ReaderBuilder::new()
+        .delimiter(delimiter)
+        .has_headers(false)
+        .flexible(true)
+        .trim(Trim::All)
+        .from_reader(text.as_bytes())
+}
+
+/// Converts each row after the header that is not empty. The header is the first row with all `required` columns.
+pub(super) fn read_rows<T>(
+    path: &Path,
+    required: &[Column],
+    optional: &[Column],
+    mut convert_row: impl FnMut(&Row<'_>) -> anyhow::Result<T>,
+) -> anyhow::Result<Vec<T>> {
+    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let text = encoding_rs::UTF_8.decode(&bytes).0;
+    let find_header = |delimiter| {
+        let mut reader = create_reader(&text, delimiter);
+        let has_columns = |names: &Vec<String>| {
+            required.iter().all(|column| names.iter().any(|name| column.contains(&&**name)))
+        };
+        let mut records = reader.records().take(MAX_HEADER_INDEX).map_while(Result::ok);
+        let names = records
+            .by_ref()
+            .map(|record| record.iter().map(normalize_name).collect())
+            .find(has_columns)?;
+        Some((reader, names))
+    };
+    let (mut reader, names) = DELIMITERS.into_iter().find_map(find_header).ok_or_else(|| {
+        let names = Vec::from_iter(required.iter().map(|column| column[0])).join(", ");
+        anyhow!(
+            "the first {MAX_HEADER_INDEX} rows of {} have no header with the columns {names}",
+            path.display()
+        )
+    })?;
+    let mut indexes = Vec::new();
+    for (index, name) in names.iter().enumerate().filter(|(_, name)| !name.is_empty()) {
+        let Some(column) = required.iter().chain(optional).find(|column| column.contains(&&**name))
+        else {
+            eprintln!("note: the column {name:?} is ignored");
+            continue;
+        };
+        ensure!(
+            indexes.iter().all(|(other, _)| *other != column[0]),
+            "{} has two columns for {}",
+            path.display(),
+            column[0]
+        );
+        indexes.push((column[0], index));
+    }
+    let (mut record, mut items, mut line, mut counted_offset) =
+        (StringRecord::new(), Vec::new(), 1, 0);
+    while reader.read_record(&mut record)? {
+        // The reader's own line is that of the empty lines before a record.
+        let start = record.position().map_or(0, |it| it.byte() as usize);
+        let start = text.len() - text[start..].trim_start_matches(['\r', '\n']).len();
+        let passed = &text[std::mem::replace(&mut counted_offset, start)..start];
+        line += passed.matches('\n').count().max(passed.matches('\r').count()) as u64;
+        if record.iter().all(str::is_empty) {
+            continue;
+        }
+        // Further fields come from a delimiter inside a value, and fewer from a file that was cut off.
+        let is_complete = indexes.iter().all(|&(_, index)| index < record.len())
+            && record.iter().skip(names.len()).all(str::is_empty);
+        let item = match is_complete {
+            true => convert_row(&Row { line, record: &record, indexes: &indexes }),
+            false => {
+                Err(anyhow!("it has {} fields, and the header has {}", record.len(), names.len()))
+            }
+        };
+        items.push(
+            item.with_context(|| {
+                format!("nothing was imported: line {line} of {}", path.display())
+            })?,
+        );
+    }
+    Ok(items)
+}

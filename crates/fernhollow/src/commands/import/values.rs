@@ -1,0 +1,224 @@
+//! Parses amounts, dates and references as banks and spreadsheets write them. It refuses what has two readings.
+
+use anyhow::{Context, bail, ensure};
+
+use crate::commands::{parse_date, parse_id};
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub(super) enum DateOrder {
+    /// Day, month, year.
+    Dmy,
+    /// Month, day, year.
+    Mdy,
+}
+
+/// How a file writes its values.
+#[derive(Clone, Copy, Default, clap::Args)]
+pub(super) struct Notation {
+    /// The digits of the smallest unit after the decimal mark: with 2, the amount 12.5 is 1250 units.
+    #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=18))]
+    decimals: u8,
+    /// The decimal mark, if an amount such as 1,234 leaves it open.
+    #[arg(long, value_name = "MARK", value_parser = parse_mark)]
+    decimal_mark: Option<char>,
+    /// The order of a date such as 01/02/2027.
+    #[arg(long, value_name = "ORDER")]
+    date_order: Option<DateOrder>,
+}
+
+fn parse_mark(text: &str) -> Result<char, &'static str> {
+    text.parse().ok().filter(|mark| ['.', ','].contains(mark)).ok_or("expected . or ,")
+}
+
+fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+/// Returns the digits of a whole number that may be in groups of three, or of two before the last one.
+fn join_groups(text: &str) -> Option<String> {
+    let separator =
+        text.chars().find(|it| ".,' \u{a0}\u{202f}\u{2019}".contains(*it)).unwrap_or(',');
+    let groups = Vec::from_iter(text.split(separator));
+    let is_valid = match &groups[..] {
+        [first, middle @ .., last] => {
+            first.len() <= 3
+                && !first.starts_with('0')
+                && last.len() == 3
+                && middle.iter().all(|it| [2, 3].contains(&it.len()))
+        }
+        _ => true,
+    };
+    (is_valid && groups.iter().all(|group| is_digits(group))).then(|| groups.concat())
+}
+
+impl Notation {
+    /// Returns a signed amount in the smallest unit.
+    pub(super) fn parse_amount(self, text: &str) -> anyhow::Result<i128> {
+        let negative_text =
+            (text.strip_prefix(['-', '\u{2212}']).or_else(|| text.strip_suffix('-')))
+                .or_else(|| text.strip_prefix('(')?.strip_suffix(')'));
+        let number = negative_text.unwrap_or_else(|| text.strip_prefix('+').unwrap_or(text)).trim();
+        let read_with_mark = |mark: char| {
+            let (whole, fraction) = number.split_once(mark).unwrap_or((number, "0"));
+            let whole =
+                join_groups(if whole.is_empty() && !number.is_empty() { "0" } else { whole })?;
+            is_digits(fraction).then(|| (whole, fraction.trim_end_matches('0')))
+        };
+        let marks =
+            ['.', ','].into_iter().filter(|&mark| self.decimal_mark.is_none_or(|it| it == mark));
+        let mut readings = Vec::from_iter(marks.filter_map(read_with_mark));
+        readings.dedup();
+        let (whole, fraction) = match &readings[..] {
+            [reading] => reading,
+            [] => bail!("expected a number without a currency or an exponent, such as 1234.50"),
+            _ => bail!(
+                "its separator may be a decimal mark or separate thousands; pass --decimal-mark"
+            ),
+        };
+        let decimals = usize::from(self.decimals);
+        ensure!(
+            fraction.len() <= decimals,
+            "it has {} decimals, and --decimals is {decimals}",
+            fraction.len()
+        );
+        let units: u64 = format!("{whole}{fraction:0<decimals$}")
+            .parse()
+            .ok()
+            .context("it exceeds 2^64 - 1 units")?;
+        Ok(if negative_text.is_some() { -i128::from(units) } else { units.into() })
+    }
+
+    /// Returns a date as the decimal number YYYYMMDD. It ignores a time of midnight.
+    pub(super) fn parse_date(self, text: &str) -> anyhow::Result<u32> {
+        let (date, time) = text.split_once([' ', 'T']).unwrap_or((text, ""));
+        ensure!(
+            time.trim_end_matches('Z').chars().all(|it| "0:.".contains(it)),
+            "expected a date without a time of day, such as 2027-01-31"
+        );
+        let compose_date = |year: &str, month: &str, day: &str| {
+            parse_date(&format!("{year}-{month:0>2}-{day:0>2}")).ok()
+        };
+        let mut readings = match Vec::from_iter(date.split(['-', '/', '.']))[..] {
+            [digits] if digits.len() == 8 && is_digits(digits) => {
+                vec![compose_date(&digits[..4], &digits[4..6], &digits[6..])]
+            }
+            [year, month, day] if year.len() == 4 => vec![compose_date(year, month, day)],
+            [first, second, year] if year.len() == 4 => {
+                let readings = [
+                    (DateOrder::Dmy, compose_date(year, second, first)),
+                    (DateOrder::Mdy, compose_date(year, first, second)),
+                ];
+                readings
+                    .into_iter()
+                    .filter(|(order, _)| self.date_order.is_none_or(|it| it == *order))
+                    .map(|it| it.1)
+                    .collect()
+            }
+            _ => Vec::new(),
+        };
+        readings.retain(Option::is_some);
+        readings.dedup();
+        match readings[..] {
+            [Some(date)] => Ok(date),
+            [] => {
+                bail!("expected a date from 1970 on with a year of four digits, such as 2027-01-31")
+            }
+            _ => bail!("its day and month can be exchanged; pass --date-order"),
+        }
+    }
+}
+
+pub(super) fn parse_account_id(text: &str) -> anyhow::Result<u128> {
+    parse_id(text).map_err(anyhow::Error::msg)
+}
+
+/// A reference that is no id, such as an EndToEndId, becomes the first 16 bytes of its BLAKE3 hash, big-endian.
+pub(super) fn parse_reference(text: &str) -> anyhow::Result<u128> {
+    let is_rounded = text.contains(['E', 'e'])
+        && text.contains('+')
+        && text.replace(',', ".").parse::<f64>().is_ok();
+    ensure!(!is_rounded, "a spreadsheet has rounded it; format its column as text");
+    ensure!(
+        !text.contains(char::REPLACEMENT_CHARACTER),
+        "it is not valid UTF-8; save the file as UTF-8"
+    );
+    Ok(parse_id(text).unwrap_or_else(|_| compute_hash(text.as_bytes())))
+}
+
+pub(super) fn compute_hash(bytes: &[u8]) -> u128 {
+    u128::from_be_bytes(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn amount_has_one_reading_or_is_refused() {
+        let notation = Notation { decimals: 2, ..Notation::default() };
+        for (text, expected) in [
+            ("12", 1_200),
+            ("12.5", 1_250),
+            ("0,500", 50),
+            (".5", 50),
+            ("1,234.56", 123_456),
+            ("1.234,56", 123_456),
+            ("1\u{a0}234,56", 123_456),
+            ("1'234", 123_400),
+            ("1,234,567", 123_456_700),
+            ("12,34,567.00", 123_456_700),
+            ("(7.00)", -700),
+            ("7-", -700),
+            ("\u{2212}7", -700),
+            ("+7", 700),
+        ] {
+            assert_eq!(notation.parse_amount(text).unwrap(), expected, "{text:?}");
+        }
+        for text in [
+            "",
+            "-",
+            ".",
+            "1,234",
+            "1.000",
+            "1.005",
+            "0.001",
+            "1,23,4",
+            "1.2E+7",
+            "$5",
+            "--5",
+            "1.2.3",
+            "184467440737095517",
+        ] {
+            assert!(notation.parse_amount(text).is_err(), "{text:?} was accepted");
+        }
+        let read_with_mark =
+            |mark| Notation { decimal_mark: Some(mark), ..notation }.parse_amount("1.000").unwrap();
+        assert_eq!((read_with_mark('.'), read_with_mark(',')), (100, 100_000));
+    }
+
+    #[test]
+    fn date_has_one_reading_or_is_refused() {
+        for text in [
+            "2027-01-31",
+            "20270131",
+            "31.1.2027",
+            "1/31/2027",
+            "2027/01/31 00:00:00",
+            "2027-01-31T00:00:00Z",
+        ] {
+            assert_eq!(Notation::default().parse_date(text).unwrap(), 20_270_131, "{text:?}");
+        }
+        for text in ["01/02/2027", "31/01/27", "2027-02-30", "46418", "2027-01-31T23:00:00-05:00"] {
+            assert!(Notation::default().parse_date(text).is_err(), "{text:?} was accepted");
+        }
+        let read_in_order = |order| {
+            Notation { date_order: Some(order), ..Notation::default() }
+                .parse_date("01/02/2027")
+                .unwrap()
+        };
+        assert_eq!(
+            (read_in_order(DateOrder::Dmy), read_in_order(DateOrder::Mdy)),
+            (20_270_201, 20_270_102)
+        );
+    }
+}

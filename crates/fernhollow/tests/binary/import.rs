@@ -1,0 +1,105 @@
+//! `fernhollow import`.
+
+use fernhollow::{Account, Transfer, TransferResult, generate_transfer_id, get_id_time_ms};
+
+use crate::fixture::{TestCluster, expect_success};
+
+impl TestCluster {
+    fn build_import(
+        &self,
+        arguments: &str,
+        content: impl AsRef<[u8]>,
+    ) -> (std::process::Command, tempfile::NamedTempFile) {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, content).unwrap();
+        let mut command = self.build_client_command(&format!("import {arguments}"));
+        command.arg(file.path());
+        (command, file)
+    }
+
+    fn import_file(&self, arguments: &str, content: impl AsRef<[u8]>) -> String {
+        let (mut command, _file) = self.build_import(arguments, content);
+        expect_success(&mut command)
+    }
+
+    fn expect_import_error(&self, arguments: &str, content: &str, expected: &str) {
+        let (mut command, _file) = self.build_import(arguments, content);
+        let output = command.output().unwrap();
+        let error = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.code() == Some(1) && error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn files_are_imported_once_as_spreadsheets_save_them() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    let accounts = "\u{feff}Accounts of January\r\n\r\nAccount ID;Name;Flags\r\n1;Equity;\r\n2;\"Müller; A.\";debits_must_not_exceed_credits\r\n;;\r\n3;B;\r\n";
+    let utf16 = Vec::from_iter(accounts.encode_utf16().flat_map(u16::to_le_bytes));
+    assert!(cluster.import_file("accounts", utf16).contains("Imported 3 rows"));
+    assert!(
+        cluster
+            .import_file("accounts", cluster.run_client("export-accounts --csv"))
+            .contains("3 were imported earlier")
+    );
+
+    let opening = "balances --against 1 --name opening --decimals 2";
+    cluster.import_file(opening, "account,balance\n2,(5.00)\n3,\"1,000.25\"\n");
+    cluster.expect_import_error(opening, "account,balance\n2,-6\n", "exists_with_different_fields");
+    assert_eq!(["2", "3"].map(|id| cluster.get_balance(id)), [-500, 100_025]);
+
+    let (payroll, rows) = (
+        "transfers --name payroll",
+        "from\tto\tamount\tdate\n3\t2\t300\t31.01.2027\n3\t2\t300\t31.01.2027\n2\t1\t150\t\n",
+    );
+    cluster.expect_import_error(payroll, &format!("{rows}\n3\t2\t1,000\t\n"), "line 6 of");
+    cluster.expect_import_error(payroll, &format!("{rows}3\t2\t1\t01/02/2027\n"), "--date-order");
+    cluster.expect_import_error(payroll, "from,to,amount\n3,2,1,000\n", "it has 4 fields");
+    assert_eq!(cluster.get_balance("2"), -500);
+    cluster.expect_import_error(payroll, rows, "line 4 failed: exceeds_credits");
+    assert_eq!(cluster.get_balance("2"), 100);
+    cluster.run_client("transfer --from 1 --to 2 --amount 50");
+    assert!(cluster.import_file(payroll, rows).contains("Imported 1 rows; 2 were"));
+    assert!(cluster.import_file(payroll, rows).contains("Imported 0 rows; 3 were"));
+    assert_eq!(cluster.get_balance("2"), 0);
+}
+
+/// The first attempt executes one row just before its ids leave the window.
+#[tokio::test(flavor = "multi_thread")]
+async fn import_that_is_repeated_after_the_id_window_pays_nothing_twice() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    let client = cluster.connect_ledger().await;
+    let time_ms = get_id_time_ms(generate_transfer_id()) - 86_400_000 + 5_000;
+    let id = u128::from_be_bytes(
+        *blake3::hash(b"fernhollow import 0 rent").as_bytes().first_chunk().unwrap(),
+    );
+    client
+        .create_accounts(&[Account {
+            id,
+            ledger: u32::MAX,
+            user_data: time_ms,
+            ..Account::default()
+        }])
+        .await
+        .unwrap();
+    cluster.import_file("transfers --name rent", "from,to,amount\n1,2,10\n");
+    // Only a batch of transfers moves the window.
+    loop {
+        let reply = client.create_transfers(&[Transfer::default()]).await.unwrap();
+        assert_eq!(reply.results, [TransferResult::IdOutOfWindow]);
+        if reply.time.window_start_ms > time_ms {
+            break;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+    for expected in ["Imported 1 rows; 1 were", "Imported 0 rows; 2 were"] {
+        assert!(
+            cluster
+                .import_file("transfers --name rent", "from,to,amount\n1,2,7\n1,2,10\n")
+                .contains(expected)
+        );
+    }
+    assert_eq!(cluster.get_balance("2"), 117);
+}
