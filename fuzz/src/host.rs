@@ -198,7 +198,9 @@ impl Host {
                 replica.handle_checkpointer_event(checkpointer.handle_job(job));
             }
             ExecutorOutput::Event(event) => replica.handle_executor_event(event),
-            ExecutorOutput::RunRead(_) => unreachable!("the state machine defers no read"),
+            ExecutorOutput::RunRead(_) | ExecutorOutput::RunPrefetch(_) => {
+                unreachable!("the state machine defers no read")
+            }
         });
     }
 }

@@ -40,7 +40,9 @@ pub mod verdict;
 pub mod workload;
 
 pub use config::ProtocolConfig;
-pub use executor::{DeferredRead, Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput};
+pub use executor::{
+    DeferredPrefetch, DeferredRead, Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput,
+};
 pub use replica::{
     Action, CertificateExpiry, ClockStatus, ClockWarning, DiskStatus, FatalError, LogProgress,
     MAX_PREPARED_COUNT, Now, ReplayMismatch, Replica, ReplicaOptions, ReplicaStatus, TraceEvent,

@@ -175,6 +175,9 @@ impl Eq for RequestSelector {}
 /// Computes the answer to a query on a background thread. See [`StateMachine::defer_read`].
 pub type ReadJob = Box<dyn FnOnce() -> Result<Vec<u8>, CheckpointError> + Send>;
 
+/// Fills a cache on a background thread. See [`StateMachine::defer_prefetch`].
+pub type PrefetchJob = Box<dyn FnOnce() + Send>;
+
 /// The argument of [`StateMachine::check_data`].
 #[derive(Clone, Copy)]
 pub enum StoredData<'a> {
@@ -455,6 +458,22 @@ pub trait StateMachine {
     ) -> Result<(), CheckpointError> {
         let _ = (context, request, checkpoint);
         Ok(())
+    }
+
+    /// Returns a job that loads into a cache what [`StateMachine::check_request_data`] would read from the
+    /// latest `checkpoint`, or `None` if that call would not wait for the disk. The arguments are the same.
+    ///
+    /// Every replica runs such a job before the primary orders a [selected](StateMachine::get_request_selector)
+    /// `request`, so no other request waits for the read. Requests are applied and checkpoints are finished
+    /// while the job runs. It may run late or never, and ignores its errors: the later calls read what it has not loaded.
+    fn defer_prefetch(
+        &mut self,
+        context: &ApplyContext,
+        request: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Option<PrefetchJob> {
+        let _ = (context, request, checkpoint);
+        None
     }
 
     /// Returns a job that answers `query` in place of [`StateMachine::read`], or `None`. Use it for a

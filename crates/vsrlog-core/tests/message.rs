@@ -213,6 +213,8 @@ fn create_samples() -> Vec<Message> {
         Payload::ForwardedRejection(ForwardedRejection { token: 1, reason: RejectionReason::Lost }),
         Payload::ForwardedRegistration(ForwardedRegistration { token: 1, registered }),
         Payload::Commit(Commit { op }),
+        Payload::PrefetchQuery(PrefetchQuery {}, body.clone()),
+        Payload::PrefetchResult(PrefetchResult { query_checksum: body.get_checksum() }),
         Payload::ValidationQuery(ValidationQuery { version: 2 }, body.clone()),
         Payload::ValidationResult(
             ValidationResult { query_checksum: body.get_checksum(), validator_id: 4 },

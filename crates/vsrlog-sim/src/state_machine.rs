@@ -15,7 +15,9 @@ use bytes::{BufMut, Bytes};
 use vsrlog_core::checkpoint::{
     Checkpoint, CheckpointError, CheckpointWriter, ChunkId, Snapshot, StateComparison,
 };
-use vsrlog_core::state_machine::{ApplyContext, Prepared, ReadJob, RequestSelector, StateMachine};
+use vsrlog_core::state_machine::{
+    ApplyContext, PrefetchJob, Prepared, ReadJob, RequestSelector, StateMachine,
+};
 use vsrlog_core::timer::Deadline;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_core::types::{Checksum, OpNumber};
@@ -221,6 +223,16 @@ impl StateMachine for HashChain {
     fn get_request_selector(&self) -> Option<RequestSelector> {
         let has_selector = self.history.is_some_and(|it| it.has_request_selector);
         has_selector.then(|| RequestSelector::new(|request| has_flag(request, CHECKS_HISTORY)))
+    }
+
+    /// The job has no cache to fill, because a read takes no simulated time.
+    fn defer_prefetch(
+        &mut self,
+        _: &ApplyContext,
+        _: &[u8],
+        _: &Checkpoint,
+    ) -> Option<PrefetchJob> {
+        Some(Box::new(|| {}))
     }
 
     fn check_request_data(

@@ -46,8 +46,8 @@ pub use vsrlog_core::history_store::{
 };
 pub use vsrlog_core::memory::{MemoryBudget, RequestMemory};
 pub use vsrlog_core::state_machine::{
-    ApplyContext, Prepared, ReadJob, RequestSelector, RequestValidator, StateMachine, StoredData,
-    UnsupportedVersion,
+    ApplyContext, PrefetchJob, Prepared, ReadJob, RequestSelector, RequestValidator, StateMachine,
+    StoredData, UnsupportedVersion,
 };
 pub use vsrlog_core::timer::Deadline;
 pub use vsrlog_transport::{PoolOptions, ThreadClass, ThreadPool};

@@ -36,8 +36,8 @@ use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
 use vsrlog::{
-    ApplyContext, Bytes, Checkpoint, CheckpointError, Deadline, MemoryBudget, OpNumber, Prepared,
-    ReadJob, RequestMemory, RequestSelector, Snapshot, StateMachine,
+    ApplyContext, Bytes, Checkpoint, CheckpointError, Deadline, MemoryBudget, OpNumber,
+    PrefetchJob, Prepared, ReadJob, RequestMemory, RequestSelector, Snapshot, StateMachine,
 };
 
 use self::accounts::AccountTable;
@@ -501,6 +501,26 @@ impl StateMachine for Ledger {
             }
             _ => Ok(()),
         }
+    }
+
+    fn defer_prefetch(
+        &mut self,
+        context: &ApplyContext,
+        request: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Option<PrefetchJob> {
+        let window_move = self.plan_window_move(context, 0);
+        let Self { history, hasher, journal, .. } = self;
+        let ids = match Write::decode(request) {
+            Ok(Write::CreateTransfers(transfers)) => {
+                history.list_cold_ids(transfers.iter_ids(), &window_move, hasher)
+            }
+            Ok(Write::PrefetchTransfers(ids)) => {
+                history.list_cold_ids(ids.iter().map(|id| id.get()), &window_move, hasher)
+            }
+            _ => return None,
+        };
+        history.create_prefetch_job(ids, journal, checkpoint)
     }
 
     fn defer_read(

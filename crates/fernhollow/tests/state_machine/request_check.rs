@@ -3,7 +3,7 @@
 use fernhollow::Transfer;
 use fernhollow::TransferResult::{Exists, IdOutOfWindow, Ok};
 use fernhollow::wire::encode_transfers;
-use vsrlog::StateMachine;
+use vsrlog::{PrefetchJob, StateMachine};
 
 use crate::fixture::{DAY_MS, START_MS, TestLedger, build_transfer};
 
@@ -17,6 +17,11 @@ impl TestLedger {
         result.is_err()
     }
 
+    fn defer_prefetch(&mut self, transfers: &[Transfer]) -> Option<PrefetchJob> {
+        let (context, request) = (self.create_context(), encode_transfers(transfers));
+        self.ledger.defer_prefetch(&context, &request, &self.checkpoint)
+    }
+
     /// Commits a transfer at `now_ms`, and removes all records from memory.
     fn store_transfer_at(&mut self, now_ms: u64) -> Transfer {
         self.now_ms = now_ms;
@@ -25,6 +30,58 @@ impl TestLedger {
         self.take_checkpoint();
         self.restore_checkpoint();
         transfer
+    }
+}
+
+#[test]
+fn only_the_job_of_a_repeated_batch_reads_the_store() {
+    let mut ledger = TestLedger::new().with_id_cache_size(0);
+    let transfers: Vec<_> = (0..8_000).map(|suffix| build_transfer(START_MS, suffix)).collect();
+    assert!(ledger.defer_prefetch(&transfers).is_none());
+    ledger.create_transfers(&transfers);
+    ledger.take_checkpoint();
+
+    for is_primary in [true, false] {
+        ledger.store.take_counters();
+        let job = ledger.defer_prefetch(&transfers).unwrap();
+        assert_eq!(ledger.store.take_counters().read_call_count, 0);
+        std::thread::spawn(job).join().unwrap();
+        assert!(ledger.store.take_counters().read_call_count > 0);
+
+        assert!(ledger.defer_prefetch(&transfers).is_none());
+        assert!(!is_primary || !ledger.check_reads_stored_data(transfers[0]));
+        assert_eq!(ledger.create_transfers(&transfers), [Exists; 8_000]);
+        assert_eq!(ledger.store.take_counters().read_call_count, 0);
+        ledger.restore_checkpoint();
+    }
+}
+
+#[test]
+fn failed_job_leaves_the_read_to_the_request() {
+    let mut ledger = TestLedger::new();
+    let transfer = ledger.store_transfer_at(START_MS);
+    ledger.store.set_failure_mask(u64::MAX);
+    ledger.defer_prefetch(&[transfer]).unwrap()();
+
+    assert!(ledger.check_reads_stored_data(transfer));
+    assert_eq!(ledger.create_transfer(transfer), Exists);
+}
+
+/// Without a filter, a job reads the new id too, and finds that the checkpoint lacks it.
+#[test]
+fn job_hides_no_record_of_a_later_checkpoint() {
+    for runs_before_checkpoint in [true, false] {
+        let mut ledger = TestLedger::new().with_id_cache_size(0);
+        ledger.store_transfer_at(START_MS);
+        let transfer = build_transfer(START_MS, 1);
+        let mut job = Some(ledger.defer_prefetch(&[transfer]).unwrap());
+        assert_eq!(ledger.create_transfer(transfer), Ok);
+
+        job.take_if(|_| runs_before_checkpoint).into_iter().for_each(|job| job());
+        ledger.take_checkpoint();
+        job.into_iter().for_each(|job| job());
+
+        assert_eq!(ledger.create_transfer(transfer), Exists);
     }
 }
 

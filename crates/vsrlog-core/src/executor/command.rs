@@ -1,11 +1,11 @@
 //! What the replica and the executor tell each other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::DeferredRead;
+use super::{DeferredPrefetch, DeferredRead};
 use crate::checkpoint::{CheckpointDescriptor, CheckpointError, CheckpointJob, ChunkId, Manifest};
 use crate::entry::{Body, Entry, EntryRange};
 use crate::history_store::HistoryRoot;
@@ -55,8 +55,15 @@ pub enum ExecutorCommand {
     /// Repeats the replies to those requests that have been applied, and whose clients own their sessions.
     RepeatReplies(Vec<Retry>),
     /// Validates requests that the primary has not admitted yet. Overtakes blocked commands. The results
-    /// hold for entries with `timestamp` or a later one.
-    Validate { version: u32, timestamp: Timestamp, bodies: Vec<Body> },
+    /// hold for entries with `timestamp` or a later one. No job is started for the `prefetched` bodies.
+    Validate {
+        version: u32,
+        timestamp: Timestamp,
+        bodies: Vec<Body>,
+        prefetched: BTreeSet<Checksum>,
+    },
+    /// Loads the stored data of the requests in this body of a `PrefetchQuery`. Overtakes blocked commands.
+    Prefetch(Body),
     /// Validates the `requests` of a `ValidationQuery`. Overtakes blocked commands.
     ValidateForPrimary { version: u32, requests: Body },
     /// Prepares a request that is in the log, ahead of its `Apply`.
@@ -87,13 +94,17 @@ pub enum ExecutorEvent {
     /// The answer to [`ExecutorCommand::LoadSessions`], with the state machine's active `version`.
     SessionsLoaded { view: View, version: u32, sessions: Vec<SessionSummary> },
     /// The answer to [`ExecutorCommand::Validate`]: whether each request is valid in `version`. A request
-    /// whose stored data could not be read is in `failed_reads` instead of `results`.
+    /// whose stored data could not be read is in `failed_reads` instead of `results`, and one whose data a job
+    /// loads is in `prefetch_query`.
     Validated {
         version: u32,
         timestamp: Timestamp,
         results: BTreeMap<Checksum, bool>,
         failed_reads: Vec<FailedRead>,
+        prefetch_query: Option<Body>,
     },
+    /// The jobs for an [`ExecutorCommand::Prefetch`], or for the `prefetch_query` of a `Validated`, have ended.
+    Prefetched { query_checksum: Checksum },
     /// The answer to [`ExecutorCommand::ValidateForPrimary`], with the body of the `ValidationResult`.
     ValidatedForPrimary { query_checksum: Checksum, results: Body },
     /// The state machine has returned another selector for a finished or restored checkpoint.
@@ -142,6 +153,8 @@ pub enum ExecutorOutput {
     WriteCheckpoint(CheckpointJob),
     /// Call [`DeferredRead::run_job`] on another thread.
     RunRead(DeferredRead),
+    /// Call [`DeferredPrefetch::run_jobs`] on another thread.
+    RunPrefetch(DeferredPrefetch),
     /// Pass this event to [`Replica::handle_executor_event`](crate::Replica).
     Event(ExecutorEvent),
 }

@@ -6,6 +6,7 @@
 //! command that needs a damaged chunk blocks the queue until the replica has repaired it.
 
 mod command;
+mod prefetch;
 mod preparation;
 mod reads;
 mod rebase;
@@ -22,6 +23,7 @@ use bytes::Bytes;
 pub use command::{ExecutorCommand, ExecutorEvent, ExecutorOutput, FailedRead, Retry};
 pub use rebase::Rebase;
 
+pub use self::prefetch::DeferredPrefetch;
 use self::preparation::{PREPARATION_GROUP_SIZE, PreparedRequests};
 pub use self::reads::DeferredRead;
 use self::reads::PendingJobs;
@@ -142,10 +144,10 @@ impl<S: StateMachine> Executor<S> {
                 return emit(ExecutorOutput::Event(ExecutorEvent::ProbeAnswered));
             }
             ExecutorCommand::Resume => self.blocked_commands.push_front(command),
-            ExecutorCommand::Validate { version, timestamp, bodies } => {
-                let event = self.validate_new_requests(&bodies, version, timestamp);
-                return emit(ExecutorOutput::Event(event));
+            ExecutorCommand::Validate { version, timestamp, bodies, prefetched } => {
+                return self.validate_new_requests(&bodies, &prefetched, version, timestamp, emit);
             }
+            ExecutorCommand::Prefetch(requests) => return emit(self.prefetch_requests(&requests)),
             ExecutorCommand::ValidateForPrimary { version, requests } => {
                 let validator = self.state_machine.get_request_validator();
                 return emit(ExecutorOutput::Event(ExecutorEvent::ValidatedForPrimary {
@@ -261,6 +263,7 @@ impl<S: StateMachine> Executor<S> {
             ExecutorCommand::Resume
             | ExecutorCommand::Probe
             | ExecutorCommand::Validate { .. }
+            | ExecutorCommand::Prefetch(_)
             | ExecutorCommand::ValidateForPrimary { .. } => {}
         }
         Ok(())

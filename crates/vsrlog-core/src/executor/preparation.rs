@@ -1,11 +1,12 @@
 //! Keeps what [`StateMachine::prepare`] and the validator have computed for a request until its `apply`.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hint::black_box;
 
-use super::{Executor, ExecutorCommand, ExecutorEvent, FailedRead, Failure};
-use crate::checkpoint::{CheckpointError, ChunkId};
+use super::{DeferredPrefetch, Executor, ExecutorEvent, ExecutorOutput, FailedRead, Failure};
+use crate::checkpoint::CheckpointError;
 use crate::entry::{Body, Entry, EntryHeader, EntryKind};
+use crate::message::join_requests;
 use crate::quorum::INITIAL_VERSION;
 use crate::state_machine::{ApplyContext, Prepared, StateMachine, validate_request};
 use crate::types::{Checksum, OpNumber, Timestamp};
@@ -99,42 +100,44 @@ impl<S: StateMachine> Executor<S> {
     pub(super) fn validate_new_requests(
         &mut self,
         bodies: &[Body],
+        prefetched: &BTreeSet<Checksum>,
         version: u32,
         timestamp: Timestamp,
-    ) -> ExecutorEvent {
+        emit: &mut impl FnMut(ExecutorOutput),
+    ) {
         let validator = self.state_machine.get_request_validator();
         let context = ApplyContext { timestamp, ..self.get_applied_context() };
         let (mut results, mut failed_reads) = (BTreeMap::new(), Vec::new());
+        let (mut jobs, mut deferred_requests) = (Vec::new(), Vec::new());
         for body in bodies {
-            let request = body.get_checksum();
-            let is_valid = validate_request(validator, body.get_bytes(), version).is_ok();
-            match is_valid.then(|| self.find_unavailable_chunk(&context, body)).flatten() {
-                Some(chunk) => {
+            let (request, bytes) = (body.get_checksum(), body.get_bytes());
+            let is_valid = validate_request(validator, bytes, version).is_ok();
+            if is_valid && self.may_need_stored_data(bytes) {
+                if !prefetched.contains(&request)
+                    && let Some(job) = self.create_job(&context, bytes)
+                {
+                    jobs.push(job);
+                    deferred_requests.push(bytes);
+                    continue;
+                }
+                // Any other error is left to the request's `Apply`.
+                if let Err(CheckpointError::Unavailable(chunk)) =
+                    self.state_machine.check_request_data(&context, bytes, &self.checkpoint)
+                {
                     let is_lost = self.checkpoint.store.is_lost(chunk);
                     failed_reads.push(FailedRead { request, chunk, is_lost });
+                    continue;
                 }
-                None => _ = results.insert(request, is_valid),
             }
+            results.insert(request, is_valid);
         }
-        ExecutorEvent::Validated { version, timestamp, results, failed_reads }
-    }
-
-    /// Returns a chunk that `request` needs and that cannot be read. Any other error is left to its `Apply`.
-    fn find_unavailable_chunk(
-        &mut self,
-        context: &ApplyContext,
-        request: &Body,
-    ) -> Option<ChunkId> {
-        // After a failed restore, the next call to the state machine must be another restore.
-        let is_restoring =
-            self.blocked_commands.iter().any(|it| matches!(it, ExecutorCommand::Restore(_)));
-        if is_restoring || !self.request_selector.as_ref()?.selects_request(request.get_bytes()) {
-            return None;
-        }
-        match self.state_machine.check_request_data(context, request.get_bytes(), &self.checkpoint)
-        {
-            Err(CheckpointError::Unavailable(id)) => Some(id),
-            _ => None,
+        let prefetch_query = (!jobs.is_empty()).then(|| join_requests(deferred_requests));
+        let query_checksum = prefetch_query.as_ref().map(Body::get_checksum);
+        let event =
+            ExecutorEvent::Validated { version, timestamp, results, failed_reads, prefetch_query };
+        emit(ExecutorOutput::Event(event));
+        if let Some(query_checksum) = query_checksum {
+            emit(ExecutorOutput::RunPrefetch(DeferredPrefetch { query_checksum, jobs }));
         }
     }
 

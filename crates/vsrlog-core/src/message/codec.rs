@@ -145,6 +145,7 @@ impl Message {
                 | Payload::Submissions(_, body)
                 | Payload::ValidationQuery(_, body)
                 | Payload::ValidationResult(_, body)
+                | Payload::PrefetchQuery(_, body)
                 | Payload::Request(_, body)
                 | Payload::Read(_, body)
                 | Payload::StaleRead(_, body)
@@ -259,6 +260,7 @@ define_commands! {
         ForwardedRejection = 53,
         ForwardedRegistration = 54,
         Commit = 55,
+        PrefetchResult = 59,
         Register = 64,
         CloseSession = 66,
         RequestStatus = 68,
@@ -283,6 +285,7 @@ define_commands! {
         Submissions = 50,
         ValidationQuery = 56,
         ValidationResult = 57,
+        PrefetchQuery = 58,
         Request = 65,
         Read = 67,
         StaleRead = 70,

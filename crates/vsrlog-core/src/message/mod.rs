@@ -86,6 +86,8 @@ pub enum Payload {
     ForwardedRegistration(ForwardedRegistration),
     ValidationQuery(ValidationQuery, Body),
     ValidationResult(ValidationResult, Body),
+    PrefetchQuery(PrefetchQuery, Body),
+    PrefetchResult(PrefetchResult),
     // From a client.
     Register(Register),
     Request(Request, Body),
@@ -161,6 +163,7 @@ impl Payload {
             | Self::ForwardedRequest(..)
             | Self::PrepareHeader(..)
             | Self::ValidationQuery(..)
+            | Self::PrefetchQuery(..)
             | Self::BodyFence(_) => Lane::Replication,
             Self::ReplicationFence(_) => Lane::Replication,
             Self::Prepare(..) | Self::Chunk(..) | Self::BulkFence(_) => Lane::Bulk,
@@ -170,6 +173,7 @@ impl Payload {
             | Self::ForwardedRejection(_)
             | Self::ForwardedRegistration(_)
             | Self::ValidationResult(..)
+            | Self::PrefetchResult(_)
             | Self::DoViewChange(..)
             | Self::ConfirmVote(_)
             | Self::ConfirmVoteOk(_)

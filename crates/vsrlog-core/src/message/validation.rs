@@ -1,4 +1,5 @@
-//! The messages with which the primary asks a replica of another binary whether it can apply requests.
+//! The messages with which the primary asks a replica of another binary whether it can apply requests,
+//! and the backups to load the stored data of requests.
 
 use bytes::{Buf, Bytes};
 
@@ -21,6 +22,19 @@ define_wire_struct! {
         query_checksum: Checksum,
         /// The sender's [`Heartbeat::validator_id`](super::Heartbeat).
         validator_id: u64,
+    }
+}
+
+define_wire_struct! {
+    /// Asks a backup to load the stored data of requests. The body is like that of a [`ValidationQuery`].
+    PrefetchQuery {}
+}
+
+define_wire_struct! {
+    /// Says that the sender has finished a [`PrefetchQuery`].
+    PrefetchResult {
+        /// The checksum of the query's body.
+        query_checksum: Checksum,
     }
 }
 

@@ -83,6 +83,54 @@ fn only_other_sessions_overtake_a_request_during_its_read() {
 }
 
 #[test]
+fn only_its_session_waits_for_the_prefetch_of_a_request() {
+    let (mut cluster, [client, other_client]) = start_with_two_clients();
+    let results = cluster.copy_packets(match_packets!(Payload::PrefetchResult(_)));
+    cluster.stall_stage(A, Stage::Read);
+    let calls = [submit_checked_request(&mut cluster, client), cluster.submit_request(client)];
+    cluster.run_for(Duration::from_millis(100));
+
+    let other_op = cluster.commit_request(other_client).op;
+    let other_call = submit_checked_request(&mut cluster, other_client);
+    cluster.run_for(Duration::from_millis(100));
+
+    assert_eq!(cluster.get_status(A).commit, other_op);
+    assert_eq!(cluster.list_senders(results), [B, C]);
+    assert_eq!(cluster.get_matched_packets(results).len(), 4);
+    cluster.resume_stage(A, Stage::Read);
+    let [first_op, second_op] = calls.map(|call| cluster.wait_for_answer(call).op);
+    assert!([other_op, first_op, second_op].is_sorted());
+    cluster.wait_for_answer(other_call);
+    assert_eq!(cluster.count_started_views(), 1);
+}
+
+#[test]
+fn request_waits_for_the_prefetch_of_a_backup_only_until_a_timeout() {
+    let (mut cluster, [client, _]) = start_with_two_clients();
+    let results = cluster.copy_packets(match_packets!(Payload::PrefetchResult(_)));
+    cluster.stall_stage(C, Stage::Read);
+    let head_op = cluster.get_status(A).commit;
+
+    let call = submit_checked_request(&mut cluster, client);
+    cluster.run_for(Duration::from_millis(15));
+
+    assert_eq!((cluster.list_senders(results), cluster.get_status(A).commit), (vec![B], head_op));
+    cluster.wait_for_answer(call);
+    assert_eq!(cluster.count_started_views(), 1);
+}
+
+#[test]
+fn request_is_ordered_although_every_prefetch_hangs() {
+    let (mut cluster, [client, _]) = start_with_two_clients();
+    [A, B, C].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Read));
+
+    let call = submit_checked_request(&mut cluster, client);
+
+    cluster.wait_for_answer(call);
+    assert_eq!(cluster.count_started_views(), 1);
+}
+
+#[test]
 fn primary_hands_over_if_its_read_for_the_only_request_hangs() {
     let (mut cluster, [client, _]) = start_with_two_clients();
     cluster.run_for_timeouts(64);

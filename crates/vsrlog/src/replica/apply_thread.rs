@@ -10,7 +10,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, Snapshot};
 use vsrlog_core::state_machine::{
-    ApplyContext, Prepared, ReadJob, RequestSelector, RequestValidator, StateMachine,
+    ApplyContext, PrefetchJob, Prepared, ReadJob, RequestSelector, RequestValidator, StateMachine,
     describe_panic,
 };
 use vsrlog_core::timer::Deadline;
@@ -198,6 +198,16 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
         self.tracker.track_call("StateMachine::check_request_data", None, call)
     }
 
+    fn defer_prefetch(
+        &mut self,
+        context: &ApplyContext,
+        request: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Option<PrefetchJob> {
+        let call = || self.inner.defer_prefetch(context, request, checkpoint);
+        self.tracker.track_call("StateMachine::defer_prefetch", None, call)
+    }
+
     fn defer_read(
         &mut self,
         query: &[u8],
@@ -236,6 +246,7 @@ pub(super) fn run_executor(
         ExecutorOutput::RunRead(read) => {
             query_pool.queue_read(read, read_start_time.take().unwrap_or_else(Instant::now));
         }
+        ExecutorOutput::RunPrefetch(prefetch) => query_pool.queue_prefetch(prefetch),
         ExecutorOutput::WriteCheckpoint(mut job) => {
             job_store = ManagedStore::new(context);
             job.set_store(Arc::new(JobStore::new(job_store.clone(), job.get_op())));

@@ -3,6 +3,8 @@
 //!
 //! A *worker* is a task of the pool that runs reads until none is waiting. A read goes to the idle worker with
 //! the lowest index, which also waits for the reads that cannot start yet.
+//!
+//! Prefetches have their own threads, because a write waits for each.
 
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -10,10 +12,11 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
 use crossbeam_channel::{Receiver, Sender, at, bounded, select};
-use vsrlog_core::{DeferredRead, ExecutorOutput, FatalError};
+use vsrlog_core::{DeferredPrefetch, DeferredRead, ExecutorOutput, FatalError};
 use vsrlog_transport::{PoolOptions, ThreadClass};
 
 use super::ReplicaError;
+use super::chunks::run_without_repair_wait;
 use super::client_output::ClientOutput;
 use super::lifecycle::{Lifecycle, TaskPool, ThreadGroup, describe_panic};
 use super::protocol_host::Event;
@@ -27,6 +30,7 @@ const THREAD_COUNT: usize = 12;
 /// it. The other threads keep the local history readable, however many clients wait for a hung archive.
 pub(super) const MAX_REMOTE_THREAD_COUNT: usize = THREAD_COUNT - 4;
 const MAX_CONNECTION_THREAD_COUNT: usize = MAX_REMOTE_THREAD_COUNT / 2;
+const PREFETCH_THREAD_COUNT: usize = 4;
 
 /// The time is that at which the read reached the apply thread.
 type QueuedRead = (DeferredRead, Option<StageGuard>, Instant);
@@ -45,6 +49,7 @@ pub(super) struct QueryPool {
     /// By worker.
     wake_signals: Vec<(Sender<()>, Receiver<()>)>,
     threads: TaskPool,
+    prefetch_threads: TaskPool,
     clients: ClientOutput,
     protocol: Arc<ProtocolRunner>,
 }
@@ -56,6 +61,8 @@ impl QueryPool {
         protocol: &Arc<ProtocolRunner>,
     ) -> Result<Arc<Self>, ReplicaError> {
         let options = PoolOptions::new("query", ThreadClass::Background, THREAD_COUNT);
+        let prefetch_options =
+            PoolOptions::new("prefetch", ThreadClass::Compute, PREFETCH_THREAD_COUNT);
         Ok(Arc::new(Self {
             state: Mutex::new(State {
                 idle_workers: (0..THREAD_COUNT).collect(),
@@ -63,6 +70,7 @@ impl QueryPool {
             }),
             wake_signals: (0..THREAD_COUNT).map(|_| bounded(1)).collect(),
             threads: threads.create_pool(options)?,
+            prefetch_threads: threads.create_pool(prefetch_options)?,
             clients: clients.clone(),
             protocol: Arc::clone(protocol),
         }))
@@ -74,6 +82,14 @@ impl QueryPool {
         let mut state = self.lock_state();
         state.reads.push_read(Instant::now(), connection, (read, stage, arrival_time));
         self.wake_worker(state);
+    }
+
+    pub(super) fn queue_prefetch(&self, prefetch: DeferredPrefetch) {
+        let protocol = Arc::clone(&self.protocol);
+        self.prefetch_threads.queue_task(move |_| {
+            protocol.send_event(Event::Executor(run_without_repair_wait(|| prefetch.run_jobs())));
+            Ok(())
+        });
     }
 
     fn wake_worker(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {

@@ -127,6 +127,15 @@ impl StateMachine for NextVersion {
         self.0.get_request_selector()
     }
 
+    fn defer_prefetch(
+        &mut self,
+        context: &ApplyContext,
+        request: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Option<vsrlog::PrefetchJob> {
+        self.0.defer_prefetch(context, request, checkpoint)
+    }
+
     fn check_request_data(
         &mut self,
         context: &ApplyContext,

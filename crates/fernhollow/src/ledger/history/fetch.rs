@@ -1,26 +1,28 @@
 //! Loads stored records before the request that needs them.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use foldhash::HashMap;
-use vsrlog::{Checkpoint, CheckpointError};
+use vsrlog::{Checkpoint, CheckpointError, PrefetchJob};
 
+use super::reader::RecordReader;
 use super::{FullRecord, IdHistory, MAX_LEAD_MS, WindowMove};
 use crate::ledger::id_filter::IdFilter;
-use crate::ledger::journal::{ChunkCache, ChunkSource, JournalState, find_records};
+use crate::ledger::journal::JournalState;
 use crate::records::get_id_time_ms;
 use crate::table::IdHasher;
 use crate::wire::MAX_BATCH_SIZE;
 
 /// Bounds the answers that `warm_records` keeps for later requests.
-const MAX_WARMED_ID_COUNT: usize = 7 * MAX_BATCH_SIZE;
+pub(super) const MAX_WARMED_ID_COUNT: usize = 7 * MAX_BATCH_SIZE;
 /// `warm_records` reads and keeps this many ids before the others. A replica caches too few blocks from its
 /// peers for a whole batch, so each repetition after a failed read must start further on.
 const FIRST_WARMED_ID_COUNT: usize = 256;
 
 #[derive(Default)]
 pub(super) struct FetchedRecords {
-    pub(super) chunk_cache: ChunkCache,
+    pub(super) reader: RecordReader,
     /// Whether the current request has the id of a saved record that is still in memory.
     pub(super) has_cached_records: bool,
     /// The stored records that the current request needs.
@@ -44,32 +46,10 @@ impl FetchedRecords {
     /// Drops what a new checkpoint with `filter` invalidates: a key may name another chunk, and a request
     /// removes only those warmed ids that the filter lists.
     pub(super) fn follow_checkpoint(&mut self, filter: &IdFilter) {
-        self.chunk_cache = ChunkCache::default();
+        self.reader.follow_checkpoint();
         let warmed_records = std::mem::take(&mut self.warmed_records);
         let ids = filter.list_candidates(warmed_records.keys().copied());
         self.warmed_records.extend(ids.into_iter().map(|id| (id, warmed_records[&id])));
-    }
-
-    /// Reads the records of `ids`, which ascend and can be in the window. If that `is_resident`, it does
-    /// not read the archive.
-    fn read_records(
-        &mut self,
-        ids: &[u128],
-        is_resident: bool,
-        filter: &IdFilter,
-        journal: &JournalState,
-        checkpoint: &Checkpoint,
-    ) -> Result<impl Iterator<Item = (u128, FullRecord)> + use<>, CheckpointError> {
-        // Only a window that has moved back, without an archive, can contain released ids.
-        let may_be_released = |&id: &u128| journal.may_be_released(get_id_time_ms(id));
-        let history = match !is_resident && ids.iter().any(may_be_released) {
-            true => checkpoint.get_history(),
-            false => checkpoint.get_resident_history(),
-        };
-        let source = ChunkSource { checkpoint: checkpoint.clone(), history };
-        let wide_ids = filter.list_wide_candidates(ids.iter().copied());
-        let records = find_records(&source, &mut self.chunk_cache, journal, ids, wide_ids)?;
-        Ok(records.into_iter().map(|record| (record.0.id, record)))
     }
 }
 
@@ -125,7 +105,7 @@ impl IdHistory {
         });
         if !missing_ids.is_empty() {
             let is_resident = self.window.is_resident_after(window_move);
-            let records = fetched.read_records(
+            let records = fetched.reader.read_records(
                 &missing_ids,
                 is_resident,
                 &self.filter,
@@ -137,6 +117,29 @@ impl IdHistory {
         Ok(())
     }
 
+    /// Returns those of `ids` that [`IdHistory::warm_records`] would load, in ascending order.
+    pub(in crate::ledger) fn list_cold_ids(
+        &self,
+        ids: impl Iterator<Item = u128>,
+        window_move: &WindowMove,
+        hasher: &IdHasher,
+    ) -> Vec<u128> {
+        let ids = ids.filter(|&id| self.window.can_reach_time(get_id_time_ms(id), window_move));
+        let (mut missing_ids, _) = self.list_missing_ids(ids, 0..=u64::MAX, hasher);
+        missing_ids.retain(|id| !self.fetched.warmed_records.contains_key(id));
+        missing_ids
+    }
+
+    /// Returns the job that reads the records of `ids`, which ascend, unless they are all cached.
+    pub(in crate::ledger) fn create_prefetch_job(
+        &mut self,
+        ids: Vec<u128>,
+        journal: &Arc<JournalState>,
+        checkpoint: &Checkpoint,
+    ) -> Option<PrefetchJob> {
+        self.fetched.reader.create_job(ids, &self.filter, journal, checkpoint)
+    }
+
     /// Like [`IdHistory::fetch_records`], for a batch at the time of `window_move` or at any later time.
     pub(in crate::ledger) fn warm_records(
         &mut self,
@@ -146,9 +149,7 @@ impl IdHistory {
         journal: &JournalState,
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
-        let ids = ids.filter(|&id| self.window.can_reach_time(get_id_time_ms(id), window_move));
-        let (mut missing_ids, _) = self.list_missing_ids(ids, 0..=u64::MAX, hasher);
-        missing_ids.retain(|id| !self.fetched.warmed_records.contains_key(id));
+        let missing_ids = self.list_cold_ids(ids, window_move, hasher);
         if missing_ids.is_empty() {
             return Ok(());
         }
@@ -161,8 +162,13 @@ impl IdHistory {
         let (first_ids, other_ids) =
             missing_ids.split_at(missing_ids.len().min(FIRST_WARMED_ID_COUNT));
         for ids in [first_ids, other_ids].into_iter().filter(|ids| !ids.is_empty()) {
-            let records =
-                self.fetched.read_records(ids, is_resident, &self.filter, journal, checkpoint)?;
+            let records = self.fetched.reader.read_records(
+                ids,
+                is_resident,
+                &self.filter,
+                journal,
+                checkpoint,
+            )?;
             let answers = (ids.iter().map(|&id| (id, None)))
                 .chain(records.map(|(id, record)| (id, Some(record))))
                 .filter(|&(id, _)| times_ms.contains(&get_id_time_ms(id)));

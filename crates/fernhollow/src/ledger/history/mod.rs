@@ -10,6 +10,7 @@
 mod closed_ids;
 mod fetch;
 mod generation;
+mod reader;
 mod recent;
 mod record;
 mod window;
@@ -98,7 +99,7 @@ impl IdHistory {
 
     pub(super) fn set_cache_limits(&mut self, limits: CacheLimits) {
         self.cache_limits = limits;
-        self.fetched.chunk_cache.set_memory_limit(limits.chunk_bytes);
+        self.fetched.reader.set_chunk_limit(limits.chunk_bytes);
     }
 
     fn get_limited_cache_size(&self) -> usize {

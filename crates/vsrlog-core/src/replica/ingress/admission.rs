@@ -7,7 +7,7 @@
 //! log never contains it twice.
 //!
 //! The queue is served in order of arrival. The entry points keep it short, and fair among their clients.
-//! While the executor reads the stored data of a request, other sessions overtake it.
+//! While the stored data of a request is read, other sessions overtake it.
 //!
 //! The executor reports the state machine's version together with the table. Admission pauses from a
 //! `Reconfigure` entry until its epoch starts, so every request is applied in the version that admitted it. Requests are validated
@@ -90,6 +90,8 @@ impl QueueItem {
 struct HeldItems {
     items: Vec<(ReplicaId, QueueItem)>,
     sessions: BTreeSet<SessionId>,
+    /// The index of the first item that needs a `Validate` command. The earlier ones wait for a job.
+    first_unchecked_index: Option<usize>,
 }
 
 impl HeldItems {
@@ -98,6 +100,12 @@ impl HeldItems {
         !self.items.is_empty()
             && (matches!(item, QueueItem::Fence { .. })
                 || item.find_session().is_some_and(|id| self.sessions.contains(&id)))
+    }
+
+    fn requeue_items(&mut self, queue: &mut VecDeque<(ReplicaId, QueueItem)>) {
+        self.sessions.clear();
+        self.first_unchecked_index = None;
+        self.items.drain(..).rev().for_each(|item| queue.push_front(item));
     }
 }
 
@@ -183,8 +191,7 @@ impl Admission {
         now: Instant,
     ) {
         self.validation.record_results(parameters, results, failed_reads, now);
-        self.held.sessions.clear();
-        self.held.items.drain(..).rev().for_each(|item| self.queue.push_front(item));
+        self.held.requeue_items(&mut self.queue);
     }
 
     /// A restore cancels the executor's queued commands, so the sessions are requested again.
@@ -290,6 +297,9 @@ impl Replica {
         admission.unapplied_state.release_through(self.apply_feed.get_applied_op());
         if !admission.validation.has_pending_command() {
             admission.check_start = (self.get_now(), self.apply_feed.get_sent_op());
+        }
+        if admission.validation.prefetches.finish_queries(self.get_now()) {
+            admission.held.requeue_items(&mut admission.queue);
         }
         if has_clock_quorum {
             self.repeat_data_check(&mut admission);
@@ -447,13 +457,16 @@ impl Replica {
             } else if let Some((entry_point, item)) = queue.pop_front() {
                 let selector = self.apply_feed.get_request_selector();
                 let verdict = if held.blocks_item(&item) {
-                    Verdict::NeedsRead
+                    Verdict::Blocked
                 } else if let Some(body) = item.find_next_body(sessions) {
                     validation.judge_body(self.request_validator, selector, body)
                 } else {
                     Verdict::Valid
                 };
                 if verdict == Verdict::NeedsRead {
+                    held.first_unchecked_index.get_or_insert(held.items.len());
+                }
+                if matches!(verdict, Verdict::NeedsRead | Verdict::Blocked) {
                     held.sessions.extend(item.find_session());
                     held.items.push((entry_point, item));
                     continue;
@@ -492,10 +505,14 @@ impl Replica {
             }
             waiter.inspect(|&entry_point| batch.entry_points.insert(entry_point));
         }
-        if needs_validation || !held.items.is_empty() {
-            let bodies = held.items.iter().chain(&*queue).filter_map(|(_, item)| item.find_body());
+        if needs_validation || held.first_unchecked_index.is_some() {
+            let held_items = &held.items[held.first_unchecked_index.unwrap_or(held.items.len())..];
+            let bodies = held_items.iter().chain(&*queue).filter_map(|(_, item)| item.find_body());
             self.actions.extend(validation.create_command(bodies).map(Action::Execute));
-        } else if queue.is_empty() && self.apply_feed.get_request_selector().is_some() {
+        } else if queue.is_empty()
+            && held.items.is_empty()
+            && self.apply_feed.get_request_selector().is_some()
+        {
             validation.clear_results();
         }
         if batch.head.op > head.op {

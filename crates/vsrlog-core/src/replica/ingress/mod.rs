@@ -6,6 +6,7 @@ pub(super) mod entry_point;
 pub(super) mod fair_queue;
 pub(super) mod flow_control;
 pub(super) mod peer_validation;
+pub(super) mod prefetch;
 pub(super) mod recommendation;
 pub(super) mod sessions;
 pub(super) mod validation;

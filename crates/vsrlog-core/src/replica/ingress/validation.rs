@@ -3,8 +3,9 @@
 //! A protocol step validates a few small requests itself. The executor validates the others while they
 //! wait in the queue, because decoding a large request can take longer than a failure timeout.
 //!
-//! The executor also reads the stored data of the requests that the state machine selects. It never waits for
-//! a repair, which would delay the committed entries; see `awaited_data`. A request whose data is lost counts
+//! The executor also reads the stored data of the requests that the state machine selects, if possible after a
+//! [job](super::prefetch) has cached it. It never waits for a repair, which would delay the committed entries; see `awaited_data`.
+//! A request whose data is lost counts
 //! as invalid, and the log records that decision.
 
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ use crate::checkpoint::ChunkId;
 use crate::entry::Body;
 use crate::executor::{ExecutorCommand, FailedRead};
 use crate::replica::ingress::awaited_data::AwaitedData;
+use crate::replica::ingress::prefetch::Prefetches;
 use crate::replica::state::state_transfer::STALL_TIMEOUTS;
 use crate::replica::{Phase, Replica};
 use crate::state_machine::{RequestSelector, RequestValidator, validate_request};
@@ -35,6 +37,8 @@ pub(super) enum Verdict {
     NeedsValidation,
     /// The executor must read its stored data.
     NeedsRead,
+    /// A job is loading its stored data, or it must stay behind a held item.
+    Blocked,
 }
 
 /// The inputs of a verdict that do not change within a protocol step.
@@ -64,6 +68,7 @@ pub(in crate::replica) struct Validation {
     checked_version: u32,
     checked_timestamp: Timestamp,
     pub(super) awaited_data: AwaitedData,
+    pub(super) prefetches: Prefetches,
 }
 
 impl Validation {
@@ -78,6 +83,7 @@ impl Validation {
     /// Discards the results once no request is queued, because data may be damaged before an equal one arrives.
     pub(super) fn clear_results(&mut self) {
         self.results.clear();
+        self.prefetches.clear_finished();
     }
 
     pub(super) fn judge_body(
@@ -101,6 +107,7 @@ impl Validation {
                 }
                 false
             }
+            None if self.prefetches.is_running(request) => return Verdict::Blocked,
             None if selector.is_some_and(|it| it.selects_request(bytes)) => {
                 return Verdict::NeedsRead;
             }
@@ -121,18 +128,21 @@ impl Validation {
         &mut self,
         queued_bodies: impl Iterator<Item = &'a Body>,
     ) -> Option<ExecutorCommand> {
-        if self.pending_command.is_some() {
+        if self.pending_command.is_some() || !self.prefetches.can_start_query() {
             return None;
         }
         let mut total_bytes = 0;
-        let bodies = queued_bodies.take_while(|body| {
+        let bodies = queued_bodies.filter(|body| !self.prefetches.is_running(body.get_checksum()));
+        let bodies = bodies.take_while(|body| {
             let has_room = total_bytes < MAX_COMMAND_BYTES;
             total_bytes += body.get_bytes().len();
             has_room
         });
+        let bodies: Vec<_> = bodies.cloned().collect();
+        let prefetched = self.prefetches.take_finished(&bodies);
         self.pending_command = Some(PendingCommand::QueuedRequests);
         let StepContext { version, min_timestamp: timestamp, .. } = self.step;
-        Some(ExecutorCommand::Validate { version, timestamp, bodies: bodies.cloned().collect() })
+        Some(ExecutorCommand::Validate { version, timestamp, bodies, prefetched })
     }
 
     /// Returns the command that repeats the check of an awaited request, if that is due.
@@ -147,7 +157,12 @@ impl Validation {
         let body = self.awaited_data.poll_check(now)?;
         let request = body.get_checksum();
         self.pending_command = Some(PendingCommand::AwaitedRequest { request, started_at: now });
-        Some(ExecutorCommand::Validate { version, timestamp, bodies: vec![body] })
+        Some(ExecutorCommand::Validate {
+            version,
+            timestamp,
+            bodies: vec![body],
+            prefetched: [request].into(),
+        })
     }
 
     /// Takes the answer to the pending command.

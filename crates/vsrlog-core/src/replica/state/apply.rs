@@ -101,7 +101,13 @@ impl Replica {
             ExecutorEvent::SessionsLoaded { view, version, sessions } => {
                 self.handle_sessions_loaded(view, version, sessions)
             }
-            ExecutorEvent::Validated { version, timestamp, results, failed_reads } => {
+            ExecutorEvent::Validated {
+                version,
+                timestamp,
+                results,
+                failed_reads,
+                prefetch_query,
+            } => {
                 let now = self.get_now();
                 if let Phase::Primary(primary) = &mut self.phase {
                     primary.admission.record_validation(
@@ -112,6 +118,10 @@ impl Replica {
                     );
                 }
                 failed_reads.iter().for_each(|read| self.demand_chunk(read.chunk));
+                prefetch_query.inspect(|query| self.start_prefetch(query));
+            }
+            ExecutorEvent::Prefetched { query_checksum } => {
+                self.handle_prefetch_end(query_checksum)
             }
             ExecutorEvent::RequestSelectorChanged(selector) => {
                 self.apply_feed.request_selector = selector
