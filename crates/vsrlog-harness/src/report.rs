@@ -21,6 +21,8 @@ pub struct Figures {
     /// From the intended send time to the reply: the worse of per request and per transfer.
     #[serde(flatten)]
     pub latency: Percentiles,
+    /// The median time to convert and encode a batch, weighted likewise. It is not part of the latency.
+    pub encoding_p50_ms: f64,
     /// As `throughput_ratio`, for the worse of balance reads and statements.
     pub read_ratio: Option<f64>,
     /// As `p99_ms`, for the same.

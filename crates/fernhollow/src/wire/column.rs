@@ -27,6 +27,17 @@ fn read_integer(bytes: &[u8]) -> u64 {
 pub(super) fn encode_column<T>(items: &[T], get_value: impl Fn(&T) -> u64, body: &mut Vec<u8>) {
     let first = items.first().map_or(0, &get_value);
     let varying_bits = items.iter().fold(0, |bits, item| bits | get_value(item) ^ first);
+    encode_scanned_column(items, get_value, varying_bits, body);
+}
+
+/// Does the same for values that differ from the first one in `varying_bits` only.
+pub(super) fn encode_scanned_column<T>(
+    items: &[T],
+    get_value: impl Fn(&T) -> u64,
+    varying_bits: u64,
+    body: &mut Vec<u8>,
+) {
+    let first = items.first().map_or(0, &get_value);
     let width = count_significant_bytes(varying_bits);
     let size = count_significant_bytes(first).max(width);
     body.push((size << 4 | width) as u8);

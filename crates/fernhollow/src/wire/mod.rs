@@ -167,7 +167,8 @@ pub fn encode_request<T: IntoBytes + Immutable>(operation: Operation, items: &[T
 /// Encodes a [`Operation::CreateTransfers`] request. The ledger refuses it unless there are 1 to
 /// [`MAX_BATCH_SIZE`] `transfers`.
 pub fn encode_transfers(transfers: &[Transfer]) -> Vec<u8> {
-    let options = transfers::select_options(transfers);
+    let scanned = transfers::scan_transfers(transfers);
+    let options = scanned.options;
     let header = RequestHeader {
         options,
         ..RequestHeader::new(Operation::CreateTransfers, transfers.len())
@@ -177,7 +178,7 @@ pub fn encode_transfers(transfers: &[Transfer]) -> Vec<u8> {
         Vec::with_capacity(transfers.len() * (MAX_TRANSFER_BYTES - unused_bytes) + SPARE_BYTES);
     body.extend_from_slice(header.as_bytes());
     if header.check_item_count().is_ok() {
-        transfers::encode_items(transfers, options, &mut body);
+        transfers::encode_items(&scanned, &mut body);
     }
     body
 }

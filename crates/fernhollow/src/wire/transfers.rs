@@ -9,11 +9,11 @@ use std::ops::Range;
 
 use foldhash::fast::FixedState;
 use zerocopy::little_endian::U16;
-use zerocopy::{FromBytes, IntoBytes};
+use zerocopy::{FromBytes, IntoBytes, transmute, transmute_ref};
 
 use super::MAX_BATCH_SIZE;
 use super::column::{
-    Bitmap, PackedColumn, SparseColumn, encode_bitmap, encode_column, encode_sparse_column,
+    Bitmap, PackedColumn, SparseColumn, encode_bitmap, encode_scanned_column, encode_sparse_column,
 };
 use crate::ids::compute_id_hash;
 use crate::records::{OPTIONAL_WORD_COUNT, OptionalWords, Transfer};
@@ -36,29 +36,55 @@ fn iter_word_indexes(options: u16) -> impl Iterator<Item = usize> {
     (0..OPTIONAL_WORD_COUNT).filter(move |index| options >> (1 + index) & 1 != 0)
 }
 
-/// Returns the `options` of a request with `transfers`.
-pub(super) fn select_options(transfers: &[Transfer]) -> u16 {
-    if transfers.iter().all(Transfer::is_plain) {
-        return 0;
+/// Transfers, and what one pass over them has found. A full batch exceeds a core's cache, so passes are slow.
+pub(super) struct ScannedTransfers<'a> {
+    transfers: &'a [Transfer],
+    /// The bits in which any transfer differs from the first one.
+    varying_bits: Transfer,
+    /// Those of their request.
+    pub(super) options: u16,
+}
+
+pub(super) fn scan_transfers(transfers: &[Transfer]) -> ScannedTransfers<'_> {
+    type Words = [u64; size_of::<Transfer>() / 8];
+    let first: Words = transmute!(transfers.first().copied().unwrap_or_default());
+    let mut varying_words = Words::default();
+    for transfer in transfers {
+        let words: &Words = transmute_ref!(transfer);
+        (0..words.len()).for_each(|index| varying_words[index] |= words[index] ^ first[index]);
     }
-    (0..OPTIONAL_WORD_COUNT)
-        .filter(|&index| transfers.iter().any(|it| it.get_optional_words()[index] != 0))
-        .fold(EXTENDED_OPTION, |options, index| options | 1 << (1 + index))
+    let used_words: Words = std::array::from_fn(|index| varying_words[index] | first[index]);
+    let used_bits: Transfer = transmute!(used_words);
+    let base_options = if used_bits.is_plain() { 0 } else { EXTENDED_OPTION };
+    let options = (0..OPTIONAL_WORD_COUNT)
+        .filter(|&index| used_bits.get_optional_words()[index] != 0)
+        .fold(base_options, |options, index| options | 1 << (1 + index));
+    ScannedTransfers { transfers, varying_bits: transmute!(varying_words), options }
+}
+
+impl ScannedTransfers<'_> {
+    /// `get_value` must select bits of its argument.
+    fn encode_field(&self, get_value: impl Fn(&Transfer) -> u64, body: &mut Vec<u8>) {
+        encode_scanned_column(self.transfers, &get_value, get_value(&self.varying_bits), body);
+    }
 }
 
 const _: () = assert!(SIDES_PER_TRANSFER * MAX_BATCH_SIZE <= u16::MAX as usize);
 
-/// Appends at most [`MAX_BATCH_SIZE`] `transfers` to `body`.
-pub(super) fn encode_items(transfers: &[Transfer], options: u16, body: &mut Vec<u8>) {
+/// Appends at most [`MAX_BATCH_SIZE`] transfers to `body`.
+pub(super) fn encode_items(scanned: &ScannedTransfers<'_>, body: &mut Vec<u8>) {
+    let &ScannedTransfers { transfers, varying_bits, options } = scanned;
     let account_ids = encode_sides(transfers, body);
-    encode_column(&account_ids, |&id| id as u64, body);
-    encode_column(&account_ids, |&id| (id >> 64) as u64, body);
-    encode_column(transfers, |transfer| transfer.id as u64, body);
-    encode_column(transfers, |transfer| (transfer.id >> 64) as u64, body);
-    encode_column(transfers, |transfer| transfer.amount, body);
-    encode_column(transfers, |transfer| transfer.ledger.into(), body);
-    encode_column(transfers, |transfer| transfer.code.into(), body);
-    encode_column(transfers, |transfer| transfer.flags.into(), body);
+    let side_bits = transfers.first().map_or(0, |it| it.debit_account_id ^ it.credit_account_id);
+    let account_bits = side_bits | varying_bits.debit_account_id | varying_bits.credit_account_id;
+    encode_scanned_column(&account_ids, |&id| id as u64, account_bits as u64, body);
+    encode_scanned_column(&account_ids, |&id| (id >> 64) as u64, (account_bits >> 64) as u64, body);
+    scanned.encode_field(|transfer| transfer.id as u64, body);
+    scanned.encode_field(|transfer| (transfer.id >> 64) as u64, body);
+    scanned.encode_field(|transfer| transfer.amount, body);
+    scanned.encode_field(|transfer| transfer.ledger.into(), body);
+    scanned.encode_field(|transfer| transfer.code.into(), body);
+    scanned.encode_field(|transfer| transfer.flags.into(), body);
     for index in iter_word_indexes(options) {
         encode_sparse_column(transfers.iter().map(|it| it.get_optional_words()[index]), body);
     }

@@ -193,7 +193,8 @@ pub(crate) struct OpenLoop<D> {
     pub(crate) threads: Arc<ClientThreads>,
 }
 
-type PreparedBatch<D> = (Arrival, BatchDescription, <D as Driver>::Request);
+/// The duration is that of `prepare_request`.
+type PreparedBatch<D> = (Arrival, BatchDescription, <D as Driver>::Request, Duration);
 
 /// The batches of one shard for the clients of one thread, in order of time.
 struct ShardQueue<D: Driver> {
@@ -265,9 +266,12 @@ impl<D: Driver> OpenLoop<D> {
             }
             let description = arrival
                 .describe_batch(self.time_base.to_unix_time(arrival.created).as_millis() as u64);
-            let request = D::prepare_request(&self.workload.generate_batch(&description));
+            let batch = self.workload.generate_batch(&description);
+            let start_time = Instant::now();
+            let request = D::prepare_request(&batch);
+            let encoding_time = start_time.elapsed();
             let queue = &queues[self.threads.get_thread_index(client)];
-            if queue.send((arrival, description, request)).is_err() {
+            if queue.send((arrival, description, request, encoding_time)).is_err() {
                 return;
             }
         }
@@ -312,10 +316,15 @@ impl<D: Driver> OpenLoop<D> {
         }
     }
 
-    fn send_batch(&self, (arrival, description, request): PreparedBatch<D>) {
+    fn send_batch(&self, (arrival, description, request, encoding_time): PreparedBatch<D>) {
         let Arrival { intended, transfer_count, is_duplicate, client, .. } = arrival;
-        let scheduled =
-            ScheduledSend { origin: self.origin, intended, transfer_count, is_duplicate };
+        let scheduled = ScheduledSend {
+            origin: self.origin,
+            intended,
+            transfer_count,
+            is_duplicate,
+            encoding_time,
+        };
         let client = &self.clients[client as usize];
         tokio::spawn(client.submit_request(description, request, Some(scheduled)));
     }

@@ -32,6 +32,7 @@ pub(super) struct ScheduledSend {
     pub(super) intended: Duration,
     pub(super) transfer_count: u32,
     pub(super) is_duplicate: bool,
+    pub(super) encoding_time: Duration,
 }
 
 enum Event {
@@ -191,8 +192,13 @@ impl Recording {
                         self.first_error.get_or_insert(error);
                     }
                 }
-                if let Some(ScheduledSend { origin, intended, transfer_count, is_duplicate }) =
-                    scheduled
+                if let Some(ScheduledSend {
+                    origin,
+                    intended,
+                    transfer_count,
+                    is_duplicate,
+                    encoding_time,
+                }) = scheduled
                 {
                     let completed = completed - origin;
                     self.timings.push(RequestTiming {
@@ -201,6 +207,7 @@ impl Recording {
                         op,
                         transfer_count,
                         is_duplicate,
+                        encoding_time,
                     });
                     self.progress.completed_requests += 1;
                     self.progress.acknowledged_transfers += op.map_or(0, |_| transfer_count.into());

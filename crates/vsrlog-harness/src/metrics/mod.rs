@@ -33,6 +33,8 @@ pub(crate) struct RequestTiming {
     pub(crate) transfer_count: u32,
     /// A duplicate counts for latency but not for throughput.
     pub(crate) is_duplicate: bool,
+    /// The time of `Driver::prepare_request`, which precedes `intended`.
+    pub(crate) encoding_time: Duration,
 }
 
 /// Percentiles of a duration, in milliseconds. All are 0 if there are no samples.
@@ -141,11 +143,19 @@ pub(crate) fn compute_throughput(
 
 /// Returns, for each percentile, the worse of the latency per request and per transfer.
 pub(crate) fn compute_latency<'a>(timings: impl Iterator<Item = &'a RequestTiming>) -> Percentiles {
+    compute_percentiles(timings, |timing| timing.completed.saturating_sub(timing.intended))
+}
+
+/// Returns the worse of the percentiles of `get_duration` per request and per transfer.
+pub(crate) fn compute_percentiles<'a>(
+    timings: impl Iterator<Item = &'a RequestTiming>,
+    get_duration: impl Fn(&RequestTiming) -> Duration,
+) -> Percentiles {
     let [mut per_request, mut per_transfer] = <[DurationHistogram; 2]>::default();
     for timing in timings {
-        let latency = timing.completed.saturating_sub(timing.intended);
-        per_request.record(latency, 1);
-        per_transfer.record(latency, timing.transfer_count.into());
+        let duration = get_duration(timing);
+        per_request.record(duration, 1);
+        per_transfer.record(duration, timing.transfer_count.into());
     }
     let (first, second) = (per_request.get_percentiles(), per_transfer.get_percentiles());
     Percentiles {

@@ -8,6 +8,7 @@ fn ms(milliseconds: u64) -> Duration {
 fn create_timing(intended_ms: u64, completed_ms: u64, transfer_count: u32) -> RequestTiming {
     let (intended, completed) = (ms(intended_ms), ms(completed_ms));
     RequestTiming {
+        encoding_time: Duration::ZERO,
         intended,
         completed,
         op: Some(completed_ms),

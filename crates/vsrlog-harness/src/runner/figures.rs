@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use crate::faults::FaultRecord;
 use crate::metrics::{
-    AcknowledgedOps, CommitGaps, RequestTiming, StatusSample, compute_latency, compute_throughput,
-    compute_timeline, count_checkpoints, count_transfers, count_view_changes, find_recovery_time,
-    list_fetch_intervals, to_milliseconds,
+    AcknowledgedOps, CommitGaps, RequestTiming, StatusSample, compute_latency, compute_percentiles,
+    compute_throughput, compute_timeline, count_checkpoints, count_transfers, count_view_changes,
+    find_recovery_time, list_fetch_intervals, to_milliseconds,
 };
 use crate::report::{FaultRow, Figures, Report};
 use crate::scenario::{FaultKind, Scenario};
@@ -40,6 +40,8 @@ pub(super) fn fill_report(
         .then(|| acknowledged / throughput.scheduled_transfers as f64);
     figures.latency =
         compute_latency(timings.iter().filter(|timing| timing.intended >= window.start));
+    let measured_timings = timings.iter().filter(|timing| timing.intended >= window.start);
+    figures.encoding_p50_ms = compute_percentiles(measured_timings, |it| it.encoding_time).p50_ms;
     // Samples from before the warm-up have the time zero.
     let sample_window = window.start.max(Duration::from_nanos(1))..window.end + extension;
     figures.view_changes = count_view_changes(samples, &sample_window);
@@ -155,6 +157,7 @@ mod tests {
     fn replies_to_the_backlog_do_not_end_the_gap_of_a_failover() {
         let scenario = Scenario { warmup_s: 0.0, duration_s: 1.0, ..Scenario::default() };
         let create_timing = |intended_ms, completed_ms| RequestTiming {
+            encoding_time: Duration::ZERO,
             intended: Duration::from_millis(intended_ms),
             completed: Duration::from_millis(completed_ms),
             op: Some(completed_ms),
