@@ -304,6 +304,7 @@ impl<D: Driver> RecordedClient<D> {
         };
         let ((op, hash), completed) = (answer.ok().unzip(), Instant::now());
         let timing = RequestTiming {
+            encoding_time: Duration::ZERO,
             intended,
             completed: completed - origin,
             op,
