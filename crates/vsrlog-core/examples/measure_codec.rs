@@ -50,10 +50,7 @@ fn create_message(random: &mut Rng, entry_count: usize) -> Bytes {
     };
     let payload = if entry_count == 0 {
         let (session, number, acknowledged) = Default::default();
-        Payload::Request(
-            Request { session, number, acknowledged, retry_count: 0 },
-            create_body(BATCH_BYTES),
-        )
+        Payload::Request(Request::new(session, number, acknowledged), create_body(BATCH_BYTES))
     } else {
         let body_size = BATCH_BYTES.div_ceil(entry_count) - vsrlog_core::entry::ENTRY_HEADER_SIZE;
         let mut head = LogHead::default();

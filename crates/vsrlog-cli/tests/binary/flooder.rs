@@ -89,7 +89,7 @@ impl Flooder {
     ) {
         let [number, acknowledged] = [number, acknowledged].map(RequestNumber);
         self.send_payload(Payload::Request(
-            Request { session, number, acknowledged, retry_count: 0 },
+            Request::new(session, number, acknowledged),
             body.clone(),
         ));
     }

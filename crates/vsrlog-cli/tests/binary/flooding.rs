@@ -38,13 +38,7 @@ async fn client_is_served_beside_floods_and_one_that_never_reads_is_disconnected
     let body = create_append(1_000_000);
     let (session, number, acknowledged) = Default::default();
     let floods = [
-        (
-            Payload::Request(
-                Request { session, number, acknowledged, retry_count: 0 },
-                body.clone(),
-            ),
-            2,
-        ),
+        (Payload::Request(Request::new(session, number, acknowledged), body.clone()), 2),
         (Payload::Read(Read { read_id: 1 }, body), 2),
         (STATUS_QUERY, 2000),
     ];

@@ -12,6 +12,7 @@
 
 mod context;
 mod credit;
+mod copies;
 mod error;
 mod queries;
 mod random;
@@ -63,6 +64,9 @@ pub struct ClientConfig {
     /// The bytes of requests that are resent when a loss is only suspected. One larger request is
     /// allowed once the answer to a later message has shown that it is not merely queued.
     pub max_retry_bytes: usize,
+    /// A request of at least this many bytes also goes directly to a primary in another zone than the entry point.
+    /// That shortens its path, and doubles what the client sends. `usize::MAX` disables it.
+    pub min_copied_request_bytes: usize,
     /// The delay after a replica has rejected a message as temporary. It doubles with each
     /// consecutive rejection.
     pub rejection_backoff: Duration,
@@ -80,6 +84,7 @@ impl Default for ClientConfig {
             retry_timeout: Duration::from_millis(250),
             retry_timeout_per_mib: Duration::from_millis(500),
             max_retry_bytes: 1 << 10,
+            min_copied_request_bytes: 128 << 10,
             rejection_backoff: Duration::from_millis(5),
             max_backoff: Duration::from_secs(1),
         }
@@ -424,6 +429,7 @@ impl Client {
             Payload::ReplyUnavailable(notice) => {
                 self.requests.handle_reply_unavailable(context, &notice);
             }
+            Payload::CopyDeclined(declined) => self.requests.copies.handle_declined(now, declined),
             Payload::ReadReply(reply, body) => {
                 self.complete_query(reply.read_id, to_reply(reply.op, body));
             }

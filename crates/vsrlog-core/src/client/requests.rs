@@ -27,12 +27,13 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::context::{Budget, Call, Context};
+use super::copies::CopyPolicy;
 use super::credit::SendCredit;
 use super::window::SendWindow;
 use super::{CallError, CallId, Execution, Reply};
 use crate::message::{
     self, CloseSession, Credit, Payload, Register, Registered, Rejection, RejectionReason,
-    ReplyUnavailable, Request,
+    ReplyUnavailable, Request, RequestCopy,
 };
 use crate::session::RequestChain;
 use crate::types::{ClientRole, Instant, RegistrationNonce, RequestNumber, SessionId};
@@ -64,7 +65,7 @@ struct NumberedRequest {
     is_reported: bool,
     /// The time of the first transmission.
     numbered_at: Instant,
-    transmission_count: u64,
+    transmission_count: u32,
 }
 
 impl NumberedRequest {
@@ -110,6 +111,7 @@ pub(super) struct RequestPipeline {
     in_flight_bytes: usize,
     window: SendWindow,
     credit: SendCredit,
+    pub(super) copies: CopyPolicy,
     retry_time: Option<Instant>,
     retry_count: u32,
     /// When the transport last reported progress, since the last answer or rejection.
@@ -613,10 +615,19 @@ impl RequestPipeline {
         if let (Session::Active { registered, .. }, Some(call)) = (&self.session, call) {
             let (session, acknowledged) = (registered.session, self.acknowledged);
             let number = acknowledged + (index as u64 + 1);
-            let request =
-                Request { session, number, acknowledged, retry_count: *transmission_count };
-            *transmission_count += 1;
+            let retry_count = *transmission_count;
+            *transmission_count = retry_count.saturating_add(1);
+            let holder = match retry_count {
+                0 => self.copies.select_holder(context, &call.body, self.in_flight_bytes),
+                _ => None,
+            };
+            let copy_holders = holder.into_iter().collect();
+            let request = Request { session, number, acknowledged, retry_count, copy_holders };
             context.send_to_entry_point(Payload::Request(request, call.body.clone()));
+            if let Some(holder) = holder {
+                let copy = RequestCopy { session, number };
+                context.send(holder, Payload::RequestCopy(copy, call.body.clone()));
+            }
         }
     }
 }

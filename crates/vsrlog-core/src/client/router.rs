@@ -30,7 +30,7 @@ const MAX_TIMEOUT_COUNT: u32 = 8;
 const BYTES_PER_TIMEOUT: usize = 64 << 10;
 /// Reports of silence that are less than this apart describe the same silence.
 const MAX_SILENCE_REPORT_INTERVAL: Duration = Duration::from_millis(500);
-/// The connection for a query stays for this long.
+/// The connection for a query or a copy stays for this long.
 const QUERY_CONNECTION_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
@@ -63,7 +63,7 @@ pub(super) struct Router {
     last_silence: Option<(ReplicaId, Instant)>,
     suspected: ReplicaSet,
     suspected_until: Instant,
-    /// The targets of queries, since the start of the current period and in the one before.
+    /// The targets of queries and copies, since the start of the current period and in the one before.
     query_targets: (Instant, [ReplicaSet; 2]),
     /// The highest view that is known to have started, and its primary.
     primary: (View, ReplicaId),
@@ -119,6 +119,14 @@ impl Router {
 
     pub(super) fn get_primary(&self) -> ReplicaId {
         self.primary.1
+    }
+
+    /// Returns the primary if it is in another zone than the entry point.
+    pub(super) fn find_remote_primary(&self) -> Option<ReplicaId> {
+        let (primary, find_zone) = (self.get_primary(), |it| self.membership.find_zone(it));
+        let is_remote =
+            self.membership.contains(primary) && find_zone(primary) != find_zone(self.entry_point);
+        is_remote.then_some(primary)
     }
 
     pub(super) fn get_entry_point(&self) -> ReplicaId {

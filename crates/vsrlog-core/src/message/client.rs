@@ -6,7 +6,9 @@ use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 use super::{EntryPoints, HEADER_SIZE, define_wire_struct};
 use crate::session::RequestChain;
-use crate::types::{Instant, OpNumber, RegistrationNonce, ReplicaId, RequestNumber, SessionId};
+use crate::types::{
+    Instant, OpNumber, RegistrationNonce, ReplicaId, ReplicaSet, RequestNumber, SessionId,
+};
 
 define_wire_struct! {
     /// Asks the primary for a new session.
@@ -46,7 +48,37 @@ define_wire_struct! {
         /// The client needs no reply up to this number again. Lower than `number`.
         acknowledged: RequestNumber,
         /// How often the client has sent the request before. Only a retry may have executed already.
-        retry_count: u64,
+        retry_count: u32,
+        /// The replicas to which the client sends a [`RequestCopy`].
+        copy_holders: ReplicaSet,
+    }
+}
+
+impl Request {
+    /// Returns the fields of a first transmission without a copy.
+    pub fn new(session: SessionId, number: RequestNumber, acknowledged: RequestNumber) -> Self {
+        Self { session, number, acknowledged, retry_count: 0, copy_holders: ReplicaSet::default() }
+    }
+}
+
+/// The unanswered bytes up to which a client sends copies, and so the most that the primary holds for it.
+pub const MAX_COPIED_BYTES: usize = 2 << 20;
+
+define_wire_struct! {
+    /// Gives the primary the body of a [`Request`] that the client has sent to its entry point. It has no answer.
+    RequestCopy {
+        /// The session.
+        session: SessionId,
+        /// The request.
+        number: RequestNumber,
+    }
+}
+
+define_wire_struct! {
+    /// Says that the entry point forwards the body of a [`Request`] although the client has sent a copy.
+    CopyDeclined {
+        /// The time for which the client is to send no [`RequestCopy`].
+        pause_ms: u64,
     }
 }
 

@@ -120,7 +120,9 @@ impl Message {
             Payload::DoViewChange(vote, _) => is_zero(&vote.reserved),
             Payload::ViewNotice(notice) => is_zero(&notice.reserved),
             Payload::BodyReceipt(receipt) => is_zero(&receipt.reserved),
-            Payload::ForwardedRequest(fields, _) => is_zero(&fields.reserved),
+            Payload::ForwardedRequest(fields, _) | Payload::ForwardedChecksum(fields, _) => {
+                is_zero(&fields.reserved)
+            }
             Payload::PrepareHeader(fields, _) => is_zero(&fields.reserved),
             _ => true,
         };
@@ -139,6 +141,7 @@ impl Message {
                 }
                 Payload::Chunk(_, body)
                 | Payload::ForwardedRequest(_, body)
+                | Payload::ForwardedChecksum(_, body)
                 | Payload::PrepareHeader(_, body)
                 | Payload::OperatorRequest(_, body)
                 | Payload::OperatorResponse(_, body)
@@ -147,6 +150,7 @@ impl Message {
                 | Payload::ValidationResult(_, body)
                 | Payload::PrefetchQuery(_, body)
                 | Payload::Request(_, body)
+                | Payload::RequestCopy(_, body)
                 | Payload::Read(_, body)
                 | Payload::StaleRead(_, body)
                 | Payload::Reply(_, body)
@@ -246,6 +250,7 @@ define_commands! {
         RequestBodyFence = 32,
         BodyFence = 33,
         BodyReceipt = 34,
+        RequestBodies = 35,
         ConfirmView = 12,
         ConfirmViewOk = 13,
         RequestReadIndex = 14,
@@ -273,6 +278,7 @@ define_commands! {
         ViewNotice = 132,
         LogTrimmed = 135,
         LostHistory = 144,
+        CopyDeclined = 145,
         ReplyUnavailable = 150,
         Credit = 151,
     }
@@ -282,11 +288,13 @@ define_commands! {
         MembershipNotice = 140,
         ForwardedRequest = 24,
         PrepareHeader = 25,
+        ForwardedChecksum = 27,
         Submissions = 50,
         ValidationQuery = 56,
         ValidationResult = 57,
         PrefetchQuery = 58,
         Request = 65,
+        RequestCopy = 73,
         Read = 67,
         StaleRead = 70,
         OperatorRequest = 72,

@@ -68,7 +68,7 @@ pub struct Forwarded {
     pub token: u64,
     /// The identity that the entry point has authenticated.
     pub identity: ClientIdentity,
-    /// What the client sent, without [`Request::retry_count`].
+    /// What the client sent. A bundle omits [`Request::retry_count`] and [`Request::copy_holders`].
     pub submission: Submission,
 }
 
@@ -164,12 +164,8 @@ impl BundleReader {
                 if body_size as usize > self.bytes.len().min(MAX_PAYLOAD_SIZE) {
                     return None;
                 }
-                let request = Request {
-                    session: SessionId(session),
-                    number: RequestNumber(number),
-                    acknowledged: RequestNumber(number.wrapping_sub(unacknowledged_count)),
-                    retry_count: 0,
-                };
+                let acknowledged = RequestNumber(number.wrapping_sub(unacknowledged_count));
+                let request = Request::new(SessionId(session), RequestNumber(number), acknowledged);
                 Submission::Request(request, Body::new(self.bytes.split_to(body_size as usize)))
             }
             PackedFields::Close { session } => {

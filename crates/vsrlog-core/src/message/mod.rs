@@ -52,6 +52,8 @@ pub enum Payload {
     Heartbeat(Box<Heartbeat>),
     Prepare(Prepare, EntryRange),
     ForwardedRequest(ForwardedRequest, Body),
+    ForwardedChecksum(ForwardedRequest, Body),
+    RequestBodies(NoFields),
     PrepareHeader(PrepareHeader, Body),
     RequestBodyFence(BodyFence),
     BodyFence(BodyFence),
@@ -92,6 +94,7 @@ pub enum Payload {
     Register(Register),
     Request(Request, Body),
     CreditRequest(CreditRequest),
+    RequestCopy(RequestCopy, Body),
     Probe(Probe),
     CloseSession(CloseSession),
     Read(Read, Body),
@@ -105,6 +108,7 @@ pub enum Payload {
     Credit(Credit),
     Reply(Reply, Body),
     ReplyUnavailable(ReplyUnavailable),
+    CopyDeclined(CopyDeclined),
     ReadReply(ReadReply, Body),
     Entries(ReadReply, EntryRange),
     LogTrimmed(LogTrimmed),
@@ -161,6 +165,7 @@ impl Payload {
             Self::Submissions(..)
             | Self::ForwardingFence(_)
             | Self::ForwardedRequest(..)
+            | Self::ForwardedChecksum(..)
             | Self::PrepareHeader(..)
             | Self::ValidationQuery(..)
             | Self::PrefetchQuery(..)
@@ -183,6 +188,7 @@ impl Payload {
             | Self::RequestRange(_)
             | Self::RequestBodyFence(_)
             | Self::BodyReceipt(_)
+            | Self::RequestBodies(_)
             | Self::RangeUnavailable(_)
             | Self::RequestChunk(_)
             | Self::ChunkUnavailable(_)
@@ -197,6 +203,7 @@ impl Payload {
             Self::Register(_)
             | Self::Request(..)
             | Self::CreditRequest(_)
+            | Self::RequestCopy(..)
             | Self::Probe(_)
             | Self::CloseSession(_)
             | Self::OperatorRequest(..)
@@ -210,6 +217,7 @@ impl Payload {
             | Self::Credit(_)
             | Self::Reply(..)
             | Self::ReplyUnavailable(_)
+            | Self::CopyDeclined(_)
             | Self::LogTrimmed(_)
             | Self::LostHistory(_)
             | Self::Rejection(_)

@@ -187,6 +187,10 @@ define_trace_events! {
     MissedBody,
     /// The primary sent a body itself, because the receipts for it were too late.
     SentLateBody,
+    /// The primary joined a checksum from an entry point to a body from the client.
+    JoinedClientCopy,
+    /// An entry point sent the primary a body, because the client's copy was late.
+    ReplacedClientCopy,
     /// A body was dropped, because too many had no entry yet.
     DroppedBody,
     /// A backup stopped taking bodies from an entry point, because one was too late.

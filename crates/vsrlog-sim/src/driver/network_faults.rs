@@ -37,6 +37,9 @@ fn get_command_class(payload: &Payload) -> u32 {
         | Payload::ReadIndex(_) => 9,
         Payload::RequestChunk(_) | Payload::Chunk(..) | Payload::ChunkUnavailable(_) => 10,
         Payload::ForwardedRequest(..)
+        | Payload::ForwardedChecksum(..)
+        | Payload::RequestCopy(..)
+        | Payload::RequestBodies(_)
         | Payload::BodyReceipt(_)
         | Payload::RequestBodyFence(_)
         | Payload::BodyFence(_) => BODY_CLASS,

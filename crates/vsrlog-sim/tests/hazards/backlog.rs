@@ -68,7 +68,7 @@ fn run_view_change(op_count: usize, request_size: usize, protocol: ProtocolConfi
     let inject_request = |index: usize| {
         let session = sessions[index % sessions.len()];
         let number = RequestNumber((index / sessions.len()) as u64 + 1);
-        let request = Request { session, number, acknowledged: RequestNumber(0), retry_count: 0 };
+        let request = Request::new(session, number, RequestNumber(0));
         let call = cluster.inject_request(client, A, request, request_size);
         // The primary's queue holds less than a large backlog.
         if request_size > MIN_PAYLOAD_SIZE {

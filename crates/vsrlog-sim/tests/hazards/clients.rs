@@ -289,12 +289,7 @@ fn client_cannot_use_the_session_of_another_identity() {
     cluster.commit_request(owner);
     cluster.remove_rule(forged);
     cluster.wait_for_convergence();
-    let create_request = |number| Request {
-        session,
-        number: RequestNumber(number),
-        acknowledged: RequestNumber(0),
-        retry_count: 0,
-    };
+    let create_request = |number| Request::new(session, RequestNumber(number), RequestNumber(0));
 
     // An executed request would reveal its reply, and the next one would execute.
     let calls = [2, 3].map(|number| cluster.inject_request(other, A, create_request(number), 64));

@@ -93,7 +93,7 @@ impl MessageBatch {
     ) -> Self {
         let size = encoded_size + messages.capacity() * size_of::<Message>();
         let get_weight = |message: &Message| match message.payload {
-            Payload::Request(..) => 1,
+            Payload::Request(..) | Payload::RequestCopy(..) => 1,
             _ => QUERY_WEIGHT,
         };
         let _count_charge =

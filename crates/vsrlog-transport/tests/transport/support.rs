@@ -262,8 +262,7 @@ pub(crate) fn create_prepare(lane: Lane, number: u32, size: usize) -> Message {
 
 pub(crate) fn create_request(number: u32, size: usize) -> Message {
     let (session, acknowledged) = Default::default();
-    let request =
-        Request { session, number: RequestNumber(number.into()), acknowledged, retry_count: 0 };
+    let request = Request::new(session, RequestNumber(number.into()), acknowledged);
     create_message(number, Payload::Request(request, create_body(number, size)))
 }
 

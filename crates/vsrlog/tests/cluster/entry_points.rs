@@ -112,7 +112,7 @@ impl PinnedClient {
         let (session, number, acknowledged) = (session.await, RequestNumber(1), RequestNumber(0));
         // Only a retry gets the reply to a request that executed during the check of a replay.
         let request = Payload::Request(
-            Request { session, number, acknowledged, retry_count: 1 },
+            Request { retry_count: 1, ..Request::new(session, number, acknowledged) },
             Body::new(request),
         );
         let body = self.send_payload(request, |answer, sent| match (answer, sent) {

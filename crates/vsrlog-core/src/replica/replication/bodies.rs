@@ -126,14 +126,17 @@ impl Replica {
             .map(|(replica, _)| replica)
             .chain([self.id, self.get_primary()])
             .collect();
-        let (Request { session, number, acknowledged, .. }, reserved) = (request, [0; 4]);
-        let fields =
-            ForwardedRequest { token, identity, session, number, acknowledged, holders, reserved };
+        let fields = ForwardedRequest::new(token, identity, request, holders);
         // The primary is first, because its copy has the longest path.
         let (own_id, primary) = (self.id, self.get_primary());
-        let backups = holders.iter().filter(|&it| it != own_id && it != primary);
-        for receiver in [primary].into_iter().chain(backups) {
-            self.send_to_replica(receiver, Payload::ForwardedRequest(fields, body.clone()));
+        let payload = if request.copy_holders.contains(primary) {
+            Payload::ForwardedChecksum(fields, Body::new(body.get_checksum().0.to_vec()))
+        } else {
+            Payload::ForwardedRequest(fields, body.clone())
+        };
+        self.send_to_replica(primary, payload);
+        for backup in holders.iter().filter(|&it| it != own_id && it != primary) {
+            self.send_to_replica(backup, Payload::ForwardedRequest(fields, body.clone()));
         }
         self.store_body(self.id, &fields, body);
     }
@@ -284,6 +287,7 @@ impl Replica {
         if self.is_heartbeat_due {
             let (now, max_age) = (self.get_now(), self.peers.get_timeout() * MAX_AGE_TIMEOUTS);
             self.bodies.store.remove_expired(|received_at| now - received_at >= max_age);
+            self.remove_expired_copies();
             self.request_body_fences();
             self.update_stalled_entry_points();
         }

@@ -12,19 +12,15 @@ use std::collections::VecDeque;
 use crate::message::{BodyReceipt, ForwardedRequest, Message, Payload};
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::action::TraceEvent;
+use crate::replica::replication::backoff_period::BackoffPeriod;
 use crate::replica::replication::bodies::MAX_WAIT_TIMEOUTS;
 use crate::replica::{Phase, Replica};
 use crate::types::{Instant, ReplicaId, ReplicaSet};
 
-/// Receipts are sent for this many suspicion timeouts after a late body. While they are, no body is late, so
-/// only the next late one shows that they are still needed. Each time, the duration doubles.
-const MIN_RECEIPT_TIMEOUTS: u32 = 16;
-const MAX_RECEIPT_TIMEOUTS: u32 = 1024;
-
 #[derive(Clone, Debug, Default)]
 pub(in crate::replica) struct BodyReceipts {
-    /// At a backup, by entry point: the end of the receipts, and their last duration in suspicion timeouts.
-    periods: [(Instant, u32); MAX_REPLICA_COUNT],
+    /// At a backup, by entry point: while it sends receipts.
+    periods: [BackoffPeriod; MAX_REPLICA_COUNT],
     /// At the primary, by entry point: its messages, and when they arrived.
     held_messages: [VecDeque<(Instant, Message)>; MAX_REPLICA_COUNT],
     /// At the primary, by entry point and backup: the token of the last receipt.
@@ -35,26 +31,21 @@ impl Replica {
     /// Records that the header of an entry has waited too long for a body from `entry_point`.
     pub(super) fn record_late_body(&mut self, entry_point: ReplicaId) {
         let (now, timeout) = (self.get_now(), self.peers.get_timeout());
-        let (end, timeout_count) = &mut self.body_receipts.periods[entry_point.to_index()];
-        if now >= *end {
-            let is_repeated = now - *end < timeout * (*timeout_count).max(MIN_RECEIPT_TIMEOUTS) * 4;
-            let doubled_count = if is_repeated { *timeout_count * 2 } else { 0 };
-            *timeout_count = doubled_count.clamp(MIN_RECEIPT_TIMEOUTS, MAX_RECEIPT_TIMEOUTS);
-            *end = now + timeout * *timeout_count;
-        }
+        self.body_receipts.periods[entry_point.to_index()].start_period(now, timeout);
     }
 
     /// Returns the entry points for whose bodies this replica sends receipts.
     pub(in crate::replica) fn get_late_sources(&self) -> ReplicaSet {
-        let is_late = |it: ReplicaId| self.get_now() < self.body_receipts.periods[it.to_index()].0;
+        let is_late =
+            |it: ReplicaId| self.body_receipts.periods[it.to_index()].is_active(self.get_now());
         self.iter_other_replicas().filter(|&it| is_late(it)).collect()
     }
 
-    /// Handles a `ForwardedRequest`, or a bundle or a fence from the same stream, in the current view.
+    /// Handles a `ForwardedRequest`, or a checksum, a bundle or a fence from the same stream, in the current view.
     pub(in crate::replica) fn handle_forwarded_message(&mut self, message: Message) {
-        let (now, entry_point) = (self.get_now(), message.sender);
+        let entry_point = message.sender;
         if matches!(self.phase, Phase::Primary(_)) {
-            self.body_receipts.held_messages[entry_point.to_index()].push_back((now, message));
+            self.hold_forwarded_message(message);
             self.release_forwarded_messages(entry_point);
         } else if let Payload::ForwardedRequest(fields, body) = message.payload {
             if self.get_late_sources().contains(entry_point) {
@@ -63,6 +54,48 @@ impl Replica {
             }
             self.store_body(entry_point, &fields, body);
         }
+    }
+
+    /// Appends `message` to its stream, unless it has the body for an earlier checksum (see `client_copies`).
+    fn hold_forwarded_message(&mut self, message: Message) {
+        let now = self.get_now();
+        let held_messages = &mut self.body_receipts.held_messages[message.sender.to_index()];
+        if let Payload::ForwardedRequest(ForwardedRequest { token, .. }, body) = &message.payload {
+            for (_, Message { payload, .. }) in
+                held_messages.iter_mut().filter(|it| it.1.view == message.view)
+            {
+                if let Payload::ForwardedChecksum(fields, _) = *payload
+                    && fields.token == *token
+                {
+                    *payload = Payload::ForwardedRequest(fields, body.clone());
+                    return;
+                }
+            }
+        }
+        held_messages.push_back((now, message));
+    }
+
+    /// Joins a checksum at the front of the stream of `entry_point` to its copy. Returns whether it still waits.
+    fn poll_copy_awaited(&mut self, entry_point: ReplicaId) -> bool {
+        let index = entry_point.to_index();
+        let Some(&(
+            arrived_at,
+            Message { view, payload: Payload::ForwardedChecksum(fields, ref checksum), .. },
+        )) = self.body_receipts.held_messages[index].front()
+        else {
+            return false;
+        };
+        if let Some(body) = self.take_client_copy(&fields, &checksum.clone()) {
+            self.body_receipts.held_messages[index][0].1.payload =
+                Payload::ForwardedRequest(fields, body);
+            return false;
+        }
+        let is_awaited = view == self.view
+            && self.get_now() - arrived_at < self.peers.get_timeout() * MAX_WAIT_TIMEOUTS;
+        if is_awaited {
+            self.request_late_bodies(entry_point, arrived_at);
+        }
+        is_awaited
     }
 
     pub(in crate::replica) fn handle_body_receipt(
@@ -82,7 +115,9 @@ impl Replica {
 
     fn release_forwarded_messages(&mut self, entry_point: ReplicaId) {
         let index = entry_point.to_index();
-        while let Some((arrived_at, message)) = self.body_receipts.held_messages[index].front() {
+        while !self.poll_copy_awaited(entry_point)
+            && let Some((arrived_at, message)) = self.body_receipts.held_messages[index].front()
+        {
             let is_current = message.view == self.view;
             let late_holders = match &message.payload {
                 Payload::ForwardedRequest(fields, _) if is_current => {

@@ -21,7 +21,7 @@ use crate::replica::ingress::drain_window::DrainWindow;
 use crate::replica::ingress::fair_queue::Charge;
 use crate::replica::replication::batch_timer::BatchTimer;
 use crate::replica::{Replica, ResendTimer};
-use crate::types::{BootId, ClientIdentity, Epoch, Instant, OpNumber, View};
+use crate::types::{BootId, ClientIdentity, Epoch, Instant, OpNumber, ReplicaSet, View};
 
 /// The time for which a submission may wait for the primary and its link, beyond the round trips.
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(40);
@@ -103,6 +103,21 @@ impl ForwardingStream {
         Some((item, charge))
     }
 
+    /// Clears the `copy_holders` of all requests, so that they are forwarded with their bodies from now on. Returns
+    /// those that had any, and are sent and unconfirmed.
+    pub(super) fn revoke_copies(&mut self) -> Vec<Forwarded> {
+        let mut unconfirmed_items = Vec::new();
+        for Slot { item, .. } in self.slots.iter_mut().flatten() {
+            if let Submission::Request(request, _) = &mut item.submission
+                && std::mem::take(&mut request.copy_holders) != ReplicaSet::default()
+                && (self.confirmed_token + 1..self.next_token).contains(&item.token)
+            {
+                unconfirmed_items.push(item.clone());
+            }
+        }
+        unconfirmed_items
+    }
+
     fn get_end_token(&self) -> u64 {
         self.first_token + self.slots.len() as u64
     }
@@ -170,6 +185,7 @@ impl Replica {
         let stream = &mut self.entry_point.stream;
         if std::mem::replace(&mut stream.position, position) != position {
             (stream.window, stream.confirmed_token, stream.committed_fence) = Default::default();
+            stream.revoke_copies();
             if std::mem::replace(&mut stream.next_token, stream.first_token) > stream.first_token {
                 self.trace_event(TraceEvent::ResentSubmissions);
             }

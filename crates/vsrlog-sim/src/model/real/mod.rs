@@ -29,10 +29,11 @@ const IGNORED_FIELDS: [&str; 4] =
     ["random: ", "write_count: ", "attempt_count: ", "view_unsynced_since: "];
 /// These decide only timing, repair transfers, the routes of large bodies and the acknowledgements to an entry
 /// point other than the primary, none of which the model has.
-const IGNORED_STRUCTS: [&str; 9] = [
+const IGNORED_STRUCTS: [&str; 10] = [
     " heartbeats: HeartbeatSchedule {",
     " bodies: Bodies {",
     " body_receipts: BodyReceipts {",
+    " client_copies: ClientCopies {",
     " flow_control: FlowControl {",
     " stream: Stream {",
     " health: Health {",

@@ -1,0 +1,136 @@
+//! A client in another zone than the primary sends it a copy of a large request, so that the body
+//! crosses the zones while the entry point is still receiving it.
+//!
+//! A [`RequestCopy`] only supplies bytes. The request passes the entry point's role check, credit and fair queue
+//! like any other, and takes its position in the stream as a `ForwardedChecksum`, which the primary joins to a
+//! copy from the same identity with that checksum. If the copy is late, the primary asks for the bodies. The
+//! entry point then declines copies for a period, because a late one delays its other clients too.
+//!
+//! Nothing here affects safety. See `journal/critical-path.md`.
+
+use std::time::Duration;
+
+use crate::entry::Body;
+use crate::message::{
+    CopyDeclined, Forwarded, ForwardedRequest, MAX_COPIED_BYTES, NoFields, Payload, Request,
+    RequestCopy, Submission,
+};
+use crate::quorum::MAX_REPLICA_COUNT;
+use crate::replica::action::TraceEvent;
+use crate::replica::replication::backoff_period::BackoffPeriod;
+use crate::replica::replication::bodies::MAX_WAIT_TIMEOUTS;
+use crate::replica::{Phase, Replica, ResendTimer};
+use crate::types::{ClientAddress, ClientRole, Instant, ReplicaId, ReplicaSet};
+
+/// The limits of the copies that the primary holds for all clients.
+const MAX_STORED_BYTES: usize = 16 * MAX_COPIED_BYTES;
+const MAX_STORED_COUNT: usize = 256;
+/// How long a client sends no copy after it has met a backlog.
+const BACKLOG_PAUSE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug)]
+struct StoredCopy {
+    client: ClientAddress,
+    fields: RequestCopy,
+    body: Body,
+    received_at: Instant,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct ClientCopies {
+    /// At the primary: the copies whose checksums have not arrived.
+    stored: Vec<StoredCopy>,
+    /// At the primary, by entry point.
+    request_timers: [ResendTimer; MAX_REPLICA_COUNT],
+    /// At an entry point: while it declines copies.
+    pause: BackoffPeriod,
+}
+
+impl Replica {
+    pub(in crate::replica) fn handle_request_copy(
+        &mut self,
+        client: ClientAddress,
+        fields: RequestCopy,
+        body: Body,
+    ) {
+        if client.identity.get_role() < ClientRole::Client
+            || !matches!(self.phase, Phase::Primary(_))
+        {
+            return;
+        }
+        let (received_at, stored) = (self.get_now(), &mut self.client_copies.stored);
+        let (mut total_bytes, mut client_bytes) = (body.get_bytes().len(), body.get_bytes().len());
+        for copy in stored.iter() {
+            let size = copy.body.get_bytes().len();
+            total_bytes += size;
+            client_bytes += if copy.client == client { size } else { 0 };
+        }
+        if stored.len() < MAX_STORED_COUNT
+            && total_bytes <= MAX_STORED_BYTES
+            && client_bytes <= MAX_COPIED_BYTES
+        {
+            stored.push(StoredCopy { client, fields, body, received_at });
+        }
+    }
+
+    pub(super) fn remove_expired_copies(&mut self) {
+        let (now, max_age) = (self.get_now(), self.peers.get_timeout() * MAX_WAIT_TIMEOUTS);
+        self.client_copies.stored.retain(|copy| now - copy.received_at < max_age);
+    }
+
+    /// Removes the copy for a `ForwardedChecksum`, whose body is `checksum`.
+    pub(super) fn take_client_copy(
+        &mut self,
+        request: &ForwardedRequest,
+        checksum: &Body,
+    ) -> Option<Body> {
+        let fields = RequestCopy { session: request.session, number: request.number };
+        let index = self.client_copies.stored.iter().position(|copy| {
+            (copy.fields, copy.client.identity) == (fields, request.identity)
+                && copy.body.get_checksum().0 == checksum.get_bytes()[..]
+        })?;
+        self.trace_event(TraceEvent::JoinedClientCopy);
+        Some(self.client_copies.stored.remove(index).body)
+    }
+
+    /// Asks `entry_point` for its bodies, if its checksum that `arrived_at` has waited too long for a copy.
+    pub(super) fn request_late_bodies(&mut self, entry_point: ReplicaId, arrived_at: Instant) {
+        let (now, interval) = (self.get_now(), self.peers.get_resend_interval());
+        if now - arrived_at >= interval
+            && self.client_copies.request_timers[entry_point.to_index()].poll_due(now, interval)
+        {
+            self.send_to_replica(entry_point, Payload::RequestBodies(NoFields {}));
+        }
+    }
+
+    /// Sends the primary the bodies of the unconfirmed requests of which it has got only the checksums.
+    pub(in crate::replica) fn handle_request_bodies(&mut self) {
+        let (now, primary) = (self.get_now(), self.get_primary());
+        self.client_copies.pause.start_period(now, self.peers.get_timeout());
+        for Forwarded { token, identity, submission } in self.entry_point.stream.revoke_copies() {
+            if let Submission::Request(request, body) = submission {
+                self.trace_event(TraceEvent::ReplacedClientCopy);
+                let holders = [self.id, primary].into_iter().collect();
+                let fields = ForwardedRequest::new(token, identity, request, holders);
+                self.send_to_replica(primary, Payload::ForwardedRequest(fields, body));
+            }
+        }
+    }
+
+    /// Returns `request` without its `copy_holders` if this entry point declines copies, and then tells `client`.
+    pub(in crate::replica) fn review_copy_holders(
+        &mut self,
+        client: ClientAddress,
+        request: Request,
+    ) -> Request {
+        if request.copy_holders != ReplicaSet::default()
+            && let Some(pause) = (self.client_copies.pause.find_remaining_time(self.get_now()))
+                .or_else(|| self.is_backlogged().then_some(BACKLOG_PAUSE))
+        {
+            let declined = CopyDeclined { pause_ms: pause.as_millis() as u64 + 1 };
+            self.send_to_client(client.connection, Payload::CopyDeclined(declined));
+            return Request { copy_holders: ReplicaSet::default(), ..request };
+        }
+        request
+    }
+}
