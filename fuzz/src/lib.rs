@@ -6,6 +6,7 @@
 //! lets the tests show that both outcomes are reached. `docs/network.md` has the commands.
 
 mod executor;
+mod fragments;
 mod host;
 mod input;
 mod ledger;
@@ -18,6 +19,7 @@ mod storage;
 mod tests;
 
 pub use executor::check_executor;
+pub use fragments::check_fragments;
 pub use ledger::{check_ledger, check_ledger_wire};
 pub use manifest::check_manifest;
 pub use membership::check_membership;

@@ -40,6 +40,11 @@ fn packed_entries_survive_random_inputs() {
 }
 
 #[test]
+fn fragment_reassembly_survives_random_inputs() {
+    run_seeds(check_fragments, 10_000);
+}
+
+#[test]
 fn wal_recovery_survives_random_inputs() {
     run_seeds(check_wal, 5000);
 }

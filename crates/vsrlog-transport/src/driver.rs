@@ -26,6 +26,7 @@ use crate::connection::{
 use crate::dialer::{DialAction, Dialer};
 use crate::duplicates::{Contention, judge_contention};
 use crate::error::ConnectionError;
+use crate::fragments::MAX_FRAGMENTED_SIZE;
 use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner};
 use crate::mailbox::{Command, Mailbox};
 use crate::path_mtu::{MAX_PACKET_SIZE, PathTable, QuicConfig};
@@ -148,7 +149,7 @@ impl Driver {
             .cid_generator(move || Box::new(RoutedIdGenerator(route)))
             // After a restart every peer needs a reset. One is smaller than the packet it answers.
             .min_reset_interval(Duration::ZERO)
-            .max_udp_payload_size(MAX_PACKET_SIZE)
+            .max_udp_payload_size(MAX_FRAGMENTED_SIZE)
             .expect("it is within QUIC's limits");
         let server_config = acceptor.as_ref().map(|acceptor| {
             let credentials = &acceptor.owner.credentials;
@@ -348,6 +349,9 @@ impl Driver {
         let Packet { source, local_ip, bytes } = packet;
         // A stateless reset has random bytes where other packets have the route.
         let may_be_reset = self.acceptor.is_none() && read_route(&bytes) != Some(self.route);
+        if bytes.len() > MAX_PACKET_SIZE.into() {
+            self.context.counters.reassembled_packet_count.add(1);
+        }
         self.send_buffer.clear();
         let event = self.endpoint.handle(now, source, local_ip, None, bytes, &mut self.send_buffer);
         if may_be_reset && !matches!(event, Some(DatagramEvent::ConnectionEvent(..))) {

@@ -21,6 +21,8 @@ mod dialer;
 mod driver;
 mod duplicates;
 mod error;
+#[doc(hidden)]
+pub mod fragments;
 mod link;
 mod mailbox;
 mod path_mtu;

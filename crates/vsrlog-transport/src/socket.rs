@@ -15,6 +15,7 @@ use socket2::{Domain, Socket, Type};
 
 use crate::coalescer::Coalescer;
 use crate::error::TransportError;
+use crate::fragments::{MAX_FRAGMENT_COUNT, Reassembler, append_datagrams, is_fragment};
 use crate::profile::NetworkOptions;
 
 /// The largest UDP payload, which also limits a batch of segments.
@@ -22,7 +23,7 @@ const MAX_BATCH_BYTES: usize = 65_507;
 /// Batches per receive call. ACKs are sent between calls, so more would delay them.
 const RECEIVE_BATCH_COUNT: usize = 16;
 
-/// One received UDP datagram.
+/// One received UDP datagram, or the packet that several have completed.
 pub(crate) struct Packet {
     pub(crate) source: SocketAddr,
     pub(crate) local_ip: Option<IpAddr>,
@@ -42,6 +43,9 @@ pub(crate) struct PacketSocket {
     /// The batch for which the send buffer had no room.
     blocked_batch: Option<(Transmit, Vec<u8>)>,
     coalescer: Coalescer,
+    reassembler: Reassembler,
+    /// An allocation that [`Self::send_fragments`] reuses.
+    fragment_buffer: Vec<u8>,
 }
 
 impl PacketSocket {
@@ -69,6 +73,8 @@ impl PacketSocket {
                 receive_buffer: vec![0; RECEIVE_BATCH_COUNT << 16],
                 blocked_batch: None,
                 coalescer: Coalescer::default(),
+                reassembler: Reassembler::default(),
+                fragment_buffer: Vec::new(),
             })
         };
         open_socket().map_err(|source| match source.kind() {
@@ -124,6 +130,11 @@ impl PacketSocket {
         self.state.max_gso_segments().min(MAX_BATCH_BYTES / packet_size)
     }
 
+    /// Returns whether the fragments of a batch, which has at most two packets, fit into one system call.
+    pub(crate) fn can_send_fragments(&self) -> bool {
+        self.state.max_gso_segments() >= 2 * MAX_FRAGMENT_COUNT
+    }
+
     /// Appends received packets to `packets`. Returns whether more may be waiting.
     pub(crate) fn receive_packets(&mut self, packets: &mut VecDeque<Packet>) -> bool {
         let indexes = 0..=self.dedicated_sockets.len();
@@ -146,6 +157,14 @@ impl PacketSocket {
             }
         };
         for (batch, buffer) in metadata.iter().zip(&buffers).take(batch_count) {
+            let datagrams = buffer[..batch.len].chunks(batch.stride.max(1));
+            if datagrams.clone().any(is_fragment) {
+                let (source, local_ip) = (batch.addr, batch.dst_ip);
+                let completed =
+                    datagrams.filter_map(|it| self.reassembler.push_datagram(source, it));
+                packets.extend(completed.map(|bytes| Packet { source, local_ip, bytes }));
+                continue;
+            }
             // quinn retains packets that arrive out of order, so they cannot stay in `buffer`.
             let mut remainder = BytesMut::from(&buffer[..batch.len]);
             while !remainder.is_empty() {
@@ -188,6 +207,31 @@ impl PacketSocket {
             }
         }
         self.flush_packets();
+    }
+
+    /// Sends the queued packets, and then a batch whose packets exceed `datagram_size`.
+    pub(crate) fn send_fragments(
+        &mut self,
+        transmit: &Transmit,
+        buffer: &[u8],
+        datagram_size: usize,
+    ) {
+        let mut output = std::mem::take(&mut self.fragment_buffer);
+        let mut packets =
+            buffer[..transmit.size].chunks(transmit.segment_size.unwrap_or(transmit.size));
+        while let Some(packet) = packets.next() {
+            append_datagrams(packet, datagram_size, &mut output);
+            // Only the last datagram of a system call may be short.
+            if packets.len() == 0 || !output.len().is_multiple_of(datagram_size) {
+                let segment_size = (output.len() > datagram_size).then_some(datagram_size);
+                self.send_batch(
+                    &Transmit { size: output.len(), segment_size, ..*transmit },
+                    &output,
+                );
+                output.clear();
+            }
+        }
+        self.fragment_buffer = output;
     }
 
     /// If the send buffer is full, one batch is retained and further ones are lost.

@@ -48,4 +48,6 @@ define_counters! {
     mtu_fallback_count,
     /// Packets that the kernel delivered to the wrong thread, which passed them on.
     forwarded_packet_count,
+    /// Received packets that are larger than any datagram, and so have arrived in fragments.
+    reassembled_packet_count,
 }

@@ -149,7 +149,7 @@ impl Connection {
         let ping_at = now + profile.get_max_probe_interval();
         Self {
             prober: Prober::new(get_path_signals(&quic), profile, now),
-            packet_sizer: PacketSizer::new(config, &quic),
+            packet_sizer: PacketSizer::new(config, &quic, now),
             quic,
             owner,
             target,
@@ -357,8 +357,11 @@ impl Connection {
         for writer in self.writers.iter_mut().filter(|it| it.lane != Lane::Answers) {
             writer.write_queue(&mut self.quic, usize::MAX);
         }
-        let packet_size = self.packet_sizer.update_size(now, &mut self.quic);
+        // A probe that is filled with data could otherwise be lost for ever, and no loss be detected.
+        let can_fragment = socket.can_send_fragments() && !self.prober.has_unanswered_probe();
+        let packet_size = self.packet_sizer.update_size(now, &mut self.quic, can_fragment);
         let is_offloaded = self.packet_sizer.is_offload_enabled;
+        let datagram_size = usize::from(self.packet_sizer.datagram_size);
         for batch_index in 0..SEND_QUANTUM_BATCH_COUNT {
             if socket.is_send_blocked() {
                 break;
@@ -386,6 +389,8 @@ impl Connection {
             let copy_count = copy_count.max(1 + usize::from(is_dialing));
             if !is_offloaded {
                 (0..copy_count).for_each(|_| socket.send_batch(&transmit, buffer));
+            } else if transmit.segment_size.unwrap_or(transmit.size) > datagram_size {
+                socket.send_fragments(&transmit, buffer, datagram_size);
             } else if batch_index == 0 && transmit.segment_size.is_none() && !is_urgent {
                 (0..copy_count).for_each(|_| socket.queue_packet(&transmit, buffer));
             } else {

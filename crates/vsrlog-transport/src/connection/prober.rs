@@ -197,6 +197,11 @@ impl Prober {
         self.awaited_packet.is_some()
     }
 
+    /// Returns whether a probe has been repeated since the last ACK.
+    pub(super) fn has_unanswered_probe(&self) -> bool {
+        self.unanswered_probe_count > 1
+    }
+
     pub(super) fn get_deadline(&self, rtt: Duration) -> Option<Instant> {
         self.awaited_packet?;
         let silence = self.last_sent_at.saturating_duration_since(self.silent_since);

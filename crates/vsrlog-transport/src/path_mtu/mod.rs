@@ -8,6 +8,7 @@
 //! The same probes show whether a path carries the batches of segmentation offload (see [`offload`]).
 
 mod discovery;
+mod fragment_policy;
 mod offload;
 mod probe;
 mod quic_config;
@@ -22,10 +23,12 @@ use foldhash::HashMap;
 use quinn_proto::{Connection, PathStats, Transmit};
 
 use self::discovery::Discovery;
+use self::fragment_policy::FragmentPolicy;
 use self::offload::OffloadCheck;
 use self::probe::{Probe, ProbeKind};
 pub(crate) use self::quic_config::QuicConfig;
 use crate::congestion::{PathSignals, get_path_signals};
+use crate::fragments::compute_fragmented_size;
 use crate::socket::{Packet, PacketSocket};
 use crate::statistics::Counters;
 
@@ -152,11 +155,14 @@ pub(crate) struct PacketSizer {
     /// The last value of quinn's counter of lost packets, and whether an ACK has been overdue since.
     lost_packet_count: u64,
     pub(crate) is_ack_overdue: bool,
+    /// A larger packet is sent in fragments.
+    pub(crate) datagram_size: u16,
+    fragment_policy: FragmentPolicy,
 }
 
 impl PacketSizer {
     /// `quic` was created from `config`.
-    pub(crate) fn new(config: QuicConfig, quic: &Connection) -> Self {
+    pub(crate) fn new(config: QuicConfig, quic: &Connection, now: Instant) -> Self {
         Self {
             config,
             signals: get_path_signals(quic),
@@ -164,6 +170,8 @@ impl PacketSizer {
             is_offload_enabled: false,
             lost_packet_count: 0,
             is_ack_overdue: false,
+            datagram_size: MIN_PACKET_SIZE,
+            fragment_policy: FragmentPolicy::new(now),
         }
     }
 
@@ -177,13 +185,31 @@ impl PacketSizer {
     }
 
     /// Returns the size of the next packets. Call it before each quantum of sending.
-    pub(crate) fn update_size(&mut self, now: Instant, quic: &mut Connection) -> usize {
+    pub(crate) fn update_size(
+        &mut self,
+        now: Instant,
+        quic: &mut Connection,
+        can_fragment: bool,
+    ) -> usize {
         if let Some(path) = &self.path {
             let Path { discovery, offload, .. } = &mut *lock_path(path);
             self.is_offload_enabled = offload.is_enabled();
             discovery.handle_delivered(self.signals.max_acknowledged_size.swap(0, Relaxed));
-            if discovery.get_packet_size() != quic.current_mtu() {
-                self.config.set_packet_size(now, quic, discovery.get_packet_size());
+            self.datagram_size = discovery.get_packet_size();
+            let is_impaired = !can_fragment
+                || !self.is_offload_enabled
+                || self.signals.is_congested.load(Relaxed);
+            let packet_size = if self.fragment_policy.poll_allowed(
+                now,
+                quic.stats().path.lost_packets,
+                is_impaired,
+            ) {
+                compute_fragmented_size(self.datagram_size)
+            } else {
+                self.datagram_size
+            };
+            if packet_size != quic.current_mtu() {
+                self.config.set_packet_size(now, quic, packet_size);
             }
         }
         quic.current_mtu().into()
@@ -202,7 +228,7 @@ impl PacketSizer {
         // The socket also forms batches, from copies and from the packets of a path's connections.
         let is_shared = Arc::strong_count(path) > 1;
         let mut path = lock_path(path);
-        let size = batch.segment_size.unwrap_or(batch.size) as u16;
+        let size = (batch.segment_size.unwrap_or(batch.size) as u16).min(self.datagram_size);
         path.discovery.handle_sent(now, size, statistics.rtt);
         if batch.size >= path.discovery.get_packet_size().into() || copy_count > 1 || is_shared {
             path.offload.handle_batch(now);

@@ -107,6 +107,26 @@ fn client_connection_finds_its_mtu_and_follows_a_drop() {
     assert_eq!(replica.transport.get_statistics().established_connection_count, 1);
 }
 
+/// Fragments begin 2 s after the handshake. Then hardly any packet survives these faults.
+#[test]
+fn saturated_connection_with_fragments_survives_loss_and_a_drop_of_the_mtu() {
+    for (mtu, loss_probability) in [(1500, 0.3), (1300, 0.0)] {
+        let path = Path::connect(ANY_PORT, |relay| relay.set_mtu(1500));
+        path.wait_for_mtu(1500);
+        let count_fragmented = || path.dialer.transport.get_statistics().reassembled_packet_count;
+        wait_until(|| {
+            path.exchange_messages(1);
+            count_fragmented() >= 32
+        });
+
+        path.relay.set_mtu(mtu);
+        path.relay.set_conditions(Conditions { loss_probability, ..HEALTHY });
+        path.exchange_messages(20);
+
+        path.assert_no_reconnection();
+    }
+}
+
 /// Both windows are full and data waits behind them, so that no packet is small by chance.
 #[test]
 fn saturated_connection_follows_a_drop_of_the_mtu_and_its_return() {
