@@ -17,3 +17,49 @@ These are gains at the median in ms, from a prototype whose variants alternated 
 | The loop receives 512 KiB from a peer in one iteration, so the connection does not move to a sender thread within a batch | 0.18 | 0.26 |
 
 Sending the bodies to the quorum first, preparing earlier or later, short sleeps and spinning with pinned cores gained nothing.
+
+Together the three gained 0.45 and 0.40 ms in two runs of `mission` with shared cores (7.93 to 7.48, and 7.76 to 7.36).
+
+## The client's copy
+
+A body from another zone was received by the entry point, and only then sent across the zones.
+
+| Option | Verdict |
+|---|---|
+| The entry point forwards the body while it arrives | An estimated 0.3 ms. The role check and the fair queue would come after the forwarding, and the simulator would not cover it. Not built. |
+| The client submits to the primary itself, as the prototype did (0.6 ms) | It bypasses the entry point's role check, credit and fair queue, and the order of its stream. |
+| The client sends a copy, and the entry point also forwards the body | It needs no failure handling, but the primary receives two thirds of all bytes twice. Not built. |
+| **The client sends the primary a copy, and the entry point forwards the checksum** | Chosen. The copy supplies only bytes. |
+
+The prototype also had clients in the primary's zone send to another zone. Those clients were 0.8 ms faster already, and a backup would
+need a second fallback, so they send no copy.
+
+My first fallback dropped a checksum after four suspicion timeouts. On a link that needs 4 s for the body, the fence then reported the request
+as lost, the client resent it, and the doubled traffic caused a view change (`entry_point_with_slow_links_causes_no_view_change`).
+Now the replacement bodies are followed by a `BodyFence`, and only that or the loss of the entry point ends the wait.
+
+The join trusts the checksum, which is XXH3 and not cryptographic. So a client with a writer's certificate that constructs a collision can
+give replicas different bodies. It could do that before, through two entry points.
+
+## Fragments
+
+QUIC's cost is per packet, and a batch has 260 packets of 1,472 bytes. Segmentation offload already passes 64 KiB per system call, which is the limit of UDP, so
+larger batches were no option. One QUIC packet now spans up to 27 datagrams, with 12 packets per batch.
+
+The prototype lost a packet whose fragments were reordered, tried again 2 s after any loss, and was 0.4 ms worse at 0.1% loss. Now the order does not
+matter, and each failed attempt quadruples the pause. Silence also ends the use of fragments: a probe is filled with waiting data, so at 30% loss no
+probe would arrive, and no loss would be detected.
+
+## Results
+
+These are medians of `mission` in ms, from two runs with shared cores whose variants alternated every 400 ms, with about 160 batches each. All rows after the first include the three changes above.
+
+| Variant | Run 1 | Run 2 |
+|---|---|---|
+| Before | 7.93 | 7.76 |
+| Order, acknowledgements and receiving | 7.48 | 7.36 |
+| The copy, interleaved with the original | 7.51 | 7.39 |
+| The copy, after the original | 7.45 | 7.38 |
+| The copy, before the original (chosen) | 7.37 | 7.16 |
+| Fragments | 7.29 | 6.98 |
+| Fragments and the copy, after the original | 6.92 | 6.86 |

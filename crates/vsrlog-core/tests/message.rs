@@ -208,7 +208,7 @@ fn create_samples() -> Vec<Message> {
             ),
             body.clone(),
         ),
-        Payload::RequestBodies(NoFields {}),
+        Payload::RequestBodies(BodyFence { boot_id, requested_at: Instant(1) }),
         Payload::RequestCopy(RequestCopy { session, number }, body.clone()),
         Payload::CopyDeclined(CopyDeclined { pause_ms: 1 }),
         Payload::RequestBodyFence(BodyFence { boot_id, requested_at: Instant(1) }),

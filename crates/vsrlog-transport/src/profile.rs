@@ -91,6 +91,12 @@ impl Profile {
         Duration::from_millis(if self.is_between_replicas() { 10 } else { 50 })
     }
 
+    /// Returns the batches of up to 64 KiB that a connection sends in one turn, which bounds the delay of the others. A
+    /// client completes the copy of a request before it begins the original, so that neither waits for both.
+    pub(crate) fn get_quantum_batch_count(self) -> usize {
+        if self == Self::ClientDialer { 8 } else { 2 }
+    }
+
     /// Returns the time for which the prober expects the peer to withhold an ACK.
     pub(crate) fn get_expected_ack_delay(self) -> Duration {
         if self.is_between_replicas() { Duration::ZERO } else { MAX_ACK_DELAY }

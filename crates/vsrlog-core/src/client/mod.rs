@@ -11,8 +11,8 @@
 //! messages, but the timers assume that it rarely does.
 
 mod context;
-mod credit;
 mod copies;
+mod credit;
 mod error;
 mod queries;
 mod random;

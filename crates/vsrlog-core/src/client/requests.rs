@@ -623,11 +623,12 @@ impl RequestPipeline {
             };
             let copy_holders = holder.into_iter().collect();
             let request = Request { session, number, acknowledged, retry_count, copy_holders };
-            context.send_to_entry_point(Payload::Request(request, call.body.clone()));
+            // The copy is first, because it has the longer path.
             if let Some(holder) = holder {
                 let copy = RequestCopy { session, number };
                 context.send(holder, Payload::RequestCopy(copy, call.body.clone()));
             }
+            context.send_to_entry_point(Payload::Request(request, call.body.clone()));
         }
     }
 }

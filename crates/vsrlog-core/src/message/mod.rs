@@ -53,7 +53,7 @@ pub enum Payload {
     Prepare(Prepare, EntryRange),
     ForwardedRequest(ForwardedRequest, Body),
     ForwardedChecksum(ForwardedRequest, Body),
-    RequestBodies(NoFields),
+    RequestBodies(BodyFence),
     PrepareHeader(PrepareHeader, Body),
     RequestBodyFence(BodyFence),
     BodyFence(BodyFence),

@@ -57,9 +57,6 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// After this much silence, a client must answer a probe before its waiting body is allocated.
 const MAX_SENDER_SILENCE: Duration = Duration::from_secs(1);
 
-/// Batches of up to 64 KiB sent in one turn, which bounds the delay of other connections.
-const SEND_QUANTUM_BATCH_COUNT: usize = 2;
-
 /// What the connections of a driver share.
 pub(crate) struct Context {
     pub(crate) profile: Profile,
@@ -129,6 +126,7 @@ pub(crate) struct Connection {
     /// Whether it ended because QUIC had no data, and not at a limit that an ACK may lift.
     is_drained: bool,
     is_replica_link: bool,
+    quantum_batch_count: usize,
     ack_delay: AckDelay,
     /// Present while answers wait for the client's flow control.
     answer_stall_deadline: Option<Instant>,
@@ -167,6 +165,7 @@ impl Connection {
             is_sending: false,
             is_drained: false,
             is_replica_link: profile == Profile::Replica,
+            quantum_batch_count: profile.get_quantum_batch_count(),
             ack_delay: AckDelay::default(),
             answer_stall_deadline: None,
             overflow_timer: None,
@@ -362,7 +361,7 @@ impl Connection {
         let packet_size = self.packet_sizer.update_size(now, &mut self.quic, can_fragment);
         let is_offloaded = self.packet_sizer.is_offload_enabled;
         let datagram_size = usize::from(self.packet_sizer.datagram_size);
-        for batch_index in 0..SEND_QUANTUM_BATCH_COUNT {
+        for batch_index in 0..self.quantum_batch_count {
             if socket.is_send_blocked() {
                 break;
             }

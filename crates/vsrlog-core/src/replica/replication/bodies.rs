@@ -343,6 +343,7 @@ impl Replica {
         if fence.boot_id != self.boot_id {
             return;
         }
+        self.drop_lost_checksums(entry_point, fence.requested_at);
         if self.get_now() - fence.requested_at < self.peers.get_timeout() {
             let slow_entry_points = &mut self.bodies.slow_entry_points;
             *slow_entry_points = slow_entry_points.iter().filter(|&it| it != entry_point).collect();

@@ -90,12 +90,18 @@ impl Replica {
                 Payload::ForwardedRequest(fields, body);
             return false;
         }
-        let is_awaited = view == self.view
-            && self.get_now() - arrived_at < self.peers.get_timeout() * MAX_WAIT_TIMEOUTS;
+        let is_awaited = view == self.view && self.peers.get_linked().contains(entry_point);
         if is_awaited {
             self.request_late_bodies(entry_point, arrived_at);
         }
         is_awaited
+    }
+
+    /// Drops the checksums from `entry_point` whose bodies were asked for at `requested_at`, and have not arrived.
+    pub(super) fn drop_lost_checksums(&mut self, entry_point: ReplicaId, requested_at: Instant) {
+        self.body_receipts.held_messages[entry_point.to_index()].retain(|(arrived_at, message)| {
+            *arrived_at > requested_at || !matches!(message.payload, Payload::ForwardedChecksum(..))
+        });
     }
 
     pub(in crate::replica) fn handle_body_receipt(

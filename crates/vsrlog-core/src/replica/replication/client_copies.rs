@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use crate::entry::Body;
 use crate::message::{
-    CopyDeclined, Forwarded, ForwardedRequest, MAX_COPIED_BYTES, NoFields, Payload, Request,
+    BodyFence, CopyDeclined, Forwarded, ForwardedRequest, MAX_COPIED_BYTES, Payload, Request,
     RequestCopy, Submission,
 };
 use crate::quorum::MAX_REPLICA_COUNT;
@@ -99,12 +99,14 @@ impl Replica {
         if now - arrived_at >= interval
             && self.client_copies.request_timers[entry_point.to_index()].poll_due(now, interval)
         {
-            self.send_to_replica(entry_point, Payload::RequestBodies(NoFields {}));
+            let fence = BodyFence { boot_id: self.boot_id, requested_at: now };
+            self.send_to_replica(entry_point, Payload::RequestBodies(fence));
         }
     }
 
-    /// Sends the primary the bodies of the unconfirmed requests of which it has got only the checksums.
-    pub(in crate::replica) fn handle_request_bodies(&mut self) {
+    /// Sends the primary the bodies of the unconfirmed requests of which it has got only the checksums. `fence`
+    /// follows them, and ends the primary's wait for any that is lost.
+    pub(in crate::replica) fn handle_request_bodies(&mut self, fence: BodyFence) {
         let (now, primary) = (self.get_now(), self.get_primary());
         self.client_copies.pause.start_period(now, self.peers.get_timeout());
         for Forwarded { token, identity, submission } in self.entry_point.stream.revoke_copies() {
@@ -115,6 +117,7 @@ impl Replica {
                 self.send_to_replica(primary, Payload::ForwardedRequest(fields, body));
             }
         }
+        self.send_to_replica(primary, Payload::BodyFence(fence));
     }
 
     /// Returns `request` without its `copy_holders` if this entry point declines copies, and then tells `client`.
