@@ -44,6 +44,12 @@ The first decoder read all ten columns for each transfer in place, and took 170 
 a time was expected to be much faster and was not, until its loop also lost the bounds check per value. The profile
 is flat, and the machine's load differed between these runs, so the gain of each step is not established.
 
+With optional fields a transfer has 112 bytes, and a full batch no longer fits a core's cache. One pass now finds the varying bits of all fields: it takes 20 µs, and
+replaces seven strided passes of 10 µs and two over the accounts. A full batch takes 222 to 266 µs on an idle machine, against 198 to 240 µs for the transfers of 64 bytes.
+
+The search for repeated accounts takes 136 µs of that. The guess was a chain of dependent loads and stores, but four passes without such a chain took 128 to 137 µs.
+`bench` reports the encoding as `encoding_p50_ms`.
+
 ## What it costs elsewhere
 
 - The checkpoint interval counts log bytes, so 256 MiB is now 6 to 15 million transfers instead of 4.2, and more ids

@@ -83,6 +83,16 @@ pub trait Disk: Send + Sync {
     /// been written.
     fn write_blocks(&self, name: &str, first_block: u64, blocks: &[Block]) -> io::Result<()>;
 
+    /// Like [`Disk::write_blocks`], but the blocks need not be durable before [`Disk::sync_file`].
+    fn write_unsynced_blocks(
+        &self,
+        name: &str,
+        first_block: u64,
+        blocks: &[Block],
+    ) -> io::Result<()> {
+        self.write_blocks(name, first_block, blocks)
+    }
+
     /// Returns the space of `blocks` of the file `name` to the file system, if that is possible. Their
     /// content becomes undefined, and a write to them may find the disk full.
     fn discard_blocks(&self, name: &str, blocks: Range<u64>) -> io::Result<()> {

@@ -261,6 +261,21 @@ impl Disk for FileDisk {
         if is_nested(name) { Ok(()) } else { file.identity.check_path(&file.path) }
     }
 
+    /// The other files have cached descriptors with `O_DSYNC`.
+    fn write_unsynced_blocks(
+        &self,
+        name: &str,
+        first_block: u64,
+        blocks: &[Block],
+    ) -> io::Result<()> {
+        if !is_nested(name) {
+            return self.write_blocks(name, first_block, blocks);
+        }
+        let flags = self.access_mode | OFlags::DIRECT | OFlags::CLOEXEC;
+        let file = File::from(rustix::fs::openat(&self.directory, name, flags, Mode::empty())?);
+        file.write_all_at(blocks.as_bytes(), to_byte_count(first_block))
+    }
+
     fn discard_blocks(&self, name: &str, blocks: std::ops::Range<u64>) -> io::Result<()> {
         let file = self.open_file(name, OFlags::empty())?;
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;

@@ -3,6 +3,7 @@
 //! Nothing ever lists these directories, so opening a replica does not depend on their size.
 
 use std::cell::Cell;
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -39,6 +40,28 @@ pub(crate) struct HistoryFiles {
     pub(crate) plain_disk: Arc<dyn Disk>,
 }
 
+impl HistoryFiles {
+    /// Does nothing if the file `name` is missing or too short.
+    fn write_part(
+        &self,
+        name: &str,
+        first_block: usize,
+        bytes: &[u8],
+        write: impl FnOnce(&(dyn Disk + 'static), &str, u64, &[Block]) -> io::Result<()>,
+    ) -> Result<(), CheckpointError> {
+        let block_count = bytes.len() / BLOCK_SIZE;
+        if (count_blocks(&*self.disk, name)? as usize) < first_block + block_count {
+            return Ok(());
+        }
+        let mut buffer = BUFFER.take();
+        let blocks = reserve_blocks(&mut buffer, block_count);
+        blocks.as_mut_bytes().copy_from_slice(bytes);
+        let result = write(&*self.disk, name, first_block as u64, blocks);
+        BUFFER.set(buffer);
+        Ok(ignore_missing_file(result).map_err(StorageError::from_io("write", name))?)
+    }
+}
+
 impl SegmentFiles for HistoryFiles {
     fn allocate_segment(
         &self,
@@ -73,16 +96,21 @@ impl SegmentFiles for HistoryFiles {
         first_block: usize,
         bytes: &[u8],
     ) -> Result<(), CheckpointError> {
-        let (name, block_count) = (format_history_file_name(number), bytes.len() / BLOCK_SIZE);
-        if (count_blocks(&*self.disk, &name)? as usize) < first_block + block_count {
-            return Ok(());
+        self.write_part(&format_history_file_name(number), first_block, bytes, Disk::write_blocks)
+    }
+
+    /// A sync of each part would flush the device, in front of the log's writes (`journal/segment-syncs.md`).
+    fn write_parts(
+        &self,
+        number: u64,
+        parts: &mut dyn Iterator<Item = (usize, Vec<u8>)>,
+    ) -> Result<(), CheckpointError> {
+        let name = format_history_file_name(number);
+        for (first_block, bytes) in parts {
+            self.write_part(&name, first_block, &bytes, Disk::write_unsynced_blocks)?;
         }
-        let mut buffer = BUFFER.take();
-        let blocks = reserve_blocks(&mut buffer, block_count);
-        blocks.as_mut_bytes().copy_from_slice(bytes);
-        let result = self.disk.write_blocks(&name, first_block as u64, blocks);
-        BUFFER.set(buffer);
-        Ok(ignore_missing_file(result).map_err(StorageError::from_io("write", &name))?)
+        let result = ignore_missing_file(self.disk.sync_file(&name));
+        Ok(result.map_err(StorageError::from_io("sync", &name))?)
     }
 
     fn get_size(&self, number: u64) -> Result<u64, CheckpointError> {

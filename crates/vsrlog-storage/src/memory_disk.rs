@@ -364,6 +364,44 @@ impl MemoryDisk {
     }
 }
 
+impl MemoryDisk {
+    fn perform_write(
+        &self,
+        name: &str,
+        first_block: u64,
+        blocks: &[Block],
+        is_synced: bool,
+    ) -> io::Result<()> {
+        self.run_operation(|state, is_interrupted| {
+            let fault = state.draw_write_fault();
+            let mut rng = state.rng.fork();
+            let file = state.get_file(name)?;
+            let first_block = first_block as usize;
+            if first_block + blocks.len() > file.blocks.len() {
+                return Err(io::Error::new(io::ErrorKind::InvalidInput, "blocks not allocated"));
+            }
+            match fault {
+                None => file.store_blocks(first_block, blocks, is_synced && !is_interrupted),
+                Some(WriteFault::Lost) => {}
+                Some(WriteFault::Misdirected) => {
+                    let first_block = rng.usize(..=file.blocks.len() - blocks.len());
+                    file.store_blocks(first_block, blocks, is_synced && !is_interrupted);
+                }
+                Some(WriteFault::FailedSync) => {
+                    file.store_blocks(first_block, blocks, false);
+                    return Err(create_sync_error());
+                }
+                Some(WriteFault::NoSpace) => {
+                    file.store_blocks(first_block, blocks, false);
+                    file.tear_unsynced_blocks(&mut rng);
+                    return Err(io::ErrorKind::StorageFull.into());
+                }
+            }
+            Ok(())
+        })
+    }
+}
+
 impl Disk for MemoryDisk {
     fn list_files(&self) -> io::Result<Vec<String>> {
         self.run_operation(|state, _| Ok(state.files.keys().cloned().collect()))
@@ -408,33 +446,16 @@ impl Disk for MemoryDisk {
     }
 
     fn write_blocks(&self, name: &str, first_block: u64, blocks: &[Block]) -> io::Result<()> {
-        self.run_operation(|state, is_interrupted| {
-            let fault = state.draw_write_fault();
-            let mut rng = state.rng.fork();
-            let file = state.get_file(name)?;
-            let first_block = first_block as usize;
-            if first_block + blocks.len() > file.blocks.len() {
-                return Err(io::Error::new(io::ErrorKind::InvalidInput, "blocks not allocated"));
-            }
-            match fault {
-                None => file.store_blocks(first_block, blocks, !is_interrupted),
-                Some(WriteFault::Lost) => {}
-                Some(WriteFault::Misdirected) => {
-                    let first_block = rng.usize(..=file.blocks.len() - blocks.len());
-                    file.store_blocks(first_block, blocks, !is_interrupted);
-                }
-                Some(WriteFault::FailedSync) => {
-                    file.store_blocks(first_block, blocks, false);
-                    return Err(create_sync_error());
-                }
-                Some(WriteFault::NoSpace) => {
-                    file.store_blocks(first_block, blocks, false);
-                    file.tear_unsynced_blocks(&mut rng);
-                    return Err(io::ErrorKind::StorageFull.into());
-                }
-            }
-            Ok(())
-        })
+        self.perform_write(name, first_block, blocks, true)
+    }
+
+    fn write_unsynced_blocks(
+        &self,
+        name: &str,
+        first_block: u64,
+        blocks: &[Block],
+    ) -> io::Result<()> {
+        self.perform_write(name, first_block, blocks, false)
     }
 
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {

@@ -110,6 +110,15 @@ impl Disk for Reserve {
         self.run_with_reserve(|| self.disk.write_blocks(name, first_block, blocks))
     }
 
+    fn write_unsynced_blocks(
+        &self,
+        name: &str,
+        first_block: u64,
+        blocks: &[Block],
+    ) -> io::Result<()> {
+        self.run_with_reserve(|| self.disk.write_unsynced_blocks(name, first_block, blocks))
+    }
+
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
         self.run_with_reserve(|| self.disk.rename_file(name, new_name))
     }

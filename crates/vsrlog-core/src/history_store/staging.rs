@@ -16,7 +16,7 @@ pub const STAGED_FILE_FLAG: u64 = 1 << 63;
 /// The segments that the two writers of new files have last begun.
 #[derive(Default)]
 pub(super) struct SegmentWriters {
-    checkpoint_segment: Option<SegmentId>,
+    pub(super) checkpoint_segment: Option<SegmentId>,
     /// The segment of the transfer, and the number of the file that receives it.
     transfer_target: Option<(SegmentId, u64)>,
 }

@@ -44,6 +44,19 @@ pub trait SegmentFiles: Send + Sync {
         bytes: &[u8],
     ) -> Result<(), CheckpointError>;
 
+    /// Like [`SegmentFiles::write_blocks`] for each first block and bytes of `parts`. None need be durable
+    /// before the call has succeeded.
+    fn write_parts(
+        &self,
+        number: u64,
+        parts: &mut dyn Iterator<Item = (usize, Vec<u8>)>,
+    ) -> Result<(), CheckpointError> {
+        for (first_block, bytes) in parts {
+            self.write_blocks(number, first_block, &bytes)?;
+        }
+        Ok(())
+    }
+
     /// Returns the size of file `number`, or zero if it is missing.
     fn get_size(&self, number: u64) -> Result<u64, CheckpointError>;
 
@@ -230,11 +243,12 @@ impl TieredStore {
     ) -> Result<(), CheckpointError> {
         lock(&self.segment_writers).begin_checkpoint_segment(id);
         self.allocate_file(id, id.number, true)?;
-        for part in Piece::cover_segment(id).iter_parts() {
+        let segment = Piece::cover_segment(id);
+        let mut parts = segment.iter_parts().map(|part| {
             pace(part.get_size());
-            let bytes = id.encode_blocks(content, part.blocks.clone());
-            self.files.write_blocks(id.number, part.blocks.start, &bytes)?;
-        }
+            (part.blocks.start, id.encode_blocks(content, part.blocks.clone()))
+        });
+        self.files.write_parts(id.number, &mut parts)?;
         let state = &mut *self.lock_state();
         state.written.retain(|other| other.number != id.number);
         state.written.truncate(MAX_WRITTEN_COUNT - 1);
@@ -261,10 +275,15 @@ impl TieredStore {
             && self.files.get_size(id.number | STAGED_FILE_FLAG)? == 0;
         self.allocate_file(id, id.number, false)?;
         self.install_staged_file(id, pace)?;
-        match is_new {
-            true => Ok(Piece::cover_segment(id).iter_parts().map(|it| it.to_chunk_id()).collect()),
-            false => self.list_missing_pieces(id, pace),
+        if is_new {
+            return Ok(Piece::cover_segment(id).iter_parts().map(|it| it.to_chunk_id()).collect());
         }
+        let missing_pieces = self.list_missing_pieces(id, pace)?;
+        // A superseded checkpoint job may have written blocks since the last sync.
+        if lock(&self.segment_writers).checkpoint_segment == Some(id) {
+            self.allocate_file(id, id.number, false)?;
+        }
+        Ok(missing_pieces)
     }
 
     pub(super) fn allocate_file(

@@ -89,6 +89,16 @@ impl<D: Disk> Disk for DelayedDisk<D> {
         self.inner.write_blocks(name, first_block, blocks)
     }
 
+    fn write_unsynced_blocks(
+        &self,
+        name: &str,
+        first_block: u64,
+        blocks: &[Block],
+    ) -> io::Result<()> {
+        self.delay.wait_for_duration();
+        self.inner.write_unsynced_blocks(name, first_block, blocks)
+    }
+
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
         self.delay.wait_for_duration();
         self.inner.rename_file(name, new_name)

@@ -88,6 +88,15 @@ impl Disk for PacedDisk {
         self.inner.write_blocks(name, first_block, blocks)
     }
 
+    fn write_unsynced_blocks(
+        &self,
+        name: &str,
+        first_block: u64,
+        blocks: &[Block],
+    ) -> io::Result<()> {
+        self.inner.write_unsynced_blocks(name, first_block, blocks)
+    }
+
     fn discard_blocks(&self, name: &str, blocks: std::ops::Range<u64>) -> io::Result<()> {
         self.inner.discard_blocks(name, blocks)
     }
