@@ -30,3 +30,20 @@ Taking the first entry of a queue skips every key that was removed since the sto
 
 A replica holds a poll for 200 ms, so 10,000 watches that each poll would cost 50,000 polls a second even if the replica filtered by prefix. The idle watches of a client
 therefore share one poll for keys. That needs no new message. Its cost follows the number of clients: up to 50 polls a second each, while the log is busy.
+
+## Figures
+
+These come from `examples/measure_store.rs` in a release build without LTO, on 32 shared cores with a load average of 120 to 180. The times are therefore rough.
+
+| One replica, 1,000,000 jobs of 1,000 bytes | First run | Second run |
+|---|---|---|
+| redb's file; the chunk file | 1,483 MiB; 69 MiB | 2,108 MiB; 75 MiB |
+| From the start to a new client's read, after a shutdown | 0.81 to 1.41 s | 0.15 to 0.24 s |
+| The same after a stop without a shutdown | 1.7 to 2.4 s | 2.3 to 2.4 s |
+| Added jobs per second | 6,000 | 6,500 |
+
+The goal of 1 s after a crash was missed. The likely cause is the replay of up to one checkpoint interval, in which each written value is also decoded once to verify its encoding.
+That was not profiled. The stop closes redb, so these runs omit its repair.
+
+In five alternating pairs on three replicas, a writer added 6,700 to 11,500 jobs a second without watches, and 4,200 to 14,400 with 10,000 idle ones on ten clients. That noise hides
+a cost of 5%, so the goal is not shown. A test shows that 1,000 idle watches cause fewer than 500 reads during ten requests.

@@ -16,3 +16,6 @@ acknowledged. A record that had timed out arrived after the takeover record of t
 
 An index in the checkpoint would change the stored format, omit the blocks of earlier releases, and cost every log that never reads this way. So the first read of a block builds
 an index with a cursor for each 4 KiB, and a cache keeps it. Later reads fetch about 4 KiB from the chunk. `examples/point_reads.rs` measures this.
+
+With a million records of 64 bytes and three replicas in one process, 256 readers got 54,000 to 61,000 reads a second at a load average of 123 on 32 cores, and 13,000 to 15,000 at one of 181.
+In those two runs a writer appended 820,000 and 147,000 records a second, and a plain client 1,090,000 and 208,000. No quiet machine was measured.
