@@ -11,8 +11,8 @@ use vsrlog::{
 };
 
 use crate::fixture::{
-    RequestCounter, assert_count, create_without_idle_checkpoints, get_count, wait_for_error,
-    wait_until,
+    RequestCounter, assert_count, create_without_idle_checkpoints, get_count,
+    wait_for_distinct_checkpoints, wait_for_error, wait_until,
 };
 
 /// Counts each distinct request, and answers with the number of all requests. Its snapshot has the
@@ -70,17 +70,23 @@ async fn hash_map_that_is_serialized_as_a_list_is_no_divergence() {
     let mut cluster = create_without_idle_checkpoints(3, RequestCounter::default);
     cluster.get_config_mut().storage.checkpoint_interval_mib = Some(1);
     cluster.get_config_mut().storage.log_retention_mib = 0;
-    cluster.start_stopped_replicas_with(|_| HashedCounts::default()).unwrap();
+    // With 64 keys, no two maps have the same order.
+    let create_machine = |_| HashedCounts {
+        counts: (0..64).map(|key| (vec![key], 0)).collect(),
+        ..Default::default()
+    };
+    cluster.start_stopped_replicas_with(create_machine).unwrap();
     let (client, mut count) = (cluster.connect_client().await.unwrap(), 0);
     submit_until(&client, &mut count, || {
         let mut statuses = cluster.iter_replicas().map(|(_, replica)| replica.get_status());
         statuses.all(|status| status.trimmed_op.0 > 0)
     })
     .await;
+    wait_for_distinct_checkpoints(&cluster).await;
 
     // Only one peer has the chunks of any checkpoint.
     cluster.erase_replica(ReplicaId(2)).unwrap();
-    cluster.start_stopped_replicas_with(|_| HashedCounts::default()).unwrap();
+    cluster.start_stopped_replicas_with(create_machine).unwrap();
     assert_count(&cluster, &client, count).await;
     let checkpoint_count = || cluster.get_replica(ReplicaId(2)).get_status().checkpoint_count;
     submit_until(&client, &mut count, || checkpoint_count() >= 2).await;
@@ -229,10 +235,10 @@ async fn backup_replaces_another_checkpoint_at_the_same_op() {
     };
     cluster.start_stopped_replicas_with(create_machine).unwrap();
     cluster.connect_operator().await.unwrap().request_checkpoint().await.unwrap();
+    wait_for_distinct_checkpoints(&cluster).await;
     let location = cluster.get_directory().join("backup");
 
     for (id, replica) in cluster.iter_replicas() {
-        wait_until("the checkpoint is saved", || replica.get_status().checkpoint_count > 0).await;
         let directory = cluster.get_data_directory(id);
         create_backup(cluster.get_config(), directory, &location, &BackupOptions::default())
             .unwrap();

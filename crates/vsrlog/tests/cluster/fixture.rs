@@ -99,6 +99,20 @@ pub(crate) async fn wait_until(description: &str, mut is_satisfied: impl FnMut()
     }
 }
 
+/// Waits until all replicas have a checkpoint at the same op, and no two of those have the same manifest.
+pub(crate) async fn wait_for_distinct_checkpoints<S>(cluster: &TestCluster<S>) {
+    wait_until("the checkpoints at one op have distinct manifests", || {
+        let checkpoints: Vec<_> =
+            cluster.iter_replicas().map(|(_, replica)| replica.get_status().checkpoint).collect();
+        checkpoints.iter().enumerate().all(|(index, checkpoint)| {
+            checkpoints[..index]
+                .iter()
+                .all(|other| other.head == checkpoint.head && other.manifest != checkpoint.manifest)
+        })
+    })
+    .await;
+}
+
 /// Waits until the replica `id` has stopped by itself, and removes it from `cluster`.
 pub(crate) async fn wait_for_error<S>(cluster: &mut TestCluster<S>, id: ReplicaId) -> ReplicaError {
     let stop = tokio::time::timeout(TEST_TIMEOUT, cluster.get_replica(id).wait_async());

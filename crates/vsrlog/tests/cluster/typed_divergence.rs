@@ -9,7 +9,7 @@ use vsrlog::{
     ApplyContext, FatalError, ReplicaError, ReplicaId, TypedClient, TypedStateMachine, WaitReason,
 };
 
-use crate::fixture::{wait_for_error, wait_until};
+use crate::fixture::{wait_for_distinct_checkpoints, wait_for_error, wait_until};
 use crate::survivors::take_checkpoint;
 
 /// A map that is encoded as a list in its iteration order, so that equal values have different checkpoints.
@@ -38,7 +38,7 @@ struct Bank<const FEE: u64> {
 
 impl<const FEE: u64> Default for Bank<FEE> {
     fn default() -> Self {
-        Self { total: 0, limits: Limits((0..3).map(|key| (key, 1)).collect()) }
+        Self { total: 0, limits: Limits((0..64).map(|key| (key, 1)).collect()) }
     }
 }
 
@@ -145,6 +145,7 @@ async fn equal_states_with_different_encodings_answer_reads() {
     let cluster = Cluster::start(3, Bank::default).unwrap();
     for expected in (100..=800).step_by(100) {
         submit_and_take_checkpoint(&cluster, 100).await;
+        wait_for_distinct_checkpoints(&cluster).await;
         assert_totals(&cluster, &[0, 1, 2], expected).await;
         assert!(cluster.iter_replicas().all(|(_, it)| it.get_status().divergence.is_none()));
     }
