@@ -1,4 +1,5 @@
 //! No session expires before its timeout, whatever the wall clocks show and however views change.
+//! Only a registration in a full table may end one earlier, and only one beyond the oldest three quarters.
 //!
 //! The driver checks that an abandoned session does expire. The history checker sees a client that takes
 //! the reply of its clone.
@@ -11,11 +12,17 @@ use vsrlog_core::entry::{EntryHeader, EntryKind};
 use vsrlog_core::message::Payload;
 use vsrlog_core::types::{Checksum, Instant, SessionId};
 
+/// The value in `docs/guarantees.md`. It is not read from the code under test.
+const EVICTION_TIMEOUT: Duration = Duration::from_secs(4);
+
 pub(crate) struct SessionChecker {
     /// The true time before which no session may expire. It is zero once a monotonic clock has been wrong.
     min_idle_time: Duration,
     /// The same for an eviction by a registration.
     min_eviction_idle_time: Duration,
+    max_session_count: usize,
+    /// The sessions as of the last checked entry.
+    live_sessions: BTreeSet<SessionId>,
     /// The sessions that a client has asked to close.
     closed: BTreeSet<SessionId>,
     /// When each entry that is not checked yet was created.
@@ -27,12 +34,13 @@ pub(crate) struct SessionChecker {
 
 impl SessionChecker {
     pub(crate) fn new(config: &ProtocolConfig) -> Self {
-        let (closed, creation_times, active_times) = Default::default();
+        let (live_sessions, closed, creation_times, active_times) = Default::default();
         let min_idle_time = Duration::from_millis(config.session_timeout_ms);
-        let min_eviction_idle_time = Duration::from_millis(config.get_eviction_timeout_ms());
         Self {
             min_idle_time,
-            min_eviction_idle_time,
+            min_eviction_idle_time: min_idle_time.min(EVICTION_TIMEOUT),
+            max_session_count: config.max_sessions,
+            live_sessions,
             closed,
             creation_times,
             active_times,
@@ -64,17 +72,25 @@ impl SessionChecker {
         self.checked_count = committed_log.len();
     }
 
+    /// Returns whether the table is full, and `session` is not in its oldest three quarters.
+    fn is_evictable(&self, session: SessionId) -> bool {
+        self.live_sessions.len() >= self.max_session_count
+            && 4 * self.live_sessions.range(..=session).count() > 3 * self.max_session_count
+    }
+
     fn check_committed(&mut self, header: &EntryHeader) {
         let EntryHeader { op, session, kind, .. } = *header;
+        let is_eviction = kind == EntryKind::Register && self.is_evictable(session);
+        let ends_session = matches!(kind, EntryKind::Expire | EntryKind::Register)
+            && self.live_sessions.remove(&session);
+        if kind == EntryKind::Register {
+            self.live_sessions.insert(SessionId(op.0));
+        }
         let Some(created_at) = self.creation_times.remove(&header.checksum) else { return };
-        if matches!(kind, EntryKind::Expire | EntryKind::Register)
-            && let Some(active_at) = self.active_times.remove(&session)
-        {
+        if ends_session && let Some(active_at) = self.active_times.remove(&session) {
             let idle_time = created_at - active_at;
-            let min_idle_time = match kind {
-                EntryKind::Register => self.min_eviction_idle_time,
-                _ => self.min_idle_time,
-            };
+            let min_idle_time =
+                if is_eviction { self.min_eviction_idle_time } else { self.min_idle_time };
             assert!(
                 self.closed.contains(&session) || idle_time >= min_idle_time,
                 "op {op} expires session {session}, which has been idle for only {idle_time:?}"
