@@ -290,7 +290,7 @@ const (
 
 // The reply to one transfer.
 type TransferOutcome struct {
-	// What a post or a balancing transfer has moved or held, or what a void has released, if the result is ok. Otherwise zero.
+	// What a post or a balancing transfer has moved or held, or what a void has released, if the result is ok or exists. Otherwise zero.
 	Amount uint64
 
 	// The result.

@@ -735,7 +735,7 @@ typedef uint8_t VsrlogTransferResult;
  */
 typedef struct VsrlogTransferOutcome {
   /**
-   * What a post or a balancing transfer has moved or held, or what a void has released, if the result is `ok`. Otherwise zero.
+   * What a post or a balancing transfer has moved or held, or what a void has released, if the result is `ok` or `exists`. Otherwise zero.
    */
   uint64_t amount;
   /**

@@ -177,6 +177,13 @@ impl Transfer {
     }
 }
 
+impl Amounts {
+    /// Returns what a transfer with `flags` has posted or held, or what a void has released.
+    pub(crate) fn get_effective_amount(&self, flags: u16) -> u64 {
+        if flags & Transfer::VOID_PENDING != 0 { self.released } else { self.posted + self.held }
+    }
+}
+
 /// An account and its totals.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout,

@@ -67,7 +67,7 @@ class WriteReply(BatchReply[T]):
     def get_amount(self, index: int) -> int:
         """Return what the post, void or balancing transfer at `index` has moved, released or held.
 
-        It is zero for any other item, and for any result but `OK`.
+        After `EXISTS`, it is that of the first attempt. It is zero for any other item or result.
         """
         return self._amounts[index] if self._amounts else 0
 

@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 /**
  * The reply to one transfer.
  *
- * @param amount What a post or a balancing transfer has moved or held, or what a void has released, if the result is ok. Otherwise zero.
+ * @param amount What a post or a balancing transfer has moved or held, or what a void has released, if the result is ok or exists. Otherwise zero.
  * @param result The result.
  */
 public record TransferOutcome(

@@ -60,21 +60,33 @@ fn resolve_result(transfer: &Transfer, op: OpNumber, state: TransferState) -> Tr
 impl LedgerClient {
     /// Replaces each `id_out_of_window` among the `codes` of `transfers` at `op` with what the history
     /// says of that id. `apply` cannot, because it must never wait for an archive.
+    ///
+    /// It also completes `amounts`, which is [`BatchReply::amounts`].
     pub(super) async fn resolve_old_ids(
         &self,
         op: OpNumber,
         transfers: &[Transfer],
         codes: &mut [u8],
+        amounts: &mut Vec<u64>,
     ) -> Result<(), LedgerError> {
-        let items = transfers.iter().zip(codes);
-        let items: Vec<_> =
-            items.filter(|(_, code)| **code == TransferResult::IdOutOfWindow as u8).collect();
-        let ids: Vec<_> = items.iter().map(|(transfer, _)| transfer.id).collect();
+        let is_old = |&index: &usize| codes[index] == TransferResult::IdOutOfWindow as u8;
+        let indexes: Vec<_> = (0..codes.len()).filter(is_old).collect();
+        let ids: Vec<_> = indexes.iter().map(|&index| transfers[index].id).collect();
         let result = self.with_read_replica(None).read_transfers(&ids, Some(op)).await;
         let states = result
             .map_err(|cause| LedgerError::OldIdLookup { op, cause: cause.into_later_cause() })?;
-        for ((transfer, code), state) in items.into_iter().zip(states) {
-            *code = resolve_result(transfer, op, state) as u8;
+        for (index, state) in indexes.into_iter().zip(states) {
+            let transfer = &transfers[index];
+            let result = resolve_result(transfer, op, state);
+            codes[index] = result as u8;
+            if let (TransferResult::Exists, TransferState::Found { amounts: first, .. }) =
+                (result, state)
+                && transfer.has_flag(Transfer::COMPUTED_AMOUNT_FLAGS)
+                && let amount @ 1.. = first.get_effective_amount(transfer.flags)
+            {
+                amounts.resize(codes.len(), 0);
+                amounts[index] = amount;
+            }
         }
         Ok(())
     }

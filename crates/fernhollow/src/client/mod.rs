@@ -240,7 +240,7 @@ impl<T> BatchReply<T> {
     }
 
     /// Returns what the post or balancing transfer at `index` has moved or held, or what the void there has
-    /// released. It is zero for any other item, and for any result but `ok`: after `exists`, look the transfer up.
+    /// released. After `exists`, it is that of the first attempt. It is zero for any other item, and after a failure.
     pub fn get_amount(&self, index: usize) -> u64 {
         self.amounts.get(index).copied().unwrap_or(0)
     }
@@ -421,13 +421,13 @@ impl LedgerClient {
         let WriteReply { op, body, request_item_count, item_indexes } =
             write.receive_reply(item_count).await?;
         let first_item_index = item_indexes.start as u32;
-        let (time, (mut codes, amounts)) =
+        let (time, (mut codes, mut amounts)) =
             decode_result_range(&body, request_item_count, item_indexes, Some)?;
         if codes.contains(&(TransferResult::IdOutOfWindow as u8))
             && let Some(transfers) = items.into_transfers()
         {
             // The box keeps the future of every other write small.
-            Box::pin(self.resolve_old_ids(op, &transfers, &mut codes)).await?;
+            Box::pin(self.resolve_old_ids(op, &transfers, &mut codes, &mut amounts)).await?;
         }
         let results = codes.into_iter().map(decode_result).collect::<Option<_>>();
         let results = results.ok_or(ReplyError::Malformed { size: body.len() })?;

@@ -105,8 +105,8 @@ pub(super) fn submit_transfers(
         let mut output = format.create_writer(&["id", "result", "op", "computed_amount"]);
         let write_row = |(index, transfer): (usize, &Transfer)| {
             let result = reply.results[index];
-            let has_amount =
-                result == TransferResult::Ok && transfer.has_flag(Transfer::COMPUTED_AMOUNT_FLAGS);
+            let has_amount = matches!(result, TransferResult::Ok | TransferResult::Exists)
+                && transfer.has_flag(Transfer::COMPUTED_AMOUNT_FLAGS);
             let amount = if has_amount {
                 Cell::Amount(reply.get_amount(index).into())
             } else {
@@ -127,9 +127,7 @@ pub(super) fn submit_transfers(
     }
     for (index, transfer) in transfers.iter().enumerate() {
         let mut outcome = outcome.clone();
-        if reply.results[index] == TransferResult::Ok
-            && transfer.has_flag(Transfer::COMPUTED_AMOUNT_FLAGS)
-        {
+        if transfer.has_flag(Transfer::COMPUTED_AMOUNT_FLAGS) {
             outcome += &format!(" with the amount {}", reply.get_amount(index));
         }
         // The error is not chained, because a closed pipe would then print nothing.

@@ -40,7 +40,8 @@ impl Ledger {
 
         self.prefetch_totals();
         let mut results = std::mem::take(&mut self.batch.results);
-        self.check_ids(context, &mut results);
+        let mut first_amounts = vec![0; if self.batch.is_extended() { item_count } else { 0 }];
+        self.check_ids(context, &mut results, &mut first_amounts);
         self.effects.clear();
         let needs_tables = self.needs_tables();
         let (total_amount, fields) = (self.counters.total_amount, self.accounts.get_fields());
@@ -56,12 +57,12 @@ impl Ledger {
             decide_transfers(&mut executor, &batch.items, indexes, &mut results);
         }
         self.batch.results = results;
-        self.decide_repeats();
+        self.decide_repeats(&mut first_amounts);
         self.unrecorded_op = Some(context.op);
         let mut reply = encode_results(self.get_time(), &self.batch.results);
         if self.batch.is_extended() {
             append_amounts(
-                (0..item_count).map(|index| self.get_computed_amount(index)),
+                (0..item_count).map(|index| self.get_computed_amount(index, &first_amounts)),
                 &mut reply,
             );
         }
@@ -79,25 +80,29 @@ impl Ledger {
             || statuses.count_statuses() > 0 && self.batch.accounts.iter().any(has_status)
     }
 
-    /// Sets the results of the transfers that repeat a new id of the batch.
-    fn decide_repeats(&mut self) {
+    /// Sets the results of the transfers that repeat a new id of the batch, and their `first_amounts`.
+    fn decide_repeats(&mut self, first_amounts: &mut [u64]) {
         for position in 0..self.batch.repeats.len() {
             let [index, first_index] = self.batch.repeats[position];
             if self.batch.results[first_index].is_remembered() {
                 let first = build_full_record(&self.batch, &self.effects, first_index);
                 self.batch.results[index] =
                     compare_with_record(&self.batch, index, &first, self.accounts.get_fields());
+                if let Some(amount) = first_amounts.get_mut(index) {
+                    *amount = first.0.amount;
+                }
             }
         }
     }
 
-    /// Returns the amount that the reply has for the transfer at `index` of an extended batch.
-    fn get_computed_amount(&self, index: usize) -> u64 {
+    /// Returns the amount that the reply has for the transfer at `index` of an extended batch. For a repeated
+    /// id, `first_amounts` has the amount of its record.
+    fn get_computed_amount(&self, index: usize, first_amounts: &[u64]) -> u64 {
         let flags = self.batch.items[index].flags;
         match self.batch.results[index] {
-            TransferResult::Ok if flags & Transfer::COMPUTED_AMOUNT_FLAGS != 0 => {
-                get_effective_amount(&self.effects[index], flags)
-            }
+            _ if flags & Transfer::COMPUTED_AMOUNT_FLAGS == 0 => 0,
+            TransferResult::Ok => self.effects[index].amounts.get_effective_amount(flags),
+            TransferResult::Exists => first_amounts[index],
             _ => 0,
         }
     }
@@ -115,12 +120,21 @@ impl Ledger {
         }
     }
 
-    /// Sets the results of the ids that are reserved, outside the window or in the history.
-    fn check_ids(&self, context: &ApplyContext, results: &mut [TransferResult]) {
+    /// Sets the results of the ids that are reserved, outside the window or in the history, and the
+    /// `first_amounts` of the latter. That is empty unless the batch is extended.
+    fn check_ids(
+        &self,
+        context: &ApplyContext,
+        results: &mut [TransferResult],
+        first_amounts: &mut [u64],
+    ) {
         let TransferBatch { items, id_hashes, .. } = &self.batch;
         let get_id = |index: usize| (items[index].id, id_hashes[index]);
         self.history.find_decided_ids(items.len(), get_id, |index, record| {
             results[index] = record.map_or(TransferResult::IdOutOfWindow, |record| {
+                if let Some(amount) = first_amounts.get_mut(index) {
+                    *amount = record.0.amount;
+                }
                 compare_with_record(&self.batch, index, &record, self.accounts.get_fields())
             });
         });
@@ -231,14 +245,6 @@ fn build_plain_record(batch: &TransferBatch, index: usize) -> TransferRecord {
     }
 }
 
-fn get_effective_amount(Effect { amounts, .. }: &Effect, flags: u16) -> u64 {
-    if flags & Transfer::VOID_PENDING != 0 {
-        amounts.released
-    } else {
-        amounts.posted + amounts.held
-    }
-}
-
 /// Like [`build_plain_record`], for any transfer.
 #[inline(never)]
 fn build_full_record(batch: &TransferBatch, effects: &[Effect], index: usize) -> FullRecord {
@@ -247,7 +253,7 @@ fn build_full_record(batch: &TransferBatch, effects: &[Effect], index: usize) ->
         (build_plain_record(batch, index), RecordDetails::new(&transfer));
     if let (Some(effect), TransferResult::Ok) = (effects.get(index), batch.results[index]) {
         (record.rows, record.code) = (effect.rows, effect.code);
-        record.amount = get_effective_amount(effect, transfer.flags);
+        record.amount = effect.amounts.get_effective_amount(transfer.flags);
         details.amount_difference = transfer.amount.wrapping_sub(record.amount);
         details.released_remainder = effect.amounts.released.saturating_sub(record.amount);
     }

@@ -1,5 +1,6 @@
 //! The commands of `docs/payments.md`.
 
+use fernhollow::generate_transfer_id;
 use serde_json::Value;
 
 use crate::fixture::{TestCluster, expect_error, wait_until};
@@ -18,6 +19,25 @@ impl TestCluster {
     fn expect_failure(&self, arguments: &str, expected: &str) {
         expect_error(&mut self.build_client_command(arguments), expected);
     }
+}
+
+#[test]
+fn repeated_post_has_its_first_amount_inside_and_outside_the_id_window() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    let hold = cluster.submit_transfer("--from 2 --to 1 --amount 60 --pending");
+    let hour_old_id = generate_transfer_id() - (3_600_000 << 80);
+    let post = format!("post {hold} --id {hour_old_id}");
+    assert!(cluster.run_client(&post).ends_with(" with the amount 60\n"));
+    let expected = "was committed earlier with the amount 60\n";
+    assert!(cluster.run_client(&post).ends_with(expected));
+    cluster.run_client("delete-history --before-op 2 --shorten-id-window");
+    cluster.expect_failure(
+        &format!("post {hold} --id {}", hour_old_id + 1),
+        "is outside the id window",
+    );
+    assert!(cluster.run_client(&post).ends_with(expected));
 }
 
 #[test]

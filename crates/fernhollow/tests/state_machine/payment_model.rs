@@ -244,6 +244,9 @@ impl Model {
             let amount = amounts.get(index).copied().unwrap_or(0);
             if codes[index] == 0 && transfer.has_flag(Transfer::COMPUTED_AMOUNT_FLAGS) {
                 self.computed_amounts.insert(transfer.id, amount);
+            } else if codes[index] == TransferResult::Exists as u8 {
+                let first_amount = self.computed_amounts.get(&transfer.id).copied();
+                assert_eq!(amount, first_amount.unwrap_or(0), "{transfer:?}");
             } else {
                 assert_eq!(amount, 0, "{transfer:?}");
             }

@@ -164,7 +164,7 @@ impl Transfer {
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub struct TransferOutcome {
-    /// What a post or a balancing transfer has moved or held, or what a void has released, if the result is `ok`. Otherwise zero.
+    /// What a post or a balancing transfer has moved or held, or what a void has released, if the result is `ok` or `exists`. Otherwise zero.
     pub amount: u64,
     /// The result.
     pub result: TransferResult,
