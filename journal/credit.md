@@ -40,3 +40,29 @@ One run each, on a host with a load average of 60 to 90.
 
 The least that is admitted was first `client_pipeline_bytes`. On the simulator's links of 0.5 MB/s that is 2 s of requests, so no entry point counted as
 congested, the primary excluded one after another, and clients resent 1.5 copies (seed 49). It is now two ranges, like the other windows.
+
+## Using all links
+
+Six replicas with uplinks of 100 Mbit/s and a backlog at each still used only three quarters of those links. The primary confirmed its own clients' requests
+when it appended them, before it had sent them. Up to 1 MiB of their bodies then waited on its link, and every other entry point's headers waited behind that.
+
+| Simulated, requests of 32 kB | Answered in 2 s, of the 937 that the links carry |
+|---|---|
+| Credit alone | 702 |
+| Also: the primary's own requests count until a quorum has them, and a backup waits for a body while others arrive from its entry point | 908 |
+
+The two changes were not measured separately. The first version applied the smaller window always, which stopped a primary with ranges of one entry short of a
+backlog of 100 requests. It now applies only once the primary has sent a header without its body.
+
+A prototype also spread the clients of an excluded entry point over all zones. That adds a round trip between zones to their requests without any overload, so it is
+not adopted. Backlogged entry points are no longer excluded, which removes the usual cause.
+
+On real processes, with 32 cores and one run each:
+
+| Run | Result |
+|---|---|
+| `sustained_overload_links` for 20 s | 341,000 of the 400,000 transfers/s that the links carry, with no view change, no state transfer and 1.4 GiB |
+| 450,000 transfers/s for 8 s on the same links, while the host withheld 4 cores on average | 186,000 transfers/s. The code before credit had 214,000 on another occasion, so this shows no gain. |
+| `sustained_overload_processor` for 25 s, with six replicas on one disk | It still drained at 1,250,000 transfers/s when it was stopped after 120 s. Whether the disk or the credit limited it is not known. |
+| The 1,500 appends above | All in 57 s |
+| The loss of a zone makes the commit path 100 ms longer | All of 150 batches/s complete |

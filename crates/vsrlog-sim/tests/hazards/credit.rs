@@ -15,12 +15,16 @@ use crate::script::*;
 const BATCH_BYTES: usize = 250_000;
 const LINK_BYTES_PER_S: u64 = 12_500_000;
 
-/// Starts three replicas, and `client_count` clients at B that each have a session.
-fn start_with_clients(client_count: usize) -> (Cluster, Vec<ClientId>) {
-    let mut options = ClusterOptions { zones: vec![0, 1, 2], ..Default::default() };
+fn create_options(zones: &[u8]) -> ClusterOptions {
+    let mut options = ClusterOptions { zones: zones.to_vec(), ..Default::default() };
     options.storage.segment_size = 4 << 20;
     options.network.encode_probability = 0.0;
-    let mut cluster = Cluster::start(options);
+    options
+}
+
+/// Starts three replicas, and `client_count` clients at B that each have a session.
+fn start_with_clients(client_count: usize) -> (Cluster, Vec<ClientId>) {
+    let mut cluster = Cluster::start(create_options(&[0, 1, 2]));
     let clients: Vec<ClientId> =
         (0..client_count).map(|_| cluster.add_client_at(ClientLocation::At(B))).collect();
     cluster.run_for(Duration::from_secs(1));
@@ -113,4 +117,50 @@ fn lost_credit_messages_are_repeated() {
     }
     cluster.wait_for_answer(call);
     assert_eq!(cluster.get_client(clients[0]).get_entry_point(), B);
+}
+
+#[test]
+fn longer_commit_path_does_not_reduce_the_throughput() {
+    let mut options = create_options(&[0, 1, 2]);
+    let get_round_trip = |a, b| Duration::from_millis(if a == 2 || b == 2 { 100 } else { 2 });
+    options.network.set_zone_round_trips(&options.zones, get_round_trip);
+    let mut cluster = Cluster::start(options);
+    let client = cluster.add_client_at(ClientLocation::At(A));
+    let options = CallOptions { request_size: 32_000, ..Default::default() };
+    for index in 0..450 {
+        if index == 150 {
+            cluster.crash_replica(B);
+        }
+        cluster.submit_request_with(client, options);
+        cluster.run_for(Duration::from_secs(1) / 150);
+        // One round trip holds 15 requests.
+        assert!(index < 300 || cluster.iter_pending_calls(client).len() <= 20, "request {index}");
+    }
+}
+
+#[test]
+fn backlog_uses_the_uplinks_of_all_entry_points() {
+    const REQUEST_BYTES: usize = 32_000;
+    let mut cluster = Cluster::start(create_options(&[0, 0, 1, 1, 2, 2]));
+    let add_client = |&replica| cluster.add_client_at(ClientLocation::At(replica));
+    let clients: Vec<ClientId> = ALL.iter().cycle().take(12).map(add_client).collect();
+    cluster.run_for(Duration::from_secs(1));
+    clients.iter().for_each(|&client| _ = cluster.commit_request(client));
+    for replica in ALL {
+        cluster.set_bandwidth(Bottleneck::Egress(replica.into()), Some(LINK_BYTES_PER_S));
+    }
+    let options = CallOptions { request_size: REQUEST_BYTES, ..Default::default() };
+    let senders = clients.iter().cycle().take(2_400);
+    let calls: Vec<CallId> = senders.map(|&it| cluster.submit_request_with(it, options)).collect();
+
+    let [first_count, second_count] = [1, 2].map(|duration_s| {
+        cluster.run_for(Duration::from_secs(duration_s));
+        calls.iter().filter(|&&call| cluster.get_result(call).is_some()).count()
+    });
+
+    // Each of six links carries five copies.
+    let capacity = 2 * 6 * LINK_BYTES_PER_S as usize / 5 / REQUEST_BYTES;
+    let answered_count = second_count - first_count;
+    println!("{answered_count} of {capacity} requests were answered");
+    assert!(answered_count >= capacity * 85 / 100, "{answered_count} of {capacity}");
 }

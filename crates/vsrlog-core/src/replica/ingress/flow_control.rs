@@ -40,6 +40,8 @@ pub(in crate::replica) struct FlowControl {
     has_sent_headers: bool,
     /// The entries that it has received after `horizon_op`, tagged with the time of that.
     recent: ByteWindow<Instant>,
+    /// The last op that it has received.
+    quorum_op: OpNumber,
     /// A backup is skipped until this op, or a fence after it, has reached it.
     horizon_op: OpNumber,
     skipped: ReplicaSet,
@@ -54,6 +56,12 @@ impl Replica {
             Phase::Primary(primary) => Some(&primary.flow_control),
             _ => None,
         }
+    }
+
+    /// Returns the last op that a replication quorum has received, if this replica is a primary whose link also
+    /// carries the headers of other entry points' requests.
+    pub(in crate::replica) fn find_quorum_op(&self) -> Option<OpNumber> {
+        self.find_flow_control().filter(|it| it.has_sent_headers).map(|it| it.quorum_op)
     }
 
     /// Returns the bytes that the primary may admit. The last entry may exceed them.
@@ -116,6 +124,7 @@ impl Replica {
     fn confirm_entries(&mut self, quorum_op: OpNumber) {
         let (now, config) = (self.get_now(), &self.config);
         let Phase::Primary(primary) = &mut self.phase else { return };
+        primary.flow_control.quorum_op = quorum_op;
         let FlowControl { window, recent, horizon_op, has_sent_headers, .. } =
             &mut primary.flow_control;
         let target_latency = self.peers.get_resend_interval() + TARGET_QUEUE_DELAY;

@@ -19,13 +19,15 @@ use crate::entry::{Body, Entry, EntryHeader, EntryKind, EntryRange};
 use crate::message::{
     BodyFence, Fence, ForwardedRequest, Message, Payload, Prepare, PrepareHeader, Request,
 };
+use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::action::TraceEvent;
 use crate::replica::{Phase, Replica, ResendTimer};
 use crate::types::{
     ClientIdentity, Instant, OpNumber, ReplicaId, ReplicaSet, RequestNumber, SessionId, View,
 };
 
-/// A backup waits for a body for this many suspicion timeouts, while its entry point is linked.
+/// A backup waits for a body while its entry point is linked, until none has arrived from there for this many
+/// suspicion timeouts.
 pub(in crate::replica) const MAX_WAIT_TIMEOUTS: u32 = 4;
 /// A body that no entry has used after this many suspicion timeouts was a retry, or was refused.
 const MAX_AGE_TIMEOUTS: u32 = 32;
@@ -105,6 +107,8 @@ pub(in crate::replica) struct Bodies {
     /// The entry points whose bodies were too late, until a fence shows that their queue has drained.
     slow_entry_points: ReplicaSet,
     stalled_entry_points: ReplicaSet,
+    /// By entry point: when its last body arrived.
+    arrival_times: [Instant; MAX_REPLICA_COUNT],
     /// The highest op of the primary's new entries that has arrived, with its view.
     last_streamed: (View, OpNumber),
     /// Whether the primary has stopped sending new entries to this backup (see `flow_control`).
@@ -151,6 +155,7 @@ impl Replica {
             return self.trace_event(TraceEvent::DroppedBody);
         }
         let (holders, received_at) = (fields.holders, self.get_now());
+        self.bodies.arrival_times[entry_point.to_index()] = received_at;
         let stored = StoredBody { body, entry_point, holders, received_at };
         self.bodies.store.insert_body(fields.to_request(), stored);
     }
@@ -274,7 +279,8 @@ impl Replica {
         if self.get_now() - received_at >= self.peers.get_resend_interval() {
             self.record_late_body(entry_point);
         }
-        if self.get_now() - received_at >= self.peers.get_timeout() * MAX_WAIT_TIMEOUTS {
+        let progress_time = received_at.max(self.bodies.arrival_times[entry_point.to_index()]);
+        if self.get_now() - progress_time >= self.peers.get_timeout() * MAX_WAIT_TIMEOUTS {
             self.bodies.slow_entry_points.insert(entry_point);
             self.trace_event(TraceEvent::RefusedSlowEntryPoint);
         }

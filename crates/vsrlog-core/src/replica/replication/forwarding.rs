@@ -4,6 +4,9 @@
 //! that carries one of them confirms all earlier ones. What is sent and not confirmed stays within a window
 //! that follows the rate of confirmations, and the rest waits in the fair queue.
 //!
+//! The primary's own submissions may share its link with the headers of all others. They then count until a quorum
+//! has received them, and their window may become smaller.
+//!
 //! No timeout resends anything, because a late submission is usually queued and not lost. The entry point
 //! sends a fence behind it instead. What is still pending when the fence's op is applied has no entry.
 //!
@@ -27,6 +30,8 @@ use crate::types::{BootId, ClientIdentity, Epoch, Instant, OpNumber, ReplicaSet,
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(40);
 /// The window holds at least this many of the largest ranges.
 const MIN_WINDOW_RANGE_COUNT: usize = 2;
+/// The primary's own window holds at least one such range, divided by this.
+const OWN_WINDOW_DIVISOR: usize = 4;
 /// The shortest time between two bundles under a high load.
 const BUNDLE_INTERVAL: Duration = Duration::from_micros(500);
 
@@ -51,6 +56,8 @@ pub(in crate::replica) struct ForwardingStream {
     /// It counts in tokens instead of ops.
     window: DrainWindow,
     confirmed_token: u64,
+    /// On the primary: the last op of each confirmed range that no quorum has received, and the token before it.
+    unreplicated: VecDeque<(OpNumber, u64)>,
     fence_timer: ResendTimer,
     /// An answered fence whose op has not gone to the executor.
     committed_fence: Option<ForwardingFence>,
@@ -149,7 +156,11 @@ impl Replica {
     /// Confirms the submissions up to the last one that the primary has put into `entries`.
     pub(super) fn confirm_submissions(&mut self, entries: &EntryRange) {
         if let Some(token) = self.entry_point.find_last_token(entries) {
+            let is_primary = self.get_primary() == self.id;
             let stream = &mut self.entry_point.stream;
+            stream
+                .unreplicated
+                .extend(is_primary.then(|| (entries.get_last_op(), stream.confirmed_token)));
             stream.confirmed_token = stream.confirmed_token.max(token.min(stream.next_token - 1));
             self.has_new_events |= self.entry_point.has_queued_submissions();
         }
@@ -186,6 +197,7 @@ impl Replica {
         if std::mem::replace(&mut stream.position, position) != position {
             (stream.window, stream.confirmed_token, stream.committed_fence) = Default::default();
             stream.revoke_copies();
+            stream.unreplicated.clear();
             if std::mem::replace(&mut stream.next_token, stream.first_token) > stream.first_token {
                 self.trace_event(TraceEvent::ResentSubmissions);
             }
@@ -200,9 +212,15 @@ impl Replica {
     fn update_forwarding_window(&mut self) {
         let target_latency = self.peers.get_resend_interval() + TARGET_QUEUE_DELAY;
         let max_bytes = self.get_max_window_bytes();
-        let min_bytes = max_bytes.min(MIN_WINDOW_RANGE_COUNT * self.config.max_range_bytes);
+        let quorum_op = self.find_quorum_op();
+        let min_bytes = max_bytes.min(match quorum_op {
+            Some(_) => self.config.max_range_bytes.div_ceil(OWN_WINDOW_DIVISOR),
+            None => MIN_WINDOW_RANGE_COUNT * self.config.max_range_bytes,
+        });
         let (now, stream) = (self.get_now(), &mut self.entry_point.stream);
-        let token = OpNumber(stream.confirmed_token.max(stream.first_token - 1));
+        stream.unreplicated.retain(|&(op, _)| quorum_op.is_some_and(|it| it < op));
+        let token = stream.unreplicated.front().map_or(stream.confirmed_token, |&(_, token)| token);
+        let token = OpNumber(token.max(stream.first_token - 1));
         stream.window.confirm_through(now, token, target_latency, min_bytes..=max_bytes);
     }
 
