@@ -20,6 +20,7 @@ from vsrlog.ledger import (
     Account,
     AccountResult,
     AccountState,
+    Amounts,
     AsyncLedgerClient,
     LedgerClient,
     Presence,
@@ -78,9 +79,10 @@ def test_objects_give_results_op_numbers_and_states(ledger):
     states = ledger.lookup_accounts([2, 3])
     assert states.results == [AccountState(2, 1, 0, 1, debits=0, credits=100), None]
     assert states.op >= repeated.op
+    no_amounts = Amounts(posted=0, held=0, released=0)
     assert ledger.lookup_transfers([transfers[1].id, generate_transfer_id(), 5]).results == [
         TransferState(
-            Presence.FOUND, reply.op, 1, failures[1], reply.timestamp_ns, transfer=transfers[1]
+            Presence.FOUND, reply.op, 1, failures[1], reply.timestamp_ns, transfers[1], no_amounts
         ),
         TransferState(Presence.NOT_FOUND),
         TransferState(Presence.NOT_FOUND),
@@ -117,7 +119,8 @@ def test_export_has_each_transfer_with_its_result_and_resumes_inside_an_op(ledge
     transfers = [create_transfer(5), create_transfer(6, 2, 1), create_transfer(7)]
     reply = ledger.create_transfers(transfers[:2])
     export = ledger.export_transfers(1)
-    assert next(export) == (reply.op, 0, reply.timestamp_ns, transfers[0], TransferResult.OK)
+    decision = (TransferResult.OK, Amounts(posted=5, held=0, released=0))
+    assert next(export) == (reply.op, 0, reply.timestamp_ns, transfers[0], *decision)
     item = next(ledger.export_transfers(export.position))
     assert item == next(export)
     assert (item.transfer.amount, item.result) == (6, TransferResult.EXCEEDS_CREDITS)
@@ -166,8 +169,8 @@ def test_every_field_keeps_its_full_width(ledger):
     transfers = [Transfer(generate_transfer_id(), *ids, amount, 2**32 - 1) for _ in range(3)]
     assert not ledger.create_transfers(transfers).failures
     assert ledger.lookup_accounts(ids).results == [
-        AccountState(*accounts[0], debits=3 * amount, credits=0),
-        AccountState(*accounts[1], debits=0, credits=3 * amount),
+        AccountState(*accounts[0][:4], debits=3 * amount, credits=0),
+        AccountState(*accounts[1][:4], debits=0, credits=3 * amount),
     ]
 
 
@@ -186,10 +189,13 @@ def test_buffers_and_objects_have_the_same_layout(ledger):
     assert ledger.create_transfers([transfer]).results == [TransferResult.EXISTS]
 
     data = ledger.lookup_accounts(np.array([(9, 10)], ID_DTYPE)).data
-    assert np.frombuffer(data, ACCOUNT_STATE_DTYPE).tolist() == [(9, 10, 7, 11, 1, 0, 0, 0, 12, 0)]
+    expected = (9, 10, 7, 11, 1, 0, 0, 0, 12, 0, *[0] * 7)
+    assert np.frombuffer(data, ACCOUNT_STATE_DTYPE).tolist() == [expected]
     data = ledger.lookup_transfers(transfers[["id_low", "id_high"]].astype(ID_DTYPE)).data
     expected = (*transfers[0].tolist(), reply.op, reply.timestamp_ns, 0, 1, 0, 0, bytes(9))
-    assert np.frombuffer(data, TRANSFER_STATE_DTYPE).tolist() == [expected]
+    optional_fields, amounts = [0] * 7, (12, 0, 0)
+    states = np.frombuffer(data, TRANSFER_STATE_DTYPE).tolist()
+    assert states == [(*expected, *optional_fields, *amounts)]
     assert next(ledger.export_buffers(reply.op)) == (reply.op, 0, data)
 
 

@@ -13,6 +13,9 @@ use vsrlog_harness::verifier::{decode_batch, encode_batch};
 use crate::conversion::export_transfer;
 use crate::fixture::{DAY_MS, START_MS, TestLedger, build_transfer};
 
+/// The offset of `options` in a request.
+const OPTIONS_OFFSET: usize = 2;
+
 #[test]
 fn version_1_has_the_documented_layout() {
     let mut ledger = TestLedger::new();
@@ -194,10 +197,14 @@ proptest! {
         mask in 1..=u8::MAX,
     ) {
         let valid = encode_transfers(&transfers[..transfers.len().min(9)]);
-        for index in 2..valid.len() {
+        let changes = (OPTIONS_OFFSET..valid.len()).map(|index| (index, mask));
+        for (index, mask) in changes.chain([(OPTIONS_OFFSET, 1)]) {
             let mut body = valid.clone();
             body[index] ^= mask;
-            prop_assert_eq!(decode_transfers(&body), decode_batch(&body));
+            // A `Batch` has no `options`, so the verifier accepts only the value that clients send.
+            let expected = decode_transfers(&body)
+                .filter(|batch| encode_batch(batch)[OPTIONS_OFFSET] == body[OPTIONS_OFFSET]);
+            prop_assert_eq!(decode_batch(&body), expected);
         }
     }
 }
