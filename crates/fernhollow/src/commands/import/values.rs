@@ -1,6 +1,7 @@
 //! Parses amounts, dates and references as banks and spreadsheets write them. It refuses what has two readings.
 
 use anyhow::{Context, bail, ensure};
+use unicode_normalization::UnicodeNormalization;
 
 use crate::commands::{parse_date, parse_id};
 
@@ -132,7 +133,7 @@ pub(super) fn parse_account_id(text: &str) -> anyhow::Result<u128> {
     parse_id(text).map_err(anyhow::Error::msg)
 }
 
-/// A reference that is no id, such as an EndToEndId, becomes the first 16 bytes of its BLAKE3 hash, big-endian.
+/// A reference that is no id, such as an EndToEndId, becomes the first 16 bytes of the BLAKE3 hash of its NFC, big-endian.
 pub(super) fn parse_reference(text: &str) -> anyhow::Result<u128> {
     let is_rounded = text.contains(['E', 'e'])
         && text.contains('+')
@@ -142,7 +143,7 @@ pub(super) fn parse_reference(text: &str) -> anyhow::Result<u128> {
         !text.contains(char::REPLACEMENT_CHARACTER),
         "it is not valid UTF-8; save the file as UTF-8"
     );
-    Ok(parse_id(text).unwrap_or_else(|_| compute_hash(text.as_bytes())))
+    Ok(parse_id(text).unwrap_or_else(|_| compute_hash(String::from_iter(text.nfc()).as_bytes())))
 }
 
 pub(super) fn compute_hash(bytes: &[u8]) -> u128 {
@@ -152,6 +153,14 @@ pub(super) fn compute_hash(bytes: &[u8]) -> u128 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn reference_is_independent_of_unicode_normalization() {
+        let expected = compute_hash("M\u{fc}ller".as_bytes());
+        for text in ["M\u{fc}ller", "Mu\u{308}ller"] {
+            assert_eq!(parse_reference(text).unwrap(), expected);
+        }
+    }
 
     #[test]
     fn amount_has_one_reading_or_is_refused() {
