@@ -66,6 +66,7 @@ pub struct LogWriter {
     promised_write_id: u64,
     is_disk_full: bool,
     has_failed: bool,
+    written_bytes: u64,
     buffer: Vec<Block>,
 }
 
@@ -100,6 +101,7 @@ impl LogWriter {
             promised_write_id: 0,
             is_disk_full: false,
             has_failed: false,
+            written_bytes: 0,
             buffer: Vec::new(),
         };
         writer.measure_tail();
@@ -317,6 +319,11 @@ impl LogWriter {
     /// Returns the size of the WAL in bytes, without trimmed records and spare segments.
     pub fn get_log_size(&self) -> u64 {
         self.reader.index.lock_shared().compute_log_size(self.superblock.anchor.position)
+    }
+
+    /// Returns the total size of the writes of records since the directory was opened.
+    pub fn get_written_bytes(&self) -> u64 {
+        self.written_bytes
     }
 
     /// After a failed sync the disk's content is unknown, and a retry could report false success.
@@ -704,6 +711,7 @@ impl LogWriter {
             .write_blocks(&name, anchor.position.block.into(), blocks)
             .map_err(StorageError::from_io("write", &name))?;
 
+        self.written_bytes += size_of_val(blocks) as u64;
         (anchor.position, anchor.head, anchor.commit) = (header.get_end(), head, commit);
         self.reader.index.lock_exclusive().insert_extents(&extents, head.op);
         (self.is_sealed, self.stamped_end) = (entries.is_empty(), self.stamped_end.max(write_end));

@@ -11,7 +11,7 @@ use vsrlog_core::storage::{LogSpace, ReadCommand, ReadOutcome, WriteCommand, Wri
 use vsrlog_core::types::OpNumber;
 use vsrlog_storage::{Disk, LogReader, LogWriter, Scrubber, SegmentPreparer, StorageError};
 
-use super::chunks::{DiskLoad, Pacer, RateMeter};
+use super::chunks::{DiskLoad, Pacer, RateMeter, Throttle};
 use super::disk_forecast::DiskForecast;
 use super::lifecycle::Lifecycle;
 use super::protocol_host::Event;
@@ -43,7 +43,10 @@ pub(super) fn run_writer(
     let mut trimmed_op = writer.get_trimmed_op();
     let mut preserved_ops = writer.list_preserved_ops();
     let mut rate_meter = RateMeter::new(Instant::now());
+    let mut throttle = Throttle::new(Instant::now());
+    disk_load.mark_log_growing();
     while !lifecycle.is_stopping() {
+        disk_load.set_bulk_share(throttle.update_share(Instant::now()));
         writer.set_last_required_op(disk_load.get_last_required_op());
         match writer.discard_preserved_log(disk_load.get_discardable_op()) {
             Err(error) if !error.is_retryable() => return Err(error),
@@ -84,6 +87,8 @@ pub(super) fn run_writer(
         let new_bytes = queue.range(counted_command_count..).map(compute_appended_bytes).sum();
         if let Some(bytes_per_s) = rate_meter.record_bytes(new_bytes, Instant::now()) {
             disk_load.set_log_rate(bytes_per_s);
+        } else if new_bytes > 0 {
+            disk_load.mark_log_growing();
         }
         writer.set_excess_checkpoint_bytes(disk_load.get_excess_checkpoint_bytes());
         let result = if queue.is_empty() {
@@ -94,9 +99,13 @@ pub(super) fn run_writer(
             if matches!(queue[0].operation, WriteOperation::ResetLog(_)) {
                 writer.record_commit(disk_load.get_synced_commit());
             }
-            let start_time = Instant::now();
+            let (start_time, written_bytes) = (Instant::now(), writer.get_written_bytes());
             let result = writer.write_batch(&mut queue);
-            lifecycle.latencies.sync.record_duration(start_time.elapsed());
+            let latency = start_time.elapsed();
+            lifecycle.latencies.sync.record_duration(latency);
+            if let bytes @ 1.. = writer.get_written_bytes() - written_bytes {
+                throttle.record_write(bytes as usize, latency, start_time + latency);
+            }
             result
         };
         if preserved_ops != writer.list_preserved_ops() {
@@ -198,7 +207,7 @@ pub(super) fn run_maintenance(
     mut scrubber: Scrubber,
     disk_load: &Arc<DiskLoad>,
 ) -> Result<(), StorageError> {
-    let mut pacer = Pacer::new(PREPARER_RATE_MIB_S, disk_load);
+    let mut pacer = Pacer::for_spare_segments(PREPARER_RATE_MIB_S, disk_load);
     let mut scrub_time = Instant::now() + SCRUBBER_STEP_INTERVAL;
     let (mut check_time, mut forecast) = (Instant::now(), DiskForecast::default());
     while !lifecycle.is_stopping() {

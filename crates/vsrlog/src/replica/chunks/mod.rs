@@ -9,6 +9,7 @@ mod job_store;
 mod pacer;
 mod read_back;
 mod read_pool;
+mod throttle;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -29,6 +30,7 @@ use vsrlog_core::types::ReplicaId;
 pub(super) use self::job_store::JobStore;
 pub(super) use self::pacer::{DiskLoad, Pacer, RateMeter};
 pub(super) use self::read_pool::ReadPool;
+pub(super) use self::throttle::Throttle;
 use super::lifecycle::Lifecycle;
 use super::protocol_host::Event;
 use super::protocol_runner::ProtocolRunner;

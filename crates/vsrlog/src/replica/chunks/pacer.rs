@@ -1,7 +1,8 @@
 //! Spaces bulk disk I/O evenly in time, so that a write of the log never queues behind a burst.
 //!
 //! The rate is a base rate plus a multiple of the log's rate: the faster the log grows, the sooner
-//! the next checkpoint is due. `journal/checkpoint-pacing.md` has the measurements.
+//! the next checkpoint is due. While the log's writes are slow, a [`Throttle`](super::Throttle) lowers every rate
+//! that is not urgent. `journal/checkpoint-pacing.md` has the measurements.
 
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -19,6 +20,8 @@ const LOG_RATE_MULTIPLE: u64 = 2;
 const CHECKPOINT_LOG_RATE_MULTIPLE: u64 = 1;
 /// Multiplies the rate while clients may be waiting for the work.
 const URGENT_RATE_FACTOR: u64 = 4;
+/// Throttling leaves this rate, so that no request for a chunk times out.
+const MIN_THROTTLED_BYTES_PER_S: u64 = 16 << 20;
 /// The unused time that is made up for. It absorbs late wake-ups, and bounds a burst.
 const MAX_CREDIT: Duration = Duration::from_millis(2);
 /// What a tiny chunk costs the disk, in bytes of a large one.
@@ -29,6 +32,8 @@ const RATE_WINDOW: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub(in crate::replica) struct DiskLoad {
     log_bytes_per_s: AtomicU64,
+    /// The bits of an `f64`: the fraction by which bulk rates are lowered.
+    rate_reduction: AtomicU64,
     is_checkpoint_urgent: AtomicBool,
     is_scan_awaited: AtomicBool,
     synced_commit: AtomicU64,
@@ -93,6 +98,21 @@ impl DiskLoad {
         self.log_bytes_per_s.store(bytes_per_s, Ordering::Relaxed);
     }
 
+    pub(in crate::replica) fn set_bulk_share(&self, share: f64) {
+        self.rate_reduction.store((1.0 - share).to_bits(), Ordering::Relaxed);
+    }
+
+    /// An idle log has no writes to protect.
+    fn get_bulk_share(&self) -> f64 {
+        let reduction = f64::from_bits(self.rate_reduction.load(Ordering::Relaxed));
+        if self.is_log_growing() { 1.0 - reduction } else { 1.0 }
+    }
+
+    /// Makes the log count as growing until its rate is measured.
+    pub(in crate::replica) fn mark_log_growing(&self) {
+        self.log_bytes_per_s.fetch_max(1, Ordering::Relaxed);
+    }
+
     /// Records that a read waits for the scan of the retained log.
     pub(in crate::replica) fn mark_scan_awaited(&self) {
         self.is_scan_awaited.store(true, Ordering::Relaxed);
@@ -137,6 +157,8 @@ pub(in crate::replica) struct Pacer {
     base_bytes_per_s: u64,
     log_rate_multiple: u64,
     is_urgent: fn(&DiskLoad) -> bool,
+    /// Whether throttling must let the work overtake the log.
+    must_overtake_log: bool,
     load: Arc<DiskLoad>,
     next_start: Instant,
 }
@@ -148,14 +170,26 @@ impl Pacer {
             base_bytes_per_s,
             log_rate_multiple: LOG_RATE_MULTIPLE,
             is_urgent: |_| false,
+            must_overtake_log: true,
             load: Arc::clone(load),
             next_start,
         }
     }
 
-    /// Creates a pacer that ignores the log, whose rate is highest while a replica catches up.
+    /// Creates a pacer that ignores the log.
     pub(in crate::replica) fn with_fixed_rate(mib_s: u64) -> Self {
         Self::new(mib_s, &Arc::default())
+    }
+
+    /// Creates the pacer of a restore or a replay. It does not add the log's rate, which is highest while a replica
+    /// catches up.
+    pub(in crate::replica) fn for_restore(mib_s: u64, load: &Arc<DiskLoad>) -> Self {
+        Self { log_rate_multiple: 0, ..Self::new(mib_s, load) }
+    }
+
+    /// Creates the pacer that fills spare segments, which the log can also use unfilled.
+    pub(in crate::replica) fn for_spare_segments(base_mib_s: u64, load: &Arc<DiskLoad>) -> Self {
+        Self { must_overtake_log: false, ..Self::new(base_mib_s, load) }
     }
 
     /// Creates the pacer of a checkpoint, which accelerates while the checkpoint is urgent.
@@ -189,15 +223,24 @@ impl Pacer {
         }
     }
 
+    /// Returns the current rate in bytes per second.
+    fn compute_rate(&self) -> u64 {
+        let log_rate = self.load.log_bytes_per_s.load(Ordering::Relaxed);
+        let full_rate = self.base_bytes_per_s + self.log_rate_multiple * log_rate;
+        if (self.is_urgent)(&self.load) {
+            return full_rate * URGENT_RATE_FACTOR;
+        }
+        let min_rate = match self.must_overtake_log {
+            true => MIN_THROTTLED_BYTES_PER_S.max(LOG_RATE_MULTIPLE * log_rate).min(full_rate),
+            false => 0,
+        };
+        min_rate.max((full_rate as f64 * self.load.get_bulk_share()) as u64)
+    }
+
     /// Returns the delay from `now` until the operation starts.
     pub(super) fn schedule_operation(&mut self, bytes: usize, now: Instant) -> Duration {
-        let log_bytes_per_s = self.load.log_bytes_per_s.load(Ordering::Relaxed);
-        let mut bytes_per_s = self.base_bytes_per_s + self.log_rate_multiple * log_bytes_per_s;
-        if (self.is_urgent)(&self.load) {
-            bytes_per_s *= URGENT_RATE_FACTOR;
-        }
         let start = self.next_start.max(now.checked_sub(MAX_CREDIT).unwrap_or(now));
-        let cost_s = bytes.max(MIN_COST_BYTES) as f64 / bytes_per_s as f64;
+        let cost_s = bytes.max(MIN_COST_BYTES) as f64 / self.compute_rate() as f64;
         self.next_start = start + Duration::from_secs_f64(cost_s);
         start.saturating_duration_since(now)
     }
@@ -237,6 +280,27 @@ mod tests {
             let delay = schedule_burst(&mut pacer, Instant::now() + Duration::from_secs(1));
             assert_eq!(((delay + MAX_CREDIT).as_secs_f64() * 1e3).round(), expected_ms);
         }
+    }
+
+    #[test]
+    fn throttling_spares_urgent_work_and_lets_required_work_overtake_the_log() {
+        let load = Arc::new(DiskLoad::default());
+        let pacers = [
+            Pacer::for_checkpoint(32, &load),
+            Pacer::for_restore(1024, &load),
+            Pacer::for_spare_segments(8, &load),
+        ];
+        let compute_rates = |log_mib_s: u64| {
+            load.set_log_rate(log_mib_s << 20);
+            pacers.each_ref().map(|pacer| pacer.compute_rate() >> 20)
+        };
+        assert_eq!(compute_rates(4), [36, 1024, 16]);
+        load.set_bulk_share(0.125);
+        assert_eq!(compute_rates(0), [32, 1024, 8]);
+        assert_eq!(compute_rates(4), [16, 128, 2]);
+        assert_eq!(compute_rates(100), [132, 200, 26]);
+        load.is_checkpoint_urgent.store(true, Ordering::Relaxed);
+        assert_eq!(compute_rates(4), [144, 128, 2]);
     }
 
     #[test]
