@@ -101,3 +101,38 @@ No gain was shown. `full_restart.toml --max-accounts 20000000` on eight cores ha
 of a build with this and many other changes. Each time, 1 s had no processes and about 2 s verified the log. The rest was not
 profiled; six replicas touch 15 GiB of new memory in it, which took 2.4 s of CPU time per GB on a similar machine. At full size they also
 read about 12 GB, which is 6 s on a shared disk of 2 GB/s. Verifying the retained log after the start would save a quarter of that. It was not built.
+
+## Steering by the log's latency
+
+A temporary build recorded every disk call of all replicas, and which calls were in flight when a log write started. These are single runs with
+40 million accounts on dedicated 32-vCPU machines. A *slow* write took over 2.5 ms.
+
+| Run, with fixed rates | Slow log writes | In flight at their start |
+|---|---|---|
+| `mission`, 30 s, first machine | 1,022 of 6,379 | A checkpoint's write for 619, a filling write for 479, and nothing for 368 |
+| `zone_loss`, 90 s, first machine | 1,702 of 205,000 | The same for 1,001, 660 and 471; a restore's read for 95 |
+| `mission`, 22 s, second machine | 20 of 4,870 | Nothing for 17 |
+| `zone_loss`, 40 s, second machine | 330 of 94,000 | A restore's read for 293 |
+
+On the first machine, 360 MB/s of writes, mostly to new space, raised the median log write from 0.5 to 6.8 ms in the seconds after the accounts were loaded. On the second, a checkpoint
+of 190 MB/s delayed nothing. No fixed rate suits both, so one share now scales all rates of a replica (`throttle.rs`). A write that takes 1 ms more than twice the recent minimum of
+its size halves the share, and 100 other writes or 4 s double it. It starts at its minimum of 1/8, because a restore does its harm within one second.
+
+| Second machine, one run each | Slow log writes | Log p99 in the restore's second (ms) | Client p99 (ms) | Catch-up (s) |
+|---|---|---|---|---|
+| `zone_loss`, fixed rates | 330 | 5.1 | 12.1 | 4.8 |
+| With the share, on a contended host | 138 | 1.6 | 16.7 | 7.2 |
+| With the share, and restores limited to 256 MiB/s | 14 | 1.9 | 11.6 | 7.5 |
+| `mission`, fixed rates | 20 | | 10.2 | |
+| With the share | 25 | | 11.2 | |
+
+The share removes the delay that a restore causes, and gains nothing where the disk has spare capacity. It was not measured on a disk like the first. The separate limit was not kept, since the share alone
+protected that second as well. The contended run had two seconds with a client p99 of 363 and 227 ms beside fast log writes, whose cause is unknown.
+
+**The disk is no longer why `zone_loss` misses 10 ms.** While the zone was down, each second had a client p99 of 10 to 12 ms, and the log's writes one of 0.8 to 0.9 ms.
+
+The measured build throttled from the start of the process, and whenever the log grew at all. That also slowed a restart of the whole cluster, in which no write needs protection: `full_restart`
+had a gap of 5.1 s, and a test showed a lagging replica that took a state transfer instead of the slowly read log. Throttling now needs 256 KiB/s of entries, which a returning replica
+gets with its first range. That version was not timed.
+
+The three configured rates stay as upper limits. Without them the share would have to find the disk's limit by delaying log writes, and `mission` has only 19 of those per second to learn from.

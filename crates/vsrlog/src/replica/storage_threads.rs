@@ -44,7 +44,6 @@ pub(super) fn run_writer(
     let mut preserved_ops = writer.list_preserved_ops();
     let mut rate_meter = RateMeter::new(Instant::now());
     let mut throttle = Throttle::new(Instant::now());
-    disk_load.mark_log_growing();
     while !lifecycle.is_stopping() {
         disk_load.set_bulk_share(throttle.update_share(Instant::now()));
         writer.set_last_required_op(disk_load.get_last_required_op());
@@ -87,8 +86,8 @@ pub(super) fn run_writer(
         let new_bytes = queue.range(counted_command_count..).map(compute_appended_bytes).sum();
         if let Some(bytes_per_s) = rate_meter.record_bytes(new_bytes, Instant::now()) {
             disk_load.set_log_rate(bytes_per_s);
-        } else if new_bytes > 0 {
-            disk_load.mark_log_growing();
+        } else {
+            disk_load.raise_log_rate(rate_meter.compute_min_rate());
         }
         writer.set_excess_checkpoint_bytes(disk_load.get_excess_checkpoint_bytes());
         let result = if queue.is_empty() {

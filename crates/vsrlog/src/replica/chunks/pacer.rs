@@ -22,6 +22,9 @@ const CHECKPOINT_LOG_RATE_MULTIPLE: u64 = 1;
 const URGENT_RATE_FACTOR: u64 = 4;
 /// Throttling leaves this rate, so that no request for a chunk times out.
 const MIN_THROTTLED_BYTES_PER_S: u64 = 16 << 20;
+/// Below this rate of the log, nothing is throttled. A cluster that restarts writes a few entries without any client,
+/// and its clients wait for the bulk I/O.
+const MIN_PROTECTED_LOG_BYTES_PER_S: u64 = 256 << 10;
 /// The unused time that is made up for. It absorbs late wake-ups, and bounds a burst.
 const MAX_CREDIT: Duration = Duration::from_millis(2);
 /// What a tiny chunk costs the disk, in bytes of a large one.
@@ -102,15 +105,17 @@ impl DiskLoad {
         self.rate_reduction.store((1.0 - share).to_bits(), Ordering::Relaxed);
     }
 
-    /// An idle log has no writes to protect.
     fn get_bulk_share(&self) -> f64 {
         let reduction = f64::from_bits(self.rate_reduction.load(Ordering::Relaxed));
-        if self.is_log_growing() { 1.0 - reduction } else { 1.0 }
+        let log_rate = self.log_bytes_per_s.load(Ordering::Relaxed);
+        if log_rate < MIN_PROTECTED_LOG_BYTES_PER_S { 1.0 } else { 1.0 - reduction }
     }
 
-    /// Makes the log count as growing until its rate is measured.
-    pub(in crate::replica) fn mark_log_growing(&self) {
-        self.log_bytes_per_s.fetch_max(1, Ordering::Relaxed);
+    /// Lets the start of a load take effect before the end of its first window.
+    pub(in crate::replica) fn raise_log_rate(&self, min_bytes_per_s: u64) {
+        if min_bytes_per_s >= MIN_PROTECTED_LOG_BYTES_PER_S {
+            self.log_bytes_per_s.fetch_max(min_bytes_per_s, Ordering::Relaxed);
+        }
     }
 
     /// Records that a read waits for the scan of the retained log.
@@ -139,6 +144,11 @@ pub(in crate::replica) struct RateMeter {
 impl RateMeter {
     pub(in crate::replica) fn new(now: Instant) -> Self {
         Self { window_start: now, window_bytes: 0 }
+    }
+
+    /// Returns the rate in bytes per second that the current window has if it gets no more bytes.
+    pub(in crate::replica) fn compute_min_rate(&self) -> u64 {
+        (self.window_bytes as f64 / RATE_WINDOW.as_secs_f64()) as u64
     }
 
     /// Returns the rate in bytes per second if a window has ended.
@@ -308,6 +318,7 @@ mod tests {
         let start = Instant::now();
         let mut meter = RateMeter::new(start);
         assert_eq!(meter.record_bytes(100, start + RATE_WINDOW / 2), None);
+        assert_eq!(meter.compute_min_rate(), 400);
         assert_eq!(meter.record_bytes(900, start + Duration::from_secs(2)), Some(500));
         assert_eq!(meter.record_bytes(0, start + Duration::from_secs(3)), Some(0));
     }
