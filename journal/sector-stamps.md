@@ -35,6 +35,10 @@ replica loses the record. The seal that ends this window now follows after 3 ms 
 and the trailer intact, then the record counts as damaged. No data is lost, but its ops need an intact copy or enough voters that
 lack them, and a single replica waits. That disk too has the same bytes as one with a damaged acknowledged record, so discarding it would bring back the bug.
 
+A test with real processes showed that this reaches further than a single replica. After a power loss on all replicas, one such sector on one of three replicas, or on
+two of six, left the cluster waiting, where the sync marker let it restart. So did an ordinary torn write whose old sectors were unreadable during one boot, because that boot
+records the ops as damaged. Refusing to open in that case should fix the second, at the price of a replica that cannot start while a block of its last record is unreadable. That is not built.
+
 **Chance.** Random bytes form a valid stamp in one of 2^32 sectors, and then count as the weaker case. So does a sector that is misdirected from the same offset of another segment.
 Two tags are equal once in 2^32, and a torn record then counts as damaged.
 
