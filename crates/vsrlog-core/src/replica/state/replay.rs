@@ -62,7 +62,8 @@ impl Replica {
     pub(super) fn record_reply_marks(&mut self, latest: ReplyMark, periodic: ReplyMark) {
         self.reply_marks.applied = [latest, periodic];
         self.determinism.check_applied_mark(latest);
-        let mark = self.reply_marks.compute_replay_mark(self.log.get_checkpoint().head.op);
+        // The stored checksum continues the restored checkpoint, even if the replay has saved a later one.
+        let mark = self.reply_marks.compute_replay_mark(OpNumber(0));
         self.replay_check.record_applied(mark, self.get_now());
         if self.replay_check.is_finished() {
             self.determinism.set_own_marks(latest, periodic);
