@@ -46,6 +46,7 @@ is flat, and the machine's load differed between these runs, so the gain of each
 
 With optional fields a transfer has 112 bytes, and a full batch no longer fits a core's cache. One pass now finds the varying bits of all fields: it takes 20 µs, and
 replaces seven strided passes of 10 µs and two over the accounts. A full batch takes 222 to 266 µs on an idle machine, against 198 to 240 µs for the transfers of 64 bytes.
+The passes were timed in a separate program; the whole encoder with 112 bytes and the old passes was not.
 
 The search for repeated accounts takes 136 µs of that. The guess was a chain of dependent loads and stores, but four passes without such a chain took 128 to 137 µs.
 `bench` reports the encoding as `encoding_p50_ms`.

@@ -24,6 +24,7 @@ therefore have their own cache, which belongs to one checkpoint.
 ## Measurements
 
 `million.toml` on an idle 32-vCPU machine, with the jobs on and off in alternate periods of 250 ms for 36 s: the median was 6.6 ms in both, and p99
-was 12.7 ms with them and 11.8 ms without. **They gain nothing at p99**, because the stalls are too rare. A job took 1.2 ms at the median and 45 ms at most.
+was 12.7 ms with them and 11.8 ms without. **No gain was shown at p99**, because the stalls are too rare, and a gain at p99.9 was not measured by itself.
+A job took 1.2 ms at the median and 45 ms at most.
 
 The repeated batch itself waits for one more round trip between the zones, and its body crosses them twice.

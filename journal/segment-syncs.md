@@ -24,7 +24,7 @@ takes 824 MB/s, a checkpoint needs 3.9 s of an interval of 3.5, and its thread c
 
 | Option | Result |
 |---|---|
-| Write less | Not built. A checkpoint has 26 bytes for each transfer, of which the random bits of the id, two rows and the amount are 19. |
+| Write less | Not built. Before the account index, a checkpoint had 26 bytes for each transfer. By calculation, the random bits of the id, two rows and the amount take 19. |
 | Several writes in flight | Not built. The disk is the limit at `peak`, and each further write queues in front of the log's. |
 | **Write the parts without `O_DSYNC`, and sync the file once** | Chosen. |
 
