@@ -18,6 +18,10 @@ These are gains at the median in ms, from a prototype whose variants alternated 
 
 Sending the bodies to the quorum first, preparing earlier or later, short sleeps and spinning with pinned cores gained nothing.
 
+The new order seemed to break `primary_with_slow_links_hands_over`, which counted three views instead of two. The order was not the cause: it only changed the simulator's
+random delays. At `da86d9a9`, 10 of 12 seeds had a third view without it and 9 with it, each about when the slow body reached the second primary.
+With the handover rules that followed, none of these seeds has one in either order.
+
 Together the three gained 0.45 and 0.40 ms in two runs of `mission` with shared cores (7.93 to 7.48, and 7.76 to 7.36).
 
 ## The client's copy
