@@ -64,6 +64,48 @@ fn files_are_imported_once_as_spreadsheets_save_them() {
     assert_eq!(cluster.get_balance("2"), 0);
 }
 
+#[test]
+fn correction_of_a_declined_row_does_not_repeat_an_equal_row() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    cluster.import_file("accounts", "account,flags\n1,\n2,debits_must_not_exceed_credits\n3,\n");
+    let build_rows = |[first_payer, second_payer]: [u8; 2]| {
+        format!("from,to,amount\n{first_payer},3,100\n{second_payer},3,100\n1,2,900\n2,3,100\n")
+    };
+    let arguments = "transfers --name payroll";
+    cluster.expect_import_error(arguments, &build_rows([2, 2]), "2 rows failed");
+    for expected in ["Imported 2 rows; 2 were", "Imported 0 rows; 4 were"] {
+        let output = cluster.import_file(arguments, build_rows([1, 1]));
+        assert!(output.contains(expected), "{output}");
+        assert_eq!(cluster.get_balance("3"), 300);
+    }
+    // A file with two of the equal rows has one that has not succeeded.
+    for expected in ["Imported 1 rows; 3 were", "Imported 0 rows; 4 were"] {
+        let output = cluster.import_file(arguments, build_rows([1, 2]));
+        assert!(output.contains(expected), "{output}");
+        assert_eq!(cluster.get_balance("3"), 400);
+    }
+}
+
+#[test]
+fn unclosed_quote_and_unquoted_delimiter_are_refused() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    cluster.import_file("accounts", "account\n1\n2\n");
+    let (arguments, header) = ("transfers --name rent --decimals 2", "from,to,amount,memo\n");
+    for (rows, expected) in [
+        ("1,2,1,\"Bonus\n1,2,2,rent\n", "quote that is not closed"),
+        ("1,2,1,\"Bonus\n1,2,2,\"rent\n1,2,4,rent\n", "quote that is not closed"),
+        ("1,2,1,rent\n1,2,1,234.56,\n", "it has 5 fields, and line 2 has 4"),
+        ("1,2,1,234.56,\n1,2,1,rent\n", "it has 4 fields, and line 2 has 5"),
+    ] {
+        cluster.expect_import_error(arguments, &format!("{header}{rows}"), expected);
+    }
+    let rows = "1,2,1,\"a \"\"b\"\"\r\nc\",\r\n\r\n1,2,2,5\" pipe,\r\n";
+    cluster.import_file(arguments, format!("{header}{rows}"));
+    assert_eq!(cluster.get_balance("2"), 300);
+}
+
 /// The first attempt executes one row just before its ids leave the window.
 #[tokio::test(flavor = "multi_thread")]
 async fn import_that_is_repeated_after_the_id_window_pays_nothing_twice() {

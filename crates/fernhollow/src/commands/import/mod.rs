@@ -12,7 +12,7 @@ use foldhash::HashMap;
 use vsrlog_cli::ClientArguments;
 use zerocopy::IntoBytes;
 
-use self::submission::{Line, Outcome, import_accounts, import_transfers};
+use self::submission::{Line, Outcome, compute_row_hash, import_accounts, import_transfers};
 use self::table::{Column, Row, read_rows};
 use self::values::{Notation, compute_hash, parse_account_id, parse_reference};
 use super::balance::ACCOUNT_FLAG_NAMES;
@@ -210,7 +210,7 @@ fn read_transfers(arguments: &TransferArguments) -> anyhow::Result<Vec<Line<Tran
             user_data: parse_integer(row, USER_DATA)?.unwrap_or(0),
             ..read_common_fields(row, arguments)?
         };
-        let hash = compute_hash(transfer.as_bytes());
+        let hash = compute_row_hash(transfer);
         let count = counts_by_hash.entry(zerocopy::transmute!(hash)).or_default();
         *count += 1;
         Ok((Transfer { id: hash.wrapping_add((*count).into()), ..transfer }, row.line))

@@ -11,7 +11,9 @@ use fernhollow::{
     Account, AccountResult, BatchReply, LedgerClient, LedgerError, MAX_BATCH_SIZE, Transfer,
     TransferResult, TransferState, compose_transfer_id, generate_transfer_id, get_id_time_ms,
 };
+use foldhash::{HashMap, HashSet};
 use indicatif::{ProgressBar, ProgressFinish};
+use zerocopy::IntoBytes;
 
 use super::values::compute_hash;
 
@@ -112,39 +114,125 @@ fn assign_id(row: Transfer, marker_id: u128, time_ms: u64) -> Transfer {
     }
 }
 
+/// Returns the markers of the attempts that have begun, in their order.
+async fn list_markers(client: &LedgerClient, name: &str) -> anyhow::Result<Vec<Account>> {
+    let mut markers = Vec::new();
+    loop {
+        let marker_id = compute_marker_id(name, markers.len() as u64);
+        match client.lookup_accounts(&[marker_id]).await?.results[0] {
+            Some(state) => markers.push(state.account),
+            None => return Ok(markers),
+        }
+    }
+}
+
+/// Passes the state of each of `lines` in the attempt with `marker` to `handle_state`.
+async fn look_up_lines(
+    client: &LedgerClient,
+    marker: &Account,
+    lines: &[Line<Transfer>],
+    mut handle_state: impl FnMut(&Line<Transfer>, TransferState),
+) -> anyhow::Result<()> {
+    let look_up = |batch: &[Line<Transfer>]| {
+        client.lookup_transfers(&Vec::from_iter(
+            batch.iter().map(|line| assign_id(line.0, marker.id, marker.user_data).id),
+        ))
+    };
+    let handle_reply = |batch: &[Line<Transfer>], reply: BatchReply<TransferState>| {
+        batch.iter().zip(reply.results).for_each(|(line, state)| handle_state(line, state));
+        Ok(())
+    };
+    submit_batches(client, lines, look_up, handle_reply).await
+}
+
 /// Removes the rows that have succeeded after the first attempt. After a reset of log time, their unused earlier ids
 /// could be in the window again.
 async fn remove_later_successes(
     client: &LedgerClient,
-    name: &str,
+    markers: &[Account],
     lines: &mut Vec<Line<Transfer>>,
     outcome: &mut Outcome,
 ) -> anyhow::Result<()> {
-    for marker_id in (1..).map(|attempt| compute_marker_id(name, attempt)) {
-        let Some(marker) = client.lookup_accounts(&[marker_id]).await?.results[0] else { break };
-        let convert_line =
-            |line: &Line<Transfer>| assign_id(line.0, marker_id, marker.account.user_data);
-        let look_up = |batch: &[Line<Transfer>]| {
-            client.lookup_transfers(&Vec::from_iter(batch.iter().map(|it| convert_line(it).id)))
-        };
+    for marker in markers.iter().skip(1) {
         let mut remaining_lines = Vec::new();
-        let handle_reply = |batch: &[Line<Transfer>], reply: BatchReply<TransferState>| {
-            for (line, state) in batch.iter().zip(reply.results) {
-                match state.to_exported().filter(|it| it.result == Some(TransferResult::Ok)) {
-                    Some(first) if first.transfer == convert_line(line) => {
-                        outcome.existing_count += 1
-                    }
-                    Some(_) => {
-                        outcome.report_failure(line.1, TransferResult::ExistsWithDifferentFields)
-                    }
-                    None => remaining_lines.push(*line),
-                }
+        let handle_state = |line: &Line<Transfer>, state: TransferState| match state
+            .to_exported()
+            .filter(|it| it.result == Some(TransferResult::Ok))
+        {
+            Some(first) if first.transfer == assign_id(line.0, marker.id, marker.user_data) => {
+                outcome.existing_count += 1
             }
-            Ok(())
+            Some(_) => outcome.report_failure(line.1, TransferResult::ExistsWithDifferentFields),
+            None => remaining_lines.push(*line),
         };
-        submit_batches(client, lines, look_up, handle_reply).await?;
+        look_up_lines(client, marker, lines, handle_state).await?;
         *lines = remaining_lines;
     }
+    Ok(())
+}
+
+/// Returns the hash of all fields of `row` but its id.
+pub(super) fn compute_row_hash(row: Transfer) -> u128 {
+    compute_hash(Transfer { id: 0, ..row }.as_bytes())
+}
+
+/// The state of the ids that follow those of equal rows.
+#[derive(Default)]
+struct EqualRows {
+    /// The last id that the file has, or that was looked up.
+    last_id: u128,
+    success_count: usize,
+    is_history_deleted: bool,
+}
+
+/// Removes one of `failed_lines` for each success of an equal row with an id that is not among `file_ids`.
+///
+/// Equal rows have consecutive ids. If a declined one is corrected, the next one receives its id, also if it has succeeded.
+async fn remove_renumbered_successes(
+    client: &LedgerClient,
+    markers: &[Account],
+    file_ids: &HashSet<u128>,
+    failed_lines: &mut Vec<Line<Transfer>>,
+    outcome: &mut Outcome,
+) -> anyhow::Result<()> {
+    let mut groups = HashMap::<u128, EqualRows>::default();
+    let mut probes = failed_lines.clone();
+    while !probes.is_empty() {
+        for (row, _) in &mut probes {
+            let group = (groups.entry(compute_row_hash(*row)))
+                .or_insert(EqualRows { last_id: row.id, ..EqualRows::default() });
+            row.id = group.last_id.wrapping_add(1);
+            while file_ids.contains(&row.id) {
+                row.id = row.id.wrapping_add(1);
+            }
+            group.last_id = row.id;
+        }
+        let mut used_ids = HashSet::default();
+        for marker in markers {
+            let handle_state = |&(row, _): &Line<Transfer>, state: TransferState| {
+                let group = groups.entry(compute_row_hash(row)).or_default();
+                group.is_history_deleted |= matches!(state, TransferState::Deleted);
+                if let Some(exported) = state.to_exported() {
+                    group.success_count += usize::from(exported.result == Some(TransferResult::Ok));
+                    used_ids.insert(row.id);
+                }
+            };
+            look_up_lines(client, marker, &probes, handle_state).await?;
+        }
+        probes.retain(|(row, _)| used_ids.contains(&row.id));
+    }
+    failed_lines.retain(|&(row, line)| {
+        let group = groups.entry(compute_row_hash(row)).or_default();
+        if group.success_count > 0 {
+            group.success_count -= 1;
+            outcome.existing_count += 1;
+            return false;
+        }
+        if group.is_history_deleted {
+            outcome.report_failure(line, TransferResult::IdHistoryDeleted);
+        }
+        !group.is_history_deleted
+    });
     Ok(())
 }
 
@@ -155,7 +243,9 @@ pub(super) async fn import_transfers(
     mut lines: Vec<Line<Transfer>>,
 ) -> anyhow::Result<Outcome> {
     let mut outcome = Outcome::default();
-    remove_later_successes(client, name, &mut lines, &mut outcome).await?;
+    let markers = list_markers(client, name).await?;
+    let file_ids = HashSet::from_iter(lines.iter().map(|line| line.0.id));
+    remove_later_successes(client, &markers, &mut lines, &mut outcome).await?;
     for attempt in 0.. {
         if lines.is_empty() {
             break;
@@ -193,6 +283,10 @@ pub(super) async fn import_transfers(
         };
         submit_batches(client, &lines, submit, handle_reply).await?;
         lines = remaining_lines;
+        if attempt == 0 {
+            remove_renumbered_successes(client, &markers, &file_ids, &mut lines, &mut outcome)
+                .await?;
+        }
     }
     Ok(outcome)
 }

@@ -57,6 +57,17 @@ fn create_reader(text: &str, delimiter: u8) -> csv::Reader<&[u8]> {
         .from_reader(text.as_bytes())
 }
 
+/// Returns whether `record_text` has several lines and a quote without a valid closing quote. The CSV reader accepts that, and
+/// appends the following rows to the field.
+fn has_unclosed_quote(record_text: &str, delimiter: u8) -> bool {
+    let mut unquoted_parts = record_text.split('"').step_by(2).skip(1);
+    let is_field_end = |part: &str| {
+        part.bytes().find(|&it| it != b' ').is_none_or(|it| [delimiter, b'\r', b'\n'].contains(&it))
+    };
+    record_text.trim_end().contains(['\r', '\n'])
+        && (record_text.matches('"').count() % 2 == 1 || !unquoted_parts.all(is_field_end))
+}
+
 /// Converts each row after the header that is not empty. The header is the first row with all `required` columns.
 pub(super) fn read_rows<T>(
     path: &Path,
@@ -76,15 +87,16 @@ pub(super) fn read_rows<T>(
             .by_ref()
             .map(|record| record.iter().map(normalize_name).collect())
             .find(has_columns)?;
-        Some((reader, names))
+        Some((reader, names, delimiter))
     };
-    let (mut reader, names) = DELIMITERS.into_iter().find_map(find_header).ok_or_else(|| {
-        let names = Vec::from_iter(required.iter().map(|column| column[0])).join(", ");
-        anyhow!(
-            "the first {MAX_HEADER_INDEX} rows of {} have no header with the columns {names}",
-            path.display()
-        )
-    })?;
+    let (mut reader, names, delimiter) =
+        DELIMITERS.into_iter().find_map(find_header).ok_or_else(|| {
+            let names = Vec::from_iter(required.iter().map(|column| column[0])).join(", ");
+            anyhow!(
+                "the first {MAX_HEADER_INDEX} rows of {} have no header with the columns {names}",
+                path.display()
+            )
+        })?;
     let mut indexes = Vec::new();
     for (index, name) in names.iter().enumerate().filter(|(_, name)| !name.is_empty()) {
         let Some(column) = required.iter().chain(optional).find(|column| column.contains(&&**name))
@@ -102,6 +114,10 @@ pub(super) fn read_rows<T>(
     }
     let (mut record, mut items, mut line, mut counted_offset) =
         (StringRecord::new(), Vec::new(), 1, 0);
+    // A delimiter inside a value moves an empty last field beyond the header, where it resembles a trailing delimiter.
+    let is_last_column_required =
+        required.iter().any(|column| column.contains(&&*names[names.len() - 1]));
+    let mut first_row = None;
     while reader.read_record(&mut record)? {
         // The reader's own line is that of the empty lines before a record.
         let start = record.position().map_or(0, |it| it.byte() as usize);
@@ -114,11 +130,20 @@ pub(super) fn read_rows<T>(
         // Further fields come from a delimiter inside a value, and fewer from a file that was cut off.
         let is_complete = indexes.iter().all(|&(_, index)| index < record.len())
             && record.iter().skip(names.len()).all(str::is_empty);
-        let item = match is_complete {
-            true => convert_row(&Row { line, record: &record, indexes: &indexes }),
-            false => {
-                Err(anyhow!("it has {} fields, and the header has {}", record.len(), names.len()))
-            }
+        let field_count = record.len().max(names.len());
+        let (first_line, first_field_count) = *first_row.get_or_insert((line, field_count));
+        let item = if has_unclosed_quote(&text[start..reader.position().byte() as usize], delimiter)
+        {
+            Err(anyhow!("it has a quote that is not closed at the end of a field"))
+        } else if !is_complete {
+            Err(anyhow!("it has {} fields, and the header has {}", record.len(), names.len()))
+        } else if field_count != first_field_count && !is_last_column_required {
+            Err(anyhow!(
+                "it has {} fields, and line {first_line} has {first_field_count}; quote each value that contains the delimiter",
+                record.len()
+            ))
+        } else {
+            convert_row(&Row { line, record: &record, indexes: &indexes })
         };
         items.push(
             item.with_context(|| {

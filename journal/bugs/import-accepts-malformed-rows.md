@@ -1,0 +1,8 @@
+# An import accepted two kinds of malformed row
+
+Both appeared in a test of the command with files as people type them, and both imports reported success.
+
+- **An unclosed quote in an ignored last column dropped the following rows.** The CSV reader has no strict mode, and appends them to the field. A record of several lines
+  must now close each quote at the end of a field. Refusing all such records would refuse addresses, and so would refusing a field with a line that resembles a row.
+- **An unquoted `1,234.56` before an empty last column was paid as 1.00.** The additional field was empty, like that of a trailing delimiter. All rows must now have
+  equally many fields beyond the header, unless the last column is required. A file in which every row has this error is indistinguishable from one with trailing delimiters.
