@@ -75,11 +75,13 @@ One later run had four cores per replica and one sync per commit, with about 260
 | Order, acknowledgements and receiving | 6.62 | 7.62 | 9.9 | 6.24 | 6.55 |
 | Fragments | 6.27 | 7.35 | 10.3 | 5.87 | 6.15 |
 | The copy | 6.45 | 7.73 | 11.5 | 6.34 | 6.25 |
-| Both | 6.01 | 6.95 | 9.2 | 5.75 | 5.84 |
+| Both (chosen) | 6.01 | 6.95 | 9.2 | 5.75 | 5.84 |
 | Both, with the copy after the original | 6.06 | 7.06 | 10.3 | 5.77 | 5.87 |
-| Both, and the loop sends the first copy without waking a sender (chosen) | 5.98 | 7.06 | 9.0 | 5.48 | 5.85 |
+| Both, and the loop sends the first copy without waking a sender | 5.98 | 7.06 | 9.0 | 5.48 | 5.85 |
 
 The copy gains 0.3 ms for the clients that send one, half of what the prototype gained. A p99 of so few batches is mostly noise.
 
 `million` has smaller batches, and its median moved by at most 0.3 ms. Its p99 was 17, 18, 19, 19 and 39 ms for five variants in one run, and 23, 34, 44 and 16 ms for
 the first, second, fourth and last row above in another. The highest value of each run had fragments and the copy, but so did the lowest of the second. These runs do not show whether they affect that tail.
+
+Sending the first copy on the loop helps only the clients of the primary's zone, which are not the slowest, and it blocks the loop for up to 0.5 ms. It was removed again; commit `98f0c362` has it.

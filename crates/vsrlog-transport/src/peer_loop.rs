@@ -27,8 +27,6 @@ const MIN_OFFLOADED_BYTES: usize = 64 << 10;
 /// The bytes that the loop receives from one peer before a protocol step, in about 0.5 ms. The largest batch
 /// of a ledger fits, so its connection does not move to a sender thread while it arrives.
 const MAX_RECEIVED_BYTES: usize = 512 << 10;
-/// The turns in which the loop sends as much to the first peer of a step.
-const MAX_INLINE_TURN_COUNT: usize = 4;
 
 /// A driver, and the result of its last turn.
 struct Peer {
@@ -129,18 +127,6 @@ impl PeerLoop {
         let now = Instant::now();
         self.peers.sort_by_cached_key(|peer| peer.driver.find_queue_time().unwrap_or(now));
         let has_bulk = |peer: &Peer| peer.driver.get_command_bytes() >= MIN_OFFLOADED_BYTES;
-        // Waking a sender thread would delay the most urgent copy by about as long as sending it takes.
-        if self.peers.first().is_some_and(has_bulk) {
-            let mut first_peer = self.peers.remove(0);
-            self.offload_peers(has_bulk, |_| {});
-            for _ in 0..MAX_INLINE_TURN_COUNT {
-                first_peer.next_step = first_peer.driver.finish_turn();
-                if !first_peer.driver.has_bulk_backlog() {
-                    break;
-                }
-            }
-            self.peers.push(first_peer);
-        }
         self.offload_peers(has_bulk, |peer| {
             let is_due = matches!(peer.next_step, NextStep::Wait(Some(time)) if time <= now);
             if is_due || peer.has_work() {
