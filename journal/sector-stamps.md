@@ -57,3 +57,42 @@ and there the writer still uses a sync marker.
 
 An idle log used to write its seal after 10 ms and the two superblock files after 20 ms. The batches of `mission` are 53 ms apart on average, so most were
 followed by all three writes, which the next batch could have to wait for. The superblock now follows 100 ms after the seal. This was not measured by itself.
+
+## Independent review
+
+By a model that did not write the change. **Verdict: both costs stay within guarantees 5 and 6.** The assumption costs availability, which is guarantee 7, and its limits now say so.
+
+**The weaker case.** Recovery discards an acknowledged record only if one of its sectors has a valid stamp of another write, or if the trailer is lost too, and only if
+no later header or anchor is durable. So it removes at most the last completed write, and leaves a state that this disk once had. That is a rollback as guarantee 5 defines it.
+The replica's vote does not count in full: after a power loss it is unverified, and after a process crash the restart record has a later head than the disk.
+Guarantee 6 holds because no byte of the record is applied. The loss of protection is real, though. The same fault on two holders now loses a commit, and so does one on a single replica.
+
+**The assumption.** If it is false, an unacknowledged record is kept as damaged, and the cluster waits as guarantee 6 prescribes. Nothing is lost. But with all replicas unverified,
+few affected replicas suffice. The review also found a case that does not violate the assumption: a read error hides every old sector of a torn record during one boot. That boot moves the anchor past
+the record, so it stays damaged after reads work again. Failing the boot instead would make one bad sector in an acknowledged last record unrepairable, so this is unchanged.
+
+Only a second, ordered write removes both costs. With one write, a dropped write equals one that never started, and a garbage sector equals later damage.
+
+These runs used real processes, with a preloaded `pwrite` that stores chosen sectors and blocks the seal. The last column is a build from before the change.
+
+| Fault | With stamps | With the sync marker |
+|---|---|---|
+| Acknowledged last write, on two of three holders: a flipped bit in the body, the header or a stamp; zeros; random bytes; a misplaced block | Waits for the third, and repairs | Not run |
+| It is dropped, or has one old sector, on one holder | Waits for another holder | Not run |
+| It is dropped on two holders, and the seal follows | Waits for the third | Not run |
+| It is dropped on two holders, or on a single replica, without a seal | **Loses the commit** | Waits |
+| Unacknowledged write with a garbage sector, on one of six | Restarts | Not run |
+| The same on one of three, or two of six | **Waits** until a restart with `--trust-disk` | Not run |
+| The same on three of six | **Waits**, also with `--trust-disk` | Not run |
+| The same on a single replica | **Waits**, also with `--trust-disk` | Restarts |
+| Torn write on a single replica, and a read error on its old sector in one boot | **Waits** | Restarts |
+
+The following lost nothing and restarted unattended:
+
+- 72 crashes of all of 1, 3 or 6 replicas with torn writes: random sectors or blocks, one old sector, only the trailer, or all but the trailer. Segments were recycled, and half of the
+  bodies were sequences of stamps. 20 of the crashes were on directories of `a31b98e` and `da86d9a9`, starting with the first append. A body cannot supply a stamp, because the writer
+  sets the last 8 bytes of each sector itself.
+- 85 shutdowns of ext4 or XFS without a flush, on loop devices, under load. They do not model a device's cache, and no physical power was cut.
+
+**The hazard test.** The changed expectation of `s05_lost_rewrite_does_not_restore_a_truncated_suffix` is justified. The hazard is that the truncated suffix returns. Without a later write,
+the test still requires that the log ends at the common op, that the replica does not hold the old entry, and that the commit survives. The previous expectation remains, in the new case with a seal.
