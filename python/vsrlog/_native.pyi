@@ -3,6 +3,7 @@ from typing import Any, final
 
 __all__ = [
     "MAX_BATCH_SIZE",
+    "AccountExport",
     "LogWriter",
     "Notifier",
     "Operation",
@@ -14,6 +15,7 @@ __all__ = [
     "append_after",
     "append_records",
     "connect_session",
+    "continue_statement",
     "create_accounts",
     "create_transfers",
     "delete_history",
@@ -25,17 +27,24 @@ __all__ = [
     "generate_transfer_ids",
     "get_bounds",
     "get_max_record_bytes",
+    "get_statement",
     "get_summary",
+    "get_table_usage",
+    "get_trial_balance",
     "list_offsets",
     "list_result_names",
     "lookup_accounts",
+    "lookup_holds",
+    "lookup_references",
     "lookup_transfers",
     "read_records",
     "set_retention",
+    "set_table_limits",
     "store_offset",
     "subscribe_to_records",
     "subscribe_to_transfers",
     "trim_log",
+    "update_accounts",
 ]
 
 MAX_BATCH_SIZE: int
