@@ -38,6 +38,8 @@ struct ReplicaProcess {
     id: ReplicaId,
     child: Child,
     log_path: PathBuf,
+    /// The length of the log before this process started.
+    log_start_offset: u64,
 }
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -104,14 +106,15 @@ async fn wait_until_serving(config: &Config, output: &LineQueue) -> anyhow::Resu
     }
 }
 
-/// Removes the next process that exits, and returns its replica and the last line of its log.
+/// Removes the next process that exits, and returns its replica and its exit message.
 async fn wait_for_exit(processes: &mut Vec<ReplicaProcess>) -> (ReplicaId, String) {
     loop {
         // `Child::wait` would close the child's standard input.
         let has_exited =
             |process: &mut ReplicaProcess| !matches!(process.child.try_wait(), Ok(None));
         if let Some(process) = processes.extract_if(.., has_exited).next() {
-            let log_line = read_last_line(&process.log_path).unwrap_or_else(|e| format!("({e})"));
+            let log_line = read_exit_message(&process.log_path, process.log_start_offset)
+                .unwrap_or_else(|e| format!("({e})"));
             return (process.id, log_line);
         }
         sleep(POLL_INTERVAL).await;
@@ -127,6 +130,7 @@ impl ReplicaProcess {
         let log_path = config_path.with_file_name(format!("replica-{id}.log"));
         let log = (File::options().create(true).append(true).open(&log_path))
             .with_context(|| format!("cannot open {}", log_path.display()))?;
+        let log_start_offset = log.metadata()?.len();
         let executable = std::env::current_exe().context("cannot find the path of this program")?;
         let child = Command::new(&executable)
             .args(["start", "--stop-at-end-of-input", &format!("--replica={id}"), "--config"])
@@ -143,15 +147,38 @@ impl ReplicaProcess {
             "Replica {id} is process {process_id}, log {}\n",
             log_path.display()
         ));
-        Ok(Self { id, child, log_path })
+        Ok(Self { id, child, log_path, log_start_offset })
     }
 }
 
-fn read_last_line(path: &Path) -> std::io::Result<String> {
+/// Returns the last error after `start_offset`, or else the last line. The error need not be the last
+/// line, because a process that already runs as this replica appends to the same file.
+fn read_exit_message(path: &Path, start_offset: u64) -> std::io::Result<String> {
     let (mut file, mut bytes) = (File::open(path)?, Vec::new());
-    file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(LOG_TAIL_BYTES)))?;
+    let tail_offset = file.metadata()?.len().saturating_sub(LOG_TAIL_BYTES);
+    file.seek(SeekFrom::Start(tail_offset.max(start_offset)))?;
     file.read_to_end(&mut bytes)?;
     let text = String::from_utf8_lossy(&bytes);
-    let line = text.lines().next_back().unwrap_or("(none)");
-    Ok(line.strip_prefix("error: ").unwrap_or(line).to_owned())
+    let error = text.lines().rev().find_map(|line| line.strip_prefix("error: "));
+    Ok(error.or(text.lines().next_back()).unwrap_or("(none)").to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn exit_message_is_the_error_of_this_process() {
+        let log = tempfile::NamedTempFile::new().unwrap();
+        let earlier_output = "error: earlier failure\n";
+        for (output, expected) in [
+            ("error: in use\nINFO other process\n", "in use"),
+            ("INFO started\n", "INFO started"),
+            ("", "(none)"),
+        ] {
+            std::fs::write(&log, [earlier_output, output].concat()).unwrap();
+            let start_offset = earlier_output.len() as u64;
+            assert_eq!(read_exit_message(log.path(), start_offset).unwrap(), expected);
+        }
+    }
 }

@@ -88,7 +88,7 @@ mod tests {
             let address = select_address(&parse_addresses(addresses), &peers, true, is_local);
             assert_eq!(address.to_string(), expected, "{addresses} with {peers:?}");
         }
-        let names = ["node0:7", "localhost:7", "node0.localhost:7", "127.0.1.1:7"];
+        let names = ["host0:7", "localhost:7", "host0.localhost:7", "127.0.1.1:7"];
         assert_eq!(names.map(is_public_name), [true, false, false, false]);
     }
 }
