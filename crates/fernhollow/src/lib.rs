@@ -1,7 +1,7 @@
 //! A replicated double-entry payments ledger on [`vsrlog`].
 //!
 //! [`Ledger`] is the state machine that each replica runs, and [`LedgerClient`] calls it.
-//! `docs/ledger.md` specifies the records, requests and results.
+//! `docs/ledger.md` specifies the rules and results, and `docs/ledger-format.md` the encodings.
 
 // The client does not use the replica's half of `wire`.
 #![cfg_attr(not(feature = "server"), allow(dead_code, unused_imports))]
@@ -37,3 +37,13 @@ pub use records::{
 pub use results::{AccountResult, Refusal, TransferResult};
 pub use wire::MAX_BATCH_SIZE;
 pub use wire::history::DeletionBound;
+
+/// Compiles the code in the manual. `docs/` holds links to its pages.
+#[cfg(doctest)]
+mod manual {
+    #[doc = include_str!("../docs/ledger.md")]
+    struct Ledger;
+
+    #[doc = include_str!("../docs/payments.md")]
+    struct Payments;
+}

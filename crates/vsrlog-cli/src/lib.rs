@@ -166,3 +166,10 @@ impl OperatorCommand {
         }
     }
 }
+
+/// Compiles the program of the tutorial. `docs/` holds a link to that page.
+#[cfg(doctest)]
+mod manual {
+    #[doc = include_str!("../docs/tutorial.md")]
+    struct Tutorial;
+}

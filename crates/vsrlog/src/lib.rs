@@ -83,6 +83,15 @@ mod examples {
     #[doc = concat!("```\n", include_str!("../examples/log_consumer.rs"), "```")]
     struct LogConsumer;
 
+    #[doc = concat!("```\n", include_str!("../examples/blob_store.rs"), "```")]
+    struct BlobStore;
+
+    #[doc = concat!("```\n", include_str!("../examples/request_history.rs"), "```")]
+    struct RequestHistory;
+
+    #[doc = include_str!(concat!("../", env!("CARGO_PKG_README")))]
+    struct Readme;
+
     #[doc = include_str!("../docs/guide.md")]
     struct Guide;
 

@@ -1,4 +1,4 @@
-//! The rules of `docs/membership.md` that are not quorum sizes (for those see `epochs`): what a
+//! The rules of `docs/membership-protocol.md` that are not quorum sizes (for those see `epochs`): what a
 //! primary may propose, how a replica crosses an epoch boundary, and that an epoch stays ended.
 
 use std::collections::{BTreeMap, BTreeSet};

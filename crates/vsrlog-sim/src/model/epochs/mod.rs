@@ -1,4 +1,4 @@
-//! A model of membership changes under erased and rolled-back disks (see `docs/membership.md`).
+//! A model of membership changes under erased and rolled-back disks (see `docs/membership-protocol.md`).
 //!
 //! It builds on what the model of one epoch shows, and gives replicas more freedom than they have:
 //!
