@@ -279,3 +279,23 @@ fn active_session_of_a_full_table_is_not_evicted() {
     assert_eq!(cluster.find_executed_op(call), None);
     assert_eq!(cluster.get_client(active_client).get_session(), session);
 }
+
+#[test]
+fn session_is_not_evicted_after_the_end_of_an_older_one_has_protected_it() {
+    let (mut cluster, oldest_client, idle_client) = start_with_full_table();
+    // The next scan for evictable sessions is 250 ms away.
+    cluster.run_for(Duration::from_millis(5_250));
+    cluster.close_client(oldest_client);
+    cluster.wait_until(|it| it.count_committed_entries(EntryKind::Expire) == 1);
+    cluster.restart_client(oldest_client);
+    cluster.commit_request(oldest_client);
+
+    let new_client = cluster.add_client();
+    cluster.commit_request(new_client);
+
+    let log = cluster.get_committed_log();
+    let eviction = log.iter().find(|it| it.kind == EntryKind::Register && it.session.0 > 0);
+    let evicted_session = eviction.map(|header| header.session);
+    assert_ne!(evicted_session, cluster.get_client(idle_client).get_session());
+    assert_eq!(evicted_session, cluster.get_client(oldest_client).get_session());
+}

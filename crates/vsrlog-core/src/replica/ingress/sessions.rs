@@ -69,6 +69,8 @@ pub(in crate::replica) struct Sessions {
     next_eviction_scan_at: Instant,
     /// The evictable sessions that the last scan found idle, the longest idle one last.
     eviction_candidates: Vec<SessionId>,
+    /// The oldest session that was evictable at the last scan and still is.
+    first_evictable_id: Option<SessionId>,
     /// The op of the last `SessionTick` entry in this view, and the time of its creation.
     last_tick: Option<(OpNumber, Instant)>,
     /// Whether every session has been heard in this view. That does not change again.
@@ -107,6 +109,10 @@ impl Sessions {
     /// Ends session `id` at `op`, and returns an `Expire` entry for that, if the session exists.
     pub(super) fn remove_session(&mut self, id: SessionId, op: OpNumber) -> Option<EntryContent> {
         self.by_registration.remove(&self.by_id.remove(&id)?.registration);
+        if let Some(first_id) = self.first_evictable_id.filter(|&first_id| id <= first_id) {
+            let mut later_sessions = self.by_id.range(SessionId(first_id.0 + 1)..);
+            self.first_evictable_id = later_sessions.next().map(|(&id, _)| id);
+        }
         self.expiring.insert(id, op);
         Some(EntryContent {
             session: id,
@@ -160,7 +166,9 @@ impl Sessions {
         }
         let timeout = Duration::from_millis(config.get_eviction_timeout_ms());
         while let Some(id) = self.eviction_candidates.pop() {
-            if self.by_id.get(&id).is_some_and(|session| session.get_idle_time(now) >= timeout) {
+            if self.first_evictable_id.is_some_and(|first_id| id >= first_id)
+                && self.by_id.get(&id).is_some_and(|session| session.get_idle_time(now) >= timeout)
+            {
                 self.remove_session(id, op);
                 return Some(id);
             }
@@ -214,7 +222,9 @@ impl Replica {
         sessions.next_eviction_scan_at = now + timeout / EXPIRY_SCAN_COUNT;
         let evictable_count = sessions.count_evictable_sessions(&self.config);
         let mut candidates = Vec::new();
+        sessions.first_evictable_id = None;
         for (&id, session) in sessions.by_id.iter_mut().rev().take(evictable_count) {
+            sessions.first_evictable_id = Some(id);
             if session.last_op > processed_op {
                 session.record_activity(now);
             } else if session.get_idle_time(now) >= timeout {
