@@ -183,6 +183,31 @@ fn changed_reply_is_found_although_an_earlier_restart_has_reset_the_checksum() {
 }
 
 #[test]
+fn checkpoint_that_is_saved_during_a_replay_does_not_change_its_checksum() {
+    let (mut cluster, client) = start_with_large_state(3);
+    let saved = cluster.get_status(C).checkpoint;
+    cluster.stall_stage(C, Stage::Checkpoint);
+    // The next view resets the checksum, so the stored one includes the discarded one.
+    restart_replicas(&mut cluster, &[A, B, C], None);
+    cluster.commit_request(client);
+    // The comparison of the replays takes a checkpoint.
+    cluster.wait_until(|it| [A, B].iter().all(|&id| it.get_status(id).checkpoint != saved));
+    let op = cluster.commit_request(client).op;
+    cluster.run_for(2 * SECOND);
+
+    cluster.kill_replica(C);
+    cluster.resume_stage(C, Stage::Checkpoint);
+    cluster.slow_stage(C, Stage::Apply, 1000);
+    restart_replicas(&mut cluster, &[C], None);
+    cluster.wait_until(|it| it.get_status(C).checkpoint != saved);
+    assert!(cluster.get_status(C).applied_op < op, "{cluster}");
+    cluster.resume_stage(C, Stage::Apply);
+
+    assert_all_answer(&mut cluster, client);
+    assert_eq!(cluster.count_event(TraceEvent::BeganStateTransfer), 0);
+}
+
+#[test]
 fn checkpoint_of_a_minority_does_not_replace_the_replay_of_the_majority() {
     let (mut cluster, client) = start_with_options(create_options(3));
     cluster.run_for(2 * SECOND);
