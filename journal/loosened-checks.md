@@ -16,7 +16,7 @@ demanded something that nothing promises. All runs were on 32 cores with a load 
 
 | Id | Change | Verdict |
 |---|---|---|
-| J44 | The planted bug `history-unreachable-holder-counts-as-loss` was deleted | Restored. It survived all 38 scripts with `history` in their name. `segment_that_two_holders_lack_is_not_lost_while_the_others_do_not_answer` catches it. |
+| J44 | The planted bug `history-unreachable-holder-counts-as-loss` was deleted | Restored. It survived all 38 scripts with `history` in their name. `segment_that_two_sources_lack_is_not_lost_while_the_others_do_not_answer` catches it. |
 | J44 | So was `epoch-accepts-earlier-messages`, in `ca8eaca`, without a reason | Restored, with `message_of_an_earlier_epoch_does_not_change_the_view`. |
 | J45 | A test that hung turns demotion off | Justified: it expects the quorums of six voters. `cluster_with_a_rollback_tolerance_of_two_restarts_after_a_staggered_shutdown` covers demotion, with 25 intervals. The original hang remains unobserved. |
 | J46 | Idling starts after 1 s, because four scripts failed | No check changed. All 372 hazard scripts pass today if idling starts one idle interval after the last news, like the first version, so the cause remains unknown. With idling right after the last action, the four pass and three others fail: two time out in their setup, and one sees no `ApplyStalled` in time. None reports a violation of safety. |

@@ -417,7 +417,7 @@ Both follow from one viewstamp in a heartbeat.
 
 Not covered: a holder that is linked only to the new primary.
 
-Test: `new_primary_fetches_entries_whose_only_holder_has_missed_their_commit`.
+Test: `new_primary_fetches_entries_whose_only_source_has_missed_their_commit`.
 
 ## 30. Chunks were damaged while their save was stalled
 

@@ -79,7 +79,7 @@ impl<C, T> Sessions<C, T> {
 
     /// Returns the session with the fewest incomplete calls.
     pub(crate) fn select_session(&mut self) -> &mut (C, OrderedCalls<T>) {
-        self.0.iter_mut().min_by_key(|(_, it)| it.calls.len()).expect("there is a session")
+        self.0.iter_mut().min_by_key(|(_, calls)| calls.calls.len()).expect("there is a session")
     }
 
     /// Calls [`OrderedCalls::poll_replies`] for each session.
@@ -88,6 +88,8 @@ impl<C, T> Sessions<C, T> {
         due_times: &mut Vec<Instant>,
         mut check_result: impl FnMut(T) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        self.0.iter_mut().try_for_each(|(_, it)| it.poll_replies(due_times, &mut check_result))
+        self.0
+            .iter_mut()
+            .try_for_each(|(_, calls)| calls.poll_replies(due_times, &mut check_result))
     }
 }

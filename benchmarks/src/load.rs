@@ -244,7 +244,7 @@ mod tests {
     }
 
     #[test]
-    fn warmup_and_idle_time_count_in_no_figure() {
+    fn warmup_and_idle_time_count_in_no_metric() {
         let measurement = measure_requests(&[(0, 90), (200, 202), (900, 902)], 10);
         assert_eq!((measurement.items_per_s, measurement.gap_ms), (20.0, Some(2.0)));
         assert_eq!(measurement.p99_ms.round(), 2.0);

@@ -29,7 +29,7 @@ pub(crate) struct Payment {
 /// Ids follow TigerBeetle's advice: those of accounts are sequential, and those of transfers start with
 /// the time and ascend.
 pub(crate) struct Payments {
-    /// Drawn in advance, because a Zipf sample costs more than a ledger spends on a transfer.
+    /// Sampled in advance, because a Zipf sample costs more than a ledger spends on a transfer.
     account_pairs: Vec<[u32; 2]>,
     payment_count: usize,
 }
@@ -42,8 +42,9 @@ impl Payments {
         let (mut generator, ranks) = (create_generator(), Zipf::new(account_count.into(), 1.0)?);
         let mut ids: Vec<_> = (1..=account_count).collect();
         rand::seq::SliceRandom::shuffle(&mut ids[..], &mut generator);
-        let mut draw_id = || ids[Distribution::<f64>::sample(&ranks, &mut generator) as usize - 1];
-        let pairs = std::iter::repeat_with(|| [draw_id(), draw_id()]);
+        let mut sample_id =
+            || ids[Distribution::<f64>::sample(&ranks, &mut generator) as usize - 1];
+        let pairs = std::iter::repeat_with(|| [sample_id(), sample_id()]);
         let pairs = pairs.filter(|[debit, credit]| debit != credit).take(Self::PAIR_COUNT);
         Ok(Self { account_pairs: pairs.collect(), payment_count: 0 })
     }

@@ -60,7 +60,7 @@ pub fn check_fragments(input: &[u8]) -> bool {
     for (id, is_lost) in is_lost.into_iter().enumerate() {
         assert!(is_delivered[id] || is_lost || is_patched || may_evict, "packet {id} is missing");
     }
-    is_delivered.iter().all(|&it| it)
+    is_delivered.iter().all(|&is_delivered| is_delivered)
 }
 
 fn build_packet(input: &mut Input<'_>, id: u8) -> Vec<u8> {

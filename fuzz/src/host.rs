@@ -176,11 +176,11 @@ impl Host {
                 checkpointer
                     .resume_job()
                     .into_iter()
-                    .for_each(|it| replica.handle_checkpointer_event(it));
+                    .for_each(|event| replica.handle_checkpointer_event(event));
             }
             Action::FinishCheckpointJob { job_id, must_rewrite } => {
                 let event = checkpointer.finish_job(job_id, must_rewrite);
-                event.into_iter().for_each(|it| replica.handle_checkpointer_event(it));
+                event.into_iter().for_each(|event| replica.handle_checkpointer_event(event));
             }
             Action::Stop(_) => return Err(Stopped),
             _ => {}

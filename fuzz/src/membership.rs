@@ -1,5 +1,5 @@
 //! The bodies that the message decoder leaves uninterpreted and that describe members: a membership,
-//! as in `Membership`, `MembershipNotice`, a `Reconfigure` entry and the superblock, and an operator's
+//! as in `Membership`, `MembershipNotification`, a `Reconfigure` entry and the superblock, and an operator's
 //! command with its result.
 
 use vsrlog_core::operator::{
@@ -35,7 +35,7 @@ pub fn check_membership(input: &[u8]) -> bool {
 fn check_invariants(membership: &Membership) {
     assert_eq!(Membership::decode(&membership.encode()).as_ref(), Some(membership));
     assert!(membership.iter_replicas().all(|id| id.to_index() < MAX_REPLICA_COUNT));
-    assert!(membership.get_electorate().iter().all(|id| membership.contains(id)));
+    assert!(membership.get_voting_set().iter().all(|id| membership.contains(id)));
     let voter_count = membership.get_voter_count();
     let (replication_quorum, view_change_quorum) =
         (membership.get_replication_quorum(), membership.get_view_change_quorum());

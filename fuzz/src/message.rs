@@ -57,7 +57,9 @@ pub fn check_packed_entries(input: &[u8]) -> bool {
     write_body_size(&mut bytes);
     seal_bytes(&mut bytes[..HEADER_SIZE]);
     limit_allocation(compute_allocation_limit(&bytes), || {
-        Message::decode(bytes.into(), CLUSTER).inspect(|it| assert_eq!(*it, original)).is_ok()
+        Message::decode(bytes.into(), CLUSTER)
+            .inspect(|message| assert_eq!(*message, original))
+            .is_ok()
     })
 }
 

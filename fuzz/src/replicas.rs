@@ -10,7 +10,7 @@ use std::time::Duration;
 use vsrlog_core::Now;
 use vsrlog_core::client::{Client, ClientAction, ClientConfig, RandomSource, ReadTarget};
 use vsrlog_core::entry::Body;
-use vsrlog_core::message::{CLIENT, Lane, Message};
+use vsrlog_core::message::{CLIENT, Message, TrafficClass};
 use vsrlog_core::operator::{MembershipChange, OperatorCommand, encode_command};
 use vsrlog_core::quorum::MemberRole;
 use vsrlog_core::types::{ClientAddress, ClientIdentity, ConnectionId, Instant};
@@ -153,14 +153,15 @@ impl Cluster<'_> {
         let now = self.now;
         self.client.handle_time(now.monotonic);
         self.collect_client_packets();
-        (0..REPLICA_COUNT).for_each(|index| self.run_host(index, |it| it.replica.handle_time(now)));
+        (0..REPLICA_COUNT)
+            .for_each(|index| self.run_host(index, |host| host.replica.handle_time(now)));
         for _ in 0..MAX_ROUND_PACKET_COUNT {
             let Some((next_hop, message)) = self.packets.pop_front() else { break };
-            let lane = message.payload.get_lane();
-            if self.isolated.is_none_or(|it| it != next_hop && it != message.sender)
+            let traffic_class = message.payload.get_traffic_class();
+            if self.isolated.is_none_or(|replica| replica != next_hop && replica != message.sender)
                 && let Some(message) = self.transmit_message(message)
                 // The transport refuses a command that belongs to another kind of connection.
-                && [Lane::FromClient, Lane::Answers, Lane::ToClient].iter().all(|&it| (lane == it) == (message.payload.get_lane() == it))
+                && [TrafficClass::FromClient, TrafficClass::Responses, TrafficClass::ToClient].iter().all(|&class| (traffic_class == class) == (message.payload.get_traffic_class() == class))
             {
                 self.deliver_message(next_hop, message);
             }
@@ -191,8 +192,8 @@ impl Cluster<'_> {
         }
         let identity = ClientIdentity::new(0, true);
         let client = ClientAddress { connection: ConnectionId(1), identity };
-        self.run_host(next_hop.to_index(), |host| match message.payload.get_lane() {
-            Lane::FromClient => host.replica.handle_client_message(client, message),
+        self.run_host(next_hop.to_index(), |host| match message.payload.get_traffic_class() {
+            TrafficClass::FromClient => host.replica.handle_client_message(client, message),
             _ => host.replica.handle_replica_message(message),
         });
     }

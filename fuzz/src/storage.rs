@@ -112,7 +112,8 @@ pub fn check_superblock(input: &[u8]) -> bool {
 /// Recomputes the checksums of a record, and those of its entries if they lie in its first block.
 fn seal_record(block: &mut [u8]) {
     let sectors = block.chunks(SECTOR_SIZE);
-    let mut content: Vec<u8> = sectors.flat_map(|it| &it[..SECTOR_CONTENT_SIZE]).copied().collect();
+    let mut content: Vec<u8> =
+        sectors.flat_map(|sector| &sector[..SECTOR_CONTENT_SIZE]).copied().collect();
     let (header, payload) = content.split_at_mut(RECORD_HEADER_SIZE);
     let payload_size = read_u32(header, RECORD_PAYLOAD_SIZE_OFFSET) as usize;
     if let Some(checksum) = payload.get_mut(..payload_size).and_then(seal_entries) {

@@ -8,6 +8,6 @@
 
 **Fix.** A heartbeat names the head of the checkpoint that its sender fetches. A replica whose log contains that entry commits it.
 
-**Test.** `only_holder_of_entries_learns_of_their_commit_from_the_new_primary`.
+**Test.** `only_source_of_entries_learns_of_their_commit_from_the_new_primary`.
 
 **Cost.** 40 bytes per heartbeat.

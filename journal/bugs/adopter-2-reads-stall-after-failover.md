@@ -7,4 +7,4 @@
 - **Fix:** The notice of a new view, or of an excluded replica, restarts each read that no recommended replica has, and ends the polls at an excluded one. A read or poll that reports progress stays.
   A later attempt at an excluded replica hardly delays the next one.
 - **Rejected:** Never asking an excluded replica left 2 of 144 stalls, because the retry can precede the notice. A client with an outdated recommendation could also never reach the others.
-- **Tests:** `read_that_was_retried_at_the_crashed_primary_moves_at_the_notice_of_the_next_view`, `rejected_read_does_not_wait_for_a_replica_that_is_not_recommended`, `poll_ends_when_its_replica_is_no_longer_recommended`.
+- **Tests:** `read_that_was_retried_at_the_crashed_primary_moves_at_the_notification_of_the_next_view`, `rejected_read_does_not_wait_for_a_replica_that_is_not_recommended`, `poll_ends_when_its_replica_is_no_longer_recommended`.

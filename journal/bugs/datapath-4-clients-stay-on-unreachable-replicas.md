@@ -6,6 +6,6 @@
 
 **Fix.** The topology records which replicas have answered a probe in the last 3 s. A client that may not survey, and is connected to none of them, dials one.
 
-**Test.** `clients_move_to_the_only_replica_that_answers_the_survey_of_another`.
+**Test.** `clients_move_to_the_only_replica_that_answers_the_probe_round_of_another`.
 
 **Cost.** That connection stays for up to two minutes.

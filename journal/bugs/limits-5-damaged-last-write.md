@@ -7,7 +7,7 @@
   acknowledged record thus keeps its ops in the vote, and the view change waits for an intact copy. A torn write has no
   marker, and is discarded as before.
 - **Tests:** `damage_to_the_last_completed_write_keeps_the_head`,
-  `s03_cluster_waits_for_a_commit_that_is_damaged_in_the_last_write_of_two_holders`.
+  `s03_cluster_waits_for_a_commit_that_is_damaged_in_the_last_write_of_two_sources`.
 - **Cost:** one more synchronous write of 4 KiB per group commit, before the acknowledgement, and disk format version 3.
   The marker takes no space. Wrong bytes in both the record and its marker still count as a rollback.
   [Sector stamps](../sector-stamps.md) later removed the second write from most commits.

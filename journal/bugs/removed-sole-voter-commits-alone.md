@@ -7,6 +7,6 @@
 - **Result:** The same script lost 195 records in its first restore before the fix, and got no acknowledgment in five restores after it.
 - **Rejected:** A list in the membership of those that once were a quorum would spare other clusters the packets, and survive the reuse of an id. But it changes the superblock, the checkpoint
   and the backup catalog, and is empty for a cluster that grew under an earlier release. An ordinary link costs two connections and 20 to 100 packets/s.
-- **Tests:** `restored_sole_voter_does_not_serve_after_its_removal`, `only_a_removal_notice_of_a_later_epoch_prevents_a_view`, `notices_go_to_known_addresses_without_a_linked_peer`.
+- **Tests:** `restored_sole_voter_does_not_serve_after_its_removal`, `only_a_removal_notification_of_a_later_epoch_prevents_a_view`, `notices_go_to_known_addresses_without_a_linked_peer`.
 - **Cost:** For each member and removed address, 6 packets and 7.4 kB per second without end, and a DNS lookup about every second for a host name.
 - **Limits:** No notice is sent once the id is reused, or by a restarted member whose file lacks the entry.

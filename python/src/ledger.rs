@@ -105,22 +105,22 @@ pub(crate) fn create_transfers(
 ) -> PyResult<Operation> {
     let item_size = if has_optional_fields { size_of::<Transfer>() } else { PLAIN_TRANSFER_SIZE };
     let transfers = extract_batch(batch, item_size, |item| {
-        let mut it = Transfer::default();
+        let mut transfer = Transfer::default();
         (
-            it.id,
-            it.debit_account_id,
-            it.credit_account_id,
-            it.amount,
-            it.ledger,
-            it.code,
-            it.flags,
-            it.pending_id,
-            it.reference,
-            it.user_data,
-            it.timeout_s,
-            it.value_date,
+            transfer.id,
+            transfer.debit_account_id,
+            transfer.credit_account_id,
+            transfer.amount,
+            transfer.ledger,
+            transfer.code,
+            transfer.flags,
+            transfer.pending_id,
+            transfer.reference,
+            transfer.user_data,
+            transfer.timeout_s,
+            transfer.value_date,
         ) = item.extract()?;
-        Ok(it)
+        Ok(transfer)
     })?;
     let ledger = &session.get_clients()?.ledger;
     Ok(start_operation(batch.py(), size_of_val(&*transfers), || {

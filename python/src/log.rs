@@ -124,7 +124,9 @@ pub(crate) fn find_offset(session: &Session, consumer: String) -> PyResult<Opera
 pub(crate) fn list_offsets(session: &Session) -> PyResult<Operation> {
     let log = session.get_clients()?.log.clone();
     Ok(Operation::new(async move { log.list_offsets().await }, |offsets, _| {
-        Vec::from_iter(offsets.into_iter().map(|(name, it)| (name, convert_position(it))))
+        Vec::from_iter(
+            offsets.into_iter().map(|(name, position)| (name, convert_position(position))),
+        )
     }))
 }
 

@@ -69,9 +69,15 @@ pub(crate) fn get_trial_balance(
     Ok(Operation::new(
         get_reader(session, replica)?.get_trial_balance(OpNumber(op)),
         |ledgers, _| {
-            let convert_ledger = |it: LedgerTotals| {
-                let totals: TotalsRow = zerocopy::transmute!(it.totals);
-                (it.ledger, it.account_count, totals, it.debit_balances, it.credit_balances)
+            let convert_ledger = |ledger_totals: LedgerTotals| {
+                let totals: TotalsRow = zerocopy::transmute!(ledger_totals.totals);
+                (
+                    ledger_totals.ledger,
+                    ledger_totals.account_count,
+                    totals,
+                    ledger_totals.debit_balances,
+                    ledger_totals.credit_balances,
+                )
             };
             Vec::from_iter(ledgers.into_iter().map(convert_ledger))
         },

@@ -92,7 +92,7 @@ pub(crate) fn subscribe_to_records(
     }
     Ok(Subscription::new(
         subscription,
-        |it| it.get_position().op,
+        |subscription| subscription.get_position().op,
         |source| {
             let future = fetch_from(source, vsrlog::Subscription::next_batch);
             Operation::new(future, convert_records)
@@ -160,8 +160,9 @@ pub(crate) fn convert_transfer(item: ExportedTransfer) -> ExportedRow {
     } = item.transfer;
     let amounts = (item.amounts.posted, item.amounts.held, item.amounts.released);
     let known = (!item.lost_fields.accounts).then_some(item.transfer);
-    let (debit_id, credit_id) = known.map(|it| (it.debit_account_id, it.credit_account_id)).unzip();
-    let (ledger, flags) = known.map(|it| (it.ledger, it.flags)).unzip();
+    let (debit_id, credit_id) =
+        known.map(|transfer| (transfer.debit_account_id, transfer.credit_account_id)).unzip();
+    let (ledger, flags) = known.map(|transfer| (transfer.ledger, transfer.flags)).unzip();
     let timestamp_ns = (!item.lost_fields.timestamp).then_some(item.timestamp_ns);
     let row = (
         id, debit_id, credit_id, amount, ledger, code, flags, pending_id, reference, user_data,

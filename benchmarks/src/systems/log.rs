@@ -61,7 +61,8 @@ pub(super) fn start_replicas(
 }
 
 pub(super) fn find_primary(config: &Config, client: &Client) -> anyhow::Result<usize> {
-    let is_primary = |id| client.get_status(id).wait().is_ok_and(|it| it.role == Role::Primary);
+    let is_primary =
+        |id| client.get_status(id).wait().is_ok_and(|status| status.role == Role::Primary);
     config.iter_replica_ids().position(is_primary).context("no replica is the primary")
 }
 

@@ -72,7 +72,8 @@ fn join_addresses(
     addresses: &[SocketAddr],
     format_address: impl Fn(usize, &SocketAddr) -> String,
 ) -> String {
-    let entries = addresses.iter().enumerate().map(|(index, it)| format_address(index, it));
+    let entries =
+        addresses.iter().enumerate().map(|(index, address)| format_address(index, address));
     entries.collect::<Vec<_>>().join(",")
 }
 

@@ -27,7 +27,8 @@ pub(super) struct TigerBeetle {
 
 impl TigerBeetle {
     pub(super) fn start(cluster: &mut Cluster, arguments: &Arguments) -> anyhow::Result<Self> {
-        let addresses = join_addresses(&cluster.allocate_addresses()?, |_, it| it.to_string());
+        let addresses =
+            join_addresses(&cluster.allocate_addresses()?, |_, address| address.to_string());
         let replica_count = cluster.get_replica_count();
         for replica in 0..replica_count {
             let mut command = cluster.create_command();
@@ -43,7 +44,8 @@ impl TigerBeetle {
             cluster.spawn_process(replica, command)?;
         }
         // The client has no timeout, so it would wait forever for replicas that failed to start.
-        (0..replica_count).try_for_each(|it| cluster.wait_for_output(it, VIEW_START_MARKER))?;
+        (0..replica_count)
+            .try_for_each(|index| cluster.wait_for_output(index, VIEW_START_MARKER))?;
         let sessions = Sessions::connect(arguments.clients, || {
             let client = Client::new(CLUSTER_ID, &addresses)?;
             // The first request registers the session.

@@ -56,8 +56,9 @@ impl Ultima {
                 }
                 cluster.spawn_process(replica, command)?;
             }
-            (0..nodes.len())
-                .try_for_each(|it| cluster.wait_for_output(it, &format!("m12_gate {role} ")))?;
+            (0..nodes.len()).try_for_each(|index| {
+                cluster.wait_for_output(index, &format!("m12_gate {role} "))
+            })?;
         }
         let config = RemoteConfig {
             app_id: APPLICATION_ID.to_owned(),
@@ -123,7 +124,7 @@ pub(crate) fn measure_shared_memory(
     duration: Duration,
 ) -> anyhow::Result<Measurement> {
     #[derive(serde::Deserialize)]
-    struct Figures {
+    struct Metrics {
         responses_per_sec: f64,
         p50_ms: f64,
         p99_ms: f64,
@@ -136,7 +137,7 @@ pub(crate) fn measure_shared_memory(
     let output =
         cluster.run_command(command.arg(format!("--secs={}", duration.as_secs().max(1))))?;
     let line = output.lines().find_map(|line| line.strip_prefix("RESULT "));
-    let Figures { responses_per_sec, p50_ms, p99_ms, lost } =
+    let Metrics { responses_per_sec, p50_ms, p99_ms, lost } =
         serde_json::from_str(line.with_context(|| format!("{command:?} printed no RESULT"))?)?;
     ensure!(lost == 0, "{command:?} lost {lost} requests");
     Ok(Measurement { items_per_s: responses_per_sec, p50_ms, p99_ms, gap_ms: None })

@@ -46,14 +46,15 @@ struct SampledLog {
 impl SampledLog {
     /// Returns at least the lines that were written from `start` to `end`.
     fn read_lines(&self, start: Instant, end: Instant) -> Result<Vec<String>> {
-        let start_size = self.sizes.iter().rfind(|it| it.0 <= start).map_or(0, |it| it.1);
+        let start_size =
+            self.sizes.iter().rfind(|(time, _)| *time <= start).map_or(0, |(_, size)| *size);
         // The sample that first includes a line can be arbitrarily late.
-        let end_sample = self.sizes.iter().find(|it| it.0 >= end).or(self.sizes.last());
-        let end_size = end_sample.map_or(0, |it| it.1);
+        let end_sample = self.sizes.iter().find(|(time, _)| *time >= end).or(self.sizes.last());
+        let end_size = end_sample.map_or(0, |(_, size)| *size);
         let mut bytes = vec![0; (end_size - start_size) as usize];
         if !bytes.is_empty() {
             let result =
-                File::open(&self.path).and_then(|it| it.read_exact_at(&mut bytes, start_size));
+                File::open(&self.path).and_then(|file| file.read_exact_at(&mut bytes, start_size));
             result.with_context(|| format!("cannot read {}", self.path.display()))?;
         }
         Ok(String::from_utf8_lossy(&bytes).lines().map(str::to_owned).collect())
@@ -86,7 +87,7 @@ impl Evidence {
     pub(crate) fn record_log_sizes(&self) {
         for SampledLog { path, sizes, .. } in self.logs.lock().unwrap().iter_mut() {
             let size = path.metadata().map_or(0, |metadata| metadata.len());
-            if sizes.last().map_or(0, |it| it.1) < size {
+            if sizes.last().map_or(0, |(_, size)| *size) < size {
                 sizes.push((Instant::now(), size));
             }
         }

@@ -46,9 +46,9 @@ pub(crate) fn convert_to_payment(
     account_count: u32,
     rng: &mut Rng,
 ) -> Transfer {
-    let mut draw_account_id = || create_account(rng.u32(get_payment_indexes(account_count))).id;
+    let mut sample_account_id = || create_account(rng.u32(get_payment_indexes(account_count))).id;
     (transfer.debit_account_id, transfer.credit_account_id) =
-        (draw_account_id(), draw_account_id());
+        (sample_account_id(), sample_account_id());
     transfer.flags |= match rng.u8(..20) {
         0..8 => Transfer::PENDING,
         8..10 => Transfer::POST_PENDING,

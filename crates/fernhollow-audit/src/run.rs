@@ -17,7 +17,7 @@ use crate::{get_unix_time, print_event};
 /// A checker that falls this far behind slows the load down.
 const MAX_QUEUED_EVENT_COUNT: usize = 1 << 16;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
-const TRANSFER_COUNT_FIGURE: &str = "transfers executed";
+const TRANSFER_COUNT_METRIC: &str = "transfers executed";
 
 #[derive(Clone, Debug, clap::Args)]
 pub(crate) struct RunOptions {
@@ -133,7 +133,7 @@ impl Run {
             report.add_count(name, *count);
         }
         if let Ok(duration) = &load_duration {
-            let rate = report.get_figure(TRANSFER_COUNT_FIGURE) as f64 / duration.as_secs_f64();
+            let rate = report.get_metric(TRANSFER_COUNT_METRIC) as f64 / duration.as_secs_f64();
             report.add_count("transfers executed per second", rate as u64);
             report.add_count("seconds of load", duration.as_secs());
         }
@@ -166,7 +166,7 @@ fn check_events(
             is_aborted.send_replace(true);
         }
         if is_barrier && progress_time.elapsed() > PROGRESS_INTERVAL {
-            let count = checker.get_report().get_figure(TRANSFER_COUNT_FIGURE);
+            let count = checker.get_report().get_metric(TRANSFER_COUNT_METRIC);
             print_event(format_args!("checked {count} transfers"));
             progress_time = Instant::now();
         }

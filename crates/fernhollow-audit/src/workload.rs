@@ -39,8 +39,8 @@ pub(crate) fn get_account_index(id: u128) -> u32 {
     id as u32 - 1
 }
 
-/// Draws an account id with a log-uniform index, which approximates a Zipf exponent of 1.
-pub(crate) fn draw_account_id(rng: &mut Rng, account_count: u32) -> u128 {
+/// Samples an account id with a log-uniform index, which approximates a Zipf exponent of 1.
+pub(crate) fn sample_account_id(rng: &mut Rng, account_count: u32) -> u128 {
     let fraction = f64::from(rng.u32(..)) / 2f64.powi(32);
     let number = (f64::from(account_count) + 1.0).powf(fraction) as u32;
     create_account(number.clamp(1, account_count) - 1).id
@@ -103,8 +103,8 @@ impl BatchSeed {
         let is_linked = self.number.is_multiple_of(4) && rng.u8(..3) == 0;
         let transfer = Transfer {
             id,
-            debit_account_id: draw_account_id(&mut rng, account_count),
-            credit_account_id: draw_account_id(&mut rng, account_count),
+            debit_account_id: sample_account_id(&mut rng, account_count),
+            credit_account_id: sample_account_id(&mut rng, account_count),
             amount: rng.u64(1..=1_000),
             ledger: 1,
             code: 0,

@@ -26,14 +26,14 @@ fn every_promise_holds_under_every_fault() {
         [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
     assert!(output.status.success(), "{events}\n{report}");
     assert_eq!(report.matches("faults: ").count(), 25, "{report}");
-    for figure in [
+    for metric in [
         "writes acknowledged",
         "reads, linearizable",
         "Subscription ops",
         "Export ops",
         "holds expired",
     ] {
-        assert!(report.contains(figure), "the report lacks `{figure}`:\n{report}");
+        assert!(report.contains(metric), "the report lacks `{metric}`:\n{report}");
     }
 }
 

@@ -25,7 +25,7 @@ struct Arguments {
     /// The default leaves almost a whole checkpoint interval to replay.
     #[arg(long, default_value_t = 18_000_000)]
     transfers: u64,
-    /// Each id's time precedes the current time by a uniform draw up to this.
+    /// Each id's time precedes the current time by a uniform sample up to this.
     #[arg(long, default_value_t = 0)]
     id_delay_ms: u64,
     /// The time between a kill and the next start.

@@ -133,14 +133,18 @@ impl Serialize for ExportedTransfer {
         object
             .serialize_field("timestamp_ns", &(!lost_fields.timestamp).then_some(timestamp_ns))?;
         object.serialize_field("id", &Text(transfer.id))?;
-        object
-            .serialize_field("debit_account_id", &accounts.map(|it| Text(it.debit_account_id)))?;
-        object
-            .serialize_field("credit_account_id", &accounts.map(|it| Text(it.credit_account_id)))?;
+        object.serialize_field(
+            "debit_account_id",
+            &accounts.map(|transfer| Text(transfer.debit_account_id)),
+        )?;
+        object.serialize_field(
+            "credit_account_id",
+            &accounts.map(|transfer| Text(transfer.credit_account_id)),
+        )?;
         object.serialize_field("amount", &transfer.amount)?;
-        object.serialize_field("ledger", &accounts.map(|it| it.ledger))?;
+        object.serialize_field("ledger", &accounts.map(|transfer| transfer.ledger))?;
         object.serialize_field("code", &transfer.code)?;
-        object.serialize_field("flags", &accounts.map(|it| it.flags))?;
+        object.serialize_field("flags", &accounts.map(|transfer| transfer.flags))?;
         object.serialize_field("result", &result.map(TransferResult::get_name))?;
         if !self.is_plain() {
             object.serialize_field("pending_id", &Text(transfer.pending_id))?;

@@ -164,8 +164,10 @@ async fn export_yields_each_decision_once_across_a_restart_of_the_primary() {
     client.get_log_client().submit("not a ledger request").await.unwrap();
     let second = client.create_transfers(&[failed, valid, later]).await.unwrap();
     exported.extend(collect_transfers(&mut export, 1).await);
-    let actual: Vec<_> =
-        exported.iter().map(|it| (it.op, it.item_index, it.transfer, it.result)).collect();
+    let actual: Vec<_> = exported
+        .iter()
+        .map(|transfer| (transfer.op, transfer.item_index, transfer.transfer, transfer.result))
+        .collect();
     let expected = [
         (first.op, 1, valid, Some(Ok)),
         (first.op, 4, failed, Some(AmountMustNotBeZero)),
@@ -274,7 +276,12 @@ async fn long_history_is_exported_and_summed_across_checkpoints_and_a_trimmed_lo
         let reader = client.with_read_replica(replica);
         let exported =
             collect_transfers(&mut reader.export_transfers(OpNumber(1)), expected.len()).await;
-        assert!(exported.iter().map(|&it| TransferState::from(it)).eq(expected.iter().copied()));
+        assert!(
+            exported
+                .iter()
+                .map(|&transfer| TransferState::from(transfer))
+                .eq(expected.iter().copied())
+        );
         for expected in &balances {
             assert!(
                 reader.lookup_accounts_at(expected.op, &ids).await.unwrap().results
@@ -318,7 +325,8 @@ async fn deletion_executes_before_a_later_write_without_being_awaited() {
     let first = operator.create_transfers(&transfers[..1]).await.unwrap();
     let deletion = operator.delete_history(first.op + 1);
     let second = operator.create_transfers(&transfers[1..]).await.unwrap();
-    let states = client.lookup_transfers(&transfers.map(|it| it.id)).await.unwrap().results;
+    let states =
+        client.lookup_transfers(&transfers.map(|transfer| transfer.id)).await.unwrap().results;
     assert_eq!(states, [TransferState::Deleted, build_state(&second, 0, transfers[1])]);
     assert!(deletion.await.unwrap());
 }
@@ -408,8 +416,8 @@ async fn isolated_replica_neither_sums_nor_exports_deleted_transfers() {
 fn start_emulated_cluster() -> (TestCluster<Ledger>, Emulator) {
     let mut cluster = TestCluster::create(3, || Ledger::new().unwrap()).unwrap();
     let replicas = &mut cluster.get_config_mut().replicas;
-    replicas.iter_mut().for_each(|it| it.listen_address = Some(it.address.clone()));
-    let addresses = replicas.iter().map(|it| it.address.parse().unwrap()).collect();
+    replicas.iter_mut().for_each(|config| config.listen_address = Some(config.address.clone()));
+    let addresses = replicas.iter().map(|config| config.address.parse().unwrap()).collect();
     let config = EmulatorConfig { thread_count: 1, ..EmulatorConfig::new(addresses, 1, 1) };
     let emulator = Emulator::start_threads(config, &Rules::default()).unwrap();
     let set_addresses = |config: &mut Config, node| {
@@ -444,7 +452,7 @@ async fn isolated_replica_does_not_deny_an_account_that_the_quorum_has_created()
     let states = reader.lookup_accounts_at(op, &[2, 3]).await.unwrap().results;
 
     assert!(cluster.get_replica(replica).get_status().applied_op < creation_op);
-    let ids: Vec<_> = states.iter().map(|state| state.map(|it| it.account.id)).collect();
+    let ids: Vec<_> = states.iter().map(|state| state.map(|state| state.account.id)).collect();
     assert_eq!(ids, [Some(2), None]);
 }
 

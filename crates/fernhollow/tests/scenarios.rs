@@ -150,7 +150,7 @@ fn run_with_arguments(
     assert!(get_count(&report, "/processors/core_count") > 0);
     let replica_count = Scenario::load(&path).unwrap().replicas;
     let replica_count =
-        report["scaled"]["max_replicas"].as_u64().map_or(replica_count, |it| it as usize);
+        report["scaled"]["max_replicas"].as_u64().map_or(replica_count, |count| count as usize);
     let replica_cores = report["processors"]["replica_cores"].as_array().unwrap();
     assert!(replica_cores.len() >= replica_count && replica_cores.iter().any(|cores| cores != 0.0));
     assert!(get_count(&report, "/coverage/accepted_transfers") > 0);

@@ -55,7 +55,8 @@ pub(crate) fn append_records(session: &Arc<Session>, request: Request<'_>) -> Ca
 }
 
 pub(crate) fn append_after(session: &Arc<Session>, request: Request<'_>) -> CallResult {
-    let expected_last = Some(request.get_position()).filter(|it| *it != Position::default());
+    let expected_last =
+        Some(request.get_position()).filter(|position| *position != Position::default());
     let call = session.log.append_after(expected_last, split_records(request.items)?);
     Ok(convert_call(call, Output::from_position))
 }

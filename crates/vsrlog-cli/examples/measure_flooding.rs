@@ -91,9 +91,9 @@ fn run_flood(config: &Config, mode: &str, primary: ReplicaId) -> ! {
         if mode == "small requests" { (64, WINDOW_COUNT, 16) } else { (250_000, 128, 1) };
     let (body, nonce) = (create_append(size), u128::from(std::process::id()) << 64);
     let sessions: Vec<_> =
-        (0..session_count).map(|it| flooder.register_session(nonce + it)).collect();
+        (0..session_count).map(|index| flooder.register_session(nonce + index)).collect();
     for (number, session) in
-        (1..=window_count).flat_map(|it| sessions.iter().map(move |&s| (it, s)))
+        (1..=window_count).flat_map(|number| sessions.iter().map(move |&s| (number, s)))
     {
         flooder.send_request(session, number, 0, &body);
     }

@@ -26,7 +26,9 @@ const UNKNOWN_NAME_MESSAGES: [&str; 4] = [
 pub(crate) fn probe_address(address: &str, timeout: Duration) -> io::Result<bool> {
     // Replicas and clients also select the lowest address.
     let target = match address.to_socket_addrs() {
-        Err(error) if UNKNOWN_NAME_MESSAGES.iter().any(|it| error.to_string().ends_with(it)) => {
+        Err(error)
+            if UNKNOWN_NAME_MESSAGES.iter().any(|message| error.to_string().ends_with(message)) =>
+        {
             None
         }
         targets => targets?.min(),

@@ -183,9 +183,17 @@ fn run_create<S: StateMachine>(
 
 /// Returns the value for [`BackupOptions::trimmed_ops`].
 fn list_trimmed_ops(status: &ClusterStatus) -> Vec<(ReplicaId, Option<OpNumber>)> {
-    let latest = status.iter_statuses().map(|it| &it.membership).max_by_key(|it| it.get_epoch());
-    let find_op = |id| status.iter_statuses().find(|it| it.id == id).map(|it| it.trimmed_op);
-    latest.iter().flat_map(|it| it.iter_replicas()).map(|id| (id, find_op(id))).collect()
+    let latest = status
+        .iter_statuses()
+        .map(|status| &status.membership)
+        .max_by_key(|membership| membership.get_epoch());
+    let find_op =
+        |id| status.iter_statuses().find(|status| status.id == id).map(|status| status.trimmed_op);
+    latest
+        .iter()
+        .flat_map(|membership| membership.iter_replicas())
+        .map(|id| (id, find_op(id)))
+        .collect()
 }
 
 /// Returns a committed op that is at least every op that was acknowledged before this call, and its

@@ -102,7 +102,10 @@ fn format_summary(log: &LogReader) -> String {
             ("replica", identity.replica.to_string()),
             ("epoch", identity.membership.get_epoch().to_string()),
             ("members", format_list(identity.membership.iter_replicas())),
-            ("zones", format_list(identity.membership.get_members().iter().map(|it| it.zone))),
+            (
+                "zones",
+                format_list(identity.membership.get_members().iter().map(|member| member.zone)),
+            ),
             ("voters", format_list(identity.membership.get_voters().iter())),
             ("state machine version", identity.membership.get_version().to_string()),
         ],
@@ -184,8 +187,10 @@ fn list_problems(verification: &Verification, log: &LogReader) -> Vec<String> {
         (!items.is_empty()).then(|| format!("damaged {noun}: {list}{suffix}"))
     };
     let ops = damaged_ops.iter().map(|ops| format!("{} to {}", ops.start(), ops.end()));
-    let segments =
-        history.damaged_segments.iter().map(|it| format!("{} to {}", it.start(), it.end()));
+    let segments = history
+        .damaged_segments
+        .iter()
+        .map(|range| format!("{} to {}", range.start(), range.end()));
     let uncopied_count = history.uncopied_segment_count;
     let (trimmed_op, checkpoint_op) = (log.get_trimmed_op(), log.get_checkpoint().head.op);
     let problems = [

@@ -55,30 +55,35 @@ pub(crate) fn run_command<S: StateMachine>(
 ) -> anyhow::Result<()> {
     let config = arguments.config.load_config()?;
     let timeout = Duration::from_millis(arguments.timeout_ms.into());
-    let configured = config.iter_replicas().map(|(id, it)| (id, it.address.clone())).collect();
+    let configured =
+        config.iter_replicas().map(|(id, config)| (id, config.address.clone())).collect();
     check_replicas_are_stopped(&configured, timeout)?;
     let restore_state = create_restorer(create_state_machine);
-    let mut survivors = Survivors::read_directories_with_stores(
+    let mut source_directories = Survivors::read_directories_with_stores(
         &config,
         &arguments.data_directories,
         restore_state,
     )?
     .with_state_machine::<S>()
     .with_skipped_ops(arguments.skip_ops.clone());
-    check_replicas_are_stopped(&(&survivors.list_member_addresses() - &configured), timeout)?;
-    let locations = arguments.layout.to_locations(Some(survivors.list_locations()))?;
-    std::io::stdout().write_all(format_report(&survivors).as_bytes())?;
-    let op = survivors.get_selected().1.op;
+    check_replicas_are_stopped(
+        &(&source_directories.list_member_addresses() - &configured),
+        timeout,
+    )?;
+    let locations = arguments.layout.to_locations(Some(source_directories.list_locations()))?;
+    std::io::stdout().write_all(format_report(&source_directories).as_bytes())?;
+    let op = source_directories.get_selected().1.op;
     ensure!(
-        !survivors.may_lose_requests() || arguments.accept_loss_after_op == Some(op.0),
+        !source_directories.may_lose_requests() || arguments.accept_loss_after_op == Some(op.0),
         "nothing was created; add further data directories, or pass --accept-loss-after-op {op}"
     );
     if arguments.allow_history_loss {
-        survivors = survivors.with_history_loss_allowed();
+        source_directories = source_directories.with_history_loss_allowed();
     }
     install_progress_logger();
-    let new_config =
-        survivors.create_cluster(&arguments.directory, &locations).map_err(explain_lost_segment)?;
+    let new_config = source_directories
+        .create_cluster(&arguments.directory, &locations)
+        .map_err(explain_lost_segment)?;
     print_new_cluster(&arguments.directory, &new_config)
 }
 
@@ -88,10 +93,11 @@ fn check_replicas_are_stopped(
     timeout: Duration,
 ) -> anyhow::Result<()> {
     let results: Vec<_> = std::thread::scope(|scope| {
-        let threads =
-            replicas.iter().map(|(_, it)| scope.spawn(move || probe_address(it, timeout)));
+        let threads = replicas
+            .iter()
+            .map(|(_, address)| scope.spawn(move || probe_address(address, timeout)));
         let threads: Vec<_> = threads.collect();
-        threads.into_iter().map(|it| it.join().expect("a probe does not panic")).collect()
+        threads.into_iter().map(|handle| handle.join().expect("a probe does not panic")).collect()
     });
     let mut running = Vec::new();
     for ((id, address), result) in replicas.iter().zip(results) {
@@ -108,22 +114,22 @@ fn check_replicas_are_stopped(
     Ok(())
 }
 
-fn format_report(survivors: &Survivors) -> String {
+fn format_report(source_directories: &Survivors) -> String {
     let mut rows = vec![create_header("REPLICA DIRECTORY COMPLETE INTACT_UP_TO")];
-    for survivor in survivors.get_survivors() {
-        let head = survivor.restorable_head;
+    for source_directory in source_directories.get_survivors() {
+        let head = source_directory.restorable_head;
         rows.push(vec![
-            survivor.replica.to_string(),
-            survivor.data_directory.display().to_string(),
-            if survivor.is_complete { "yes" } else { "no" }.to_owned(),
-            head.map_or("nothing".to_owned(), |it| {
-                format!("{} of view {}", format_head(&it), it.view)
+            source_directory.replica.to_string(),
+            source_directory.data_directory.display().to_string(),
+            if source_directory.is_complete { "yes" } else { "no" }.to_owned(),
+            head.map_or("nothing".to_owned(), |head| {
+                format!("{} of view {}", format_head(&head), head.view)
             }),
         ]);
     }
-    let (selected, head) = survivors.get_selected();
-    let (head, required_count) = (format_head(&head), survivors.get_required_count());
-    let loss = if survivors.may_lose_requests() {
+    let (selected, head) = source_directories.get_selected();
+    let (head, required_count) = (format_head(&head), source_directories.get_required_count());
+    let loss = if source_directories.may_lose_requests() {
         format!(
             "Fewer than {required_count} directories of voters are complete, so acknowledged requests may be \
              lost: any after {head}, and any that a later view put in place of this log's last entries."

@@ -108,7 +108,9 @@ pub(crate) fn run_command(command: &Command) -> anyhow::Result<()> {
         Command::Add { common, .. }
         | Command::Replace { common, .. }
         | Command::SetRollbackTolerance { common, .. } => common,
-        Command::Remove(it) | Command::Promote(it) | Command::Demote(it) => &it.common,
+        Command::Remove(selection) | Command::Promote(selection) | Command::Demote(selection) => {
+            &selection.common
+        }
     };
     let config = arguments.client.config.load_config()?;
     arguments.client.run_with_config(&config.to_operator_config(), async |client| {
@@ -153,13 +155,13 @@ impl Operator<'_> {
             Command::Replace { id, location, .. } => {
                 self.replace_member(ReplicaId(*id), location).await
             }
-            Command::Remove(it) => self.remove_members(&it.list_ids()).await,
-            Command::Promote(it) => self.change_voters(&it.list_ids(), &[]).await,
+            Command::Remove(selection) => self.remove_members(&selection.list_ids()).await,
+            Command::Promote(selection) => self.change_voters(&selection.list_ids(), &[]).await,
             Command::SetRollbackTolerance { count, .. } => {
                 self.membership = self.client.set_rollback_tolerance(*count).await?;
                 Ok(())
             }
-            Command::Demote(it) => self.change_voters(&[], &it.list_ids()).await,
+            Command::Demote(selection) => self.change_voters(&[], &selection.list_ids()).await,
         }
     }
 
@@ -185,7 +187,10 @@ impl Operator<'_> {
         }
         let zone = (location.zone.or(existing.map(|member| member.zone)))
             .or(replaced.and_then(|id| membership.find_zone(id)))
-            .or(members.iter().all(|it| it.zone == members[0].zone).then_some(members[0].zone))
+            .or(members
+                .iter()
+                .all(|member| member.zone == members[0].zone)
+                .then_some(members[0].zone))
             .context("the cluster has several zones; pass --zone")?;
         let listen_address = location.listen_address.clone();
         let location = ReplicaLocation { listen_address, ..ReplicaLocation::new(address, zone) };

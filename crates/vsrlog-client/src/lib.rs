@@ -24,7 +24,9 @@ pub mod random;
 
 pub use bytes::Bytes;
 pub use vsrlog_core::client::{CallError, ClientConfig, Execution, Reply};
-pub use vsrlog_core::message::{RejectionReason, Role, Standing, ViewChangeReason};
+pub use vsrlog_core::message::{
+    RecoveryState as Standing, RejectionReason, Role, ViewChangeReason,
+};
 pub use vsrlog_core::operator::{ChangeRefusal, OperatorError};
 pub use vsrlog_core::quorum::{Durability, InvalidMembership, Member, MemberRole, Membership};
 pub use vsrlog_core::typed::{

@@ -63,7 +63,7 @@ impl Location {
             return Err(format!("the URL has no bucket name, expected {scheme}://BUCKET/PREFIX"));
         }
         if let Some((_, endpoint)) = url.query_pairs().find(|(key, _)| key == "endpoint")
-            && !Url::parse(&endpoint).is_ok_and(|it| ["http", "https"].contains(&it.scheme()))
+            && !Url::parse(&endpoint).is_ok_and(|url| ["http", "https"].contains(&url.scheme()))
         {
             return Err("the URL's endpoint is invalid, expected http[s]://HOST[:PORT]".to_owned());
         }

@@ -38,7 +38,7 @@ impl Resolver {
         }
         let mut lookups = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         let is_old =
-            |lookup: &Lookup| lookup.ended_at.is_some_and(|it| it.elapsed() >= LOOKUP_INTERVAL);
+            |lookup: &Lookup| lookup.ended_at.is_some_and(|time| time.elapsed() >= LOOKUP_INTERVAL);
         if lookups.get(name).is_none_or(is_old) {
             let (resolver, owned_name) = (self.clone(), name.to_owned());
             let thread = std::thread::Builder::new().name("vsr-resolve".to_owned());

@@ -6,7 +6,7 @@ use vsrlog_core::types::Checksum;
 
 /// Asks the operating system for 128 random bits. A generator in the process, such as that of
 /// `rand::random`, gives the same numbers to all children of a `fork`.
-pub fn draw_unique_number() -> u128 {
+pub fn generate_unique_number() -> u128 {
     let mut bytes = [0; 16];
     getrandom::fill(&mut bytes).expect("the system has a random number generator");
     mix_wall_time(bytes)
@@ -14,7 +14,8 @@ pub fn draw_unique_number() -> u128 {
 
 /// Two runs of a machine's memory image get the same `random_bytes` until the kernel reseeds its generator.
 fn mix_wall_time(random_bytes: [u8; 16]) -> u128 {
-    let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_else(|it| it.duration());
+    let time =
+        SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_else(|error| error.duration());
     zerocopy::transmute!(Checksum::compute_salted(time.as_nanos() as u64, &random_bytes))
 }
 
@@ -25,9 +26,9 @@ mod tests {
     /// A read id has 63 bits of the low half.
     #[test]
     fn repeated_random_bytes_give_another_read_id() {
-        let draw_read_id = || mix_wall_time([7; 16]) as u64 >> 1;
-        let (first_id, time) = (draw_read_id(), SystemTime::now());
+        let generate_read_id = || mix_wall_time([7; 16]) as u64 >> 1;
+        let (first_id, time) = (generate_read_id(), SystemTime::now());
         while SystemTime::now() == time {}
-        assert_ne!(draw_read_id(), first_id);
+        assert_ne!(generate_read_id(), first_id);
     }
 }

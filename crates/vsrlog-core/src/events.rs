@@ -78,7 +78,7 @@ impl EventSummary {
         query: &EventQuery,
         events: impl Iterator<Item = Result<impl Borrow<StoredEvent>, E>>,
     ) -> Result<Vec<u8>, E> {
-        if let Some((op, _)) = self.last_dropped_position.filter(|&it| it >= query.from) {
+        if let Some((op, _)) = self.last_dropped_position.filter(|&dropped| dropped >= query.from) {
             return Ok(encode_message(&EventAnswer::Trimmed { first_op: op + 1 }));
         }
         let (mut matches, mut scanned_bytes, mut next_position) = (Vec::new(), 0, None);
@@ -171,7 +171,7 @@ impl Events {
     pub fn answer_query(&self, query: &[u8]) -> Option<Vec<u8>> {
         let query: EventQuery = decode_message(query)?;
         let events =
-            self.events.range(self.events.partition_point(|it| it.position < query.from)..);
+            self.events.range(self.events.partition_point(|event| event.position < query.from)..);
         self.summary.answer_query(&query, events.map(Ok::<_, Infallible>)).ok()
     }
 }

@@ -54,9 +54,9 @@ impl ViewParameters {
             let max_retained_reply_bytes = u64::from_le_bytes(bytes);
             return Ok(Self { format: FIRST_FORMAT, max_retained_reply_bytes, ..Self::default() });
         }
-        let parameters = decode_value(body)
-            .ok()
-            .filter(|it: &Self| (SECOND_FORMAT..=CURRENT_FORMAT).contains(&it.format));
+        let parameters = decode_value(body).ok().filter(|parameters: &Self| {
+            (SECOND_FORMAT..=CURRENT_FORMAT).contains(&parameters.format)
+        });
         parameters.ok_or(DecodeError::InvalidField("view parameters"))
     }
 }

@@ -16,7 +16,7 @@ use crate::types::OpNumber;
 
 /// An op that is further than this beyond a verified replica's log is from another history.
 pub(crate) const MAX_LEAD_OPS: u64 = 1 << 34;
-/// The least size of a gap, and the least number of sizes among which one is drawn.
+/// The least size of a gap, and the least number of sizes among which one is sampled.
 pub(crate) const MIN_GAP_OPS: u64 = 1 << 40;
 /// Many JSON parsers round a higher number.
 const MAX_EXACT_OP: u64 = 1 << 53;
@@ -69,7 +69,7 @@ fn deserialize_gaps<'de, D: Deserializer<'de>>(
     is_ascending.then_some(gaps).ok_or_else(|| de::Error::custom("the op gaps are not ascending"))
 }
 
-fn find_parting(gaps: &[StoredGap], op: OpNumber, head_op: OpNumber) -> Option<OpGap> {
+fn find_branch_point(gaps: &[StoredGap], op: OpNumber, head_op: OpNumber) -> Option<OpGap> {
     let gap = gaps.iter().find(|gap| gap.restored_op < op && op < gap.next_op);
     let last_gap = gaps.last().map(StoredGap::to_gap).unwrap_or_default();
     gap.map(StoredGap::to_gap).or((op > head_op + MAX_LEAD_OPS).then_some(last_gap))
@@ -103,21 +103,27 @@ impl OpGaps {
         let entries = entries.slice_ops(stored_op, self.to_stored_op(gap.restored_op));
         let entries = entries.expect("the first entry precedes the gap");
         let checksum = entries[0].get_header().parent_checksum;
-        entries
-            .renumber_after(LogHead { checksum, op: first_op - 1, ..LogHead::default() }, |it| it)
+        entries.renumber_after(
+            LogHead { checksum, op: first_op - 1, ..LogHead::default() },
+            |session_id| session_id,
+        )
     }
 
     /// If `op` is not of the history of a log that ends at `head_op`, returns the gap that holds it,
     /// or else the last gap, or else zeros.
-    pub fn find_parting(&self, op: OpNumber, head_op: OpNumber) -> Option<OpGap> {
-        find_parting(&self.0, op, head_op)
+    pub fn find_branch_point(&self, op: OpNumber, head_op: OpNumber) -> Option<OpGap> {
+        find_branch_point(&self.0, op, head_op)
     }
 
     /// Does the same for an op that the entry at `entry_op` names. A restore that has kept that entry does not change
     /// the result.
-    pub(crate) fn find_parting_before(&self, op: OpNumber, entry_op: OpNumber) -> Option<OpGap> {
+    pub(crate) fn find_branch_point_before(
+        &self,
+        op: OpNumber,
+        entry_op: OpNumber,
+    ) -> Option<OpGap> {
         let applies = |gap: &StoredGap| gap.next_op <= entry_op || gap.renumbered_ops.is_none();
-        find_parting(&self.0[..self.0.partition_point(applies)], op, entry_op)
+        find_branch_point(&self.0[..self.0.partition_point(applies)], op, entry_op)
     }
 
     /// Returns the current number of `op`, which the entry at `entry_op` names.
@@ -179,13 +185,16 @@ mod tests {
     fn gap_applies_to_an_earlier_entry_only_if_an_earlier_release_made_it() {
         let mut gaps = OpGaps::default();
         let next_op = OpNumber(8) + gaps.add_gap(OpNumber(7), 0);
-        assert_eq!(gaps.find_parting_before(OpNumber(1_000), OpNumber(7)), None);
-        assert_eq!(gaps.find_parting_before(next_op, OpNumber(7)), Some(OpGap::default()));
-        assert_eq!(gaps.find_parting_before(OpNumber(1_000), next_op), gaps.find_last());
+        assert_eq!(gaps.find_branch_point_before(OpNumber(1_000), OpNumber(7)), None);
+        assert_eq!(gaps.find_branch_point_before(next_op, OpNumber(7)), Some(OpGap::default()));
+        assert_eq!(gaps.find_branch_point_before(OpNumber(1_000), next_op), gaps.find_last());
 
         let old_bytes = encode_value(&Vec::from_iter(gaps.find_last()), Vec::new()).unwrap();
         let old_gaps = OpGaps(decode_value(&old_bytes).unwrap());
-        assert_eq!(old_gaps.find_parting_before(OpNumber(1_000), OpNumber(7)), gaps.find_last());
+        assert_eq!(
+            old_gaps.find_branch_point_before(OpNumber(1_000), OpNumber(7)),
+            gaps.find_last()
+        );
         assert_eq!(encode_value(&old_gaps.0, Vec::new()).unwrap(), old_bytes);
     }
 
@@ -223,11 +232,11 @@ mod tests {
                 for (&op, distance) in kept_ops.iter().rev().zip(0..) {
                     assert_eq!(gaps.to_stored_op(op), head_op - distance);
                     assert_eq!(gaps.to_original_op(head_op - distance), op);
-                    assert_eq!(gaps.find_parting(op, head_op), None);
+                    assert_eq!(gaps.find_branch_point(op, head_op), None);
                 }
                 for &op in &lost_ops {
                     let common_op = kept_ops.iter().rfind(|&&kept_op| kept_op < op);
-                    let gap = gaps.find_parting(op, head_op).unwrap();
+                    let gap = gaps.find_branch_point(op, head_op).unwrap();
                     assert_eq!(gap.restored_op, common_op.copied().unwrap_or_default());
                 }
             }
@@ -241,10 +250,13 @@ mod tests {
             let next_op = OpNumber(8) + gaps.add_gap(OpNumber(7), random);
             (gaps, next_op)
         });
-        assert_eq!(low_gaps.find_parting(high_op, low_op), low_gaps.find_last());
-        assert_eq!(high_gaps.find_parting(low_op, high_op), high_gaps.find_last());
-        assert_eq!(low_gaps.find_parting(low_op + 1_000_000, low_op), None);
-        assert_eq!(OpGaps::default().find_parting(low_op, OpNumber(9)), Some(OpGap::default()));
+        assert_eq!(low_gaps.find_branch_point(high_op, low_op), low_gaps.find_last());
+        assert_eq!(high_gaps.find_branch_point(low_op, high_op), high_gaps.find_last());
+        assert_eq!(low_gaps.find_branch_point(low_op + 1_000_000, low_op), None);
+        assert_eq!(
+            OpGaps::default().find_branch_point(low_op, OpNumber(9)),
+            Some(OpGap::default())
+        );
     }
 
     /// A known issue: a position does not identify its history.
@@ -254,8 +266,8 @@ mod tests {
         let (mut gaps, mut other_gaps) = (OpGaps::default(), OpGaps::default());
         let head_op = OpNumber(8) + gaps.add_gap(OpNumber(7), 0);
         let other_op = OpNumber(8) + other_gaps.add_gap(OpNumber(7), 1 << 33);
-        let parting = gaps.find_parting(other_op, head_op);
-        assert!(parting.is_some(), "an op of the other restore is taken for a future op");
+        let branch_point = gaps.find_branch_point(other_op, head_op);
+        assert!(branch_point.is_some(), "an op of the other restore is taken for a future op");
     }
 
     #[test]

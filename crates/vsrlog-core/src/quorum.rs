@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::message::Standing;
+use crate::message::RecoveryState;
 use crate::types::{Epoch, ReplicaId, ReplicaSet, View};
 
 /// The largest number of members. Their ids are below it.
@@ -118,13 +118,13 @@ pub struct MembershipRecord {
 
 /// The replicas that have weight in one epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Electorate {
+struct VotingSet {
     voters: ReplicaSet,
     tie_breakers: ReplicaSet,
     replication_quorum: usize,
 }
 
-impl Electorate {
+impl VotingSet {
     fn get_replicas(self) -> ReplicaSet {
         ReplicaSet(self.voters.0 | self.tie_breakers.0)
     }
@@ -164,8 +164,8 @@ impl Electorate {
 struct Content {
     record: MembershipRecord,
     replicas: ReplicaSet,
-    current: Electorate,
-    previous: Electorate,
+    current: VotingSet,
+    previous: VotingSet,
     primary_order: Vec<ReplicaId>,
     largest_zone_size: usize,
 }
@@ -216,8 +216,8 @@ pub struct VoteConditions {
 pub struct VoteSummary {
     /// The replica that votes.
     pub replica: ReplicaId,
-    /// Its standing.
-    pub standing: Standing,
+    /// Its recovery state.
+    pub recovery_state: RecoveryState,
     /// Its conditions, if it is resumed or trusted.
     pub conditions: VoteConditions,
     /// The epoch of the last entry in its log.
@@ -248,7 +248,7 @@ impl TryFrom<MembershipRecord> for Membership {
             return Err(InvalidMembership::RemovedVoter(id));
         }
         let first_primary = record.first_view.find_primary();
-        if let Some(id) = first_primary.filter(|&id| voters.iter().all(|it| it.id != id)) {
+        if let Some(id) = first_primary.filter(|&id| voters.iter().all(|member| member.id != id)) {
             return Err(InvalidMembership::FirstPrimary(id));
         }
         if ![ReplicaSet(0), select_tie_breakers(&record.members)].contains(&record.tie_breakers) {
@@ -263,16 +263,19 @@ impl TryFrom<MembershipRecord> for Membership {
         order.sort_by_key(|voter| (count_predecessors(voter), voter.zone));
         let primary_order: Vec<ReplicaId> = order.iter().map(|voter| voter.id).collect();
 
-        let previous_voters: Vec<&Member> =
-            record.members.iter().filter(|it| record.previous_voters.contains(it.id)).collect();
+        let previous_voters: Vec<&Member> = record
+            .members
+            .iter()
+            .filter(|member| record.previous_voters.contains(member.id))
+            .collect();
         Ok(Self(Arc::new(Content {
             largest_zone_size: count_largest_zone(&voters),
-            current: Electorate {
+            current: VotingSet {
                 voters: primary_order.iter().copied().collect(),
                 tie_breakers: record.tie_breakers,
                 replication_quorum: compute_replication_quorum(&voters),
             },
-            previous: Electorate {
+            previous: VotingSet {
                 voters: record.previous_voters,
                 tie_breakers: record.previous_tie_breakers,
                 replication_quorum: compute_replication_quorum(&previous_voters),
@@ -401,14 +404,14 @@ impl Membership {
     }
 
     /// Returns the members that had weight in the epoch before.
-    pub fn get_previous_electorate(&self) -> ReplicaSet {
+    pub fn get_previous_voting_set(&self) -> ReplicaSet {
         ReplicaSet(self.0.previous.get_replicas().0 & self.0.replicas.0)
     }
 
     /// Returns the members that take part in a view change: those with weight in this epoch or in the
     /// one before.
-    pub fn get_electorate(&self) -> ReplicaSet {
-        ReplicaSet(self.0.current.get_replicas().0 | self.get_previous_electorate().0)
+    pub fn get_voting_set(&self) -> ReplicaSet {
+        ReplicaSet(self.0.current.get_replicas().0 | self.get_previous_voting_set().0)
     }
 
     /// Returns whether the voters of one zone are a view-change quorum.
@@ -476,26 +479,29 @@ impl Membership {
         votes: impl Iterator<Item = VoteSummary> + Clone,
         rollback_tolerance: usize,
     ) -> (usize, usize) {
-        let electorate = self.get_electorate();
-        let votes = votes
-            .filter(move |it| it.standing != Standing::Empty && electorate.contains(it.replica));
+        let voting_set = self.get_voting_set();
+        let votes = votes.filter(move |vote| {
+            vote.recovery_state != RecoveryState::Empty && voting_set.contains(vote.replica)
+        });
         let replicas: ReplicaSet = votes.clone().map(|vote| vote.replica).collect();
         let has_epoch_started = votes.clone().any(|vote| vote.head_epoch == self.get_epoch());
         let started_epoch = self.get_epoch().0.saturating_sub(u32::from(!has_epoch_started));
-        let is_unverified = |vote: &VoteSummary| match vote.standing {
+        let is_unverified = |vote: &VoteSummary| match vote.recovery_state {
             // Every epoch that would accept a copy of its shutdown marker has ended.
-            Standing::Trusted if started_epoch.saturating_sub(vote.conditions.epoch.0) > 1 => false,
-            Standing::Resumed | Standing::Trusted => {
+            RecoveryState::Trusted if started_epoch.saturating_sub(vote.conditions.epoch.0) > 1 => {
+                false
+            }
+            RecoveryState::Resumed | RecoveryState::Trusted => {
                 !self.are_conditions_met(vote.conditions, replicas)
             }
-            standing => standing == Standing::Unverified,
+            recovery_state => recovery_state == RecoveryState::Unverified,
         };
         let unverified: ReplicaSet =
             votes.clone().filter(is_unverified).map(|vote| vote.replica).collect();
-        let count_among = |electorate: Electorate| {
+        let count_among = |voting_set: VotingSet| {
             let rollback_weight =
-                electorate.compute_rollback_weight(unverified, rollback_tolerance);
-            (electorate.compute_weight(replicas), electorate.compute_vote_quorum(rollback_weight))
+                voting_set.compute_rollback_weight(unverified, rollback_tolerance);
+            (voting_set.compute_weight(replicas), voting_set.compute_vote_quorum(rollback_weight))
         };
         match count_among(self.0.previous) {
             (weight, quorum) if weight < quorum && !has_epoch_started => (weight, quorum),
@@ -516,7 +522,7 @@ impl Membership {
     }
 
     /// Returns the number of voters that confirm the end of this epoch in a view that continues. Like
-    /// the holders of a commit, they intersect every view-change quorum. It is at most R, so the voters
+    /// the replicas that store a commit, they intersect every view-change quorum. It is at most R, so the voters
     /// that commit a `Reconfigure` entry can always finish the change.
     pub fn get_confirmation_quorum(&self) -> usize {
         self.0.current.get_confirmation_quorum()
@@ -530,7 +536,7 @@ impl Membership {
     /// Returns whether every group of voters and demoted voters that could start a view and commit
     /// without the demotion can also do so with it, and whether a smaller one can too.
     pub fn is_demotion_beneficial(&self) -> bool {
-        let members = self.get_members().iter().filter(|it| it.role != MemberRole::Standby);
+        let members = self.get_members().iter().filter(|member| member.role != MemberRole::Standby);
         let configured_count = members.count();
         let configured_quorum =
             self.get_configured_durability().copy_count.max(configured_count / 2 + 1);
@@ -591,20 +597,22 @@ impl Membership {
 /// With an even number of voters, that leaves V as it is. R must be at least what it would be without
 /// the demotion, which makes it a majority of the total weight and more than any zone holds.
 pub fn select_tie_breakers(members: &[Member]) -> ReplicaSet {
-    let voters: Vec<&Member> = members.iter().filter(|it| it.role == MemberRole::Voter).collect();
+    let voters: Vec<&Member> =
+        members.iter().filter(|member| member.role == MemberRole::Voter).collect();
     let configured: Vec<&Member> =
-        members.iter().filter(|it| it.role != MemberRole::Standby).collect();
+        members.iter().filter(|member| member.role != MemberRole::Standby).collect();
     let is_allowed = voters.len().is_multiple_of(2)
         && compute_replication_quorum(&voters) >= compute_replication_quorum(&configured);
-    let demoted = members.iter().filter(|it| it.role == MemberRole::Demoted);
+    let demoted = members.iter().filter(|member| member.role == MemberRole::Demoted);
     demoted
-        .filter(|it| is_allowed && it.id.to_index() < MAX_REPLICA_COUNT)
-        .map(|it| it.id)
+        .filter(|member| is_allowed && member.id.to_index() < MAX_REPLICA_COUNT)
+        .map(|member| member.id)
         .collect()
 }
 
 fn count_largest_zone(voters: &[&Member]) -> usize {
-    let count_zone = |voter: &&Member| voters.iter().filter(|it| it.zone == voter.zone).count();
+    let count_zone =
+        |voter: &&Member| voters.iter().filter(|member| member.zone == voter.zone).count();
     voters.iter().map(count_zone).max().unwrap_or(0)
 }
 

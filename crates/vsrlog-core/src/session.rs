@@ -253,9 +253,16 @@ impl SessionTable {
     pub(crate) fn prefetch_sessions(&self, ids: impl Iterator<Item = SessionId> + Clone) {
         let sessions = ids.filter_map(|id| self.sessions.get(&id));
         black_box(
-            sessions.clone().map(|it| Arc::strong_count(it) + it.replies.len()).sum::<usize>(),
+            sessions
+                .clone()
+                .map(|session| Arc::strong_count(session) + session.replies.len())
+                .sum::<usize>(),
         );
-        black_box(sessions.filter_map(|it| it.replies.front()).fold(0, |bits, it| bits ^ it.1));
+        black_box(
+            sessions
+                .filter_map(|session| session.replies.front())
+                .fold(0, |bits, reply| bits ^ reply.1),
+        );
     }
 
     pub(crate) fn find_registration(&self, id: SessionId) -> Option<Registration> {

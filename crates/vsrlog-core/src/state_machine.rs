@@ -104,7 +104,7 @@ impl ApplyContext {
     ///
     /// The op after the last restored one is valid: its caller has seen nothing that was lost.
     pub fn find_lost_history(&self, op: OpNumber) -> Option<OpGap> {
-        self.op_gaps.find_parting_before(op, self.op).filter(|gap| op != gap.restored_op + 1)
+        self.op_gaps.find_branch_point_before(op, self.op).filter(|gap| op != gap.restored_op + 1)
     }
 
     /// Returns whether the request may delete data: its caller is an operator, or release 0.1.0 wrote it.

@@ -148,7 +148,7 @@ define_integer! {
     ReplicaId(u8)
 }
 define_integer! {
-    /// A nonzero random number that a replica draws each time its process starts.
+    /// A nonzero random number that a replica samples each time its process starts.
     BootId(u64)
 }
 define_integer! {

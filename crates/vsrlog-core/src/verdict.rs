@@ -61,11 +61,11 @@ pub enum Verdict {
 pub struct Dispute {
     /// What differs.
     pub divergence: Divergence,
-    /// The earliest op at which one of `parties` had restored its state. A majority decides the dispute only
+    /// The earliest op at which one of `participants` had restored its state. A majority decides the dispute only
     /// if one of its states was restored at this op or earlier.
     pub restored_op: OpNumber,
     /// The replica, and the peers that differed from it.
-    pub parties: ReplicaSet,
+    pub participants: ReplicaSet,
 }
 
 /// The encoding of an optional [`Verdict`], together with the operator's last choice of a state.
@@ -77,8 +77,8 @@ pub struct VerdictRecord {
     first_op: OpNumber,
     last_op: OpNumber,
     restored_op: OpNumber,
-    /// [`Dispute::parties`], or the `reply_checksum` of [`Verdict::Outvoted`].
-    parties_or_checksum: u32,
+    /// [`Dispute::participants`], or the `reply_checksum` of [`Verdict::Outvoted`].
+    participants_or_checksum: u32,
     kind: u16,
     is_in_replies: u16,
 }
@@ -90,10 +90,10 @@ impl VerdictRecord {
 
     /// Encodes `verdict`.
     pub fn new(kept_op: OpNumber, verdict: Option<Verdict>) -> Self {
-        let (kind, divergence, restored_op, parties_or_checksum) = match verdict {
+        let (kind, divergence, restored_op, participants_or_checksum) = match verdict {
             None => return Self { kept_op, ..Self::default() },
-            Some(Verdict::Disputed(Dispute { divergence, restored_op, parties })) => {
-                (Self::DISPUTED, divergence, restored_op, parties.0)
+            Some(Verdict::Disputed(Dispute { divergence, restored_op, participants })) => {
+                (Self::DISPUTED, divergence, restored_op, participants.0)
             }
             Some(Verdict::Outvoted { divergence, reply_checksum }) => {
                 (Self::OUTVOTED, divergence, OpNumber(0), reply_checksum)
@@ -102,7 +102,15 @@ impl VerdictRecord {
         let (Divergence::Replies { first_op, last_op }
         | Divergence::Checkpoint { first_op, last_op }) = divergence;
         let is_in_replies = divergence.is_in_replies().into();
-        Self { kept_op, first_op, last_op, restored_op, parties_or_checksum, kind, is_in_replies }
+        Self {
+            kept_op,
+            first_op,
+            last_op,
+            restored_op,
+            participants_or_checksum,
+            kind,
+            is_in_replies,
+        }
     }
 
     /// Sets the result of [`get_computed_since_op`](Self::get_computed_since_op), unless a dispute determines it.
@@ -118,7 +126,7 @@ impl VerdictRecord {
 
     /// Decodes the verdict. An unknown kind counts as [`Verdict::Outvoted`].
     pub fn find_verdict(&self) -> Option<Verdict> {
-        let Self { first_op, last_op, restored_op, parties_or_checksum, .. } = *self;
+        let Self { first_op, last_op, restored_op, participants_or_checksum, .. } = *self;
         let divergence = match self.is_in_replies {
             0 => Divergence::Checkpoint { first_op, last_op },
             _ => Divergence::Replies { first_op, last_op },
@@ -126,10 +134,10 @@ impl VerdictRecord {
         match self.kind {
             Self::NO_VERDICT => None,
             Self::DISPUTED => {
-                let parties = ReplicaSet(parties_or_checksum);
-                Some(Verdict::Disputed(Dispute { divergence, restored_op, parties }))
+                let participants = ReplicaSet(participants_or_checksum);
+                Some(Verdict::Disputed(Dispute { divergence, restored_op, participants }))
             }
-            _ => Some(Verdict::Outvoted { divergence, reply_checksum: parties_or_checksum }),
+            _ => Some(Verdict::Outvoted { divergence, reply_checksum: participants_or_checksum }),
         }
     }
 

@@ -7,7 +7,7 @@ use crate::client::{CallError, Reply};
 /// Generates calls for the state machine `S`, and checks the application's own invariants.
 ///
 /// All randomness must come from `rng`, so that a seed reproduces a failure. A check fails by
-/// panicking. Draw keys from a small set, so that requests affect one another.
+/// panicking. Sample keys from a small set, so that requests affect one another.
 pub trait Workload<S> {
     /// Returns the next request.
     fn create_request(&mut self, rng: &mut Rng) -> Vec<u8>;

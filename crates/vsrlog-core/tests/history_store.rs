@@ -49,7 +49,9 @@ fn check_history(history: &History, model: &Model, lowest_stamp: u64, keys: (u12
         expected.retain(|(key, (stamp, _))| keys.contains(key) && *stamp >= lowest_stamp);
         let chunks: Vec<_> = history.iter_chunks(keys.clone()).map(Result::unwrap).collect();
         let actual: Vec<_> = (chunks.iter())
-            .map(|it| (it.get_key(), (it.get_stamp(), history.read_chunk(it).unwrap().to_vec())))
+            .map(|chunk| {
+                (chunk.get_key(), (chunk.get_stamp(), history.read_chunk(chunk).unwrap().to_vec()))
+            })
             .collect();
         assert_eq!(actual, expected);
         let backward = history.iter_chunks_backward(keys).map(Result::unwrap);

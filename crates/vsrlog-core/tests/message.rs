@@ -53,7 +53,7 @@ fn create_samples() -> Vec<Message> {
         nonce: 2,
     };
     let read_index_request = RequestReadIndex { boot_id, round: 3 };
-    let (standing, id) = (Standing::Unverified, ChunkId::compute(b"body"));
+    let (recovery_state, id) = (RecoveryState::Unverified, ChunkId::compute(b"body"));
     let conditions = VoteConditions { epoch: Epoch(5), required_peers: ReplicaSet(6) };
     let heartbeat = Heartbeat {
         replay: Default::default(),
@@ -103,7 +103,7 @@ fn create_samples() -> Vec<Message> {
         successor: ReplicaSet(2),
         entry_points: EntryPoints { replicas: ReplicaSet(5), version: 2 },
         distance_us: 8,
-        standing,
+        recovery_state,
         role: Role::Backup,
         is_complaining: true,
         can_lead: false,
@@ -138,7 +138,7 @@ fn create_samples() -> Vec<Message> {
         boot_id,
         head: entries.get_head(),
         commit: op,
-        standing,
+        recovery_state,
         has_discarded_tail: true,
         conditions,
         reserved: [0; 6],
@@ -185,7 +185,7 @@ fn create_samples() -> Vec<Message> {
                 session: SessionId(3),
                 number: RequestNumber(5),
                 acknowledged: RequestNumber(4),
-                holders: ReplicaSet(6),
+                recipients: ReplicaSet(6),
                 reserved: [0; 4],
             },
             body.clone(),
@@ -218,7 +218,7 @@ fn create_samples() -> Vec<Message> {
         Payload::ConfirmEpoch(NoFields {}),
         Payload::ConfirmEpochOk(EpochConfirmation { boots_checksum }),
         Payload::Membership(NoFields {}, Body::new(vec![1])),
-        Payload::MembershipNotice(NoFields {}, Body::new(vec![2])),
+        Payload::MembershipNotification(NoFields {}, Body::new(vec![2])),
         Payload::Submissions(NoFields {}, body.clone()),
         Payload::ForwardingFence(ForwardingFence { token: 1, op }),
         Payload::FenceCommitted(ForwardingFence { token: 1, op }),
@@ -258,7 +258,7 @@ fn create_samples() -> Vec<Message> {
         }),
         Payload::ReadReply(ReadReply { read_id: 1, op }, body.clone()),
         Payload::Rejection(Rejection { reason: RejectionReason::LogFull, session, id: 1 }),
-        Payload::ViewNotice(ViewNotice {
+        Payload::ViewNotification(ViewNotification {
             echo: Instant(1),
             entry_points: heartbeat.entry_points,
             primary: ReplicaId(2),

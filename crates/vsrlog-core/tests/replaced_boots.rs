@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use vsrlog_core::message::{CLIENT, Commit, Message, Payload, Register, Role, Standing};
+use vsrlog_core::message::{CLIENT, Commit, Message, Payload, RecoveryState, Register, Role};
 use vsrlog_core::quorum::{INITIAL_VERSION, Membership};
 use vsrlog_core::storage::{StoredState, WriteOperation};
 use vsrlog_core::types::{
@@ -51,7 +51,10 @@ impl Cluster {
         cluster.start_process(ReplicaId(2), true);
         cluster.run_group(&[PRIMARY, BACKUP, NEW], 200);
         assert_eq!(cluster.get_status(PRIMARY).role, Role::Primary);
-        assert_eq!([OLD, NEW].map(|it| cluster.get_status(it).standing), [Standing::Verified; 2]);
+        assert_eq!(
+            [OLD, NEW].map(|index| cluster.get_status(index).standing),
+            [RecoveryState::Verified; 2]
+        );
         cluster
     }
 
@@ -86,7 +89,7 @@ impl Cluster {
 
     fn create_options(&mut self, id: ReplicaId) -> ReplicaOptions {
         self.boot_count += 1;
-        let zones = (0..3 + self.extra_replica_count).map(|it| it % 3).collect();
+        let zones = (0..3 + self.extra_replica_count).map(|index| index % 3).collect();
         ReplicaOptions {
             id,
             membership: Membership::new(Epoch(0), zones).unwrap(),
@@ -113,7 +116,7 @@ impl Cluster {
                 self.drain_actions(index, &mut packets);
             }
             while let Some((id, message)) = packets.pop_front() {
-                if let Some(&index) = group.iter().find(|&&it| self.processes[it].id == id)
+                if let Some(&index) = group.iter().find(|&&index| self.processes[index].id == id)
                     && !self.is_dropped.is_some_and(|is_dropped| is_dropped(&message))
                 {
                     self.processes[index].replica.handle_replica_message(message);
@@ -123,12 +126,12 @@ impl Cluster {
         }
     }
 
-    fn run_until(&mut self, group: &[usize], index: usize, standing: Standing) {
+    fn run_until(&mut self, group: &[usize], index: usize, recovery_state: RecoveryState) {
         let is_reached = (0..5000).any(|_| {
             self.run_group(group, 1);
-            self.get_status(index).standing == standing
+            self.get_status(index).standing == recovery_state
         });
-        assert!(is_reached, "process {index} is not {standing:?}");
+        assert!(is_reached, "process {index} is not {recovery_state:?}");
     }
 
     fn drain_actions(&mut self, index: usize, packets: &mut VecDeque<(ReplicaId, Message)>) {
@@ -215,8 +218,8 @@ fn replaced_boot_starts_no_view_with_a_peer_that_has_never_heard_it() {
     let new_backup = cluster.processes.len();
     cluster.start_process(ReplicaId(1), true);
     cluster.run_group(&[PRIMARY, new_backup, NEW], 200);
-    let ReplicaStatus { head, standing, .. } = cluster.get_status(new_backup);
-    assert_eq!(standing, Standing::Verified);
+    let ReplicaStatus { head, standing: recovery_state, .. } = cluster.get_status(new_backup);
+    assert_eq!(recovery_state, RecoveryState::Verified);
     assert!(cluster.try_commit(&[PRIMARY, NEW]));
     cluster.run_group(&[new_backup, OLD], 500);
     assert_eq!([new_backup, OLD].map(|index| cluster.get_status(index).head), [head; 2]);
@@ -240,7 +243,8 @@ fn boot_that_a_view_change_replaced_starts_no_view() {
         Message { epoch: Epoch(0), view: view + 3, sender: ReplicaId(1), receiver, payload };
     cluster.processes[PRIMARY].replica.handle_replica_message(message);
     cluster.run_group(&[PRIMARY, BACKUP, NEW], 50);
-    cluster.is_dropped = Some(|it| it.receiver == ReplicaId(1) && is_from_started_view(it));
+    cluster.is_dropped =
+        Some(|message| message.receiver == ReplicaId(1) && is_from_started_view(message));
     cluster.run_group(&[PRIMARY, BACKUP, NEW], 30);
     cluster.try_commit(&[PRIMARY, NEW]);
 
@@ -271,8 +275,8 @@ fn replaced_boot_stops_in_a_view_that_restarted_peers_started_without_its_replac
     cluster.run_group(&create_group(old), 500);
     cluster.start_process(ReplicaId(5), true);
     cluster.run_group(&create_group(new), 200);
-    let ReplicaStatus { standing, commit, .. } = cluster.get_status(new);
-    assert_eq!(standing, Standing::Verified);
+    let ReplicaStatus { standing: recovery_state, commit, .. } = cluster.get_status(new);
+    assert_eq!(recovery_state, RecoveryState::Verified);
 
     peers.into_iter().for_each(|index| cluster.restart_process(index, DiskProof::None));
     cluster.run_group(&peers, 1000);
@@ -290,19 +294,23 @@ fn replacement_is_not_verified_before_its_admission_is_synced() {
         cluster.processes[stalled].is_disk_stalled = true;
         cluster.start_process(ReplicaId(2), true);
         cluster.run_group(&[PRIMARY, BACKUP, NEW], 200);
-        assert_eq!(cluster.get_status(NEW).standing, Standing::Empty);
+        assert_eq!(cluster.get_status(NEW).standing, RecoveryState::Empty);
     }
 }
 
-/// Restarts `OLD`, which reaches `standing` in `uptime_ms`, and replaces it before it is verified.
-fn assert_replaced_boot_loses_full_vote(proof: DiskProof, uptime_ms: u64, standing: Standing) {
+/// Restarts `OLD`, which reaches `recovery_state` in `uptime_ms`, and replaces it before it is verified.
+fn assert_replaced_boot_loses_full_vote(
+    proof: DiskProof,
+    uptime_ms: u64,
+    recovery_state: RecoveryState,
+) {
     let mut cluster = Cluster::default();
     (0..3).for_each(|id| cluster.start_process(ReplicaId(id), false));
     cluster.run_group(&[PRIMARY, BACKUP, OLD], 500);
     cluster.restart_process(OLD, proof);
     cluster.is_dropped = Some(|message| matches!(message.payload, Payload::Recovery(_)));
     cluster.run_group(&[PRIMARY, BACKUP, OLD], uptime_ms);
-    assert_eq!(cluster.get_status(OLD).standing, standing);
+    assert_eq!(cluster.get_status(OLD).standing, recovery_state);
     cluster.is_dropped = None;
     cluster.start_process(ReplicaId(2), true);
     cluster.run_group(&[PRIMARY, BACKUP, NEW], 200);
@@ -313,21 +321,25 @@ fn assert_replaced_boot_loses_full_vote(proof: DiskProof, uptime_ms: u64, standi
     for _ in 0..2 {
         cluster.run_group(&[BACKUP, OLD], 1000);
         assert_eq!([BACKUP, OLD].map(|index| cluster.get_status(index).head), [head; 2]);
-        assert_eq!(cluster.get_status(OLD).standing, Standing::Unverified);
+        assert_eq!(cluster.get_status(OLD).standing, RecoveryState::Unverified);
         cluster.restart_process(OLD, DiskProof::RestartRecord);
     }
 }
 
 #[test]
 fn replaced_resumed_boot_loses_its_full_vote() {
-    assert_replaced_boot_loses_full_vote(DiskProof::RestartRecord, 100, Standing::Resumed);
-    assert_replaced_boot_loses_full_vote(DiskProof::RestartRecord, 0, Standing::Resumed);
+    assert_replaced_boot_loses_full_vote(DiskProof::RestartRecord, 100, RecoveryState::Resumed);
+    assert_replaced_boot_loses_full_vote(DiskProof::RestartRecord, 0, RecoveryState::Resumed);
 }
 
 #[test]
 fn replaced_trusted_boot_loses_its_full_vote() {
     for uptime_ms in [100, 0] {
-        assert_replaced_boot_loses_full_vote(DiskProof::TrustDisk, uptime_ms, Standing::Trusted);
+        assert_replaced_boot_loses_full_vote(
+            DiskProof::TrustDisk,
+            uptime_ms,
+            RecoveryState::Trusted,
+        );
     }
 }
 
@@ -341,7 +353,7 @@ fn unsynced_admission_of_a_predecessor_prevents_no_resumption() {
     cluster.run_group(&[PRIMARY, BACKUP, OLD], 100);
     (0..3).for_each(|_| cluster.restart_process(OLD, DiskProof::RestartRecord));
     cluster.run_group(&[PRIMARY, OLD], 1000);
-    assert_eq!(cluster.get_status(OLD).standing, Standing::Verified);
+    assert_eq!(cluster.get_status(OLD).standing, RecoveryState::Verified);
 }
 
 /// Only `old` learns that the first view has started, and only three replicas that the view of `new` has.
@@ -351,7 +363,7 @@ fn replaced_boot_whose_admission_no_peer_knew_starts_no_view() {
     let (old, new) = (0, 6);
     (0..6).for_each(|id| cluster.start_process(ReplicaId(id), false));
     cluster.is_dropped = Some(is_from_started_view);
-    cluster.run_until(&[old, 1, 2, 3, 4, 5], old, Standing::Verified);
+    cluster.run_until(&[old, 1, 2, 3, 4, 5], old, RecoveryState::Verified);
     cluster.is_dropped = None;
     cluster.run_group(&[1, 2, 3, 4, 5], 2000);
 
@@ -362,7 +374,8 @@ fn replaced_boot_whose_admission_no_peer_knew_starts_no_view() {
     let message =
         Message { epoch: Epoch(0), view: view + 6, sender: ReplicaId(2), receiver, payload };
     cluster.processes[1].replica.handle_replica_message(message);
-    cluster.is_dropped = Some(|it| it.receiver >= ReplicaId(3) && is_from_started_view(it));
+    cluster.is_dropped =
+        Some(|message| message.receiver >= ReplicaId(3) && is_from_started_view(message));
     // The quorum includes `new` only if it votes before replica 4.
     cluster.run_group(&[new, 1, 2, 3], 10);
     cluster.run_group(&[new, 1, 2, 3, 4], 50);

@@ -1,7 +1,7 @@
 //! One or two restarted voters check that their membership is current. The simulator has no configuration
 //! files. The disks here sync at once, and nothing is executed.
 
-use vsrlog_core::message::{Payload, Role, Standing};
+use vsrlog_core::message::{Payload, RecoveryState, Role};
 use vsrlog_core::quorum::{INITIAL_VERSION, Member, MemberRole, Membership};
 use vsrlog_core::storage::{DurableState, StoredState, WriteOperation};
 use vsrlog_core::types::{BootId, Epoch, Instant, ReplicaId, Timestamp};
@@ -58,7 +58,7 @@ fn run_replicas(replicas: &mut [Replica; 2], start_ms: u64) -> [DurableState; 2]
                     Action::SendToReplica(id, message) if id.to_index() < replicas.len() => {
                         let receiver = &mut replicas[id.to_index()];
                         if !matches!(message.payload, Payload::Prepare(..))
-                            || receiver.get_status().standing != Standing::Empty
+                            || receiver.get_status().standing != RecoveryState::Empty
                         {
                             receiver.handle_replica_message(message);
                         }
@@ -113,7 +113,7 @@ fn start_copy_to_standby() -> ([Replica; 2], [DurableState; 2]) {
     ];
     let saved_states = run_replicas(&mut replicas, 0);
     assert_eq!(replicas[0].get_status().role, Role::Primary);
-    assert_eq!(replicas[1].get_status().standing, Standing::Empty);
+    assert_eq!(replicas[1].get_status().standing, RecoveryState::Empty);
     (replicas, saved_states)
 }
 
@@ -194,15 +194,18 @@ fn one_trusted_disk_of_two_voters_waives_the_check_for_both() {
 
     run_replicas(&mut replicas, 0);
 
-    assert!(replicas.iter().any(|it| it.get_status().role == Role::Primary), "no view started");
+    assert!(
+        replicas.iter().any(|replica| replica.get_status().role == Role::Primary),
+        "no view started"
+    );
 }
 
 #[test]
-fn only_a_removal_notice_of_a_later_epoch_prevents_a_view() {
+fn only_a_removal_notification_of_a_later_epoch_prevents_a_view() {
     for (epoch, has_view) in [(1, true), (2, false)] {
         let mut replicas = [0, 1].map(|id| start_replica(create_options_with_standby(id), false));
 
-        replicas[0].handle_removal_notice(Epoch(epoch));
+        replicas[0].handle_removal_notification(Epoch(epoch));
         run_replicas(&mut replicas, 0);
 
         assert_eq!(replicas[0].get_status().role == Role::Primary, has_view, "epoch {epoch}");

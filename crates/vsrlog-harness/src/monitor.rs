@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::bail;
 use tokio::task::JoinSet;
 use vsrlog::{Client, ReplicaId, ReplicaStatus, WaitReason};
-use vsrlog_core::message::{Role, Standing};
+use vsrlog::{Role, Standing};
 
 use crate::metrics::{CheckpointCounters, StatusSample};
 
@@ -94,9 +94,13 @@ impl Monitor {
     /// Returns the latest status of every member, if every one has answered its last query.
     pub(crate) fn get_all_latest(&self) -> Option<Vec<ReplicaStatus>> {
         let latest = &self.lock_state().latest;
-        let joined =
-            latest.iter().flatten().filter(|it| it.wait_reason != Some(WaitReason::Membership));
-        let membership = joined.map(|status| &status.membership).max_by_key(|it| it.get_epoch())?;
+        let joined = latest
+            .iter()
+            .flatten()
+            .filter(|status| status.wait_reason != Some(WaitReason::Membership));
+        let membership = joined
+            .map(|status| &status.membership)
+            .max_by_key(|membership| membership.get_epoch())?;
         membership.iter_replicas().map(|id| latest.get(id.to_index())?.clone()).collect()
     }
 

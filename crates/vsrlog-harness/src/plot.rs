@@ -43,7 +43,7 @@ pub fn draw_timeline(report: &Report) -> anyhow::Result<String> {
     let get_bound = |row: Option<&TimelineRow>| row.map_or(0.0, |row| row.second as f64);
     let times = get_bound(rows.first())..get_bound(rows.last()) + 1.0;
 
-    draw_document(&report.format_result_line(), 620, |area| {
+    sample_document(&report.format_result_line(), 620, |area| {
         let (upper, lower) = area.split_vertically(280);
         let range = 0.0..1.3 * find_highest_value(&rates);
         let mut chart = create_chart(&upper, times.clone(), range, "", "transfers/s")?;
@@ -58,11 +58,12 @@ pub fn draw_timeline(report: &Report) -> anyhow::Result<String> {
 
 /// Returns the latency percentiles of `reports` over their acknowledged throughput.
 pub fn draw_latency_curve(title: &str, reports: &[Report]) -> anyhow::Result<String> {
-    let figures = reports.iter().map(|report| &report.figures);
-    let samples: Vec<_> = figures.map(|it| (it.transfers_per_s, it.latency)).collect();
+    let metrics = reports.iter().map(|report| &report.metrics);
+    let samples: Vec<_> =
+        metrics.map(|metrics| (metrics.transfers_per_s, metrics.latency)).collect();
     let latencies = create_latency_series(&samples, ("p99.9", |latency| latency.p999_ms));
     let rates = 0.0..1.05 * samples.iter().map(|sample| sample.0).fold(1.0, f64::max);
-    draw_document(title, 480, |area| {
+    sample_document(title, 480, |area| {
         let (range, x_name) = (compute_latency_range(&latencies), "acknowledged transfers/s");
         let mut chart = create_chart(area, rates, range.log_scale(), x_name, "latency (ms)")?;
         draw_lines(&mut chart, &latencies, 3)
@@ -100,16 +101,16 @@ fn compute_latency_range(series: &[Series]) -> Range<f64> {
     10f64.powf(lowest.log10().floor())..10f64.powf(highest.log10().ceil())
 }
 
-fn draw_document(
+fn sample_document(
     title: &str,
     height: u32,
-    draw_content: impl FnOnce(&Area) -> anyhow::Result<()>,
+    sample_content: impl FnOnce(&Area) -> anyhow::Result<()>,
 ) -> anyhow::Result<String> {
     let mut text = String::new();
     {
         let area = SVGBackend::with_string(&mut text, (WIDTH, height)).into_drawing_area();
         area.fill(&WHITE)?;
-        draw_content(&area.margin(10, 5, 5, 30).titled(title, (FONT, 17))?)?;
+        sample_content(&area.margin(10, 5, 5, 30).titled(title, (FONT, 17))?)?;
         area.present()?;
     }
     Ok(text)

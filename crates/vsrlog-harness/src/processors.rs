@@ -1,4 +1,4 @@
-//! Who used the processors during the measured time. Latency figures mean little without this: on
+//! Who used the processors during the measured time. Latency metrics mean little without this: on
 //! a virtual machine they follow the steal time, during which the host ran something else.
 //!
 //! The kernel's counters only grow, so a [`ProcessorUsage`] is the difference of two samples.

@@ -1,4 +1,4 @@
-//! The result of a run: figures, their comparison with `[expect]`, and the text summary.
+//! The result of a run: metrics, their comparison with `[expect]`, and the text summary.
 //! `docs/scenarios.md` describes the JSON form.
 
 use std::collections::BTreeMap;
@@ -11,9 +11,9 @@ pub use crate::metrics::{Percentiles, TimelineRow};
 pub use crate::processors::ProcessorUsage;
 use crate::scenario::{Bounds, FaultKind, Scale};
 
-/// The figures that `[expect]` can bound. `None` means that the run did not measure the figure.
+/// The metrics that `[expect]` can bound. `None` means that the run did not measure the metric.
 #[derive(Clone, Debug, Default, Serialize)]
-pub struct Figures {
+pub struct Metrics {
     /// Transfers acknowledged per second of the measured time.
     pub transfers_per_s: f64,
     /// Transfers acknowledged in the measured time, divided by those scheduled in it.
@@ -76,14 +76,14 @@ pub struct Figures {
 /// One `[expect]` entry, and what the run measured.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Expectation {
-    /// The name of the figure.
+    /// The name of the metric.
     pub key: String,
     /// The allowed range.
     #[serde(flatten)]
     pub bounds: Bounds,
-    /// The figure, if it was measured.
+    /// The metric, if it was measured.
     pub value: Option<f64>,
-    /// Whether the figure was measured and is within the bounds.
+    /// Whether the metric was measured and is within the bounds.
     pub is_met: bool,
 }
 
@@ -146,9 +146,9 @@ pub struct Report {
     pub answers_only: bool,
     /// What went wrong, apart from `[expect]`.
     pub failures: Vec<String>,
-    /// The measured figures.
+    /// The measured metrics.
     #[serde(flatten)]
-    pub figures: Figures,
+    pub metrics: Metrics,
     /// The comparison with `[expect]`.
     pub expectations: Vec<Expectation>,
     /// What was verified.
@@ -169,8 +169,8 @@ pub struct Report {
     pub replica_logs: Vec<String>,
 }
 
-impl Figures {
-    /// Returns each figure by its key.
+impl Metrics {
+    /// Returns each metric by its key.
     pub fn to_map(&self) -> BTreeMap<String, Option<f64>> {
         let value = serde_json::to_value(self).expect("figures are numbers");
         serde_json::from_value(value).expect("figures are numbers")
@@ -178,11 +178,11 @@ impl Figures {
 }
 
 impl Report {
-    /// Compares the figures with `expect`, and sets `expectations` and `passed`.
+    /// Compares the metrics with `expect`, and sets `expectations` and `passed`.
     pub fn evaluate_expectations(&mut self, expect: &BTreeMap<String, Bounds>) {
-        let figures = self.figures.to_map();
+        let metrics = self.metrics.to_map();
         let evaluate = |(key, &bounds): (&String, &Bounds)| {
-            let value = figures.get(key).copied().flatten();
+            let value = metrics.get(key).copied().flatten();
             let is_met = value.is_some_and(|value| bounds.contains(value));
             Expectation { key: key.clone(), bounds, value, is_met }
         };
@@ -198,15 +198,15 @@ impl Report {
 
     /// Returns the result in one line.
     pub fn format_result_line(&self) -> String {
-        let figures = &self.figures;
+        let metrics = &self.metrics;
         let mut line = format!(
             "{} {}: {}, {:.0} transfers/s, p99 {:.2} ms, longest gap {:.1} ms",
             if self.passed { "PASS" } else { "FAIL" },
             self.scenario,
             if self.verified { "verified" } else { "NOT verified" },
-            figures.transfers_per_s,
-            figures.latency.p99_ms,
-            figures.commit_gap_ms,
+            metrics.transfers_per_s,
+            metrics.latency.p99_ms,
+            metrics.commit_gap_ms,
         );
         let missed_keys = self.list_missed_keys();
         for (is_present, note) in [
@@ -231,7 +231,7 @@ impl Report {
     }
 }
 
-fn format_figure(value: Option<f64>) -> String {
+fn format_metric(value: Option<f64>) -> String {
     match value {
         None => "not measured".to_owned(),
         Some(value) if value.fract() == 0.0 || value >= 10_000.0 => format!("{value:.0}"),
@@ -242,8 +242,8 @@ fn format_figure(value: Option<f64>) -> String {
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(&self.format_failures())?;
-        for (key, value) in self.figures.to_map() {
-            let row = format!("{key:<28}{:>14}", format_figure(value));
+        for (key, value) in self.metrics.to_map() {
+            let row = format!("{key:<28}{:>14}", format_metric(value));
             match self.expectations.iter().find(|item| item.key == key && !self.answers_only) {
                 Some(item) if item.is_met => writeln!(formatter, "{row}  ok ({})", item.bounds)?,
                 Some(item) => writeln!(formatter, "{row}  MISSED ({})", item.bounds)?,
@@ -304,7 +304,7 @@ mod tests {
 
     fn evaluate_report(expect: &str, change_report: impl FnOnce(&mut Report)) -> Report {
         let mut report = Report { verified: true, ..Report::default() };
-        report.figures.latency.p99_ms = 10.0;
+        report.metrics.latency.p99_ms = 10.0;
         change_report(&mut report);
         report.evaluate_expectations(
             &Scenario::parse(&format!("[expect]\n{expect}")).unwrap().expect,

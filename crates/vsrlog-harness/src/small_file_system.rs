@@ -19,7 +19,7 @@ const FILLER_FILE_NAME: &str = "filler";
 #[derive(Debug)]
 pub struct SmallFileSystem {
     /// Ends when its standard input is closed, also if this process is killed.
-    holder: Child,
+    namespace_process: Child,
     path: PathBuf,
     _mount_point: TempDir,
 }
@@ -30,19 +30,20 @@ impl SmallFileSystem {
         let mount_point = tempfile::tempdir()?;
         let script =
             format!("mount -t tmpfs -o size={size_mib}m tmpfs \"$0\" && echo mounted && exec cat");
-        let mut holder = Command::new("unshare")
+        let mut namespace_process = Command::new("unshare")
             .args(["--map-root-user", "--mount", "sh", "-c", &script])
             .arg(mount_point.path())
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .spawn()?;
-        let output = holder.stdout.take().expect("the output is piped");
+        let output = namespace_process.stdout.take().expect("the output is piped");
         if BufReader::new(output).lines().next().is_none() {
-            let status = holder.wait()?;
+            let status = namespace_process.wait()?;
             return Err(io::Error::other(format!("cannot mount a tmpfs with unshare: {status}")));
         }
-        let path = format!("/proc/{}/root{}", holder.id(), mount_point.path().display()).into();
-        Ok(Self { holder, path, _mount_point: mount_point })
+        let path =
+            format!("/proc/{}/root{}", namespace_process.id(), mount_point.path().display()).into();
+        Ok(Self { namespace_process, path, _mount_point: mount_point })
     }
 
     /// Returns its root directory. Resolving the symbolic links in this path leaves the file system.
@@ -73,7 +74,7 @@ impl SmallFileSystem {
 
 impl Drop for SmallFileSystem {
     fn drop(&mut self) {
-        let _ = self.holder.kill();
-        let _ = self.holder.wait();
+        let _ = self.namespace_process.kill();
+        let _ = self.namespace_process.wait();
     }
 }

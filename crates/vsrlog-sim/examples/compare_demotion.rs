@@ -43,7 +43,7 @@ struct Outage {
     seconds: Range<u64>,
 }
 
-fn draw_outages(sources: &[Source], seed: u64) -> Vec<Outage> {
+fn sample_outages(sources: &[Source], seed: u64) -> Vec<Outage> {
     let (mut rng, mut outages) = (Rng::with_seed(seed).fork(), Vec::new());
     for Source { groups, effect, mean_interval_s, duration_s } in sources {
         for replicas in *groups {
@@ -83,13 +83,15 @@ fn run_schedule(outages: &[Outage], demotion_timeout_ms: u64) -> Vec<bool> {
     let mut call = cluster.submit_request(client);
     let run_second = |second| {
         let active = || outages.iter().filter(|outage| outage.seconds.contains(&second));
-        cluster.heal_links();
+        cluster.restore_links();
         for outage in active().filter(|outage| outage.effect == Effect::Isolation) {
             cluster.isolate_replicas(&outage.replicas.clone().map(ReplicaId).collect::<Vec<_>>());
         }
         for replica in cluster.iter_replicas() {
-            let has_effect =
-                |effect| active().any(|it| it.effect == effect && it.replicas.contains(&replica.0));
+            let has_effect = |effect| {
+                active()
+                    .any(|outage| outage.effect == effect && outage.replicas.contains(&replica.0))
+            };
             if has_effect(Effect::Erasure) {
                 cluster.erase_disk(replica);
             } else if has_effect(Effect::Crash) {
@@ -111,7 +113,7 @@ fn run_schedule(outages: &[Outage], demotion_timeout_ms: u64) -> Vec<bool> {
 /// Runs each schedule on its own thread, once per timeout.
 fn compare_policies(name: &str, sources: &[Source], schedule_count: u64) {
     let run_seed = |seed| {
-        let outages = draw_outages(sources, seed);
+        let outages = sample_outages(sources, seed);
         DEMOTION_TIMEOUTS_MS.map(|timeout_ms| run_schedule(&outages, timeout_ms))
     };
     let results: Vec<_> = std::thread::scope(|scope| {

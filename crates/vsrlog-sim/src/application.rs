@@ -1,13 +1,13 @@
 //! Runs an application's state machine and workload in the simulator.
 //!
-//! Each boot of a replica has an instance, a [`Guest`] of the simulator's own state machine, which
-//! passes on every call that it gets. So the guest sees the real schedule of requests, reads,
+//! Each boot of a replica has an [`ApplicationInstance`] within the simulator's own state machine, which
+//! passes on every call that it gets. So the instance sees the real schedule of requests, reads,
 //! previews, snapshots and restores under every fault. Its requests, replies and chunks stay in
 //! shared tables, and only their call ids and checkpoint numbers cross the simulated links and disks.
 //! That keeps the simulator's tiny limits and its checkers valid for an application of any size.
 //!
-//! Each replica also has an embedded store, which no fault changes. So a guest finds it current after a crash, behind after a
-//! state transfer, and ahead after the erasure or the rollback of its disk.
+//! Each replica also has an embedded store, which no fault changes. So an instance finds it current after a
+//! crash, behind after a state transfer, and ahead after the erasure or the rollback of its disk.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -97,14 +97,14 @@ impl fmt::Debug for Application {
 }
 
 pub(crate) trait ApplicationHooks: Send + Sync {
-    fn create_guest(&self, replica: ReplicaId) -> Box<dyn Guest>;
-    /// Draws the input of the call with the next id.
+    fn create_instance(&self, replica: ReplicaId) -> Box<dyn ApplicationInstance>;
+    /// Samples the input of the call with the next id.
     fn record_invocation(&self, kind: CallKind);
     fn record_result(&self, call: CallId, kind: CallKind, result: &Result<Reply, CallError>);
 }
 
 /// One instance of the application's state machine. `version` counts the applied requests.
-pub(crate) trait Guest {
+pub(crate) trait ApplicationInstance {
     fn apply_call(&mut self, context: &ApplyContext, call: CallId, prepared: Option<Prepared>);
     fn answer_call(&mut self, call: CallId, version: u64);
     fn prepare_call(&mut self, call: CallId) -> Option<Prepared>;
@@ -142,10 +142,10 @@ struct TypedApplication<S> {
 }
 
 impl<S: StateMachine + 'static> ApplicationHooks for TypedApplication<S> {
-    fn create_guest(&self, replica: ReplicaId) -> Box<dyn Guest> {
+    fn create_instance(&self, replica: ReplicaId) -> Box<dyn ApplicationInstance> {
         let Tables { chunks, stores, .. } = &mut *lock_tables(&self.tables);
         let store = Arc::clone(stores.entry(replica).or_default());
-        Box::new(TypedGuest {
+        Box::new(TypedInstance {
             chunks: Arc::new(ExternalChunkStore::new(
                 chunks.clone(),
                 move |_, _| Ok(store.clone()),
@@ -178,7 +178,7 @@ impl<S: StateMachine + 'static> ApplicationHooks for TypedApplication<S> {
     }
 }
 
-struct TypedGuest<S> {
+struct TypedInstance<S> {
     state_machine: S,
     chunks: Arc<dyn ChunkStore>,
     /// The last checkpoint that was finished or restored.
@@ -187,7 +187,7 @@ struct TypedGuest<S> {
 }
 
 impl<S> Tables<S> {
-    /// Returns the checkpoint with `number` in the store `chunks` of a guest.
+    /// Returns the checkpoint with `number` in the store `chunks` of an instance.
     fn open_checkpoint(&self, number: usize, chunks: Arc<dyn ChunkStore>) -> Checkpoint {
         match number {
             0 => Checkpoint::new(chunks),
@@ -196,7 +196,7 @@ impl<S> Tables<S> {
     }
 }
 
-impl<S: StateMachine> TypedGuest<S> {
+impl<S: StateMachine> TypedInstance<S> {
     /// The simulator upgrades its own state machine, to versions that the application may lack.
     fn limit_version(&self, mut context: ApplyContext) -> ApplyContext {
         context.version = context.version.min(self.state_machine.get_version());
@@ -204,7 +204,7 @@ impl<S: StateMachine> TypedGuest<S> {
     }
 }
 
-impl<S: StateMachine + 'static> Guest for TypedGuest<S> {
+impl<S: StateMachine + 'static> ApplicationInstance for TypedInstance<S> {
     fn apply_call(&mut self, context: &ApplyContext, call: CallId, prepared: Option<Prepared>) {
         let context = &self.limit_version(*context);
         let tables = &mut *lock_tables(&self.tables);

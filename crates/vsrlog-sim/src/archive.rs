@@ -49,7 +49,7 @@ pub(crate) struct ArchiveState {
 pub(crate) fn list_intact_blocks(id: SegmentId, object: &[u8]) -> BTreeSet<usize> {
     let blocks = object.as_chunks().0.iter().enumerate();
     blocks
-        .filter_map(|(index, it)| decode_block(id.to_chunk_id(), index, it).map(|_| index))
+        .filter_map(|(index, block)| decode_block(id.to_chunk_id(), index, block).map(|_| index))
         .collect()
 }
 
@@ -71,8 +71,8 @@ impl ArchiveState {
         self.objects.insert(id, object.into());
     }
 
-    fn draw_error(&mut self) -> Result<(), ArchiveError> {
-        let has_failed = self.rng.draw_chance(self.faults.error_probability);
+    fn sample_error(&mut self) -> Result<(), ArchiveError> {
+        let has_failed = self.rng.sample_bernoulli(self.faults.error_probability);
         if has_failed { Err(ArchiveError::new("simulated outage".to_owned())) } else { Ok(()) }
     }
 }
@@ -127,7 +127,7 @@ impl ArchiveClient {
         );
         let mut state = self.archive.lock_state();
         state.request_count += 1;
-        state.draw_error().map(|()| state)
+        state.sample_error().map(|()| state)
     }
 }
 
@@ -146,7 +146,7 @@ impl Archive for ArchiveClient {
     fn put_segment(&self, id: SegmentId, object: Bytes) -> Result<(), ArchiveError> {
         let state = &mut *self.begin_request()?;
         let blocks = list_intact_blocks(id, &object);
-        let previous = state.objects.get(&id).map(|it| list_intact_blocks(id, it));
+        let previous = state.objects.get(&id).map(|bytes| list_intact_blocks(id, bytes));
         assert!(
             blocks.is_superset(&previous.unwrap_or_default()),
             "an upload damages segment {id}"
@@ -157,11 +157,11 @@ impl Archive for ArchiveClient {
         state.objects.insert(id, object);
         state.unreadable_objects.remove(&id);
         state.late_uploads.extend((id.number < state.deleted_end).then_some(id));
-        if state.rng.draw_chance(state.faults.bad_upload_probability) {
+        if state.rng.sample_bernoulli(state.faults.bad_upload_probability) {
             state.damage_object(id);
         }
         state.unsynced_objects.remove(&id);
-        state.draw_error().inspect_err(|_| _ = state.unsynced_objects.insert(id))
+        state.sample_error().inspect_err(|_| _ = state.unsynced_objects.insert(id))
     }
 
     fn sync_segment(&self, id: SegmentId) -> Result<(), ArchiveError> {
@@ -184,7 +184,7 @@ impl Archive for ArchiveClient {
                 .expect("a violation ends the simulation")
                 .insert(id.number);
         } else if range == (0..id.get_object_size()) {
-            let blocks = state.objects.get(&id).map(|it| list_intact_blocks(id, it));
+            let blocks = state.objects.get(&id).map(|bytes| list_intact_blocks(id, bytes));
             let mut reads = self.damaged_reads.lock().expect("a violation ends the simulation");
             reads.insert(id, blocks.unwrap_or_default());
         }
@@ -198,6 +198,6 @@ impl Archive for ArchiveClient {
         let mut state = self.begin_request()?;
         state.objects.retain(|id, _| id.number >= number);
         state.deleted_end = state.deleted_end.max(number);
-        state.draw_error()
+        state.sample_error()
     }
 }

@@ -1,14 +1,14 @@
 //! Links of limited bandwidth, with the transport's queues before them.
 //!
-//! Each lane of each link is a *flow* with a queue that keeps its order and drops nothing, except
+//! Each traffic class of each link is a *flow* with a queue that keeps its order and drops nothing, except
 //! outdated heartbeats. A flow transmits one short segment at a time, which occupies every bottleneck on
 //! its path. So the flows share a bottleneck evenly, and a small message overtakes the backlog of
-//! another lane, as under a congestion controller that keeps the network's own queue short.
+//! another traffic class, as under a congestion controller that keeps the network's own queue short.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use vsrlog_core::message::{Lane, Message, Payload};
+use vsrlog_core::message::{Message, Payload, TrafficClass};
 use vsrlog_core::types::Instant;
 
 use crate::network::{Node, Packet};
@@ -48,7 +48,7 @@ struct Limit {
     idle_at: Instant,
 }
 
-/// The indexes of the source, the destination and the lane.
+/// The indexes of the source, the destination and the traffic class.
 pub(crate) type FlowId = (usize, usize, usize);
 
 /// It exists while one of its segments is being transmitted.
@@ -68,14 +68,17 @@ pub(crate) struct Bandwidth {
 
 /// Returns the bytes that `message` takes on a link.
 pub(crate) fn compute_wire_bytes(message: &Message) -> u64 {
-    let heartbeat_bytes =
-        if let Payload::Heartbeat(it) = &message.payload { it.encode_body().len() } else { 0 };
+    let heartbeat_bytes = if let Payload::Heartbeat(heartbeat) = &message.payload {
+        heartbeat.encode_body().len()
+    } else {
+        0
+    };
     (message.estimate_size() + heartbeat_bytes) as u64
 }
 
 fn get_flow_id(packet: &Packet) -> FlowId {
-    let lane = packet.message.payload.get_lane();
-    (packet.source.to_index(), packet.destination.to_index(), lane as usize)
+    let traffic_class = packet.message.payload.get_traffic_class();
+    (packet.source.to_index(), packet.destination.to_index(), traffic_class as usize)
 }
 
 impl Bandwidth {
@@ -97,7 +100,9 @@ impl Bandwidth {
         let id = get_flow_id(&packet);
         let is_idle = !self.flows.contains_key(&id);
         let flow = self.flows.entry(id).or_default();
-        if id.2 == Lane::Heartbeat as usize && flow.packets.len() == MAX_QUEUED_HEARTBEAT_COUNT {
+        if id.2 == TrafficClass::Heartbeat as usize
+            && flow.packets.len() == MAX_QUEUED_HEARTBEAT_COUNT
+        {
             let dropped = flow.packets.remove(1).expect("the queue is full");
             flow.queued_bytes -= compute_wire_bytes(&dropped.message);
         }
@@ -133,7 +138,7 @@ impl Bandwidth {
         let flow = self.flows.get_mut(&id)?;
         let packet = flow
             .packets
-            .pop_front_if(|it| compute_wire_bytes(&it.message) == flow.started_bytes)?;
+            .pop_front_if(|packet| compute_wire_bytes(&packet.message) == flow.started_bytes)?;
         flow.queued_bytes -= std::mem::take(&mut flow.started_bytes);
         Some(packet)
     }

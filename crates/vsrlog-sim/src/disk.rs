@@ -275,7 +275,9 @@ impl SimulatedDisk {
         let (last_name, last_blocks) = &observations.last_record;
         observations.is_last_record_damaged |=
             name == last_name && last_blocks.contains(&block_index);
-        observations.intact_sync_marker.take_if(|it| it.0 == name && it.1 == block_index);
+        observations.intact_sync_marker.take_if(|(marker_file, marker_index)| {
+            *marker_file == name && *marker_index == block_index
+        });
     }
 
     /// Returns whether a fault since the last call can look like a torn write or an intact disk:
@@ -368,7 +370,7 @@ impl Disk for SimulatedDisk {
         let observations = &mut *self.lock_observations();
         let is_file_unreadable =
             observations.unreadable_prefix.is_some_and(|prefix| name.starts_with(prefix));
-        if is_file_unreadable || observations.rng.draw_chance(observations.faults.read_error) {
+        if is_file_unreadable || observations.rng.sample_bernoulli(observations.faults.read_error) {
             observations.read_error_count += 1;
             observations.may_have_lost_chunks |= !is_file_unreadable && !is_log_file(name);
             return Err(io::Error::new(io::ErrorKind::InvalidData, "simulated medium error"));
@@ -381,11 +383,11 @@ impl Disk for SimulatedDisk {
         let Observations { rng, faults, next_record_fault, .. } = observations;
         let is_record = is_log_file(name) && blocks.first().is_some_and(has_content);
         let fault = (next_record_fault.take_if(|_| is_record))
-            .or_else(|| rng.draw_chance(faults.lost_write).then_some(WriteFault::Lost))
+            .or_else(|| rng.sample_bernoulli(faults.lost_write).then_some(WriteFault::Lost))
             .or_else(|| {
-                rng.draw_chance(faults.misdirected_write).then_some(WriteFault::Misdirected)
+                rng.sample_bernoulli(faults.misdirected_write).then_some(WriteFault::Misdirected)
             })
-            .or_else(|| rng.draw_chance(faults.no_space).then_some(WriteFault::NoSpace));
+            .or_else(|| rng.sample_bernoulli(faults.no_space).then_some(WriteFault::NoSpace));
         if let Some(fault) = fault {
             self.memory.schedule_write_fault(0, fault);
         }
@@ -403,8 +405,8 @@ impl Disk for SimulatedDisk {
             observations.may_be_stale |= is_silent_fault && !is_chunk_file(name);
             observations.may_have_lost_chunks |= is_silent_fault && !is_log_file(name);
         } else if is_sync_marker {
-            observations.is_last_record_damaged |=
-                previous_record.is_some_and(|it| it != self.copy_blocks(&observations.last_record));
+            observations.is_last_record_damaged |= previous_record
+                .is_some_and(|record| record != self.copy_blocks(&observations.last_record));
             if result.is_ok() && !is_silent_fault {
                 observations.intact_sync_marker = Some((name.to_owned(), first_block));
             }

@@ -14,7 +14,7 @@
 //! assert_eq!(second.state.version, first.state.version + 1);
 //! ```
 //!
-//! [`run_seed`] draws a cluster, a workload and faults at random instead.
+//! [`run_seed`] samples a cluster, a workload and faults at random instead.
 //!
 //! Set `VSRLOG_SIM_TRACE=1` to print every event of a test. `docs/testing.md` has the fault model.
 

@@ -89,7 +89,7 @@ fn run_seed_range(arguments: &Arguments) -> bool {
 
 /// Prints the failures that are not in `printed_seeds`, because a range may be interrupted before its summary.
 fn print_new_failures(summary: &Summary, printed_seeds: &mut BTreeSet<u64>) {
-    for failure in summary.failures.iter().filter(|it| printed_seeds.insert(it.seed)) {
+    for failure in summary.failures.iter().filter(|failure| printed_seeds.insert(failure.seed)) {
         let first_line = failure.message.lines().next().unwrap_or_default();
         eprintln!("failure in seed {}: {first_line}", failure.seed);
     }

@@ -1,13 +1,13 @@
 //! The simulated network.
 //!
-//! Random faults and the delay are drawn when a packet is sent. Links and rules apply when it
+//! Random faults and the delay are sampled when a packet is sent. Links and rules apply when it
 //! arrives, so that they also catch the packets that are in flight when they are installed.
 
 use std::fmt;
 use std::time::Duration;
 
 use fastrand::Rng;
-use vsrlog_core::message::{Lane, Message};
+use vsrlog_core::message::{Message, TrafficClass};
 use vsrlog_core::quorum::MAX_REPLICA_COUNT;
 use vsrlog_core::types::{ClusterId, Instant, ReplicaId};
 
@@ -16,7 +16,7 @@ use crate::random::RngExt;
 /// The largest number of clients in one simulation.
 pub const MAX_CLIENT_COUNT: usize = 16;
 const ENDPOINT_COUNT: usize = MAX_REPLICA_COUNT + MAX_CLIENT_COUNT;
-const LANE_COUNT: usize = Lane::ToClient as usize + 1;
+const TRAFFIC_CLASS_COUNT: usize = TrafficClass::ToClient as usize + 1;
 
 /// The index of a client in its cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,9 +97,9 @@ pub struct NetworkOptions {
     pub loss_probability: f64,
     /// The probability that a second, reordered copy of a packet arrives.
     pub duplicate_probability: f64,
-    /// The probability that a packet leaves the order of its lane.
+    /// The probability that a packet leaves the order of its traffic class.
     pub reorder_probability: f64,
-    /// Replaces `reorder_probability` on [`Lane::Control`], which carries the view change.
+    /// Replaces `reorder_probability` on [`TrafficClass::Control`], which carries the view change.
     pub control_reorder_probability: f64,
     /// The longest delay of a reordered packet.
     pub max_reorder_delay: Duration,
@@ -135,7 +135,8 @@ impl NetworkOptions {
         get_round_trip: impl Fn(u8, u8) -> Duration,
     ) {
         for (row, &source) in self.link_delays.iter_mut().zip(zones) {
-            for (delay, &destination) in row.iter_mut().zip(zones).filter(|&(_, &it)| it != source)
+            for (delay, &destination) in
+                row.iter_mut().zip(zones).filter(|&(_, &zone)| zone != source)
             {
                 *delay = get_round_trip(source.min(destination), source.max(destination)) / 2;
             }
@@ -177,8 +178,8 @@ pub(crate) struct Network {
     pub(crate) options: NetworkOptions,
     cluster_id: ClusterId,
     links: [[LinkState; ENDPOINT_COUNT]; ENDPOINT_COUNT],
-    /// The arrival time of the last ordered packet, by source, destination and lane.
-    last_arrivals: Vec<[[Instant; LANE_COUNT]; ENDPOINT_COUNT]>,
+    /// The arrival time of the last ordered packet, by source, destination and traffic class.
+    last_arrivals: Vec<[[Instant; TRAFFIC_CLASS_COUNT]; ENDPOINT_COUNT]>,
     packets_on_held_links: Vec<Packet>,
     rules: Vec<Rule>,
     /// The packets that each rule has matched, by rule id. They outlive the rule.
@@ -191,7 +192,10 @@ impl Network {
             options,
             cluster_id,
             links: [[LinkState::Up; ENDPOINT_COUNT]; ENDPOINT_COUNT],
-            last_arrivals: vec![[[Instant(0); LANE_COUNT]; ENDPOINT_COUNT]; ENDPOINT_COUNT],
+            last_arrivals: vec![
+                [[Instant(0); TRAFFIC_CLASS_COUNT]; ENDPOINT_COUNT];
+                ENDPOINT_COUNT
+            ],
             packets_on_held_links: Vec::new(),
             rules: Vec::new(),
             matched_packets: Vec::new(),
@@ -207,33 +211,33 @@ impl Network {
         mut schedule: impl FnMut(Instant, Packet),
     ) {
         let options = &self.options;
-        if rng.draw_chance(options.loss_probability) {
+        if rng.sample_bernoulli(options.loss_probability) {
             return;
         }
-        if rng.draw_chance(options.damage_probability) {
+        if rng.sample_bernoulli(options.damage_probability) {
             return self.check_damage_detection(rng, &packet.message);
         }
-        if rng.draw_chance(options.encode_probability) {
+        if rng.sample_bernoulli(options.encode_probability) {
             let decoded = Message::decode(packet.message.encode(self.cluster_id), self.cluster_id);
             assert_eq!(decoded.as_ref(), Ok(&packet.message), "encoding changed a message");
             packet.message = decoded.expect("compared above");
         }
-        let draw_late_arrival =
-            |rng: &mut Rng| now + rng.draw_duration(options.max_delay, options.max_reorder_delay);
-        if rng.draw_chance(options.duplicate_probability) {
-            schedule(draw_late_arrival(rng), packet.clone());
+        let sample_late_arrival =
+            |rng: &mut Rng| now + rng.sample_duration(options.max_delay, options.max_reorder_delay);
+        if rng.sample_bernoulli(options.duplicate_probability) {
+            schedule(sample_late_arrival(rng), packet.clone());
         }
-        let lane = packet.message.payload.get_lane();
-        let reorder_probability = match lane {
-            Lane::Control => options.control_reorder_probability,
+        let traffic_class = packet.message.payload.get_traffic_class();
+        let reorder_probability = match traffic_class {
+            TrafficClass::Control => options.control_reorder_probability,
             _ => options.reorder_probability,
         };
-        if rng.draw_chance(reorder_probability) {
-            return schedule(draw_late_arrival(rng), packet);
+        if rng.sample_bernoulli(reorder_probability) {
+            return schedule(sample_late_arrival(rng), packet);
         }
         let (source, destination) = (packet.source.to_index(), packet.destination.to_index());
-        let last_arrival = &mut self.last_arrivals[source][destination][lane as usize];
-        let delay = rng.draw_duration(options.min_delay, options.max_delay);
+        let last_arrival = &mut self.last_arrivals[source][destination][traffic_class as usize];
+        let delay = rng.sample_duration(options.min_delay, options.max_delay);
         let link_delay = options.link_delays.get(source).and_then(|row| row.get(destination));
         *last_arrival = (now + delay + link_delay.copied().unwrap_or_default()).max(*last_arrival);
         schedule(*last_arrival, packet);
@@ -242,7 +246,7 @@ impl Network {
     fn check_damage_detection(&self, rng: &mut Rng, message: &Message) {
         let mut bytes = message.encode(self.cluster_id).to_vec();
         let index = rng.usize(..bytes.len());
-        if rng.draw_chance(0.9) {
+        if rng.sample_bernoulli(0.9) {
             bytes[index] ^= 1 << rng.u8(..8);
         } else {
             bytes.truncate(index);

@@ -22,7 +22,7 @@ use vsrlog_core::timer::Deadline;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_core::types::{Checksum, OpNumber};
 
-use crate::application::{Application, Guest};
+use crate::application::{Application, ApplicationInstance};
 use crate::cluster::CallOptions;
 use crate::records::HistoryOptions;
 use crate::timers::Timers;
@@ -31,8 +31,8 @@ const CELL_COUNT: u64 = 12;
 /// The key of the chunk that only a nondeterministic state machine writes, and its first bytes.
 const DEVIATION_KEY: u128 = u128::MAX;
 pub(crate) const DEVIATION_MARKER: &[u8] = b"deviation";
-/// The key of the chunk that holds the number of the guest's checkpoint.
-const GUEST_KEY: u128 = u128::MAX - 1;
+/// The key of the chunk that holds the number of the instance's checkpoint.
+const INSTANCE_KEY: u128 = u128::MAX - 1;
 /// The flags in the third word of a request.
 const DELETES_HISTORY: u64 = 1;
 const CHECKS_HISTORY: u64 = 2;
@@ -109,16 +109,16 @@ pub(crate) struct HashChain {
     /// Whether that change has affected the state.
     pub(crate) is_rewritten: bool,
     /// Whether the last captured snapshot differs from the correct one.
-    pub(crate) has_deviant_snapshot: bool,
+    pub(crate) has_divergent_snapshot: bool,
     /// The changes since the last capture, and those of the snapshot that is being written.
     changes: Changes,
     captured_changes: Changes,
     prefetched_cell: Option<u64>,
-    /// What the guest has prepared for the request that is being applied.
-    guest_value: Option<Prepared>,
+    /// What the instance has prepared for the request that is being applied.
+    instance_value: Option<Prepared>,
     deviation: Deviation,
     supported_version: u32,
-    guest: Option<Box<dyn Guest>>,
+    instance: Option<Box<dyn ApplicationInstance>>,
     history: Option<HistoryOptions>,
     timers: Timers,
     /// The versions of the current checkpoint and of the last capture.
@@ -128,7 +128,7 @@ pub(crate) struct HashChain {
     stored_deleted_count: u64,
     captured_deleted_count: u64,
     /// What the jobs of reads could not read.
-    lacked_pieces: Arc<Mutex<Vec<ChunkId>>>,
+    missing_block_ranges: Arc<Mutex<Vec<ChunkId>>>,
     pub(crate) executions: Rc<RefCell<Vec<Execution>>>,
 }
 
@@ -138,8 +138,8 @@ impl HashChain {
         application: Option<(&Application, ReplicaId)>,
         supported_version: u32,
     ) -> Self {
-        let guest = application.map(|(application, id)| application.0.create_guest(id));
-        Self { deviation, supported_version, guest, ..Self::default() }
+        let instance = application.map(|(application, id)| application.0.create_instance(id));
+        Self { deviation, supported_version, instance, ..Self::default() }
     }
 
     pub(crate) fn with_history(self, history: Option<HistoryOptions>) -> Self {
@@ -157,15 +157,17 @@ impl HashChain {
         Self { changed_logic, ..self }
     }
 
-    pub(crate) fn take_lacked_pieces(&self) -> Vec<ChunkId> {
-        std::mem::take(&mut self.lacked_pieces.lock().expect("a violation ends the simulation"))
+    pub(crate) fn take_missing_block_ranges(&self) -> Vec<ChunkId> {
+        std::mem::take(
+            &mut self.missing_block_ranges.lock().expect("a violation ends the simulation"),
+        )
     }
 
     pub(crate) fn get_state(&self) -> State {
         self.state
     }
 
-    pub(crate) fn is_deviant(&self) -> bool {
+    pub(crate) fn is_divergent(&self) -> bool {
         self.error & REPLY_ERROR_BIT != 0
     }
 
@@ -186,7 +188,7 @@ impl HashChain {
     fn encode_reply(&self, request: &[u8]) -> Vec<u8> {
         let words = [get_word(request, 0), self.state.version, self.state.digest];
         let mut reply = encode_words(words, get_word(request, 1) as usize);
-        if self.is_deviant() {
+        if self.is_divergent() {
             reply.put_u64_le(self.error);
         }
         reply
@@ -213,7 +215,7 @@ impl StateMachine for HashChain {
     }
 
     fn get_last_required_op(&self) -> OpNumber {
-        OpNumber(self.history.map_or(0, |it| it.last_required_op))
+        OpNumber(self.history.map_or(0, |options| options.last_required_op))
     }
 
     fn frees_space(request: &[u8]) -> bool {
@@ -221,7 +223,7 @@ impl StateMachine for HashChain {
     }
 
     fn get_request_selector(&self) -> Option<RequestSelector> {
-        let has_selector = self.history.is_some_and(|it| it.has_request_selector);
+        let has_selector = self.history.is_some_and(|options| options.has_request_selector);
         has_selector.then(|| RequestSelector::new(|request| has_flag(request, CHECKS_HISTORY)))
     }
 
@@ -241,7 +243,8 @@ impl StateMachine for HashChain {
         _: &[u8],
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
-        self.history.map_or(Ok(()), |it| it.check_resident_records(checkpoint, self.stored_count))
+        self.history
+            .map_or(Ok(()), |options| options.check_resident_records(checkpoint, self.stored_count))
     }
 
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
@@ -270,8 +273,8 @@ impl StateMachine for HashChain {
                 ChangedLogic::OneReply(op) => self.error = u64::from(op == context.op),
             }
         }
-        if let Some(guest) = &mut self.guest {
-            guest.apply_call(context, get_call(request), self.guest_value.take());
+        if let Some(instance) = &mut self.instance {
+            instance.apply_call(context, get_call(request), self.instance_value.take());
         }
         self.executions.borrow_mut().push(Execution {
             call: get_call(request),
@@ -287,21 +290,21 @@ impl StateMachine for HashChain {
     }
 
     fn find_next_deadline(&self) -> Option<Deadline> {
-        match &self.guest {
-            Some(guest) => guest.find_next_deadline(),
+        match &self.instance {
+            Some(instance) => instance.find_next_deadline(),
             None => self.timers.find_next_deadline(),
         }
     }
 
     fn apply_timer(&mut self, context: &ApplyContext) {
-        match &mut self.guest {
-            Some(guest) => guest.apply_timer(context),
+        match &mut self.instance {
+            Some(instance) => instance.apply_timer(context),
             None => self.timers.fire_timers(context),
         }
     }
 
     fn prepare_capture(&mut self, context: &ApplyContext) {
-        self.guest.iter_mut().for_each(|guest| guest.prepare_capture(context));
+        self.instance.iter_mut().for_each(|instance| instance.prepare_capture(context));
     }
 
     fn capture(&mut self) -> Box<dyn Snapshot> {
@@ -309,19 +312,19 @@ impl StateMachine for HashChain {
         self.captured_changes = std::mem::take(&mut self.changes);
         let (changes, State { version, digest }) = (self.captured_changes.clone(), self.state);
         let (error, history, timers) = (self.error, self.history, self.timers.clone());
-        let deleted_count = history.map_or(0, |it| it.deleted_count);
+        let deleted_count = history.map_or(0, |options| options.deleted_count);
         self.captured_deleted_count = deleted_count;
         let versions = std::mem::replace(&mut self.captured_count, version)..version;
         let deviation = self
             .find_deviation(Nondeterminism::Snapshots)
             .unwrap_or(error | u64::from(self.is_rewritten));
-        self.has_deviant_snapshot = deviation != 0;
-        let (guest_number, mut write_guest) =
-            self.guest.as_mut().map(|it| it.capture_state()).unzip();
+        self.has_divergent_snapshot = deviation != 0;
+        let (instance_number, mut write_instance) =
+            self.instance.as_mut().map(|instance| instance.capture_state()).unzip();
         Box::new(move |writer: &mut CheckpointWriter<'_>| {
-            if let Some(number) = guest_number {
-                write_guest.take().into_iter().for_each(|write| write());
-                writer.write_chunk(GUEST_KEY, &(number as u64).to_le_bytes())?;
+            if let Some(number) = instance_number {
+                write_instance.take().into_iter().for_each(|write| write());
+                writer.write_chunk(INSTANCE_KEY, &(number as u64).to_le_bytes())?;
             }
             for (&key, value) in &changes {
                 match *value {
@@ -334,7 +337,8 @@ impl StateMachine for HashChain {
             if let Some((key, _)) = previous.iter_chunks(0..=u128::from(digest % 2)).next() {
                 previous.read_chunk(key)?;
             }
-            history.map_or(Ok(()), |it| it.write_records(writer, versions.clone(), error))?;
+            history
+                .map_or(Ok(()), |options| options.write_records(writer, versions.clone(), error))?;
             timers.write_to(writer)?;
             writer.remove_chunk(DEVIATION_KEY);
             if deviation != 0 {
@@ -351,13 +355,13 @@ impl StateMachine for HashChain {
         (self.state, self.changes, self.captured_changes) = Default::default();
         self.is_rewritten = false;
         let [version, digest, error, deleted_count] = checkpoint.read_value()?;
-        self.history = self.history.map(|it| HistoryOptions { deleted_count, ..it });
+        self.history = self.history.map(|options| HistoryOptions { deleted_count, ..options });
         (self.stored_deleted_count, self.captured_deleted_count) = (deleted_count, deleted_count);
         (self.state, self.error) = (State { version, digest }, error);
         (self.stored_count, self.captured_count, self.has_restored) = (version, version, true);
         self.timers.restore_from(checkpoint)?;
-        if let Some(guest) = &mut self.guest {
-            guest.restore_state(get_word(&checkpoint.read_chunk(GUEST_KEY)?, 0) as usize);
+        if let Some(instance) = &mut self.instance {
+            instance.restore_state(get_word(&checkpoint.read_chunk(INSTANCE_KEY)?, 0) as usize);
         }
         Ok(())
     }
@@ -369,9 +373,9 @@ impl StateMachine for HashChain {
     fn prepare(&mut self, request: &Bytes) -> Option<Prepared> {
         // A call between a prefetch and its request would change the next reply.
         self.prefetched_cell = None;
-        let guest = self.guest.as_mut().filter(|_| !request.is_empty());
-        let guest_value = guest.and_then(|guest| guest.prepare_call(get_call(request)));
-        Some(Box::new((request.clone(), guest_value)))
+        let instance = self.instance.as_mut().filter(|_| !request.is_empty());
+        let instance_value = instance.and_then(|instance| instance.prepare_call(get_call(request)));
+        Some(Box::new((request.clone(), instance_value)))
     }
 
     fn apply_prepared(
@@ -381,7 +385,8 @@ impl StateMachine for HashChain {
         prepared: Prepared,
     ) -> Vec<u8> {
         let prepared_request: Bytes;
-        (prepared_request, self.guest_value) = *prepared.downcast().expect("`prepare` created it");
+        (prepared_request, self.instance_value) =
+            *prepared.downcast().expect("`prepare` created it");
         assert!(prepared_request == request, "op {} gets another request's value", context.op);
         self.apply(context, request)
     }
@@ -390,7 +395,7 @@ impl StateMachine for HashChain {
         self.captured_changes.clear();
         self.stored_count = self.captured_count;
         self.stored_deleted_count = self.captured_deleted_count;
-        self.guest.iter_mut().for_each(|guest| guest.finish_checkpoint());
+        self.instance.iter_mut().for_each(|instance| instance.finish_checkpoint());
     }
 
     fn prefetch_request(
@@ -400,9 +405,11 @@ impl StateMachine for HashChain {
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
         let (counts, seed) = ((self.stored_count, self.state.version), self.state.digest);
-        let history =
-            self.history.filter(|it| !it.has_request_selector || has_flag(request, CHECKS_HISTORY));
-        history.map_or(Ok(()), |it| it.check_resident_record(checkpoint, counts, seed))?;
+        let history = self
+            .history
+            .filter(|options| !options.has_request_selector || has_flag(request, CHECKS_HISTORY));
+        history
+            .map_or(Ok(()), |options| options.check_resident_record(checkpoint, counts, seed))?;
         self.prefetched_cell = self.read_cell(request, checkpoint)?;
         Ok(())
     }
@@ -414,7 +421,7 @@ impl StateMachine for HashChain {
     ) -> Result<(), CheckpointError> {
         self.read_cell(query, checkpoint)?;
         let (call, version) = (get_call(query), self.state.version);
-        self.guest.iter_mut().for_each(|guest| guest.answer_call(call, version));
+        self.instance.iter_mut().for_each(|instance| instance.answer_call(call, version));
         Ok(())
     }
 
@@ -429,15 +436,17 @@ impl StateMachine for HashChain {
         self.prefetch_query(query, checkpoint)?;
         let answer = self.read(query);
         let deleted_count = self.stored_deleted_count;
-        let options = self.history.map(|it| HistoryOptions { deleted_count, ..it });
+        let options = self.history.map(|options| HistoryOptions { deleted_count, ..options });
         let (history, stored_count) = (checkpoint.get_history(), self.stored_count);
         let version = (self.state.digest ^ get_word(query, 0)) % (stored_count + 1);
-        let lacked_pieces = Arc::clone(&self.lacked_pieces);
+        let missing_block_ranges = Arc::clone(&self.missing_block_ranges);
         // The answer does not wait for the record, because the archive may be down.
         Ok(Some(Box::new(move || {
-            match options.map_or(Ok(()), |it| it.check_record(&history, stored_count, version)) {
+            match options
+                .map_or(Ok(()), |options| options.check_record(&history, stored_count, version))
+            {
                 Err(CheckpointError::Unavailable(id)) => {
-                    lacked_pieces.lock().expect("a violation ends the simulation").push(id)
+                    missing_block_ranges.lock().expect("a violation ends the simulation").push(id)
                 }
                 result => result?,
             }

@@ -45,10 +45,11 @@ impl Timers {
     }
 
     pub(crate) fn fire_timers(&mut self, context: &ApplyContext) {
-        let is_reached = self.find_next_deadline().is_some_and(|it| context.has_reached(it));
+        let is_reached =
+            self.find_next_deadline().is_some_and(|deadline| context.has_reached(deadline));
         assert!(is_reached, "a timer fires at op {}, before its deadline", context.op);
         self.digest = self.digest.rotate_left(7) ^ context.op.0;
-        self.deadlines.retain(|&it| self.is_endless || !context.has_reached(it));
+        self.deadlines.retain(|&deadline| self.is_endless || !context.has_reached(deadline));
     }
 
     pub(crate) fn write_to(
@@ -58,7 +59,7 @@ impl Timers {
         if self.delay.is_none() {
             return Ok(());
         }
-        let deadlines = self.deadlines.iter().map(|it| it.0);
+        let deadlines = self.deadlines.iter().map(|deadline| deadline.0);
         let words = [self.digest, self.is_endless.into()].into_iter().chain(deadlines);
         writer.write_chunk(CHUNK_KEY, &Vec::from_iter(words.flat_map(u64::to_le_bytes)))
     }

@@ -25,7 +25,7 @@ fn roll_back_a_quorum(options: ClusterOptions) -> Cluster {
     cluster.isolate_replicas(&[C]);
     cluster.commit_request(client);
     images.iter().for_each(|(replica, image)| cluster.restore_disk(*replica, image));
-    cluster.heal_links();
+    cluster.restore_links();
     cluster.restart_replica(A);
     cluster
 }
@@ -49,7 +49,8 @@ fn lost_commit_is_caught() {
 #[should_panic(expected = "which no quorum has synced and acknowledged")]
 fn commit_without_a_quorum_is_caught() {
     let mut cluster = Cluster::new(create_options());
-    let copies = cluster.copy_packets(|it| matches!(it.message.payload, Payload::PrepareOk(_)));
+    let copies =
+        cluster.copy_packets(|packet| matches!(packet.message.payload, Payload::PrepareOk(_)));
     [A, B, C].into_iter().for_each(|replica| cluster.restart_replica(replica));
     cluster.wait_for_convergence();
     let Payload::PrepareOk(genuine) =
@@ -86,7 +87,7 @@ fn stale_read_is_caught() {
     };
     let index = ReadIndex { request, op: OpNumber(1) };
     cluster.inject_packets([forge_packet(A, C, Payload::ReadIndex(index))]);
-    cluster.wait_for_answer(call);
+    cluster.wait_for_reply(call);
 }
 
 #[test]

@@ -129,12 +129,12 @@ fn quorum_waits_for_a_chunk_whose_only_intact_copy_is_on_a_stopped_replica() {
     let timeout = cluster.get_options().protocol.get_health_timeout();
     let blocked_call = (0..256).find_map(|_| {
         let call = cluster.submit_request(client);
-        (!cluster.run_until(timeout, |it| it.get_result(call).is_some())).then_some(call)
+        (!cluster.run_until(timeout, |cluster| cluster.get_result(call).is_some())).then_some(call)
     });
     let wait_reason = &cluster.get_status(A).wait_reason;
     assert!(matches!(wait_reason, Some(WaitReason::DamagedChunk)), "{cluster}");
 
     cluster.restart_replica(B);
 
-    cluster.wait_for_answer(blocked_call.unwrap());
+    cluster.wait_for_reply(blocked_call.unwrap());
 }

@@ -237,7 +237,11 @@ fn every_rule_of_a_membership_change_is_necessary() {
         (EpochRule::RollbackLimit, VIEWS_START_IN_ORDER),
     ] {
         let counterexample = run_epoch_check("ABC,CDE,CDE", [1, 2, 0], Some(rule)).counterexample;
-        assert_eq!(counterexample.map(|it| it.property), Some(expected_property), "{rule:?}");
+        assert_eq!(
+            counterexample.map(|counterexample| counterexample.property),
+            Some(expected_property),
+            "{rule:?}"
+        );
     }
 }
 
@@ -250,7 +254,11 @@ fn every_rule_of_a_continued_view_is_necessary() {
         EpochRule::ProbesWaitForEpoch,
     ] {
         let counterexample = run_epoch_check("ABC,ABD", [1, 2, 1], Some(rule)).counterexample;
-        assert_eq!(counterexample.map(|it| it.property), Some(VIEWS_START_IN_ORDER), "{rule:?}");
+        assert_eq!(
+            counterexample.map(|counterexample| counterexample.property),
+            Some(VIEWS_START_IN_ORDER),
+            "{rule:?}"
+        );
     }
 }
 
@@ -272,7 +280,7 @@ fn run_resumption_check(
     removed_rule: Option<ResumptionRule>,
 ) -> Report {
     let [zone_count, restarting_count, max_restart_count] = bounds;
-    let voter_sets = voters.split(',').map(|it| it.parse().unwrap()).collect();
+    let voter_sets = voters.split(',').map(|voter_set| voter_set.parse().unwrap()).collect();
     let options = ResumptionOptions {
         voter_sets,
         zone_count,
@@ -318,7 +326,7 @@ fn every_rule_of_resumption_is_necessary() {
     ] {
         let counterexample = run_resumption_check(voters, bounds, Some(rule)).counterexample;
         assert_eq!(
-            counterexample.map(|it| it.property),
+            counterexample.map(|counterexample| counterexample.property),
             Some(RESUMED_DISKS_ARE_CURRENT),
             "{rule:?}"
         );

@@ -49,7 +49,7 @@ fn entries_older_than_the_view_history_are_repaired_from_a_stale_replica() {
         packet.destination == C && !matches!(packet.message.payload, Payload::Prepare(..))
     });
     let calls = [cluster.submit_request(client), cluster.submit_request(client)];
-    let ops = calls.map(|call| cluster.wait_for_answer(call).op);
+    let ops = calls.map(|call| cluster.wait_for_reply(call).op);
     cluster.wait_until(|cluster| cluster.get_status(C).synced_op == ops[1]);
     assert!(cluster.get_status(C).commit < ops[0]);
     cluster.isolate_replicas(&[C]);
@@ -63,7 +63,7 @@ fn entries_older_than_the_view_history_are_repaired_from_a_stale_replica() {
         cluster.restart_trusted(replica);
     }
 
-    cluster.heal_links();
+    cluster.restore_links();
 
     assert_eq!(cluster.commit_request(client).state.version, 6);
     cluster.wait_for_convergence();
@@ -133,7 +133,7 @@ fn state_transfer_begins_although_views_change_faster_than_its_timeout() {
         assert!(cluster.get_time() < deadline, "the request has no result\n{cluster}");
     }
 
-    cluster.wait_for_answer(call);
+    cluster.wait_for_reply(call);
     assert!(cluster.count_started_views() > 8);
     assert!(cluster.get_coverage().count_event(TraceEvent::InstalledCheckpoint) > 0);
 }
@@ -152,11 +152,13 @@ fn wrong_replica_and_its_copy_do_not_outvote_the_correct_one() {
     cluster
         .wait_until(|cluster| cluster.get_status(C).checkpoint == cluster.get_status(B).checkpoint);
 
-    cluster.heal_links();
+    cluster.restore_links();
     let (op, command) =
         (cluster.get_commit(), vsrlog_core::operator::OperatorCommand::TakeCheckpoint);
     cluster.send_operator_command(client, cluster.find_primary().unwrap(), &command);
-    cluster.wait_until(|it| [A, B, C].iter().all(|&id| it.get_status(id).checkpoint.head.op > op));
+    cluster.wait_until(|cluster| {
+        [A, B, C].iter().all(|&id| cluster.get_status(id).checkpoint.head.op > op)
+    });
     cluster.run_for(cluster.get_suspicion_timeout());
 
     assert_eq!(cluster.get_status(C).checkpoint, cluster.get_status(B).checkpoint);
@@ -256,8 +258,9 @@ fn transfer_falls_back_to_an_earlier_checkpoint_if_the_latest_has_lost_a_chunk()
     cluster.wait_until(|cluster| cluster.get_status(C).trimmed_op == first_op);
     let second_op = cluster.commit_checkpoint(client, &[A]);
     assert!(cluster.corrupt_chunk(A, cluster.get_status(A).checkpoint.manifest));
-    cluster
-        .wait_until(|cluster| cluster.get_status(C).transfer.is_some_and(|it| it.op == second_op));
+    cluster.wait_until(|cluster| {
+        cluster.get_status(C).transfer.is_some_and(|progress| progress.op == second_op)
+    });
 
     cluster.remove_rule(requests);
 
@@ -362,7 +365,7 @@ fn read_confirmation_for_an_earlier_boot_does_not_lower_a_read_index() {
         cluster.copy_packets(|packet| matches!(packet.message.payload, Payload::ConfirmViewOk(_)));
     for _ in 0..3 {
         let read = cluster.start_read(client, A);
-        cluster.wait_for_answer(read);
+        cluster.wait_for_reply(read);
     }
     cluster.remove_rule(confirmations);
     cluster.cut_links(&[B, C], &[B, C]);
@@ -370,7 +373,7 @@ fn read_confirmation_for_an_earlier_boot_does_not_lower_a_read_index() {
     cluster.restart_replica(A);
     cluster.replay_packets(confirmations);
     cluster.wait_until(|cluster| cluster.find_primary() == Some(A));
-    cluster.heal_links();
+    cluster.restore_links();
     cluster.commit_request(client);
 
     // B and C commit a request without the knowledge of A, and B shows it to a client.
@@ -384,7 +387,7 @@ fn read_confirmation_for_an_earlier_boot_does_not_lower_a_read_index() {
     cluster.run_for(cluster.get_suspicion_timeout() / 4);
     cluster.remove_rule(acknowledgements);
 
-    assert_eq!(cluster.wait_for_answer(read).state.version, 2);
+    assert_eq!(cluster.wait_for_reply(read).state.version, 2);
 }
 
 #[test]
@@ -399,14 +402,14 @@ fn late_collection_does_not_report_damage_of_a_superseded_checkpoint() {
     let new_op = [(); 3].map(|()| cluster.commit_checkpoint(client, &[A, B]))[2];
     // C must not fetch the trimmed entries from a cache, on the word of an old heartbeat.
     cluster.run_for(cluster.get_suspicion_timeout() * 8);
-    cluster.heal_links();
+    cluster.restore_links();
 
     // The end of its own checkpoint lets C queue a collection behind the last step of its transfer.
     cluster.wait_until(|cluster| {
         cluster
             .get_status(C)
             .transfer
-            .is_some_and(|it| it.total_bytes > 0 && it.remaining_bytes == 0)
+            .is_some_and(|progress| progress.total_bytes > 0 && progress.remaining_bytes == 0)
     });
     cluster.stall_stage(C, Stage::Chunk);
     cluster.resume_stage(C, Stage::Checkpoint);
@@ -527,7 +530,7 @@ fn session_does_not_expire_while_its_entry_waits_for_a_commit() {
     cluster.remove_rule(entries);
     cluster.remove_rule(retries);
 
-    cluster.wait_for_answer(call);
+    cluster.wait_for_reply(call);
     assert_eq!(cluster.get_coverage().count_event(TraceEvent::ExpiredSession), 0);
 }
 

@@ -1,7 +1,7 @@
 //! Scripts that exercise the simulator's interface, and show how to write one.
 
 use vsrlog_core::TraceEvent;
-use vsrlog_core::message::{Payload, Standing};
+use vsrlog_core::message::{Payload, RecoveryState};
 use vsrlog_core::types::View;
 use vsrlog_sim::{A, B, C, ClientLocation, Cluster, ClusterOptions, D, E, F, Stage};
 
@@ -18,7 +18,7 @@ fn every_cluster_size_survives_a_total_power_loss() {
         cluster.iter_replicas().for_each(|replica| cluster.crash_during_write(replica));
         cluster.iter_replicas().for_each(|replica| cluster.restart_replica(replica));
 
-        assert_eq!(cluster.wait_for_answer(call).state.version, 2);
+        assert_eq!(cluster.wait_for_reply(call).state.version, 2);
         cluster.wait_for_convergence();
     }
 }
@@ -38,11 +38,11 @@ fn lost_reply_is_repeated_by_the_next_primary() {
     cluster.crash_replica(A);
 
     assert_eq!(cluster.wait_for_primary_after(View(1)), C);
-    assert_eq!(Some(cluster.wait_for_answer(call).op), op);
+    assert_eq!(Some(cluster.wait_for_reply(call).op), op);
 }
 
 #[test]
-fn cluster_waits_for_a_holder_after_a_rollback() {
+fn cluster_waits_for_a_source_after_a_rollback() {
     let mut cluster = Cluster::start(ClusterOptions::default());
     let client = cluster.add_client();
     let old_image = cluster.copy_disk(C);
@@ -51,17 +51,17 @@ fn cluster_waits_for_a_holder_after_a_rollback() {
     let answer = cluster.commit_request(client);
 
     cluster.restore_disk(C, &old_image);
-    cluster.heal_links();
+    cluster.restore_links();
     cluster.isolate_replicas(&[A, B]);
     cluster.restart_replica(C);
     [D, E, F].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Write));
     cluster.run_for(20 * cluster.get_suspicion_timeout());
     assert_eq!(cluster.count_started_views(), 1);
-    assert_eq!(cluster.get_status(C).standing, Standing::Unverified);
+    assert_eq!(cluster.get_status(C).standing, RecoveryState::Unverified);
 
-    cluster.heal_links();
+    cluster.restore_links();
     let read = cluster.start_read(client, C);
-    assert_eq!(cluster.wait_for_answer(read).state, answer.state);
+    assert_eq!(cluster.wait_for_reply(read).state, answer.state);
 }
 
 #[test]
@@ -104,7 +104,7 @@ fn acknowledgement_of_an_earlier_view_does_not_count() {
     cluster.drop_packets(|packet| matches!(packet.message.payload, Payload::Submissions(..)));
     cluster.wait_for_primary_after(View(1));
     // A leads again, and only C receives its new entries.
-    cluster.heal_links();
+    cluster.restore_links();
     cluster.wait_for_convergence();
     cluster.cut_links(&[B, C, D, E], &[B, C, D, E]);
     cluster.wait_until(|cluster| cluster.find_primary() == Some(A));

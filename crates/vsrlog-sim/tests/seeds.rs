@@ -30,7 +30,7 @@ fn fixed_seeds_pass_and_reach_every_rare_branch() {
         "poll: Entries",
         "poll: Trimmed",
         "history: LeftSegmentsToBackground",
-        "history: ReadLackedPiece",
+        "history: ReadMissingBlockRange",
         "liveness: SettledHistory",
         "host: BackupReplied",
         "host: InterruptedCheckpoint",

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use vsrlog_core::checkpoint::CheckpointError;
-use vsrlog_core::history_store::{HOLDINGS_FILE_NUMBER, STAGED_FILE_FLAG, SegmentFiles};
+use vsrlog_core::history_store::{INVENTORY_FILE_NUMBER, STAGED_FILE_FLAG, SegmentFiles};
 use zerocopy::IntoBytes;
 
 use crate::disk::{BLOCK_SIZE, Block, Disk};
@@ -27,7 +27,7 @@ thread_local! {
 /// Returns the path of the file of segment `number`, relative to the data directory.
 pub fn format_history_file_name(number: u64) -> String {
     match number {
-        HOLDINGS_FILE_NUMBER => "history/holdings".to_owned(),
+        INVENTORY_FILE_NUMBER => "history/holdings".to_owned(),
         STAGED_FILE_FLAG.. => format_history_file_name(number - STAGED_FILE_FLAG) + ".staged",
         _ => format!("history/{:09x}/{number:012x}", number >> 12),
     }

@@ -184,7 +184,7 @@ impl LogIndex {
     pub(crate) fn measure_tail(&self, op: OpNumber) -> LogTail {
         let start = self.extents.partition_point(|extent| extent.get_last_op() <= op);
         let sizes = self.extents[start..].iter().map(|extent| u64::from(extent.size));
-        let stored_bytes = sizes.clone().map(|it| it.next_multiple_of(BLOCK_SIZE as u64)).sum();
+        let stored_bytes = sizes.clone().map(|size| size.next_multiple_of(BLOCK_SIZE as u64)).sum();
         LogTail { entry_bytes: sizes.sum(), stored_bytes }
     }
 
@@ -276,10 +276,11 @@ impl LogIndex {
             gaps.filter(|ops| !ops.is_empty()).collect()
         };
         for ops in list_gaps(self) {
-            let start = scanned.extents.partition_point(|it| it.get_last_op() < *ops.start());
+            let start =
+                scanned.extents.partition_point(|extent| extent.get_last_op() < *ops.start());
             let extents = scanned.extents[start..].iter();
             let extents: Vec<_> =
-                extents.map_while(|it| it.slice_ops(*ops.start(), *ops.end())).collect();
+                extents.map_while(|extent| extent.slice_ops(*ops.start(), *ops.end())).collect();
             self.insert_extents(&extents, self.head_op);
         }
         let slice_unscanned = |old: &Extent| old.slice_ops(self.trimmed_op + 1, last_op);

@@ -59,14 +59,26 @@ impl DirectoryMetadata {
         let (files, superblock) = read_superblock(&*disk)?;
         let (chunks, has_all_index_copies) = DiskChunkStore::open_read_only(Arc::clone(&disk))?;
         Ok(Self {
-            verdict: superblock.as_ref().map(|it| it.state.verdict).unwrap_or_default(),
-            reply_mark: superblock.as_ref().map(|it| it.state.reply_mark).unwrap_or_default(),
-            executable: superblock.as_ref().map(|it| it.state.executable).unwrap_or_default(),
+            verdict: superblock
+                .as_ref()
+                .map(|superblock| superblock.state.verdict)
+                .unwrap_or_default(),
+            reply_mark: superblock
+                .as_ref()
+                .map(|superblock| superblock.state.reply_mark)
+                .unwrap_or_default(),
+            executable: superblock
+                .as_ref()
+                .map(|superblock| superblock.state.executable)
+                .unwrap_or_default(),
             checkpoint: superblock
                 .as_ref()
-                .map(|it| it.anchor.start.checkpoint)
+                .map(|superblock| superblock.sync_point.start.checkpoint)
                 .unwrap_or_default(),
-            state_machine: superblock.as_ref().map(|it| it.state_machine).unwrap_or_default(),
+            state_machine: superblock
+                .as_ref()
+                .map(|superblock| superblock.state_machine)
+                .unwrap_or_default(),
             identity: superblock.map(|superblock| superblock.identity),
             chunks: Arc::new(chunks),
             segments: Arc::new(HistoryFiles { plain_disk: Arc::clone(&disk), disk }),
@@ -89,19 +101,27 @@ impl LogIterator {
         if let Some(file) = segments.last_mut().filter(|file| file.segment == end.segment) {
             file.block_count = file.block_count.min(end.block);
         }
-        let Superblock { state, salt, mut anchor, .. } = superblock;
-        // The next record may overwrite the marker during the scan, so the anchor represents it.
+        let Superblock { state, salt, mut sync_point, .. } = superblock;
+        // The next record may overwrite the marker during the scan, so the sync point represents it.
         if let Some(marker) = sync_marker {
-            if marker.history_checksum != anchor.compute_history_checksum() {
+            if marker.history_checksum != sync_point.compute_history_checksum() {
                 return Err(StorageError::StaleSuperblock);
             }
-            (anchor.position, anchor.head, anchor.commit) = (end, marker.head, marker.commit);
+            (sync_point.position, sync_point.head, sync_point.commit) =
+                (end, marker.head, marker.commit);
         }
-        let log = scan_log(&*disk, &segments, salt, Some(&anchor))?;
-        if log.is_anchor_stale {
+        let log = scan_log(&*disk, &segments, salt, Some(&sync_point))?;
+        if log.is_sync_point_stale {
             return Err(StorageError::StaleSuperblock);
         }
-        let log = finish_recovery(log, state, Some(salt), end.block, anchor.history, anchor.start);
+        let log = finish_recovery(
+            log,
+            state,
+            Some(salt),
+            end.block,
+            sync_point.history,
+            sync_point.start,
+        );
         Ok(Self::from_log(disk, log))
     }
 }

@@ -45,7 +45,7 @@ impl LogIterator {
         Self {
             stored_state: log.to_stored_state(),
             reader: LogReader::new(disk, log.index),
-            next_op: log.anchor.start.trimmed_op + 1,
+            next_op: log.sync_point.start.trimmed_op + 1,
             buffered_entries: VecDeque::new(),
         }
     }

@@ -121,24 +121,24 @@ impl DiskState {
         self.files.get_mut(name).ok_or_else(|| io::ErrorKind::NotFound.into())
     }
 
-    fn draw_fault(&mut self, probability: f64) -> bool {
+    fn sample_fault(&mut self, probability: f64) -> bool {
         probability > 0.0 && self.rng.f64() < probability
     }
 
-    fn draw_write_fault(&mut self) -> Option<WriteFault> {
+    fn sample_write_fault(&mut self) -> Option<WriteFault> {
         let scheduled_fault = self.write_faults.remove(&self.write_count);
         self.write_count += 1;
         let FaultProbabilities { lost_write, misdirected_write, failed_sync, .. } =
             self.probabilities;
         scheduled_fault
-            .or_else(|| self.draw_fault(lost_write).then_some(WriteFault::Lost))
-            .or_else(|| self.draw_fault(misdirected_write).then_some(WriteFault::Misdirected))
-            .or_else(|| self.draw_fault(failed_sync).then_some(WriteFault::FailedSync))
+            .or_else(|| self.sample_fault(lost_write).then_some(WriteFault::Lost))
+            .or_else(|| self.sample_fault(misdirected_write).then_some(WriteFault::Misdirected))
+            .or_else(|| self.sample_fault(failed_sync).then_some(WriteFault::FailedSync))
     }
 
     fn begin_sync(&mut self, is_interrupted: bool) -> io::Result<()> {
         let probability = if is_interrupted { 0.5 } else { self.probabilities.failed_sync };
-        if self.draw_fault(probability) { Err(create_sync_error()) } else { Ok(()) }
+        if self.sample_fault(probability) { Err(create_sync_error()) } else { Ok(()) }
     }
 
     fn cut_power(&mut self) {
@@ -373,7 +373,7 @@ impl MemoryDisk {
         is_synced: bool,
     ) -> io::Result<()> {
         self.run_operation(|state, is_interrupted| {
-            let fault = state.draw_write_fault();
+            let fault = state.sample_write_fault();
             let mut rng = state.rng.fork();
             let file = state.get_file(name)?;
             let first_block = first_block as usize;
@@ -428,7 +428,7 @@ impl Disk for MemoryDisk {
 
     fn read_blocks(&self, name: &str, first_block: u64, blocks: &mut [Block]) -> io::Result<()> {
         self.run_operation(|state, _| {
-            let has_read_error = state.draw_fault(state.probabilities.read_error);
+            let has_read_error = state.sample_fault(state.probabilities.read_error);
             let file = state.get_file(name)?;
             let indexes = first_block as usize..first_block as usize + blocks.len();
             let stored = file.blocks.get(indexes.clone()).ok_or(io::ErrorKind::UnexpectedEof)?;

@@ -23,7 +23,7 @@ use crate::rescan::{BootLog, Rescan};
 use crate::scrubber::Scrubber;
 use crate::segment::{Position, parse_segment_name, write_zeros};
 use crate::space::SpaceBudget;
-use crate::superblock::{Anchor, SUPERBLOCK_FILE_NAMES, Superblock, SuperblockFiles};
+use crate::superblock::{SUPERBLOCK_FILE_NAMES, Superblock, SuperblockFiles, SyncPoint};
 use crate::writer::LogWriter;
 
 /// Writes the initial directory of a replica: two small files.
@@ -43,7 +43,7 @@ pub fn format_directory(
         state_machine: Default::default(),
         state,
         salt: 0,
-        anchor: Anchor::default(),
+        sync_point: SyncPoint::default(),
     };
     SuperblockFiles::default().write_copies(disk, &superblock)
 }
@@ -108,10 +108,11 @@ impl Storage {
         if file_names.iter().any(|name| !SUPERBLOCK_FILE_NAMES.contains(&name.as_str())) {
             superblock_files.check_valid_or_absent()?;
         }
-        let stored = superblock.as_ref().map_or(identity, |it| &it.identity).clone();
+        let stored =
+            superblock.as_ref().map_or(identity, |superblock| &superblock.identity).clone();
         identity.check_owner(stored.cluster, stored.replica)?;
         let membership = stored.membership.clone();
-        if superblock.as_ref().is_some_and(|it| !it.state.is_empty)
+        if superblock.as_ref().is_some_and(|superblock| !superblock.state.is_empty)
             && let Some((stored, expected)) = membership.find_zone(stored.replica).zip(options.zone)
             && stored != expected
         {
@@ -127,8 +128,9 @@ impl Storage {
             let supported = options.max_rollback_tolerance;
             return Err(StorageError::RollbackToleranceTooHigh { stored, supported });
         }
-        let stored_name = superblock.as_ref().map(|it| it.state_machine).unwrap_or_default();
-        let stored_anchor = superblock.as_ref().map(|it| it.anchor.clone());
+        let stored_name =
+            superblock.as_ref().map(|superblock| superblock.state_machine).unwrap_or_default();
+        let stored_sync_point = superblock.as_ref().map(|superblock| superblock.sync_point.clone());
         let mut log = recover_log(
             &disk,
             &file_names,
@@ -139,14 +141,14 @@ impl Storage {
         )?;
         // A directory without an entry has nothing to protect, and may have been started by mistake.
         let state_machine = options.state_machine.unwrap_or(stored_name);
-        if !stored_name.is_empty() && stored_name != state_machine && log.anchor.head.op.0 > 0 {
+        if !stored_name.is_empty() && stored_name != state_machine && log.sync_point.head.op.0 > 0 {
             return Err(StorageError::WrongStateMachine {
                 stored: stored_name,
                 expected: state_machine,
             });
         }
-        log.anchor.history.trim_committed(log.anchor.commit, options.max_history_run_count);
-        log.anchor.generation += 1;
+        log.sync_point.history.trim_committed(log.sync_point.commit, options.max_history_run_count);
+        log.sync_point.generation += 1;
         let stored_state = log.to_stored_state();
         if !stored_state.is_consistent() {
             let StoredState { checkpoint, trimmed_op, head, .. } = stored_state;
@@ -159,13 +161,13 @@ impl Storage {
             .or(options.salt)
             .unwrap_or_else(|| getrandom::u64().expect("the system has a random number generator"));
         let (Position { segment, block }, first_segment) =
-            (log.anchor.position, log.anchor.start.first_segment);
+            (log.sync_point.position, log.sync_point.start.first_segment);
         let superblock = Superblock {
             identity: stored,
             state_machine,
             state: log.state,
             salt,
-            anchor: log.anchor,
+            sync_point: log.sync_point,
         };
         superblock_files.write_copies(&*disk, &superblock)?;
         if log.has_discarded_tail {
@@ -182,7 +184,8 @@ impl Storage {
             !(first_segment..=segment).contains(&other) && !preserved_logs.contains_segment(other)
         }));
         let segments = Arc::new(HistoryFiles { disk: Arc::clone(&disk), plain_disk });
-        let boot_log = Arc::new(BootLog::new(salt, superblock.anchor.clone(), stored_anchor));
+        let boot_log =
+            Arc::new(BootLog::new(salt, superblock.sync_point.clone(), stored_sync_point));
         let mut reader = LogReader::new(disk, log.index).with_boot_log(Arc::clone(&boot_log));
         reader.preserved_logs = preserved_logs;
         let rescan = Rescan::new(boot_log, log.unreadable_blocks);

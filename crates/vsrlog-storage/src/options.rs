@@ -69,7 +69,7 @@ pub struct StorageOptions {
     /// A directory of a member in another zone is refused. Default: none is.
     pub zone: Option<u8>,
     /// The checksum salt of a log that has no records yet. Clients must not be able to guess it.
-    /// The default, `None`, draws a random one; a simulation sets it to be deterministic.
+    /// The default, `None`, samples a random one; a simulation sets it to be deterministic.
     pub salt: Option<u64>,
     /// Whether opening leaves the segments before the checkpoint to
     /// [`LogReader::finish_scan`](crate::LogReader::finish_scan), so that it takes no longer with a

@@ -85,7 +85,7 @@ impl SegmentPool {
 
     fn record_resize(&self, old_block_count: u64, new_block_count: u64) {
         let [old_size, new_size] =
-            [old_block_count, new_block_count].map(|it| it * BLOCK_SIZE as u64);
+            [old_block_count, new_block_count].map(|block_count| block_count * BLOCK_SIZE as u64);
         let resize = |size: u64| Some((size + new_size).saturating_sub(old_size));
         let _ = self.space.log_file_size.fetch_update(Ordering::Relaxed, Ordering::Relaxed, resize);
     }

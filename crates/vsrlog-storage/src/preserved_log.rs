@@ -20,7 +20,7 @@ use crate::index::SharedIndex;
 use crate::reader::LogReader;
 use crate::rescan::scan_log_before;
 use crate::scan::ScannedLog;
-use crate::superblock::{Anchor, Superblock};
+use crate::superblock::{Superblock, SyncPoint};
 
 const FILE_NAME: &str = "preserved-log";
 const STAGED_FILE_NAME: &str = "preserved-log.staged";
@@ -48,7 +48,7 @@ struct PreservedLog {
 
 impl PreservedLog {
     fn from_superblock(number: u32, superblock: Superblock) -> Self {
-        let Anchor { start, commit, position, .. } = superblock.anchor;
+        let SyncPoint { start, commit, position, .. } = superblock.sync_point;
         Self {
             number,
             superblock: Some(superblock),
@@ -92,7 +92,7 @@ impl PreservedLog {
         for number in numbers {
             let Some(log) = Self::read_file(disk, number, first_op..=trimmed_op)? else { continue };
             if log.superblock.is_some() {
-                for damaged in logs.iter_mut().rev().take_while(|it| it.superblock.is_none()) {
+                for damaged in logs.iter_mut().rev().take_while(|log| log.superblock.is_none()) {
                     damaged.ops = first_op..=*log.ops.start() - 1;
                 }
                 first_op = *log.ops.end() + 1;
@@ -118,7 +118,7 @@ impl PreservedLog {
         disk: &Arc<dyn Disk>,
         command: &ReadCommand,
     ) -> Result<ReadOutcome, StorageError> {
-        let Some(Superblock { salt, anchor, .. }) = &self.superblock else {
+        let Some(Superblock { salt, sync_point, .. }) = &self.superblock else {
             return Ok(ReadOutcome::Damaged(self.ops.clone()));
         };
         let mut cached_reader = self.reader.lock().unwrap_or_else(PoisonError::into_inner);
@@ -126,7 +126,7 @@ impl PreservedLog {
             Some(reader) => reader,
             None => {
                 let ScannedLog { index, unreadable_blocks, .. } =
-                    scan_log_before(&**disk, anchor.position, *salt, Some(anchor))?;
+                    scan_log_before(&**disk, sync_point.position, *salt, Some(sync_point))?;
                 let reader = LogReader::new(Arc::clone(disk), SharedIndex::new(index));
                 (reader, !unreadable_blocks.is_empty())
             }
@@ -208,7 +208,12 @@ impl PreservedLogs {
         let Some(log) = log else { return Ok(BTreeSet::new()) };
         log.delete_file(disk)?;
         self.lock_logs().retain(|other| other.number != log.number);
-        Ok(log.segments.iter().copied().filter(|&it| !self.contains_segment(it)).collect())
+        Ok(log
+            .segments
+            .iter()
+            .copied()
+            .filter(|&segment| !self.contains_segment(segment))
+            .collect())
     }
 
     /// Reads each file again that had no valid copy and may have `op`.
@@ -220,7 +225,7 @@ impl PreservedLogs {
             if let Some(log) = PreservedLog::read_file(disk, damaged.number, damaged.ops.clone())?
                 && log.is_reset_saved(*damaged.ops.end())
                 && let Some(current) =
-                    self.lock_logs().iter_mut().find(|it| Arc::ptr_eq(it, &damaged))
+                    self.lock_logs().iter_mut().find(|log| Arc::ptr_eq(log, &damaged))
             {
                 *current = Arc::new(PreservedLog { segments: damaged.segments.clone(), ..log });
             }
@@ -249,8 +254,11 @@ impl PreservedLogs {
     /// Returns the ops that followed the commit number of each log at its reset.
     pub(crate) fn list_unconfirmed_ops(&self) -> Vec<RangeInclusive<OpNumber>> {
         let logs = self.lock_logs();
-        let anchors = logs.iter().filter_map(|log| Some(&log.superblock.as_ref()?.anchor));
-        anchors.map(|it| it.commit + 1..=it.head.op).filter(|ops| !ops.is_empty()).collect()
+        let sync_points = logs.iter().filter_map(|log| Some(&log.superblock.as_ref()?.sync_point));
+        sync_points
+            .map(|sync_point| sync_point.commit + 1..=sync_point.head.op)
+            .filter(|ops| !ops.is_empty())
+            .collect()
     }
 
     pub(crate) fn contains_op(&self, op: OpNumber) -> bool {

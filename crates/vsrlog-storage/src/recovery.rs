@@ -22,7 +22,7 @@ use crate::record::RecordHeader;
 use crate::retention::LogStart;
 use crate::scan::{ScannedLog, SegmentFile, scan_log, scan_log_after_base};
 use crate::segment::{Position, format_segment_name, parse_segment_name};
-use crate::superblock::{Anchor, Superblock, SuperblockFiles};
+use crate::superblock::{Superblock, SuperblockFiles, SyncPoint};
 use crate::tail::Tail;
 
 /// Added to the generation when the superblock is lost, to exceed that of unreadable records too.
@@ -33,9 +33,9 @@ pub(crate) struct RecoveredLog {
     /// `None` if no record depends on a salt.
     pub(crate) salt: Option<u64>,
     /// The end of the log.
-    pub(crate) anchor: Anchor,
+    pub(crate) sync_point: SyncPoint,
     pub(crate) index: SharedIndex,
-    /// Whether the block at the anchor holds a torn write.
+    /// Whether the block at the sync point holds a torn write.
     pub(crate) has_discarded_tail: bool,
     pub(crate) unreadable_blocks: VecDeque<Position>,
 }
@@ -44,13 +44,13 @@ impl RecoveredLog {
     pub(crate) fn to_stored_state(&self) -> StoredState {
         StoredState {
             durable_state: self.state,
-            head: self.anchor.head,
-            commit: self.anchor.commit,
-            history: self.anchor.history.clone(),
+            head: self.sync_point.head,
+            commit: self.sync_point.commit,
+            history: self.sync_point.history.clone(),
             damaged_ranges: self.index.lock_shared().list_damaged_ranges(),
             has_discarded_tail: self.has_discarded_tail,
-            checkpoint: self.anchor.start.checkpoint,
-            trimmed_op: self.anchor.start.trimmed_op,
+            checkpoint: self.sync_point.start.checkpoint,
+            trimmed_op: self.sync_point.start.trimmed_op,
         }
     }
 }
@@ -75,7 +75,7 @@ pub(crate) fn recover_log(
         tracing::warn!("{reason}; the replica starts empty");
         Ok(log)
     };
-    let Some(Superblock { identity: owner, mut state, salt, anchor, .. }) = superblock else {
+    let Some(Superblock { identity: owner, mut state, salt, sync_point, .. }) = superblock else {
         if let (Some(header), Some(identity)) = (header, identity) {
             identity.check_owner(header.cluster, header.replica)?;
         }
@@ -83,17 +83,17 @@ pub(crate) fn recover_log(
         return recover_as_empty("no valid superblock", DurableState::default(), salt);
     };
 
-    // The salt is drawn after formatting, so under an initial superblock no record would be valid.
+    // The salt is sampled after formatting, so under an initial superblock no record would be valid.
     let header = header.filter(|header| owner.check_owner(header.cluster, header.replica).is_ok());
     if let Some(header) = header.filter(|header| header.salt != salt) {
         let reason = "the superblock and the log have different salts";
         return recover_as_empty(reason, state, Some(header.salt));
     }
     let log = match defers_retained_log {
-        true => scan_log_after_base(&**disk, &segments, salt, &anchor)?,
-        false => scan_log(&**disk, &segments, salt, Some(&anchor))?,
+        true => scan_log_after_base(&**disk, &segments, salt, &sync_point)?,
+        false => scan_log(&**disk, &segments, salt, Some(&sync_point))?,
     };
-    if log.is_anchor_stale {
+    if log.is_sync_point_stale {
         drop(log);
         return recover_as_empty("the superblock is older than the log", state, Some(salt));
     }
@@ -101,7 +101,7 @@ pub(crate) fn recover_log(
         return Err(StorageError::from_unreadable_position(position));
     }
 
-    let Anchor { position, mut segment_block_count, mut history, start, .. } = anchor;
+    let SyncPoint { position, mut segment_block_count, mut history, start, .. } = sync_point;
     let last_file = segments.iter().find(|file| file.segment == position.segment);
     if last_file.map_or(0, |file| file.block_count) < segment_block_count {
         superblock_files.check_readable()?;
@@ -170,28 +170,28 @@ fn recover_intact_prefix(
     let (history, start) = (ViewHistory::default(), LogStart::default());
     let mut recovered = finish_recovery(log, state, salt, 0, history, start);
 
-    let (anchor, index) = (&mut recovered.anchor, &recovered.index);
+    let (sync_point, index) = (&mut recovered.sync_point, &recovered.index);
     let first_damage = index.lock_shared().list_damaged_ranges().first().cloned();
-    let last_op = first_damage.map_or(anchor.head.op, |damaged_ops| *damaged_ops.start() - 1);
+    let last_op = first_damage.map_or(sync_point.head.op, |damaged_ops| *damaged_ops.start() - 1);
     index.lock_exclusive().set_head(last_op);
 
     // The first entry of each view gives the history, and the last entry gives the head.
     let extents = index.lock_shared().get_extents().to_vec();
     let first_ops = extents.chunk_by(|a, b| a.view == b.view).map(|run| run[0].first_op);
     let mut reader = LogReader::new(Arc::clone(disk), index.clone());
-    anchor.head = LogHead::default();
+    sync_point.head = LogHead::default();
     for op in first_ops.chain([last_op]) {
         let Some(entries) = reader.read_entry(op)? else {
             // The scan has just verified every entry in the index.
             check_readable(index.lock_shared().find_record(op))?;
             break;
         };
-        anchor.history.record_append(&entries);
-        anchor.head = entries.get_head();
+        sync_point.history.record_append(&entries);
+        sync_point.head = entries.get_head();
     }
-    anchor.commit = anchor.commit.min(anchor.head.op);
-    index.lock_exclusive().set_head(anchor.head.op);
-    recovered.state.view = recovered.state.view.max(anchor.head.view);
+    sync_point.commit = sync_point.commit.min(sync_point.head.op);
+    index.lock_exclusive().set_head(sync_point.head.op);
+    recovered.state.view = recovered.state.view.max(sync_point.head.view);
     Ok(recovered)
 }
 
@@ -207,7 +207,7 @@ pub(crate) fn finish_recovery(
     RecoveredLog {
         state: DurableState { view: state.view.max(head.view).max(log.replica_view), ..state },
         salt,
-        anchor: Anchor {
+        sync_point: SyncPoint {
             position,
             segment_block_count,
             generation,

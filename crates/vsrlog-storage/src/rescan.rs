@@ -25,7 +25,7 @@ use crate::recovery::list_segments;
 use crate::scan::{ScannedLog, scan_log};
 use crate::scrubber::STEP_BLOCK_COUNT;
 use crate::segment::Position;
-use crate::superblock::Anchor;
+use crate::superblock::SyncPoint;
 
 /// The scrubber steps before the first periodic scan, during which peers usually fill the gaps.
 const MIN_SCAN_INTERVAL_STEPS: u64 = 16;
@@ -34,16 +34,20 @@ const MIN_SCAN_INTERVAL_STEPS: u64 = 16;
 pub(crate) struct BootLog {
     salt: u64,
     /// The end of the log.
-    anchor: Anchor,
-    /// The anchor that the boot found. Its history may prove entries that the next one's does not.
-    stored_anchor: Option<Anchor>,
+    sync_point: SyncPoint,
+    /// The sync point that the boot found. Its history may prove entries that the next one's does not.
+    stored_sync_point: Option<SyncPoint>,
     /// Those that [`LogReader::finish_scan`] met, until the [`Rescan`] takes them.
     unreadable_blocks: Mutex<VecDeque<Position>>,
 }
 
 impl BootLog {
-    pub(crate) fn new(salt: u64, anchor: Anchor, stored_anchor: Option<Anchor>) -> Self {
-        Self { salt, anchor, stored_anchor, unreadable_blocks: Mutex::default() }
+    pub(crate) fn new(
+        salt: u64,
+        sync_point: SyncPoint,
+        stored_sync_point: Option<SyncPoint>,
+    ) -> Self {
+        Self { salt, sync_point, stored_sync_point, unreadable_blocks: Mutex::default() }
     }
 
     fn lock_unreadable_blocks(&self) -> MutexGuard<'_, VecDeque<Position>> {
@@ -53,9 +57,9 @@ impl BootLog {
     fn scan_again(
         &self,
         disk: &dyn Disk,
-        anchor: Option<&Anchor>,
+        sync_point: Option<&SyncPoint>,
     ) -> Result<ScannedLog, StorageError> {
-        scan_log_before(disk, self.anchor.position, self.salt, anchor)
+        scan_log_before(disk, self.sync_point.position, self.salt, sync_point)
     }
 }
 
@@ -64,14 +68,14 @@ pub(crate) fn scan_log_before(
     disk: &dyn Disk,
     end: Position,
     salt: u64,
-    anchor: Option<&Anchor>,
+    sync_point: Option<&SyncPoint>,
 ) -> Result<ScannedLog, StorageError> {
     let mut segments = list_segments(disk, &list_storage_files(disk)?)?;
     segments.retain(|file| file.segment <= end.segment);
     if let Some(file) = segments.last_mut().filter(|file| file.segment == end.segment) {
         file.block_count = file.block_count.min(end.block);
     }
-    scan_log(disk, &segments, salt, anchor)
+    scan_log(disk, &segments, salt, sync_point)
 }
 
 impl LogReader {
@@ -92,8 +96,8 @@ impl LogReader {
         else {
             return Ok(Vec::new());
         };
-        let scanned = boot_log.scan_again(disk, boot_log.stored_anchor.as_ref())?;
-        let index = if scanned.is_anchor_stale { LogIndex::default() } else { scanned.index };
+        let scanned = boot_log.scan_again(disk, boot_log.stored_sync_point.as_ref())?;
+        let index = if scanned.is_sync_point_stale { LogIndex::default() } else { scanned.index };
         let damaged_ranges = self.index.lock_exclusive().fill_unscanned_ops(&index);
         boot_log.lock_unreadable_blocks().extend(scanned.unreadable_blocks);
         Ok(damaged_ranges)
@@ -163,7 +167,7 @@ impl Rescan {
         if self.step_count < self.next_scan_step {
             return false;
         }
-        let log_size = log.index.lock_shared().compute_log_size(self.boot_log.anchor.position);
+        let log_size = log.index.lock_shared().compute_log_size(self.boot_log.sync_point.position);
         let max_interval = log_size / (u64::from(STEP_BLOCK_COUNT) * BLOCK_SIZE as u64);
         self.next_scan_step += self.step_count.min(max_interval).max(MIN_SCAN_INTERVAL_STEPS);
         true
@@ -178,10 +182,10 @@ impl Rescan {
     }
 
     fn scan_again(&mut self, log: &LogReader) -> Result<(), StorageError> {
-        let scanned = self.boot_log.scan_again(&*log.disk, Some(&self.boot_log.anchor))?;
+        let scanned = self.boot_log.scan_again(&*log.disk, Some(&self.boot_log.sync_point))?;
         self.unreadable_blocks = scanned.unreadable_blocks;
         let reader = LogReader::new(Arc::clone(&log.disk), SharedIndex::new(scanned.index));
-        self.scanned_log = (!scanned.is_anchor_stale).then_some(reader);
+        self.scanned_log = (!scanned.is_sync_point_stale).then_some(reader);
         Ok(())
     }
 }

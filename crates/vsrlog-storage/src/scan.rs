@@ -6,7 +6,7 @@
 //!    shorter log.
 //! 2. A missing record may have truncated the log. An earlier entry is therefore kept only if a
 //!    viewstamp or a commit proves that it still belongs there; see [`Replay::restore_head`].
-//! 3. An incomplete record is corrupt if a later header, a sync marker, a trailer or the anchor proves that it
+//! 3. An incomplete record is corrupt if a later header, a sync marker, a trailer or the sync point proves that it
 //!    was synced. Otherwise it is torn, and is discarded whole.
 //!
 //! A scan can therefore also skip segments, as if they were damaged after their first header.
@@ -24,7 +24,7 @@ use crate::index::{Extent, LogIndex};
 use crate::record::{RecordHeader, VerifiedEntries};
 use crate::segment::{Position, format_segment_name};
 use crate::stamp::has_content;
-use crate::superblock::Anchor;
+use crate::superblock::SyncPoint;
 use crate::tail::{Tail, classify_tail};
 
 /// The size of a sequential read: 8 MiB.
@@ -49,11 +49,11 @@ pub(crate) struct ScannedLog {
     pub(crate) replica_view: View,
     /// The position after the last record that was kept.
     pub(crate) end: Position,
-    /// The highest generation of the anchor and of all records.
+    /// The highest generation of the sync point and of all records.
     pub(crate) generation: u64,
-    /// Whether a record depends on a superblock update that the anchor lacks. The other fields are
+    /// Whether a record depends on a superblock update that the sync point lacks. The other fields are
     /// then meaningless.
-    pub(crate) is_anchor_stale: bool,
+    pub(crate) is_sync_point_stale: bool,
     /// What the blocks from `end` on hold.
     pub(crate) tail: Tail,
     /// The first blocks whose reads failed.
@@ -65,19 +65,19 @@ pub(crate) fn scan_log(
     disk: &dyn Disk,
     segments: &[SegmentFile],
     salt: u64,
-    anchor: Option<&Anchor>,
+    sync_point: Option<&SyncPoint>,
 ) -> Result<ScannedLog, StorageError> {
-    scan_segments(disk, segments, salt, anchor, 0)
+    scan_segments(disk, segments, salt, sync_point, 0)
 }
 
-/// Does the same, but skips the segments that hold no op after the base of `anchor`.
+/// Does the same, but skips the segments that hold no op after the base of `sync_point`.
 pub(crate) fn scan_log_after_base(
     disk: &dyn Disk,
     segments: &[SegmentFile],
     salt: u64,
-    anchor: &Anchor,
+    sync_point: &SyncPoint,
 ) -> Result<ScannedLog, StorageError> {
-    let (start, end) = (anchor.start, anchor.position);
+    let (start, end) = (sync_point.start, sync_point.position);
     let is_retained =
         |file: &&SegmentFile| (start.first_segment..=end.segment).contains(&file.segment);
     // The first retained segment has nothing before it to skip.
@@ -85,12 +85,12 @@ pub(crate) fn scan_log_after_base(
     for &file in candidates.into_iter().rev() {
         let header = read_first_header(disk, file, salt)?;
         if header.is_some_and(|header| header.previous_head.op <= start.base.op) {
-            let mut log = scan_segments(disk, segments, salt, Some(anchor), file.segment)?;
+            let mut log = scan_segments(disk, segments, salt, Some(sync_point), file.segment)?;
             log.index.set_unscanned_op(start.base.op);
             return Ok(log);
         }
     }
-    scan_log(disk, segments, salt, Some(anchor))
+    scan_log(disk, segments, salt, Some(sync_point))
 }
 
 fn read_first_header(
@@ -108,17 +108,17 @@ fn scan_segments(
     disk: &dyn Disk,
     segments: &[SegmentFile],
     salt: u64,
-    anchor: Option<&Anchor>,
+    sync_point: Option<&SyncPoint>,
     first_read_segment: u32,
 ) -> Result<ScannedLog, StorageError> {
-    let start = anchor.map(|anchor| anchor.start).unwrap_or_default();
+    let start = sync_point.map(|sync_point| sync_point.start).unwrap_or_default();
     let segments = &segments[segments.partition_point(|file| file.segment < start.first_segment)..];
     let mut log = ScannedLog::default();
     log.index.trim_ops(start.trimmed_op);
     let mut replay = Replay {
         log,
-        anchor,
-        unreached_anchor: anchor,
+        sync_point,
+        unreached_sync_point: sync_point,
         unfinished_segments: segments,
         incomplete_record: None,
         may_mix_branches: false,
@@ -133,9 +133,10 @@ fn scan_segments(
             }
             continue;
         }
-        // A later segment than the anchor's is a spare, unless the superblock is stale.
-        let is_after_anchor = anchor.is_some_and(|anchor| file.segment > anchor.position.segment);
-        if is_after_anchor && !has_content(&read_block(disk, file, 0)?.0) {
+        // A later segment than the sync point's is a spare, unless the superblock is stale.
+        let is_after_sync_point =
+            sync_point.is_some_and(|sync_point| file.segment > sync_point.position.segment);
+        if is_after_sync_point && !has_content(&read_block(disk, file, 0)?.0) {
             continue;
         }
         let name = format_segment_name(file.segment);
@@ -153,15 +154,15 @@ fn scan_segments(
             if replay.log.unreadable_blocks.len() < MAX_UNREADABLE_BLOCK_COUNT {
                 replay.log.unreadable_blocks.push_back(position);
             }
-            if anchor.is_some_and(|anchor| file.segment == anchor.position.segment) {
+            if sync_point.is_some_and(|sync_point| file.segment == sync_point.position.segment) {
                 unreadable_tail_blocks.insert(position);
             }
         }
     }
-    replay.apply_anchor();
+    replay.apply_sync_point();
     let mut log = replay.log;
     if let Some(&file) = segments.iter().find(|file| file.segment == log.end.segment) {
-        log.tail = classify_tail(disk, file, log.end, salt, anchor, &unreadable_tail_blocks)?;
+        log.tail = classify_tail(disk, file, log.end, salt, sync_point, &unreadable_tail_blocks)?;
     }
     Ok(log)
 }
@@ -222,9 +223,9 @@ impl Window<'_> {
 
 struct Replay<'a> {
     log: ScannedLog,
-    anchor: Option<&'a Anchor>,
-    /// `anchor`, until the replay has reached its position.
-    unreached_anchor: Option<&'a Anchor>,
+    sync_point: Option<&'a SyncPoint>,
+    /// `sync_point`, until the replay has reached its position.
+    unreached_sync_point: Option<&'a SyncPoint>,
     /// The segments from that of the latest record on.
     unfinished_segments: &'a [SegmentFile],
     /// The latest record, if it is incomplete and not yet known to have been synced.
@@ -238,8 +239,8 @@ impl Replay<'_> {
     fn replay_segment(&mut self, window: &mut Window, salt: u64) -> Result<(), StorageError> {
         let mut position = Position { segment: window.file.segment, block: 0 };
         while position.block < window.file.block_count {
-            if self.unreached_anchor.is_some_and(|anchor| position >= anchor.position) {
-                self.apply_anchor();
+            if self.unreached_sync_point.is_some_and(|sync_point| position >= sync_point.position) {
+                self.apply_sync_point();
             }
             let block = &window.load_blocks(position.block, 1)?[0];
             let header = RecordHeader::decode(block, position, salt);
@@ -263,20 +264,20 @@ impl Replay<'_> {
     }
 
     /// Returns whether `header` remains from a write that an earlier boot discarded: it follows a
-    /// record of a later generation, or extends into the blocks after the anchor.
+    /// record of a later generation, or extends into the blocks after the sync point.
     fn was_discarded(&self, header: &RecordHeader) -> bool {
         header.generation < self.log.generation
-            || self.unreached_anchor.is_some_and(|anchor| {
-                header.generation <= anchor.generation && header.get_end() > anchor.position
+            || self.unreached_sync_point.is_some_and(|sync_point| {
+                header.generation <= sync_point.generation && header.get_end() > sync_point.position
             })
     }
 
     fn replay_record(&mut self, header: RecordHeader, entries: VerifiedEntries) {
         self.log.replica_view = self.log.replica_view.max(header.replica_view);
-        self.log.is_anchor_stale |= self.anchor.is_some_and(|anchor| {
-            header.generation > anchor.generation
-                || (header.generation == anchor.generation
-                    && header.history_checksum != anchor.compute_history_checksum())
+        self.log.is_sync_point_stale |= self.sync_point.is_some_and(|sync_point| {
+            header.generation > sync_point.generation
+                || (header.generation == sync_point.generation
+                    && header.history_checksum != sync_point.compute_history_checksum())
         });
         self.restore_head(header.previous_head, header.commit, header.position, header.generation);
         if entries.is_complete {
@@ -293,8 +294,10 @@ impl Replay<'_> {
         if self.may_mix_branches && header.head == header.previous_head {
             // The history may no longer have the view of a repaired entry. The repaired log equals
             // the final one up to their last common viewstamp, which proves the entries before it.
-            let common_op = (self.anchor)
-                .and_then(|anchor| anchor.history.find_last_op(header.head.view, header.head.op))
+            let common_op = (self.sync_point)
+                .and_then(|sync_point| {
+                    sync_point.history.find_last_op(header.head.view, header.head.op)
+                })
                 .unwrap_or_default();
             let clip = |extent: &Extent| {
                 extent.slice_ops(extent.first_op, self.find_final_op(extent).max(common_op))
@@ -304,9 +307,14 @@ impl Replay<'_> {
         self.log.index.insert_extents(&extents, header.head.op);
     }
 
-    fn apply_anchor(&mut self) {
-        if let Some(anchor) = self.unreached_anchor.take() {
-            self.restore_head(anchor.head, anchor.commit, anchor.position, anchor.generation);
+    fn apply_sync_point(&mut self) {
+        if let Some(sync_point) = self.unreached_sync_point.take() {
+            self.restore_head(
+                sync_point.head,
+                sync_point.commit,
+                sync_point.position,
+                sync_point.generation,
+            );
         }
     }
 
@@ -314,7 +322,7 @@ impl Replay<'_> {
     ///
     /// A viewstamp identifies an entry and all before it. So the last extent, and with it all
     /// earlier ones, belongs to the log as far as it has the view of `head`, or a view that the
-    /// anchor's history has at those ops, or was committed. Whatever follows is marked as damaged.
+    /// sync point's history has at those ops, or was committed. Whatever follows is marked as damaged.
     fn restore_head(
         &mut self,
         head: LogHead,
@@ -340,7 +348,7 @@ impl Replay<'_> {
             extent.slice_ops(extent.first_op, last_op)
         });
         let log = &mut self.log;
-        self.may_mix_branches |= self.anchor.is_some()
+        self.may_mix_branches |= self.sync_point.is_some()
             && last_confirmed
                 .is_some_and(|last| last.view != head.view && last.get_last_op() > log.commit);
         log.index.remove_ops_after(last_confirmed.map_or(OpNumber(0), |last| last.get_last_op()));
@@ -350,8 +358,8 @@ impl Replay<'_> {
 
     /// Returns the op up to which `extent` is known to be in the log at the end of the replay.
     fn find_final_op(&self, extent: &Extent) -> OpNumber {
-        let Some(anchor) = self.anchor else { return self.log.commit };
-        let last_op_of_view = anchor.history.find_last_op(extent.view, extent.get_last_op());
-        anchor.commit.min(self.log.commit).max(last_op_of_view.unwrap_or_default())
+        let Some(sync_point) = self.sync_point else { return self.log.commit };
+        let last_op_of_view = sync_point.history.find_last_op(extent.view, extent.get_last_op());
+        sync_point.commit.min(self.log.commit).max(last_op_of_view.unwrap_or_default())
     }
 }

@@ -1,4 +1,4 @@
-//! The superblock: identity, durable state, and the *anchor*, a synced position of the WAL with the
+//! The superblock: identity, durable state, and the *sync point*, a synced position of the WAL with the
 //! log's head, commit and view history at that position.
 //!
 //! Two files hold two copies each. An update is one write per file, one after the other, so a crash
@@ -88,7 +88,7 @@ struct Header {
 
 /// A synced state of the log.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Anchor {
+pub(crate) struct SyncPoint {
     /// Where the next record goes. Everything before is synced.
     pub(crate) position: Position,
     /// The size of the segment of `position`, or zero if the next record needs a new segment.
@@ -105,7 +105,7 @@ pub(crate) struct Anchor {
     pub(crate) has_sync_markers: bool,
 }
 
-impl Anchor {
+impl SyncPoint {
     /// Returns whether the writer could have produced these values.
     fn is_consistent(&self) -> bool {
         let LogStart { base, trimmed_op, first_segment, .. } = self.start;
@@ -126,41 +126,42 @@ pub(crate) struct Superblock {
     pub(crate) state_machine: StateMachineName,
     pub(crate) state: DurableState,
     pub(crate) salt: u64,
-    pub(crate) anchor: Anchor,
+    pub(crate) sync_point: SyncPoint,
 }
 
 impl Superblock {
     /// Returns one copy, padded to whole blocks.
     pub(crate) fn encode_copy(&self, sequence: u64) -> Result<Vec<Block>, StorageError> {
-        let Self { identity, state_machine, state, salt, anchor } = self;
-        let run_count = anchor.history.get_runs().len();
+        let Self { identity, state_machine, state, salt, sync_point } = self;
+        let run_count = sync_point.history.get_runs().len();
         let membership = identity.membership.encode();
-        let last_record = state.boot_records.iter().rposition(|it| *it != BootRecord::default());
+        let last_record =
+            state.boot_records.iter().rposition(|record| *record != BootRecord::default());
         let boot_records = &state.boot_records[..last_record.map_or(0, |index| index + 1)];
         let trailer = [&membership, boot_records.as_bytes()].concat();
         let max_run_count = (MAX_COPY_SIZE - HEADER_SIZE - trailer.len()) / size_of::<ViewRun>();
         if run_count > max_run_count {
             return Err(StorageError::HistoryTooLong { run_count, max_run_count });
         }
-        let size = HEADER_SIZE + anchor.history.as_bytes().len() + trailer.len();
+        let size = HEADER_SIZE + sync_point.history.as_bytes().len() + trailer.len();
         let header = Header {
             magic: MAGIC,
             format_version: FORMAT_VERSION,
             size: size as u32,
             sequence,
-            generation: anchor.generation,
+            generation: sync_point.generation,
             cluster: identity.cluster,
             salt: *salt,
-            position: anchor.position,
-            segment_block_count: anchor.segment_block_count,
+            position: sync_point.position,
+            segment_block_count: sync_point.segment_block_count,
             view: state.view,
-            head: anchor.head,
-            commit: anchor.commit,
+            head: sync_point.head,
+            commit: sync_point.commit,
             membership_size: membership.len() as u32,
             history_run_count: run_count as u32,
             replica: identity.replica,
             is_empty: state.is_empty.into(),
-            start: anchor.start,
+            start: sync_point.start,
             shared_op: state.shared_op,
             verdict: state.verdict,
             record_id: state.record_id,
@@ -176,7 +177,9 @@ impl Superblock {
 
         let mut blocks = Block::allocate_zeroed(size.div_ceil(BLOCK_SIZE));
         let bytes = &mut blocks.as_mut_bytes()[..size];
-        bytes.copy_from_slice(&[header.as_bytes(), anchor.history.as_bytes(), &trailer].concat());
+        bytes.copy_from_slice(
+            &[header.as_bytes(), sync_point.history.as_bytes(), &trailer].concat(),
+        );
         let (checksum, content) = bytes.split_at_mut(size_of::<Checksum>());
         checksum.copy_from_slice(Checksum::compute(content).as_bytes());
         Ok(blocks)
@@ -237,7 +240,7 @@ impl Superblock {
                 shutdown_marker: header.shutdown_marker,
             },
             salt,
-            anchor: Anchor {
+            sync_point: SyncPoint {
                 position,
                 segment_block_count,
                 generation,
@@ -248,7 +251,7 @@ impl Superblock {
                 has_sync_markers: header.format_version >= FIRST_VERSION_WITH_SYNC_MARKERS,
             },
         };
-        let is_consistent = superblock.anchor.is_consistent() && header.sequence < MAX_COUNTER;
+        let is_consistent = superblock.sync_point.is_consistent() && header.sequence < MAX_COUNTER;
         Ok(is_consistent.then_some((header.sequence, superblock)))
     }
 }

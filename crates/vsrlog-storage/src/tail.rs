@@ -11,7 +11,7 @@ use crate::record::RecordHeader;
 use crate::scan::{SegmentFile, read_block};
 use crate::segment::Position;
 use crate::stamp::has_content;
-use crate::superblock::Anchor;
+use crate::superblock::SyncPoint;
 
 /// What follows the last record that a scan kept.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,22 +31,26 @@ pub(crate) fn classify_tail(
     file: SegmentFile,
     end: Position,
     salt: u64,
-    anchor: Option<&Anchor>,
+    sync_point: Option<&SyncPoint>,
     unreadable_blocks: &BTreeSet<Position>,
 ) -> Result<Tail, StorageError> {
     let block = read_block(disk, file, end.block)?;
     let was_scanned = !unreadable_blocks.contains(&end);
     let header = RecordHeader::decode(&block, end, salt).filter(|_| was_scanned);
-    if was_scanned && !has_content(&block.0) || header.is_some_and(|it| it.is_marker()) {
+    if was_scanned && !has_content(&block.0) || header.is_some_and(|header| header.is_marker()) {
         return Ok(Tail::Empty);
     }
-    let Some(anchor) = anchor else { return Ok(Tail::Torn) };
-    let (first_block, last_block) = match header.filter(|it| it.generation == anchor.generation) {
-        Some(header) => (header.get_end().block, header.get_end().block),
-        None => (end.block + 1, u32::MAX),
-    };
+    let Some(sync_point) = sync_point else { return Ok(Tail::Torn) };
+    let (first_block, last_block) =
+        match header.filter(|header| header.generation == sync_point.generation) {
+            Some(header) => (header.get_end().block, header.get_end().block),
+            None => (end.block + 1, u32::MAX),
+        };
     // Without sync markers, only the record's own blocks show whether it is complete.
-    let first_block = if anchor.has_sync_markers { first_block } else { end.block };
+    let first_block = if sync_point.has_sync_markers { first_block } else { end.block };
     let blocks = Position { block: first_block, ..end }..=Position { block: last_block, ..end };
-    Ok(unreadable_blocks.range(blocks).next().map_or(Tail::Torn, |&it| Tail::Unreadable(it)))
+    Ok(unreadable_blocks
+        .range(blocks)
+        .next()
+        .map_or(Tail::Torn, |&position| Tail::Unreadable(position)))
 }

@@ -55,7 +55,7 @@ pub fn list_used_blocks(disk: &dyn Disk) -> Result<Vec<UsedBlocks>, StorageError
     }
     if let (_, Some(superblock)) = SuperblockFiles::read_copies(disk)? {
         let (end, _) = find_log_end(disk, &superblock)?;
-        for segment in superblock.anchor.start.first_segment.max(1)..=end.segment {
+        for segment in superblock.sync_point.start.first_segment.max(1)..=end.segment {
             let file_name = format_segment_name(segment);
             let block_count = match segment == end.segment {
                 true => end.block.into(),
@@ -90,7 +90,7 @@ pub fn list_history_blocks(disk: Arc<dyn Disk>) -> Result<Vec<UsedBlocks>, Check
     Ok(used)
 }
 
-/// Follows the record headers of the superblock's generation from its anchor. Also returns the sync marker or
+/// Follows the record headers of the superblock's generation from its sync point. Also returns the sync marker or
 /// trailer at the end, if there is one.
 ///
 /// An invalid header is the end only if no header of that generation follows it in the segment.
@@ -98,12 +98,12 @@ pub(crate) fn find_log_end(
     disk: &dyn Disk,
     superblock: &Superblock,
 ) -> Result<(Position, Option<RecordHeader>), StorageError> {
-    let Superblock { salt, ref anchor, .. } = *superblock;
-    let (mut end, name) = (anchor.position, format_segment_name(anchor.position.segment));
+    let Superblock { salt, ref sync_point, .. } = *superblock;
+    let (mut end, name) = (sync_point.position, format_segment_name(sync_point.position.segment));
     let mut next = end;
-    while next.block < anchor.segment_block_count {
+    while next.block < sync_point.segment_block_count {
         let first_block = next.block;
-        let block_count = READ_BLOCK_COUNT.min(anchor.segment_block_count - first_block);
+        let block_count = READ_BLOCK_COUNT.min(sync_point.segment_block_count - first_block);
         let mut blocks = Block::allocate_zeroed(block_count as usize);
         let unreadable_blocks =
             read_surviving_blocks(disk, &name, first_block.into(), &mut blocks)?;
@@ -112,7 +112,7 @@ pub(crate) fn find_log_end(
                 None if next == end && unreadable_blocks.contains(&end.block.into()) => {
                     return Err(StorageError::from_unreadable_position(end));
                 }
-                Some(header) if header.generation == anchor.generation => {
+                Some(header) if header.generation == sync_point.generation => {
                     if header.is_trailer_of_torn_record(disk)? {
                         return Ok((end, None));
                     }
@@ -122,7 +122,9 @@ pub(crate) fn find_log_end(
                     end = header.get_end();
                     next = end;
                 }
-                Some(header) if header.generation > anchor.generation => return Ok((end, None)),
+                Some(header) if header.generation > sync_point.generation => {
+                    return Ok((end, None));
+                }
                 _ => next.block += 1,
             }
         }

@@ -1,7 +1,7 @@
 //! Performs write commands in order, with one write in flight.
 //!
 //! The writer keeps the superblock in memory as it should be. Appending within a view and a segment
-//! only moves its anchor, which is written when the log is idle. Every other change (the durable
+//! only moves its sync point, which is written when the log is idle. Every other change (the durable
 //! state, a truncation, a new view, a new segment, a checkpoint, a trim, a reset) starts a
 //! *generation*: the superblock is written first, and then the records that depend on it. A crash in
 //! between leaves a valid log.
@@ -30,7 +30,7 @@ use crate::scrubber::RewriteRequests;
 use crate::segment::{Position, ZERO_WRITE_BLOCK_COUNT, format_segment_name};
 use crate::space::LogTail;
 use crate::stamp::Layout;
-use crate::superblock::{Anchor, Superblock, SuperblockFiles};
+use crate::superblock::{Superblock, SuperblockFiles, SyncPoint};
 
 /// The most bytes of entries in one record, unless a single entry is larger. It bounds the buffer,
 /// the wait for the first acknowledgement, and the loss from one damaged record header.
@@ -50,11 +50,11 @@ pub struct LogWriter {
     superblock_files: SuperblockFiles,
     /// Whether the superblock must be written before the next record.
     is_superblock_dirty: bool,
-    /// The anchor's position on disk.
+    /// The sync point's position on disk.
     saved_position: Position,
     /// Whether the last change is followed by a record that proves it was synced.
     is_sealed: bool,
-    /// The blocks of the current segment from the anchor's position up to this one have stamps.
+    /// The blocks of the current segment from the sync point's position up to this one have stamps.
     stamped_end: u32,
     /// The trimmed op on disk.
     saved_trimmed_op: OpNumber,
@@ -88,9 +88,9 @@ impl LogWriter {
             last_required_op: OpNumber(0),
             tail: LogTail::default(),
             excess_checkpoint_bytes: 0,
-            saved_trimmed_op: superblock.anchor.start.trimmed_op,
-            saved_first_segment: superblock.anchor.start.first_segment,
-            saved_position: superblock.anchor.position,
+            saved_trimmed_op: superblock.sync_point.start.trimmed_op,
+            saved_first_segment: superblock.sync_point.start.first_segment,
+            saved_position: superblock.sync_point.position,
             superblock,
             superblock_files,
             is_superblock_dirty: false,
@@ -146,9 +146,9 @@ impl LogWriter {
     /// superblock is overwritten, so it needs no space.
     fn write_promises(&mut self, queue: &VecDeque<WriteCommand>) -> Result<(), StorageError> {
         let last_state = (queue.iter())
-            .take_while(|it| !matches!(it.operation, WriteOperation::SaveMembership(..)))
-            .filter_map(|it| match it.operation {
-                WriteOperation::SaveState(state) => Some((it.id, state)),
+            .take_while(|command| !matches!(command.operation, WriteOperation::SaveMembership(..)))
+            .filter_map(|command| match command.operation {
+                WriteOperation::SaveState(state) => Some((command.id, state)),
                 _ => None,
             })
             .last();
@@ -183,20 +183,20 @@ impl LogWriter {
     /// Makes the end of the log independent of its last trailer or sync marker, and returns whether it
     /// wrote anything. Call it, until it returns false, when no command has arrived for a while.
     ///
-    /// The first step appends a record without entries. The second moves the superblock's anchor.
+    /// The first step appends a record without entries. The second moves the superblock's sync point.
     /// A step trims the log instead if that is due.
     pub fn run_idle_step(&mut self) -> Result<bool, StorageError> {
         self.run_guarded(|writer| {
             if writer.trim_log()? || writer.perform_rewrites()? {
                 return Ok(true);
             }
-            let anchor = &writer.superblock.anchor;
+            let sync_point = &writer.superblock.sync_point;
             if !writer.is_sealed() {
-                writer.write_record(&[], anchor.head, anchor.commit)?;
+                writer.write_record(&[], sync_point.head, sync_point.commit)?;
                 return Ok(true);
             }
             writer.is_superblock_dirty |= std::mem::take(&mut writer.has_unsaved_commit)
-                || anchor.position != writer.saved_position;
+                || sync_point.position != writer.saved_position;
             writer.flush_superblock()
         })
     }
@@ -207,7 +207,7 @@ impl LogWriter {
         self.is_sealed || self.count_free_blocks() == 0
     }
 
-    /// Syncs `marker` in the superblock, whose anchor then covers every completed write. Call it after the
+    /// Syncs `marker` in the superblock, whose sync point then covers every completed write. Call it after the
     /// replica's last step. It needs no free space.
     pub fn save_shutdown_marker(&mut self, marker: DiskEvidence) -> Result<(), StorageError> {
         self.run_guarded(|writer| {
@@ -228,9 +228,9 @@ impl LogWriter {
     /// Makes the next idle steps record that the log, as it is synced, is committed up to `op`. An append
     /// records only what was committed before it.
     pub fn record_commit(&mut self, op: OpNumber) {
-        let anchor = &mut self.superblock.anchor;
-        if (anchor.commit + 1..=anchor.head.op).contains(&op) {
-            (anchor.commit, self.has_unsaved_commit) = (op, true);
+        let sync_point = &mut self.superblock.sync_point;
+        if (sync_point.commit + 1..=sync_point.head.op).contains(&op) {
+            (sync_point.commit, self.has_unsaved_commit) = (op, true);
         }
     }
 
@@ -241,7 +241,7 @@ impl LogWriter {
     }
 
     fn has_required_ops(&self) -> bool {
-        self.superblock.anchor.start.trimmed_op < self.last_required_op
+        self.superblock.sync_point.start.trimmed_op < self.last_required_op
     }
 
     /// Returns the committed ops that remain readable after a reset, because some of them were required. Each such
@@ -265,7 +265,7 @@ impl LogWriter {
 
     /// Preserves a log with required ops before its reset.
     fn preserve_required_log(&mut self) -> Result<(), StorageError> {
-        let Anchor { start, head, .. } = self.superblock.anchor;
+        let SyncPoint { start, head, .. } = self.superblock.sync_point;
         if self.has_required_ops() && start.trimmed_op < head.op {
             self.reader.preserved_logs.add_log(&*self.reader.disk, self.superblock.clone())?;
         }
@@ -295,7 +295,7 @@ impl LogWriter {
 
     fn measure_tail(&mut self) {
         let tail =
-            self.reader.index.lock_shared().measure_tail(self.superblock.anchor.start.base.op);
+            self.reader.index.lock_shared().measure_tail(self.superblock.sync_point.start.base.op);
         self.set_tail(tail);
     }
 
@@ -318,7 +318,7 @@ impl LogWriter {
 
     /// Returns the size of the WAL in bytes, without trimmed records and spare segments.
     pub fn get_log_size(&self) -> u64 {
-        self.reader.index.lock_shared().compute_log_size(self.superblock.anchor.position)
+        self.reader.index.lock_shared().compute_log_size(self.superblock.sync_point.position)
     }
 
     /// Returns the total size of the writes of records since the directory was opened.
@@ -406,28 +406,31 @@ impl LogWriter {
     }
 
     fn record_checkpoint(&mut self, checkpoint: &CheckpointDescriptor) -> Result<(), StorageError> {
-        let (anchor, head) = (&mut self.superblock.anchor, checkpoint.head);
-        let (base_op, head_op) = (anchor.start.base.op, anchor.head.op);
+        let (sync_point, head) = (&mut self.superblock.sync_point, checkpoint.head);
+        let (base_op, head_op) = (sync_point.start.base.op, sync_point.head.op);
         let has_other_view =
-            anchor.history.find_view(head.op).is_some_and(|view| view != head.view);
+            sync_point.history.find_view(head.op).is_some_and(|view| view != head.view);
         if !(base_op..=head_op).contains(&head.op) || has_other_view {
             return Err(StorageError::InvalidCheckpoint { op: head.op, base_op, head_op });
         }
-        (anchor.start.checkpoint, anchor.start.base) = (*checkpoint, head);
-        anchor.commit = anchor.commit.max(head.op);
+        (sync_point.start.checkpoint, sync_point.start.base) = (*checkpoint, head);
+        sync_point.commit = sync_point.commit.max(head.op);
         Ok(())
     }
 
     /// The records of the old log stay in the current segment, where recovery treats them like any
     /// other trimmed prefix and truncated suffix.
     fn record_reset(&mut self, checkpoint: &CheckpointDescriptor) -> Result<(), StorageError> {
-        let (anchor, head) = (&mut self.superblock.anchor, checkpoint.head);
-        if head.op < anchor.start.base.op {
-            return Err(StorageError::InvalidReset { op: head.op, base_op: anchor.start.base.op });
+        let (sync_point, head) = (&mut self.superblock.sync_point, checkpoint.head);
+        if head.op < sync_point.start.base.op {
+            return Err(StorageError::InvalidReset {
+                op: head.op,
+                base_op: sync_point.start.base.op,
+            });
         }
-        (anchor.head, anchor.commit) = (head, head.op);
-        (anchor.start.base, anchor.start.trimmed_op) = (head, head.op);
-        anchor.history = checkpoint.get_view_run().into();
+        (sync_point.head, sync_point.commit) = (head, head.op);
+        (sync_point.start.base, sync_point.start.trimmed_op) = (head, head.op);
+        sync_point.history = checkpoint.get_view_run().into();
         self.superblock.state.view = self.superblock.state.view.max(head.view);
         let mut index = self.reader.index.lock_exclusive();
         index.set_head(head.op);
@@ -444,7 +447,7 @@ impl LogWriter {
         } else {
             0
         };
-        let (start, index) = (&mut self.superblock.anchor.start, &self.reader.index);
+        let (start, index) = (&mut self.superblock.sync_point.start, &self.reader.index);
         let is_trimmed = start.trim_log(index.lock_shared().get_finished_segments(), retention);
         if is_trimmed {
             index.lock_exclusive().trim_ops(start.trimmed_op);
@@ -477,7 +480,7 @@ impl LogWriter {
         });
         let group = select_group(appends.clone().flat_map(|(entries, _)| entries.iter()), max_size);
         let head = group[group.len() - 1].get_header().to_head();
-        let mut commit = self.superblock.anchor.commit;
+        let mut commit = self.superblock.sync_point.commit;
         let mut preceding_count = 0;
         for (entries, command_commit) in appends {
             if preceding_count >= group.len() {
@@ -512,53 +515,59 @@ impl LogWriter {
         if stored_count > 0 && !self.can_read_new_writes()? {
             return Ok(stored_count);
         }
-        self.write_record(&group, self.superblock.anchor.head, self.superblock.anchor.commit)?;
+        self.write_record(
+            &group,
+            self.superblock.sync_point.head,
+            self.superblock.sync_point.commit,
+        )?;
         Ok(group.len())
     }
 
     /// Ops before the history are committed, so every copy of them is the same.
     fn contains_entry(&self, entry: &Entry) -> bool {
-        let (anchor, header) = (&self.superblock.anchor, entry.get_header());
-        (anchor.start.trimmed_op + 1..=anchor.head.op).contains(&header.op)
-            && anchor.history.find_view(header.op).is_none_or(|view| view == header.view)
+        let (sync_point, header) = (&self.superblock.sync_point, entry.get_header());
+        (sync_point.start.trimmed_op + 1..=sync_point.head.op).contains(&header.op)
+            && sync_point.history.find_view(header.op).is_none_or(|view| view == header.view)
     }
 
     /// Returns the head of the log that `entry` extends.
     fn find_parent(&mut self, entry: &Entry) -> Result<LogHead, StorageError> {
-        let (anchor, header) = (&self.superblock.anchor, entry.get_header());
+        let (sync_point, header) = (&self.superblock.sync_point, entry.get_header());
         let op = header.op - 1;
-        let parent = if op >= anchor.head.op {
-            Some(anchor.head)
-        } else if op <= anchor.start.base.op {
-            Some(anchor.start.base)
+        let parent = if op >= sync_point.head.op {
+            Some(sync_point.head)
+        } else if op <= sync_point.start.base.op {
+            Some(sync_point.start.base)
         } else if let Some(entries) = self.reader.read_entry(op)? {
             Some(entries.get_head())
         } else {
             // The timestamp of a damaged parent is unknown. Its child has an upper bound, which keeps
             // later timestamps monotonic. The run's epoch is a lower bound, which only enlarges quorums.
-            let run = anchor.history.get_runs().iter().rfind(|run| run.first_op <= op);
+            let run = sync_point.history.get_runs().iter().rfind(|run| run.first_op <= op);
             let (checksum, timestamp) = (header.parent_checksum, entry.get_max_parent_timestamp());
             run.map(|run| LogHead { checksum, op, timestamp, epoch: run.epoch, view: run.view })
         };
         parent
             .filter(|parent| parent.op == op && parent.checksum == header.parent_checksum)
             .filter(|parent| parent.view <= header.view)
-            .ok_or(StorageError::InvalidAppend { first_op: header.op, head_op: anchor.head.op })
+            .ok_or(StorageError::InvalidAppend { first_op: header.op, head_op: sync_point.head.op })
     }
 
     /// Starts a generation if the first of `entries` truncates the log after `parent` or has a new
     /// view. The truncation is complete when the superblock is written, so the old suffix stays
     /// removed even if the record that replaces it is lost.
     fn record_history(&mut self, parent: LogHead, entries: &EntryRange) {
-        let anchor = &mut self.superblock.anchor;
+        let sync_point = &mut self.superblock.sync_point;
         let header = entries[0].get_header();
-        let last_view = anchor.history.get_runs().last().map(|run| run.view);
-        if parent.op == anchor.head.op && last_view == Some(header.view) {
+        let last_view = sync_point.history.get_runs().last().map(|run| run.view);
+        if parent.op == sync_point.head.op && last_view == Some(header.view) {
             return;
         }
-        (anchor.head, anchor.commit) = (parent, anchor.commit.min(parent.op));
-        anchor.history.record_append(&entries.slice_ops(header.op, header.op).expect("first op"));
-        anchor.history.trim_committed(anchor.commit, self.max_history_run_count);
+        (sync_point.head, sync_point.commit) = (parent, sync_point.commit.min(parent.op));
+        sync_point
+            .history
+            .record_append(&entries.slice_ops(header.op, header.op).expect("first op"));
+        sync_point.history.trim_committed(sync_point.commit, self.max_history_run_count);
         self.superblock.state.view = self.superblock.state.view.max(header.view);
         self.reader.index.lock_exclusive().set_head(parent.op);
         self.start_generation();
@@ -579,13 +588,13 @@ impl LogWriter {
             let finished_block_count = self.count_segment_blocks()?;
             let (segment, unstamped_blocks) =
                 self.pool.take_segment(min_block_count, self.stamped_end)?;
-            let anchor = &mut self.superblock.anchor;
-            if anchor.position.segment > 0 {
+            let sync_point = &mut self.superblock.sync_point;
+            if sync_point.position.segment > 0 {
                 let mut index = self.reader.index.lock_exclusive();
-                index.finish_segment(anchor.position.segment, finished_block_count);
+                index.finish_segment(sync_point.position.segment, finished_block_count);
             }
-            anchor.position = Position { segment, block: 0 };
-            (self.stamped_end, anchor.segment_block_count) =
+            sync_point.position = Position { segment, block: 0 };
+            (self.stamped_end, sync_point.segment_block_count) =
                 (unstamped_blocks.start, unstamped_blocks.end);
             // The superblock names the last segment, so that its loss is detected.
             self.start_generation();
@@ -596,7 +605,7 @@ impl LogWriter {
     /// Returns the size of the current segment. After a boot that lost the superblock or the end of
     /// that segment, `segment_block_count` is zero, although the file still occupies the disk.
     fn count_segment_blocks(&self) -> Result<u32, StorageError> {
-        let Anchor { position, segment_block_count, .. } = self.superblock.anchor;
+        let SyncPoint { position, segment_block_count, .. } = self.superblock.sync_point;
         if segment_block_count > 0 || position.segment == 0 {
             return Ok(segment_block_count);
         }
@@ -604,12 +613,12 @@ impl LogWriter {
     }
 
     fn count_free_blocks(&self) -> u32 {
-        let anchor = &self.superblock.anchor;
-        anchor.segment_block_count.saturating_sub(anchor.position.block)
+        let sync_point = &self.superblock.sync_point;
+        sync_point.segment_block_count.saturating_sub(sync_point.position.block)
     }
 
     fn start_generation(&mut self) {
-        self.superblock.anchor.generation += 1;
+        self.superblock.sync_point.generation += 1;
         (self.is_superblock_dirty, self.is_sealed) = (true, false);
     }
 
@@ -617,7 +626,7 @@ impl LogWriter {
     fn flush_superblock(&mut self) -> Result<bool, StorageError> {
         if self.is_superblock_dirty {
             self.superblock_files.write_copies(&*self.reader.disk, &self.superblock)?;
-            let Anchor { position, start, .. } = self.superblock.anchor;
+            let SyncPoint { position, start, .. } = self.superblock.sync_point;
             (self.saved_position, self.saved_trimmed_op) = (position, start.trimmed_op);
             let index = &self.reader.index;
             let mut trimmed = index.lock_exclusive().remove_segments_before(start.first_segment);
@@ -630,25 +639,25 @@ impl LogWriter {
 
     /// Returns the header of a record at the end of the log that changes nothing.
     fn create_header(&self) -> RecordHeader {
-        let Superblock { identity, state, salt, anchor, .. } = &self.superblock;
+        let Superblock { identity, state, salt, sync_point, .. } = &self.superblock;
         RecordHeader {
             magic: RECORD_MAGIC,
             salt: *salt,
             cluster: identity.cluster,
             replica: identity.replica,
             replica_view: state.view,
-            position: anchor.position,
-            generation: anchor.generation,
-            history_checksum: anchor.compute_history_checksum(),
-            previous_head: anchor.head,
-            head: anchor.head,
-            commit: anchor.commit,
+            position: sync_point.position,
+            generation: sync_point.generation,
+            history_checksum: sync_point.compute_history_checksum(),
+            previous_head: sync_point.head,
+            head: sync_point.head,
+            commit: sync_point.commit,
             stamped_flag: 1,
             ..RecordHeader::new_zeroed()
         }
     }
 
-    /// Durably records that every record is synced. The anchor does so if the segment has no free block.
+    /// Durably records that every record is synced. The sync point does so if the segment has no free block.
     ///
     /// After a retryable error, the repeated command replaces the entries of its first attempt.
     fn write_sync_marker(&mut self) -> Result<(), StorageError> {
@@ -670,7 +679,7 @@ impl LogWriter {
     /// Returns whether the device can read a block of the log that it has just written. The segment must have
     /// a free block.
     fn can_read_new_writes(&mut self) -> Result<bool, StorageError> {
-        let Position { segment, block } = self.superblock.anchor.position;
+        let Position { segment, block } = self.superblock.sync_point.position;
         let is_readable = |reader: &mut LogReader| {
             let blocks = reader.read_blocks(segment, block as usize..block as usize + 1)?;
             Ok(!blocks[0].is_unreadable())
@@ -692,27 +701,29 @@ impl LogWriter {
     ) -> Result<(), StorageError> {
         self.flush_superblock()?;
         let mut header = RecordHeader { head, commit, ..self.create_header() };
-        let anchor = &mut self.superblock.anchor;
+        let sync_point = &mut self.superblock.sync_point;
         header.describe_entries(entries);
-        assert!(header.get_end().block <= anchor.segment_block_count && commit <= head.op);
+        assert!(header.get_end().block <= sync_point.segment_block_count && commit <= head.op);
         let (start, end) = (header.position.block, header.get_end().block);
         let has_old_stamps = end <= self.stamped_end;
-        let has_trailer = has_old_stamps && end < anchor.segment_block_count && !entries.is_empty();
+        let has_trailer =
+            has_old_stamps && end < sync_point.segment_block_count && !entries.is_empty();
         // A small write to blocks without stamps also stamps those of the next records.
         let min_end = if has_old_stamps { 0 } else { start + ZERO_WRITE_BLOCK_COUNT };
-        let write_end = (end + 1).max(min_end).min(anchor.segment_block_count);
+        let write_end = (end + 1).max(min_end).min(sync_point.segment_block_count);
         let blocks = reserve_blocks(&mut self.buffer, (write_end - start) as usize);
         let extents = header.encode_record(entries, blocks);
         if has_trailer {
             header.create_trailer().encode_record(&[], &mut blocks[(end - start) as usize..]);
         }
-        let name = format_segment_name(anchor.position.segment);
+        let name = format_segment_name(sync_point.position.segment);
         (self.reader.disk)
-            .write_blocks(&name, anchor.position.block.into(), blocks)
+            .write_blocks(&name, sync_point.position.block.into(), blocks)
             .map_err(StorageError::from_io("write", &name))?;
 
         self.written_bytes += size_of_val(blocks) as u64;
-        (anchor.position, anchor.head, anchor.commit) = (header.get_end(), head, commit);
+        (sync_point.position, sync_point.head, sync_point.commit) =
+            (header.get_end(), head, commit);
         self.reader.index.lock_exclusive().insert_extents(&extents, head.op);
         (self.is_sealed, self.stamped_end) = (entries.is_empty(), self.stamped_end.max(write_end));
         let entry_bytes: u64 = extents.iter().map(|extent| u64::from(extent.size)).sum();

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use common::support::*;
 use common::*;
 use relay::{Conditions, Relay};
-use vsrlog_core::message::{Lane, Message};
+use vsrlog_core::message::{Message, TrafficClass};
 use vsrlog_core::types::{ReplicaId, View};
 use vsrlog_transport::CongestionControl::{self, Bbr, Cubic, Delay};
 use vsrlog_transport::ReplicaEvent;
@@ -65,7 +65,7 @@ fn take_overflow_percent(relay: &Relay) -> u64 {
 fn run_open_loop(algorithm: CongestionControl, loss_percent: u8, size: usize, interval: Duration) {
     let (pair, relay) = connect_pair(algorithm, with_loss(loss_percent));
     let count = RUN_TIME.div_duration_f64(interval) as u32;
-    let (message, start) = (create_prepare(Lane::Replication, 0, size), Instant::now());
+    let (message, start) = (create_prepare(TrafficClass::Replication, 0, size), Instant::now());
     let get_send_time = |number: u32| start + interval * number;
     let mut latencies = Vec::new();
     thread::scope(|scope| {
@@ -81,7 +81,7 @@ fn run_open_loop(algorithm: CongestionControl, loss_percent: u8, size: usize, in
             && let Ok(event) = pair.receiver.events.recv_deadline(deadline)
         {
             if let ReplicaEvent::ReplicaMessages(_, batch) = event {
-                latencies.extend(batch.map(|it| get_send_time(it.view.0).elapsed()));
+                latencies.extend(batch.map(|message| get_send_time(message.view.0).elapsed()));
             }
         }
     });
@@ -107,8 +107,13 @@ fn measure_redundancy() {
     }
 }
 
-fn saturate_pair(pair: &Pair, lane: Lane, run_time: Duration) -> (f64, Vec<Duration>) {
-    let (rate, latencies) = pair.saturate(&create_prepare(lane, 1, 64 << 10), 128, run_time);
+fn saturate_pair(
+    pair: &Pair,
+    traffic_class: TrafficClass,
+    run_time: Duration,
+) -> (f64, Vec<Duration>) {
+    let (rate, latencies) =
+        pair.saturate(&create_prepare(traffic_class, 1, 64 << 10), 128, run_time);
     (rate / 1e6, latencies)
 }
 
@@ -116,7 +121,7 @@ fn measure_goodput() {
     for loss_percent in LOSS_PERCENTS {
         for algorithm in ALGORITHMS {
             let (pair, _relay) = connect_pair(algorithm, with_loss(loss_percent));
-            let (rate, _) = saturate_pair(&pair, Lane::Replication, RUN_TIME);
+            let (rate, _) = saturate_pair(&pair, TrafficClass::Replication, RUN_TIME);
             println!("{algorithm:?}, {loss_percent}% loss: {rate:.1} MB/s");
         }
     }
@@ -128,7 +133,7 @@ fn measure_narrow_link() {
         for algorithm in ALGORITHMS {
             let conditions = Conditions { loss_probability, ..with_queue(queue_ms) };
             let (pair, relay) = connect_pair(algorithm, conditions);
-            let (rate, latencies) = saturate_pair(&pair, Lane::Replication, RUN_TIME);
+            let (rate, latencies) = saturate_pair(&pair, TrafficClass::Replication, RUN_TIME);
             let label = format!(
                 "{algorithm:?}, {queue_ms} ms queue, loss {loss_probability}: {rate:.1} MB/s, {}% overflow",
                 take_overflow_percent(&relay)
@@ -140,17 +145,24 @@ fn measure_narrow_link() {
 
 /// The default controller on 100 Mbit/s beside a second flow, and the latency of its heartbeats.
 fn measure_shared_link() {
-    let competitors = [(Cubic, Lane::Replication), (Delay, Lane::Replication), (Delay, Lane::Bulk)];
+    let competitors = [
+        (Cubic, TrafficClass::Replication),
+        (Delay, TrafficClass::Replication),
+        (Delay, TrafficClass::Bulk),
+    ];
     for queue_ms in [5, 50, 200] {
-        for (algorithm, lane) in competitors {
+        for (algorithm, traffic_class) in competitors {
             let (pair, relay) = connect_pair(Delay, with_queue(queue_ms));
             let other = Pair::connect(algorithm, |address| relay.add_destination(address));
             let ((rate, latencies), (other_rate, _)) = thread::scope(|scope| {
-                let competitor = scope.spawn(|| saturate_pair(&other, lane, 2 * RUN_TIME));
-                (saturate_pair(&pair, Lane::Replication, 2 * RUN_TIME), competitor.join().unwrap())
+                let competitor = scope.spawn(|| saturate_pair(&other, traffic_class, 2 * RUN_TIME));
+                (
+                    saturate_pair(&pair, TrafficClass::Replication, 2 * RUN_TIME),
+                    competitor.join().unwrap(),
+                )
             });
             let label = format!(
-                "{queue_ms} ms queue: {rate:.1} MB/s, {algorithm:?} {lane:?} {other_rate:.1}, {}% overflow",
+                "{queue_ms} ms queue: {rate:.1} MB/s, {algorithm:?} {traffic_class:?} {other_rate:.1}, {}% overflow",
                 take_overflow_percent(&relay)
             );
             print_latencies(&label, latencies);
@@ -168,7 +180,7 @@ fn measure_recovery() {
         let mut samples = Vec::new();
         for round in 1..=count {
             relay.set_conditions(with_loss(100));
-            (0..16).for_each(|_| send(create_prepare(Lane::Replication, 0, LARGE_SIZE)));
+            (0..16).for_each(|_| send(create_prepare(TrafficClass::Replication, 0, LARGE_SIZE)));
             if is_restart {
                 pair.receiver = pair.receiver.restart();
                 relay.set_destination(pair.receiver.get_address());
@@ -177,7 +189,9 @@ fn measure_recovery() {
             relay.set_conditions(HEALTHY);
             let start = Instant::now();
             let is_probe = |event| match event {
-                ReplicaEvent::ReplicaMessages(_, mut batch) => batch.any(|it| it.view.0 == round),
+                ReplicaEvent::ReplicaMessages(_, mut batch) => {
+                    batch.any(|message| message.view.0 == round)
+                }
                 _ => false,
             };
             while !pair.receiver.events.try_iter().any(is_probe) {

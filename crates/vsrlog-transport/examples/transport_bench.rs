@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use common::support::*;
 use common::*;
-use vsrlog_core::message::Lane;
+use vsrlog_core::message::TrafficClass;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_transport::{ClientEvent, ClientSocketPool, ReplicaEvent};
 
@@ -57,7 +57,7 @@ fn measure_hops(socket_buffer_size: usize) {
     client.wait_until_connected();
 
     let request = create_request(1, LARGE_SIZE);
-    let prepare = create_prepare(Lane::Replication, 1, LARGE_SIZE);
+    let prepare = create_prepare(TrafficClass::Replication, 1, LARGE_SIZE);
     let mut samples: [Vec<_>; 3] = Default::default();
     for _ in 0..300 {
         thread::sleep(Duration::from_millis(4));
@@ -80,11 +80,14 @@ fn measure_hops(socket_buffer_size: usize) {
 }
 
 fn measure_throughput() {
-    for lane in [Lane::Replication, Lane::Bulk] {
-        let message = create_prepare(lane, 1, LARGE_SIZE);
+    for traffic_class in [TrafficClass::Replication, TrafficClass::Bulk] {
+        let message = create_prepare(traffic_class, 1, LARGE_SIZE);
         let (rate, latencies) =
             Pair::connect(Default::default(), |address| address).saturate(&message, 16, RUN_TIME);
-        print_latencies(&format!("heartbeat beside {lane:?} at {:.0} MB/s", rate / 1e6), latencies);
+        print_latencies(
+            &format!("heartbeat beside {traffic_class:?} at {:.0} MB/s", rate / 1e6),
+            latencies,
+        );
     }
 }
 

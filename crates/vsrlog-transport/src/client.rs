@@ -170,7 +170,8 @@ impl PoolState {
         };
         self.client_count += 1;
         // A mailbox is closed if its runtime has shut down.
-        self.sockets.retain(|(_, socket)| socket.upgrade().is_some_and(|it| !it.0.is_closed()));
+        self.sockets
+            .retain(|(_, socket)| socket.upgrade().is_some_and(|socket| !socket.0.is_closed()));
         let existing = self.sockets.iter().filter(|(other, _)| *other == key);
         if let Some(socket) = existing.filter_map(|(_, socket)| socket.upgrade()).next() {
             return Ok(socket);
@@ -224,7 +225,8 @@ impl ClientTransport {
         let addresses = config.replica_addresses.clone();
         let transport = Self::open(pool, config, sink)?;
         for (id, address) in (0..).zip(addresses) {
-            address.map_or(Ok(()), |it| transport.set_replica_address(ReplicaId(id), it))?;
+            address
+                .map_or(Ok(()), |address| transport.set_replica_address(ReplicaId(id), address))?;
         }
         Ok(transport)
     }
@@ -255,7 +257,7 @@ impl ClientTransport {
                 LinkEvent::RequestInTransit => ClientEvent::RequestInTransit(to_replica(link)),
                 LinkEvent::Refused(..)
                 | LinkEvent::DialRequested(_)
-                | LinkEvent::RemovalNotice(_) => return,
+                | LinkEvent::RemovalNotification(_) => return,
                 LinkEvent::Disconnected(error) => {
                     ClientEvent::Disconnected(to_replica(link), error)
                 }
@@ -332,7 +334,7 @@ impl Drop for ClientTransport {
 
 /// Returns duplicates of the UDP sockets, through which tokio reports their readiness.
 fn register_sockets(socket: &PacketSocket) -> io::Result<Vec<UdpSocket>> {
-    socket.iter_udp_sockets().map(|(it, _)| UdpSocket::from_std(it.try_clone()?)).collect()
+    socket.iter_udp_sockets().map(|(socket, _)| UdpSocket::from_std(socket.try_clone()?)).collect()
 }
 
 /// Clears the readiness that it reports, before the turn that drains the socket, so no packet is missed.
@@ -383,7 +385,7 @@ async fn run_driver(mut driver: Driver, mut readiness: Vec<UdpSocket>, wake_sign
             timer.as_mut().reset(deadline.into());
         }
         let result = tokio::select! {
-            result = std::future::poll_fn(|it| poll_readiness(it, socket, &readiness)) => result,
+            result = std::future::poll_fn(|context| poll_readiness(context, socket, &readiness)) => result,
             () = wake_signal.notified() => continue,
             () = &mut timer, if deadline.is_some() => continue,
         };

@@ -2,7 +2,7 @@
 //!
 //! The lower id dials, but it has no address for a replica that was added without its knowledge, or that was
 //! removed. So a replica without a link to a lower one sends it *dial requests*: connections that end after
-//! the greeting, which has the sender's address. The link itself is dialed and authenticated as always.
+//! the hello, which has the sender's address. The link itself is dialed and authenticated as always.
 //!
 //! A former sole voter with an old directory must be reached within its `membership_check_ms`. So a request starts
 //! soon after the last heartbeat, although the connection of a killed process times out only after 5 s, and it is
@@ -64,7 +64,9 @@ impl DialRequests {
     }
 
     pub(crate) fn record_request(&mut self, now: Instant, sender: ReplicaId, address: SocketAddr) {
-        if let Some(peer) = self.0.get_mut(sender.to_index()).filter(|it| it.addresses.is_none()) {
+        if let Some(peer) =
+            self.0.get_mut(sender.to_index()).filter(|peer| peer.addresses.is_none())
+        {
             peer.last_request = Some((address, now));
         }
     }
@@ -75,7 +77,8 @@ impl DialRequests {
         own_id: ReplicaId,
         is_heard: impl Fn(ReplicaId) -> bool,
     ) -> Vec<(ReplicaId, RequestAction)> {
-        let own_address = self.0[own_id.to_index()].addresses.as_ref().map(|it| it[0]);
+        let own_address =
+            self.0[own_id.to_index()].addresses.as_ref().map(|addresses| addresses[0]);
         let poll_peer = |(id, peer): (ReplicaId, &mut Peer)| match id < own_id {
             true => Some((id, peer.poll_request(now, own_address?, is_heard(id))?)),
             false => Some((id, peer.poll_dialing(now)?)),

@@ -305,7 +305,7 @@ mod tests {
         let count_probes = |dialer: &mut Dialer, end_s| {
             let mut probe_count = 0;
             while let Some(now) =
-                dialer.get_deadline().filter(|&it| it <= start + Duration::from_secs(end_s))
+                dialer.get_deadline().filter(|&time| time <= start + Duration::from_secs(end_s))
             {
                 probe_count += dialer.poll_actions(now).len();
             }

@@ -21,10 +21,10 @@ use vsrlog_core::message::Message;
 use crate::body_pool::BodyPool;
 use crate::certificates::{ANY_REPLICA_NAME, Identity};
 use crate::connection::{
-    ANSWER_BYTES_PER_TURN, Backlog, Budget, Connection, Context, HostTable, Transition,
+    Backlog, Budget, Connection, Context, HostTable, RESPONSE_BYTES_PER_TURN, Transition,
 };
 use crate::dialer::{DialAction, Dialer};
-use crate::duplicates::{Contention, judge_contention};
+use crate::duplicates::{Contention, evaluate_contention};
 use crate::error::ConnectionError;
 use crate::fragments::MAX_FRAGMENTED_SIZE;
 use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner};
@@ -32,7 +32,7 @@ use crate::mailbox::{Command, Mailbox};
 use crate::path_mtu::{MAX_PACKET_SIZE, PathTable, QuicConfig};
 use crate::prefetch::prefetch_value;
 use crate::profile::{DENSE_ACK_DELAY, MIN_DENSE_CONNECTION_COUNT, NetworkOptions, Profile};
-use crate::random::draw_bytes;
+use crate::random::generate_bytes;
 use crate::routing::{RoutedIdGenerator, RoutingTable, read_route};
 use crate::socket::{Packet, PacketSocket, convert_address_family};
 use crate::statistics::Counters;
@@ -143,7 +143,7 @@ impl Driver {
     pub(crate) fn new(socket: PacketSocket, config: DriverConfig) -> Self {
         let DriverConfig { profile, options, route, mailbox, counters, acceptor, body_pool } =
             config;
-        let reset_key = hmac::Key::new(hmac::HMAC_SHA256, &draw_bytes::<32>());
+        let reset_key = hmac::Key::new(hmac::HMAC_SHA256, &generate_bytes::<32>());
         let mut endpoint_config = EndpointConfig::new(Arc::new(reset_key));
         endpoint_config
             .cid_generator(move || Box::new(RoutedIdGenerator(route)))
@@ -154,7 +154,8 @@ impl Driver {
         let server_config = acceptor.as_ref().map(|acceptor| {
             let credentials = &acceptor.owner.credentials;
             endpoint_config.reset_key(credentials.reset_key.clone());
-            let token_key = hkdf::Salt::new(hkdf::HKDF_SHA256, &[]).extract(&draw_bytes::<32>());
+            let token_key =
+                hkdf::Salt::new(hkdf::HKDF_SHA256, &[]).extract(&generate_bytes::<32>());
             let mut server_config =
                 ServerConfig::new(credentials.acceptor_tls.clone(), Arc::new(token_key));
             server_config
@@ -225,7 +226,7 @@ impl Driver {
     /// Returns whether the last turn left packets to receive, or to send at once.
     pub(crate) fn has_bulk_backlog(&self) -> bool {
         let is_sending = |handle: &ConnectionHandle| {
-            self.slots[handle.0].as_ref().is_some_and(|it| it.connection.is_sending)
+            self.slots[handle.0].as_ref().is_some_and(|slot| slot.connection.is_sending)
         };
         self.may_have_packets
             || self.active.iter().any(is_sending) && !self.socket.is_send_blocked()
@@ -291,7 +292,7 @@ impl Driver {
             self.timers.pop_first();
             self.activate_slot(handle).deadline = None;
         }
-        self.write_answers(now);
+        self.write_responses(now);
         for _ in 0..self.active.len().min(MAX_TURN_CONNECTION_COUNT) {
             let handle = self.active.pop_front().expect("counted above");
             self.run_connection(handle);
@@ -311,24 +312,24 @@ impl Driver {
     }
 
     /// A link that flow control has stopped rejoins the queue when a packet activates it.
-    fn write_answers(&mut self, now: Instant) {
-        let mut remaining_bytes = ANSWER_BYTES_PER_TURN;
+    fn write_responses(&mut self, now: Instant) {
+        let mut remaining_bytes = RESPONSE_BYTES_PER_TURN;
         while remaining_bytes > 0
             && let Some(link) = self.answering.pop_front()
         {
             let Some(&handle) = self.links.get(&link) else { continue };
             let slot = get_slot(&mut self.slots, handle);
             slot.is_answering = false;
-            if let size @ 1.. = slot.connection.write_answers(now, remaining_bytes) {
+            if let size @ 1.. = slot.connection.write_responses(now, remaining_bytes) {
                 remaining_bytes -= size;
                 self.activate_slot(handle);
             }
         }
     }
 
-    fn schedule_answers(&mut self, handle: ConnectionHandle) {
+    fn schedule_responses(&mut self, handle: ConnectionHandle) {
         let slot = get_slot(&mut self.slots, handle);
-        if slot.connection.has_queued_answers() && !mem::replace(&mut slot.is_answering, true) {
+        if slot.connection.has_queued_responses() && !mem::replace(&mut slot.is_answering, true) {
             self.answering.extend(slot.connection.get_link());
         }
     }
@@ -379,10 +380,10 @@ impl Driver {
                 Some(&handle) => self.send_message(now, handle, &message),
                 None => self.context.counters.dropped_message_count.add(1),
             },
-            Command::SendAnswer(link, message, guard) => {
+            Command::SendResponse(link, message, guard) => {
                 self.handle_command(now, Command::Send(link, message));
                 if let Some(&handle) = self.links.get(&link) {
-                    get_slot(&mut self.slots, handle).connection.guard_answers(guard);
+                    get_slot(&mut self.slots, handle).connection.guard_responses(guard);
                 }
             }
             Command::SendToAll(message) => {
@@ -406,7 +407,7 @@ impl Driver {
                     self.activate_slot(handle).is_blocked = false;
                 }
                 for &handle in &self.active {
-                    get_slot(&mut self.slots, handle).backlog.take_if(|it| it.is_blocked);
+                    get_slot(&mut self.slots, handle).backlog.take_if(|backlog| backlog.is_blocked);
                 }
             }
             Command::Stop => {
@@ -427,9 +428,9 @@ impl Driver {
         // `slot.queued_bytes` excludes this turn's messages, which had no chance to be sent yet.
         let is_over_share =
             is_client && is_driver_full && slot.queued_bytes > MIN_SLOW_CLIENT_BYTES;
-        let is_sendable = profile.can_send(message.payload.get_lane());
+        let is_sendable = profile.can_send(message.payload.get_traffic_class());
         if is_sendable && !is_over_share && slot.connection.queue_message(message) {
-            return self.schedule_answers(handle);
+            return self.schedule_responses(handle);
         }
         self.context.counters.dropped_message_count.add(1);
         if is_sendable && is_client {
@@ -487,8 +488,11 @@ impl Driver {
     fn change_source_port(&mut self, destination: SocketAddr) {
         let local_address = self.socket.get_local_address();
         let convert_address = |address| convert_address_family(address, local_address);
-        let is_in_use =
-            |address| self.dialer.iter_destinations().any(|it| convert_address(it) == address);
+        let is_in_use = |address| {
+            self.dialer
+                .iter_destinations()
+                .any(|destination| convert_address(destination) == address)
+        };
         if let Err(error) =
             self.socket.change_source_port(convert_address(destination), self.options, is_in_use)
         {
@@ -587,7 +591,7 @@ impl Driver {
         if slot.is_active {
             self.active.push_back(handle);
         }
-        self.schedule_answers(handle);
+        self.schedule_responses(handle);
     }
 
     fn establish_connection(&mut self, now: Instant, handle: ConnectionHandle, peer: &Identity) {
@@ -596,8 +600,8 @@ impl Driver {
         let link = match (target, &mut self.acceptor) {
             // A replica dials its own address once, to learn whether another process has it.
             _ if peer == owner.credentials.get_identity() => {
-                let is_self =
-                    owner.process.map(|it| it.location) == peer_process.map(|it| it.location);
+                let is_self = owner.process.map(|process| process.location)
+                    == peer_process.map(|process| process.location);
                 Err(if is_self {
                     ConnectionError::Closed
                 } else {
@@ -606,7 +610,7 @@ impl Driver {
             }
             (Some(target), _) if self.dialer.handle_connected(target.link) => Ok(target.link),
             (None, Some(acceptor)) => {
-                match (peer, peer_process.and_then(|it| it.find_greeting_event())) {
+                match (peer, peer_process.and_then(|process| process.find_hello_event())) {
                     (Identity::Replica(id), Some(mut event))
                         if self.context.profile == Profile::Bulk =>
                     {
@@ -632,7 +636,7 @@ impl Driver {
         };
         // A process dials again only if it has lost its previous connection.
         if let Some(&previous) = self.links.get(&link) {
-            match self.judge_successor(now, previous, handle) {
+            match self.evaluate_successor(now, previous, handle) {
                 Contention::TakeOver => {
                     self.close_connection(now, previous, &ConnectionError::Reset)
                 }
@@ -652,11 +656,12 @@ impl Driver {
         if self.context.profile == Profile::ClientAcceptor {
             connection.join_host(&mut self.hosts);
         }
-        let state_machine = connection.peer_process.map(|it| it.state_machine).unwrap_or_default();
+        let state_machine =
+            connection.peer_process.map(|process| process.state_machine).unwrap_or_default();
         (connection.owner.sink)(link, LinkEvent::Connected(peer, state_machine));
     }
 
-    fn judge_successor(
+    fn evaluate_successor(
         &mut self,
         now: Instant,
         previous: ConnectionHandle,
@@ -665,10 +670,12 @@ impl Driver {
         let Connection { peer_process, received_at, .. } =
             get_slot(&mut self.slots, previous).connection;
         let next = &get_slot(&mut self.slots, next).connection;
-        if peer_process.map(|it| it.location) == next.peer_process.map(|it| it.location) {
+        if peer_process.map(|process| process.location)
+            == next.peer_process.map(|process| process.location)
+        {
             return Contention::TakeOver;
         }
-        judge_contention(self.context.profile, next.started_at, received_at, now)
+        evaluate_contention(self.context.profile, next.started_at, received_at, now)
     }
 
     /// Sends one quantum of what is queued, such as a client's `CloseSession`, then the close.

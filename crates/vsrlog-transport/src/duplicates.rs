@@ -25,7 +25,7 @@ pub(crate) fn compute_location(address: SocketAddr) -> Checksum {
             Checksum::compute(format!("{boot} {} {address}", namespace.display()).as_bytes())
         }
         // Without a proof, each restart waits for silence.
-        _ => Checksum(crate::random::draw_bytes()),
+        _ => Checksum(crate::random::generate_bytes()),
     }
 }
 
@@ -37,8 +37,8 @@ pub(crate) enum Contention {
     Refuse,
 }
 
-/// Judges a connection that began at `started_at`, if the link's last packet arrived at `received_at`.
-pub(crate) fn judge_contention(
+/// Evaluates a connection that began at `started_at`, if the link's last packet arrived at `received_at`.
+pub(crate) fn evaluate_contention(
     profile: Profile,
     started_at: Instant,
     received_at: Instant,
@@ -61,13 +61,13 @@ mod tests {
     #[test]
     fn only_a_link_that_stays_in_use_proves_a_duplicate() {
         let start = Instant::now();
-        let judge = |profile, received_ms, now_ms| {
+        let evaluate = |profile, received_ms, now_ms| {
             let to_time = |time_ms| start + Duration::from_millis(time_ms);
-            judge_contention(profile, start, to_time(received_ms), to_time(now_ms))
+            evaluate_contention(profile, start, to_time(received_ms), to_time(now_ms))
         };
-        assert_eq!(judge(Profile::Replica, 50, 300), Contention::Wait);
-        assert_eq!(judge(Profile::Replica, 50, 2_500), Contention::TakeOver);
-        assert_eq!(judge(Profile::Replica, 2_000, 2_010), Contention::Refuse);
-        assert_eq!(judge(Profile::Bulk, 2_000, 2_700), Contention::Wait);
+        assert_eq!(evaluate(Profile::Replica, 50, 300), Contention::Wait);
+        assert_eq!(evaluate(Profile::Replica, 50, 2_500), Contention::TakeOver);
+        assert_eq!(evaluate(Profile::Replica, 2_000, 2_010), Contention::Refuse);
+        assert_eq!(evaluate(Profile::Bulk, 2_000, 2_700), Contention::Wait);
     }
 }

@@ -28,8 +28,8 @@ pub(crate) enum LinkEvent<'a> {
     Refused(SocketAddr, ConnectionError),
     /// The replica asks to be dialed at this address. See [`dial_requests`](crate::dial_requests).
     DialRequested(SocketAddr),
-    /// See [`crate::ReplicaEvent::RemovalNotice`].
-    RemovalNotice(Epoch),
+    /// See [`crate::ReplicaEvent::RemovalNotification`].
+    RemovalNotification(Epoch),
     Messages(ClientIdentity, MessageBatch),
     /// A client receives data that has not yet completed a message.
     DataArriving,
@@ -37,7 +37,7 @@ pub(crate) enum LinkEvent<'a> {
     RequestInTransit,
 }
 
-/// What a replica says about itself in its greeting.
+/// What a replica says about itself in its hello.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub(crate) struct ReplicaProcess {
@@ -46,16 +46,16 @@ pub(crate) struct ReplicaProcess {
     pub(crate) location: Checksum,
     /// In a dial request, the sender's address. Otherwise zero.
     pub(crate) requested_address: EncodedAddress,
-    /// In a removal notice, a little-endian epoch in which the receiver is no member. Otherwise zero.
+    /// In a removal notification, a little-endian epoch in which the receiver is no member. Otherwise zero.
     pub(crate) removal_epoch: [u8; 4],
 }
 
 impl ReplicaProcess {
-    /// Returns the event of a connection that ends after this greeting.
-    pub(crate) fn find_greeting_event(self) -> Option<LinkEvent<'static>> {
+    /// Returns the event of a connection that ends after this hello.
+    pub(crate) fn find_hello_event(self) -> Option<LinkEvent<'static>> {
         match u32::from_le_bytes(self.removal_epoch) {
             0 => self.requested_address.decode_address().map(LinkEvent::DialRequested),
-            epoch => Some(LinkEvent::RemovalNotice(Epoch(epoch))),
+            epoch => Some(LinkEvent::RemovalNotification(Epoch(epoch))),
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::link::{DialTarget, LinkId};
 use crate::socket::Packet;
 use crate::waker::Waker;
 
-/// Reached only if the driver's thread stalls; the lanes have their own, lower limits.
+/// Reached only if the driver's thread stalls; the traffic classes have their own, lower limits.
 const MAX_QUEUED_BYTES: usize = 512 << 20;
 
 /// Dropped when its message has been acknowledged or discarded.
@@ -21,7 +21,7 @@ pub(crate) type SendGuard = Box<dyn Send>;
 
 pub(crate) enum Command {
     Send(LinkId, Message),
-    SendAnswer(LinkId, Message, SendGuard),
+    SendResponse(LinkId, Message, SendGuard),
     SendToAll(Message),
     /// A packet that arrived on another driver's socket.
     Receive(Packet),
@@ -105,7 +105,7 @@ impl Mailbox {
     pub(crate) fn queue_command(&self, command: Command) -> PushOutcome {
         let size = match &command {
             Command::Send(_, message)
-            | Command::SendAnswer(_, message, _)
+            | Command::SendResponse(_, message, _)
             | Command::SendToAll(message) => message.estimate_size(),
             Command::Receive(packet) => size_of::<Command>() + packet.bytes.len(),
             _ => 0,

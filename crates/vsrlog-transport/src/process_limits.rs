@@ -8,13 +8,13 @@ use procfs::{Current, Meminfo, ProcResult, ProcessCGroup};
 /// Returns the lowest memory limit in bytes of this process's control groups and of the machine, or `None`
 /// without `/proc`.
 pub fn read_memory_limit() -> Option<u64> {
-    let machine_bytes = Meminfo::current().ok().map(|it| it.mem_total);
+    let machine_bytes = Meminfo::current().ok().map(|meminfo| meminfo.mem_total);
     Controller::find_own("memory").read_memory_limit().into_iter().chain(machine_bytes).min()
 }
 
 /// Returns the resident memory of this process in bytes, or `None` without `/proc`.
 pub fn read_resident_bytes() -> Option<u64> {
-    Some(Process::myself().and_then(|it| it.statm()).ok()?.resident * procfs::page_size())
+    Some(Process::myself().and_then(|process| process.statm()).ok()?.resident * procfs::page_size())
 }
 
 /// The directories of a control group and of its visible ancestors, each of which can have a limit.
@@ -37,13 +37,13 @@ impl Controller {
                 "cgroup2" => group.hierarchy == 0,
                 "cgroup" => {
                     mount.super_options.contains_key(name)
-                        && group.controllers.iter().any(|it| it == name)
+                        && group.controllers.iter().any(|controller| controller == name)
                 }
                 _ => false,
             };
             for mount in mounts.iter().filter(is_hierarchy) {
                 if let Ok(path) = Path::new(&group.pathname).strip_prefix(&mount.root) {
-                    directories.extend(path.ancestors().map(|it| mount.mount_point.join(it)));
+                    directories.extend(path.ancestors().map(|path| mount.mount_point.join(path)));
                 }
             }
         }
@@ -52,7 +52,7 @@ impl Controller {
 
     fn read_memory_limit(&self) -> Option<u64> {
         let names = ["memory.max", "memory.high", "memory.limit_in_bytes"];
-        self.0.iter().flat_map(|it| names.map(|name| read_number(it, name))).flatten().min()
+        self.0.iter().flat_map(|path| names.map(|name| read_number(path, name))).flatten().min()
     }
 
     /// Returns how many more threads the groups allow now, if one has a limit.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quinn_proto::{AckFrequencyConfig, Side, TransportConfig, VarInt};
-use vsrlog_core::message::Lane;
+use vsrlog_core::message::TrafficClass;
 
 use crate::congestion::{CongestionConfig, CongestionControl, DelayConfig};
 use crate::path_mtu::MIN_PACKET_SIZE;
@@ -69,20 +69,25 @@ pub(crate) enum Profile {
 }
 
 impl Profile {
-    pub(crate) fn can_send(self, lane: Lane) -> bool {
+    pub(crate) fn can_send(self, traffic_class: TrafficClass) -> bool {
         match self {
-            Self::Replica => matches!(lane, Lane::Heartbeat | Lane::Control | Lane::Replication),
-            Self::Bulk => lane == Lane::Bulk,
-            Self::ClientAcceptor => matches!(lane, Lane::ToClient | Lane::Answers),
-            Self::ClientDialer => lane == Lane::FromClient,
+            Self::Replica => matches!(
+                traffic_class,
+                TrafficClass::Heartbeat | TrafficClass::Control | TrafficClass::Replication
+            ),
+            Self::Bulk => traffic_class == TrafficClass::Bulk,
+            Self::ClientAcceptor => {
+                matches!(traffic_class, TrafficClass::ToClient | TrafficClass::Responses)
+            }
+            Self::ClientDialer => traffic_class == TrafficClass::FromClient,
         }
     }
 
-    pub(crate) fn can_receive(self, lane: Lane) -> bool {
+    pub(crate) fn can_receive(self, traffic_class: TrafficClass) -> bool {
         match self {
-            Self::Replica | Self::Bulk => self.can_send(lane),
-            Self::ClientAcceptor => Self::ClientDialer.can_send(lane),
-            Self::ClientDialer => Self::ClientAcceptor.can_send(lane),
+            Self::Replica | Self::Bulk => self.can_send(traffic_class),
+            Self::ClientAcceptor => Self::ClientDialer.can_send(traffic_class),
+            Self::ClientDialer => Self::ClientAcceptor.can_send(traffic_class),
         }
     }
 
@@ -121,7 +126,7 @@ impl Profile {
     }
 
     /// Returns the limit of unread bytes on all streams of the `connection_count`th connection of a
-    /// driver. Between replicas there is none, because it would let one lane block another.
+    /// driver. Between replicas there is none, because it would let one traffic class block another.
     pub(crate) fn get_receive_window(self, connection_count: usize) -> Option<u32> {
         let window = CLIENT_WINDOW_SCALE_BYTES / connection_count;
         let window = window.clamp(MIN_CLIENT_WINDOW_BYTES, STREAM_WINDOW_BYTES);
@@ -138,7 +143,7 @@ impl Profile {
         let idle_timeout_ms = if self.is_between_replicas() { 5_000 } else { 60_000 };
         let delay = if self == Self::Bulk { DelayConfig::BULK } else { DelayConfig::INTERACTIVE };
         let congestion = CongestionConfig { algorithm: options.congestion_control, delay };
-        // Each lane needs a second stream to replace a rejected one.
+        // Each traffic class needs a second stream to replace a rejected one.
         let stream_count: u32 =
             if matches!(self, Self::Replica | Self::ClientDialer) { 4 } else { 2 };
         let mut config = TransportConfig::default();
@@ -182,23 +187,23 @@ impl Profile {
     }
 }
 
-/// The limits of one lane of one connection. Each may be exceeded by one message.
-pub(crate) struct LaneLimits {
+/// The limits of one traffic class of one connection. Each may be exceeded by one message.
+pub(crate) struct TrafficClassLimits {
     /// Bytes that wait for the stream's window. Further messages are dropped.
     pub(crate) outbound_bytes: usize,
     /// Bytes of undropped [`crate::MessageBatch`]es. The stream is then not read.
     pub(crate) inbound_bytes: usize,
 }
 
-pub(crate) fn get_lane_limits(lane: Lane) -> LaneLimits {
-    let (outbound_bytes, inbound_bytes) = match lane {
-        Lane::Heartbeat => (0, 64 * KIB),
-        Lane::Control => (4 * MIB, 4 * MIB),
-        Lane::Replication => (128 * MIB, 64 * MIB),
-        Lane::Bulk => (64 * MIB, 16 * MIB),
+pub(crate) fn get_traffic_class_limits(traffic_class: TrafficClass) -> TrafficClassLimits {
+    let (outbound_bytes, inbound_bytes) = match traffic_class {
+        TrafficClass::Heartbeat => (0, 64 * KIB),
+        TrafficClass::Control => (4 * MIB, 4 * MIB),
+        TrafficClass::Replication => (128 * MIB, 64 * MIB),
+        TrafficClass::Bulk => (64 * MIB, 16 * MIB),
         // Queued requests share their memory with the client's copies for retransmission.
-        Lane::FromClient => (256 * MIB, 4 * MIB),
-        Lane::ToClient | Lane::Answers => (64 * MIB, 4 * MIB),
+        TrafficClass::FromClient => (256 * MIB, 4 * MIB),
+        TrafficClass::ToClient | TrafficClass::Responses => (64 * MIB, 4 * MIB),
     };
-    LaneLimits { outbound_bytes, inbound_bytes }
+    TrafficClassLimits { outbound_bytes, inbound_bytes }
 }

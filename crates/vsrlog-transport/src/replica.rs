@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Instant;
 
-use vsrlog_core::message::{Lane, Message};
+use vsrlog_core::message::{Message, TrafficClass};
 use vsrlog_core::quorum::MAX_REPLICA_COUNT;
 use vsrlog_core::types::{
     ClientAddress, ClusterId, ConnectionId, Epoch, ReplicaId, StateMachineName,
@@ -125,7 +125,7 @@ impl ReplicaTransportConfig {
 pub enum ReplicaEvent {
     /// Messages from the authenticated replica, which may be relaying them for their `sender`.
     ReplicaMessages(ReplicaId, MessageBatch),
-    /// Messages from a client, all of [`Lane::FromClient`].
+    /// Messages from a client, all of [`TrafficClass::FromClient`].
     ClientMessages(ClientAddress, MessageBatch),
     /// Messages can now be sent to the replica. Those sent earlier may have been dropped.
     ReplicaConnected(ReplicaId),
@@ -134,7 +134,7 @@ pub enum ReplicaEvent {
     /// A process at this address dialed as a replica, and is a duplicate or has another state machine.
     ReplicaRefused(SocketAddr, ConnectionError),
     /// An authenticated replica has shown that this epoch has no member with the local replica's id.
-    RemovalNotice(Epoch),
+    RemovalNotification(Epoch),
     /// A client or an operator connected. This precedes its messages.
     ClientConnected(ClientAddress, Identity),
     /// The connection ended. This follows its messages.
@@ -210,7 +210,8 @@ impl ReplicaTransport {
         let workers: Vec<_> =
             (0..=client_driver_count).map(|_| Worker::new()).collect::<Result<_, _>>()?;
         let peer_mailboxes = (0..replica.0).map(|_| Mailbox::for_thread(&waker));
-        let acceptors = peer_mailboxes.chain(workers.iter().map(|it| it.mailbox.clone())).collect();
+        let acceptors =
+            peer_mailboxes.chain(workers.iter().map(|worker| worker.mailbox.clone())).collect();
         let (peer_loop, peer_inbox) =
             PeerLoop::start(config.sender_thread_count.into(), waker, &sink)?;
         let mut bulk_dialer = Worker::new()?;
@@ -251,7 +252,8 @@ impl ReplicaTransport {
         };
         transport.start_acceptors(&config, sockets, &sink, create_owner)?;
         for (id, address) in (0..).zip(&config.replica_addresses) {
-            address.map_or(Ok(()), |it| transport.set_replica_address(ReplicaId(id), it))?;
+            address
+                .map_or(Ok(()), |address| transport.set_replica_address(ReplicaId(id), address))?;
         }
         if let Some(address) = config.replica_addresses[replica.to_index()]
             && address != config.listen_address
@@ -351,7 +353,12 @@ impl ReplicaTransport {
 
     /// Makes one attempt, of about a second per address, to tell `replica` that it is no member in `epoch`. Does
     /// nothing while the previous attempt lasts, or for epoch 0, which has removed no replica.
-    pub fn send_removal_notice(&self, replica: ReplicaId, addresses: &[SocketAddr], epoch: Epoch) {
+    pub fn send_removal_notification(
+        &self,
+        replica: ReplicaId,
+        addresses: &[SocketAddr],
+        epoch: Epoch,
+    ) {
         let (Ok(addresses), Epoch(1..)) = (create_address_list(replica, addresses), epoch) else {
             return;
         };
@@ -407,12 +414,13 @@ impl ReplicaTransport {
     }
 
     /// Queues `message` for the next hop `replica`. Never blocks. The message is dropped if the
-    /// replica is not connected or the queue of its lane is full.
+    /// replica is not connected or the queue of its traffic class is full.
     pub fn send_to_replica(&self, replica: ReplicaId, message: Message) {
         let (index, own_index) = (replica.to_index(), self.routing_table.replica.to_index());
-        let mailbox = match (message.payload.get_lane(), index.checked_sub(own_index + 1)) {
-            (Lane::Bulk, Some(_)) => Some(&self.bulk_dialer.mailbox),
-            (Lane::Bulk, None) => Some(&self.acceptors[own_index]),
+        let mailbox = match (message.payload.get_traffic_class(), index.checked_sub(own_index + 1))
+        {
+            (TrafficClass::Bulk, Some(_)) => Some(&self.bulk_dialer.mailbox),
+            (TrafficClass::Bulk, None) => Some(&self.acceptors[own_index]),
             (_, Some(_)) => self.dialers.get(index).and_then(OnceLock::get),
             (_, None) => self.acceptors[..own_index].get(index),
         };
@@ -437,16 +445,16 @@ impl ReplicaTransport {
         self.queue_command(self.find_client_mailbox(connection), command, pending);
     }
 
-    /// Like [`Self::queue_for_client`] for a message of [`Lane::Answers`]. It drops `guard` when the
+    /// Like [`Self::queue_for_client`] for a message of [`TrafficClass::Responses`]. It drops `guard` when the
     /// client has acknowledged the whole message, or the message is discarded.
-    pub fn queue_answer(
+    pub fn queue_response(
         &self,
         connection: ConnectionId,
         message: Message,
         guard: impl Send + 'static,
         pending: &mut PendingSends,
     ) {
-        let command = Command::SendAnswer(connection.0, message, Box::new(guard));
+        let command = Command::SendResponse(connection.0, message, Box::new(guard));
         self.queue_command(self.find_client_mailbox(connection), command, pending);
     }
 
@@ -600,7 +608,7 @@ fn create_owner(
             LinkEvent::DialRequested(address) => {
                 lock_requests(&dial_requests).record_request(Instant::now(), replica, address)
             }
-            LinkEvent::RemovalNotice(epoch) => sink(ReplicaEvent::RemovalNotice(epoch)),
+            LinkEvent::RemovalNotification(epoch) => sink(ReplicaEvent::RemovalNotification(epoch)),
             LinkEvent::Refused(address, error) => {
                 sink(ReplicaEvent::ReplicaRefused(address, error))
             }
@@ -644,7 +652,7 @@ fn convert_client_event(connection: ConnectionId, event: LinkEvent<'_>) -> Repli
         LinkEvent::Silent | LinkEvent::DataArriving | LinkEvent::RequestInTransit => {
             unreachable!("only the profile `ClientDialer` reports it")
         }
-        LinkEvent::DialRequested(_) | LinkEvent::RemovalNotice(_) => {
+        LinkEvent::DialRequested(_) | LinkEvent::RemovalNotification(_) => {
             unreachable!("only the profile `Bulk` reports it")
         }
         LinkEvent::Disconnected(_) => ReplicaEvent::ClientDisconnected(connection),

@@ -19,7 +19,7 @@ use vsrlog_core::types::ReplicaId;
 
 use crate::error::TransportError;
 use crate::profile::NetworkOptions;
-use crate::random::draw_bytes;
+use crate::random::generate_bytes;
 use crate::socket::PacketSocket;
 
 /// Lower routes are the ids of dialing replicas.
@@ -73,7 +73,8 @@ impl RoutingTable {
             .map_err(|source| TransportError::Socket { address, source })?;
         let mut sockets = vec![first_socket];
         for _ in 0..self.replica.0 + self.client_driver_count {
-            sockets.push(PacketSocket::bind(address, options, |it| it.set_reuse_port(true))?);
+            sockets
+                .push(PacketSocket::bind(address, options, |socket| socket.set_reuse_port(true))?);
         }
         if let Err(error) = attach_program(&sockets[0], &mut self.build_program()) {
             tracing::warn!(%error, "the kernel cannot route packets to threads; latency will be higher");
@@ -119,7 +120,7 @@ pub(crate) fn allocate_client_route() -> u8 {
     // A `LazyLock` would block for ever in a child that is forked during its initialization, and the
     // first random number of a process takes milliseconds.
     static NEXT_INDEX: AtomicUsize = AtomicUsize::new(0);
-    let first_index = usize::from(draw_bytes::<1>()[0]) + 1;
+    let first_index = usize::from(generate_bytes::<1>()[0]) + 1;
     let _ = NEXT_INDEX.compare_exchange(0, first_index, Ordering::Relaxed, Ordering::Relaxed);
     let index = NEXT_INDEX.fetch_add(1, Ordering::Relaxed);
     FIRST_CLIENT_ROUTE + (index % usize::from(CLIENT_ROUTE_COUNT)) as u8
@@ -153,7 +154,7 @@ pub(crate) struct RoutedIdGenerator(pub(crate) u8);
 
 impl ConnectionIdGenerator for RoutedIdGenerator {
     fn generate_cid(&mut self) -> ConnectionId {
-        let mut bytes = draw_bytes::<CONNECTION_ID_SIZE>();
+        let mut bytes = generate_bytes::<CONNECTION_ID_SIZE>();
         bytes[0] = self.0;
         ConnectionId::new(&bytes)
     }

@@ -109,17 +109,22 @@ impl PacketSocket {
 
     /// Iterates over the sockets, each with whether a batch waits for room in its send buffer.
     pub(crate) fn iter_udp_sockets(&self) -> impl Iterator<Item = (&UdpSocket, bool)> {
-        let blocked = self.blocked_batch.as_ref().map(|it| self.select_socket(it.0.destination));
-        let sockets =
-            [&self.socket].into_iter().chain(self.dedicated_sockets.iter().map(|it| &it.1));
-        sockets.map(move |socket| (socket, blocked.is_some_and(|it| std::ptr::eq(it, socket))))
+        let blocked = self
+            .blocked_batch
+            .as_ref()
+            .map(|(transmit, _)| self.select_socket(transmit.destination));
+        let sockets = [&self.socket]
+            .into_iter()
+            .chain(self.dedicated_sockets.iter().map(|(_, socket)| socket));
+        sockets
+            .map(move |socket| (socket, blocked.is_some_and(|other| std::ptr::eq(other, socket))))
     }
 
     fn select_socket(&self, destination: SocketAddr) -> &UdpSocket {
         self.dedicated_sockets
             .iter()
-            .find(|it| it.0 == destination)
-            .map_or(&self.socket, |it| &it.1)
+            .find(|(address, _)| *address == destination)
+            .map_or(&self.socket, |(_, socket)| socket)
     }
 
     pub(crate) fn get_local_address(&self) -> SocketAddr {
@@ -143,7 +148,7 @@ impl PacketSocket {
 
     /// The `index` after those of the dedicated sockets is that of the shared one.
     fn receive_batches(&mut self, index: usize, packets: &mut VecDeque<Packet>) -> bool {
-        let socket = self.dedicated_sockets.get(index).map_or(&self.socket, |it| &it.1);
+        let socket = self.dedicated_sockets.get(index).map_or(&self.socket, |(_, socket)| socket);
         let mut chunks = self.receive_buffer.chunks_mut(1 << 16);
         let mut buffers: [_; RECEIVE_BATCH_COUNT] =
             std::array::from_fn(|_| IoSliceMut::new(chunks.next().expect("sized in bind")));
@@ -160,8 +165,8 @@ impl PacketSocket {
             let datagrams = buffer[..batch.len].chunks(batch.stride.max(1));
             if datagrams.clone().any(is_fragment) {
                 let (source, local_ip) = (batch.addr, batch.dst_ip);
-                let completed =
-                    datagrams.filter_map(|it| self.reassembler.push_datagram(source, it));
+                let completed = datagrams
+                    .filter_map(|datagram| self.reassembler.push_datagram(source, datagram));
                 packets.extend(completed.map(|bytes| Packet { source, local_ip, bytes }));
                 continue;
             }
@@ -294,8 +299,9 @@ pub(crate) fn select_dial_address(
             if has_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
         return SocketAddr::new(ip, 0);
     }
-    let are_all =
-        |predicate: fn(IpAddr) -> bool| destinations.iter().flatten().all(|it| predicate(it.ip()));
+    let are_all = |predicate: fn(IpAddr) -> bool| {
+        destinations.iter().flatten().all(|address| predicate(address.ip()))
+    };
     let ip: IpAddr = if are_all(|ip| ip.is_ipv4() && ip.is_loopback()) {
         Ipv4Addr::LOCALHOST.into()
     } else if are_all(|ip| ip.is_ipv4()) {

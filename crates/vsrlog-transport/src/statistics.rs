@@ -36,7 +36,7 @@ define_counters! {
     rejected_message_count,
     /// Messages that were dropped because a queue was full or the peer was disconnected.
     dropped_message_count,
-    /// Connections that completed the handshake and the greeting.
+    /// Connections that completed the handshake and the hello.
     established_connection_count,
     /// Connections that failed because of a certificate, a cluster id, a version or a limit.
     refused_connection_count,

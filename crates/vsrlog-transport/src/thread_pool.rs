@@ -87,7 +87,8 @@ impl ThreadPool {
     /// Creates a pool without threads. It fails if the process has no other pool, and cannot start a thread.
     pub fn new(options: PoolOptions) -> io::Result<Self> {
         let starter = Starter::get_or_start()?;
-        let affinity = sched_getaffinity(None).ok().filter(|&it| Some(it) != starter.affinity);
+        let affinity =
+            sched_getaffinity(None).ok().filter(|&cpu_set| Some(cpu_set) != starter.affinity);
         let state = Mutex::new(PoolState {
             tasks: VecDeque::new(),
             idle_threads: Vec::new(),
@@ -232,7 +233,7 @@ impl SharedPool {
             drop(state);
             thread::park_timeout(remaining_time);
             state = self.lock_state();
-            state.idle_threads.retain(|it| it.id() != thread.id());
+            state.idle_threads.retain(|other| other.id() != thread.id());
         }
         state.running_count -= 1;
         drop(state);

@@ -72,9 +72,10 @@ impl Waker {
         if !descriptors[0].revents().is_empty() {
             let _ = rustix::io::read(event, &mut [0; 8]);
         }
-        let is_ready = descriptors[1..].iter().map(|it| !it.revents().is_empty());
-        let indexes =
-            sockets.enumerate().flat_map(|(index, it)| it.iter_udp_sockets().map(move |_| index));
+        let is_ready = descriptors[1..].iter().map(|poll_fd| !poll_fd.revents().is_empty());
+        let indexes = sockets
+            .enumerate()
+            .flat_map(|(index, socket)| socket.iter_udp_sockets().map(move |_| index));
         indexes.zip(is_ready).fold(0, |mask, (index, is_ready)| mask | u32::from(is_ready) << index)
     }
 }

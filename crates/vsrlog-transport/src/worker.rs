@@ -69,7 +69,9 @@ impl Drop for Worker {
         // The wake-up may belong to a `PendingSends` that the calling thread holds.
         self.mailbox.wake_driver();
         // A sink may own the last reference to the transport.
-        if let Some(thread) = self.thread.take_if(|it| it.thread().id() != thread::current().id()) {
+        if let Some(thread) =
+            self.thread.take_if(|handle| handle.thread().id() != thread::current().id())
+        {
             // A panic has already been reported.
             let _ = thread.join();
         }

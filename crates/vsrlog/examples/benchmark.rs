@@ -310,7 +310,7 @@ fn main() -> Result<(), Error> {
         for &replica_count in &arguments.replicas {
             for size in arguments.bytes.iter().map(|&size| size as usize) {
                 let mut counts: Vec<_> =
-                    arguments.in_flight.iter().map(|&it| it as usize).collect();
+                    arguments.in_flight.iter().map(|&count| count as usize).collect();
                 if counts.is_empty() {
                     counts = vec![1, PIPELINE_CALL_COUNT.min(PIPELINE_BYTES / size)];
                 }

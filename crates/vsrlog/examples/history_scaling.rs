@@ -136,8 +136,9 @@ impl Cluster {
     }
 
     async fn wait_for_copies(&self) {
-        let has_copies =
-            |replica: &Replica| replica.get_status().history.is_some_and(|it| it.copy_count == 3);
+        let has_copies = |replica: &Replica| {
+            replica.get_status().history.is_some_and(|status| status.copy_count == 3)
+        };
         wait_until(|| self.replicas.iter().all(has_copies)).await;
     }
 }
@@ -228,9 +229,10 @@ async fn main() -> Result<(), Error> {
         [flag, directory] if flag == "--measure" => {
             return measure_history(directory.as_ref()).await;
         }
-        [parent, counts @ ..] => {
-            (parent, counts.iter().map(|it| it.parse()).collect::<Result<Vec<u64>, _>>()?)
-        }
+        [parent, counts @ ..] => (
+            parent,
+            counts.iter().map(|argument| argument.parse()).collect::<Result<Vec<u64>, _>>()?,
+        ),
         [] => return Err("usage: history_scaling DIRECTORY [CHUNK_COUNT...]".into()),
     };
     if counts.is_empty() {

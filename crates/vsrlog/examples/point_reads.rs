@@ -51,7 +51,7 @@ async fn count_reads(log: LogClient, positions: Arc<[Position]>, size: usize, se
 #[tokio::main(worker_threads = 4)]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments: Vec<usize> =
-        std::env::args().skip(1).map(|it| it.parse()).collect::<Result<_, _>>()?;
+        std::env::args().skip(1).map(|argument| argument.parse()).collect::<Result<_, _>>()?;
     let [count, size] = arguments[..] else { Err("usage: point_reads RECORD_COUNT RECORD_BYTES")? };
     let cluster = TestCluster::start(3, PlainLog::default)?;
     let log = LogClient::connect(cluster.get_config()).await?;

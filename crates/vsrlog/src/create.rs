@@ -122,7 +122,7 @@ fn create_directories(
 ) -> Result<(Config, CreatedPaths), CreateError> {
     let directory = std::path::absolute(directory).map_err(create_io_error(directory))?;
     let replicas = locations.iter().cloned().map(ReplicaConfig::from).collect();
-    let config = Config::new(crate::random::draw_unique_number().into(), replicas, &directory);
+    let config = Config::new(crate::random::generate_unique_number().into(), replicas, &directory);
     let membership = config.to_membership()?;
     if membership.get_voter_count() < voter_count {
         let error = InvalidMembership::VoterCount(voter_count);

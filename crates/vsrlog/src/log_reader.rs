@@ -196,7 +196,10 @@ impl LogReader {
                 }
                 Err(error) => return Err(error.into()),
             };
-            if previous.replace(header.checksum).is_some_and(|it| it != header.parent_checksum) {
+            if previous
+                .replace(header.checksum)
+                .is_some_and(|checksum| checksum != header.parent_checksum)
+            {
                 result.damaged_ops.push(header.op..=header.op);
                 continue;
             }

@@ -11,7 +11,7 @@ use super::report::{Check, Report};
 use crate::history::ReplicaReport;
 use crate::print_event;
 
-const GAP_FIGURE: &str = "ms without a reply despite a quorum, at most";
+const GAP_METRIC: &str = "ms without a reply despite a quorum, at most";
 /// The logs of a longer gap are kept, although it may be within the limit.
 const MIN_KEPT_GAP: Duration = Duration::from_secs(1);
 
@@ -56,7 +56,7 @@ impl Availability {
         let duration = end.saturating_sub(self.gap_start);
         if duration > self.longest_gap {
             self.longest_gap = duration;
-            report.record_maximum(GAP_FIGURE, duration.as_millis() as u64);
+            report.record_maximum(GAP_METRIC, duration.as_millis() as u64);
         }
         if duration > MIN_KEPT_GAP {
             print_event(format_args!("a gap of {duration:?} despite a quorum has ended"));

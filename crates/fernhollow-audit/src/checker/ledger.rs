@@ -111,9 +111,10 @@ impl ReferenceLedger {
             let mut results = Vec::from_iter(chain.iter().map(|transfer| self.check_id(transfer)));
             let effects = self.execute_chain(chain, timestamp_ns, &mut results);
             for (index, (transfer, result)) in chain.iter().zip(results).enumerate() {
-                let (transfer, amounts) = effects
-                    .get(index)
-                    .map_or((*transfer, Amounts::default()), |it| (it.transfer, it.amounts));
+                let (transfer, amounts) =
+                    effects.get(index).map_or((*transfer, Amounts::default()), |effect| {
+                        (effect.transfer, effect.amounts)
+                    });
                 let item_index = position.item_index + rows.len() as u32;
                 let mut row = ExportedTransfer::new(
                     OpNumber(position.op),

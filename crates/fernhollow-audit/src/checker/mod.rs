@@ -125,7 +125,7 @@ impl Checker {
                 if let Some(diverged) = reports.iter().find(|replica| replica.has_divergence) {
                     report.add_violation(Check::Agreement, format_args!("{diverged:?}"));
                 }
-                reports.retain(|it| !self.availability.full_replicas.contains(&it.replica));
+                reports.retain(|report| !self.availability.full_replicas.contains(&report.replica));
                 let max_gap = Duration::from_millis(self.limits.max_gap_ms);
                 self.availability.check_sample(time, &reports, max_gap, report);
             }
@@ -178,7 +178,7 @@ impl Checker {
             let export = self.final_exports.get(&member);
             report.add_count(
                 "transfers in the final exports",
-                export.map_or(0, |it| it.transfer_count),
+                export.map_or(0, |digest| digest.transfer_count),
             );
             if export != Some(&history) {
                 let evidence =

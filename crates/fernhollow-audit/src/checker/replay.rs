@@ -135,7 +135,8 @@ impl Replay {
 
     /// Replays the reads and the expiries before `end_op`.
     fn advance_before(&mut self, end_op: u64, report: &mut Report) {
-        while let Some(entry) = self.pending_expiries.first_entry().filter(|it| *it.key() < end_op)
+        while let Some(entry) =
+            self.pending_expiries.first_entry().filter(|entry| *entry.key() < end_op)
         {
             let (op, rows) = entry.remove_entry();
             self.check_reads_before(op, report);

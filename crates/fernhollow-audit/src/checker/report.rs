@@ -37,7 +37,7 @@ pub(crate) enum Check {
 pub(crate) struct Report {
     /// The number of violations of each check, and the evidence for the first ones.
     pub(super) violations: BTreeMap<Check, (u64, Vec<String>)>,
-    figures: BTreeMap<String, u64>,
+    metrics: BTreeMap<String, u64>,
     pub(crate) gaps: Vec<Gap>,
 }
 
@@ -53,16 +53,16 @@ impl Report {
     }
 
     pub(crate) fn add_count(&mut self, name: &str, count: u64) {
-        *self.figures.entry(name.to_owned()).or_default() += count;
+        *self.metrics.entry(name.to_owned()).or_default() += count;
     }
 
     pub(super) fn record_maximum(&mut self, name: &str, value: u64) {
-        let maximum = self.figures.entry(name.to_owned()).or_default();
+        let maximum = self.metrics.entry(name.to_owned()).or_default();
         *maximum = value.max(*maximum);
     }
 
-    pub(crate) fn get_figure(&self, name: &str) -> u64 {
-        self.figures.get(name).copied().unwrap_or(0)
+    pub(crate) fn get_metric(&self, name: &str) -> u64 {
+        self.metrics.get(name).copied().unwrap_or(0)
     }
 
     pub(crate) fn list_violated_checks(&self) -> Vec<Check> {
@@ -79,7 +79,7 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (name, value) in &self.figures {
+        for (name, value) in &self.metrics {
             writeln!(formatter, "{value:>12}  {name}")?;
         }
         for (check, (count, examples)) in &self.violations {

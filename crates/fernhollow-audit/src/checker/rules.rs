@@ -142,7 +142,7 @@ impl Books {
             .holds
             .get(&transfer.pending_id)
             .copied()
-            .filter(|it| !is_expired(it))
+            .filter(|hold| !is_expired(hold))
             .ok_or(TransferResult::PendingNotOpen)?;
         let Transfer {
             debit_account_id, credit_account_id, ledger, code, amount: remaining, ..

@@ -16,13 +16,13 @@ const MAX_SKEW_S: i64 = 15;
 fn set_wrong_clock(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
     let offset_s = WRONG_OFFSETS_S[rng.usize(..WRONG_OFFSETS_S.len())];
     let offset =
-        (scheduler.draw_target(rng).id.to_index(), if rng.bool() { offset_s } else { -offset_s });
+        (scheduler.sample_target(rng).id.to_index(), if rng.bool() { offset_s } else { -offset_s });
     hold_offsets(scheduler, rng, &[offset])
 }
 
 fn skew_all_clocks(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
-    let draw_offset = |index| (index, rng.i64(-MAX_SKEW_S..=MAX_SKEW_S));
-    let offsets: Vec<_> = (0..scheduler.replicas.len()).map(draw_offset).collect();
+    let sample_offset = |index| (index, rng.i64(-MAX_SKEW_S..=MAX_SKEW_S));
+    let offsets: Vec<_> = (0..scheduler.replicas.len()).map(sample_offset).collect();
     hold_offsets(scheduler, rng, &offsets)
 }
 

@@ -19,21 +19,21 @@ pub(super) const FAULTS: &[Fault] = &[
 
 fn erase_disk(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
     let _lock = scheduler.disk_lock.lock().unwrap();
-    change_disk(scheduler, scheduler.draw_target(rng), "erased", |path| {
+    change_disk(scheduler, scheduler.sample_target(rng), "erased", |path| {
         discard_directory(path, None)
     })
 }
 
 fn damage_disk(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
     let _lock = scheduler.disk_lock.lock().unwrap();
-    change_disk(scheduler, scheduler.draw_target(rng), "damaged", |path| {
+    change_disk(scheduler, scheduler.sample_target(rng), "damaged", |path| {
         Ok(corrupt_files(path, DAMAGED_BLOCK_COUNT, rng.u64(..))?)
     })
 }
 
 fn roll_back_disk(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
     let _lock = scheduler.disk_lock.lock().unwrap();
-    let replica = scheduler.draw_target(rng);
+    let replica = scheduler.sample_target(rng);
     let path = &replica.data_directory;
     let copy = scheduler.run_while_stopped(replica, || {
         copy_files(path).with_context(|| format!("cannot copy {}", path.display()))

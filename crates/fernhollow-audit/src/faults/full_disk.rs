@@ -27,7 +27,7 @@ const MAX_WAIT_FACTOR: u64 = 10;
 
 fn fill_one_disk(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
     let _lock = scheduler.disk_lock.lock().unwrap();
-    fill_disks(scheduler, vec![scheduler.draw_target(rng)], rng)
+    fill_disks(scheduler, vec![scheduler.sample_target(rng)], rng)
 }
 
 fn fill_several_disks(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
@@ -43,7 +43,8 @@ fn fill_disks(scheduler: &Scheduler, mut replicas: Vec<&Replica>, rng: &mut Rng)
     replicas.retain(|replica| get_size_mib(replica) <= MAX_DIRECTORY_MIB);
     let mut file_systems = Vec::new();
     for replica in &replicas {
-        let file_system = SmallFileSystem::mount(get_size_mib(replica) + scheduler.disk_room_mib)?;
+        let file_system =
+            SmallFileSystem::mount(get_size_mib(replica) + scheduler.disk_headroom_mib)?;
         let (path, target) = (&replica.data_directory, file_system.get_path().join("data"));
         file_systems.push(file_system);
         move_directory(scheduler, replica, "into memory", || {
@@ -56,7 +57,7 @@ fn fill_disks(scheduler: &Scheduler, mut replicas: Vec<&Replica>, rng: &mut Rng)
     scheduler.run.send_event(Event::FullDisks { replicas: ids.clone() }).wait();
     file_systems.iter().try_for_each(SmallFileSystem::fill)?;
     print_event(format_args!("fault: the disks of replicas {ids:?} are filled"));
-    wait_until_noticed(scheduler, &replicas)?;
+    wait_until_detected(scheduler, &replicas)?;
     scheduler.hold_fault(rng, format_args!("the disks of replicas {ids:?} stay full"))?;
     file_systems.iter().try_for_each(SmallFileSystem::remove_filler)?;
     print_event(format_args!("the disks of replicas {ids:?} have space again"));
@@ -92,7 +93,7 @@ fn move_directory(
     wait_until_verified(scheduler, replica)
 }
 
-fn wait_until_noticed(scheduler: &Scheduler, replicas: &[&Replica]) -> Result<()> {
+fn wait_until_detected(scheduler: &Scheduler, replicas: &[&Replica]) -> Result<()> {
     let timeout = Duration::from_millis(MAX_WAIT_FACTOR * scheduler.options.fault_duration_ms);
     let deadline = Instant::now() + timeout;
     while Instant::now() < deadline {

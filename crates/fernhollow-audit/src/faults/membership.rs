@@ -25,7 +25,7 @@ fn demote_voter(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
     let _lock = scheduler.membership_lock.lock().unwrap();
     // The previous demotion may have taken effect after its timeout.
     promote_members(scheduler)?;
-    let voter = scheduler.draw_target(rng).id;
+    let voter = scheduler.sample_target(rng).id;
     let may_demote = if scheduler.is_shared() {
         scheduler.wait_for_turn()?
     } else {
@@ -60,7 +60,7 @@ fn promote_members(scheduler: &Scheduler) -> Result<()> {
 /// Replaces a voter by the spare of its zone. The voter becomes that spare, so ids are reused.
 fn replace_voter(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
     let _lock = scheduler.membership_lock.lock().unwrap();
-    let old = scheduler.draw_target(rng);
+    let old = scheduler.sample_target(rng);
     let members = scheduler.members.lock().unwrap().clone();
     let new = (scheduler.replicas.iter())
         .find(|replica| replica.zone == old.zone && !members.contains(&replica.id))

@@ -129,7 +129,7 @@ pub(crate) struct Scheduler {
     /// The scale of a link cap.
     transfers_per_s: u64,
     /// The free space with which a replica works normally.
-    disk_room_mib: u64,
+    disk_headroom_mib: u64,
     /// The replicas that this scheduler runs. With the whole cluster, the others are spares.
     members: Mutex<BTreeSet<ReplicaId>>,
     /// The only member, if other schedulers share the cluster.
@@ -198,7 +198,7 @@ impl Scheduler {
             replicas,
             clocks,
             transfers_per_s,
-            disk_room_mib: config.storage.max_log_size_mib + DISK_MARGIN_MIB,
+            disk_headroom_mib: config.storage.max_log_size_mib + DISK_MARGIN_MIB,
             members: Mutex::default(),
             single_replica,
             disk_lock: Mutex::default(),
@@ -372,7 +372,7 @@ impl Scheduler {
     }
 
     /// Returns the primary half of the time, if there is one, and otherwise any member.
-    fn draw_target(&self, rng: &mut Rng) -> &Replica {
+    fn sample_target(&self, rng: &mut Rng) -> &Replica {
         let members = self.list_members();
         let random_member = members[rng.usize(..members.len())];
         if rng.bool() {

@@ -66,7 +66,7 @@ fn hold_rules(
     let mut changed_rules = scheduler.injector.get_initial_rules().clone();
     changed_rules.iter_links_mut().for_each(|(from, to, rule)| change_rule(from, to, rule));
     let links: Vec<_> =
-        changed_rules.iter_links_mut().map(|(from, to, it)| (from, to, *it)).collect();
+        changed_rules.iter_links_mut().map(|(from, to, rule)| (from, to, *rule)).collect();
     // Of the rule of a link, the other schedule changes only the MTU.
     hold_change(scheduler, rng, description, move |rules| {
         for &(sender, receiver, changed_rule) in &links {
@@ -96,33 +96,33 @@ fn partition_replicas(scheduler: &Scheduler, rng: &mut Rng, side: &[Node]) -> Re
     })
 }
 
-fn draw_node(scheduler: &Scheduler, rng: &mut Rng) -> Node {
-    Node::Replica(scheduler.draw_target(rng).id.to_index())
+fn sample_node(scheduler: &Scheduler, rng: &mut Rng) -> Node {
+    Node::Replica(scheduler.sample_target(rng).id.to_index())
 }
 
-fn draw_nodes(scheduler: &Scheduler, rng: &mut Rng) -> Vec<Node> {
+fn sample_nodes(scheduler: &Scheduler, rng: &mut Rng) -> Vec<Node> {
     (0..scheduler.replicas.len()).filter(|_| rng.bool()).map(Node::Replica).collect()
 }
 
 fn isolate_replica(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
-    let side = [draw_node(scheduler, rng)];
+    let side = [sample_node(scheduler, rng)];
     partition_replicas(scheduler, rng, &side)
 }
 
 fn isolate_zone(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
-    let zone = scheduler.draw_target(rng).zone;
+    let zone = scheduler.sample_target(rng).zone;
     let replicas = scheduler.replicas.iter().filter(|replica| replica.zone == zone);
     let side: Vec<_> = replicas.map(|replica| Node::Replica(replica.id.to_index())).collect();
     partition_replicas(scheduler, rng, &side)
 }
 
 fn split_replicas(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
-    let side = draw_nodes(scheduler, rng);
+    let side = sample_nodes(scheduler, rng);
     partition_replicas(scheduler, rng, &side)
 }
 
 fn cut_one_direction(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
-    let (node, is_outbound) = (draw_node(scheduler, rng), rng.bool());
+    let (node, is_outbound) = (sample_node(scheduler, rng), rng.bool());
     let description = format!("{node:?} cannot {}", if is_outbound { "send" } else { "receive" });
     hold_rules(scheduler, rng, &description, |sender, receiver, rule| {
         rule.is_cut = node == if is_outbound { sender } else { receiver };
@@ -143,7 +143,7 @@ fn cut_random_links(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
 
 /// Either the requests or the replies are lost. The latter makes the clients retry executed requests.
 fn isolate_clients(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
-    let reachable_nodes = if rng.bool() { draw_nodes(scheduler, rng) } else { Vec::new() };
+    let reachable_nodes = if rng.bool() { sample_nodes(scheduler, rng) } else { Vec::new() };
     let are_replies_lost = rng.bool();
     let lost_messages = if are_replies_lost { "replies" } else { "requests" };
     let description =
@@ -158,7 +158,7 @@ fn isolate_clients(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
 /// Caps what one replica or each of them sends, or what it receives, at 1 to 8 copies of the load.
 fn cap_links(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
     let nodes = match rng.bool() {
-        true => vec![draw_node(scheduler, rng)],
+        true => vec![sample_node(scheduler, rng)],
         false => (0..scheduler.replicas.len()).map(Node::Replica).collect(),
     };
     let load_bytes_per_s = scheduler.transfers_per_s * TRANSFER_BYTES;
@@ -183,12 +183,13 @@ fn change_mtu(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
     let [first_mtu, second_mtu] = [(); 2].map(|()| MTUS[rng.usize(..MTUS.len())]);
     let description = format!("the MTU is {first_mtu}");
     hold_change(scheduler, rng, &description, move |rules| rules.mtu = first_mtu)?;
-    let node = rng.bool().then(|| draw_node(scheduler, rng));
+    let node = rng.bool().then(|| sample_node(scheduler, rng));
     let description = format!("the MTU is at most {second_mtu}, on all links or those of {node:?}");
     hold_change(scheduler, rng, &description, move |rules| {
         rules.mtu = first_mtu;
         for (sender, receiver, rule) in rules.iter_links_mut() {
-            rule.mtu = node.is_none_or(|it| it == sender || it == receiver).then_some(second_mtu);
+            rule.mtu =
+                node.is_none_or(|node| node == sender || node == receiver).then_some(second_mtu);
         }
     })
 }

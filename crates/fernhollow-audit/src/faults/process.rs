@@ -13,11 +13,11 @@ pub(super) const POWER_FAULTS: &[Fault] =
     &[("kill of a zone", kill_zone), ("kill of all replicas", kill_cluster)];
 
 fn kill_replica(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
-    kill_replicas(scheduler, &[scheduler.draw_target(rng)], rng)
+    kill_replicas(scheduler, &[scheduler.sample_target(rng)], rng)
 }
 
 fn kill_zone(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
-    let zone = scheduler.draw_target(rng).zone;
+    let zone = scheduler.sample_target(rng).zone;
     let replicas: Vec<_> =
         scheduler.replicas.iter().filter(|replica| replica.zone == zone).collect();
     kill_replicas(scheduler, &replicas, rng)
@@ -35,7 +35,7 @@ fn kill_replicas(scheduler: &Scheduler, replicas: &[&Replica], rng: &mut Rng) ->
 }
 
 fn pause_replica(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
-    let index = scheduler.draw_target(rng).id.to_index();
+    let index = scheduler.sample_target(rng).id.to_index();
     scheduler.run_with_effects(vec![Effect::Pause(index)], || {
         scheduler.hold_fault(rng, format_args!("replica {index} is paused"))
     })
@@ -43,7 +43,7 @@ fn pause_replica(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
 
 /// A short fault interrupts the shutdown with a kill.
 fn shut_down_replica(scheduler: &Scheduler, rng: &mut Rng) -> Result<()> {
-    let index = scheduler.draw_target(rng).id.to_index();
+    let index = scheduler.sample_target(rng).id.to_index();
     scheduler.run_with_effects(vec![Effect::Terminate(index)], || {
         scheduler.hold_fault(rng, format_args!("replica {index} is shut down"))
     })

@@ -57,8 +57,11 @@ async fn poll_replica(
         let is_stalled = status.is_some() && recorder.get_time() > reply_time + STALL_DURATION;
         let is_changed = description != previous_description;
         if is_changed || is_stalled {
-            let ops = status.as_ref().map_or(String::new(), |it| {
-                format!("; head {}, commit {}, applied {}", it.head.op, it.commit, it.applied_op)
+            let ops = status.as_ref().map_or(String::new(), |status| {
+                format!(
+                    "; head {}, commit {}, applied {}",
+                    status.head.op, status.commit, status.applied_op
+                )
             });
             let message = format_args!("replica {}: {description}{ops}", replica.0);
             record_event(message, is_changed && recorder.options.verbose);

@@ -14,7 +14,7 @@ use vsrlog::{OpNumber, ReplicaId};
 use super::{Recorder, sleep_ms};
 use crate::digest::hash_transfer;
 use crate::history::{Answer, Consistency, Decision, Event, Read};
-use crate::workload::{MAX_BATCH_SIZE, create_account, draw_account_id};
+use crate::workload::{MAX_BATCH_SIZE, create_account, sample_account_id};
 
 const MAX_READ_INTERVAL_MS: u64 = 40;
 const IDS_PER_READ: usize = 8;
@@ -81,7 +81,7 @@ pub(super) async fn run_reader(
             let (recorder, client) = (recorder.clone(), client.clone());
             tokio::spawn(async move { repeat_read(&recorder, &client, replica, &read?).await });
         }
-        let (consistency, query) = draw_query(&recorder, highest_op, &mut rng);
+        let (consistency, query) = sample_query(&recorder, highest_op, &mut rng);
         let (recorder, client) = (recorder.clone(), client.clone());
         tokio::spawn(
             async move { record_read(&recorder, &client, replica, consistency, query).await },
@@ -90,9 +90,9 @@ pub(super) async fn run_reader(
     Ok(())
 }
 
-fn draw_query(recorder: &Recorder, highest_op: u64, rng: &mut Rng) -> (Consistency, Query) {
+fn sample_query(recorder: &Recorder, highest_op: u64, rng: &mut Rng) -> (Consistency, Query) {
     let account_count = recorder.options.accounts;
-    let ids = (0..IDS_PER_READ).map(|_| draw_account_id(rng, account_count)).collect();
+    let ids = (0..IDS_PER_READ).map(|_| sample_account_id(rng, account_count)).collect();
     match rng.u8(..40) {
         0 => (Consistency::ExactOp, Query::PastAccounts { ids, delay_ms: rng.u64(..50) }),
         1..4 => (Consistency::MinimumOp(0), Query::Summary),
@@ -101,7 +101,7 @@ fn draw_query(recorder: &Recorder, highest_op: u64, rng: &mut Rng) -> (Consisten
         20..30 => (Consistency::Linearizable, Query::Accounts(ids)),
         _ => {
             let ids = (0..IDS_PER_READ).filter_map(|_| {
-                let seed = recorder.writes.draw_earlier_seed(rng)?;
+                let seed = recorder.writes.sample_earlier_seed(rng)?;
                 Some(seed.get_transfer_id(rng.u16(..seed.size)))
             });
             (Consistency::Linearizable, Query::Transfers(ids.collect()))

@@ -64,8 +64,8 @@ impl WriteState {
         }
     }
 
-    /// Draws the seed of an earlier batch, which usually is one that may still be in flight.
-    pub(super) fn draw_earlier_seed(&self, rng: &mut Rng) -> Option<BatchSeed> {
+    /// Samples the seed of an earlier batch, which usually is one that may still be in flight.
+    pub(super) fn sample_earlier_seed(&self, rng: &mut Rng) -> Option<BatchSeed> {
         let seeds = self.seeds.lock().unwrap();
         let candidates = if rng.u8(..8) == 0 { &seeds.old } else { &seeds.recent };
         rng.choice(candidates).copied()
@@ -124,7 +124,7 @@ pub(super) async fn run_writer(recorder: Arc<Recorder>, index: usize, mut rng: R
                     None => Duration::from_secs(recorder.options.write_timeout_s),
                 };
                 let size = arrival.transfer_count as u16;
-                let repetition = (recorder.writes.draw_earlier_seed(&mut rng))
+                let repetition = (recorder.writes.sample_earlier_seed(&mut rng))
                     .filter(|seed| {
                         rng.u8(..20) == 0 && usize::from(seed.size + size) <= MAX_BATCH_SIZE
                     })

@@ -124,7 +124,8 @@ impl LedgerClient {
         let ops = result?;
         let first_retained_op = OpNumber(ops.end_op);
         let result = self.finish_deletion(ops).await;
-        let has_transfers = result.map_err(|it| convert_later_error(it, first_retained_op))?;
+        let has_transfers =
+            result.map_err(|error| convert_later_error(error, first_retained_op))?;
         Ok(DeletionOutcome {
             first_retained_op,
             has_deleted_transfers: has_transfers.unwrap_or(true),
@@ -229,7 +230,7 @@ impl LedgerClient {
             return Ok(DeletionOutcome { earlier_op, ..outcome });
         };
         let rest = self.delete_before_op(DeletionRequest::without_plan(op.0)).await;
-        let rest = rest.map_err(|it| convert_later_error(it, outcome.first_retained_op))?;
+        let rest = rest.map_err(|error| convert_later_error(error, outcome.first_retained_op))?;
         let first_retained_op = rest.first_retained_op;
         let outcome = if outcome.has_deleted_transfers { outcome } else { rest };
         Ok(DeletionOutcome { first_retained_op, earlier_op, ..outcome })

@@ -163,7 +163,9 @@ impl TransferExport {
         if end_op.0 > ops.last_op {
             self.pending_pages = later_pages;
         }
-        transfers.drain(..transfers.partition_point(|it| identify_transfer(it).0 < position));
+        transfers.drain(
+            ..transfers.partition_point(|transfer| identify_transfer(transfer).0 < position),
+        );
         if ops.first_op < progress.first_imported_op && end_op == self.fetch_op {
             // An import can still add transfers to these ops, and change their timestamps.
             self.rollback_check.forget_items_before(self.get_fetch_position());

@@ -131,7 +131,7 @@ impl LedgerClient {
         let first_retained_op = self.read_first_retained_op().await?;
         check_progress(&Progress { first_retained_op, ..Progress::default() }, op.0 + 1)?;
         let mut missing: Vec<_> =
-            ids.iter().zip(&mut results).filter(|it| it.1.is_none()).collect();
+            ids.iter().zip(&mut results).filter(|(_, result)| result.is_none()).collect();
         for missing in missing.chunks_mut(self.count_max_query_items::<u128>()) {
             let ids: Vec<_> = missing.iter().map(|(id, _)| **id).collect();
             let reply = self.with_read_replica(None).lookup_accounts(&ids).await?;
@@ -160,10 +160,15 @@ impl LedgerClient {
         let (time, mut totals) = self.read_later_totals(op, ids).await?;
         let mut next_op = op.0 + 1;
         loop {
-            let open_totals: Vec<_> = totals.iter_mut().filter(|it| it.op >= next_op).collect();
+            let open_totals: Vec<_> =
+                totals.iter_mut().filter(|totals| totals.op >= next_op).collect();
             let Some(last_op) = open_totals.iter().map(|totals| totals.op).max() else { break };
             let accounts: Vec<_> = (open_totals.iter())
-                .map(|it| SummedAccount { id: it.state.account.id, last_op: it.op, reserved: 0 })
+                .map(|totals| SummedAccount {
+                    id: totals.state.account.id,
+                    last_op: totals.op,
+                    reserved: 0,
+                })
                 .collect();
             let query = encode_query_at(Operation::SumTransfers, next_op, &accounts);
             let reply = self.start_read(query, Some(OpNumber(last_op))).await?;
@@ -188,7 +193,8 @@ impl LedgerClient {
             }
             next_op = progress.next_op;
         }
-        let results = totals.iter().map(|it| (it.state.account.id != 0).then_some(it.state));
+        let results =
+            totals.iter().map(|totals| (totals.state.account.id != 0).then_some(totals.state));
         Ok((time, results.collect()))
     }
 

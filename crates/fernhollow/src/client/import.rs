@@ -295,8 +295,8 @@ impl LedgerClient {
         let wait_reason = poll_fn(|context| {
             for index in (0..calls.len()).rev() {
                 match calls[index].as_mut().poll(context) {
-                    Poll::Ready(Ok(it)) if it.role == Role::Primary => {
-                        return Poll::Ready(it.wait_reason);
+                    Poll::Ready(Ok(status)) if status.role == Role::Primary => {
+                        return Poll::Ready(status.wait_reason);
                     }
                     Poll::Ready(_) => drop(calls.remove(index)),
                     Poll::Pending => {}

@@ -49,7 +49,7 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
         let message =
             "the transfers are deleted, but only a later checkpoint will free their space";
-        client.request_checkpoint().await.map_err(|it| convert_later_error(it, message))?;
+        client.request_checkpoint().await.map_err(|error| convert_later_error(error, message))?;
         Ok(outcome)
     })?;
     let first_op = outcome.first_retained_op;

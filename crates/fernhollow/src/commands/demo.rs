@@ -68,10 +68,10 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 fn format_details(scenario: &Scenario, report: &Report, coverage: Coverage) -> String {
-    let Percentiles { p50_ms, p99_ms, max_ms, .. } = report.figures.latency;
+    let Percentiles { p50_ms, p99_ms, max_ms, .. } = report.metrics.latency;
     let Coverage { head_op, reads, accounts, transfers, accepted_transfers, total_amount, .. } =
         coverage;
-    let (rate, offered_rate) = (report.figures.transfers_per_s, scenario.load.transfers_per_s);
+    let (rate, offered_rate) = (report.metrics.transfers_per_s, scenario.load.transfers_per_s);
     let mut rows = vec![
         ("Throughput", format!("{rate:.0} transfers/s, of a mean of {offered_rate} offered")),
         (

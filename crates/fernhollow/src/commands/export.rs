@@ -52,7 +52,8 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let (exit_sender, writer_exit) = oneshot::channel();
     let writer = thread::spawn(move || {
         let _exit_sender = exit_sender;
-        let mut batches = receiver.into_iter().map(|it| it.join().expect("formatting panicked"));
+        let mut batches =
+            receiver.into_iter().map(|handle| handle.join().expect("formatting panicked"));
         batches.try_for_each(|lines| io::stdout().write_all(&lines))
     });
     let result = fetch_transfers(arguments, writer_exit, move |transfers| {
@@ -123,8 +124,8 @@ fn fetch_transfers(
                 }
                 Err(error) => return Err(error.into()),
             };
-            let is_early = |it: &&ExportedTransfer| {
-                !it.lost_fields.timestamp && it.timestamp_ns < start_time_ns
+            let is_early = |transfer: &&ExportedTransfer| {
+                !transfer.lost_fields.timestamp && transfer.timestamp_ns < start_time_ns
             };
             transfers.drain(..transfers.iter().take_while(is_early).count());
             if transfers.first().is_some_and(|first| !first.lost_fields.timestamp) {

@@ -163,7 +163,7 @@ impl RowWriter {
         let cells = &cells[..self.columns.len()];
         if self.format == Format::Table {
             let format_cell = |cell: &Cell<'_>| {
-                Some(cell.to_string()).filter(|it| !it.is_empty()).unwrap_or("-".to_owned())
+                Some(cell.to_string()).filter(|text| !text.is_empty()).unwrap_or("-".to_owned())
             };
             self.rows.push(cells.iter().map(format_cell).collect());
         } else {

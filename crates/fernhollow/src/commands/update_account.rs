@@ -46,7 +46,7 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let state = client.lookup_accounts(&[id]).await?.results[0];
         let current = state.with_context(|| format!("account {id} does not exist"))?.controls;
         let select_flag = |is_set: Option<bool>, flag| {
-            is_set.map_or(current.flags & flag, |it| u32::from(it) * flag)
+            is_set.map_or(current.flags & flag, |is_enabled| u32::from(is_enabled) * flag)
         };
         let update = AccountUpdate {
             id,

@@ -161,7 +161,7 @@ impl Ledger {
             ranges
                 .iter()
                 .flat_map(RecordRange::iter_full_records)
-                .for_each(|it| collector.add_record(&it));
+                .for_each(|record| collector.add_record(&record));
             let mut next_op = if is_stored { first_op } else { ops.last_op.saturating_add(1) };
             for _ in 0..MAX_POSTING_READ_COUNT {
                 if next_op > ops.last_op.min(view.journal.get_last_op())
@@ -172,9 +172,10 @@ impl Ledger {
                 let is_selected =
                     |rows: [u64; 2]| rows.iter().any(|row| row.wrapping_sub(first_row) < row_count);
                 let ops = ExportRange { first_op: next_op, ..ops };
-                next_op = 1 + view.visit_stored(ops, POSTING_CHUNK_COUNT, is_selected, |it| {
-                    collector.add_record(&it)
-                })?;
+                next_op =
+                    1 + view.visit_stored(ops, POSTING_CHUNK_COUNT, is_selected, |record| {
+                        collector.add_record(&record)
+                    })?;
             }
             Ok(PostingPage { available_ops, next_op, postings: collector.postings }
                 .encode(view.time))

@@ -29,7 +29,7 @@ impl Ledger {
             let start = results.len();
             if start >= prefetched_count {
                 table.prefetch_accounts(
-                    accounts[start..].iter().take(GROUP_SIZE).map(|it| it.get().id),
+                    accounts[start..].iter().take(GROUP_SIZE).map(|account| account.get().id),
                 );
                 prefetched_count = start + GROUP_SIZE;
             }
@@ -91,7 +91,8 @@ impl AccountRules {
         } else {
             return true;
         };
-        let new_results = results[start..].iter_mut().filter(|it| **it == AccountResult::Ok);
+        let new_results =
+            results[start..].iter_mut().filter(|result| **result == AccountResult::Ok);
         new_results.for_each(|result| *result = failure);
         false
     }

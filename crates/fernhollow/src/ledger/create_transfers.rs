@@ -72,8 +72,8 @@ impl Ledger {
     /// Returns whether a result of the batch may depend on more than the totals of its deciding accounts.
     fn needs_tables(&self) -> bool {
         let statuses = &self.tables.statuses;
-        let has_status = |it: &TransferAccounts| {
-            statuses.has_status(it.rows[DEBIT]) | statuses.has_status(it.rows[CREDIT])
+        let has_status = |accounts: &TransferAccounts| {
+            statuses.has_status(accounts.rows[DEBIT]) | statuses.has_status(accounts.rows[CREDIT])
         };
         self.batch.is_extended()
             || self.counters.total_amount > MAX_SAFE_TOTAL_AMOUNT

@@ -174,12 +174,15 @@ impl<'a> TableExecutor<'a> {
     fn resolve_hold(&self, transfer: &mut Transfer) -> Result<OpenHold, TransferResult> {
         // An expired hold stays in the table until a timer releases it.
         let hold = (self.tables.holds.find_hold(transfer.pending_id))
-            .filter(|it| it.deadline_ns == 0 || !self.context.has_reached(Deadline(it.deadline_ns)))
+            .filter(|hold| {
+                hold.deadline_ns == 0 || !self.context.has_reached(Deadline(hold.deadline_ns))
+            })
             .ok_or(TransferResult::PendingNotOpen)?;
         let pending = hold.to_transfer(self.fields);
         *transfer = transfer.inherit_fields(&pending);
-        let get_fields =
-            |it: &Transfer| (it.debit_account_id, it.credit_account_id, it.ledger, it.code);
+        let get_fields = |transfer: &Transfer| {
+            (transfer.debit_account_id, transfer.credit_account_id, transfer.ledger, transfer.code)
+        };
         let is_partial_void = transfer.has_flag(Transfer::VOID_PENDING)
             && ![0, pending.amount, Transfer::WHOLE_AMOUNT].contains(&transfer.amount);
         require_that(

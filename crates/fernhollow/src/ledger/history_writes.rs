@@ -27,8 +27,10 @@ impl Ledger {
             HistoryWrite::LegacyDelete(cut) => cut.op <= context.op.0,
             HistoryWrite::StoreResults(_) => true,
             HistoryWrite::Import(Import { ops, .. }) => {
-                let switch_op =
-                    self.edits.format_switch.map_or(self.counters.write_op, |it| it.write_op);
+                let switch_op = self
+                    .edits
+                    .format_switch
+                    .map_or(self.counters.write_op, |switch| switch.write_op);
                 // A `last_op` of 0 declares a gap before `first_op`.
                 let max_op = if ops.last_op == 0 { switch_op } else { ops.last_op };
                 ops.last_op <= switch_op && ops.first_op <= max_op + 1

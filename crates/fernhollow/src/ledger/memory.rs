@@ -52,9 +52,11 @@ pub(super) fn estimate_request_memory(request: &[u8]) -> RequestMemory {
                 accounts.iter().filter(|account| is_counted(account.get())).count() as u64
             };
             (
-                count_accounts(|it| it.flags & Account::CREDITS_MUST_NOT_EXCEED_DEBITS != 0),
+                count_accounts(|account| {
+                    account.flags & Account::CREDITS_MUST_NOT_EXCEED_DEBITS != 0
+                }),
                 accounts.len() as u64 * BYTES_PER_ACCOUNT
-                    + count_accounts(|it| it.user_data != 0) * size_of::<u64>() as u64,
+                    + count_accounts(|account| account.user_data != 0) * size_of::<u64>() as u64,
             )
         }
         Ok(Write::UpdateAccounts(updates)) => (updates.len() as u64, 0),

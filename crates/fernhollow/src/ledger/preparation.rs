@@ -69,7 +69,9 @@ impl Job {
 
     fn resolve_unclaimed_shares(&self, transfers: &PackedTransfers<'_>) {
         let claim_share = || self.claimed_share_count.fetch_add(1, Ordering::Relaxed);
-        for index in std::iter::repeat_with(claim_share).take_while(|&it| it < self.shares.len()) {
+        for index in
+            std::iter::repeat_with(claim_share).take_while(|&index| index < self.shares.len())
+        {
             self.resolve_share(transfers, index);
         }
     }
@@ -185,7 +187,8 @@ impl Preparer {
                 })
             }
         };
-        self.spare_batches.extend(finished_batch.map(|it| std::mem::replace(batch, it)));
+        self.spare_batches
+            .extend(finished_batch.map(|finished| std::mem::replace(batch, finished)));
         // A restore replaces the table, and an account that was not found may have been created since.
         prepared.directory.is_same_table(table.get_directory())
             && (!batch.lacks_accounts || prepared.account_count == table.count_accounts())

@@ -68,7 +68,8 @@ impl Ledger {
     ) -> Vec<Option<AccountRow>> {
         let ids: Vec<_> = ids.collect();
         let (mut rows, directory) = (Vec::with_capacity(ids.len()), self.accounts.get_directory());
-        directory.find_accounts(&ids, |account| rows.push(account.map(|it| it.get_row())));
+        directory
+            .find_accounts(&ids, |account| rows.push(account.map(|account| account.get_row())));
         rows
     }
 

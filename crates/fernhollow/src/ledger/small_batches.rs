@@ -24,7 +24,7 @@ impl Ledger {
         if self.queued_account_ids.len() > 2 {
             let mut rows = Vec::with_capacity(self.queued_account_ids.len());
             self.accounts.get_directory().find_accounts(&self.queued_account_ids, |account| {
-                rows.extend(account.map(|it| it.get_row()))
+                rows.extend(account.map(|account| account.get_row()))
             });
             rows.iter().for_each(|&row| self.totals.prefetch_totals(row));
         }

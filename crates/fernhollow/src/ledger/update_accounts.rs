@@ -16,8 +16,11 @@ impl Ledger {
     pub(super) fn update_accounts(&mut self, updates: &[Unalign<AccountUpdate>]) -> Vec<u8> {
         self.size_estimate.add_status_count(updates.len());
         let rows = self.find_account_rows(updates.iter().map(|update| update.get().id));
-        let results: Vec<_> =
-            updates.iter().zip(rows).map(|(it, row)| self.update_account(it.get(), row)).collect();
+        let results: Vec<_> = updates
+            .iter()
+            .zip(rows)
+            .map(|(update, row)| self.update_account(update.get(), row))
+            .collect();
         encode_results(self.get_time(), &results)
     }
 

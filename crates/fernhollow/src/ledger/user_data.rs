@@ -49,7 +49,7 @@ impl UserDataTable {
             false => self.earlier_pages.get(index).map(Bytes::as_ref),
         };
         page.and_then(|page| page.get(offset..)?.first_chunk())
-            .map_or(0, |&it| u64::from_le_bytes(it))
+            .map_or(0, |&word_bytes| u64::from_le_bytes(word_bytes))
     }
 
     /// Makes the page at `index` the last one.

@@ -17,7 +17,9 @@ pub(crate) fn start_or_defer<'scope, T: Send + 'scope, F: FnOnce() -> T + Send +
     sender.send(run).expect("the receiver exists");
     let run_once = move || receiver.recv().expect("only one thread takes the function")();
     let thread = thread::Builder::new().spawn_scoped(scope, run_once.clone());
-    move || thread.map_or_else(|_| run_once(), |it| it.join().expect("a load thread panicked"))
+    move || {
+        thread.map_or_else(|_| run_once(), |handle| handle.join().expect("a load thread panicked"))
+    }
 }
 
 /// Returns `run` of each index below `count`, or the error of the lowest index that has one. Each

@@ -111,7 +111,8 @@ pub(super) struct Bitmap<'a>(&'a [u8]);
 
 /// Appends a bitmap to `body`, with a bit set for each of `bytes` that is not zero.
 pub(super) fn encode_bitmap(bytes: &[u8], body: &mut Vec<u8>) {
-    let pack_bits = |group: &[u8]| group.iter().rfold(0, |bits, &it| bits << 1 | u8::from(it != 0));
+    let pack_bits =
+        |group: &[u8]| group.iter().rfold(0, |bits, &byte| bits << 1 | u8::from(byte != 0));
     let (groups, last_group) = bytes.as_chunks::<8>();
     body.extend(groups.iter().map(|group| pack_bits(group)));
     body.extend((!last_group.is_empty()).then(|| pack_bits(last_group)));

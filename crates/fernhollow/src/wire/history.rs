@@ -397,40 +397,40 @@ impl Import {
         let transfers = decode_decisions(&mut rest, transfer_count as usize)?;
         let is_valid = rest.is_empty()
             && transfers.is_sorted_by(|first, second| first.get_position() < second.get_position())
-            && transfers
-                .iter()
-                .all(|it| (ops.first_op..=ops.last_op.saturating_add(1)).contains(&it.op.0));
+            && transfers.iter().all(|transfer| {
+                (ops.first_op..=ops.last_op.saturating_add(1)).contains(&transfer.op.0)
+            });
         is_valid.then_some(Self { ops, transfers })
     }
 }
 
 /// Appends a column for each field of `transfers`, but only those of a plain transfer if all are plain.
 pub(super) fn encode_decisions(transfers: &[ExportedTransfer], body: &mut Vec<u8>) {
-    encode_column(transfers, |it| it.op.0, body);
-    encode_column(transfers, |it| it.item_index.into(), body);
-    encode_column(transfers, |it| it.timestamp_ns, body);
-    encode_column(transfers, |it| it.transfer.id as u64, body);
-    encode_column(transfers, |it| (it.transfer.id >> 64) as u64, body);
-    encode_column(transfers, |it| it.transfer.debit_account_id as u64, body);
-    encode_column(transfers, |it| (it.transfer.debit_account_id >> 64) as u64, body);
-    encode_column(transfers, |it| it.transfer.credit_account_id as u64, body);
-    encode_column(transfers, |it| (it.transfer.credit_account_id >> 64) as u64, body);
-    encode_column(transfers, |it| it.transfer.amount, body);
-    encode_column(transfers, |it| it.transfer.ledger.into(), body);
-    encode_column(transfers, |it| it.transfer.code.into(), body);
-    encode_column(transfers, |it| it.transfer.flags.into(), body);
-    encode_column(transfers, |it| it.get_result_code().into(), body);
-    encode_column(transfers, |it| it.lost_fields.to_bits().into(), body);
+    encode_column(transfers, |transfer| transfer.op.0, body);
+    encode_column(transfers, |transfer| transfer.item_index.into(), body);
+    encode_column(transfers, |transfer| transfer.timestamp_ns, body);
+    encode_column(transfers, |transfer| transfer.transfer.id as u64, body);
+    encode_column(transfers, |transfer| (transfer.transfer.id >> 64) as u64, body);
+    encode_column(transfers, |transfer| transfer.transfer.debit_account_id as u64, body);
+    encode_column(transfers, |transfer| (transfer.transfer.debit_account_id >> 64) as u64, body);
+    encode_column(transfers, |transfer| transfer.transfer.credit_account_id as u64, body);
+    encode_column(transfers, |transfer| (transfer.transfer.credit_account_id >> 64) as u64, body);
+    encode_column(transfers, |transfer| transfer.transfer.amount, body);
+    encode_column(transfers, |transfer| transfer.transfer.ledger.into(), body);
+    encode_column(transfers, |transfer| transfer.transfer.code.into(), body);
+    encode_column(transfers, |transfer| transfer.transfer.flags.into(), body);
+    encode_column(transfers, |transfer| transfer.get_result_code().into(), body);
+    encode_column(transfers, |transfer| transfer.lost_fields.to_bits().into(), body);
     if transfers.iter().all(ExportedTransfer::is_plain) {
         return;
     }
     for index in 0..OPTIONAL_WORD_COUNT {
-        let words = transfers.iter().map(|it| it.transfer.get_optional_words()[index]);
+        let words = transfers.iter().map(|transfer| transfer.transfer.get_optional_words()[index]);
         encode_sparse_column(words, body);
     }
-    encode_column(transfers, |it| it.amounts.posted, body);
-    encode_column(transfers, |it| it.amounts.held, body);
-    encode_column(transfers, |it| it.amounts.released, body);
+    encode_column(transfers, |transfer| transfer.amounts.posted, body);
+    encode_column(transfers, |transfer| transfer.amounts.held, body);
+    encode_column(transfers, |transfer| transfer.amounts.released, body);
 }
 
 /// Returns `None` unless `body` is exactly what [`encode_decisions`] appends for `count` transfers.
@@ -493,10 +493,10 @@ fn decode_decisions(body: &mut &[u8], count: usize) -> Option<Vec<ExportedTransf
 fn decode_optional_columns(body: &mut &[u8], transfers: &mut [ExportedTransfer]) -> Option<()> {
     let count = transfers.len();
     for index in 0..OPTIONAL_WORD_COUNT {
-        SparseColumn::split_from(body, count)?.unpack_values(transfers, |it, word| {
-            let mut words = it.transfer.get_optional_words();
+        SparseColumn::split_from(body, count)?.unpack_values(transfers, |transfer, word| {
+            let mut words = transfer.transfer.get_optional_words();
             words[index] = word;
-            it.transfer = it.transfer.with_optional_words(words);
+            transfer.transfer = transfer.transfer.with_optional_words(words);
         });
     }
     let mut split_column = || PackedColumn::split_from::<u64>(body, count);

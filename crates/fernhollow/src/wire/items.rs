@@ -35,7 +35,7 @@ implement_reply_item! {
 
 pub(super) fn append_items<T: ReplyItem>(items: &[T], reply: &mut Vec<u8>) {
     let is_short =
-        |item: &T| item.as_bytes()[T::OPTIONAL_BYTES].iter().fold(0, |bits, it| bits | it) == 0;
+        |item: &T| item.as_bytes()[T::OPTIONAL_BYTES].iter().fold(0, |bits, byte| bits | byte) == 0;
     if !items.iter().all(is_short) {
         return reply.extend_from_slice(items.as_bytes());
     }

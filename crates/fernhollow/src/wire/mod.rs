@@ -441,7 +441,9 @@ pub fn decode_result_range<R>(
         if !items.is_empty() {
             amounts.resize(item_indexes.len(), 0);
             let column = SparseColumn::split_from(&mut items, item_count)?;
-            column.unpack_values_from(item_indexes.start, &mut amounts, |it, amount| *it = amount);
+            column.unpack_values_from(item_indexes.start, &mut amounts, |target, amount| {
+                *target = amount
+            });
             if amounts.iter().all(|&amount| amount == 0) {
                 amounts.clear();
             }

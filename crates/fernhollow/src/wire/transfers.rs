@@ -75,7 +75,9 @@ const _: () = assert!(SIDES_PER_TRANSFER * MAX_BATCH_SIZE <= u16::MAX as usize);
 pub(super) fn encode_items(scanned: &ScannedTransfers<'_>, body: &mut Vec<u8>) {
     let &ScannedTransfers { transfers, varying_bits, options } = scanned;
     let account_ids = encode_sides(transfers, body);
-    let side_bits = transfers.first().map_or(0, |it| it.debit_account_id ^ it.credit_account_id);
+    let side_bits = transfers
+        .first()
+        .map_or(0, |transfer| transfer.debit_account_id ^ transfer.credit_account_id);
     let account_bits = side_bits | varying_bits.debit_account_id | varying_bits.credit_account_id;
     encode_scanned_column(&account_ids, |&id| id as u64, account_bits as u64, body);
     encode_scanned_column(&account_ids, |&id| (id >> 64) as u64, (account_bits >> 64) as u64, body);
@@ -86,7 +88,10 @@ pub(super) fn encode_items(scanned: &ScannedTransfers<'_>, body: &mut Vec<u8>) {
     scanned.encode_field(|transfer| transfer.code.into(), body);
     scanned.encode_field(|transfer| transfer.flags.into(), body);
     for index in iter_word_indexes(options) {
-        encode_sparse_column(transfers.iter().map(|it| it.get_optional_words()[index]), body);
+        encode_sparse_column(
+            transfers.iter().map(|transfer| transfer.get_optional_words()[index]),
+            body,
+        );
     }
 }
 

@@ -55,7 +55,8 @@ async fn check_ledger(client: &LedgerClient, batches: &[Batch], last_op: OpNumbe
     let (restored, later) = batches.split_at(batches.partition_point(|batch| batch.op <= last_op));
     let mut expected_totals = [(0, 0); ACCOUNT_COUNT as usize];
     for Batch { transfers, results, .. } in restored {
-        for (transfer, _) in transfers.iter().zip(results).filter(|it| *it.1 == TransferResult::Ok)
+        for (transfer, _) in
+            transfers.iter().zip(results).filter(|(_, result)| **result == TransferResult::Ok)
         {
             expected_totals[transfer.debit_account_id as usize - 1].0 +=
                 u128::from(transfer.amount);
@@ -98,7 +99,8 @@ async fn backup_under_load_restores_balances_and_answers_for_repeated_ids() {
     let mut backup_ops: Vec<OpNumber> = Vec::new();
     for round in 1..=3 {
         let batch_count = progress.borrow().0 + if round < 3 { 30 } else { 2 };
-        let acknowledged_op = progress.wait_for(|it| it.0 >= batch_count).await.unwrap().1;
+        let acknowledged_op =
+            progress.wait_for(|(count, _)| *count >= batch_count).await.unwrap().1;
         if round == 2 {
             cluster.wait_for_checkpoint(backup_ops[0].0);
         }
@@ -109,7 +111,7 @@ async fn backup_under_load_restores_balances_and_answers_for_repeated_ids() {
         assert!(head.op >= acknowledged_op);
         backup_ops.push(head.op);
     }
-    progress.wait_for(|it| it.1 > backup_ops[2]).await.unwrap();
+    progress.wait_for(|(_, op)| *op > backup_ops[2]).await.unwrap();
     stop.store(true, Ordering::Relaxed);
     let batches = load.await.unwrap();
     drop(processes);

@@ -115,7 +115,9 @@ fn three_processes_send_the_whole_schedule_and_are_verified_together() {
     assert_eq!(report["faults"][0]["kind"], "load");
     assert_eq!(report["worker_processors"].as_array().unwrap().len(), 2);
     let replica_cores = report["processors"]["replica_cores"].as_array().unwrap();
-    assert!(replica_cores.len() == 3 && replica_cores.iter().all(|it| it.as_f64() > Some(0.0)));
+    assert!(
+        replica_cores.len() == 3 && replica_cores.iter().all(|value| value.as_f64() > Some(0.0))
+    );
 }
 
 #[test]
@@ -151,7 +153,8 @@ fn link_measurement_counts_acknowledged_bursts_and_reports_a_silent_peer() {
     listener.kill().and_then(|()| listener.wait()).unwrap();
     assert!(output.status.success(), "{output:?}");
     let text = String::from_utf8(output.stdout).unwrap();
-    let parse_row = |row: &str| row.split_whitespace().map(|it| it.parse().unwrap()).collect();
+    let parse_row =
+        |row: &str| row.split_whitespace().map(|field| field.parse().unwrap()).collect();
     let rows: Vec<Vec<f64>> = text.lines().skip(1).map(parse_row).collect();
     assert_eq!(rows.iter().map(|row| row[0]).collect::<Vec<_>>(), [1.0, 1453.0, 100_000.0]);
     assert!(rows.iter().all(|row| row[1] > 0.0 && row[4] < 20.0), "{text}");

@@ -83,7 +83,8 @@ fn chain_is_atomic_and_export_and_audit_reads_show_the_past() {
 
     let lines = cluster.run_client("export");
     let transfers: Vec<Value> = lines.lines().map(|line| line.parse().unwrap()).collect();
-    let summarize = |it: &Value| format!("{} {} {}", it["amount"], it["code"], it["result"]);
+    let summarize =
+        |value: &Value| format!("{} {} {}", value["amount"], value["code"], value["result"]);
     assert_eq!(
         Vec::from_iter(transfers.iter().map(summarize)).join(", ").replace('"', ""),
         "100 0 ok, 60 0 linked_transfer_failed, 41 0 exceeds_credits, 60 0 ok, 30 7 ok"

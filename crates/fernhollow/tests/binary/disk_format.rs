@@ -324,6 +324,6 @@ fn import_after_a_deletion_writes_no_deleted_transfer() {
             }
         }
     }
-    imported.retain(|it| it.transfer != Transfer::default());
-    assert_eq!(imported.iter().map(|it| it.op.0).min(), Some(first_op));
+    imported.retain(|transfer| transfer.transfer != Transfer::default());
+    assert_eq!(imported.iter().map(|transfer| transfer.op.0).min(), Some(first_op));
 }

@@ -239,7 +239,7 @@ fn cluster_that_is_restored_with_an_empty_log_to_the_smallest_disk_serves_reads(
     };
     assert_eq!(read_log(&config.replicas[0].data_directory).unwrap().count(), 0);
     disk.fill().unwrap();
-    cluster.edit_config(|it| *it = config);
+    cluster.edit_config(|current| *current = config);
     let _processes = cluster.launch_replicas();
 
     assert_eq!(cluster.get_balance("2"), 100);

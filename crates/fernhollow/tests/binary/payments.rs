@@ -136,9 +136,9 @@ fn statement_and_trial_balance_read_stored_and_unsaved_transfers() {
             .collect()
     };
     let rows = read_rows("statement 2");
-    let summaries = rows
-        .iter()
-        .map(|it| format!("{} {} {}", it["kind"], it["debit"], it["balance"]).replace('"', ""));
+    let summaries = rows.iter().map(|value| {
+        format!("{} {} {}", value["kind"], value["debit"], value["balance"]).replace('"', "")
+    });
     assert_eq!(
         Vec::from_iter(summaries),
         ["transfer 0 100", "transfer 30 70", "hold 0 70", "transfer 0 18446744073709551685"]
@@ -155,7 +155,7 @@ fn statement_and_trial_balance_read_stored_and_unsaved_transfers() {
     cluster.expect_failure("statement 4", "account 4 does not exist");
 
     let accounts = read_rows(&format!("export-accounts --at-time {to_time}"));
-    assert_eq!(Vec::from_iter(accounts.iter().map(|it| &it["balance"])), ["-70", "70", "0"]);
+    assert_eq!(Vec::from_iter(accounts.iter().map(|value| &value["balance"])), ["-70", "70", "0"]);
     assert_eq!(read_rows(&format!("balance 1 2 3 --at-time {to_time}")), accounts);
     let exported = read_rows("export");
     assert_eq!(

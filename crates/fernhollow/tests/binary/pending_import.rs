@@ -36,7 +36,7 @@ fn flip_bit(path: &Path, offset: usize) {
 fn damage_copies(directory: &Path, body: &[u8]) {
     for path in crate::fixture::compute_checksums(directory).keys() {
         if let Some(offset) =
-            std::fs::read(path).unwrap().windows(body.len()).position(|it| it == body)
+            std::fs::read(path).unwrap().windows(body.len()).position(|window| window == body)
         {
             flip_bit(path, offset);
         }
@@ -167,8 +167,9 @@ fn backup_functions_keep_the_log_without_a_state_machine_and_restore_refuses_its
     let locations = [ReplicaLocation::new(&config.replicas[0].address, 0)];
     let (restored, _) = restore_backup(&repository, None, join_path("intact"), &locations).unwrap();
     let mut log = read_log(&restored.replicas[0].data_directory).unwrap().map(Result::unwrap);
-    let entry =
-        log.find(|it| it.get_header().op.0 == get_op(&expected[0])).expect("the op is restored");
+    let entry = log
+        .find(|entry| entry.get_header().op.0 == get_op(&expected[0]))
+        .expect("the op is restored");
 
     damage_copies(&backup, entry.get_body());
     let mut restore = create_command();
@@ -247,7 +248,7 @@ fn verify_names_the_original_ops_of_a_forced_cluster() {
     {
         let forced = force_new_cluster(&cluster, "--allow-history-loss");
         let mut entries = read_log(source_directory).unwrap().filter_map(Result::ok);
-        let entry = entries.find(|it| it.get_header().op.0 == op).unwrap();
+        let entry = entries.find(|entry| entry.get_header().op.0 == op).unwrap();
         damage_copies(&forced.config.replicas[0].data_directory, entry.get_body());
 
         let output = forced.build_command("verify --replica 0").output().unwrap();
@@ -257,7 +258,7 @@ fn verify_names_the_original_ops_of_a_forced_cluster() {
         assert!(error.contains(advice), "{error}");
         assert_eq!(error.contains("start the replica"), op == current_op, "{error}");
         let entries = expect_success(&mut forced.build_command("inspect --replica 0 --entries"));
-        let damaged = parse_lines(&entries).into_iter().find(|it| it["kind"] == "Damaged");
+        let damaged = parse_lines(&entries).into_iter().find(|value| value["kind"] == "Damaged");
         assert_eq!(damaged.as_ref().map(get_op), (op == current_op).then_some(op));
     }
 }
@@ -291,8 +292,9 @@ fn import_fails_after_its_timeout_if_the_disk_has_no_space_for_a_checkpoint() {
 /// Returns a cluster with the state of `source`, whose replica got that by a state transfer. Its earlier log ended
 /// at `op`, which it had not recorded as committed.
 fn copy_with_unconfirmed_op(source: &TestCluster, op: OpNumber) -> TestCluster {
-    let open_disk =
-        |it: &TestCluster| Arc::new(FileDisk::open(&it.config.replicas[0].data_directory).unwrap());
+    let open_disk = |cluster: &TestCluster| {
+        Arc::new(FileDisk::open(&cluster.config.replicas[0].data_directory).unwrap())
+    };
     let entries = Vec::from_iter(LogIterator::open(open_disk(source)).unwrap().map(Result::unwrap));
     let entries = EntryRange::new(entries).unwrap();
     let DirectoryMetadata { checkpoint, chunks, .. } =

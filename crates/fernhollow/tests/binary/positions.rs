@@ -9,7 +9,9 @@ use crate::fixture::{TestCluster, create_command, expect_error, expect_success};
 fn export_transfers(cluster: &TestCluster, first_op: u64) -> Vec<(u64, u64)> {
     let output = cluster.run_client(&format!("export --from-op {first_op}"));
     let transfers = output.lines().map(|line| line.parse::<Value>().unwrap());
-    transfers.map(|it| (it["op"].as_u64().unwrap(), it["amount"].as_u64().unwrap())).collect()
+    transfers
+        .map(|value| (value["op"].as_u64().unwrap(), value["amount"].as_u64().unwrap()))
+        .collect()
 }
 
 #[test]
@@ -32,13 +34,13 @@ fn ops_of_the_lost_history_fail_and_kept_ones_have_their_answers() {
     restored.edit_config(|config| config.protocol.checkpoint_interval_bytes = 3_000);
     let processes = restored.start_replicas();
     let expect_lost_ops = || {
-        let parting = format!("the histories part after op {};", kept.0);
+        let expected_message = format!("the histories part after op {};", kept.0);
         for arguments in
             ["export --from-op", "export --follow --from-op", "export --to-op", "balance 2 --at-op"]
         {
             expect_error(
                 &mut restored.build_client_command(&format!("{arguments} {lost_op}")),
-                &parting,
+                &expected_message,
             );
         }
     };

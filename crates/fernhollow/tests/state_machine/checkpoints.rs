@@ -191,7 +191,7 @@ fn checkpoint_has_the_bytes_of_each_format() {
 fn compute_fixed_root(format: u32) -> String {
     let mut counter = 0_u128;
     // The output of `SmallRng` may change between versions and platforms.
-    let mut draw_bits = || {
+    let mut sample_bits = || {
         counter += 1;
         u128::from_le_bytes(*ChunkId::compute(&counter.to_le_bytes()).hash.first_chunk().unwrap())
     };
@@ -205,8 +205,8 @@ fn compute_fixed_root(format: u32) -> String {
         // Random and sequential ids, with one time or many, in both tiers.
         let time_span_ms = [1, 3, 500, 10 * PERIOD_MS, 1][round as usize % 5];
         let build_item = |index: u64| {
-            let bits = draw_bits();
-            let suffix = if round % 5 == 4 { (index * index).into() } else { draw_bits() };
+            let bits = sample_bits();
+            let suffix = if round % 5 == 4 { (index * index).into() } else { sample_bits() };
             Transfer {
                 debit_account_id: (bits >> 64) % 300_000,
                 credit_account_id: (bits >> 96) % 300_000,

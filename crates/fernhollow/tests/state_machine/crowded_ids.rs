@@ -14,7 +14,11 @@ const LAST_ID_INDEX_KEY: u128 = (15 << 124) - 1;
 
 /// Builds transfers with consecutive suffixes, whose id times cycle through `times_ms`.
 fn build_transfers(times_ms: Range<u64>, suffixes: Range<u128>) -> Vec<Transfer> {
-    times_ms.cycle().zip(suffixes).map(|(time_ms, it)| build_transfer(time_ms, it)).collect()
+    times_ms
+        .cycle()
+        .zip(suffixes)
+        .map(|(time_ms, suffix)| build_transfer(time_ms, suffix))
+        .collect()
 }
 
 fn build_dated_transfers(suffixes: Range<u128>) -> Vec<Transfer> {
@@ -29,7 +33,10 @@ fn submit_transfers(
 ) -> usize {
     ledger.store.take_counters();
     for batch in transfers.chunks(8_000) {
-        assert_eq!(ledger.create_transfers(batch).into_iter().find(|&it| it != expected), None);
+        assert_eq!(
+            ledger.create_transfers(batch).into_iter().find(|&result| result != expected),
+            None
+        );
     }
     ledger.store.take_counters().read_bytes
 }

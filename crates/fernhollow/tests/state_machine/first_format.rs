@@ -16,7 +16,8 @@ use crate::history_reads::Gap;
 
 fn decide_transfers(ledger: &mut TestLedger, batch: &[Transfer]) -> Vec<ExportedTransfer> {
     let results = ledger.create_transfers(batch);
-    let decisions = (0..).zip(batch.iter().zip(results)).filter(|(_, (_, it))| it.is_remembered());
+    let decisions =
+        (0..).zip(batch.iter().zip(results)).filter(|(_, (_, result))| result.is_remembered());
     let (op, timestamp_ns) = (ledger.op, ledger.time.timestamp_ns);
     let build = |(index, (&transfer, result))| {
         ExportedTransfer::new(op, index, timestamp_ns, transfer, Some(result))
@@ -66,8 +67,9 @@ fn import_transfers(
     [first_op, last_op]: [u64; 2],
     all: &[ExportedTransfer],
 ) {
-    let is_needed = |it: &&ExportedTransfer| {
-        (first_op..=last_op).contains(&it.op.0) && (it.item_index < 10 || has_invalid_field(it))
+    let is_needed = |transfer: &&ExportedTransfer| {
+        (first_op..=last_op).contains(&transfer.op.0)
+            && (transfer.item_index < 10 || has_invalid_field(transfer))
     };
     let transfers = all.iter().filter(is_needed).copied().collect();
     ledger
@@ -109,7 +111,7 @@ fn check_remaining_transfers(
 fn check_lookups(ledger: &mut TestLedger, expected: &[ExportedTransfer]) {
     let sample = expected.iter().filter(|transfer| transfer.item_index % 500 < 4);
     let (ids, states): (Vec<_>, Vec<TransferState>) =
-        sample.map(|&it| (it.transfer.id, TransferState::from(it))).unzip();
+        sample.map(|&transfer| (transfer.transfer.id, TransferState::from(transfer))).unzip();
     assert_eq!(ledger.lookup_transfers(&ids), states);
     assert_eq!(ledger.lookup_transfer(ids[0]), states[0]);
 }
@@ -121,13 +123,18 @@ fn stored_transfers_say_what_is_lost_until_it_is_imported() {
     let retries = [transfers[0].transfer, transfers[1].transfer];
     transfers.extend(decide_transfers(&mut ledger, &[build_transfer(START_MS, 1)]));
     let remove_before = |op: u64| -> Vec<_> {
-        let convert =
-            |&it: &ExportedTransfer| if it.op.0 < op { remove_lost_fields(it) } else { it };
+        let convert = |&transfer: &ExportedTransfer| {
+            if transfer.op.0 < op { remove_lost_fields(transfer) } else { transfer }
+        };
         transfers.iter().map(convert).collect()
     };
     let debits = (transfers[..old_count].iter())
-        .filter(|it| it.op.0 <= 9 && it.transfer.debit_account_id == 3 && !has_invalid_field(it))
-        .map(|it| u128::from(it.transfer.amount));
+        .filter(|transfer| {
+            transfer.op.0 <= 9
+                && transfer.transfer.debit_account_id == 3
+                && !has_invalid_field(transfer)
+        })
+        .map(|transfer| u128::from(transfer.transfer.amount));
     let debits: u128 = debits.sum();
     check_in_each_state(&mut ledger, |ledger| {
         check_remaining_transfers(ledger, 42, &remove_before(42));
@@ -158,7 +165,7 @@ fn ops_from_which_transfers_were_discarded_are_an_error_unless_they_are_imported
     });
 
     import_transfers(&mut ledger, [10, 41], &transfers);
-    let imported = &transfers[transfers.partition_point(|it| it.op.0 < 10)..];
+    let imported = &transfers[transfers.partition_point(|transfer| transfer.op.0 < 10)..];
     check_in_each_state(&mut ledger, |ledger| {
         assert_eq!(ledger.export_transfers(9), Err(Gap::IncompleteBefore(10)));
         check_transfers(ledger, 10, imported);
@@ -226,7 +233,7 @@ fn deletion_among_old_ops_does_not_affect_the_search_for_later_times() {
         let new_op = ledger.op.0;
         ledger.delete_before_op(20);
         let deleted_ms =
-            transfers.iter().rfind(|it| it.op.0 < 20).unwrap().timestamp_ns / 1_000_000;
+            transfers.iter().rfind(|transfer| transfer.op.0 < 20).unwrap().timestamp_ns / 1_000_000;
         check_in_each_state(&mut ledger, |ledger| {
             assert_eq!(ledger.find_op_at_time(upgrade_ms + 1), new_op);
             assert!(ledger.find_op_at_time(deleted_ms) < 20);
@@ -298,7 +305,9 @@ fn log_is_required_until_a_checkpoint_has_its_import_or_deletion() {
 
         ledger.format = 2;
         import_transfers(&mut ledger, [1, 41], &transfers);
-        check_in_each_state(&mut ledger, |it| assert!(it.ledger.get_last_required_op().0 >= 42));
+        check_in_each_state(&mut ledger, |ledger| {
+            assert!(ledger.ledger.get_last_required_op().0 >= 42)
+        });
         if is_deleted {
             ledger.delete_before_op(43);
         } else {
@@ -306,7 +315,9 @@ fn log_is_required_until_a_checkpoint_has_its_import_or_deletion() {
         }
         assert_eq!(ledger.ledger.get_last_required_op().0, 42);
         ledger.take_checkpoint();
-        check_in_each_state(&mut ledger, |it| assert_eq!(it.ledger.get_last_required_op().0, 0));
+        check_in_each_state(&mut ledger, |ledger| {
+            assert_eq!(ledger.ledger.get_last_required_op().0, 0)
+        });
     }
 }
 
@@ -366,7 +377,7 @@ fn imported_op_has_its_write_time() {
     import_transfers(&mut ledger, [10, 20], &transfers);
     import_transfers(&mut ledger, [21, 41], &transfers);
     check_in_each_state(&mut ledger, |ledger| {
-        for transfer in transfers.iter().filter(|it| it.op.0 >= 10) {
+        for transfer in transfers.iter().filter(|transfer| transfer.op.0 >= 10) {
             assert_eq!(
                 ledger.find_write_time(transfer.op.0),
                 [transfer.op.0, transfer.timestamp_ns]

@@ -117,7 +117,8 @@ impl Model {
         assert_eq!(ledger.read_past_totals(op, &ids), expected, "totals at op {op}");
 
         let last_readable = self.split_at_op(op + 1).0.last();
-        if let Some(last) = last_readable.filter(|it| it.op.0 >= self.first_retained_op) {
+        if let Some(last) = last_readable.filter(|transfer| transfer.op.0 >= self.first_retained_op)
+        {
             assert_eq!(ledger.find_write_time(last.op.0), [last.op.0, last.timestamp_ns]);
         }
 
@@ -126,7 +127,7 @@ impl Model {
         for (offset, sample) in
             [0, 1 << 40].into_iter().zip(sample.first().map(|_| [&sample; 2]).into_iter().flatten())
         {
-            let ids: Vec<_> = sample.iter().map(|it| it.transfer.id + offset).collect();
+            let ids: Vec<_> = sample.iter().map(|transfer| transfer.transfer.id + offset).collect();
             for (&&transfer, state) in sample.iter().zip(ledger.lookup_transfers(&ids)) {
                 match (offset, self.check_retention(transfer.op.0)) {
                     (0, Ok(())) => assert_eq!(state, transfer.into()),
@@ -142,10 +143,13 @@ impl Model {
             let expected_index = self
                 .transfers
                 .iter()
-                .take_while(|it| it.timestamp_ns < time_ms * 1_000_000)
+                .take_while(|transfer| transfer.timestamp_ns < time_ms * 1_000_000)
                 .count();
             let op = ledger.find_op_at_time(time_ms);
-            if self.transfers.get(expected_index).is_some_and(|it| it.op.0 < self.first_retained_op)
+            if self
+                .transfers
+                .get(expected_index)
+                .is_some_and(|transfer| transfer.op.0 < self.first_retained_op)
             {
                 assert!(op < self.first_retained_op, "op {op} hides deleted transfers");
             } else if op >= self.first_retained_op || self.has_exact_deleted_times() {
@@ -156,13 +160,15 @@ impl Model {
     }
 
     fn delete_history(&mut self, ledger: &mut TestLedger, op: u64) {
-        let time_ms = self.split_at_op(op).0.last().map_or(0, |it| it.timestamp_ns / 1_000_000);
+        let time_ms =
+            self.split_at_op(op).0.last().map_or(0, |transfer| transfer.timestamp_ns / 1_000_000);
         match self.deletion_kind {
             DeletionKind::Legacy => ledger.delete_history(op, time_ms).unwrap(),
             DeletionKind::Unplanned => ledger.submit_deletion(op, u64::MAX, 0).unwrap(),
             DeletionKind::Planned => {
                 let last = self.split_at_op(op).0.last();
-                let has_transfers = last.is_some_and(|it| it.op.0 >= self.first_retained_op);
+                let has_transfers =
+                    last.is_some_and(|transfer| transfer.op.0 >= self.first_retained_op);
                 assert_eq!(ledger.delete_before_op(op).has_transfers, u64::from(has_transfers));
             }
         }

@@ -69,7 +69,11 @@ impl TestLedger {
         op: u64,
         ids: &[u128],
     ) -> Result<Vec<[u128; 2]>, Gap> {
-        Ok(self.read_past_states(op, ids)?.iter().map(|it| [it.debits, it.credits]).collect())
+        Ok(self
+            .read_past_states(op, ids)?
+            .iter()
+            .map(|state| [state.debits, state.credits])
+            .collect())
     }
 
     /// Returns the state of each of `ids` after `op`.
@@ -82,7 +86,7 @@ impl TestLedger {
         let (_, progress, later) = decode_step::<LaterTotals>(&reply, ids.len()).unwrap();
         check_progress(progress, op + 1)?;
         assert!(later.iter().all(|totals| totals.is_pending == 0));
-        let mut totals: Vec<_> = later.iter().map(|it| it.state).collect();
+        let mut totals: Vec<_> = later.iter().map(|totals| totals.state).collect();
         let accounts: Vec<_> = (ids.iter().zip(later))
             .map(|(&id, totals)| SummedAccount { id, last_op: totals.op, reserved: 0 })
             .collect();

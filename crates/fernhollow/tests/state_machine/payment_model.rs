@@ -68,11 +68,11 @@ impl Model {
         model
     }
 
-    fn draw_item<T: Copy>(&mut self, items: &[T]) -> T {
+    fn sample_item<T: Copy>(&mut self, items: &[T]) -> T {
         *items.choose(&mut self.rng).unwrap()
     }
 
-    fn draw_account_id(&mut self) -> u128 {
+    fn sample_account_id(&mut self) -> u128 {
         self.rng.random_range(1..=ACCOUNT_COUNT)
     }
 
@@ -82,19 +82,20 @@ impl Model {
 
     /// Returns the result codes and the amounts of a write.
     fn apply_request(&mut self, request: &[u8], item_count: usize) -> (Vec<u8>, Vec<u64>) {
-        let [reply, other_reply] = self.replicas.each_mut().map(|it| it.apply_request(request));
+        let [reply, other_reply] =
+            self.replicas.each_mut().map(|ledger| ledger.apply_request(request));
         assert_eq!(reply, other_reply);
         decode_result_range(&reply, item_count, 0..item_count, Some).unwrap().1
     }
 
     fn create_accounts(&mut self) {
-        let draw_account = |_| Account {
-            flags: self.draw_item(&[0, 0, 0, 1, 1, 1, 1, 2, 3, 4, 5, 8]),
-            user_data: self.draw_item(&[0, 0, 0, u64::MAX]),
-            ledger: self.draw_item(&[1, 1, 1, 1, 1, 1, 1, 2]),
-            ..build_account(self.draw_account_id())
+        let sample_account = |_| Account {
+            flags: self.sample_item(&[0, 0, 0, 1, 1, 1, 1, 2, 3, 4, 5, 8]),
+            user_data: self.sample_item(&[0, 0, 0, u64::MAX]),
+            ledger: self.sample_item(&[1, 1, 1, 1, 1, 1, 1, 2]),
+            ..build_account(self.sample_account_id())
         };
-        let accounts: Vec<_> = (0..10).map(draw_account).collect();
+        let accounts: Vec<_> = (0..10).map(sample_account).collect();
         let (codes, _) = self
             .apply_request(&encode_request(Operation::CreateAccounts, &accounts), accounts.len());
         let (batch, mut expected) =
@@ -107,13 +108,13 @@ impl Model {
     fn update_accounts(&mut self) {
         let (mut updates, mut expected) = (Vec::<AccountUpdate>::new(), Vec::new());
         for _ in 0..4 {
-            let id = self.draw_account_id();
+            let id = self.sample_account_id();
             let version = self.reference.lookup_account(id).unwrap_or_default().controls.version;
             let update = AccountUpdate {
                 id,
-                overdraft_limit: self.draw_item(&[0, 0, 20]),
-                expected_version: version.wrapping_sub(self.draw_item(&[0, 0, 0, 1])),
-                flags: self.draw_item(&[0, 0, 0, 0, 0, 0, 1, 2, 4, 4, 8]),
+                overdraft_limit: self.sample_item(&[0, 0, 20]),
+                expected_version: version.wrapping_sub(self.sample_item(&[0, 0, 0, 1])),
+                flags: self.sample_item(&[0, 0, 0, 0, 0, 0, 1, 2, 4, 4, 8]),
             };
             let AccountUpdate { overdraft_limit, expected_version: version, flags, .. } = update;
             let controls = records::AccountControls { overdraft_limit, version, flags };
@@ -128,8 +129,8 @@ impl Model {
 
     fn set_limits(&mut self) {
         let (max_hold_count, max_reference_count) =
-            (self.draw_item(&[3, 1_000]), self.draw_item(&[5, 1_000]));
-        let reference_age_s = self.draw_item(&[2, 10, 100_000]);
+            (self.sample_item(&[3, 1_000]), self.sample_item(&[5, 1_000]));
+        let reference_age_s = self.sample_item(&[2, 10, 100_000]);
         let limits = TableLimits { max_hold_count, max_reference_count, reference_age_s };
         self.replicas.iter_mut().for_each(|replica| replica.set_table_limits(limits).unwrap());
         self.reference.set_table_limits(records::TableLimits {
@@ -141,7 +142,7 @@ impl Model {
 
     /// A step of a day is a jump of log time, which the running time omits.
     fn advance_time(&mut self) {
-        let step_ms = self.draw_item(&[1, 999, 1_000, 1_000, 3_000, 70_000, DAY_MS]);
+        let step_ms = self.sample_item(&[1, 999, 1_000, 1_000, 3_000, 70_000, DAY_MS]);
         for replica in &mut self.replicas {
             replica.now_ms += step_ms;
             replica.running_time += Duration::from_millis(step_ms % DAY_MS);
@@ -165,19 +166,19 @@ impl Model {
         }
     }
 
-    fn draw_transfer(&mut self, hold_ids: &[u128], is_plain: bool) -> Transfer {
+    fn sample_transfer(&mut self, hold_ids: &[u128], is_plain: bool) -> Transfer {
         let mut transfer = Transfer {
-            debit_account_id: self.draw_account_id(),
-            credit_account_id: self.draw_account_id(),
-            amount: self.draw_item(&[0, 1, 2, 5, 5, 10, 10, 30, u64::MAX]),
-            code: self.draw_item(&[0, 7]),
+            debit_account_id: self.sample_account_id(),
+            credit_account_id: self.sample_account_id(),
+            amount: self.sample_item(&[0, 1, 2, 5, 5, 10, 10, 30, u64::MAX]),
+            code: self.sample_item(&[0, 7]),
             ..build_transfer(self.replicas[0].now_ms, self.rng.random())
         };
         let kind = if is_plain { 0 } else { self.rng.random_range(0..12) };
         match kind {
             0..2 => {}
             2..4 => {
-                transfer.flags = self.draw_item(&[
+                transfer.flags = self.sample_item(&[
                     Transfer::BALANCING_DEBIT,
                     Transfer::BALANCING_CREDIT,
                     Transfer::BALANCING_DEBIT | Transfer::BALANCING_CREDIT,
@@ -186,35 +187,40 @@ impl Model {
             }
             4..7 => {
                 transfer.flags = Transfer::PENDING
-                    | self.draw_item(&[0, 0, Transfer::BALANCING_DEBIT, Transfer::ALLOW_OVERDRAFT]);
-                transfer.timeout_s = self.draw_item(&[0, 1, 2, 5]);
+                    | self.sample_item(&[
+                        0,
+                        0,
+                        Transfer::BALANCING_DEBIT,
+                        Transfer::ALLOW_OVERDRAFT,
+                    ]);
+                transfer.timeout_s = self.sample_item(&[0, 1, 2, 5]);
             }
             7..11 => {
-                transfer.flags = self.draw_item(&[
+                transfer.flags = self.sample_item(&[
                     Transfer::POST_PENDING,
                     Transfer::POST_PENDING | Transfer::KEEP_OPEN,
                     Transfer::VOID_PENDING,
                 ]);
-                transfer.pending_id = self.draw_item(hold_ids);
+                transfer.pending_id = self.sample_item(hold_ids);
                 if self.rng.random_ratio(9, 10) {
                     (transfer.debit_account_id, transfer.credit_account_id, transfer.code) =
                         (0, 0, 0);
-                    transfer.ledger = self.draw_item(&[0, 1]);
+                    transfer.ledger = self.sample_item(&[0, 1]);
                 }
             }
             _ => {
                 transfer.flags =
                     1 << self.rng.random_range(0..11) | 1 << self.rng.random_range(0..9);
                 (transfer.timeout_s, transfer.pending_id) =
-                    self.draw_item(&[(0, 0), (1, 0), (0, 1)]);
+                    self.sample_item(&[(0, 0), (1, 0), (0, 1)]);
             }
         }
         if !is_plain && self.rng.random_ratio(1, 4) {
             transfer.flags |=
-                self.draw_item(&[0, Transfer::UNIQUE_REFERENCE, Transfer::UNIQUE_REFERENCE]);
+                self.sample_item(&[0, Transfer::UNIQUE_REFERENCE, Transfer::UNIQUE_REFERENCE]);
             transfer.reference = self.rng.random_range(0..REFERENCE_COUNT) << 100;
             (transfer.user_data, transfer.value_date) =
-                self.draw_item(&[(0, 0), (u64::MAX, 20_270_131)]);
+                self.sample_item(&[(0, 0), (u64::MAX, 20_270_131)]);
         }
         Transfer { flags: transfer.flags | u16::from(self.rng.random_ratio(1, 6)), ..transfer }
     }
@@ -227,9 +233,9 @@ impl Model {
         for _ in 0..self.rng.random_range(1..40) {
             let transfer = match self.submitted.choose(&mut self.rng).copied() {
                 Some(first) if self.rng.random_ratio(1, 10) => {
-                    Transfer { user_data: first.user_data ^ self.draw_item(&[0, 0, 1]), ..first }
+                    Transfer { user_data: first.user_data ^ self.sample_item(&[0, 0, 1]), ..first }
                 }
-                _ => self.draw_transfer(&hold_ids, is_plain),
+                _ => self.sample_transfer(&hold_ids, is_plain),
             };
             hold_ids.extend(transfer.has_flag(Transfer::PENDING).then_some(transfer.id));
             self.submitted.push(transfer);
@@ -256,8 +262,8 @@ impl Model {
 
     fn compare_states(&mut self) {
         let ids = Vec::from_iter(1..=ACCOUNT_COUNT);
-        let keys = Vec::from_iter((0..REFERENCE_COUNT).map(|it| ReferenceKey {
-            reference: it << 100,
+        let keys = Vec::from_iter((0..REFERENCE_COUNT).map(|index| ReferenceKey {
+            reference: index << 100,
             ledger: 1,
             reserved: [0; _],
         }));
@@ -278,16 +284,16 @@ impl Model {
             let usage = replica.get_table_usage();
             assert_eq!(
                 usage.total_pending,
-                states.iter().map(|it| it.debits_pending).sum::<u128>()
+                states.iter().map(|state| state.debits_pending).sum::<u128>()
             );
             assert_eq!(
                 usage.total_pending,
-                states.iter().map(|it| it.credits_pending).sum::<u128>()
+                states.iter().map(|state| state.credits_pending).sum::<u128>()
             );
             let counts = [usage.hold_count, usage.reference_count, usage.expired_hold_count];
             assert_eq!(
                 counts,
-                [holds.len(), references.len(), self.expired_holds.len()].map(|it| it as u64)
+                [holds.len(), references.len(), self.expired_holds.len()].map(|count| count as u64)
             );
             for hold in &holds {
                 let records::Transfer {
@@ -311,25 +317,31 @@ impl Model {
                 decode_reply::<u128, _>(&reply, keys.len(), Some).unwrap().1,
                 Vec::from_iter(expected)
             );
-            self.states_by_op
-                .insert(replica.op.0, states.into_iter().filter(|it| it.account.id != 0).collect());
+            self.states_by_op.insert(
+                replica.op.0,
+                states.into_iter().filter(|state| state.account.id != 0).collect(),
+            );
         }
     }
 
     fn check_history(&mut self) {
         let [transfers, other_transfers] =
-            self.replicas.each_mut().map(|it| it.export_transfers(1).unwrap());
+            self.replicas.each_mut().map(|ledger| ledger.export_transfers(1).unwrap());
         assert_eq!(transfers, other_transfers);
         let (expiries, requested): (Vec<&ExportedTransfer>, Vec<_>) =
-            transfers.iter().partition(|it| {
-                it.result == Some(TransferResult::Ok) && it.transfer.has_flag(Transfer::EXPIRED)
+            transfers.iter().partition(|transfer| {
+                transfer.result == Some(TransferResult::Ok)
+                    && transfer.transfer.has_flag(Transfer::EXPIRED)
             });
         let expected = self.expired_holds.iter().map(|hold| (hold.id, hold.amount));
         assert!(
-            expiries.iter().map(|it| (it.transfer.pending_id, it.amounts.released)).eq(expected)
+            expiries
+                .iter()
+                .map(|transfer| (transfer.transfer.pending_id, transfer.amounts.released))
+                .eq(expected)
         );
         for &&ExportedTransfer { transfer, amounts, .. } in &requested {
-            let first = self.submitted.iter().find(|it| it.id == transfer.id).unwrap();
+            let first = self.submitted.iter().find(|other| other.id == transfer.id).unwrap();
             assert_eq!(
                 (first.amount, first.flags, first.reference, first.pending_id),
                 (transfer.amount, transfer.flags, transfer.reference, transfer.pending_id)
@@ -342,16 +354,18 @@ impl Model {
                 );
             }
         }
-        let ids = Vec::from_iter(transfers.iter().map(|it| it.transfer.id));
+        let ids = Vec::from_iter(transfers.iter().map(|transfer| transfer.transfer.id));
         for replica in &mut self.replicas {
-            let found =
-                replica.lookup_transfers(&ids).into_iter().map(|it| it.to_exported().unwrap());
+            let found = replica
+                .lookup_transfers(&ids)
+                .into_iter()
+                .map(|state| state.to_exported().unwrap());
             assert_eq!(Vec::from_iter(found), transfers);
         }
         let (mut totals, mut transfers) =
             (BTreeMap::<u128, [u128; 4]>::new(), transfers.iter().peekable());
         for (&op, states) in &self.states_by_op {
-            while let Some(exported) = transfers.next_if(|it| it.op.0 <= op) {
+            while let Some(exported) = transfers.next_if(|transfer| transfer.op.0 <= op) {
                 let Amounts { posted, held, released } = exported.amounts;
                 for (side, id) in
                     [exported.transfer.debit_account_id, exported.transfer.credit_account_id]
@@ -363,7 +377,7 @@ impl Model {
                     totals[2 + side] = totals[2 + side] + u128::from(held) - u128::from(released);
                 }
             }
-            let ids = Vec::from_iter(states.iter().map(|it| it.account.id));
+            let ids = Vec::from_iter(states.iter().map(|state| state.account.id));
             let expected = Vec::from_iter(states.iter().map(list_totals));
             assert!(
                 ids.iter()

@@ -121,7 +121,12 @@ fn timer_releases_each_expired_hold_once_and_one_batch_at_a_time() {
     }
     assert!(!ledger.apply_due_timer());
     let expiries = ledger.export_transfers(first_op).unwrap();
-    assert!(expiries.iter().map(|it| it.transfer.pending_id).eq(holds.iter().map(|it| it.id)));
+    assert!(
+        expiries
+            .iter()
+            .map(|transfer| transfer.transfer.pending_id)
+            .eq(holds.iter().map(|transfer| transfer.id))
+    );
     let id = expiries[0].transfer.id;
     assert_eq!(ledger.create_transfer(Transfer { id, ..build_transfer(0, 0) }), IdReserved);
     assert_eq!(ledger.lookup_transfer(id), expiries[0].into());
@@ -209,5 +214,7 @@ fn full_batches_with_random_optional_fields_are_stored_exactly() {
         transfers.extend(batch);
     }
     ledger.take_and_restore_checkpoint();
-    assert!(ledger.export_transfers(1).unwrap().iter().map(|it| it.transfer).eq(transfers));
+    assert!(
+        ledger.export_transfers(1).unwrap().iter().map(|transfer| transfer.transfer).eq(transfers)
+    );
 }

@@ -34,12 +34,12 @@ impl RepeatedIds {
         Self { start_ms, requests, lookups, exports, decisions, latest_op: 0, has_exports: true }
     }
 
-    fn draw_transfers(&self, rng: &mut Rng) -> Vec<Transfer> {
-        let draw_transfer = |_| {
+    fn sample_transfers(&self, rng: &mut Rng) -> Vec<Transfer> {
+        let sample_transfer = |_| {
             let time_ms = self.start_ms - ID_AGES_MS[rng.usize(..ID_AGES_MS.len())];
             Transfer { amount: rng.u64(..3), ..build_transfer(time_ms, rng.u128(..60)) }
         };
-        (0..6).map(draw_transfer).collect()
+        (0..6).map(sample_transfer).collect()
     }
 
     fn record_decision(&mut self, id: u128, decision: TransferState) {
@@ -54,7 +54,9 @@ impl RepeatedIds {
     fn check_page(&mut self, ops: ExportRange, reply: &Reply) {
         let ExportPage { progress, transfers, .. } = ExportPage::decode(&reply.body).unwrap();
         assert!(transfers.is_sorted_by(|a, b| (a.op, a.item_index) < (b.op, b.item_index)));
-        transfers.iter().for_each(|&it| self.record_decision(it.transfer.id, it.into()));
+        transfers
+            .iter()
+            .for_each(|&transfer| self.record_decision(transfer.transfer.id, transfer.into()));
         let covered_ops = ops.first_op..progress.next_op.min(reply.op.0 + 1);
         let is_covered = |&&id: &&u128| covered_ops.contains(&self.find_decision_op(id).unwrap().0);
         assert_eq!(self.decisions.keys().filter(is_covered).count(), transfers.len(), "{ops:?}");
@@ -66,7 +68,7 @@ impl Workload<Ledger> for RepeatedIds {
         if rng.u8(..8) == 0 {
             return encode_request(Operation::CreateAccounts, &[1, 2].map(build_account));
         }
-        let transfers = self.draw_transfers(rng);
+        let transfers = self.sample_transfers(rng);
         let request = encode_transfers(&transfers);
         self.requests.insert(request.clone(), transfers);
         request
@@ -79,7 +81,7 @@ impl Workload<Ledger> for RepeatedIds {
             self.exports.insert(query.clone(), ops);
             return query;
         }
-        let ids: Vec<_> = self.draw_transfers(rng).iter().map(|transfer| transfer.id).collect();
+        let ids: Vec<_> = self.sample_transfers(rng).iter().map(|transfer| transfer.id).collect();
         let query = encode_request(Operation::LookupTransfers, &ids);
         self.lookups.insert(query.clone(), ids);
         query

@@ -31,7 +31,8 @@ impl TestLedger {
 
     #[track_caller]
     fn assert_results(&mut self, transfers: &[Transfer], expected: TransferResult) {
-        let unexpected = self.create_transfers(transfers).into_iter().find(|&it| it != expected);
+        let unexpected =
+            self.create_transfers(transfers).into_iter().find(|&result| result != expected);
         assert_eq!(unexpected, None);
     }
 

@@ -42,9 +42,9 @@ impl TestLedger {
     fn check_searches(&mut self, rng: &mut SmallRng, first_op: u64, account_ids: &[u128]) {
         let exported = self.export_transfers(first_op).unwrap();
         for &account_id in account_ids {
-            let own_transfers = Vec::from_iter(exported.iter().filter(|it| {
-                it.result == Some(TransferResult::Ok)
-                    && [it.transfer.debit_account_id, it.transfer.credit_account_id]
+            let own_transfers = Vec::from_iter(exported.iter().filter(|transfer| {
+                transfer.result == Some(TransferResult::Ok)
+                    && [transfer.transfer.debit_account_id, transfer.transfer.credit_account_id]
                         .contains(&account_id)
             }));
             let first_op = rng.random_range(0..=self.op.0);
@@ -54,7 +54,7 @@ impl TestLedger {
                 let expected = own_transfers
                     .iter()
                     .copied()
-                    .filter(|it| (ops.first_op..=ops.last_op).contains(&it.op.0));
+                    .filter(|transfer| (ops.first_op..=ops.last_op).contains(&transfer.op.0));
                 for is_descending in [0, 1] {
                     let search = AccountSearch {
                         account_id,
@@ -110,11 +110,12 @@ fn searches_and_lists_include_holds_and_expiries() {
     for seed in 0..6 {
         let (mut model, rng) = (Model::generate(seed, 200), &mut SmallRng::seed_from_u64(seed));
         let ledger = &mut model.replicas[1];
-        let ids = Vec::from_iter(ledger.list_accounts(ledger.op.0).iter().map(|it| it.account.id));
+        let ids =
+            Vec::from_iter(ledger.list_accounts(ledger.op.0).iter().map(|state| state.account.id));
         ledger.check_searches(rng, 1, &ids);
         for (&op, expected) in model.states_by_op.iter().step_by(5) {
             let totals = BTreeMap::from_iter(
-                ledger.list_accounts(op).iter().map(|it| (it.account.id, it.get_totals())),
+                ledger.list_accounts(op).iter().map(|state| (state.account.id, state.get_totals())),
             );
             assert_eq!(totals.len(), ids.len());
             for state in expected {

@@ -105,7 +105,7 @@ fn one_id_in_every_period_is_remembered_over_three_days() {
 fn reset_of_log_time_accepts_current_ids_and_executes_none_twice() {
     for (lead_ms, is_restored) in [20 * PERIOD_MS, 2 * DAY_MS, 1_000 * DAY_MS]
         .into_iter()
-        .flat_map(|it| [(it, false), (it, true)])
+        .flat_map(|delay_ms| [(delay_ms, false), (delay_ms, true)])
     {
         let mut ledger = TestLedger::new();
         let [earlier, future, current] = [(0, 0), (lead_ms, 1), (1, 2)]
@@ -150,10 +150,9 @@ fn decline_transfers(ledger: &mut TestLedger, batch_count: u128) {
 /// more future ids than a checkpoint copies.
 #[test]
 fn reset_of_log_time_with_an_archive_refuses_released_ids_without_reading_them() {
-    for (is_restored, (format, batch_count)) in [false, true]
-        .into_iter()
-        .flat_map(|it| [(it, (2, 0)), (it, (4, 0)), (it, (CURRENT_FORMAT, 4))])
-    {
+    for (is_restored, (format, batch_count)) in [false, true].into_iter().flat_map(|is_enabled| {
+        [(is_enabled, (2, 0)), (is_enabled, (4, 0)), (is_enabled, (CURRENT_FORMAT, 4))]
+    }) {
         let mut ledger = TestLedger::new().with_id_cache_size(0);
         (ledger.format, ledger.history_budget_bytes) = (format, Some(SMALL_BUDGET_BYTES));
         let (minute_ms, lead_ms) = (60_000, 1_000 * DAY_MS);

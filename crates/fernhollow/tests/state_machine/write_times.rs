@@ -77,7 +77,7 @@ fn earlier_format_has_write_times_only_for_ops_with_a_transfer() {
     ledger.format = current_format;
     let new_writes = apply_writes(&mut ledger, 2, 2);
     for _ in 0..2 {
-        let times = Vec::from_iter(old_writes.iter().map(|it| ledger.find_write_time(it[0])));
+        let times = Vec::from_iter(old_writes.iter().map(|write| ledger.find_write_time(write[0])));
         assert_eq!(times, [new_writes[1], old_writes[1], old_writes[2]]);
         check_write_times(&mut ledger, &new_writes);
         ledger.take_checkpoint();

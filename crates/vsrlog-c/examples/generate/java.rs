@@ -111,15 +111,16 @@ fn generate_record(model: &Model, item: &Struct) -> String {
         let lines = fields.iter().filter_map(|(field, code)| format_field(field, code));
         lines.collect::<Vec<_>>().join(separator)
     };
-    let parameters = join_fields("\n", |field, it| {
-        Some(format!(" * @param {} {}", it.name, field.documentation))
+    let parameters = join_fields("\n", |field, code| {
+        Some(format!(" * @param {} {}", code.name, field.documentation))
     });
     let components =
-        join_fields(",\n", |_, it| Some(format!("        {} {}", it.java_type, it.name)));
+        join_fields(",\n", |_, code| Some(format!("        {} {}", code.java_type, code.name)));
     let checks =
-        join_fields("", |_, it| Some(format!("        {}\n", it.check_statement.as_ref()?)));
-    let reads = join_fields(",\n", |_, it| Some(format!("                {}", it.read_expression)));
-    let writes = join_fields("\n", |_, it| Some(format!("        {}", it.write_statement)));
+        join_fields("", |_, code| Some(format!("        {}\n", code.check_statement.as_ref()?)));
+    let reads =
+        join_fields(",\n", |_, code| Some(format!("                {}", code.read_expression)));
+    let writes = join_fields("\n", |_, code| Some(format!("        {}", code.write_statement)));
     let mut constants = String::new();
     for constant in &item.constants {
         let (java_type, suffix) =

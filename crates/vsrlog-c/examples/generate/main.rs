@@ -26,7 +26,8 @@ fn generate_header(crate_directory: &Path, model: &Model) -> String {
     };
     config.enumeration.prefix_with_name = true;
     config.export.prefix = Some("Vsrlog".to_owned());
-    config.export.include = model.structs.iter().map(|it| it.name.clone()).collect();
+    config.export.include =
+        model.structs.iter().map(|definition| definition.name.clone()).collect();
     config.export.include.push("Operation".to_owned());
     let mut result_codes = String::new();
     for item in model.enums.iter().filter(|item| item.is_result()) {

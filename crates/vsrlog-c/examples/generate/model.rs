@@ -69,7 +69,11 @@ impl Model {
         let mut model = Self::default();
         for path in SOURCE_PATHS {
             let source = std::fs::read_to_string(directory.join(path)).expect(path);
-            syn::parse_file(&source).expect(path).items.iter().for_each(|it| model.add_item(it));
+            syn::parse_file(&source)
+                .expect(path)
+                .items
+                .iter()
+                .for_each(|item| model.add_item(item));
         }
         model
     }
@@ -77,10 +81,14 @@ impl Model {
     pub(crate) fn compute_size(&self, field_type: &FieldType) -> usize {
         match field_type {
             FieldType::Integer { size } | FieldType::Reserved { size } => *size,
-            FieldType::Named(name) => match self.structs.iter().find(|it| it.name == *name) {
-                Some(item) => item.fields.iter().map(|it| self.compute_size(&it.field_type)).sum(),
-                None => 1,
-            },
+            FieldType::Named(name) => {
+                match self.structs.iter().find(|definition| definition.name == *name) {
+                    Some(item) => {
+                        item.fields.iter().map(|field| self.compute_size(&field.field_type)).sum()
+                    }
+                    None => 1,
+                }
+            }
         }
     }
 
@@ -137,16 +145,14 @@ impl Model {
 
 fn list_result_codes(type_name: &str) -> Vec<Constant> {
     let describe_code = |code| match (type_name, code) {
-        ("AccountResult", _) => {
-            AccountResult::from_code(code).map(|it| (it.get_name(), it.get_description()))
-        }
+        ("AccountResult", _) => AccountResult::from_code(code)
+            .map(|result| (result.get_name(), result.get_description())),
         ("TransferResult", UNKNOWN_RESULT) => Some((
             "unknown",
             "the transfer was not found, or release 0.1.0 did not keep its result",
         )),
-        ("TransferResult", _) => {
-            TransferResult::from_code(code).map(|it| (it.get_name(), it.get_description()))
-        }
+        ("TransferResult", _) => TransferResult::from_code(code)
+            .map(|result| (result.get_name(), result.get_description())),
         _ => panic!("the alias {type_name} is not a result"),
     };
     let create_constant = |code| {

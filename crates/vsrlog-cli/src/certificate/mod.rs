@@ -112,7 +112,8 @@ fn list_certificates(config: &Config) -> anyhow::Result<()> {
             if key_path.exists() {
                 Credentials::load(&config.authority_certificate, &path, &key_path)?;
             }
-            let is_due = chain.iter().any(|it| SystemTime::now() >= it.warning_time);
+            let is_due =
+                chain.iter().any(|certificate| SystemTime::now() >= certificate.warning_time);
             ensure!(!is_due, "certificate {} is due for renewal", path.display());
             Ok(())
         };
@@ -209,7 +210,7 @@ fn find_certificate_files(config: &Config) -> anyhow::Result<Vec<(PathBuf, PathB
         let Identity::Replica(id) = identity else { return false };
         // An entry without an address only fills a gap in the ids.
         (config.replicas.get(id.to_index()))
-            .is_some_and(|it| it.is_removed && !it.address.is_empty())
+            .is_some_and(|config| config.is_removed && !config.address.is_empty())
     };
     let is_issued_here = |certificate: &Certificate| {
         certificate.identity.as_ref().is_some_and(|identity| !is_removed(identity))

@@ -45,14 +45,17 @@ impl MemberAddresses {
         let Some(Identity::Replica(id)) = Certificate::load_all(path)?[0].identity else {
             return Ok(false);
         };
-        let entry = config.replicas.get(id.to_index()).filter(|it| !it.address.is_empty());
-        Ok(self.0.get(&id).is_none_or(|address| entry.is_some_and(|it| it.address != *address)))
+        let entry = config.replicas.get(id.to_index()).filter(|config| !config.address.is_empty());
+        Ok(self
+            .0
+            .get(&id)
+            .is_none_or(|address| entry.is_some_and(|config| config.address != *address)))
     }
 }
 
 impl From<ClusterStatus> for MemberAddresses {
     fn from(status: ClusterStatus) -> Self {
-        Self(status.replicas.into_iter().map(|it| (it.id, it.address)).collect())
+        Self(status.replicas.into_iter().map(|report| (report.id, report.address)).collect())
     }
 }
 
@@ -175,7 +178,7 @@ fn fetch_members(
     operator_config.client_key.clone_from(&config.operator_key);
     let trusted_pem = load_trusted_pem(config)?;
     let probe_connector = create_probe_connector(config, authority, &trusted_pem, timeout);
-    let connectors = [config, &operator_config].map(|it| create_connector(it, timeout));
+    let connectors = [config, &operator_config].map(|config| create_connector(config, timeout));
     let statuses = run_async(async {
         let fetch_status = async |connector: Connector| {
             anyhow::Ok(
@@ -185,7 +188,7 @@ fn fetch_members(
         try_join_all(connectors.into_iter().chain([probe_connector]).flatten().map(fetch_status))
             .await
     })?;
-    Ok(statuses.into_iter().find(|it| it.is_serving).map(MemberAddresses::from))
+    Ok(statuses.into_iter().find(|status| status.is_serving).map(MemberAddresses::from))
 }
 
 fn load_trusted_pem(config: &Config) -> anyhow::Result<String> {
@@ -236,7 +239,11 @@ fn probe_replicas(
         // A replica may not have reloaded a file that was copied a moment ago.
         loop {
             let status = ClusterStatus::fetch_statuses(&client, config).await;
-            match status.replicas.iter().find_map(|it| Some((it.id, it.error.as_ref()?))) {
+            match status
+                .replicas
+                .iter()
+                .find_map(|report| Some((report.id, report.error.as_ref()?)))
+            {
                 None => return Ok(Some(status.into())),
                 Some((id, error)) if start_time.elapsed() >= timeout => {
                     bail!("replica {id}: {error}")

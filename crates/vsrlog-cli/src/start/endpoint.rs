@@ -143,7 +143,7 @@ impl State {
                 Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
                 Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {reason}\n")),
             },
-            "/metrics" => match format_metrics(self.replica.get().map(|it| &**it)) {
+            "/metrics" => match format_metrics(self.replica.get().map(|replica| &**replica)) {
                 Ok(text) => {
                     content_type = METRICS_CONTENT_TYPE;
                     (StatusCode::OK, text)

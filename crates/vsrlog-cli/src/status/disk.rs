@@ -22,7 +22,9 @@ pub(super) fn format_summary<'a>(statuses: impl Iterator<Item = &'a ReplicaStatu
 
 /// A disk that is full already is the reason why its replica is not ready.
 pub(super) fn find_warning(disk: DiskStatus) -> Option<String> {
-    let time_s = disk.time_until_full_s.filter(|it| (1..WARNING_TIME.as_secs()).contains(it))?;
+    let time_s = disk
+        .time_until_full_s
+        .filter(|remaining_s| (1..WARNING_TIME.as_secs()).contains(remaining_s))?;
     let time = humantime::format_duration(Duration::from_secs(time_s.next_multiple_of(60)));
     Some(format!("warning: at the current rate, its disk is full within {time}"))
 }

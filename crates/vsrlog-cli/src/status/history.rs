@@ -6,8 +6,9 @@ use crate::output::format_mib;
 
 /// Lists the histories of the replicas with the newest checkpoint. The others may not know all segments.
 fn list_newest_histories<'a>(statuses: &[&'a ReplicaStatus]) -> Vec<&'a HistoryStatus> {
-    let histories =
-        statuses.iter().filter_map(|it| Some((it.checkpoint.head.op, it.history.as_ref()?)));
+    let histories = statuses
+        .iter()
+        .filter_map(|status| Some((status.checkpoint.head.op, status.history.as_ref()?)));
     let newest_op = histories.clone().map(|(op, _)| op).max();
     histories.filter(|&(op, _)| Some(op) == newest_op).map(|(_, history)| history).collect()
 }
@@ -15,16 +16,21 @@ fn list_newest_histories<'a>(statuses: &[&'a ReplicaStatus]) -> Vec<&'a HistoryS
 /// Returns how many voters can stop so that another one still has the history, which requests may read.
 /// Returns `None` before its first segment.
 pub(super) fn count_spare_copies(statuses: &[&ReplicaStatus]) -> Option<usize> {
-    list_newest_histories(statuses).iter().map(|it| it.voter_copy_count.saturating_sub(1)).max()
+    list_newest_histories(statuses)
+        .iter()
+        .map(|status| status.voter_copy_count.saturating_sub(1))
+        .max()
 }
 
 /// Returns one line about the cluster's history, or nothing before its first segment.
 pub(super) fn format_summary(statuses: &[&ReplicaStatus], replica_count: usize) -> String {
     let histories = list_newest_histories(statuses);
-    let Some(latest) = histories.iter().max_by_key(|it| (it.total_bytes, it.archived_bytes)) else {
+    let Some(latest) =
+        histories.iter().max_by_key(|status| (status.total_bytes, status.archived_bytes))
+    else {
         return String::new();
     };
-    let copy_count = histories.iter().map(|it| it.copy_count).max().unwrap_or(0);
+    let copy_count = histories.iter().map(|status| status.copy_count).max().unwrap_or(0);
     let (size, copies) =
         (format_mib(latest.total_bytes), format!("{copy_count} of {replica_count}"));
     match latest.archived_bytes.map(format_mib) {

@@ -14,7 +14,8 @@ pub(super) fn find_log_time_error(clock: &ClockStatus, local_time: SystemTime) -
         return Some(format!("the cluster commits, but {warning}"));
     }
     let local_ms = local_time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-    let log_time_ms = clock.log_time_ms.filter(|it| it.abs_diff(local_ms) > MAX_OFFSET_MS)?;
+    let log_time_ms =
+        clock.log_time_ms.filter(|log_time_ms| log_time_ms.abs_diff(local_ms) > MAX_OFFSET_MS)?;
     Some(format!(
         "the cluster commits, but log time differs from this machine's clock by {:+.1} s: correct the \
          clocks that are wrong, and run `reset-time` if the difference remains",

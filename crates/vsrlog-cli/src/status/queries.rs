@@ -30,12 +30,14 @@ pub(super) async fn query_members(
         }
         results.extend(query_statuses(client, ids).await);
     }
-    let statuses =
-        results.values().flatten().filter(|it| it.wait_reason != Some(WaitReason::Membership));
+    let statuses = results
+        .values()
+        .flatten()
+        .filter(|status| status.wait_reason != Some(WaitReason::Membership));
     // In epoch 0, the client's membership may be only the configured one.
-    let announced = Some(&known).filter(|it| it.get_epoch() > Epoch(0));
-    let memberships = announced.into_iter().chain(statuses.map(|it| &it.membership));
-    let membership = memberships.max_by_key(|it| it.get_epoch()).cloned();
+    let announced = Some(&known).filter(|membership| membership.get_epoch() > Epoch(0));
+    let memberships = announced.into_iter().chain(statuses.map(|status| &status.membership));
+    let membership = memberships.max_by_key(|membership| membership.get_epoch()).cloned();
     if let Some(membership) = &membership {
         results.retain(|&id, _| membership.contains(id));
         let added = membership.iter_replicas().filter(|id| !results.contains_key(id)).collect();

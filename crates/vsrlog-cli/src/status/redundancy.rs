@@ -12,7 +12,10 @@ pub(super) fn count_stoppable_voters(
     let voters: Vec<_> = ready.iter().filter(|(id, _)| membership.is_voter(*id)).collect();
     let can_continue_without = |stopped_mask: &u32| {
         let remaining = || {
-            (0..).zip(&voters).filter(|(index, _)| stopped_mask >> index & 1 == 0).map(|it| it.1)
+            (0..)
+                .zip(&voters)
+                .filter(|(index, _)| stopped_mask >> index & 1 == 0)
+                .map(|(_, voter)| voter)
         };
         let is_remaining = |peer: &&ReplicaId| remaining().any(|(id, _)| id == *peer);
         remaining().any(|(_, links)| links.iter().filter(is_remaining).count() + 1 >= quorum)
@@ -31,7 +34,10 @@ mod tests {
     fn count_stoppable(zones: &[u8], ready_count: usize, is_linked: fn(u8, u8) -> bool) -> usize {
         let membership = Membership::new(Epoch(0), zones.to_vec()).unwrap();
         let list_links = |id: ReplicaId| -> Vec<_> {
-            membership.iter_replicas().filter(|&it| it != id && is_linked(id.0, it.0)).collect()
+            membership
+                .iter_replicas()
+                .filter(|&replica| replica != id && is_linked(id.0, replica.0))
+                .collect()
         };
         let links: Vec<_> = membership.iter_replicas().map(list_links).collect();
         let ready = membership.iter_replicas().zip(links.iter().map(Vec::as_slice));

@@ -15,7 +15,7 @@ use super::redundancy::count_stoppable_voters;
 use super::{disk, history};
 use crate::output::{create_header, format_list, format_mib, format_table, format_time};
 
-const NO_ANSWER: &str = "no answer";
+const NO_RESPONSE: &str = "no answer";
 
 #[derive(Serialize)]
 pub(crate) struct ClusterStatus {
@@ -50,7 +50,7 @@ impl ClusterStatus {
     pub(crate) async fn fetch_statuses(client: &Client, config: &Config) -> Self {
         let (membership, results) = query_members(client, config).await;
         let describe_error = |error| match error {
-            ClientError::Call(_) | ClientError::Unreachable { .. } => NO_ANSWER.to_owned(),
+            ClientError::Call(_) | ClientError::Unreachable { .. } => NO_RESPONSE.to_owned(),
             error => error.to_string(),
         };
         let results: BTreeMap<_, _> =
@@ -58,13 +58,13 @@ impl ClusterStatus {
         let statuses: Vec<_> = results.values().flatten().collect();
         let commit = statuses.iter().map(|status| status.commit).max().unwrap_or_default();
         let incompatibility =
-            results.values().find_map(|result| result.as_ref().err().filter(|e| *e != NO_ANSWER));
+            results.values().find_map(|result| result.as_ref().err().filter(|e| *e != NO_RESPONSE));
         let (is_serving, explanation) = match incompatibility {
             Some(message) if statuses.is_empty() => (false, message.clone()),
             _ => explain_statuses(&statuses, results.len()),
         };
         let log_time_error = find_primary(&statuses)
-            .and_then(|it| find_log_time_error(&it.clock, SystemTime::now()));
+            .and_then(|status| find_log_time_error(&status.clock, SystemTime::now()));
         let ready = statuses.iter().filter(|status| is_serving && status.is_ready());
         let ready: Vec<_> = ready.map(|status| (status.id, &status.linked_replicas[..])).collect();
         let stoppable_voter_count =
@@ -72,15 +72,20 @@ impl ClusterStatus {
         let stoppable_voter_count = history::count_spare_copies(&statuses)
             .map_or(stoppable_voter_count, |count| count.min(stoppable_voter_count));
         let replicas = results.into_iter().map(|(id, result)| {
-            let member = membership.as_ref().and_then(|it| it.find_member(id));
+            let member = membership.as_ref().and_then(|membership| membership.find_member(id));
             let configured = config.replicas.get(id.to_index()).cloned().unwrap_or_default();
             ReplicaReport {
                 id,
-                address: member.and_then(|it| it.address.clone()).unwrap_or(configured.address),
-                zone: member.map_or(configured.zone, |it| it.zone),
-                member_role: member.map(|it| it.role),
+                address: member
+                    .and_then(|member| member.address.clone())
+                    .unwrap_or(configured.address),
+                zone: member.map_or(configured.zone, |member| member.zone),
+                member_role: member.map(|member| member.role),
                 is_ready: result.as_ref().is_ok_and(ReplicaStatus::is_ready),
-                lag_op_count: result.as_ref().ok().map(|it| commit.count_since(it.applied_op)),
+                lag_op_count: result
+                    .as_ref()
+                    .ok()
+                    .map(|status| commit.count_since(status.applied_op)),
                 error: result.as_ref().err().cloned(),
                 status: result.ok(),
             }
@@ -149,7 +154,7 @@ impl ClusterStatus {
 
     /// Lists what the table and the explanation do not say about `replica`.
     fn list_notes(&self, replica: &ReplicaReport) -> Vec<String> {
-        let mut notes = Vec::from_iter(replica.error.clone().filter(|error| error != NO_ANSWER));
+        let mut notes = Vec::from_iter(replica.error.clone().filter(|error| error != NO_RESPONSE));
         if replica.member_role == Some(MemberRole::Demoted) && replica.status.is_none() {
             notes
                 .push("demoted for being unreachable; it votes again once it is stable".to_owned());

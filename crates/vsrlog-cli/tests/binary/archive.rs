@@ -140,7 +140,7 @@ fn trim_frees_the_archive_and_the_disks_of_an_idle_cluster() {
         wait_until("the space is freed", || {
             let archived_bytes = cluster.list_archived_objects(store).values().sum();
             let mut sizes =
-                (0..3).map(|it| cluster.measure_local_history(it)).chain([archived_bytes]);
+                (0..3).map(|index| cluster.measure_local_history(index)).chain([archived_bytes]);
             sizes.all(|size| size < 2 << 20).then_some(())
         });
         cluster.check_records("kept\n");
@@ -157,11 +157,13 @@ fn archive_can_be_moved_and_an_empty_one_is_not_taken_as_complete() {
         cluster.wait_until_archived();
         drop(processes);
         store.write_object("moved/notes", b"");
-        cluster.edit_config(|it| it.archive.as_mut().unwrap().url = store.join_url("moved"));
+        cluster
+            .edit_config(|config| config.archive.as_mut().unwrap().url = store.join_url("moved"));
         let _processes = cluster.start_replicas();
         wait_until("the status reports the missing history", || {
-            let is_reported =
-                |it: &Value| it["missing_bytes"].as_u64() > Some(0) && it["copy_count"] == 0;
+            let is_reported = |value: &Value| {
+                value["missing_bytes"].as_u64() > Some(0) && value["copy_count"] == 0
+            };
             cluster.list_history_statuses().iter().all(is_reported).then_some(())
         });
         for name in cluster.list_archived_objects(store).into_keys() {

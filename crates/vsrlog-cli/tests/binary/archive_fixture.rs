@@ -9,7 +9,7 @@ use crate::store_fixture::TestStore;
 
 pub(crate) const BUDGET_MIB: u64 = 6;
 /// The file that lists a replica's segments is not part of the budget.
-const HOLDINGS_BYTES: u64 = 8 << 10;
+const INVENTORY_BYTES: u64 = 8 << 10;
 
 impl TestCluster {
     /// Creates a cluster that writes a segment after at least one MiB of requests, and starts nothing.
@@ -41,7 +41,7 @@ impl TestCluster {
     /// size of an append does not determine the number of its segments.
     pub(crate) fn archive_segments(&self, store: &TestStore, segment_count: usize) -> String {
         let lines =
-            (0..segment_count).map(|it| self.append_history(&format!("s{it}-"), 0)).collect();
+            (0..segment_count).map(|index| self.append_history(&format!("s{index}-"), 0)).collect();
         wait_until("the archive has segment_count segments", || {
             let names = self.list_archived_objects(store).into_keys();
             (names.filter(|name| !name.ends_with("/marker")).count() >= segment_count).then_some(())
@@ -75,10 +75,12 @@ impl TestCluster {
     pub(crate) fn wait_until_archived(&self) {
         wait_until("the history is archived", || {
             let is_done = |(replica, history): (usize, &Value)| {
-                history["archived_bytes"].as_u64().is_some_and(|it| it == history["total_bytes"])
+                history["archived_bytes"]
+                    .as_u64()
+                    .is_some_and(|archived_bytes| archived_bytes == history["total_bytes"])
                     && history["missing_bytes"] == 0
                     && history["archive_error"].is_null()
-                    && self.measure_local_history(replica) <= (BUDGET_MIB << 20) + HOLDINGS_BYTES
+                    && self.measure_local_history(replica) <= (BUDGET_MIB << 20) + INVENTORY_BYTES
             };
             self.list_history_statuses().iter().enumerate().all(is_done).then_some(())
         });

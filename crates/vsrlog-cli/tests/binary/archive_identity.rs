@@ -62,7 +62,7 @@ fn archive_without_a_marker_is_adopted_and_ends_the_report_of_a_loss() {
     let expected = expected + &cluster.append_history("b", 1);
     drop(processes);
 
-    cluster.edit_config(|it| it.archive.as_mut().unwrap().url = store.join_url("moved"));
+    cluster.edit_config(|config| config.archive.as_mut().unwrap().url = store.join_url("moved"));
     let _processes = cluster.start_replicas();
     cluster.wait_until_archived();
     wait_until("no replica reports a loss", || {

@@ -63,7 +63,7 @@ impl<'a> BackupFixture<'a> {
                 .read_object(name)
                 .unwrap()
                 .windows(text.len())
-                .any(|it| it == text.as_bytes())
+                .any(|window| window == text.as_bytes())
         })
     }
 
@@ -80,7 +80,7 @@ impl<'a> BackupFixture<'a> {
 }
 
 #[test]
-fn repair_replaces_a_piece_of_log() {
+fn repair_replaces_a_log_range() {
     run_on_each_store(|store| {
         let fixture = BackupFixture::start_cluster(store);
         fixture.back_up_record("first");
@@ -111,7 +111,7 @@ fn repair_fails_if_damage_remains() {
 }
 
 #[test]
-fn checkpoint_is_restored_without_the_piece_that_spans_it() {
+fn checkpoint_is_restored_without_the_log_range_that_spans_it() {
     let store = TestStore::create_in_directory();
     let fixture = BackupFixture::start_cluster(&store);
     fixture.back_up_record("first");
@@ -199,7 +199,8 @@ fn only_a_repair_by_the_same_cluster_replaces_a_lost_catalog() {
         let (fixture, other) = (BackupFixture::start_cluster(store), TestCluster::create(1));
         fixture.back_up_record("first");
         for damage_object in [TestStore::flip_bit, TestStore::delete_object] {
-            let names = store.list_objects("").into_keys().filter(|it| it.starts_with("catalog"));
+            let names =
+                store.list_objects("").into_keys().filter(|name| name.starts_with("catalog"));
             names.for_each(|name| damage_object(store, &name));
             let objects = store.list_objects("");
             expect_error(&mut fixture.build_create(), "catalog");
@@ -322,11 +323,11 @@ fn verification_reports_no_file_that_a_concurrent_prune_has_deleted() {
 /// Zeroes the blocks of the first log segment from the one with `first_text` to the one with `last_text`.
 fn zero_log_blocks(data_directory: &Path, first_text: &str, last_text: &str) {
     let used = list_used_blocks(&FileDisk::open_unlocked(data_directory).unwrap()).unwrap();
-    let segment = used.iter().find(|it| it.content == BlockContent::Log).unwrap();
+    let segment = used.iter().find(|blocks| blocks.content == BlockContent::Log).unwrap();
     let path = data_directory.join(&segment.file_name);
     let mut bytes = fs::read(&path).unwrap();
     let [first_block, last_block] = [first_text, last_text].map(|text| {
-        bytes.windows(text.len()).position(|it| it == text.as_bytes()).unwrap() / BLOCK_SIZE
+        bytes.windows(text.len()).position(|window| window == text.as_bytes()).unwrap() / BLOCK_SIZE
     });
     bytes[first_block * BLOCK_SIZE..(last_block + 1) * BLOCK_SIZE].fill(0);
     fs::write(path, bytes).unwrap();

@@ -59,7 +59,7 @@ fn backup_has_the_archived_history_and_neither_cluster_can_harm_the_other() {
         let _second_processes = second.start_replicas();
         second.check_records(&expected);
         second.wait_until_archived();
-        let objects = store.list_objects("").into_keys().filter(|it| it.starts_with("backups"));
+        let objects = store.list_objects("").into_keys().filter(|name| name.starts_with("backups"));
         assert!(objects.eq(originals.1.keys().cloned()));
         let mut command = build_url_command("restore --no-archive", &url);
         assert!(read_new_cluster(2, &mut command) == expected);
@@ -179,7 +179,9 @@ fn new_cluster_takes_the_best_log_and_each_segment_from_any_survivor() {
     let build_command = || {
         let mut command = cluster.build_command("force-new-cluster --timeout-ms=50");
         command.args(
-            [0, 1].iter().flat_map(|&it| ["--data-directory".into(), get_directory(it).clone()]),
+            [0, 1]
+                .iter()
+                .flat_map(|&index| ["--data-directory".into(), get_directory(index).clone()]),
         );
         command
     };
@@ -250,12 +252,12 @@ fn new_cluster_combines_the_blocks_of_a_directory_and_of_the_archive() {
 }
 
 #[test]
-fn prune_frees_a_disk_without_space_for_the_trimmed_piece_of_log() {
+fn prune_frees_a_disk_without_space_for_the_trimmed_log_range() {
     let mut cluster = TestCluster::create(1);
     cluster.trim_log_early();
     cluster.edit_config(|config| config.storage.log_retention_mib = 64);
     let [backups, mount_point, pruned] =
-        ["backups", "disk", "pruned"].map(|it| cluster.get_directory().join(it));
+        ["backups", "disk", "pruned"].map(|name| cluster.get_directory().join(name));
     let processes = cluster.start_replicas();
     expect_success(&mut cluster.build_backup_command(0, &backups));
     let mut expected = cluster.append_history("a", 1);

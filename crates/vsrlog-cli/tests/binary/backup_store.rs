@@ -15,7 +15,7 @@ pub(crate) fn build_url_command(arguments: &str, url: &str) -> Command {
 /// Returns the ranges in a command's line about gaps.
 fn parse_gaps(output: &str) -> Vec<(u64, u64)> {
     let line =
-        output.lines().find_map(|it| it.strip_prefix("The backups cannot be restored to ops "));
+        output.lines().find_map(|line| line.strip_prefix("The backups cannot be restored to ops "));
     let gaps = line.into_iter().flat_map(|line| line.split(", "));
     let parse = |(first, last): (&str, &str)| (first.parse().unwrap(), last.parse().unwrap());
     gaps.map(|gap| parse(gap.split_once(" to ").unwrap())).collect()

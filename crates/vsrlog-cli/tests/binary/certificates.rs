@@ -88,10 +88,16 @@ fn unusable_certificate_is_explained_at_the_start() {
     let cluster = TestCluster::create(1);
     let authority = ExternalAuthority::install(&cluster);
     let cases: [(fn(&mut CertificateParams), _); _] = [
-        (|it| it.not_after = (SystemTime::now() - DAY).into(), "this machine's clock shows"),
-        (|it| drop(it.subject_alt_names.pop()), "needs the DNS name vsrlog.internal"),
-        (|it| it.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth], "serverAuth"),
-        (|it| it.subject_alt_names.clear(), "has no DNS name of the form"),
+        (
+            |params| params.not_after = (SystemTime::now() - DAY).into(),
+            "this machine's clock shows",
+        ),
+        (|params| drop(params.subject_alt_names.pop()), "needs the DNS name vsrlog.internal"),
+        (
+            |params| params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth],
+            "serverAuth",
+        ),
+        (|params| params.subject_alt_names.clear(), "has no DNS name of the form"),
     ];
     for (edit, expected) in cases {
         authority.issue_for_replica(&cluster, edit);
@@ -126,7 +132,8 @@ fn renewal_keeps_a_key_in_the_file_of_its_certificate() {
     let cluster = TestCluster::create(1);
     let Config { authority_certificate, client_certificate, client_key, .. } = &cluster.config;
     let old_certificates = Certificate::load_all(client_certificate).unwrap();
-    let text = [client_key, client_certificate].map(|it| fs::read_to_string(it).unwrap()).concat();
+    let text =
+        [client_key, client_certificate].map(|path| fs::read_to_string(path).unwrap()).concat();
     let comment: String = text.lines().map(|line| format!("# {line}\n")).collect();
     let text = comment + &text;
     fs::write(client_certificate, format!("\u{feff}{text}").replace('\n', "\r\n  ")).unwrap();
@@ -143,7 +150,7 @@ fn renewal_refuses_the_file_of_the_authorities_under_any_path() {
     let cluster = TestCluster::create(1);
     let Config { authority_certificate, client_certificate, .. } = &cluster.config;
     let paths = [client_certificate, authority_certificate];
-    let text = paths.map(|it| fs::read_to_string(it).unwrap()).concat();
+    let text = paths.map(|path| fs::read_to_string(path).unwrap()).concat();
     fs::write(authority_certificate, &text).unwrap();
     let mut command = cluster.build_command("certificate renew authority.pem --force");
 
@@ -190,7 +197,7 @@ fn rotation_refuses_a_key_in_the_file_of_the_authorities() {
     let Config { authority_certificate, authority_key, .. } = &cluster.config;
     for step in ["add-authority", "remove-old-authority --force"] {
         let [certificates, key] =
-            [authority_certificate, authority_key].map(|it| fs::read_to_string(it).unwrap());
+            [authority_certificate, authority_key].map(|path| fs::read_to_string(path).unwrap());
         let text = format!("{certificates}{key}");
         fs::write(authority_certificate, &text).unwrap();
         let command = format!("certificate {step}");

@@ -105,7 +105,7 @@ fn wrong_clocks_of_running_replicas_are_reported_and_not_adopted() {
         wait_until("each replica knows the cluster's time", || {
             let status = cluster.get_status();
             let mut replicas = status["replicas"].as_array()?.iter();
-            replicas.all(|it| it["status"]["clock"]["offset_ms"].is_i64()).then_some(())
+            replicas.all(|value| value["status"]["clock"]["offset_ms"].is_i64()).then_some(())
         });
         clock.set_offset(YEAR_S);
         wait_for_warning(&cluster, &processes, warning, (metric, YEAR_S));

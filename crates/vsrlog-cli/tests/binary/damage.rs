@@ -5,7 +5,7 @@ use std::time::Instant;
 use vsrlog::testing::find_free_address;
 use vsrlog::{Client, EntryKind};
 
-use crate::damage_relay::{Damage, DamageRelay, Lane};
+use crate::damage_relay::{Damage, DamageRelay, TrafficClass};
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::log_fixture::terminate_replica;
 use crate::monitoring::read_metric;
@@ -53,34 +53,43 @@ async fn damaged_messages_are_counted_and_never_applied_and_their_streams_recove
     let relay = DamageRelay::start(&cluster.config);
     let processes = cluster.start_replicas();
     let count_rejections = || -> u64 {
-        let addresses = cluster.config.replicas.iter().flat_map(|it| &it.listen_address);
+        let addresses = cluster.config.replicas.iter().flat_map(|config| &config.listen_address);
         addresses.map(|address| read_metric(address, "vsrlog_rejected_messages_total")).sum()
     };
     let mut writer = Writer { client: cluster.connect_client().await, requests: Vec::new() };
 
     let (mut stopped_count, mut rejected_count) = (0, 0);
-    for lane in [Lane::Control, Lane::Replication, Lane::FromClient, Lane::ToClient] {
+    for traffic_class in [
+        TrafficClass::Control,
+        TrafficClass::Replication,
+        TrafficClass::FromClient,
+        TrafficClass::ToClient,
+    ] {
         for damage in DAMAGES {
             // Acknowledgements and the plain log's replies have no body.
             let needs_body = matches!(damage, Damage::FlipBodyBit | Damage::ChangeSize(..0));
-            if needs_body && matches!(lane, Lane::Control | Lane::ToClient) {
+            if needs_body && matches!(traffic_class, TrafficClass::Control | TrafficClass::ToClient)
+            {
                 continue;
             }
-            let description = format!("{damage:?} on {lane:?}");
-            relay.lock_state().pending_damage = Some((lane, damage));
+            let description = format!("{damage:?} on {traffic_class:?}");
+            relay.lock_state().pending_damage = Some((traffic_class, damage));
             stopped_count += 1;
             let is_stopped = || {
                 let mut state = relay.lock_state();
                 // A client that moves to another entry point closes the connection.
                 if std::mem::take(&mut state.is_damaged_connection_closed) {
-                    assert!(matches!(lane, Lane::FromClient | Lane::ToClient), "{description}");
+                    assert!(
+                        matches!(traffic_class, TrafficClass::FromClient | TrafficClass::ToClient),
+                        "{description}"
+                    );
                     println!("repeating {description}, because its connection was closed");
-                    state.pending_damage = Some((lane, damage));
+                    state.pending_damage = Some((traffic_class, damage));
                 }
                 state.stopped_stream_count >= stopped_count
             };
             writer.write_until(&description, is_stopped).await;
-            rejected_count += u64::from(lane != Lane::ToClient);
+            rejected_count += u64::from(traffic_class != TrafficClass::ToClient);
             assert_eq!(count_rejections(), rejected_count, "{description}");
         }
     }
@@ -89,7 +98,8 @@ async fn damaged_messages_are_counted_and_never_applied_and_their_streams_recove
         let previous_count = count_rejections();
         let is_counted = || {
             let is_counted = count_rejections() > previous_count;
-            relay.lock_state().pending_damage = (!is_counted).then_some((Lane::Heartbeat, damage));
+            relay.lock_state().pending_damage =
+                (!is_counted).then_some((TrafficClass::Heartbeat, damage));
             is_counted
         };
         writer.write_until(&format!("{damage:?} on heartbeats"), is_counted).await;

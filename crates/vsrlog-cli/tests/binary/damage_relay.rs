@@ -20,9 +20,9 @@ const CLUSTER_OFFSET: usize = 32;
 const BODY_SIZE_OFFSET: usize = 48;
 const APPLICATION_PROTOCOL: &[u8] = b"vsrlog";
 
-/// The value of a lane that uses a stream is the stream's first byte.
+/// The value of a traffic class that uses a stream is the stream's first byte.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Lane {
+pub(crate) enum TrafficClass {
     Control = 0,
     Replication = 1,
     FromClient = 3,
@@ -36,7 +36,7 @@ pub(crate) enum Damage {
     FlipBodyBit,
     /// Omits the second half.
     Truncate,
-    /// Replaces the second half by that of the lane's previous message.
+    /// Replaces the second half by that of the traffic class's previous message.
     Splice,
     /// Adds to `body_size`, with a valid header checksum.
     ChangeSize(i32),
@@ -73,8 +73,8 @@ fn read_body_size(header: &[u8]) -> usize {
 
 #[derive(Default)]
 pub(crate) struct RelayState {
-    /// Applied to the next message of the lane that allows it, and then removed.
-    pub(crate) pending_damage: Option<(Lane, Damage)>,
+    /// Applied to the next message of the traffic class that allows it, and then removed.
+    pub(crate) pending_damage: Option<(TrafficClass, Damage)>,
     /// The streams that their receivers have stopped.
     pub(crate) stopped_stream_count: u64,
     /// Set when a connection ends with a damaged stream that its receiver has not stopped.
@@ -109,10 +109,13 @@ impl DamageRelay {
             let tls = QuicClientConfig::try_from(tls).unwrap();
             (certificate, quinn::ClientConfig::new(Arc::new(tls)))
         };
-        let pairs = config.replicas.iter().map(|it| load_pair(&it.certificate, &it.key)).chain([
-            load_pair(&config.client_certificate, &config.client_key),
-            load_pair(&config.operator_certificate, &config.operator_key),
-        ]);
+        let pairs =
+            config.replicas.iter().map(|config| load_pair(&config.certificate, &config.key)).chain(
+                [
+                    load_pair(&config.client_certificate, &config.client_key),
+                    load_pair(&config.operator_certificate, &config.operator_key),
+                ],
+            );
         let dialers: Dialers = Arc::new(pairs.map(create_dialer).collect());
 
         let relay = Self::default();
@@ -160,7 +163,8 @@ impl DamageRelay {
         let connection_id = incoming.orig_dst_cid();
         let dialer = incoming.await?;
         let chain = dialer.peer_identity().unwrap().downcast::<Vec<CertificateDer>>().unwrap();
-        let mut config = dialers.iter().find(|it| it.0 == chain[0]).unwrap().1.clone();
+        let mut config =
+            dialers.iter().find(|(certificate, _)| *certificate == chain[0]).unwrap().1.clone();
         config.initial_dst_cid_provider(Arc::new(move || connection_id));
         let endpoint = Endpoint::client((destination.ip(), 0).into())?;
         let acceptor = endpoint.connect_with(config, destination, "vsrlog.internal")?.await?;
@@ -182,7 +186,7 @@ impl DamageRelay {
         loop {
             tokio::select! {
                 datagram = source.read_datagram() => {
-                    let bytes = self.pass_message(Lane::Heartbeat as u8, datagram?.into(), &mut previous);
+                    let bytes = self.pass_message(TrafficClass::Heartbeat as u8, datagram?.into(), &mut previous);
                     sink.send_datagram(bytes.into())?;
                 }
                 stream = source.accept_uni() => {
@@ -216,23 +220,23 @@ impl DamageRelay {
         sink: &mut SendStream,
         is_damaged: &mut bool,
     ) -> anyhow::Result<()> {
-        let (mut lane, mut previous) = ([0], Vec::new());
-        source.read_exact(&mut lane).await?;
-        sink.write_all(&lane).await?;
+        let (mut traffic_class, mut previous) = ([0], Vec::new());
+        source.read_exact(&mut traffic_class).await?;
+        sink.write_all(&traffic_class).await?;
         loop {
             let mut message = vec![0; HEADER_SIZE];
             source.read_exact(&mut message).await?;
             message.resize(HEADER_SIZE + read_body_size(&message), 0);
             source.read_exact(&mut message[HEADER_SIZE..]).await?;
-            let bytes = self.pass_message(lane[0], message, &mut previous);
+            let bytes = self.pass_message(traffic_class[0], message, &mut previous);
             *is_damaged |= bytes != previous;
             sink.write_all(&bytes).await?;
         }
     }
 
-    fn pass_message(&self, lane: u8, message: Vec<u8>, previous: &mut Vec<u8>) -> Vec<u8> {
+    fn pass_message(&self, traffic_class: u8, message: Vec<u8>, previous: &mut Vec<u8>) -> Vec<u8> {
         let mut state = self.lock_state();
-        let damage = state.pending_damage.filter(|&(other, _)| other as u8 == lane);
+        let damage = state.pending_damage.filter(|&(other, _)| other as u8 == traffic_class);
         let damaged = damage.and_then(|(_, damage)| damage.apply_to(&message, previous));
         state.pending_damage.take_if(|_| damaged.is_some());
         previous.clone_from(&message);

@@ -71,7 +71,9 @@ fn expired_intermediate_fails_a_chain_only_if_its_path_needs_it() {
     fs::write(&config.client_key, leaf_key.serialize_pem()).unwrap();
     let load_chain = |chain: String| {
         fs::write(&config.client_certificate, chain).unwrap();
-        Connector::new(config, ClientOptions::default()).map(drop).map_err(|it| it.to_string())
+        Connector::new(config, ClientOptions::default())
+            .map(drop)
+            .map_err(|error| error.to_string())
     };
 
     assert_eq!(load_chain(format!("{leaf}{expired}{valid}")), Ok(()));
@@ -93,7 +95,7 @@ fn clients_wait_while_each_host_name_leads_to_another_replica() {
     }
     let arguments = format!("append record --timeout-ms {}", 2 * TIMEOUT.as_millis());
     let mut command =
-        cluster.build_misconfigured_command(&arguments, |it| it.clone_from(&moved_config));
+        cluster.build_misconfigured_command(&arguments, |config| config.clone_from(&moved_config));
     let mut writer = command.stdout(Stdio::null()).spawn().unwrap();
 
     let (runtime, connect_timeout) =
@@ -142,7 +144,7 @@ fn replica_whose_name_maps_to_a_loopback_address_is_reachable_at_another_one() {
     // Other tests use the configured port on other loopback addresses.
     let port = UdpSocket::bind("0.0.0.0:0").unwrap().local_addr().unwrap().port();
     // This host name resolves to 127.0.1.1 without DNS.
-    cluster.edit_config(|it| it.replicas[0].address = format!("0x7f000101:{port}"));
+    cluster.edit_config(|config| config.replicas[0].address = format!("0x7f000101:{port}"));
     let _processes = cluster.start_replicas();
     let mut command = cluster.build_misconfigured_command("append record", |config| {
         config.replicas[0].address = format!("127.0.0.1:{port}");

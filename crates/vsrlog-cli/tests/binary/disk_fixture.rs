@@ -12,7 +12,7 @@ impl TestCluster {
     pub(crate) fn create_on_small_disks(sizes_mib: &[u64]) -> (Self, Vec<SmallFileSystem>) {
         let mut cluster = Self::create(sizes_mib.len());
         let disks: Vec<_> =
-            sizes_mib.iter().map(|&it| SmallFileSystem::mount(it).unwrap()).collect();
+            sizes_mib.iter().map(|&size_mib| SmallFileSystem::mount(size_mib).unwrap()).collect();
         cluster.edit_config(|config| {
             let runtime_directory = config.storage.runtime_directory.clone();
             config.storage = Default::default();
@@ -33,6 +33,6 @@ impl TestCluster {
     pub(crate) fn find_full_replica(&self) -> Option<usize> {
         let status = self.get_status();
         let mut replicas = status["replicas"].as_array()?.iter();
-        replicas.position(|it| it["status"]["wait_reason"]["kind"] == "disk_full")
+        replicas.position(|value| value["status"]["wait_reason"]["kind"] == "disk_full")
     }
 }

@@ -184,7 +184,7 @@ impl TestCluster {
             let status = self.get_status();
             let mut replicas = status["replicas"].as_array()?.iter();
             replicas
-                .all(|it| it["status"]["checkpoint"]["head"]["op"].as_u64() > Some(op))
+                .all(|value| value["status"]["checkpoint"]["head"]["op"].as_u64() > Some(op))
                 .then_some(())
         });
     }

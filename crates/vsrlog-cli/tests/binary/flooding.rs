@@ -16,7 +16,9 @@ impl Flooder {
     /// Returns once the replica has handled everything that was sent before.
     fn wait_until_handled(&self) {
         self.send_payload(STATUS_QUERY);
-        self.wait_for(|it| matches!(it, Received::Message(Payload::StatusReply(..))).then_some(()));
+        self.wait_for(|received| {
+            matches!(received, Received::Message(Payload::StatusReply(..))).then_some(())
+        });
     }
 
     fn wait_for_reply(&self) -> OpNumber {
@@ -55,8 +57,9 @@ async fn client_is_served_beside_floods_and_one_that_never_reads_is_disconnected
         round_count += 1;
         assert!(round_count < 100_000, "the client that never reads is still connected");
     }
-    non_reader
-        .wait_for(|it| matches!(it, Received::Event(ClientEvent::Disconnected(..))).then_some(()));
+    non_reader.wait_for(|received| {
+        matches!(received, Received::Event(ClientEvent::Disconnected(..))).then_some(())
+    });
     client.submit("request").await.unwrap();
     processes.check_for_exit().unwrap();
 }

@@ -75,7 +75,7 @@ fn full_cluster_restarts_changes_its_view_and_is_freed_by_a_trim() {
     cluster.run_client("retention --max-mib 1000");
     let status = cluster.get_status();
     let mut replicas = status["replicas"].as_array().unwrap().iter();
-    let primary = replicas.position(|it| it["status"]["role"] == "primary").unwrap();
+    let primary = replicas.position(|value| value["status"]["role"] == "primary").unwrap();
     let process_id = processes.get_process_id(primary).unwrap();
     send_signal(process_id, Signal::STOP);
     let middle_op = status["commit"].as_u64().unwrap() / 2;

@@ -24,7 +24,8 @@ fn spawn_command(mut command: Command) -> Child {
 /// Returns the standard output of `child`, or its standard error if it fails.
 fn wait_for_result(child: Child) -> Result<String, String> {
     let output = child.wait_with_output().unwrap();
-    let [stdout, stderr] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    let [stdout, stderr] =
+        [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
     if output.status.success() { Ok(stdout) } else { Err(stderr) }
 }
 
@@ -152,7 +153,7 @@ fn voters_without_the_whole_history_allow_no_stop_and_no_removal() {
     let _processes = cluster.start_replicas();
     wait_until("the voters report the missing history", || {
         let histories = cluster.list_history_statuses();
-        histories[..3].iter().all(|it| it["missing_bytes"].as_u64() > Some(0)).then_some(())
+        histories[..3].iter().all(|value| value["missing_bytes"].as_u64() > Some(0)).then_some(())
     });
 
     assert_eq!(cluster.get_status()["stoppable_voter_count"], 0);
@@ -199,7 +200,7 @@ fn list_configured_ids(config: &Config) -> Vec<u8> {
 }
 
 /// Lists the replicas that have answered in `report`, the output of `status --json`.
-fn list_answering_ids(report: &Value) -> Vec<u64> {
+fn list_responding_ids(report: &Value) -> Vec<u64> {
     let replicas = report["replicas"].as_array().unwrap().iter();
     replicas.filter_map(|replica| replica["status"]["id"].as_u64()).collect()
 }
@@ -210,7 +211,7 @@ fn primary_without_a_quorum_confirms_no_command() {
     cluster.edit_config(|config| config.protocol.suspicion_timeout_ms = 10_000);
     let processes = cluster.start_replicas();
     let primary = cluster.wait_until_ready(&processes, 3);
-    (0..3).filter(|&it| it != primary).for_each(|backup| processes.set_paused(backup, true));
+    (0..3).filter(|&index| index != primary).for_each(|backup| processes.set_paused(backup, true));
     // The primary cannot rule out that the others have added this replica in a later view.
     cluster.edit_config(|config| {
         config.replicas.push(config.replicas[0].clone());
@@ -235,7 +236,8 @@ async fn change_that_times_out_reports_no_effect_only_if_it_has_none() {
         let result = operator.with_timeout(timeout).set_rollback_tolerance(1).await;
         // This request follows a pending change in the log.
         operator.submit("").await.unwrap();
-        if let Some(error) = result.err().filter(|it| it.get_execution() == Execution::NotExecuted)
+        if let Some(error) =
+            result.err().filter(|error| error.get_execution() == Execution::NotExecuted)
         {
             assert_eq!(operator.get_membership().await.unwrap(), previous, "{error}");
         }
@@ -325,7 +327,7 @@ fn status_ignores_the_membership_of_an_outdated_member() {
     for _ in 0..40 {
         let child = spawn_command(cluster.build_client_command("status --json"));
         let report = serde_json::from_slice(&child.wait_with_output().unwrap().stdout).unwrap();
-        assert_eq!(list_answering_ids(&report), [2, 3, 4], "{report}");
+        assert_eq!(list_responding_ids(&report), [2, 3, 4], "{report}");
     }
 }
 
@@ -339,7 +341,7 @@ fn status_watch_follows_the_replacement_of_all_configured_replicas() {
         wait_until("the replica is in a report", || {
             let report: Value = serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
             let is_current = report["commit"].as_u64() >= Some(min_commit);
-            (is_current && list_answering_ids(&report) == [replica]).then_some(())
+            (is_current && list_responding_ids(&report) == [replica]).then_some(())
         })
     };
     wait_for_report(0, 0);

@@ -20,8 +20,8 @@ fn fetch_path(address: &str, path: &str) -> Option<(u16, String)> {
 pub(crate) fn wait_for_response(address: &str, path: &str, code: u16, expected: &str) -> String {
     wait_until(&format!("{path} of {address} has {expected:?}"), || {
         fetch_path(address, path)
-            .filter(|it| it.0 == code && it.1.contains(expected))
-            .map(|it| it.1)
+            .filter(|(actual_code, body)| *actual_code == code && body.contains(expected))
+            .map(|(_, body)| body)
     })
 }
 
@@ -63,7 +63,7 @@ fn status_and_endpoints_follow_the_loss_of_a_quorum() {
             let (status, table) = (cluster.get_status(), cluster.build_command("status").output());
             let replicas = status["replicas"].as_array()?.iter();
             (status["stoppable_voter_count"] == expected_count
-                && replicas.filter(|it| it["is_ready"] == true).count() == expected_count + 2
+                && replicas.filter(|value| value["is_ready"] == true).count() == expected_count + 2
                 && String::from_utf8_lossy(&table.unwrap().stdout).contains(expected_line))
             .then_some(())
         });
@@ -113,7 +113,7 @@ fn health_check_is_answered_before_the_idle_connections_that_preceded_it_time_ou
     let count_open = |streams: &[TcpStream]| {
         let is_open = |stream: &&TcpStream| {
             stream.set_nonblocking(true).unwrap();
-            stream.peek(&mut [0]).is_err_and(|it| it.kind() == std::io::ErrorKind::WouldBlock)
+            stream.peek(&mut [0]).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
         };
         streams.iter().filter(is_open).count()
     };

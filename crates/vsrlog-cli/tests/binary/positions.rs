@@ -41,13 +41,13 @@ fn lost_position_fails_and_kept_position_continues_after_several_restores() {
     let lost_op = original.append_record("lost");
 
     let (first, _processes) = start_restored(&backup, &[format!("--to-op={}", ops[1])]);
-    let parting = format!("the histories part after op {};", ops[1]);
-    first.expect_lost_position(&format!("{lost_op}.1"), &parting);
+    let expected_message = format!("the histories part after op {};", ops[1]);
+    first.expect_lost_position(&format!("{lost_op}.1"), &expected_message);
     let new_op = first.append_record("c");
     assert!(new_op < 1 << 53);
     for position in [format!("{lost_op}.1"), format!("{}.1", ops[1] + 1), (ops[1] + 2).to_string()]
     {
-        first.expect_lost_position(&position, &parting);
+        first.expect_lost_position(&position, &expected_message);
     }
     assert_eq!(first.run_client(&format!("tail --from {}.1", ops[0])), "b\nc\n");
     assert_eq!(first.run_client(&format!("tail --from {}.1", ops[1])), "c\n");
@@ -59,7 +59,7 @@ fn lost_position_fails_and_kept_position_continues_after_several_restores() {
     let second_lost_op = first.append_record("lost");
     let (second, _processes) = start_restored(&backup, &[format!("--to-op={new_op}")]);
     second.append_record("d");
-    second.expect_lost_position(&lost_op.to_string(), &parting);
+    second.expect_lost_position(&lost_op.to_string(), &expected_message);
     second.expect_lost_position(&second_lost_op.to_string(), &format!("part after op {new_op};"));
     assert_eq!(second.run_client(&format!("tail --from {}", ops[1])), "b\nc\nd\n");
     assert_eq!(second.run_client(&format!("tail --from {new_op}.1")), "d\n");

@@ -24,7 +24,7 @@ impl Prometheus {
     fn start_server(cluster: &TestCluster) -> Self {
         let directory = cluster.get_directory().join("prometheus");
         fs::create_dir(&directory).unwrap();
-        let targets = Vec::from_iter(cluster.config.replicas.iter().map(|it| &it.address));
+        let targets = Vec::from_iter(cluster.config.replicas.iter().map(|config| &config.address));
         let config = json!({
             "global": { "scrape_interval": "1s", "evaluation_interval": "1s" },
             "rule_files": ["alerts.yml"],
@@ -54,7 +54,8 @@ impl Prometheus {
             let response = self.call_api("query", &format!("query={query}"));
             assert_ne!(response["errorType"], "bad_data", "{query}: {response}");
             let samples = response["data"]["result"].as_array()?.iter();
-            let mut values = samples.filter_map(|it| it["value"][1].as_str()?.parse::<f64>().ok());
+            let mut values =
+                samples.filter_map(|value| value["value"][1].as_str()?.parse::<f64>().ok());
             values.find(|value| value.is_finite())
         });
     }
@@ -81,7 +82,8 @@ fn alerts_and_dashboard_work_on_prometheus() {
     let prometheus = Prometheus::start_server(&cluster);
     let add_load = || drop(cluster.run_client(&format!("read {}", cluster.append_record("a"))));
 
-    let words = ALERT_RULES.split(|it: char| !it.is_ascii_lowercase() && it != '_');
+    let words =
+        ALERT_RULES.split(|character: char| !character.is_ascii_lowercase() && character != '_');
     for metric in BTreeSet::from_iter(words.filter(|word| word.starts_with("vsrlog_"))) {
         prometheus.wait_for_value(&format!("count({metric})"), || ());
     }

@@ -21,7 +21,8 @@ pub(crate) enum Layout {
 /// Returns, for each release, a stopped cluster with the data that its `program` wrote.
 pub(crate) fn extract_releases(program: &str, layout: Layout) -> impl Iterator<Item = TestCluster> {
     let entries = std::fs::read_dir(FIXTURE_DIRECTORY).unwrap();
-    let releases: Vec<_> = entries.map(|it| it.unwrap().path()).filter(|it| it.is_dir()).collect();
+    let releases: Vec<_> =
+        entries.map(|result| result.unwrap().path()).filter(|path| path.is_dir()).collect();
     assert!(releases.len() >= 2, "{FIXTURE_DIRECTORY} has only {releases:?}");
     releases.into_iter().map(move |release| match layout {
         Layout::Killed => extract_cluster(&release.join(format!("{program}-killed.tar.xz")), 3),

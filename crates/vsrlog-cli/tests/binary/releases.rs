@@ -20,7 +20,10 @@ fn check_plain_logs(layout: Layout) {
                 let output = cluster.run_client(&format!("tail --json --replica {replica}"));
                 let records = parse_records(&output);
                 assert_eq!(records.len(), expected.len(), "replica {replica}");
-                records.iter().zip(&expected).for_each(|(it, expected)| assert_eq!(it, expected));
+                records
+                    .iter()
+                    .zip(&expected)
+                    .for_each(|(value, expected)| assert_eq!(value, expected));
             }
         };
         cluster.check_directories_and_backup(check_records);

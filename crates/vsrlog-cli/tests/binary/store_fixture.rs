@@ -147,7 +147,8 @@ impl TestStore {
             return result;
         }
         // Each object becomes a FIFO, and opening that blocks until it has a writer.
-        let objects: Vec<_> = self.list_objects("").into_keys().map(|it| path.join(it)).collect();
+        let objects: Vec<_> =
+            self.list_objects("").into_keys().map(|name| path.join(name)).collect();
         let get_path =
             |kind: &str, index: usize| self.directory.path().join(format!("{kind}{index}"));
         for (index, object) in objects.iter().enumerate() {
@@ -191,8 +192,8 @@ async fn relay_connection(
     };
     tokio::select! {
         biased;
-        _ = availability.wait_for(|it| *it != Availability::Up) => {}
+        _ = availability.wait_for(|availability| *availability != Availability::Up) => {}
         _ = forward => return,
     }
-    let _ = availability.wait_for(|it| *it != Availability::Hung).await;
+    let _ = availability.wait_for(|availability| *availability != Availability::Hung).await;
 }

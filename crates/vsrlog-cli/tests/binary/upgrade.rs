@@ -74,9 +74,10 @@ fn forced_cluster_without_space_for_the_migration_is_refused_although_its_source
     let state_machine = Some(StateMachineName::new(PlainLog::get_name()));
     let options = StorageOptions { state_machine, ..Default::default() };
     Storage::open(Arc::new(FileDisk::open(&source).unwrap()), &identity, &options).unwrap();
-    let survivors = Survivors::read_directories(&cluster.config, &[source]).unwrap();
-    let locations = survivors.list_locations();
-    let config = survivors.create_cluster(disk.get_path().join("forced"), &locations).unwrap();
+    let source_directories = Survivors::read_directories(&cluster.config, &[source]).unwrap();
+    let locations = source_directories.list_locations();
+    let config =
+        source_directories.create_cluster(disk.get_path().join("forced"), &locations).unwrap();
     disk.fill().unwrap();
     let start_replica =
         || Replica::start(&config, ReplicaId(0), Default::default(), PlainLog::default());

@@ -85,7 +85,7 @@ impl Fixture {
         wait_until("each replica has a checkpoint", || {
             self.cluster
                 .iter_replicas()
-                .all(|(_, it)| it.get_status().checkpoint.head.op > self.last_op)
+                .all(|(_, replica)| replica.get_status().checkpoint.head.op > self.last_op)
         });
     }
 
@@ -140,7 +140,12 @@ fn requests_execute_once_across_crashes_of_all_replicas() {
         (0..3).for_each(|replica| fixture.check_replica(replica));
         fixture.run_round();
     }
-    assert!(fixture.cluster.iter_replicas().all(|(_, it)| it.get_status().transfer_count == 0));
+    assert!(
+        fixture
+            .cluster
+            .iter_replicas()
+            .all(|(_, replica)| replica.get_status().transfer_count == 0)
+    );
 }
 
 #[test]
@@ -238,18 +243,23 @@ fn backups_and_a_forced_cluster_have_the_whole_state() {
     fixture.cluster.stop_all_replicas().unwrap();
     let mut state_machine = Stored::<Map>::default();
     let (location, options) = (directory.join("stopped"), BackupOptions::default());
-    create_backup_with_store(&config, &data_directories[0], location, &options, |it| {
-        Stored::<Map>::default().restore(it)
+    create_backup_with_store(&config, &data_directories[0], location, &options, |checkpoint| {
+        Stored::<Map>::default().restore(checkpoint)
     })
     .unwrap();
     check_backup(&fixture, "stopped");
 
-    let survivors = Survivors::read_directories_with_stores(&config, &data_directories, |it| {
-        state_machine.restore(it)
-    })
-    .unwrap();
-    assert!(survivors.get_survivors().iter().all(|it| it.restorable_head.is_some()));
-    fixture.check_new_cluster(|path, locations| survivors.create_cluster(path, locations).unwrap());
+    let source_directories =
+        Survivors::read_directories_with_stores(&config, &data_directories, |checkpoint| {
+            state_machine.restore(checkpoint)
+        })
+        .unwrap();
+    assert!(
+        source_directories.get_survivors().iter().all(|source| source.restorable_head.is_some())
+    );
+    fixture.check_new_cluster(|path, locations| {
+        source_directories.create_cluster(path, locations).unwrap()
+    });
 }
 
 #[test]

@@ -234,8 +234,8 @@ impl Coalescer {
             let session_limit = shared.client.owner.driver.find_max_request_bytes();
             OpenBatch {
                 max_bytes: session_limit
-                    .filter(|&it| it < max_bytes)
-                    .map_or(max_bytes, |it| it / 2),
+                    .filter(|&limit| limit < max_bytes)
+                    .map_or(max_bytes, |limit| limit / 2),
                 request,
                 header_size: header.len(),
                 item_count: 0,

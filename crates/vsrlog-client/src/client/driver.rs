@@ -30,7 +30,7 @@ use super::runtime::ClientRuntime;
 use super::{ClientError, Connector};
 use crate::clock::BootClock;
 use crate::peer_addresses::PeerAddresses;
-use crate::random::draw_unique_number;
+use crate::random::generate_unique_number;
 
 /// After one replica has proved incompatible, the time that the others get to accept the client.
 const INCOMPATIBILITY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -130,7 +130,7 @@ impl Driver {
             clock.read_monotonic(),
             initial_membership,
             options.limits.clone(),
-            RandomSource::new(draw_unique_number),
+            RandomSource::new(generate_unique_number),
             connector.topology.clone(),
         );
         let driver = Arc::new(Self {
@@ -304,7 +304,7 @@ impl Driver {
     ) -> ClientError {
         let mut state = self.lock_state();
         if let Some(error) =
-            state.required_names.remove(&id).and_then(|it| state.find_name_conflict(it))
+            state.required_names.remove(&id).and_then(|name| state.find_name_conflict(name))
         {
             return error;
         }
@@ -350,7 +350,7 @@ impl Driver {
                         .lock_state()
                         .peers
                         .iter_addresses()
-                        .flat_map(|it| it.1)
+                        .flat_map(|(_, addresses)| addresses)
                         .copied()
                         .collect();
                     return Err(ClientError::Unreachable { timeout, addresses });
@@ -458,7 +458,7 @@ impl Driver {
                 is_close_delivered |=
                     matches!(message.payload, Payload::StatusReply(CLOSE_QUERY, _));
                 may_change_peers |= match message.payload {
-                    Payload::MembershipNotice(..) => true,
+                    Payload::MembershipNotification(..) => true,
                     Payload::Reply(..) => !std::mem::replace(&mut state.has_reply, true),
                     _ => false,
                 };
@@ -538,8 +538,11 @@ impl State {
             && let required = self.core.find_required_replicas()
             && self.required.replace(required) != Some(required)
         {
-            let addresses: BTreeMap<_, _> =
-                self.peers.iter_addresses().map(|(id, it)| (id, it.to_vec())).collect();
+            let addresses: BTreeMap<_, _> = self
+                .peers
+                .iter_addresses()
+                .map(|(id, addresses)| (id, addresses.to_vec()))
+                .collect();
             let replicas = required.unwrap_or_else(|| addresses.keys().copied().collect());
             let previous = std::mem::replace(&mut self.dialed, replicas);
             for replica in ReplicaSet(previous.0 ^ replicas.0).iter() {

@@ -7,21 +7,21 @@ use bytes::Bytes;
 use vsrlog_core::client::Reply;
 use vsrlog_core::types::{OpNumber, ReplicaId};
 
-use super::poller::{Poller, Question, TimeLimit};
+use super::poller::{PollTarget, Poller, TimeLimit};
 use super::{Client, ClientError};
 
 /// A read that [`Client::start_long_poll`] has started.
 #[must_use = "dropping a long poll cancels it"]
 pub struct LongPoll {
     poller: Poller,
-    question: Question,
+    poll_target: PollTarget,
 }
 
 impl LongPoll {
     /// Waits for the reply, without a limit while the log is idle. After a timeout or a cancellation, the
     /// next call continues the same read.
     pub async fn receive_reply(&mut self) -> Result<Reply, ClientError> {
-        poll_fn(|context| self.poller.poll_reply(context, &self.question)).await
+        poll_fn(|context| self.poller.poll_reply(context, &self.poll_target)).await
     }
 
     /// Returns the argument of [`RollbackCheck::accept_reply`](super::RollbackCheck::accept_reply) for that reply.
@@ -39,10 +39,10 @@ impl Client {
         min_op: OpNumber,
         query: impl Into<Bytes>,
     ) -> LongPoll {
-        let question = Question::StaleRead { min_op, query: query.into() };
+        let poll_target = PollTarget::StaleRead { min_op, query: query.into() };
         let mut poller = Poller::new(self.clone(), replica, TimeLimit::Silence);
-        poller.start_attempt(&question);
-        LongPoll { poller, question }
+        poller.start_attempt(&poll_target);
+        LongPoll { poller, poll_target }
     }
 }
 

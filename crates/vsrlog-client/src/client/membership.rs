@@ -141,7 +141,9 @@ impl Client {
         };
         if current.find_rollback_tolerance() != Some(tolerance) {
             // The primary notices a stopped member only after a timeout, and may reach one that this client cannot.
-            let check = |it| current.check_next_tolerance_copies(tolerance.into(), previous, it);
+            let check = |replicas| {
+                current.check_next_tolerance_copies(tolerance.into(), previous, replicas)
+            };
             self.wait_for_members(&current, deadline, |_, _| true, check).await?;
         }
         let membership = self
@@ -284,8 +286,9 @@ impl Client {
             }
             if !is_temporary(&error) {
                 // A permanent refusal applies to every attempt in its epoch.
-                pending_epoch
-                    .take_if(|it| *it == epoch && matches!(error, ClientError::Operator(_)));
+                pending_epoch.take_if(|pending| {
+                    *pending == epoch && matches!(error, ClientError::Operator(_))
+                });
                 break error;
             } else if Instant::now() >= deadline {
                 break error;

@@ -39,7 +39,7 @@ use self::driver::{CallKind, Driver};
 pub use self::error::ClientError;
 pub use self::local_link::LocalLink;
 pub use self::long_poll::LongPoll;
-pub(crate) use self::poller::Question;
+pub(crate) use self::poller::PollTarget;
 use self::poller::{Poller, TimeLimit};
 pub use self::rollback_check::RollbackCheck;
 use self::runtime::ClientRuntime;
@@ -212,10 +212,10 @@ impl Client {
         min_op: OpNumber,
         query: Q,
     ) -> impl Future<Output = Result<Reply, ClientError>> + Send + use<Q> {
-        let question = Question::StaleRead { min_op, query: query.into() };
+        let poll_target = PollTarget::StaleRead { min_op, query: query.into() };
         let mut poller = Poller::new(self.clone(), replica, TimeLimit::Reply);
-        poller.start_attempt(&question);
-        std::future::poll_fn(move |context| poller.poll_reply(context, &question))
+        poller.start_attempt(&poll_target);
+        std::future::poll_fn(move |context| poller.poll_reply(context, &poll_target))
     }
 
     /// Returns the committed requests of all clients from `from` on, which is an op or a

@@ -52,13 +52,14 @@ impl Client {
         view: View,
         successor: Option<ReplicaId>,
     ) -> Result<ReplicaId, ClientError> {
-        let actual = match self.poll_status(|it| it.view > view && is_serving(it)).await? {
-            Ok(status) => status.primary,
-            Err(status) if is_serving(&status) => {
-                return Err(ClientError::NoNewView { view, timeout: VIEW_TIMEOUT });
-            }
-            Err(status) => return Err(describe_outage(&status)),
-        };
+        let actual =
+            match self.poll_status(|status| status.view > view && is_serving(status)).await? {
+                Ok(status) => status.primary,
+                Err(status) if is_serving(&status) => {
+                    return Err(ClientError::NoNewView { view, timeout: VIEW_TIMEOUT });
+                }
+                Err(status) => return Err(describe_outage(&status)),
+            };
         match successor {
             Some(expected) if expected != actual => {
                 Err(ClientError::OtherPrimary { expected, actual })
@@ -94,11 +95,11 @@ impl Client {
                 Err(error) => return Err(error),
             };
             *is_accepted = true;
-            let is_done = |it: &ReplicaStatus| {
-                (it.id, it.view, it.role) == (primary, view, Role::Primary)
-                    && !it.clock.is_resetting
+            let is_done = |status: &ReplicaStatus| {
+                (status.id, status.view, status.role) == (primary, view, Role::Primary)
+                    && !status.clock.is_resetting
             };
-            match self.poll_status(|it| is_done(it) || it.view > view).await? {
+            match self.poll_status(|status| is_done(status) || status.view > view).await? {
                 Ok(status) if is_done(&status) => return Ok(status.head.timestamp),
                 Ok(_) if Instant::now() < deadline => {}
                 Ok(status) | Err(status) => return Err(describe_outage(&status)),
@@ -182,8 +183,9 @@ impl Client {
             let Ok(status) = result else { continue };
             queries.push(query_status(status.id, true));
             statuses.insert(status.id, status);
-            let primary = (statuses.values())
-                .find(|it| is_serving(it) && it.is_confirmed_primary(statuses.values()));
+            let primary = (statuses.values()).find(|status| {
+                is_serving(status) && status.is_confirmed_primary(statuses.values())
+            });
             if primary.is_some() {
                 return primary.cloned();
             }

@@ -59,7 +59,8 @@ impl PollRouter {
     ) -> Option<ReplicaId> {
         let (state, now) = (self.lock_state(), Instant::now());
         cluster.members.iter().min_by_key(|&replica| {
-            let is_avoided = state.avoidance_end_times.get(&replica).is_some_and(|&it| now < it);
+            let is_avoided =
+                state.avoidance_end_times.get(&replica).is_some_and(|&time| now < time);
             let is_remote = Some(replica) != cluster.local_replica;
             (
                 !cluster.reachable.contains(replica),
@@ -108,14 +109,17 @@ impl PollRouter {
         op: OpNumber,
     ) -> Option<Instant> {
         (self.lock_state().idle_reports.iter())
-            .filter(|&(&sender, report)| replica.is_none_or(|it| it == sender) && report.1 <= op)
+            .filter(|&(&sender, report)| {
+                replica.is_none_or(|replica| replica == sender) && report.1 <= op
+            })
             .map(|(_, report)| report.0)
             .max()
     }
 
     pub(super) fn record_slow_transfer(&self, replica: ReplicaId) {
         let (mut state, now) = (self.lock_state(), Instant::now());
-        if state.transfer_switch_time.is_none_or(|it| now - it >= MIN_TRANSFER_SWITCH_INTERVAL) {
+        if state.transfer_switch_time.is_none_or(|time| now - time >= MIN_TRANSFER_SWITCH_INTERVAL)
+        {
             state.transfer_switch_time = Some(now);
             state.avoidance_end_times.insert(replica, now + MAX_AVOIDANCE_DURATION);
         }

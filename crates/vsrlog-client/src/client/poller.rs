@@ -34,13 +34,13 @@ const MIN_BACKOFF: Duration = Duration::from_millis(5);
 
 /// What a poll asks for.
 #[derive(Clone, Debug)]
-pub(crate) enum Question {
+pub(crate) enum PollTarget {
     StaleRead { min_op: OpNumber, query: Bytes },
     Entries { first_op: OpNumber },
     CheckOp { op: OpNumber },
 }
 
-impl Question {
+impl PollTarget {
     fn get_op(&self) -> OpNumber {
         let (Self::StaleRead { min_op: op, .. }
         | Self::Entries { first_op: op }
@@ -134,8 +134,8 @@ impl Poller {
         &self.client.owner.driver
     }
 
-    /// Sends `question`, unless it has been sent.
-    pub(super) fn start_attempt(&mut self, question: &Question) {
+    /// Sends `poll_target`, unless it has been sent.
+    pub(super) fn start_attempt(&mut self, poll_target: &PollTarget) {
         let driver = self.get_driver();
         if self.exchange.next_attempt_time.is_some() || driver.process.is_inherited() {
             return;
@@ -145,27 +145,27 @@ impl Poller {
         let preferred = self.last_replica.or(cluster.local_replica).unwrap_or(cluster.entry_point);
         let replica = (self.pinned_replica)
             .or_else(|| driver.poll_router.select_first_replica(&cluster, preferred));
-        self.ask_replica(replica.unwrap_or(preferred), question);
+        self.ask_replica(replica.unwrap_or(preferred), poll_target);
     }
 
-    /// Polls for the reply to `question`, which must stay the same until the result is other than a timeout.
+    /// Polls for the reply to `poll_target`, which must stay the same until the result is other than a timeout.
     /// After a timeout, the next call continues the attempts.
     pub(super) fn poll_reply(
         &mut self,
         context: &mut Context<'_>,
-        question: &Question,
+        poll_target: &PollTarget,
     ) -> Poll<Result<Reply, ClientError>> {
         self.get_driver().process.check_process(Execution::NotExecuted)?;
         self.resume_wait();
-        self.start_attempt(question);
+        self.start_attempt(poll_target);
         let result = loop {
             if let Some((replica, result)) = self.poll_attempts(context) {
-                match self.handle_result(replica, result, question) {
+                match self.handle_result(replica, result, poll_target) {
                     Some(result) => break result,
                     None => continue,
                 }
             }
-            match self.advance_attempts(question) {
+            match self.advance_attempts(poll_target) {
                 Ok(Some(wake_time)) => ready!(self.poll_timer(context, wake_time))?,
                 Ok(None) => {}
                 Err(error) => break Err(error),
@@ -218,14 +218,14 @@ impl Poller {
         Poll::Ready(result.map_err(|_| CallError::Closed { execution: Execution::NotExecuted }))
     }
 
-    fn ask_replica(&mut self, replica: ReplicaId, question: &Question) {
+    fn ask_replica(&mut self, replica: ReplicaId, poll_target: &PollTarget) {
         let (start_time, timeout) = (Instant::now(), self.client.timeout);
         // Silence of several replicas suggests a slow link. The limit leaves time for the other replicas.
         let attempt_timeout = (self.get_driver().poll_router.get_attempt_timeout())
             .saturating_mul(1 + self.exchange.attempts.len() as u32)
             .min(MIN_ATTEMPT_TIMEOUT.max(timeout / 4));
         let job_timeout = timeout.saturating_sub(self.get_wait_duration()) / 2;
-        let call = question.start_call(&self.client, replica, self.time_limit);
+        let call = poll_target.start_call(&self.client, replica, self.time_limit);
         self.exchange.attempts.insert(replica, Attempt { call, start_time, job_timeout });
         self.exchange.next_attempt_time = Some(start_time + attempt_timeout);
         self.last_replica = Some(replica);
@@ -236,13 +236,14 @@ impl Poller {
         &mut self,
         replica: ReplicaId,
         result: Result<Reply, ClientError>,
-        question: &Question,
+        poll_target: &PollTarget,
     ) -> Option<Result<Reply, ClientError>> {
         let (driver, now) = (&self.client.owner.driver, Instant::now());
         let Exchange { attempts, next_attempt_time, backoff, wait } = &mut self.exchange;
         let is_last_attempt = self.last_replica == Some(replica);
-        let is_overdue =
-            attempts.remove(&replica).is_some_and(|it| now - it.start_time >= MIN_ATTEMPT_TIMEOUT);
+        let is_overdue = attempts
+            .remove(&replica)
+            .is_some_and(|attempt| now - attempt.start_time >= MIN_ATTEMPT_TIMEOUT);
         if let Err(ClientError::Call(CallError::Timeout { last_rejection, .. })) = result {
             wait.last_rejection = last_rejection;
         }
@@ -256,11 +257,11 @@ impl Poller {
                 last_rejection: Some(RejectionReason::OpNotReached),
                 ..
             })) => {
-                if question.get_op() <= driver.get_cluster_state().committed_op {
+                if poll_target.get_op() <= driver.get_cluster_state().committed_op {
                     driver.poll_router.record_failure(replica, POLL_DURATION);
                 } else if self.time_limit == TimeLimit::Silence && wait.trimmed.is_empty() {
                     *wait = WaitState { start_time: Some(now), ..WaitState::default() };
-                    driver.poll_router.record_idle_log(replica, question.get_op());
+                    driver.poll_router.record_idle_log(replica, poll_target.get_op());
                 }
                 Duration::ZERO
             }
@@ -291,19 +292,22 @@ impl Poller {
     }
 
     /// Starts the attempts that are due. If there are none, it returns when to check again.
-    fn advance_attempts(&mut self, question: &Question) -> Result<Option<Instant>, ClientError> {
+    fn advance_attempts(
+        &mut self,
+        poll_target: &PollTarget,
+    ) -> Result<Option<Instant>, ClientError> {
         let target = self.pinned_replica.map_or(ReadTarget::Any, ReadTarget::Replica);
         if let Some(error) = self.get_driver().find_incompatibility(CallKind::Read(target)) {
             return Err(error);
         }
         let (cluster, now) = (self.get_driver().get_cluster_state(), Instant::now());
         // The attempts may wait in the client's queue behind those of other idle subscriptions.
-        if self.may_be_idle(&cluster, question) {
+        if self.may_be_idle(&cluster, poll_target) {
             let router = &self.get_driver().poll_router;
-            let idle_time = router.find_idle_time(self.pinned_replica, question.get_op());
+            let idle_time = router.find_idle_time(self.pinned_replica, poll_target.get_op());
             self.exchange.wait.start_time = self.exchange.wait.start_time.max(idle_time);
         }
-        let remaining_time = self.get_remaining_time(&cluster, question);
+        let remaining_time = self.get_remaining_time(&cluster, poll_target);
         let (progress, is_reply_expected) = self.check_progress();
         let mut wake_time = now + remaining_time.min(CHECK_INTERVAL);
 
@@ -313,7 +317,7 @@ impl Poller {
             if remaining_time <= refresh_timeout
                 || cluster.members.iter().all(|replica| trimmed.contains_key(&replica))
             {
-                return self.refresh_trimmed_ops(question, wake_time, remaining_time.is_zero());
+                return self.refresh_trimmed_ops(poll_target, wake_time, remaining_time.is_zero());
             }
             wake_time = now + (remaining_time - refresh_timeout).min(CHECK_INTERVAL);
         }
@@ -330,7 +334,7 @@ impl Poller {
                 return Ok(Some(wake_time.min(now + PROGRESS_CHECK_INTERVAL)));
             }
             Some(replica) => {
-                self.ask_replica(replica, question);
+                self.ask_replica(replica, poll_target);
                 if self.pinned_replica.is_none() && !cluster.recommended.contains(replica) {
                     self.exchange.next_attempt_time = Some(now + UNRECOMMENDED_ATTEMPT_TIMEOUT);
                 }
@@ -345,7 +349,9 @@ impl Poller {
     fn check_progress(&self) -> (Option<RejectionReason>, bool) {
         let Exchange { attempts, wait, .. } = &self.exchange;
         let (mut progress, mut is_reply_expected) = (None, false);
-        for (&replica, attempt) in attempts.iter().filter(|it| !wait.trimmed.contains_key(it.0)) {
+        for (&replica, attempt) in
+            attempts.iter().filter(|(replica, _)| !wait.trimmed.contains_key(*replica))
+        {
             let (duration, report) = (attempt.start_time.elapsed(), attempt.call.find_progress());
             let router = &self.get_driver().poll_router;
             // The answers in transit may be those of other reads. They did not cause a timeout if a pinned
@@ -382,7 +388,7 @@ impl Poller {
     /// Until then, it returns what [`Self::advance_attempts`] does.
     fn refresh_trimmed_ops(
         &mut self,
-        question: &Question,
+        poll_target: &PollTarget,
         wake_time: Instant,
         is_timed_out: bool,
     ) -> Result<Option<Instant>, ClientError> {
@@ -390,7 +396,7 @@ impl Poller {
         let Some(refresh_time) = wait.refresh_time else {
             wait.refresh_time = Some(Instant::now());
             let replicas: Vec<_> = wait.trimmed.keys().copied().collect();
-            replicas.into_iter().for_each(|replica| self.ask_replica(replica, question));
+            replicas.into_iter().for_each(|replica| self.ask_replica(replica, poll_target));
             return Ok(None);
         };
         let deadline = refresh_time + MIN_ATTEMPT_TIMEOUT;
@@ -418,16 +424,16 @@ impl Poller {
         self.exchange.wait.start_time.map_or(Duration::ZERO, |time| time.elapsed())
     }
 
-    fn may_be_idle(&self, cluster: &ClusterState, question: &Question) -> bool {
+    fn may_be_idle(&self, cluster: &ClusterState, poll_target: &PollTarget) -> bool {
         self.time_limit == TimeLimit::Silence
-            && question.get_op() > cluster.committed_op
+            && poll_target.get_op() > cluster.committed_op
             && self.exchange.wait.trimmed.is_empty()
     }
 
-    fn get_remaining_time(&self, cluster: &ClusterState, question: &Question) -> Duration {
+    fn get_remaining_time(&self, cluster: &ClusterState, poll_target: &PollTarget) -> Duration {
         // However short the timeout is, a replica must have the time to report an idle log.
         let extension =
-            if self.may_be_idle(cluster, question) { POLL_DURATION } else { Duration::ZERO };
+            if self.may_be_idle(cluster, poll_target) { POLL_DURATION } else { Duration::ZERO };
         self.client.timeout.saturating_add(extension).saturating_sub(self.get_wait_duration())
     }
 }
@@ -460,8 +466,8 @@ mod tests {
             execution: Execution::NotExecuted,
             last_rejection: Some(RejectionReason::OpNotReached),
         };
-        let question = Question::Entries { first_op: op };
-        assert!(poller.handle_result(replica, Err(error.into()), &question).is_none());
+        let poll_target = PollTarget::Entries { first_op: op };
+        assert!(poller.handle_result(replica, Err(error.into()), &poll_target).is_none());
         poller.exchange.wait.start_time != start_time
     }
 

@@ -55,8 +55,13 @@ impl RollbackCheck {
         items: impl Iterator<Item = (Position, Timestamp)>,
         end: Position,
     ) -> Result<(), ClientError> {
-        let Some(position) = self.reread_position.filter(|&it| it < end) else { return Ok(()) };
-        let expected = self.timestamp.filter(|_| position == self.start).map(|it| (position, it));
+        let Some(position) = self.reread_position.filter(|&position| position < end) else {
+            return Ok(());
+        };
+        let expected = self
+            .timestamp
+            .filter(|_| position == self.start)
+            .map(|timestamp| (position, timestamp));
         if items.filter(|item| (position..next_position).contains(&item.0)).ne(expected) {
             return Err(ClientError::RolledBack { position });
         }
@@ -112,7 +117,7 @@ mod tests {
 
             let result = [4, 7].into_iter().try_for_each(|end_op| {
                 assert!(check.accept_reply(next, 3));
-                let items = items.iter().filter(|it| it.0 < end_op);
+                let items = items.iter().filter(|(op, _)| *op < end_op);
                 let items = items.map(|&(op, time)| (to_position(op), Timestamp(time)));
                 check.compare_items(next, items, to_position(end_op))
             });

@@ -51,7 +51,8 @@ pub(super) struct ClientRuntime {
 impl ClientRuntime {
     /// Returns the application's runtime, if the caller runs in one.
     pub(super) fn find_current() -> Option<Self> {
-        let handle = Handle::try_current().ok().filter(|it| it.name() != Some(EXECUTOR_NAME))?;
+        let handle =
+            Handle::try_current().ok().filter(|handle| handle.name() != Some(EXECUTOR_NAME))?;
         Some(Self { handle, _stop_sender: None })
     }
 

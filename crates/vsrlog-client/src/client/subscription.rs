@@ -17,7 +17,7 @@ use vsrlog_core::entry::{EntryKind, EntryRange};
 use vsrlog_core::typed::EncodingError;
 use vsrlog_core::types::{OpNumber, ReplicaId, Timestamp};
 
-use super::poller::{Poller, Question, TimeLimit};
+use super::poller::{PollTarget, Poller, TimeLimit};
 use super::{Client, ClientError, RollbackCheck};
 
 /// The position of a record. Positions increase along the log, but are not consecutive.
@@ -79,7 +79,7 @@ pub struct Record {
 #[derive(Clone, Copy)]
 pub(crate) struct Source {
     /// Asks for the records from the op of a position on.
-    pub(crate) create_question: fn(Position) -> Question,
+    pub(crate) create_poll_target: fn(Position) -> PollTarget,
     /// Appends the records in the reply to that question, and returns the last op that it covers.
     pub(crate) decode_reply: fn(Reply, &mut Vec<Record>) -> Result<OpNumber, ClientError>,
     /// Whether a position stays valid when only ops without records are trimmed after it.
@@ -88,7 +88,7 @@ pub(crate) struct Source {
 
 impl Source {
     pub(super) const REQUESTS: Self = Self {
-        create_question: |position| Question::Entries { first_op: position.op },
+        create_poll_target: |position| PollTarget::Entries { first_op: position.op },
         decode_reply: decode_requests,
         skips_trimmed_ops: false,
     };
@@ -189,18 +189,20 @@ impl Subscription {
     fn poll_record(&mut self, context: &mut Context<'_>) -> Poll<Result<Record, ClientError>> {
         ready!(self.poll_buffer(context))?;
         let record = self.buffer.pop_front().expect("it is not empty");
-        let (op, next_position) = (record.position.op, self.buffer.front().map(|it| it.position));
-        self.consumed_position = next_position.filter(|it| it.op == op).unwrap_or((op + 1).into());
+        let (op, next_position) =
+            (record.position.op, self.buffer.front().map(|record| record.position));
+        self.consumed_position =
+            next_position.filter(|position| position.op == op).unwrap_or((op + 1).into());
         Poll::Ready(Ok(record))
     }
 
     /// Is ready when the buffer is not empty.
     fn poll_buffer(&mut self, context: &mut Context<'_>) -> Poll<Result<(), ClientError>> {
-        let Source { create_question, decode_reply, .. } = self.source;
+        let Source { create_poll_target, decode_reply, .. } = self.source;
         while self.buffer.is_empty() {
             let (check, next_position) = (&mut self.rollback_check, self.fetch_position);
             let position = check.get_request_position(next_position);
-            let reply = ready!(self.poller.poll_reply(context, &create_question(position)));
+            let reply = ready!(self.poller.poll_reply(context, &create_poll_target(position)));
             if reply.is_ok()
                 && !check.accept_reply(next_position, self.poller.get_connection_number())
             {
@@ -216,12 +218,13 @@ impl Subscription {
             check.compare_items(next_position, items, end)?;
             self.fetch_position = next_position.max(end);
             self.buffer = records.into();
-            self.buffer.drain(..self.buffer.partition_point(|it| it.position < next_position));
+            self.buffer
+                .drain(..self.buffer.partition_point(|record| record.position < next_position));
             if let Some(record) = self.buffer.back() {
                 check.record_item(record.position, record.timestamp);
             }
             let position = check.get_request_position(self.fetch_position);
-            self.poller.start_attempt(&create_question(position));
+            self.poller.start_attempt(&create_poll_target(position));
         }
         Poll::Ready(Ok(()))
     }
@@ -238,9 +241,9 @@ impl Client {
         position: impl Into<Position>,
     ) -> Result<Position, ClientError> {
         let position = position.into();
-        let question = Question::CheckOp { op: position.op };
+        let poll_target = PollTarget::CheckOp { op: position.op };
         let mut poller = Poller::new(self.clone(), None, TimeLimit::Reply);
-        let result = poll_fn(|context| poller.poll_reply(context, &question)).await;
+        let result = poll_fn(|context| poller.poll_reply(context, &poll_target)).await;
         result.map(|_| position).or_else(|error| position.skip_gap(error))
     }
 }

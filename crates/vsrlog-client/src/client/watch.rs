@@ -148,7 +148,7 @@ impl Watch {
             };
         check.compare_items(
             next_position,
-            events.iter().map(|it| (it.position, it.timestamp)),
+            events.iter().map(|event| (event.position, event.timestamp)),
             end,
         )?;
         events.retain(|event| event.position >= next_position);

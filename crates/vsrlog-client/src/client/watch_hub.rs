@@ -53,7 +53,7 @@ impl State {
     /// Returns the position and the prefix of the next poll. Without a waiter, the task must end.
     fn begin_poll(&mut self) -> Option<(Position, Bytes)> {
         let cursor = self.cursor.take().filter(|_| !self.waiters.is_empty());
-        self.cursor = self.new_waiters.values().map(|it| it.position).chain(cursor).min();
+        self.cursor = self.new_waiters.values().map(|waiter| waiter.position).chain(cursor).min();
         self.waiters.extend(std::mem::take(&mut self.new_waiters));
         let (((first, _), _), ((last, _), _)) =
             self.waiters.first_key_value().zip(self.waiters.last_key_value())?;
@@ -78,7 +78,7 @@ impl State {
                 }
                 let keys = (prefix.clone(), 0)..=(prefix.clone(), u64::MAX);
                 for (_, waiter) in
-                    self.waiters.extract_if(keys, |_, it| it.position <= event.position)
+                    self.waiters.extract_if(keys, |_, waiter| waiter.position <= event.position)
                 {
                     let _ = waiter.sender.send(event.position);
                 }

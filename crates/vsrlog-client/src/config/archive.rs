@@ -30,7 +30,8 @@ impl ArchiveConfig {
 
     /// Returns `url` without credentials, for messages.
     pub fn describe_url(&self) -> String {
-        Location::parse(self.url.as_ref()).map_or_else(|reason| reason, |it| it.to_string())
+        Location::parse(self.url.as_ref())
+            .map_or_else(|reason| reason, |location| location.to_string())
     }
 
     /// Checks both values.

@@ -45,10 +45,12 @@ fn select_address(
     may_use_wildcard: bool,
     is_local: impl Fn(IpAddr) -> bool,
 ) -> SocketAddr {
-    let Some(&address) = addresses.iter().find(|it| is_local(it.ip())) else { return addresses[0] };
+    let Some(&address) = addresses.iter().find(|address| is_local(address.ip())) else {
+        return addresses[0];
+    };
     let is_unambiguous = addresses.len() == 1 && !address.ip().is_loopback();
-    let is_loopback_cluster =
-        !peers.is_empty() && peers.iter().all(|peer| peer.is_some_and(|it| it.ip().is_loopback()));
+    let is_loopback_cluster = !peers.is_empty()
+        && peers.iter().all(|peer| peer.is_some_and(|address| address.ip().is_loopback()));
     let shares_port = |peer: &SocketAddr| peer.port() == address.port() && is_local(peer.ip());
     if !may_use_wildcard
         || is_unambiguous
@@ -71,7 +73,7 @@ mod tests {
     #[test]
     fn wildcard_is_selected_only_for_an_ambiguous_name_that_other_machines_dial() {
         let parse_addresses = |text: &str| {
-            Vec::from_iter(text.split(' ').map(|it| it.parse::<SocketAddr>().unwrap()))
+            Vec::from_iter(text.split(' ').map(|address| address.parse::<SocketAddr>().unwrap()))
         };
         let is_local = |ip: IpAddr| !ip.to_string().starts_with("198.51.100.");
         for (addresses, peers, expected) in [

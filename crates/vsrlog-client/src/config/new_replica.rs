@@ -72,8 +72,9 @@ impl Config {
             && config.iter_replicas().all(|(other_id, other)| other_id == id || other.key != *key);
         // An interrupted call leaves a key with a missing or empty certificate.
         let is_issued = fs::metadata(certificate).is_ok_and(|metadata| metadata.len() > 0);
-        let is_id_reused = (self.replicas.get(index))
-            .is_some_and(|it| it.is_removed || it.address != config.replicas[index].address);
+        let is_id_reused = (self.replicas.get(index)).is_some_and(|existing| {
+            existing.is_removed || existing.address != config.replicas[index].address
+        });
         let can_replace_key = owns_key && config.authority_key.exists();
         if !is_issued
             || can_replace_key && (is_id_reused || config.has_old_authority(certificate)?)
@@ -112,8 +113,12 @@ impl Config {
     /// Returns whether the chain at `path` is not from the newest authority, like that of a replica that was
     /// removed before a rotation.
     fn has_old_authority(&self, path: &Path) -> Result<bool, CertificateError> {
-        let newest = Certificate::load_all(&self.authority_certificate)?.pop().map(|it| it.subject);
-        Ok(Certificate::load_all(path)?.into_iter().all(|it| Some(it.issuer) != newest))
+        let newest = Certificate::load_all(&self.authority_certificate)?
+            .pop()
+            .map(|certificate| certificate.subject);
+        Ok(Certificate::load_all(path)?
+            .into_iter()
+            .all(|certificate| Some(certificate.issuer) != newest))
     }
 
     fn get_or_insert_entry(&mut self, index: usize) -> &mut ReplicaConfig {

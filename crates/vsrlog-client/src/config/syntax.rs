@@ -20,7 +20,7 @@ pub fn parse_toml<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
         let Some(span) = error.span().filter(|span| span.end > 0) else { return message };
         let line_index = text.bytes().take(span.start).filter(|&byte| byte == b'\n').count();
         let line = text.lines().nth(line_index).unwrap_or_default();
-        let excerpt = redact_line(line).map(|it| format!(" (`{}`)", quote_line(&it)));
+        let excerpt = redact_line(line).map(|redacted| format!(" (`{}`)", quote_line(&redacted)));
         format!("line {}{}: {message}", line_index + 1, excerpt.unwrap_or_default())
     })
 }
@@ -29,8 +29,9 @@ pub fn parse_toml<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
 /// That is the whole value only if it has no letter.
 fn redact_line(line: &str) -> Option<String> {
     let is_name = |text: &str| {
-        text.chars()
-            .all(|it| matches!(it, 'a'..='z' | '_' | '.' | '[' | ']') || !it.is_ascii_graphic())
+        text.chars().all(|character| {
+            matches!(character, 'a'..='z' | '_' | '.' | '[' | ']') || !character.is_ascii_graphic()
+        })
     };
     let Some((key, value)) = line.split_once('=') else {
         return (line.starts_with('[') && is_name(line)).then(|| line.to_owned());
@@ -46,7 +47,7 @@ fn redact_line(line: &str) -> Option<String> {
 /// Removes the value from serde's message for a string in place of another type.
 fn redact_message(message: &str) -> String {
     const PREFIX: &str = "invalid type: string";
-    match message.strip_prefix(PREFIX).and_then(|it| it.rsplit_once(", expected")) {
+    match message.strip_prefix(PREFIX).and_then(|suffix| suffix.rsplit_once(", expected")) {
         Some((_, expected)) => format!("{PREFIX}, expected{expected}"),
         None => message.to_owned(),
     }

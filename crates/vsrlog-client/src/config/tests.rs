@@ -76,7 +76,8 @@ fn saved_file_loads_equal_and_moves_with_its_directory() {
 #[test]
 fn absolute_path_below_the_file_stays_absolute_after_a_save() {
     let (directory, other_directory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    let [path, copy_path] = [&directory, &other_directory].map(|it| it.path().join("cluster.toml"));
+    let [path, copy_path] =
+        [&directory, &other_directory].map(|directory| directory.path().join("cluster.toml"));
     let data_directory = directory.path().join("data/first");
     fs::write(&path, VALID_FILE.replace("data/first", data_directory.to_str().unwrap())).unwrap();
 

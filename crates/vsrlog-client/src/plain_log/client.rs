@@ -22,14 +22,15 @@ use super::format::{
 };
 use super::{LogBounds, Retention};
 use crate::client::{
-    Client, ClientError, CoalescedCall, Coalescer, Position, Question, Record, Source, Subscription,
+    Client, ClientError, CoalescedCall, Coalescer, PollTarget, Position, Record, Source,
+    Subscription,
 };
 use crate::config::Config;
 
 static APPEND_HEADER: LazyLock<Vec<u8>> = LazyLock::new(|| encode_message(&Request::Append, &[]));
 
 const RECORDS: Source = Source {
-    create_question: |position| Question::StaleRead {
+    create_poll_target: |position| PollTarget::StaleRead {
         min_op: position.op,
         query: encode_message(&Query::Fetch(position), &[]).into(),
     },

@@ -33,8 +33,8 @@ impl CheckpointWriter<'_> {
         }
         self.manifest.section_digests.remove(&Section::Chunks);
         let value_digest = match self.comparison {
-            StateComparison::UnorderedValue => self.value_digests.map(|it| it.unordered),
-            StateComparison::Exact => self.value_digests.map(|it| it.ordered),
+            StateComparison::UnorderedValue => self.value_digests.map(|digests| digests.unordered),
+            StateComparison::Exact => self.value_digests.map(|digests| digests.ordered),
             StateComparison::Digest(digest) => {
                 self.set_section_digest(Section::Chunks, digest);
                 Some(digest)

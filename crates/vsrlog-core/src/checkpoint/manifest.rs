@@ -27,9 +27,9 @@ const MAX_PAGE_ENTRIES: usize = MAX_CHUNK_SIZE / 64;
 /// A namespace of keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Section {
-    /// The pieces of the executor's own state, such as sessions.
+    /// The parts of the executor's own state, such as sessions.
     Executor,
-    /// The pieces of the state machine's `serde` value.
+    /// The parts of the state machine's `serde` value.
     Value,
     /// The state machine's chunks.
     Chunks,

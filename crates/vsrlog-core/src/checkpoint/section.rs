@@ -1,6 +1,6 @@
-//! The `serde` values of a checkpoint, which are stored in pieces of one chunk each.
+//! The `serde` values of a checkpoint, which are stored in parts of one chunk each.
 //!
-//! The keys of the pieces tell their encoding: `postcard` from key 0 in the first format, and the
+//! The keys of the parts tell their encoding: `postcard` from key 0 in the first format, and the
 //! [self-describing encoding](crate::value) from [`FIRST_KEY`].
 
 use std::any::type_name;
@@ -74,9 +74,8 @@ impl CheckpointWriter<'_> {
             self.encode_in_first_format(value).map_or((FIRST_KEY, bytes), |bytes| (0, bytes));
         self.manifest.entries.retain(|&(other, _), _| other != section);
         self.manifest.section_digests.remove(&section);
-        for (key, piece) in (first_key..).zip(bytes.chunks(MAX_CHUNK_SIZE)) {
-            let id =
-                store_pinned_bytes(&*self.get_previous().store, Bytes::copy_from_slice(piece))?;
+        for (key, part) in (first_key..).zip(bytes.chunks(MAX_CHUNK_SIZE)) {
+            let id = store_pinned_bytes(&*self.get_previous().store, Bytes::copy_from_slice(part))?;
             self.manifest.entries.insert((section, key), id);
         }
         Ok(())
@@ -251,8 +250,8 @@ mod tests {
             writer.write_value(&value).unwrap();
             let (checkpoint, _) = writer.finish_checkpoint().unwrap();
 
-            let first_piece = checkpoint.iter_section(Section::Value, 0..=0).next();
-            assert_eq!(first_piece, expected_bytes.map(|bytes| (0, ChunkId::compute(&bytes))));
+            let first_part = checkpoint.iter_section(Section::Value, 0..=0).next();
+            assert_eq!(first_part, expected_bytes.map(|bytes| (0, ChunkId::compute(&bytes))));
             assert_eq!(checkpoint.read_value(), Ok(value));
         }
     }

@@ -24,7 +24,7 @@ pub enum ChunkCommand {
     Store { id: ChunkId, bytes: Bytes, is_repair: bool },
     /// Reads chunk `id`, which no peer has supplied, in case its read error was transient.
     Reread { id: ChunkId },
-    /// Finds the chunks that the checkpoint with root `manifest` lacks, and then the pieces of its
+    /// Finds the chunks that the checkpoint with root `manifest` lacks, and then the block ranges of its
     /// segments of which `sources` hold too few copies. Syncs if there are none.
     ListMissing { manifest: ChunkId, sources: SegmentSources },
     /// Frees every chunk outside the checkpoints with these roots. Nothing is freed if a `required`
@@ -47,7 +47,7 @@ pub enum ChunkEvent {
     Reread { id: ChunkId, is_intact: bool },
     /// The chunks to fetch next, or `None` if the command must be repeated. `total_bytes` is the size of the
     /// checkpoint, which is known once the whole manifest is here.
-    /// Segments of `later_bytes` may have to follow the missing pieces.
+    /// Segments of `later_bytes` may have to follow the missing block ranges.
     Listed {
         manifest: ChunkId,
         missing: Option<Vec<ChunkId>>,
@@ -58,7 +58,7 @@ pub enum ChunkEvent {
     Collected { damaged: Option<ChunkId> },
     /// The chunk of `manifest` that was read, unless the pass has ended, and one that is `damaged`.
     Scrubbed { manifest: ChunkId, id: Option<ChunkId>, damaged: Option<ChunkId> },
-    /// Answers no command: a reader lacks this chunk or piece, and waits for it for a limited time.
+    /// Answers no command: a reader lacks this chunk or block range, and waits for it for a limited time.
     Damaged(ChunkId),
     /// The disk failed, or a manifest is invalid. The replica stops with this message.
     Failed(String),
@@ -91,13 +91,13 @@ impl ChunkWorker {
 
     fn perform_command(&mut self, command: ChunkCommand) -> Result<ChunkEvent, String> {
         Ok(match command {
-            // A segment exceeds the size of a message, and is served in pieces.
+            // A segment exceeds the size of a message, and is served in block ranges.
             ChunkCommand::Serve { replica, id } if id.is_segment() => {
                 ChunkEvent::Served { replica, id, body: None, is_damaged: false }
             }
             ChunkCommand::Serve { replica, id } => {
-                let is_stored = !id.is_piece() && self.store.contains_chunk(id);
-                let result = match id.is_piece() {
+                let is_stored = !id.is_block_range() && self.store.contains_chunk(id);
+                let result = match id.is_block_range() {
                     true => self.segments.store.read_surviving_blocks(id),
                     false => self.store.read_chunk(id),
                 };
@@ -147,7 +147,7 @@ impl ChunkWorker {
     /// Fails also for a chunk that can be read only from memory, because the disk has no space for it.
     fn verify_chunk(&self, id: ChunkId) -> Result<(), CheckpointError> {
         self.store.read_chunk(id)?;
-        let is_on_disk = id.is_piece() || self.store.contains_chunk(id);
+        let is_on_disk = id.is_block_range() || self.store.contains_chunk(id);
         is_on_disk.then_some(()).ok_or(CheckpointError::Unavailable(id))
     }
 
@@ -157,11 +157,11 @@ impl ChunkWorker {
         bytes: &[u8],
         is_repair: bool,
     ) -> Result<(), CheckpointError> {
-        if id.is_piece() && !is_repair {
-            return self.segments.store.write_transferred_piece(id, bytes);
+        if id.is_block_range() && !is_repair {
+            return self.segments.store.write_transferred_block_range(id, bytes);
         }
         self.store.write_chunk(id, bytes)?;
-        if id.is_piece() {
+        if id.is_block_range() {
             return Ok(());
         }
         self.unsynced_bytes += id.size;
@@ -180,7 +180,8 @@ impl ChunkWorker {
         // An import of the checkpoint overwrites the embedded store, so it must not depend on that.
         let external = self.store.find_external_store();
         let is_missing = |&id: &ChunkId| {
-            !self.store.contains_chunk(id) || external.is_some_and(|it| it.is_only_external(id))
+            !self.store.contains_chunk(id)
+                || external.is_some_and(|store| store.is_only_external(id))
         };
         let (mut missing, history, _) = Manifest::load_root(&*self.store, root)?;
         missing.retain(is_missing);
@@ -209,7 +210,7 @@ impl ChunkWorker {
                 continue;
             }
             match Manifest::load_from(&*self.store, *root) {
-                Ok(manifest) if external.is_some_and(|it| it.has_source(&manifest)) => {
+                Ok(manifest) if external.is_some_and(|store| store.has_source(&manifest)) => {
                     retained.extend(manifest.iter_stored_chunks())
                 }
                 Ok(manifest) => retained.extend(manifest.iter_chunks()),

@@ -59,7 +59,7 @@ impl Context {
         random: RandomSource,
         topology: Topology,
     ) -> Self {
-        let mut rng = fastrand::Rng::with_seed(random.draw_number() as u64);
+        let mut rng = fastrand::Rng::with_seed(random.sample_number() as u64);
         Self {
             now: Instant(0),
             config,
@@ -74,13 +74,13 @@ impl Context {
         }
     }
 
-    pub(super) fn draw_nonce(&self) -> RegistrationNonce {
-        self.random.draw_number().into()
+    pub(super) fn generate_nonce(&self) -> RegistrationNonce {
+        self.random.sample_number().into()
     }
 
     /// The id is below 2^63, so the host may use higher ones for messages of its own.
-    pub(super) fn draw_query_id(&self) -> u64 {
-        self.random.draw_number() as u64 >> 1
+    pub(super) fn generate_query_id(&self) -> u64 {
+        self.random.sample_number() as u64 >> 1
     }
 
     pub(super) fn has_capacity(&self, budget: Budget, size: usize) -> bool {
@@ -124,7 +124,7 @@ impl Context {
         skip_count: usize,
     ) -> Option<ReplicaId> {
         let members = self.router.get_membership().get_members();
-        let (before, after) = members.split_at(members.partition_point(|it| it.id < first));
+        let (before, after) = members.split_at(members.partition_point(|member| member.id < first));
         let ids = after.iter().chain(before).map(|member| member.id);
         let connected = ids.filter(|&replica| self.router.is_connected(replica));
         let is_silent = |replica| self.silence.is_silent(self.now, replica);
@@ -152,19 +152,19 @@ impl Context {
     }
 
     /// Returns when to resend an unanswered message of `size` bytes.
-    pub(super) fn draw_retry_time(&mut self, retry_count: u32, size: usize) -> Instant {
+    pub(super) fn sample_retry_time(&mut self, retry_count: u32, size: usize) -> Instant {
         let size_in_mib = size as f64 / f64::from(1 << 20);
         let transmission_time = self.config.retry_timeout_per_mib.mul_f64(size_in_mib);
-        self.draw_backoff_time(self.config.retry_timeout, retry_count) + transmission_time
+        self.sample_backoff_time(self.config.retry_timeout, retry_count) + transmission_time
     }
 
     /// Returns when to resend a rejected message.
-    pub(super) fn draw_resume_time(&mut self, rejection_count: u32) -> Instant {
-        self.draw_backoff_time(self.config.rejection_backoff, rejection_count)
+    pub(super) fn sample_resume_time(&mut self, rejection_count: u32) -> Instant {
+        self.sample_backoff_time(self.config.rejection_backoff, rejection_count)
     }
 
     /// Jitter of up to 50% separates clients from one another and from periodic loss.
-    fn draw_backoff_time(&mut self, initial_delay: Duration, doubling_count: u32) -> Instant {
+    fn sample_backoff_time(&mut self, initial_delay: Duration, doubling_count: u32) -> Instant {
         let delay = initial_delay.saturating_mul(1 << doubling_count.min(20));
         let delay = delay.min(self.config.max_backoff.max(initial_delay));
         let jitter_ns = self.rng.u64(1..=(delay.as_nanos() / 2).max(1) as u64);

@@ -22,7 +22,7 @@ impl CopyPolicy {
 
     /// Returns the replica that gets a copy of the new request `body`, which follows `in_flight_bytes`. A client
     /// with a deep pipeline needs its link's bandwidth more than a short path.
-    pub(super) fn select_holder(
+    pub(super) fn select_recipient(
         &self,
         context: &mut Context,
         body: &Body,

@@ -88,7 +88,7 @@ pub enum CallError {
     /// `op` is not of this cluster's history, which a restore cut after `restored_op` and continued at
     /// `next_op`. Both are zero if the cluster was never restored. If `op` is from another restore, the
     /// histories may part at the op to which that one was restored.
-    #[error("op {op} is not in this cluster's history: {}", describe_parting(*op, *restored_op, *next_op))]
+    #[error("op {op} is not in this cluster's history: {}", describe_branch_point(*op, *restored_op, *next_op))]
     LostHistory { op: OpNumber, restored_op: OpNumber, next_op: OpNumber },
 }
 
@@ -114,7 +114,7 @@ impl CallError {
     }
 }
 
-fn describe_parting(op: OpNumber, restored_op: OpNumber, next_op: OpNumber) -> String {
+fn describe_branch_point(op: OpNumber, restored_op: OpNumber, next_op: OpNumber) -> String {
     let restore = format!("the cluster was restored to that op, and continues at op {next_op}");
     if next_op == OpNumber(0) {
         "it is far beyond the log, like an op of a cluster that was restored from a backup"

@@ -426,8 +426,8 @@ impl Client {
                     context.send(message.sender, Payload::CreditRequest(release));
                 }
             }
-            Payload::ReplyUnavailable(notice) => {
-                self.requests.handle_reply_unavailable(context, &notice);
+            Payload::ReplyUnavailable(notification) => {
+                self.requests.handle_reply_unavailable(context, &notification);
             }
             Payload::CopyDeclined(declined) => self.requests.copies.handle_declined(now, declined),
             Payload::ReadReply(reply, body) => {
@@ -446,11 +446,13 @@ impl Client {
             Payload::StatusReply(query, body) | Payload::OperatorResponse(query, body) => {
                 self.complete_query(query.query_id, to_reply(OpNumber(0), body));
             }
-            Payload::ViewNotice(notice) if notice.entry_points.replicas.count_replicas() > 0 => {
+            Payload::ViewNotification(notification)
+                if notification.entry_points.replicas.count_replicas() > 0 =>
+            {
                 self.follow_router();
                 self.follow_recommendation(message.view);
             }
-            Payload::MembershipNotice(_, body) => {
+            Payload::MembershipNotification(_, body) => {
                 if let Some(membership) = Membership::decode(body.get_bytes()) {
                     context.router.learn_membership(membership);
                     self.queries.iter_mut().for_each(|queue| queue.check_target(context));
@@ -610,7 +612,9 @@ impl Client {
 
     fn complete_query(&mut self, query_id: u64, result: Result<Reply, CallError>) {
         let mut queues = self.queries.iter_mut();
-        if let Some((id, queue)) = queues.find_map(|it| Some((it.find_call(query_id)?, it))) {
+        if let Some((id, queue)) =
+            queues.find_map(|queue| Some((queue.find_call(query_id)?, queue)))
+        {
             queue.complete_call(&mut self.context, id, result);
         }
     }

@@ -12,7 +12,7 @@
 //! An operator's command has an effect, so it is sent once. A refusal then proves that it did not execute,
 //! and without an answer its outcome is unknown.
 //!
-//! An answer names only the query's id, which is drawn after the call began. With a counter, a client whose
+//! An answer names only the query's id, which is sampled after the call began. With a counter, a client whose
 //! memory image runs a second time would reuse ids, and take the late answers of its first run.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -26,12 +26,12 @@ use crate::message::{
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
 /// After this many attempts, the entry point and the spare have each failed.
-const SURVEY_RETRY_COUNT: u32 = 2;
+const PROBE_ROUND_RETRY_COUNT: u32 = 2;
 /// A report of progress is valid for this long. A replica repeats it every 100 ms.
 pub(super) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same for an answer that has been announced. Its burst can overflow a queue, and the reports then wait
 /// for the retransmissions. The transport closes a dead connection earlier.
-pub(super) const ANNOUNCED_ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const ANNOUNCED_RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Reports are ignored for an older read, whose answer may have been lost among those of others. It is the
 /// time that 1 MiB takes at the lowest rate that the transport accepts.
 const MAX_PROGRESS_DURATION: Duration = Duration::from_secs(320);
@@ -92,10 +92,10 @@ impl Query {
                 context.find_connected_replica(context.router.get_entry_point(), skip_count)
             }
         };
-        if target == ReadTarget::Any && self.retry_count >= SURVEY_RETRY_COUNT {
-            context.router.begin_survey(context.now, true);
+        if target == ReadTarget::Any && self.retry_count >= PROBE_ROUND_RETRY_COUNT {
+            context.router.begin_probe_round(context.now, true);
         }
-        self.retry_time = context.draw_retry_time(self.retry_count, self.call.get_message_size());
+        self.retry_time = context.sample_retry_time(self.retry_count, self.call.get_message_size());
         if self.kind.is_poll() {
             self.retry_time = self.retry_time + POLL_RETRY_DELAY;
         }
@@ -130,18 +130,20 @@ impl Query {
             return None;
         }
         let is_recent =
-            |time: Option<Instant>, timeout| time.is_some_and(|it| context.now - it < timeout);
+            |time: Option<Instant>, timeout| time.is_some_and(|time| context.now - time < timeout);
         let get_transit_time =
             |replica: ReplicaId| context.transit_report_times[replica.to_index()];
         let own_report = self.last_report.filter(|&(replica, reason, time)| match reason {
             RejectionReason::ReadRunning => is_recent(Some(time), PROGRESS_TIMEOUT),
-            _ => is_recent(get_transit_time(replica).max(Some(time)), ANNOUNCED_ANSWER_TIMEOUT),
+            _ => is_recent(get_transit_time(replica).max(Some(time)), ANNOUNCED_RESPONSE_TIMEOUT),
         });
         own_report.map(|(replica, reason, _)| (replica, reason)).or_else(|| {
-            let mut receivers =
-                self.pending_receivers.iter().filter(|&it| context.router.is_connected(it));
-            let replica =
-                receivers.find(|&it| is_recent(get_transit_time(it), PROGRESS_TIMEOUT))?;
+            let mut receivers = self
+                .pending_receivers
+                .iter()
+                .filter(|&replica| context.router.is_connected(replica));
+            let replica = receivers
+                .find(|&replica| is_recent(get_transit_time(replica), PROGRESS_TIMEOUT))?;
             Some((replica, RejectionReason::AnswerInTransit))
         })
     }
@@ -160,18 +162,19 @@ impl Query {
             && !(target == ReadTarget::Any && context.silence.is_silent(context.now, replica))
         {
             context.router.record_query_target(replica);
-            self.retry_time = context.draw_retry_time(0, 0);
+            self.retry_time = context.sample_retry_time(0, 0);
         } else {
-            let was_rejected = self.receiver.is_some_and(|it| !self.pending_receivers.contains(it));
+            let was_rejected =
+                self.receiver.is_some_and(|replica| !self.pending_receivers.contains(replica));
             self.retry_count = self.retry_count.saturating_add(1);
             self.send_attempt(context, target);
             // That replica is probably down. It is asked because the recommendation may be outdated.
             let recommended = context.router.get_recommended_replicas();
             if was_rejected
                 && target == ReadTarget::Any
-                && self.receiver.is_some_and(|it| !recommended.contains(it))
+                && self.receiver.is_some_and(|replica| !recommended.contains(replica))
             {
-                self.retry_time = context.draw_resume_time(0);
+                self.retry_time = context.sample_resume_time(0);
             }
         }
     }
@@ -320,7 +323,7 @@ impl QueryQueue {
         if query.kind.is_poll() {
             self.reject_poll(context, id, rejection.reason);
         } else if query.receiver == Some(sender) {
-            query.retry_time = context.draw_resume_time(query.retry_count);
+            query.retry_time = context.sample_resume_time(query.retry_count);
             self.earliest_retry_time = self.earliest_retry_time.min(Some(query.retry_time));
             self.last_rejection = Some(match rejection.reason {
                 RejectionReason::OpNotReached => RejectionReason::ReadUnavailable,
@@ -332,7 +335,9 @@ impl QueryQueue {
     /// Resends the queries whose last attempt went to `receiver` or nowhere.
     pub(super) fn resend_queries(&mut self, context: &mut Context, receiver: ReplicaId) {
         self.in_flight.values_mut().for_each(|query| query.remove_receiver(receiver));
-        self.restart_queries(context, |query, _| query.receiver.is_none_or(|it| it == receiver));
+        self.restart_queries(context, |query, _| {
+            query.receiver.is_none_or(|replica| replica == receiver)
+        });
     }
 
     /// Handles a change of the entry point from `previous`. Every read without progress moves to the new one,
@@ -342,22 +347,22 @@ impl QueryQueue {
             let is_stalled_read = matches!(query.kind, QueryKind::Read)
                 && !query.pending_receivers.contains(context.router.get_entry_point())
                 && query.find_progress(context).is_none();
-            is_stalled_read || query.receiver.is_none_or(|it| it == previous)
+            is_stalled_read || query.receiver.is_none_or(|replica| replica == previous)
         });
     }
 
     /// Handles a recommendation of a new view, or one that has `excluded` replicas.
     pub(super) fn follow_recommendation(&mut self, context: &mut Context, excluded: ReplicaSet) {
         let (target, recommended) = (self.target, context.router.get_recommended_replicas());
-        let may_answer = |replica| target != ReadTarget::Any || recommended.contains(replica);
+        let may_respond = |replica| target != ReadTarget::Any || recommended.contains(replica);
         self.restart_queries(context, |query, context| {
             matches!(query.kind, QueryKind::Read)
-                && !query.pending_receivers.iter().any(may_answer)
+                && !query.pending_receivers.iter().any(may_respond)
                 && query.find_progress(context).is_none()
         });
         let stalled_polls = self.in_flight.values().filter(|query| {
             query.kind.is_poll()
-                && query.receiver.is_some_and(|it| excluded.contains(it))
+                && query.receiver.is_some_and(|replica| excluded.contains(replica))
                 && query.find_progress(context).is_none()
         });
         for id in Vec::from_iter(stalled_polls.map(|query| query.call.id)) {
@@ -410,7 +415,7 @@ impl QueryQueue {
             self.in_flight_bytes += call.get_message_size();
             let retry_time = context.now;
             let mut query = Query {
-                id: context.draw_query_id(),
+                id: context.generate_query_id(),
                 kind,
                 call,
                 receiver: None,

@@ -14,21 +14,21 @@ use crate::types::Checksum;
 pub struct RandomSource(Arc<dyn Fn() -> u128 + Send + Sync>);
 
 impl RandomSource {
-    /// Uses `draw_number`, which should ask the operating system.
-    pub fn new(draw_number: impl Fn() -> u128 + Send + Sync + 'static) -> Self {
-        Self(Arc::new(draw_number))
+    /// Uses `sample_number`, which should ask the operating system.
+    pub fn new(sample_number: impl Fn() -> u128 + Send + Sync + 'static) -> Self {
+        Self(Arc::new(sample_number))
     }
 
     /// Creates a deterministic source for a simulation. Its clones continue one sequence.
     pub fn from_seed(seed: u128) -> Self {
-        let draw_count = AtomicU64::new(0);
+        let sample_count = AtomicU64::new(0);
         Self::new(move || {
-            let salt = draw_count.fetch_add(1, Ordering::Relaxed);
+            let salt = sample_count.fetch_add(1, Ordering::Relaxed);
             u128::from_le_bytes(Checksum::compute_salted(salt, &seed.to_le_bytes()).0)
         })
     }
 
-    pub(super) fn draw_number(&self) -> u128 {
+    pub(super) fn sample_number(&self) -> u128 {
         (self.0)()
     }
 }

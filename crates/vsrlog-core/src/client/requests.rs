@@ -50,7 +50,7 @@ enum Session {
     Registering(RegistrationNonce),
     Active {
         registered: Registered,
-        last_answer_time: Instant,
+        last_response_time: Instant,
     },
 }
 
@@ -146,9 +146,9 @@ impl RequestPipeline {
 
     pub(super) fn push_call(&mut self, context: &mut Context, call: Call) {
         let was_idle = self.is_idle();
-        if let Session::Active { last_answer_time, .. } = self.session
+        if let Session::Active { last_response_time, .. } = self.session
             && was_idle
-            && context.now - last_answer_time >= context.config.retry_timeout
+            && context.now - last_response_time >= context.config.retry_timeout
         {
             self.window.start_burst();
         }
@@ -213,7 +213,8 @@ impl RequestPipeline {
         {
             self.retry_count = self.retry_count.saturating_add(1);
             let entry_point = context.router.get_entry_point();
-            let is_rejected = self.last_rejection.is_some_and(|it| it != RejectionReason::Lost);
+            let is_rejected =
+                self.last_rejection.is_some_and(|reason| reason != RejectionReason::Lost);
             let is_probe_answered =
                 self.retry_count > 1 && context.router.is_entry_point_keeping_up();
             context.router.handle_timeout(
@@ -273,7 +274,7 @@ impl RequestPipeline {
         match self.session {
             Session::Registering(nonce) if nonce == registered.nonce && !is_closed => {
                 self.session =
-                    Session::Active { registered: *registered, last_answer_time: context.now };
+                    Session::Active { registered: *registered, last_response_time: context.now };
                 // Otherwise no request would be sent while registrations are slow.
                 if self.is_registration_repeated {
                     self.last_use_time = context.now;
@@ -316,12 +317,14 @@ impl RequestPipeline {
     pub(super) fn handle_reply_unavailable(
         &mut self,
         context: &mut Context,
-        notice: &ReplyUnavailable,
+        notification: &ReplyUnavailable,
     ) {
-        let Some(index) = self.find_unanswered(notice.session, notice.number) else { return };
-        let later_count = notice.last_number.count_since(notice.number) as usize;
+        let Some(index) = self.find_unanswered(notification.session, notification.number) else {
+            return;
+        };
+        let later_count = notification.last_number.count_since(notification.number) as usize;
         let last_request = self.numbered.get(index.saturating_add(later_count));
-        if last_request.is_some_and(|request| request.chain == notice.chain) {
+        if last_request.is_some_and(|request| request.chain == notification.chain) {
             self.complete_request(context, index, Err(CallError::ReplyUnavailable));
         } else {
             self.abandon_shared_session(context);
@@ -353,8 +356,8 @@ impl RequestPipeline {
             self.window.record_answer(context.now, size);
             self.in_flight_bytes -= size;
         }
-        if let Session::Active { last_answer_time, .. } = &mut self.session {
-            *last_answer_time = context.now;
+        if let Session::Active { last_response_time, .. } = &mut self.session {
+            *last_response_time = context.now;
         }
         // Only the first request counts as progress, or later replies would hide a lost one.
         while self.numbered.pop_front_if(|request| request.call.is_none()).is_some() {
@@ -456,7 +459,7 @@ impl RequestPipeline {
     fn start_backoff(&mut self, context: &mut Context, reason: RejectionReason) {
         (self.last_rejection, self.transfer_time) = (Some(reason), None);
         if self.resume_time.is_none() {
-            self.resume_time = Some(context.draw_resume_time(self.rejection_count));
+            self.resume_time = Some(context.sample_resume_time(self.rejection_count));
             self.rejection_count = self.rejection_count.saturating_add(1);
         }
     }
@@ -530,7 +533,7 @@ impl RequestPipeline {
         }
         if matches!(self.session, Session::Absent) && !self.is_idle() {
             self.last_use_time = context.now;
-            self.session = Session::Registering(context.draw_nonce());
+            self.session = Session::Registering(context.generate_nonce());
             self.send_registration(context);
         }
         let demand = self.transmit_allowed_requests(context);
@@ -539,7 +542,7 @@ impl RequestPipeline {
             (self.retry_time, self.resume_time, self.retry_count) = (None, None, 0);
         } else if self.retry_time.is_none() {
             let size = self.numbered.front().map_or(0, NumberedRequest::get_unanswered_bytes);
-            self.retry_time = Some(context.draw_retry_time(self.retry_count, size));
+            self.retry_time = Some(context.sample_retry_time(self.retry_count, size));
         }
     }
 
@@ -552,7 +555,7 @@ impl RequestPipeline {
         }
         let limit_bytes = self.window.get_limit_bytes(context.now, &context.config);
         while (self.in_flight_bytes == 0 || self.in_flight_bytes < limit_bytes)
-            && self.window.has_reply_room(self.send_index, &context.config)
+            && self.window.has_reply_capacity(self.send_index, &context.config)
         {
             let size = match self.numbered.get(self.send_index) {
                 Some(request) => request.get_unanswered_bytes(),
@@ -617,16 +620,16 @@ impl RequestPipeline {
             let number = acknowledged + (index as u64 + 1);
             let retry_count = *transmission_count;
             *transmission_count = retry_count.saturating_add(1);
-            let holder = match retry_count {
-                0 => self.copies.select_holder(context, &call.body, self.in_flight_bytes),
+            let recipient = match retry_count {
+                0 => self.copies.select_recipient(context, &call.body, self.in_flight_bytes),
                 _ => None,
             };
-            let copy_holders = holder.into_iter().collect();
-            let request = Request { session, number, acknowledged, retry_count, copy_holders };
+            let copy_recipients = recipient.into_iter().collect();
+            let request = Request { session, number, acknowledged, retry_count, copy_recipients };
             // The copy is first, because it has the longer path.
-            if let Some(holder) = holder {
+            if let Some(recipient) = recipient {
                 let copy = RequestCopy { session, number };
-                context.send(holder, Payload::RequestCopy(copy, call.body.clone()));
+                context.send(recipient, Payload::RequestCopy(copy, call.body.clone()));
             }
             context.send_to_entry_point(Payload::Request(request, call.body.clone()));
         }

@@ -12,15 +12,15 @@
 use std::num::NonZero;
 use std::time::Duration;
 
-use super::topology::{SURVEY_DURATION, Topology};
-use crate::message::{Message, Payload, ViewNotice};
+use super::topology::{PROBE_ROUND_DURATION, Topology};
+use crate::message::{Message, Payload, ViewNotification};
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::types::{Instant, ReplicaId, ReplicaSet, View};
 
 /// The longest time between two reviews of a client that makes calls.
-const MAX_REVIEW_INTERVAL: Duration = Duration::from_secs(2);
-/// The consecutive probes of each replica in a survey.
-const SURVEY_PROBE_COUNT: u8 = 8;
+const MAX_RECHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// The consecutive probes of each replica in a probe round.
+const PROBE_ROUND_PROBE_COUNT: u8 = 8;
 /// A suspected replica is probed again after this long.
 const SUSPICION_DURATION: Duration = Duration::from_secs(10);
 /// An entry point that answers probes, but no request, is left after this many retry timeouts, unless it
@@ -48,16 +48,16 @@ pub(super) struct Router {
     entry_point: ReplicaId,
     preferred: ReplicaId,
     spare: Option<ReplicaId>,
-    review_at: Instant,
-    /// The end of the client's survey, and the answers that it awaits of each replica.
-    survey: Option<(Instant, [u8; MAX_REPLICA_COUNT])>,
+    recheck_at: Instant,
+    /// The end of the client's probe round, and the answers that it awaits of each replica.
+    probe_round: Option<(Instant, [u8; MAX_REPLICA_COUNT])>,
     /// The replicas that are due to be sent a probe.
     unprobed: ReplicaSet,
     /// The time of the last retry timeout, and the replicas that have since shown a link to a primary.
     responsive: (Instant, ReplicaSet),
-    /// Whether the entry point's last notice reported a backlog.
+    /// Whether the entry point's last notification reported a backlog.
     is_backlogged: bool,
-    /// By replica: the nonzero `session_timeout_ms` of its last notice.
+    /// By replica: the nonzero `session_timeout_ms` of its last notification.
     session_timeouts_ms: [Option<NonZero<u32>>; MAX_REPLICA_COUNT],
     /// The entry point that the transport last reported as silent, and the time of that report.
     last_silence: Option<(ReplicaId, Instant)>,
@@ -85,8 +85,8 @@ impl Router {
             entry_point: primary,
             preferred: primary,
             spare: None,
-            review_at: Instant(0),
-            survey: None,
+            recheck_at: Instant(0),
+            probe_round: None,
             unprobed: ReplicaSet::default(),
             responsive: Default::default(),
             is_backlogged: false,
@@ -123,7 +123,8 @@ impl Router {
 
     /// Returns the primary if it is in another zone than the entry point.
     pub(super) fn find_remote_primary(&self) -> Option<ReplicaId> {
-        let (primary, find_zone) = (self.get_primary(), |it| self.membership.find_zone(it));
+        let (primary, find_zone) =
+            (self.get_primary(), |replica| self.membership.find_zone(replica));
         let is_remote =
             self.membership.contains(primary) && find_zone(primary) != find_zone(self.entry_point);
         is_remote.then_some(primary)
@@ -164,7 +165,7 @@ impl Router {
         let is_searching = self.has_failure && !self.is_connected(self.entry_point);
         let [targets, previous_targets] = self.query_targets.1;
         let planned = [self.entry_point, self.preferred].into_iter().chain(self.spare);
-        (self.survey.is_none() && !is_searching)
+        (self.probe_round.is_none() && !is_searching)
             .then(|| ReplicaSet(planned.collect::<ReplicaSet>().0 | targets.0 | previous_targets.0))
     }
 
@@ -184,20 +185,20 @@ impl Router {
 
     /// Handles a new call, or a timer. A client that `is_idle` can move without resending anything.
     pub(super) fn handle_activity(&mut self, now: Instant, is_idle: bool) {
-        let is_review_due = now >= self.review_at;
-        if is_review_due {
-            self.review_at = now + MAX_REVIEW_INTERVAL.mul_f64(self.rng.f64());
-            self.review_connections(now);
+        let is_recheck_due = now >= self.recheck_at;
+        if is_recheck_due {
+            self.recheck_at = now + MAX_RECHECK_INTERVAL.mul_f64(self.rng.f64());
+            self.recheck_connections(now);
         }
         let can_return = self.entry_point != self.preferred && self.is_connected(self.preferred);
-        if is_review_due || is_idle && can_return {
+        if is_recheck_due || is_idle && can_return {
             self.select_entry_point(true);
         }
     }
 
-    fn review_connections(&mut self, now: Instant) {
-        self.survey.take_if(|(ends_at, _)| now >= *ends_at);
-        self.begin_survey(now, false);
+    fn recheck_connections(&mut self, now: Instant) {
+        self.probe_round.take_if(|(ends_at, _)| now >= *ends_at);
+        self.begin_probe_round(now, false);
         if now >= self.suspected_until {
             self.unprobed.0 |= self.suspected.0;
         }
@@ -207,10 +208,10 @@ impl Router {
         self.update_plan();
     }
 
-    pub(super) fn begin_survey(&mut self, now: Instant, is_urgent: bool) {
-        if self.topology.try_begin_survey(now, is_urgent) {
-            let probe_count = if is_urgent { 0 } else { SURVEY_PROBE_COUNT };
-            self.survey = Some((now + SURVEY_DURATION, [probe_count; MAX_REPLICA_COUNT]));
+    pub(super) fn begin_probe_round(&mut self, now: Instant, is_urgent: bool) {
+        if self.topology.try_begin_probe_round(now, is_urgent) {
+            let probe_count = if is_urgent { 0 } else { PROBE_ROUND_PROBE_COUNT };
+            self.probe_round = Some((now + PROBE_ROUND_DURATION, [probe_count; MAX_REPLICA_COUNT]));
             self.unprobed = self.connected;
             if is_urgent {
                 self.primary.0 = self.highest_replying_view;
@@ -266,7 +267,7 @@ impl Router {
             if responsive.count_replicas() > 0 {
                 self.suspect_others(now, responsive);
             } else {
-                self.begin_survey(now, true);
+                self.begin_probe_round(now, true);
             }
         }
         self.unprobed = self.connected;
@@ -301,8 +302,8 @@ impl Router {
 
     pub(super) fn observe_message(&mut self, now: Instant, message: &Message) {
         match &message.payload {
-            Payload::ViewNotice(notice) if self.membership.contains(message.sender) => {
-                self.handle_notice(now, message.sender, message.view, notice)
+            Payload::ViewNotification(notification) if self.membership.contains(message.sender) => {
+                self.handle_notification(now, message.sender, message.view, notification)
             }
             Payload::Registered(_) | Payload::Reply(..) => {
                 self.highest_replying_view = self.highest_replying_view.max(message.view);
@@ -311,32 +312,38 @@ impl Router {
         }
     }
 
-    fn handle_notice(&mut self, now: Instant, sender: ReplicaId, view: View, notice: &ViewNotice) {
-        if view > self.primary.0 && self.membership.contains(notice.primary) {
-            self.primary = (view, notice.primary);
+    fn handle_notification(
+        &mut self,
+        now: Instant,
+        sender: ReplicaId,
+        view: View,
+        notification: &ViewNotification,
+    ) {
+        if view > self.primary.0 && self.membership.contains(notification.primary) {
+            self.primary = (view, notification.primary);
         }
-        self.session_timeouts_ms[sender.to_index()] = NonZero::new(notice.session_timeout_ms);
+        self.session_timeouts_ms[sender.to_index()] = NonZero::new(notification.session_timeout_ms);
         if sender == self.entry_point {
-            self.is_backlogged = notice.is_backlogged;
+            self.is_backlogged = notification.is_backlogged;
         }
-        if notice.entry_points.replicas.count_replicas() > 0 {
-            self.topology.record_entry_points(view, notice.entry_points);
-            if notice.echo >= self.responsive.0 {
+        if notification.entry_points.replicas.count_replicas() > 0 {
+            self.topology.record_entry_points(view, notification.entry_points);
+            if notification.echo >= self.responsive.0 {
                 self.responsive.1.insert(sender);
             }
-            if notice.echo >= self.suspected_until {
+            if notification.echo >= self.suspected_until {
                 self.suspected.remove(sender);
             }
         }
-        let is_answer = (Instant(1)..=now).contains(&notice.echo);
-        if is_answer {
-            self.topology.record_round_trip(sender, now - notice.echo);
-            if notice.entry_points.replicas.count_replicas() > 0 {
+        let is_response = (Instant(1)..=now).contains(&notification.echo);
+        if is_response {
+            self.topology.record_round_trip(sender, now - notification.echo);
+            if notification.entry_points.replicas.count_replicas() > 0 {
                 self.topology.record_response(sender, now);
             }
         }
-        if let Some((_, probe_counts)) = &mut self.survey
-            && is_answer
+        if let Some((_, probe_counts)) = &mut self.probe_round
+            && is_response
             && let probe_count @ 1.. = &mut probe_counts[sender.to_index()]
         {
             *probe_count -= 1;
@@ -352,11 +359,12 @@ impl Router {
         let entry_points = self.topology.get_entry_points(&self.membership);
         self.preferred = self.choose_replica(entry_points, 1).expect("a cluster has a member");
         let zone = self.membership.find_zone(self.preferred);
-        let others = entry_points.iter().filter(|&it| it != self.preferred);
+        let others = entry_points.iter().filter(|&replica| replica != self.preferred);
         let remote: ReplicaSet =
-            others.clone().filter(|&it| self.membership.find_zone(it) != zone).collect();
-        // A better spare is not worth a handshake, unless the survey's connections exist anyway.
-        if self.survey.is_none() && self.spare.is_some_and(|it| remote.contains(it)) {
+            others.clone().filter(|&replica| self.membership.find_zone(replica) != zone).collect();
+        // A better spare is not worth a handshake, unless the probe round's connections exist anyway.
+        if self.probe_round.is_none() && self.spare.is_some_and(|replica| remote.contains(replica))
+        {
             return;
         }
         // The clients of one replica have different spares.
@@ -382,7 +390,7 @@ impl Router {
         };
         first_choices
             .chain(pick(nearest_candidates, other_index))
-            .find(|&it| candidates.contains(it))
+            .find(|&replica| candidates.contains(replica))
     }
 
     /// Leaves an entry point that is worse than another connected replica. If `may_return`, it also leaves
@@ -394,14 +402,14 @@ impl Router {
             (!router.is_connected(replica), is_suspected, !entry_points.contains(replica))
         };
         // Without a usable connection, no review is waited for.
-        if !self.connected.iter().any(|it| rate(self, it) == Default::default()) {
+        if !self.connected.iter().any(|replica| rate(self, replica) == Default::default()) {
             self.update_plan();
         }
         let order = [self.entry_point, self.preferred];
         let order = if may_return { [order[1], order[0]] } else { order };
         let candidates = order.into_iter().chain(self.spare).chain(self.connected.iter());
         self.entry_point =
-            candidates.min_by_key(|&it| rate(self, it)).expect("there are candidates");
+            candidates.min_by_key(|&replica| rate(self, replica)).expect("there are candidates");
         if !self.is_connected(self.entry_point) {
             self.entry_point = self.preferred;
         }
@@ -417,14 +425,19 @@ mod tests {
     /// The round trips from zone 1.
     const ROUND_TRIPS_US: [u64; 6] = [2_000, 2_100, 150, 100, 2_050, 2_000];
 
-    fn deliver_notice(router: &mut Router, now: Instant, sender: ReplicaId, notice: ViewNotice) {
-        let (epoch, view, payload) = (Epoch(0), View(1), Payload::ViewNotice(notice));
+    fn deliver_notification(
+        router: &mut Router,
+        now: Instant,
+        sender: ReplicaId,
+        notification: ViewNotification,
+    ) {
+        let (epoch, view, payload) = (Epoch(0), View(1), Payload::ViewNotification(notification));
         router.observe_message(now, &Message { epoch, view, sender, receiver: CLIENT, payload });
     }
 
-    fn create_notice(echo: Instant, mask: u32, version: u32) -> ViewNotice {
+    fn create_notification(echo: Instant, mask: u32, version: u32) -> ViewNotification {
         let entry_points = EntryPoints { replicas: ReplicaSet(mask), version };
-        ViewNotice {
+        ViewNotification {
             echo,
             entry_points,
             primary: ReplicaId(0),
@@ -444,7 +457,12 @@ mod tests {
         while let unprobed @ ReplicaSet(1..) = router.take_unprobed() {
             for replica in unprobed.iter() {
                 let arrival = now + Duration::from_micros(ROUND_TRIPS_US[replica.to_index()]);
-                deliver_notice(router, arrival, replica, create_notice(now, 0b11_1111, 1));
+                deliver_notification(
+                    router,
+                    arrival,
+                    replica,
+                    create_notification(now, 0b11_1111, 1),
+                );
             }
         }
         router.handle_activity(now, true);
@@ -453,12 +471,12 @@ mod tests {
 
     fn count_clients(routers: &[Router]) -> [usize; 6] {
         std::array::from_fn(|id| {
-            routers.iter().filter(|it| it.entry_point.to_index() == id).count()
+            routers.iter().filter(|router| router.entry_point.to_index() == id).count()
         })
     }
 
     #[test]
-    fn clients_move_to_the_only_replica_that_answers_the_survey_of_another() {
+    fn clients_move_to_the_only_replica_that_answers_the_probe_round_of_another() {
         let membership = Membership::new(Epoch(0), vec![0, 0, 1, 1, 2, 2]).unwrap();
         let (topology, mut now, reachable) = (Topology::default(), Instant(1), ReplicaId(5));
         let create_router = |seed| {
@@ -469,14 +487,22 @@ mod tests {
             settle_connections(router, now);
         }
 
-        now = now + SURVEY_DURATION;
+        now = now + PROBE_ROUND_DURATION;
         for timeout_count in 1..=3 {
             now = now + Duration::from_millis(500);
             for router in &mut routers {
                 router.handle_timeout(now, timeout_count, 0, false);
-                if router.find_required_replicas().is_none_or(|it| it.contains(reachable)) {
+                if router
+                    .find_required_replicas()
+                    .is_none_or(|replicas| replicas.contains(reachable))
+                {
                     router.handle_connection(reachable, true);
-                    deliver_notice(router, now, reachable, create_notice(now, 0b11_1111, 1));
+                    deliver_notification(
+                        router,
+                        now,
+                        reachable,
+                        create_notification(now, 0b11_1111, 1),
+                    );
                 }
             }
         }
@@ -493,7 +519,8 @@ mod tests {
         };
         let mut routers: Vec<Router> = (0..80).map(create_router).collect();
 
-        let handshake_count: usize = routers.iter_mut().map(|it| settle_connections(it, now)).sum();
+        let handshake_count: usize =
+            routers.iter_mut().map(|router| settle_connections(router, now)).sum();
 
         assert_eq!(handshake_count, 6 + 79 * 2);
         assert_eq!(count_clients(&routers), [0, 0, 40, 40, 0, 0]);
@@ -501,12 +528,12 @@ mod tests {
         // The clients of replica 2 move to their spares at once, and later to its neighbor.
         for router in &mut routers {
             let spare = router.spare.unwrap();
-            deliver_notice(router, now, spare, create_notice(Instant(0), 0b11_1011, 2));
+            deliver_notification(router, now, spare, create_notification(Instant(0), 0b11_1011, 2));
         }
         let counts = count_clients(&routers[1..]);
         assert!([0, 1, 4, 5].iter().all(|&id| (9..=10).contains(&counts[id])), "{counts:?}");
         for router in &mut routers {
-            settle_connections(router, now + MAX_REVIEW_INTERVAL);
+            settle_connections(router, now + MAX_RECHECK_INTERVAL);
         }
         assert_eq!(count_clients(&routers), [0, 0, 0, 80, 0, 0]);
     }

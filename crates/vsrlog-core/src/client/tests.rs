@@ -1,8 +1,8 @@
 use std::collections::BTreeMap;
 
-use super::queries::{ANNOUNCED_ANSWER_TIMEOUT, PROGRESS_TIMEOUT};
+use super::queries::{ANNOUNCED_RESPONSE_TIMEOUT, PROGRESS_TIMEOUT};
 use super::*;
-use crate::message::{self, CLIENT, Credit, EntryPoints, Registered, Rejection, ViewNotice};
+use crate::message::{self, CLIENT, Credit, EntryPoints, Registered, Rejection, ViewNotification};
 use crate::session::RequestChain;
 use crate::types::{Epoch, RegistrationNonce, RequestNumber, View};
 
@@ -49,7 +49,7 @@ impl Fixture {
     fn with_requests(count: usize, size: usize) -> (Self, Vec<CallId>) {
         let mut fixture = Self::new(ClientConfig::default(), 1);
         let calls = (0..count).map(|_| fixture.submit_request(size)).collect();
-        fixture.answer_registration(1, SESSION);
+        fixture.respond_to_registration(1, SESSION);
         (fixture, calls)
     }
 
@@ -105,8 +105,8 @@ impl Fixture {
     }
 
     /// Delivers the answer to a probe, with the mask `entry_points`.
-    fn deliver_notice(&mut self, sender: u8, view: u32, entry_points: u32) {
-        let notice = ViewNotice {
+    fn deliver_notification(&mut self, sender: u8, view: u32, entry_points: u32) {
+        let notification = ViewNotification {
             echo: self.now,
             entry_points: EntryPoints { replicas: ReplicaSet(entry_points), version: 1 },
             primary: ReplicaId(((view - 1) % 3) as u8),
@@ -114,7 +114,7 @@ impl Fixture {
             reserved: [0; 2],
             session_timeout_ms: 0,
         };
-        self.deliver_from(sender, view, Payload::ViewNotice(notice));
+        self.deliver_from(sender, view, Payload::ViewNotification(notification));
     }
 
     fn deliver_reply(&mut self, view: u32, number: u64) {
@@ -126,8 +126,9 @@ impl Fixture {
         let chain =
             checksums.iter().copied().fold(RequestChain::default(), RequestChain::append_request);
         let (number, last_number) = (RequestNumber(number), RequestNumber(checksums.len() as u64));
-        let notice = message::ReplyUnavailable { session: SESSION, number, last_number, chain };
-        self.deliver_from_entry_point(1, Payload::ReplyUnavailable(notice));
+        let notification =
+            message::ReplyUnavailable { session: SESSION, number, last_number, chain };
+        self.deliver_from_entry_point(1, Payload::ReplyUnavailable(notification));
     }
 
     fn create_reply(&self, number: u64) -> Payload {
@@ -152,7 +153,7 @@ impl Fixture {
         self.sent.iter().rev().find_map(to_nonce).expect("a registration was sent")
     }
 
-    fn answer_registration(&mut self, view: u32, session: SessionId) {
+    fn respond_to_registration(&mut self, view: u32, session: SessionId) {
         let nonce = self.get_last_nonce();
         self.sent.clear();
         self.deliver_from_entry_point(view, create_registered(nonce, session));
@@ -220,7 +221,7 @@ fn client_leaves_a_silent_entry_point_only_for_a_replica_that_has_a_primary() {
         fixture.advance_to_deadline();
         assert!([0, 1, 2].iter().all(|replica| fixture.probed.contains(replica)));
         assert_eq!(fixture.take_requests(), [(0, 1)]);
-        spare_entry_points.inspect(|&mask| fixture.deliver_notice(2, 1, mask));
+        spare_entry_points.inspect(|&mask| fixture.deliver_notification(2, 1, mask));
     }
     fixture.advance_to_deadline();
     assert_eq!(fixture.take_requests(), [(2, 1)]);
@@ -231,7 +232,7 @@ fn client_stays_with_a_slow_entry_point_that_answers_probes() {
     let (mut fixture, _) = Fixture::with_requests(1, 1);
     let entry_points = [(); 8].map(|()| {
         fixture.advance_to_deadline();
-        (0..3).for_each(|replica| fixture.deliver_notice(replica, 1, 0b111));
+        (0..3).for_each(|replica| fixture.deliver_notification(replica, 1, 0b111));
         fixture.client.get_entry_point() == ReplicaId(0)
     });
     assert_eq!(entry_points, [true, true, true, true, true, true, true, false]);
@@ -270,7 +271,7 @@ fn byte_limits_delay_and_refuse_calls() {
     fixture.submit_request(1000);
     let result = fixture.client.submit(fixture.now, Body::new(vec![0; 1000]), Instant(u64::MAX));
     assert_eq!(result, Err(CallError::QueueFull { limit: 3000 }));
-    fixture.answer_registration(1, SESSION);
+    fixture.respond_to_registration(1, SESSION);
     assert_eq!(fixture.take_requests(), [(0, 1)]);
     fixture.deliver_reply(1, 1);
     assert_eq!(fixture.take_requests(), [(0, 2)]);
@@ -306,11 +307,11 @@ fn c2_new_entry_point_and_new_connection_resend_in_order_once() {
     let (mut fixture, _) = Fixture::with_requests(3, 1);
     fixture.deliver_reply(1, 1);
     fixture.sent.clear();
-    fixture.deliver_notice(1, 2, 0b111);
+    fixture.deliver_notification(1, 2, 0b111);
     assert_eq!(fixture.take_requests(), [], "the entry point resends in a new view");
-    fixture.deliver_notice(1, 3, 0b010);
-    fixture.deliver_notice(2, 3, 0b010);
-    fixture.deliver_notice(0, 2, 0b111);
+    fixture.deliver_notification(1, 3, 0b010);
+    fixture.deliver_notification(2, 3, 0b010);
+    fixture.deliver_notification(0, 2, 0b111);
     assert_eq!(fixture.take_requests(), [(1, 2), (1, 3)]);
     fixture.client.handle_connected(fixture.now, ReplicaId(0));
     fixture.client.handle_connected(fixture.now, ReplicaId(1));
@@ -326,7 +327,7 @@ fn c3_registration_keeps_its_nonce_and_finds_a_working_replica() {
     fixture.sent.clear();
     fixture.advance_to_deadline();
     assert_eq!(fixture.get_last_nonce(), nonce);
-    fixture.deliver_notice(2, 3, 0b111);
+    fixture.deliver_notification(2, 3, 0b111);
     fixture.advance_to_deadline();
     assert_eq!(fixture.get_last_nonce(), nonce);
     assert_eq!(fixture.take_receivers(), [0, 2]);
@@ -342,7 +343,7 @@ fn c4_idle_session_is_replaced_before_sending() {
     fixture.now = fixture.now + SESSION_TIMEOUT / 2;
     fixture.submit_request(1);
     assert!(matches!(fixture.sent[..], [(0, Payload::CloseSession(_)), (0, Payload::Register(_))]));
-    fixture.answer_registration(1, SessionId(9));
+    fixture.respond_to_registration(1, SessionId(9));
     assert_eq!(fixture.take_requests(), [(0, 1)]);
 }
 
@@ -372,7 +373,7 @@ fn session_whose_registration_was_slow_is_replaced_only_once() {
     for session in [SESSION, SessionId(9)] {
         assert!(matches!(fixture.sent.last(), Some((0, Payload::Register(_)))));
         fixture.now = fixture.now + SESSION_TIMEOUT;
-        fixture.answer_registration(1, session);
+        fixture.respond_to_registration(1, session);
     }
     assert_eq!(fixture.take_requests(), [(0, 1)]);
 }
@@ -383,9 +384,15 @@ fn idle_session_is_replaced_after_a_replica_announces_a_lower_timeout() {
     fixture.deliver_reply(1, 1);
     let (echo, entry_points, primary, is_backlogged, reserved) = Default::default();
     let session_timeout_ms = 2_000;
-    let notice =
-        ViewNotice { echo, entry_points, primary, is_backlogged, reserved, session_timeout_ms };
-    fixture.deliver_from(1, 1, Payload::ViewNotice(notice));
+    let notification = ViewNotification {
+        echo,
+        entry_points,
+        primary,
+        is_backlogged,
+        reserved,
+        session_timeout_ms,
+    };
+    fixture.deliver_from(1, 1, Payload::ViewNotification(notification));
     fixture.sent.clear();
     fixture.now = fixture.now + Duration::from_secs(1);
     fixture.submit_request(1);
@@ -400,7 +407,7 @@ fn client_with_a_large_request_leaves_an_entry_point_that_stays_silent() {
     for (delay_ms, expected_requests) in [(600, &[][..]), (600, &[]), (250, &[(2, 1)])] {
         fixture.now = fixture.now + Duration::from_millis(delay_ms);
         fixture.client.handle_silence(fixture.now, ReplicaId(0));
-        fixture.deliver_notice(2, 1, 0b111);
+        fixture.deliver_notification(2, 1, 0b111);
         assert_eq!(fixture.take_requests(), expected_requests);
     }
 }
@@ -415,7 +422,7 @@ fn c4_expiry_fails_only_sent_requests_and_never_resends_them() {
         fixture.deliver_rejection(1, reason, 1);
         assert_eq!(expected.get_execution(), Execution::Unknown);
         assert!(calls[..4].iter().all(|&id| fixture.get_error(id) == expected));
-        fixture.answer_registration(1, SessionId(9));
+        fixture.respond_to_registration(1, SessionId(9));
         assert_eq!(fixture.take_requests(), [(0, 1)]);
         fixture.deliver_reply(1, 1);
         assert!(!fixture.results.contains_key(&calls[4]), "the reply is for the old session");
@@ -433,10 +440,10 @@ fn rejection_from_deposed_primary_is_ignored() {
 #[test]
 fn c5_client_returns_from_a_silent_higher_view() {
     let (mut fixture, calls) = Fixture::with_requests(1, 1);
-    fixture.deliver_notice(2, 9, 0b100);
+    fixture.deliver_notification(2, 9, 0b100);
     assert_eq!(fixture.take_requests(), [(0, 1), (2, 1)]);
     fixture.advance_to_deadline();
-    fixture.deliver_notice(0, 1, 0b011);
+    fixture.deliver_notification(0, 1, 0b011);
     fixture.sent.clear();
     fixture.advance_to_deadline();
     assert_eq!(fixture.take_requests(), [(0, 1)]);
@@ -450,7 +457,7 @@ fn c6_cancelled_request_keeps_its_number_only_if_sent() {
     fixture.sent.clear();
     fixture.client.cancel(fixture.now, calls[0]);
     fixture.client.cancel(fixture.now, calls[4]);
-    fixture.deliver_notice(1, 2, 0b010);
+    fixture.deliver_notification(1, 2, 0b010);
     assert_eq!(fixture.get_error(calls[0]).get_execution(), Execution::Unknown);
     assert_eq!(fixture.get_error(calls[4]).get_execution(), Execution::NotExecuted);
     assert_eq!(fixture.take_requests(), [(1, 1), (1, 2), (1, 3), (1, 4)]);
@@ -480,7 +487,7 @@ fn c7_second_session_of_one_nonce_is_closed_unused() {
     let mut fixture = Fixture::new(ClientConfig::default(), 1);
     fixture.submit_request(1);
     let nonce = fixture.get_last_nonce();
-    fixture.answer_registration(1, SESSION);
+    fixture.respond_to_registration(1, SESSION);
     fixture.sent.clear();
     fixture.deliver_from_entry_point(1, create_registered(nonce, SessionId(9)));
     let session = SessionId(9);
@@ -546,7 +553,7 @@ fn reply_to_another_request_ends_the_session() {
     assert!(executions.eq([unknown, not_executed, unknown, unknown]));
     let Some((_, Payload::Register(register))) = fixture.sent.last() else { panic!("no Register") };
     assert_eq!(register.previous_session, SESSION);
-    fixture.answer_registration(1, SessionId(8));
+    fixture.respond_to_registration(1, SessionId(8));
     assert_eq!(fixture.take_requests(), [(0, 1)]);
 }
 
@@ -558,7 +565,7 @@ fn large_requests_are_all_resent_only_after_a_confirmed_loss() {
         // While the probes are unanswered, the request may be queued ahead of them.
         (0..3).for_each(|_| fixture.advance_to_deadline());
         assert_eq!(fixture.take_requests(), []);
-        fixture.deliver_notice(0, 1, 0b111);
+        fixture.deliver_notification(0, 1, 0b111);
         fixture.advance_to_deadline();
         assert_eq!(fixture.take_requests(), [(0, 1)]);
     }
@@ -672,7 +679,7 @@ fn read_is_not_repeated_while_its_replica_reports_progress() {
         (
             RejectionReason::AnswerInTransit,
             true,
-            CALL_TIMEOUT * 3 / 4 + ANNOUNCED_ANSWER_TIMEOUT - PROGRESS_TIMEOUT,
+            CALL_TIMEOUT * 3 / 4 + ANNOUNCED_RESPONSE_TIMEOUT - PROGRESS_TIMEOUT,
         ),
         (RejectionReason::ReadRunning, true, CALL_TIMEOUT / 2),
     ];
@@ -731,7 +738,7 @@ fn first_attempt_of_a_read_skips_silent_replicas_unless_all_are_silent() {
 #[test]
 fn reader_dials_all_replicas_after_two_have_not_answered() {
     let mut fixture = Fixture::new(ClientConfig::default(), 1);
-    // The initial survey ends, and the next is not due.
+    // The initial probe round ends, and the next is not due.
     for _ in 0..5 {
         fixture.now = fixture.now + Duration::from_secs(2);
         fixture.client.handle_time(fixture.now);
@@ -749,7 +756,7 @@ fn repeated_read_follows_a_new_entry_point_at_once() {
     let mut fixture = Fixture::new(ClientConfig::default(), 1);
     fixture.start_read(ReadTarget::Any);
     fixture.advance_to_deadline();
-    fixture.deliver_notice(2, 3, 0b100);
+    fixture.deliver_notification(2, 3, 0b100);
     assert_eq!(fixture.take_receivers(), [0, 1, 2]);
 }
 
@@ -819,7 +826,7 @@ fn requests_execute_once_in_order_on_an_unreliable_network() {
                 fixture.advance_to_deadline();
                 let primary = ((view - 1) % 3) as u8;
                 if std::mem::take(&mut fixture.probed).contains(&primary) && rng.u8(..5) != 0 {
-                    fixture.deliver_notice(primary, view, 0b111);
+                    fixture.deliver_notification(primary, view, 0b111);
                 }
                 continue;
             }
@@ -833,7 +840,7 @@ fn requests_execute_once_in_order_on_an_unreliable_network() {
             if u32::from(receiver) != (view - 1) % 3 || rng.u8(..5) == 0 {
                 continue;
             }
-            let answer = match payload {
+            let response = match payload {
                 Payload::Register(register) => create_registered(register.nonce, SESSION),
                 Payload::Request(request, body) => {
                     assert!(request.number.count_since(request.acknowledged) <= WINDOW.into());
@@ -852,7 +859,7 @@ fn requests_execute_once_in_order_on_an_unreliable_network() {
                 payload => panic!("unexpected {payload:?}"),
             };
             if rng.u8(..5) != 0 {
-                fixture.deliver_from_entry_point(view, answer);
+                fixture.deliver_from_entry_point(view, response);
             }
         }
         assert_eq!(executed_sizes, Vec::from_iter(0..30));
@@ -868,7 +875,7 @@ fn unanswered_operator_command_is_sent_once_and_has_an_unknown_outcome() {
         |fixture, _| fixture.client.close(fixture.now),
         |fixture, _| {
             let body = Body::new(Membership::new(Epoch(1), vec![0; 2]).unwrap().encode());
-            fixture.deliver_from(0, 1, Payload::MembershipNotice(message::NoFields {}, body));
+            fixture.deliver_from(0, 1, Payload::MembershipNotification(message::NoFields {}, body));
         },
     ];
     for end_call in endings {
@@ -898,7 +905,7 @@ fn client_leaves_an_entry_point_whose_transfer_progresses_too_slowly() {
         assert!(fixture.now < deadline, "replica 0 is still the entry point after 12 s");
         fixture.client.handle_request_in_transit(fixture.now, ReplicaId(0));
         fixture.advance_to_deadline();
-        fixture.deliver_notice(1, 1, 0b111);
+        fixture.deliver_notification(1, 1, 0b111);
     }
 }
 
@@ -915,7 +922,7 @@ fn transfer_that_is_slow_at_every_entry_point_gets_enough_time_to_finish() {
         fixture.client.handle_time(fixture.now);
         // A probe waits behind a transfer, and replica 0 never finishes the first.
         for replica in [1, 2].into_iter().filter(|&replica| replica != entry_point.0) {
-            fixture.deliver_notice(replica, 1, 0b111);
+            fixture.deliver_notification(replica, 1, 0b111);
         }
         if fixture.client.get_entry_point() != entry_point {
             (start_time, change_count) = (fixture.now, change_count + 1);
@@ -931,7 +938,7 @@ fn transfer_in_progress_postpones_retries_and_new_requests_until_it_stops() {
     for _ in 0..20 {
         fixture.client.handle_request_in_transit(fixture.now, ReplicaId(0));
         fixture.advance_to_deadline();
-        fixture.deliver_notice(1, 1, 0b111);
+        fixture.deliver_notification(1, 1, 0b111);
     }
     fixture.submit_request(10);
     assert_eq!(fixture.take_requests(), []);
@@ -951,15 +958,15 @@ fn reject_last_read(fixture: &mut Fixture) {
 }
 
 #[test]
-fn read_that_was_retried_at_the_crashed_primary_moves_at_the_notice_of_the_next_view() {
+fn read_that_was_retried_at_the_crashed_primary_moves_at_the_notification_of_the_next_view() {
     let mut fixture = Fixture::new(ClientConfig::default(), 1);
-    fixture.deliver_notice(0, 2, 0b111);
+    fixture.deliver_notification(0, 2, 0b111);
     fixture.start_read(ReadTarget::Any);
     reject_last_read(&mut fixture);
     fixture.advance_to_deadline();
     assert_eq!(fixture.take_receivers(), [0, 1]);
 
-    [0, 2].into_iter().for_each(|sender| fixture.deliver_notice(sender, 3, 0b101));
+    [0, 2].into_iter().for_each(|sender| fixture.deliver_notification(sender, 3, 0b101));
 
     assert_eq!(fixture.take_receivers(), [0]);
 }
@@ -967,7 +974,7 @@ fn read_that_was_retried_at_the_crashed_primary_moves_at_the_notice_of_the_next_
 #[test]
 fn rejected_read_does_not_wait_for_a_replica_that_is_not_recommended() {
     let mut fixture = Fixture::new(ClientConfig::default(), 1);
-    fixture.deliver_notice(0, 3, 0b101);
+    fixture.deliver_notification(0, 3, 0b101);
     fixture.start_read(ReadTarget::Any);
 
     reject_last_read(&mut fixture);
@@ -985,7 +992,7 @@ fn poll_ends_when_its_replica_is_no_longer_recommended() {
         fixture.client.read_entries(now, (ReplicaId(replica), OpNumber(1)), deadline).unwrap()
     });
 
-    fixture.deliver_notice(0, 3, 0b101);
+    fixture.deliver_notification(0, 3, 0b101);
 
     assert_eq!(polls.map(|id| fixture.results.contains_key(&id)), [true, false]);
 }

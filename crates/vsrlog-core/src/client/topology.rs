@@ -1,6 +1,6 @@
 //! What the clients of one location share: how far each replica is, and which ones the primary recommends.
 //!
-//! One client at a time *surveys* the cluster: it connects to every replica and measures the round trips. So
+//! One client at a time runs a *probe round*: it connects to every replica and measures the round trips. So
 //! ten thousand clients of one process make two handshakes each instead of six.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -10,10 +10,10 @@ use crate::message::EntryPoints;
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::types::{Instant, ReplicaId, ReplicaSet, View};
 
-/// The time for which a survey keeps its connections. It spans two retry timeouts of the longest default.
-pub(super) const SURVEY_DURATION: Duration = Duration::from_secs(3);
-/// The time between regular surveys doubles up to this.
-const MAX_SURVEY_INTERVAL: Duration = Duration::from_secs(600);
+/// The time for which a probe round keeps its connections. It spans two retry timeouts of the longest default.
+pub(super) const PROBE_ROUND_DURATION: Duration = Duration::from_secs(3);
+/// The time between regular probe rounds doubles up to this.
+const MAX_PROBE_ROUND_INTERVAL: Duration = Duration::from_secs(600);
 /// Round trips that differ by less than this, or than an eighth, count as equal.
 const MIN_DISTANCE_MARGIN: Duration = Duration::from_micros(400);
 
@@ -24,14 +24,14 @@ pub struct Topology(Arc<Mutex<State>>);
 #[derive(Debug, Default)]
 struct State {
     /// The lowest round trip to each replica, in the current period and in the one before. A period lasts
-    /// for [`MAX_SURVEY_INTERVAL`], so that no overload makes another zone look nearer.
+    /// for [`MAX_PROBE_ROUND_INTERVAL`], so that no overload makes another zone look nearer.
     round_trips: [[Option<Duration>; 2]; MAX_REPLICA_COUNT],
     /// When each replica last answered a probe with a link to a primary.
     response_times: [Option<Instant>; MAX_REPLICA_COUNT],
     view: View,
     entry_points: EntryPoints,
     surveyed_at: Option<Instant>,
-    survey_interval: Duration,
+    probe_round_interval: Duration,
     next_client_index: Option<usize>,
 }
 
@@ -48,11 +48,11 @@ impl Topology {
         index
     }
 
-    /// Returns whether the caller is to begin a survey. One that `is_urgent` looks for a usable
+    /// Returns whether the caller is to begin a probe round. One that `is_urgent` looks for a usable
     /// replica, measures nothing, and waits only for the last one to end.
-    pub(super) fn try_begin_survey(&self, now: Instant, is_urgent: bool) -> bool {
+    pub(super) fn try_begin_probe_round(&self, now: Instant, is_urgent: bool) -> bool {
         let state = &mut *self.lock_state();
-        let interval = if is_urgent { SURVEY_DURATION } else { state.survey_interval };
+        let interval = if is_urgent { PROBE_ROUND_DURATION } else { state.probe_round_interval };
         if state.surveyed_at.is_some_and(|time| now - time < interval) {
             return false;
         }
@@ -61,8 +61,9 @@ impl Topology {
             // The set may be of a view that no reachable replica has.
             (state.view, state.entry_points.version) = Default::default();
         } else {
-            state.survey_interval = (interval * 2).clamp(SURVEY_DURATION * 2, MAX_SURVEY_INTERVAL);
-            if interval == MAX_SURVEY_INTERVAL {
+            state.probe_round_interval =
+                (interval * 2).clamp(PROBE_ROUND_DURATION * 2, MAX_PROBE_ROUND_INTERVAL);
+            if interval == MAX_PROBE_ROUND_INTERVAL {
                 for [last, previous] in &mut state.round_trips {
                     *previous = last.take().or(*previous);
                 }
@@ -73,22 +74,23 @@ impl Topology {
 
     pub(super) fn record_round_trip(&self, replica: ReplicaId, sample: Duration) {
         let last = &mut self.lock_state().round_trips[replica.to_index()][0];
-        *last = Some(last.map_or(sample, |it| it.min(sample)));
+        *last = Some(last.map_or(sample, |duration| duration.min(sample)));
     }
 
     pub(super) fn record_response(&self, replica: ReplicaId, now: Instant) {
         self.lock_state().response_times[replica.to_index()] = Some(now);
     }
 
-    /// Returns the members that have answered any client within the duration of a survey.
+    /// Returns the members that have answered any client within the duration of a probe round.
     pub(super) fn get_responsive_replicas(
         &self,
         membership: &Membership,
         now: Instant,
     ) -> ReplicaSet {
         let times = self.lock_state().response_times;
-        let is_responsive =
-            |it: &ReplicaId| times[it.to_index()].is_some_and(|time| now < time + SURVEY_DURATION);
+        let is_responsive = |replica: &ReplicaId| {
+            times[replica.to_index()].is_some_and(|time| now < time + PROBE_ROUND_DURATION)
+        };
         membership.iter_replicas().filter(is_responsive).collect()
     }
 
@@ -116,13 +118,15 @@ impl Topology {
         let round_trips = self.lock_state().round_trips;
         let compute_distance = |replica| {
             let is_in_zone =
-                |&it: &ReplicaId| membership.find_zone(it) == membership.find_zone(replica);
-            let samples =
-                membership.iter_replicas().filter(is_in_zone).map(|it| round_trips[it.to_index()]);
+                |&other: &ReplicaId| membership.find_zone(other) == membership.find_zone(replica);
+            let samples = membership
+                .iter_replicas()
+                .filter(is_in_zone)
+                .map(|replica| round_trips[replica.to_index()]);
             samples.flatten().flatten().min().unwrap_or(Duration::MAX)
         };
         let min_distance = candidates.iter().map(compute_distance).min().unwrap_or_default();
         let max_distance = min_distance.saturating_add(MIN_DISTANCE_MARGIN.max(min_distance / 8));
-        candidates.iter().filter(|&it| compute_distance(it) <= max_distance).collect()
+        candidates.iter().filter(|&replica| compute_distance(replica) <= max_distance).collect()
     }
 }

@@ -44,7 +44,7 @@ impl SendWindow {
 
     /// Returns whether `request_count` requests in flight leave room for the reply to another. A
     /// replica drops the replies that exceed its send queue, and retains a limited size of them for retries.
-    pub(super) fn has_reply_room(&self, request_count: usize, config: &ClientConfig) -> bool {
+    pub(super) fn has_reply_capacity(&self, request_count: usize, config: &ClientConfig) -> bool {
         request_count < MIN_REQUEST_COUNT
             || request_count < self.max_request_count.max(config.initial_request_count)
                 && request_count.saturating_mul(self.reply_bytes) < config.max_in_flight_bytes
@@ -106,16 +106,18 @@ mod tests {
     fn large_replies_limit_the_request_count_until_small_ones_follow() {
         let (mut window, config) = (SendWindow::default(), &ClientConfig::default());
         (0..100).for_each(|_| window.record_reply(8, 1, config));
-        assert!(window.has_reply_room(15, config) && !window.has_reply_room(16, config));
+        assert!(window.has_reply_capacity(15, config) && !window.has_reply_capacity(16, config));
         (16..20_000).for_each(|request_count| window.record_reply(4096, request_count, config));
-        assert!(window.has_reply_room(2047, config) && !window.has_reply_room(2048, config));
+        assert!(
+            window.has_reply_capacity(2047, config) && !window.has_reply_capacity(2048, config)
+        );
         window.record_reply(8, 1, config);
-        assert!(!window.has_reply_room(4096, config));
+        assert!(!window.has_reply_capacity(4096, config));
         (0..1024).for_each(|_| window.record_reply(8, 1, config));
-        assert!(window.has_reply_room(16_384, config));
+        assert!(window.has_reply_capacity(16_384, config));
         window.start_burst();
-        assert!(!window.has_reply_room(16, config));
+        assert!(!window.has_reply_capacity(16, config));
         window.record_reply(1 << 20, 1, config);
-        assert!(window.has_reply_room(7, config) && !window.has_reply_room(8, config));
+        assert!(window.has_reply_capacity(7, config) && !window.has_reply_capacity(8, config));
     }
 }

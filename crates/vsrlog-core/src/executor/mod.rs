@@ -235,7 +235,8 @@ impl<S: StateMachine> Executor<S> {
                 self.routes.extend(routes);
             }
             ExecutorCommand::RepeatReplies(ref retries) => {
-                let answered = retries.iter().copied().filter(|&it| self.repeat_reply(it, emit));
+                let answered =
+                    retries.iter().copied().filter(|&retry| self.repeat_reply(retry, emit));
                 let (retry_count, answered) = (retries.len(), answered.collect());
                 let event = ExecutorEvent::RepliesRepeated { retry_count, answered };
                 emit(ExecutorOutput::Event(event));
@@ -393,7 +394,10 @@ impl<S: StateMachine> Executor<S> {
         Ok(ApplyContext {
             caller: caller.map_err(|error| refuse_entry(header, &error))?,
             is_refused: header.kind == EntryKind::RefusedRequest,
-            validator_address: self.state_machine.get_replay_validator().map(|it| it as usize),
+            validator_address: self
+                .state_machine
+                .get_replay_validator()
+                .map(|function| function as usize),
             ..self.create_entry_context(header, original_op, time_steps)
         })
     }

@@ -54,9 +54,14 @@ impl<S: StateMachine> Executor<S> {
     /// Returns whether the state machine selects `request`, and may be asked for its data.
     pub(super) fn may_need_stored_data(&self, request: &[u8]) -> bool {
         // After a failed restore, the next call to the state machine must be another restore.
-        let is_restoring =
-            self.blocked_commands.iter().any(|it| matches!(it, ExecutorCommand::Restore(_)));
+        let is_restoring = self
+            .blocked_commands
+            .iter()
+            .any(|command| matches!(command, ExecutorCommand::Restore(_)));
         !is_restoring
-            && self.request_selector.as_ref().is_some_and(|it| it.selects_request(request))
+            && self
+                .request_selector
+                .as_ref()
+                .is_some_and(|selector| selector.selects_request(request))
     }
 }

@@ -31,9 +31,9 @@ impl PreparedRequests {
     /// Drops the results of the ops before that of `header`, and returns the result for its request.
     fn advance_to(&mut self, header: &EntryHeader) -> Option<&mut PreparedRequest> {
         while self.0.pop_front_if(|request| request.op < header.op).is_some() {}
-        self.0
-            .front_mut()
-            .filter(|it| (it.op, it.body_checksum) == (header.op, header.body_checksum))
+        self.0.front_mut().filter(|request| {
+            (request.op, request.body_checksum) == (header.op, header.body_checksum)
+        })
     }
 
     pub(super) fn take_value(&mut self, header: &EntryHeader) -> Option<Prepared> {
@@ -46,8 +46,12 @@ impl<S: StateMachine> Executor<S> {
     pub(super) fn prepare_group(&mut self, entries: &[Entry]) {
         // Another core has written the bodies, and a session is cold among thousands.
         let bodies = entries.iter().map(Entry::get_body);
-        black_box(bodies.flat_map(|it| [it.first(), it.last()]).flatten().fold(0, |a, b| a ^ b));
-        self.state.sessions.prefetch_sessions(entries.iter().map(|it| it.get_header().session));
+        black_box(
+            bodies.flat_map(|bytes| [bytes.first(), bytes.last()]).flatten().fold(0, |a, b| a ^ b),
+        );
+        self.state
+            .sessions
+            .prefetch_sessions(entries.iter().map(|entry| entry.get_header().session));
         entries.iter().for_each(|entry| self.prepare_entry(entry, false));
     }
 
@@ -88,8 +92,9 @@ impl<S: StateMachine> Executor<S> {
         request: &[u8],
         version: u32,
     ) -> Result<(), Failure> {
-        let valid_version = self.prepared.advance_to(header).and_then(|it| it.valid_version);
-        if valid_version.is_some_and(|it| it <= version) {
+        let valid_version =
+            self.prepared.advance_to(header).and_then(|request| request.valid_version);
+        if valid_version.is_some_and(|valid_version| valid_version <= version) {
             return Ok(());
         }
         let op = self.state.op_gaps.to_original_op(header.op);

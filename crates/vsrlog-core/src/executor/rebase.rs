@@ -79,8 +79,8 @@ impl Rebase {
         rebased: &CheckpointDescriptor,
     ) -> Option<StoredReplyMark> {
         let mark = (marks.iter())
-            .filter(|it| it.continues_checkpoint(&self.previous) && it.op <= self.common_op)
-            .max_by_key(|it| it.op)?;
+            .filter(|mark| mark.continues_checkpoint(&self.previous) && mark.op <= self.common_op)
+            .max_by_key(|mark| mark.op)?;
         let manifest_hash = rebased.manifest.get_hash_prefix();
         Some(StoredReplyMark { op: mark.op + self.shift, manifest_hash, ..*mark })
     }

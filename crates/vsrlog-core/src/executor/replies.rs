@@ -31,8 +31,12 @@ impl<S> Executor<S> {
         op: OpNumber,
         owner: ClientIdentity,
     ) -> Option<ClientAddress> {
-        let routes = std::iter::from_fn(|| self.routes.pop_front_if(|(it, _)| *it <= op));
-        routes.filter(|&(it, client)| it == op && client.identity == owner).last().map(|it| it.1)
+        let routes =
+            std::iter::from_fn(|| self.routes.pop_front_if(|(route_op, _)| *route_op <= op));
+        routes
+            .filter(|&(route_op, client)| route_op == op && client.identity == owner)
+            .last()
+            .map(|(_, client)| client)
     }
 
     /// Sends the reply to the request with `header`, which has just been applied.
@@ -56,7 +60,10 @@ impl<S> Executor<S> {
         emit: &mut impl FnMut(ExecutorOutput),
     ) -> bool {
         let sessions = &self.state.sessions;
-        if sessions.find_registration(session).is_none_or(|it| it.owner != client.identity) {
+        if sessions
+            .find_registration(session)
+            .is_none_or(|registration| registration.owner != client.identity)
+        {
             return false;
         }
         let payload = match sessions.find_request(session, number) {

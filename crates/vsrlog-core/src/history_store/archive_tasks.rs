@@ -3,13 +3,13 @@
 //! The primary uploads each segment and reads it back, and its heartbeats tell the others how far it is.
 //! A replica that frees its own copy reads the object once more, and replaces it if it is damaged.
 //! It retains its file while the object lacks a block, because a later read of the file may succeed.
-//! Both advance one segment at a time, and the lookahead lanes do the slow part for the next ones.
+//! Both advance one segment at a time, and the lookahead workers do the slow part for the next ones.
 
 use std::sync::Arc;
 
 use super::archive::{Archive, ArchiveError};
-use super::holdings::Holdings;
-use super::piece::Piece;
+use super::block_range::BlockRange;
+use super::inventory::SegmentInventory;
 use super::segment::SegmentId;
 use super::segment_table::SegmentEntry;
 use super::store::SharedState;
@@ -18,16 +18,16 @@ use crate::checkpoint::block::BLOCK_SIZE;
 
 /// The scrubber repeats the last deletion after so many objects, and after each pass.
 const DELETION_REPEAT_COUNT: u64 = 256;
-/// The lookahead lanes stay within this many segments of the archive lane.
+/// The lookahead workers stay within this many segments of the archive worker.
 const LOOKAHEAD_COUNT: u64 = 16;
 
 impl SharedState {
     fn get_next_uploaded_number(&self) -> u64 {
-        self.holdings.archive.archived_end.max(self.holdings.start).number
+        self.inventory.archive.archived_end.max(self.inventory.start).number
     }
 
     fn get_next_verified_number(&self) -> u64 {
-        self.verified_end_number.max(self.holdings.unlinked_end).max(self.holdings.start.number)
+        self.verified_end_number.max(self.inventory.unlinked_end).max(self.inventory.start.number)
     }
 
     /// Allows the deletion of the file of segment `number`, unless that is retained.
@@ -39,16 +39,18 @@ impl SharedState {
 }
 
 fn compute_tag(state: &SharedState, id: SegmentId) -> u64 {
-    state.holdings.archive.fingerprint ^ id.get_lineage().hash
+    state.inventory.archive.fingerprint ^ id.get_lineage().hash
 }
 
 pub(super) fn record_archived(state: &mut SharedState, entry: &SegmentEntry) {
     let tag = compute_tag(state, entry.id);
-    let numbers = state.holdings.archive.archived_end.number..entry.range.end.number;
-    (state.holdings.archive.archived_end, state.holdings.archive.tag) = (entry.range.end, tag);
-    // The archive may have what was taken for lost, so the archive lane must read those objects.
-    let lost = state.holdings.lost.clone();
-    for number in lost.overlapping(&numbers).cloned().flatten().filter(|it| numbers.contains(it)) {
+    let numbers = state.inventory.archive.archived_end.number..entry.range.end.number;
+    (state.inventory.archive.archived_end, state.inventory.archive.tag) = (entry.range.end, tag);
+    // The archive may have what was taken for lost, so the archive worker must read those objects.
+    let lost = state.inventory.lost.clone();
+    for number in
+        lost.overlapping(&numbers).cloned().flatten().filter(|number| numbers.contains(number))
+    {
         state.record_damaged_object(number);
     }
 }
@@ -69,10 +71,10 @@ impl HistoryWorker {
     ];
 
     fn get_archive(&self) -> Arc<dyn Archive> {
-        self.store.archive.clone().expect("the lane runs only with an archive")
+        self.store.archive.clone().expect("the worker runs only with an archive")
     }
 
-    /// Calls `update` unless the holdings have been discarded during the step.
+    /// Calls `update` unless the inventory has been discarded during the step.
     fn update_state(&self, step: &Step<'_>, update: impl FnOnce(&mut SharedState)) -> TaskResult {
         let state = &mut *self.store.lock_state();
         if state.generation == step.generation {
@@ -84,7 +86,7 @@ impl HistoryWorker {
     /// A peer's report counts only if it has the same archive and the same history.
     fn adopt_archive_hint(&mut self, step: &mut Step<'_>) -> TaskResult {
         let hint = step.command.archive_hint;
-        let archived_end = self.store.lock_state().holdings.archive.archived_end;
+        let archived_end = self.store.lock_state().inventory.archive.archived_end;
         if hint.archived_end > archived_end.number
             && !self.has_task_failed()
             && let Some(entry) = step.history.find_segment(hint.archived_end - 1)?
@@ -115,7 +117,7 @@ impl HistoryWorker {
     /// archived one. A block's checksum names its segment.
     fn has_own_object(&self, step: &mut Step<'_>) -> bool {
         let numbers = {
-            let Holdings { start, archive, .. } = self.store.lock_state().holdings;
+            let SegmentInventory { start, archive, .. } = self.store.lock_state().inventory;
             let archived_end = archive.archived_end.number.max(archive.unverified_end);
             [start.number, archived_end.saturating_sub(1)]
         };
@@ -123,29 +125,30 @@ impl HistoryWorker {
             let Ok(Some(SegmentEntry { id, .. })) = step.history.find_segment(number) else {
                 return false;
             };
-            let piece = Piece::new(id, 0..1);
-            self.read_object(step, id, &piece).is_ok_and(|bytes| piece.matches_bytes(&bytes))
+            let block_range = BlockRange::new(id, 0..1);
+            self.read_object(step, id, &block_range)
+                .is_ok_and(|bytes| block_range.matches_bytes(&bytes))
         })
     }
 
     /// One replica's checkpoint may be wrong or get lost, so a deletion waits for those of a quorum.
     fn delete_objects(&mut self, step: &mut Step<'_>) -> TaskResult {
         let (end, deleted_end) = {
-            let holdings = &self.store.lock_state().holdings;
-            (holdings.start.number.min(step.command.deleted_end), holdings.archive.deleted_end)
+            let inventory = &self.store.lock_state().inventory;
+            (inventory.start.number.min(step.command.deleted_end), inventory.archive.deleted_end)
         };
         if end <= deleted_end {
             return Ok(StepOutcome::Idle);
         }
         self.get_archive().delete_segments_before(end)?;
         step.has_reached_archive = true;
-        self.update_state(step, |state| state.holdings.archive.deleted_end = end)
+        self.update_state(step, |state| state.inventory.archive.deleted_end = end)
     }
 
     /// Reads the object that a peer reports as damaged, so that the damage is still known without that peer.
     fn check_reported_object(&mut self, step: &mut Step<'_>) -> TaskResult {
         let end = step.command.peer_damaged_object_end;
-        let archived_end = self.store.lock_state().holdings.archive.archived_end;
+        let archived_end = self.store.lock_state().inventory.archive.archived_end;
         if end == self.checked_damage_end || end > archived_end.number {
             return Ok(StepOutcome::Idle);
         }
@@ -156,7 +159,7 @@ impl HistoryWorker {
         Ok(StepOutcome::Idle)
     }
 
-    /// Goes by the files, not the holdings: after a crash, those can omit the last intact copy.
+    /// Goes by the files, not the inventory: after a crash, that can omit the last intact copy.
     fn verify_evicted_segment(&mut self, step: &mut Step<'_>) -> TaskResult {
         let (first_number, limit) = {
             let state = self.store.lock_state();
@@ -214,7 +217,7 @@ impl HistoryWorker {
         self.update_state(step, |state| record_archived(state, &entry))
     }
 
-    /// Like `ensure_archived`, unless a lookahead lane `is_done` with segment `number`. Returns `None` while
+    /// Like `ensure_archived`, unless a lookahead worker `is_done` with segment `number`. Returns `None` while
     /// one is working on it.
     fn archive_in_order(
         &self,
@@ -225,7 +228,7 @@ impl HistoryWorker {
         let (is_claimed, is_done, is_lost) = {
             let state = &mut *self.store.lock_state();
             let is_claimed = state.claimed_numbers.contains(&number);
-            (is_claimed, !is_claimed && is_done(state), state.holdings.lost.contains(&number))
+            (is_claimed, !is_claimed && is_done(state), state.inventory.lost.contains(&number))
         };
         match (is_claimed, is_done) {
             (true, _) => Ok(None),
@@ -234,7 +237,7 @@ impl HistoryWorker {
         }
     }
 
-    /// The task of a lookahead lane. The archive lane repeats whatever fails here.
+    /// The task of a lookahead worker. The archive worker repeats whatever fails here.
     pub(super) fn archive_ahead(&self, step: &mut Step<'_>) -> TaskResult {
         let (uploads, verifications) = {
             let state = &mut *self.store.lock_state();
@@ -281,11 +284,11 @@ impl HistoryWorker {
         Ok(StepOutcome::Idle)
     }
 
-    /// The status has only the errors of this lane, so this makes it show a reader's, and their end.
+    /// The status has only the errors of this worker, so this makes it show a reader's, and their end.
     fn repeat_failed_read(&mut self, step: &mut Step<'_>) -> TaskResult {
         let Some(id) = self.store.lock_state().unread_segment else { return Ok(StepOutcome::Idle) };
-        self.read_object(step, id, &Piece::new(id, 0..1))?;
-        self.store.lock_state().unread_segment.take_if(|it| *it == id);
+        self.read_object(step, id, &BlockRange::new(id, 0..1))?;
+        self.store.lock_state().unread_segment.take_if(|segment_id| *segment_id == id);
         Ok(StepOutcome::Progressed)
     }
 
@@ -305,11 +308,11 @@ impl HistoryWorker {
         }
         let mut number = None;
         self.update_state(step, |state| {
-            let (start, archive) = (state.holdings.start, &mut state.holdings.archive);
+            let (start, archive) = (state.inventory.start, &mut state.inventory.archive);
             let numbers = start.number..archive.archived_end.number;
             number = archive.scrub_cursor.take_next_number([numbers]);
             // A lagging replica may have uploaded a deleted segment, and never delete it itself.
-            if number.is_none_or(|it| (it + 1).is_multiple_of(DELETION_REPEAT_COUNT)) {
+            if number.is_none_or(|number| (number + 1).is_multiple_of(DELETION_REPEAT_COUNT)) {
                 archive.deleted_end = 0;
             }
         })?;
@@ -333,7 +336,7 @@ impl HistoryWorker {
         id: SegmentId,
     ) -> Result<bool, ArchiveError> {
         let is_intact =
-            Piece::cover_segment(id).matches_bytes(&self.read_whole_object(step, id)?.0);
+            BlockRange::cover_segment(id).matches_bytes(&self.read_whole_object(step, id)?.0);
         if !is_intact {
             self.store.lock_state().record_damaged_object(id.number);
         }
@@ -349,7 +352,7 @@ impl HistoryWorker {
         is_lost: bool,
     ) -> Result<Option<SegmentEntry>, StepOutcome> {
         let Some(entry) = step.history.find_segment(number)? else { return Ok(None) };
-        let (id, whole) = (entry.id, Piece::cover_segment(entry.id));
+        let (id, whole) = (entry.id, BlockRange::cover_segment(entry.id));
         let (mut object, media_error) = self.read_whole_object(step, id)?;
         let damaged = whole.find_invalid_parts(&object);
         let mut missing = Vec::new();
@@ -369,7 +372,9 @@ impl HistoryWorker {
                 }
                 Some(error) => return Err(error.into()),
             }
-            return Err(StepOutcome::Missing(missing.iter().map(Piece::to_chunk_id).collect()));
+            return Err(StepOutcome::Missing(
+                missing.iter().map(BlockRange::to_chunk_id).collect(),
+            ));
         }
         if missing != damaged {
             match missing.is_empty() {
@@ -393,9 +398,9 @@ impl HistoryWorker {
         if missing.is_empty() {
             state.damaged_in_archive.remove(&number);
             state.unread_numbers.remove(number..number + 1);
-            state.holdings.lost.remove(number..number + 1);
+            state.inventory.lost.remove(number..number + 1);
             state.release_files(number..number + 1);
-        } else if number >= state.holdings.start.number {
+        } else if number >= state.inventory.start.number {
             state.retained_numbers.insert(number);
             state.verified_numbers.remove(number..number + 1);
         }
@@ -408,7 +413,7 @@ impl HistoryWorker {
         step: &mut Step<'_>,
         id: SegmentId,
     ) -> Result<(Vec<u8>, Option<ArchiveError>), ArchiveError> {
-        let whole = Piece::cover_segment(id);
+        let whole = BlockRange::cover_segment(id);
         match self.read_object(step, id, &whole) {
             Err(error) if error.is_media_error => {
                 // An outage of a file system gives the same error for every object.
@@ -419,19 +424,19 @@ impl HistoryWorker {
         }
     }
 
-    /// Returns the blocks of `piece` in the archive. Those that it lacks, even in part, are zeros.
+    /// Returns the blocks of `block_range` in the archive. Those that it lacks, even in part, are zeros.
     fn read_object(
         &self,
         step: &mut Step<'_>,
         id: SegmentId,
-        piece: &Piece,
+        block_range: &BlockRange,
     ) -> Result<Vec<u8>, ArchiveError> {
-        let range = piece.get_byte_range();
+        let range = block_range.get_byte_range();
         let bytes = self.get_archive().read_segment(id, range.start as u64..range.end as u64)?;
         step.has_reached_archive = true;
         let mut bytes = bytes.map(Vec::from).unwrap_or_default();
         bytes.truncate(bytes.len() - bytes.len() % BLOCK_SIZE);
-        bytes.resize(piece.get_size(), 0);
+        bytes.resize(block_range.get_size(), 0);
         Ok(bytes)
     }
 
@@ -439,12 +444,12 @@ impl HistoryWorker {
     fn complete_object(
         &self,
         step: &mut Step<'_>,
-        damaged: &[Piece],
+        damaged: &[BlockRange],
         object: &mut [u8],
     ) -> Result<(), StepOutcome> {
         for part in damaged {
             (step.pace)(part.get_size());
-            object[part.get_byte_range()].copy_from_slice(&self.store.read_piece(part)?.0);
+            object[part.get_byte_range()].copy_from_slice(&self.store.read_block_range(part)?.0);
         }
         Ok(())
     }

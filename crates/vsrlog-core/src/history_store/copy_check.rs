@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Bound;
 
-use super::worker::{HistoryLane, HistoryWorker, Step, StepOutcome, TaskResult};
+use super::worker::{HistoryWorker, HistoryWorkerId, Step, StepOutcome, TaskResult};
 use crate::checkpoint::{ChunkId, ChunkStore, Manifest};
 
 /// A step reads chunks until it has this many bytes.
@@ -14,7 +14,7 @@ const STEP_BYTES: u64 = 16 << 20;
 pub(crate) enum CopyCheck {
     /// The chunks of `manifest` that follow `previous` in the order of their names.
     Chunks { manifest: ChunkId, previous: ChunkId },
-    /// The file of the segment with this number, or in the archive lane its object.
+    /// The file of the segment with this number, or in the archive worker its object.
     Segment(u64),
 }
 
@@ -66,8 +66,8 @@ impl HistoryWorker {
         let Some(entry) = step.history.find_segment(number)? else {
             return Ok(StepOutcome::Checked { copy, size_bytes: 0 });
         };
-        let is_intact = if step.command.lane == HistoryLane::Local {
-            let is_local = self.store.lock_state().holdings.is_local(number);
+        let is_intact = if step.command.worker_id == HistoryWorkerId::Local {
+            let is_local = self.store.lock_state().inventory.is_local(number);
             is_local && self.store.verify_segment(entry.id, step.pace)?
         } else {
             self.verify_object(step, entry.id)?

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use super::holdings::{ArchiveHoldings, Holdings, Position};
-use super::piece::Piece;
+use super::block_range::BlockRange;
+use super::inventory::{ArchiveInventory, Position, SegmentInventory};
 use super::segment::SegmentId;
 use super::staging::STAGED_FILE_FLAG;
 use super::store::SharedState;
@@ -27,7 +27,7 @@ impl HistoryWorker {
         Self::scrub_segment,
     ];
 
-    /// Makes the holdings refer to the command's root. They are kept only if it continues their history,
+    /// Makes the inventory refer to the command's root. It is kept only if the root continues its history,
     /// which an old disk or a nondeterministic state machine can prevent.
     fn adopt_root(&mut self, step: &mut Step<'_>) -> TaskResult {
         let root = &step.command.root;
@@ -36,13 +36,14 @@ impl HistoryWorker {
         }
         let (last_segment, written) = {
             let state = self.store.lock_state();
-            (state.holdings.last_segment, state.written.clone())
+            (state.inventory.last_segment, state.written.clone())
         };
         let (mut is_continued, mut new_ranges) = (last_segment.is_none(), Vec::new());
         let first_new_number = last_segment.map_or(0, |id| id.number + 1);
         if !self.has_task_failed() {
             if let Some(id) = last_segment {
-                is_continued = step.history.find_segment(id.number)?.is_some_and(|it| it.id == id);
+                is_continued =
+                    step.history.find_segment(id.number)?.is_some_and(|entry| entry.id == id);
             }
             for id in
                 written.into_iter().filter(|id| !is_continued || id.number >= first_new_number)
@@ -53,25 +54,25 @@ impl HistoryWorker {
         }
         let state = &mut *self.store.lock_state();
         if !is_continued {
-            let (unlinked_end, archive) = (state.get_first_file_number(), state.holdings.archive);
-            let archive = ArchiveHoldings {
+            let (unlinked_end, archive) = (state.get_first_file_number(), state.inventory.archive);
+            let archive = ArchiveInventory {
                 fingerprint: archive.fingerprint,
                 local_fingerprint: archive.local_fingerprint,
                 ..Default::default()
             };
             *state = SharedState {
-                holdings: Holdings { unlinked_end, archive, ..Default::default() },
+                inventory: SegmentInventory { unlinked_end, archive, ..Default::default() },
                 generation: state.generation + 1,
                 ..Default::default()
             };
         }
-        let holdings = &mut state.holdings;
+        let inventory = &mut state.inventory;
         // The new segments may be deleted from the start.
-        if holdings.start.number == first_new_number {
-            holdings.deleted_stamp = 0;
+        if inventory.start.number == first_new_number {
+            inventory.deleted_stamp = 0;
         }
-        holdings.last_segment = root.last_segment;
-        new_ranges.into_iter().for_each(|range| holdings.insert_local(range));
+        inventory.last_segment = root.last_segment;
+        new_ranges.into_iter().for_each(|range| inventory.insert_local(range));
         Ok(StepOutcome::Idle)
     }
 
@@ -81,8 +82,8 @@ impl HistoryWorker {
         let root = &step.command.root;
         let deleted_end = step.command.deleted_end.max(step.command.unapplied_deleted_end);
         let (mut start, deleted_stamp) = {
-            let holdings = &self.store.lock_state().holdings;
-            (holdings.start, holdings.deleted_stamp)
+            let inventory = &self.store.lock_state().inventory;
+            (inventory.start, inventory.deleted_stamp)
         };
         if deleted_stamp != root.deleted_stamp {
             start = step.history.find_position(root.deleted_stamp, start.offset)?;
@@ -95,11 +96,11 @@ impl HistoryWorker {
             return Ok(StepOutcome::Idle);
         }
         let state = &mut *self.store.lock_state();
-        (state.holdings.start, state.holdings.deleted_stamp) = (start, root.deleted_stamp);
+        (state.inventory.start, state.inventory.deleted_stamp) = (start, root.deleted_stamp);
         state.remove_local_before(start);
         state.damaged_in_archive.retain(|&number| number >= start.number);
         if start.number > 0 {
-            state.holdings.lost.remove(0..start.number);
+            state.inventory.lost.remove(0..start.number);
             state.release_files(0..start.number);
         }
         Ok(StepOutcome::Idle)
@@ -129,14 +130,14 @@ impl HistoryWorker {
         Ok(StepOutcome::Idle)
     }
 
-    /// Gives up the local segments that the archive lane has verified, and those that were never copied.
+    /// Gives up the local segments that the archive worker has verified, and those that were never copied.
     fn evict_segments(&mut self, step: &mut Step<'_>) -> TaskResult {
         let state = &mut *self.store.lock_state();
         let end = state.get_eviction_limit().min(state.verified_end);
         state.remove_local_before(end);
-        state.holdings.archive.evicted_end = state.holdings.archive.evicted_end.max(end);
+        state.inventory.archive.evicted_end = state.inventory.archive.evicted_end.max(end);
         // A replaced disk inherits the bound, because the peers that report it may be replaced next.
-        let Holdings { local, archive, .. } = &mut state.holdings;
+        let SegmentInventory { local, archive, .. } = &mut state.inventory;
         let local_start = local.first().map_or(0, |range| range.start.number);
         let end = step.command.peer_unverified_end.min(state.budget_start.number).min(local_start);
         archive.unverified_end = archive.unverified_end.max(end);
@@ -146,7 +147,7 @@ impl HistoryWorker {
     /// Finds deleted files long before the scrubber does. They are rarely deleted alone, so a missing one
     /// does not count towards [`PROBED_FILE_COUNT`].
     fn detect_missing_files(&mut self, _: &mut Step<'_>) -> TaskResult {
-        let ranges = Vec::from_iter(self.store.lock_state().holdings.iter_local_numbers());
+        let ranges = Vec::from_iter(self.store.lock_state().inventory.iter_local_numbers());
         let next_number = self.next_probed_number;
         let later = ranges.iter().flat_map(|range| range.start.max(next_number)..range.end);
         let earlier = ranges.iter().flat_map(|range| range.start..range.end.min(next_number));
@@ -165,10 +166,10 @@ impl HistoryWorker {
 
     fn delete_file(&mut self, step: &mut Step<'_>) -> TaskResult {
         let numbers = {
-            let SharedState { holdings, verified_end, budget_start, .. } =
+            let SharedState { inventory, verified_end, budget_start, .. } =
                 &*self.store.lock_state();
-            let end = holdings.archive.evicted_end.min(*verified_end).min(*budget_start);
-            holdings.unlinked_end..end.max(holdings.start).number
+            let end = inventory.archive.evicted_end.min(*verified_end).min(*budget_start);
+            inventory.unlinked_end..end.max(inventory.start).number
         };
         if numbers.is_empty() {
             return Ok(StepOutcome::Idle);
@@ -189,10 +190,10 @@ impl HistoryWorker {
             {
                 let state = &mut *self.store.lock_state();
                 // Another thread has created an earlier file meanwhile.
-                if state.holdings.unlinked_end < number {
+                if state.inventory.unlinked_end < number {
                     break;
                 }
-                state.holdings.unlinked_end = number + 1;
+                state.inventory.unlinked_end = number + 1;
                 state.verified_numbers.remove(0..number + 1);
             }
             if size > 0 {
@@ -208,18 +209,18 @@ impl HistoryWorker {
     fn skip_retained_file(&self, number: u64) -> bool {
         let state = &mut *self.store.lock_state();
         let is_retained = state.retained_numbers.contains(&number);
-        if is_retained && state.holdings.unlinked_end == number {
-            state.holdings.unlinked_end += 1;
+        if is_retained && state.inventory.unlinked_end == number {
+            state.inventory.unlinked_end += 1;
         }
         is_retained
     }
 
-    /// Returns whether the archive lane must read segment `number` before its file is deleted, and makes it
-    /// do so. A checkpoint job that a transfer has superseded can write a file after that lane has passed it.
+    /// Returns whether the archive worker must read segment `number` before its file is deleted, and makes it
+    /// do so. A checkpoint job that a transfer has superseded can write a file after that worker has passed it.
     fn restart_verification(&self, number: u64) -> bool {
         let state = &mut *self.store.lock_state();
         let is_unverified =
-            number >= state.holdings.start.number && !state.verified_numbers.contains(&number);
+            number >= state.inventory.start.number && !state.verified_numbers.contains(&number);
         if is_unverified {
             (state.verified_end, state.verified_end_number) = (Position::default(), number);
         }
@@ -232,11 +233,12 @@ impl HistoryWorker {
     /// Without either, they are in an archive that has yet to be read back, and could fill the disk.
     /// So could those that were evicted before a move of the archive, even if a lagging peer has some.
     fn find_missing_number(&self, step: &Step<'_>) -> impl Fn(u64) -> Option<u64> + use<> {
-        let (holdings, root_end) = (&self.store.lock_state().holdings, step.command.root.get_end());
+        let (inventory, root_end) =
+            (&self.store.lock_state().inventory, step.command.root.get_end());
         let budget_start = self.plan.as_ref().map_or(root_end, |&(_, start)| start);
-        let start = budget_start.min(holdings.archive.archived_end).max(holdings.start);
-        let gaps: Vec<_> = holdings.local.gaps(&(start..root_end)).collect();
-        let unverified_end = holdings.archive.unverified_end.max(step.command.peer_unverified_end);
+        let start = budget_start.min(inventory.archive.archived_end).max(inventory.start);
+        let gaps: Vec<_> = inventory.local.gaps(&(start..root_end)).collect();
+        let unverified_end = inventory.archive.unverified_end.max(step.command.peer_unverified_end);
         let first_peer_number = step.command.first_peer_number.unwrap_or(u64::MAX);
         let first_fetched_number = budget_start.number.min(first_peer_number.max(unverified_end));
         let files = Arc::clone(&self.store.files);
@@ -265,30 +267,30 @@ impl HistoryWorker {
         self.complete_segment(step, number)
     }
 
-    /// Returns the pieces that the file of segment `number` lacks, or records that it is complete.
+    /// Returns the block ranges that the file of segment `number` lacks, or records that it is complete.
     fn complete_segment(&mut self, step: &mut Step<'_>, number: Option<u64>) -> TaskResult {
         let Some(number) = number else { return Ok(StepOutcome::Idle) };
         let Some(entry) = step.history.find_segment(number)? else { return Ok(StepOutcome::Idle) };
         let mut missing = self.store.prepare_copy(entry.id, step.pace)?;
         if self.prefers_archive && !missing.is_empty() {
             self.download_segment(step, entry.id)?;
-            missing = self.store.list_missing_pieces(entry.id, step.pace)?;
+            missing = self.store.list_missing_block_ranges(entry.id, step.pace)?;
         }
         if !missing.is_empty() {
             self.incomplete_segment = Some(entry);
             return Err(StepOutcome::Missing(missing));
         }
         let state = &mut *self.store.lock_state();
-        state.holdings.lost.remove(number..number + 1);
+        state.inventory.lost.remove(number..number + 1);
         state.damaged.remove(&number);
-        state.holdings.insert_local(entry.range);
+        state.inventory.insert_local(entry.range);
         Ok(StepOutcome::Progressed)
     }
 
     /// Writes the blocks of segment `id` that are intact in the archive and not in its file.
     fn download_segment(&self, step: &mut Step<'_>, id: SegmentId) -> Result<(), StepOutcome> {
-        let whole = Piece::cover_segment(id);
-        let (mut object, missing) = self.store.read_piece(&whole)?;
+        let whole = BlockRange::cover_segment(id);
+        let (mut object, missing) = self.store.read_block_range(&whole)?;
         self.store.complete_from_archive(id, &whole, &mut object);
         for part in missing {
             (step.pace)(part.get_size());
@@ -306,13 +308,13 @@ impl HistoryWorker {
             return Ok(StepOutcome::Idle);
         }
         let number = {
-            let holdings = &mut self.store.lock_state().holdings;
-            let ranges = Vec::from_iter(holdings.iter_local_numbers());
-            holdings.scrub_cursor.take_next_number(ranges)
+            let inventory = &mut self.store.lock_state().inventory;
+            let ranges = Vec::from_iter(inventory.iter_local_numbers());
+            inventory.scrub_cursor.take_next_number(ranges)
         };
         let Some(number) = number else { return Ok(StepOutcome::Scrubbed(None)) };
         let Some(entry) = step.history.find_segment(number)? else { return Ok(StepOutcome::Idle) };
-        self.store.list_missing_pieces(entry.id, step.pace)?;
+        self.store.list_missing_block_ranges(entry.id, step.pace)?;
         Ok(StepOutcome::Scrubbed(Some(entry.id.get_object_size())))
     }
 }

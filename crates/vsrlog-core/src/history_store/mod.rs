@@ -14,12 +14,12 @@
 
 mod archive;
 mod archive_tasks;
+mod block_range;
 mod copy_check;
-mod holdings;
 mod index;
+mod inventory;
 mod local_tasks;
 mod node_cache;
-mod piece;
 mod reader;
 mod restored;
 mod segment;
@@ -39,11 +39,11 @@ pub(crate) use node_cache::NodeCache;
 pub use reader::{History, HistoryChunk};
 pub use segment::{Lineage, SegmentId};
 pub use staging::STAGED_FILE_FLAG;
-pub use store::{HOLDINGS_FILE_NUMBER, PaceFn, SegmentFiles, TieredStore};
+pub use store::{INVENTORY_FILE_NUMBER, PaceFn, SegmentFiles, TieredStore};
 pub use summary::{HistorySummary, PackedHistorySummary};
 pub use transfer::SegmentSources;
 pub(crate) use transfer::SegmentTransfer;
 pub use verification::HistoryVerification;
 pub(crate) use worker::StepOutcome;
-pub use worker::{HistoryCommand, HistoryEvent, HistoryLane, HistoryStatus, HistoryWorker};
+pub use worker::{HistoryCommand, HistoryEvent, HistoryStatus, HistoryWorker, HistoryWorkerId};
 pub(crate) use writer::HistoryWriter;

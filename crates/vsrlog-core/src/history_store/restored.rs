@@ -1,4 +1,4 @@
-//! The holdings of a data directory that a restore has written.
+//! The inventory of a data directory that a restore has written.
 
 use super::archive_tasks::record_archived;
 use super::reader::History;
@@ -24,16 +24,16 @@ impl TieredStore {
             let state = &mut *self.lock_state();
             if let Some(entry) = last_entry.filter(|_| self.archive.is_some()) {
                 record_archived(state, &entry);
-                state.holdings.archive.evicted_end = local_start;
+                state.inventory.archive.evicted_end = local_start;
             }
-            let holdings = &mut state.holdings;
-            (holdings.start, holdings.deleted_stamp) = (start, root.deleted_stamp);
-            (holdings.last_segment, holdings.unlinked_end) =
+            let inventory = &mut state.inventory;
+            (inventory.start, inventory.deleted_stamp) = (start, root.deleted_stamp);
+            (inventory.last_segment, inventory.unlinked_end) =
                 (Some(last_segment), local_start.number);
             if local_start < end {
-                holdings.insert_local(local_start..end);
+                inventory.insert_local(local_start..end);
             }
         }
-        self.save_holdings()
+        self.save_inventory()
     }
 }

@@ -1,6 +1,6 @@
 //! The names of segments, and their encoding as [blocks](crate::checkpoint::block).
 //!
-//! A segment, and a *piece* of one, can be named by a [`ChunkId`] whose last 8 bytes are a marker. The
+//! A segment, and a *block range* of one, can be named by a [`ChunkId`] whose last 8 bytes are a marker. The
 //! stores and the messages of chunks therefore serve the history too.
 
 use std::fmt;
@@ -84,7 +84,7 @@ impl SegmentId {
         id.is_segment().then(|| Self::parse_name(id))
     }
 
-    /// Reads the fields of the name of a segment or of a piece.
+    /// Reads the fields of the name of a segment or of a block range.
     pub(super) fn parse_name(id: ChunkId) -> Self {
         let mut number = [0; 8];
         number[..6].copy_from_slice(&id.hash[16..22]);

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use super::holdings::Position;
 use super::index::{HistoryRoot, Item};
+use super::inventory::Position;
 use super::reader::History;
 use super::segment::SegmentId;
 use crate::checkpoint::CheckpointError;

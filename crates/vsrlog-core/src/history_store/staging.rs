@@ -2,10 +2,10 @@
 //!
 //! Files are named by number, and after a divergence a peer has other segments under the same numbers. A
 //! transfer fetches those into *staged* files, because it may be abandoned. Readers fall back on a staged file,
-//! which is safe because a block's checksum names its segment. The local lane moves its blocks to the
+//! which is safe because a block's checksum names its segment. The local worker moves its blocks to the
 //! segment's file once the saved checkpoint has that segment.
 
-use super::piece::Piece;
+use super::block_range::BlockRange;
 use super::segment::SegmentId;
 use super::store::{PaceFn, TieredStore, lock};
 use crate::checkpoint::{CheckpointError, ChunkId};
@@ -30,27 +30,31 @@ impl SegmentWriters {
 }
 
 impl TieredStore {
-    /// Chooses and creates the file into which a transfer fetches segment `id`, and returns the missing pieces.
+    /// Chooses and creates the file into which a transfer fetches segment `id`, and returns the missing block
+    /// ranges.
     pub(super) fn prepare_transfer(
         &self,
         id: SegmentId,
         may_use_reserve: bool,
     ) -> Result<Vec<ChunkId>, CheckpointError> {
         let (mut missing, mut has_valid_block, mut has_content) = (Vec::new(), false, false);
-        for part in Piece::cover_segment(id).iter_parts() {
+        for part in BlockRange::cover_segment(id).iter_parts() {
             let mut bytes = self.files.read_blocks(id.number, part.blocks.clone())?;
             has_valid_block = has_valid_block || !part.find_valid_parts(&bytes).is_empty();
             has_content = has_content || bytes.iter().any(|&byte| byte != 0);
             let invalid = part.find_invalid_parts(&bytes);
             let invalid = self.complete_from_staged_file(&part, &mut bytes, invalid)?;
-            missing.extend(invalid.iter().map(Piece::to_chunk_id));
+            missing.extend(invalid.iter().map(BlockRange::to_chunk_id));
         }
-        let last_segment = self.lock_state().holdings.last_segment;
+        let last_segment = self.lock_state().inventory.last_segment;
         let file_number = {
             let writers = &mut *lock(&self.segment_writers);
             let is_occupied = has_content && !has_valid_block
-                || !missing.is_empty() && last_segment.is_some_and(|it| it.number >= id.number)
-                || writers.checkpoint_segment.is_some_and(|it| it.number == id.number && it != id);
+                || !missing.is_empty()
+                    && last_segment.is_some_and(|segment_id| segment_id.number >= id.number)
+                || writers
+                    .checkpoint_segment
+                    .is_some_and(|segment_id| segment_id.number == id.number && segment_id != id);
             let file_number = if is_occupied { id.number | STAGED_FILE_FLAG } else { id.number };
             writers.transfer_target = Some((id, file_number));
             file_number
@@ -63,39 +67,41 @@ impl TieredStore {
         Ok(missing)
     }
 
-    /// Stores piece `id`, which only a transfer needs. It stays in memory unless its segment is the prepared one.
-    pub(crate) fn write_transferred_piece(
+    /// Stores block range `id`, which only a transfer needs. It stays in memory unless its segment is the
+    /// prepared one.
+    pub(crate) fn write_transferred_block_range(
         &self,
         id: ChunkId,
         bytes: &[u8],
     ) -> Result<(), CheckpointError> {
-        let piece = Piece::from_chunk_id(id).ok_or(CheckpointError::Unavailable(id))?;
+        let block_range = BlockRange::from_chunk_id(id).ok_or(CheckpointError::Unavailable(id))?;
         // A checkpoint job must not take the file during the write.
         let writers = lock(&self.segment_writers);
-        let target = (writers.transfer_target)
-            .filter(|&(segment, _)| Piece::new(segment, piece.blocks.clone()) == piece);
-        self.write_piece(&piece, bytes, target.map(|(_, file_number)| file_number))
+        let target = (writers.transfer_target).filter(|&(segment, _)| {
+            BlockRange::new(segment, block_range.blocks.clone()) == block_range
+        });
+        self.write_block_range(&block_range, bytes, target.map(|(_, file_number)| file_number))
     }
 
-    /// Replaces the `invalid` blocks of `bytes`, which stand for `piece`, with those of the staged file.
+    /// Replaces the `invalid` blocks of `bytes`, which stand for `block_range`, with those of the staged file.
     /// Returns the blocks that are still invalid.
     pub(super) fn complete_from_staged_file(
         &self,
-        piece: &Piece,
+        block_range: &BlockRange,
         bytes: &mut [u8],
-        invalid: Vec<Piece>,
-    ) -> Result<Vec<Piece>, CheckpointError> {
-        let file_number = piece.get_number() | STAGED_FILE_FLAG;
+        invalid: Vec<BlockRange>,
+    ) -> Result<Vec<BlockRange>, CheckpointError> {
+        let file_number = block_range.get_number() | STAGED_FILE_FLAG;
         if invalid.is_empty() || self.files.get_size(file_number)? == 0 {
             return Ok(invalid);
         }
         for part in invalid {
             let staged = self.files.read_blocks(file_number, part.blocks.clone())?;
             for valid in part.find_valid_parts(&staged) {
-                valid.copy_into(part.slice_part(&staged, &valid), piece, bytes);
+                valid.copy_into(part.slice_part(&staged, &valid), block_range, bytes);
             }
         }
-        Ok(piece.find_invalid_parts(bytes))
+        Ok(block_range.find_invalid_parts(bytes))
     }
 
     /// Moves the staged blocks of segment `id`, which belongs to the saved checkpoint, to its allocated file.
@@ -110,7 +116,7 @@ impl TieredStore {
         if self.files.get_size(file_number)? == 0 {
             return Ok(());
         }
-        for part in Piece::cover_segment(id).iter_parts() {
+        for part in BlockRange::cover_segment(id).iter_parts() {
             pace(part.get_size());
             let staged = self.files.read_blocks(file_number, part.blocks.clone())?;
             for valid in part.find_valid_parts(&staged) {
@@ -119,7 +125,7 @@ impl TieredStore {
                 has_valid_block = true;
             }
         }
-        if has_valid_block && self.list_missing_pieces(id, pace)?.is_empty() {
+        if has_valid_block && self.list_missing_block_ranges(id, pace)?.is_empty() {
             self.files.delete_segment(file_number)?;
         }
         Ok(())

@@ -8,15 +8,15 @@ use bytes::Bytes;
 use rangemap::RangeSet;
 
 use super::archive::Archive;
-use super::holdings::{ArchiveHoldings, Holdings, Position};
-use super::piece::{Piece, PieceCache};
+use super::block_range::{BlockRange, BlockRangeCache};
+use super::inventory::{ArchiveInventory, Position, SegmentInventory};
 use super::segment::SegmentId;
 use super::staging::{STAGED_FILE_FLAG, SegmentWriters};
 use crate::checkpoint::block::{BLOCK_SIZE, PAYLOAD_SIZE};
 use crate::checkpoint::{CheckpointError, ChunkId, ChunkStore, ExternalChunkStore};
 
 /// The number of the file that lists the segments that a replica holds.
-pub const HOLDINGS_FILE_NUMBER: u64 = u64::MAX;
+pub const INVENTORY_FILE_NUMBER: u64 = u64::MAX;
 /// Further damage is forgotten, and found again by the scrubber.
 const MAX_DAMAGED_COUNT: usize = 1024;
 /// The segments of a larger checkpoint are read back before they count as held.
@@ -70,8 +70,8 @@ pub type PaceFn<'a> = &'a mut dyn FnMut(usize);
 /// What the threads of a replica share. It is never locked during I/O.
 #[derive(Default)]
 pub(super) struct SharedState {
-    pub(super) holdings: Holdings,
-    /// Rises when the holdings are discarded.
+    pub(super) inventory: SegmentInventory,
+    /// Rises when the inventory is discarded.
     pub(super) generation: u64,
     /// The position before which the budget leaves no room for released segments.
     pub(super) budget_start: Position,
@@ -82,20 +82,20 @@ pub(super) struct SharedState {
     /// The numbers of those segments, until their files are deleted.
     pub(super) verified_numbers: RangeSet<u64>,
     /// The segments whose objects lack a block. Their files outlast the eviction, even below
-    /// `holdings.unlinked_end`, because an unreadable block may be the only copy.
+    /// `inventory.unlinked_end`, because an unreadable block may be the only copy.
     pub(super) retained_numbers: BTreeSet<u64>,
-    /// The segments after `archived_end` that a lookahead lane has uploaded and read back.
+    /// The segments after `archived_end` that a lookahead worker has uploaded and read back.
     pub(super) uploaded_numbers: BTreeSet<u64>,
-    /// The segments on which the lookahead lanes are working.
+    /// The segments on which the lookahead workers are working.
     pub(super) claimed_numbers: BTreeSet<u64>,
-    /// The numbers of the segments that should be in `holdings.local` or the archive, and failed a read.
+    /// The numbers of the segments that should be in `inventory.local` or the archive, and failed a read.
     pub(super) damaged: BTreeSet<u64>,
     pub(super) damaged_in_archive: BTreeSet<u64>,
     /// The segments that this process has last written whole.
     pub(super) written: VecDeque<SegmentId>,
     /// Whether the last read of the archive for a reader or a copy has failed.
     pub(super) has_archive_failed: bool,
-    /// The segment of such a read, until the archive lane has repeated it successfully.
+    /// The segment of such a read, until the archive worker has repeated it successfully.
     pub(super) unread_segment: Option<SegmentId>,
     /// The segments whose last such read has failed.
     pub(super) unread_numbers: RangeSet<u64>,
@@ -104,25 +104,25 @@ pub(super) struct SharedState {
 impl SharedState {
     /// Returns the position before which the replica may rely on the archive.
     pub(super) fn get_eviction_limit(&self) -> Position {
-        self.budget_start.min(self.holdings.archive.archived_end)
+        self.budget_start.min(self.inventory.archive.archived_end)
     }
 
     /// Returns the number below which no segment has a file, not even a retained one.
     pub(super) fn get_first_file_number(&self) -> u64 {
-        self.holdings.unlinked_end.min(self.retained_numbers.first().copied().unwrap_or(u64::MAX))
+        self.inventory.unlinked_end.min(self.retained_numbers.first().copied().unwrap_or(u64::MAX))
     }
 
     /// Subjects the retained files of the segments `numbers` to deletion again.
     pub(super) fn release_files(&mut self, numbers: Range<u64>) {
         while let Some(&number) = self.retained_numbers.range(numbers.clone()).next() {
             self.retained_numbers.remove(&number);
-            self.holdings.unlinked_end = self.holdings.unlinked_end.min(number);
+            self.inventory.unlinked_end = self.inventory.unlinked_end.min(number);
         }
     }
 
     /// Records that the object of segment `number` has failed a read, unless it is not meant to exist.
     pub(super) fn record_damaged_object(&mut self, number: u64) {
-        let Holdings { start, archive, .. } = self.holdings;
+        let SegmentInventory { start, archive, .. } = self.inventory;
         if (start.number..archive.archived_end.number).contains(&number) {
             record_damage(&mut self.damaged_in_archive, number);
             self.verified_numbers.remove(number..number + 1);
@@ -131,14 +131,14 @@ impl SharedState {
 
     /// Records that no source has some block of segment `number`. Its repair is still attempted.
     pub(super) fn record_loss(&mut self, number: u64) {
-        self.holdings.insert_lost(number);
+        self.inventory.insert_lost(number);
         self.record_damaged_object(number);
         self.record_damaged_file(number);
     }
 
     /// Records that the file of segment `number` needs repair, if the replica counts it as held.
     pub(super) fn record_damaged_file(&mut self, number: u64) {
-        if self.holdings.is_local(number) {
+        if self.inventory.is_local(number) {
             record_damage(&mut self.damaged, number);
         }
     }
@@ -160,7 +160,7 @@ impl SharedState {
 
     pub(super) fn remove_local_before(&mut self, end: Position) {
         if end > Position::default() {
-            self.holdings.local.remove(Position::default()..end);
+            self.inventory.local.remove(Position::default()..end);
             self.damaged.retain(|&number| number >= end.number);
         }
     }
@@ -168,17 +168,18 @@ impl SharedState {
 
 /// A [`ChunkStore`] that also holds the segments of the history.
 ///
-/// A read of a segment fails with [`CheckpointError::Unavailable`] for a [piece](ChunkId::is_piece). That
-/// piece can be read from another replica's store and written to this one, like a chunk.
+/// A read of a segment fails with [`CheckpointError::Unavailable`] for a [block
+/// range](ChunkId::is_block_range). That block range can be read from another replica's store and written to
+/// this one, like a chunk.
 pub struct TieredStore {
     chunks: Arc<dyn ChunkStore>,
     pub(super) files: Arc<dyn SegmentFiles>,
     pub(super) archive: Option<Arc<dyn Archive>>,
     state: Mutex<SharedState>,
-    fetched_pieces: Mutex<PieceCache>,
+    fetched_block_ranges: Mutex<BlockRangeCache>,
     pub(super) segment_writers: Mutex<SegmentWriters>,
-    /// The last version of the holdings on disk, and its sequence number.
-    saved_holdings: Mutex<(u64, Holdings)>,
+    /// The last version of the inventory on disk, and its sequence number.
+    saved_inventory: Mutex<(u64, SegmentInventory)>,
 }
 
 pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -205,33 +206,44 @@ impl TieredStore {
         files: Arc<dyn SegmentFiles>,
         archive: Option<Arc<dyn Archive>>,
     ) -> Result<Self, CheckpointError> {
-        let saved = Holdings::decode(&files.read_blocks(HOLDINGS_FILE_NUMBER, 0..2)?);
-        let (fingerprint, local_fingerprint) = archive.as_ref().map_or((0, 0), |it| {
-            (compute_fingerprint(&it.get_location()), compute_fingerprint(&it.get_local_address()))
+        let saved = SegmentInventory::decode(&files.read_blocks(INVENTORY_FILE_NUMBER, 0..2)?);
+        let (fingerprint, local_fingerprint) = archive.as_ref().map_or((0, 0), |archive| {
+            (
+                compute_fingerprint(&archive.get_location()),
+                compute_fingerprint(&archive.get_local_address()),
+            )
         });
-        let mut holdings = saved.1.clone();
-        if holdings.archive.fingerprint != fingerprint
-            || ![0, local_fingerprint].contains(&holdings.archive.local_fingerprint)
+        let mut inventory = saved.1.clone();
+        if inventory.archive.fingerprint != fingerprint
+            || ![0, local_fingerprint].contains(&inventory.archive.local_fingerprint)
         {
-            let unverified_end = archive.as_ref().map_or(0, |_| holdings.archive.get_freed_end());
-            holdings.archive =
-                ArchiveHoldings { fingerprint, unverified_end, ..Default::default() };
+            let unverified_end = archive.as_ref().map_or(0, |_| inventory.archive.get_freed_end());
+            inventory.archive =
+                ArchiveInventory { fingerprint, unverified_end, ..Default::default() };
         }
-        holdings.archive.local_fingerprint = local_fingerprint;
+        inventory.archive.local_fingerprint = local_fingerprint;
         let lost: Vec<u64> =
-            holdings.lost.iter().cloned().flatten().take(MAX_DAMAGED_COUNT).collect();
-        let mut state = SharedState { holdings, ..Default::default() };
+            inventory.lost.iter().cloned().flatten().take(MAX_DAMAGED_COUNT).collect();
+        let mut state = SharedState { inventory, ..Default::default() };
         lost.into_iter().for_each(|number| state.record_loss(number));
-        let (state, fetched_pieces, saved_holdings) =
+        let (state, fetched_block_ranges, saved_inventory) =
             (Mutex::new(state), Mutex::default(), Mutex::new(saved));
         let segment_writers = Mutex::default();
-        Ok(Self { chunks, files, archive, state, fetched_pieces, segment_writers, saved_holdings })
+        Ok(Self {
+            chunks,
+            files,
+            archive,
+            state,
+            fetched_block_ranges,
+            segment_writers,
+            saved_inventory,
+        })
     }
 
     /// Returns whether a reader of segment `number` should try the archive before it asks the peers.
     pub fn prefers_archive(&self, number: u64) -> bool {
         let state = self.lock_state();
-        number < state.holdings.archive.get_freed_end() && !state.has_archive_failed
+        number < state.inventory.archive.get_freed_end() && !state.has_archive_failed
     }
 
     /// Does what [`ChunkStore::write_chunk`] does for a segment, and calls `pace` before each write.
@@ -243,7 +255,7 @@ impl TieredStore {
     ) -> Result<(), CheckpointError> {
         lock(&self.segment_writers).begin_checkpoint_segment(id);
         self.allocate_file(id, id.number, true)?;
-        let segment = Piece::cover_segment(id);
+        let segment = BlockRange::cover_segment(id);
         let mut parts = segment.iter_parts().map(|part| {
             pace(part.get_size());
             (part.blocks.start, id.encode_blocks(content, part.blocks.clone()))
@@ -254,7 +266,7 @@ impl TieredStore {
         state.written.truncate(MAX_WRITTEN_COUNT - 1);
         state.written.push_front(id);
         // A checkpoint job that a transfer has superseded may belong to another history.
-        if state.holdings.is_local(id.number) {
+        if state.inventory.is_local(id.number) {
             record_damage(&mut state.damaged, id.number);
         }
         Ok(())
@@ -262,10 +274,10 @@ impl TieredStore {
 
     /// Reads the file of segment `id`, and returns whether it has every block.
     pub fn verify_segment(&self, id: SegmentId, pace: PaceFn<'_>) -> Result<bool, CheckpointError> {
-        Ok(self.list_missing_pieces(id, pace)?.is_empty())
+        Ok(self.list_missing_block_ranges(id, pace)?.is_empty())
     }
 
-    /// Creates the file of segment `id` if necessary, and returns the pieces that it lacks.
+    /// Creates the file of segment `id` if necessary, and returns the block ranges that it lacks.
     pub(super) fn prepare_copy(
         &self,
         id: SegmentId,
@@ -276,14 +288,17 @@ impl TieredStore {
         self.allocate_file(id, id.number, false)?;
         self.install_staged_file(id, pace)?;
         if is_new {
-            return Ok(Piece::cover_segment(id).iter_parts().map(|it| it.to_chunk_id()).collect());
+            return Ok(BlockRange::cover_segment(id)
+                .iter_parts()
+                .map(|range| range.to_chunk_id())
+                .collect());
         }
-        let missing_pieces = self.list_missing_pieces(id, pace)?;
+        let missing_block_ranges = self.list_missing_block_ranges(id, pace)?;
         // A superseded checkpoint job may have written blocks since the last sync.
         if lock(&self.segment_writers).checkpoint_segment == Some(id) {
             self.allocate_file(id, id.number, false)?;
         }
-        Ok(missing_pieces)
+        Ok(missing_block_ranges)
     }
 
     pub(super) fn allocate_file(
@@ -293,47 +308,50 @@ impl TieredStore {
         may_use_reserve: bool,
     ) -> Result<(), CheckpointError> {
         let record_file = || {
-            let holdings = &mut self.lock_state().holdings;
-            holdings.unlinked_end = holdings.unlinked_end.min(id.number);
+            let inventory = &mut self.lock_state().inventory;
+            inventory.unlinked_end = inventory.unlinked_end.min(id.number);
         };
         record_file();
         // No later boot deletes a file below the saved bound.
-        if lock(&self.saved_holdings).1.unlinked_end > id.number {
-            self.save_holdings()?;
+        if lock(&self.saved_inventory).1.unlinked_end > id.number {
+            self.save_inventory()?;
         }
         let result =
             self.files.allocate_segment(file_number, id.get_object_size(), may_use_reserve);
-        // The local lane may have passed the number before the file existed.
+        // The local worker may have passed the number before the file existed.
         record_file();
         result
     }
 
-    /// Reads the file of segment `id`, and returns the pieces that it lacks.
-    pub(super) fn list_missing_pieces(
+    /// Reads the file of segment `id`, and returns the block ranges that it lacks.
+    pub(super) fn list_missing_block_ranges(
         &self,
         id: SegmentId,
         pace: PaceFn<'_>,
     ) -> Result<Vec<ChunkId>, CheckpointError> {
         let mut missing = Vec::new();
-        for part in Piece::cover_segment(id).iter_parts() {
+        for part in BlockRange::cover_segment(id).iter_parts() {
             pace(part.get_size());
-            missing.extend(self.read_file(&part)?.1.iter().map(Piece::to_chunk_id));
+            missing.extend(self.read_file(&part)?.1.iter().map(BlockRange::to_chunk_id));
         }
         if missing.is_empty() {
-            lock(&self.fetched_pieces).remove_segment(id.number);
+            lock(&self.fetched_block_ranges).remove_segment(id.number);
         }
         Ok(missing)
     }
 
-    /// Returns the blocks of `piece` in its file, and the invalid ones among them.
-    fn read_file(&self, piece: &Piece) -> Result<(Vec<u8>, Vec<Piece>), CheckpointError> {
-        let number = piece.get_number();
-        let bytes = self.files.read_blocks(number, piece.blocks.clone())?;
-        let invalid = piece.find_invalid_parts(&bytes);
+    /// Returns the blocks of `block_range` in its file, and the invalid ones among them.
+    fn read_file(
+        &self,
+        block_range: &BlockRange,
+    ) -> Result<(Vec<u8>, Vec<BlockRange>), CheckpointError> {
+        let number = block_range.get_number();
+        let bytes = self.files.read_blocks(number, block_range.blocks.clone())?;
+        let invalid = block_range.find_invalid_parts(&bytes);
         if !invalid.is_empty() {
             let state = &mut *self.lock_state();
             state.written.retain(|id| id.number != number);
-            if state.holdings.is_local(number) {
+            if state.inventory.is_local(number) {
                 record_damage(&mut state.damaged, number);
             }
         }
@@ -341,41 +359,42 @@ impl TieredStore {
     }
 
     /// Does the same, and replaces invalid blocks with those that peers have sent.
-    pub(super) fn read_piece(
+    pub(super) fn read_block_range(
         &self,
-        piece: &Piece,
-    ) -> Result<(Vec<u8>, Vec<Piece>), CheckpointError> {
-        let (mut bytes, invalid) = self.read_file(piece)?;
-        let mut invalid = self.complete_from_staged_file(piece, &mut bytes, invalid)?;
+        block_range: &BlockRange,
+    ) -> Result<(Vec<u8>, Vec<BlockRange>), CheckpointError> {
+        let (mut bytes, invalid) = self.read_file(block_range)?;
+        let mut invalid = self.complete_from_staged_file(block_range, &mut bytes, invalid)?;
         if !invalid.is_empty() {
-            lock(&self.fetched_pieces).copy_into(piece, &mut bytes);
-            invalid = piece.find_invalid_parts(&bytes);
+            lock(&self.fetched_block_ranges).copy_into(block_range, &mut bytes);
+            invalid = block_range.find_invalid_parts(&bytes);
         }
         Ok((bytes, invalid))
     }
 
-    /// Replaces the invalid blocks of `bytes`, which stand for `piece`, with the archive's. Returns the
+    /// Replaces the invalid blocks of `bytes`, which stand for `block_range`, with the archive's. Returns the
     /// blocks that are still invalid.
     pub(super) fn complete_from_archive(
         &self,
         id: SegmentId,
-        piece: &Piece,
+        block_range: &BlockRange,
         bytes: &mut [u8],
-    ) -> Vec<Piece> {
+    ) -> Vec<BlockRange> {
         let (invalid, Range { start, end }) =
-            (piece.find_invalid_parts(bytes), piece.get_byte_range());
-        let result = self.archive.as_ref().map(|it| it.read_segment(id, start as u64..end as u64));
+            (block_range.find_invalid_parts(bytes), block_range.get_byte_range());
+        let result =
+            self.archive.as_ref().map(|archive| archive.read_segment(id, start as u64..end as u64));
         self.lock_state().record_archive_read(id, matches!(result, Some(Err(_))));
         let Some(Ok(archived)) = result else { return invalid };
         let mut archived = archived.map(Vec::from).unwrap_or_default();
-        archived.resize(piece.get_size(), 0);
-        if !piece.matches_bytes(&archived) {
+        archived.resize(block_range.get_size(), 0);
+        if !block_range.matches_bytes(&archived) {
             self.lock_state().record_damaged_object(id.number);
         }
         for part in &invalid {
-            part.copy_into(piece.slice_part(&archived, part), piece, bytes);
+            part.copy_into(block_range.slice_part(&archived, part), block_range, bytes);
         }
-        piece.find_invalid_parts(bytes)
+        block_range.find_invalid_parts(bytes)
     }
 
     fn read_range(
@@ -383,8 +402,8 @@ impl TieredStore {
         (id, range): &(ChunkId, Range<usize>),
         uses_archive: bool,
     ) -> Result<Bytes, CheckpointError> {
-        if let Some(piece) = Piece::from_chunk_id(*id) {
-            let (bytes, invalid) = self.read_piece(&piece)?;
+        if let Some(block_range) = BlockRange::from_chunk_id(*id) {
+            let (bytes, invalid) = self.read_block_range(&block_range)?;
             let bytes = invalid.is_empty().then(|| Bytes::from(bytes).slice(range.clone()));
             return bytes.ok_or(CheckpointError::Unavailable(*id));
         }
@@ -394,16 +413,16 @@ impl TieredStore {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
-        let piece =
-            Piece::new(segment, range.start / PAYLOAD_SIZE..range.end.div_ceil(PAYLOAD_SIZE));
-        let (mut bytes, mut invalid) = self.read_piece(&piece)?;
+        let block_range =
+            BlockRange::new(segment, range.start / PAYLOAD_SIZE..range.end.div_ceil(PAYLOAD_SIZE));
+        let (mut bytes, mut invalid) = self.read_block_range(&block_range)?;
         if uses_archive && !invalid.is_empty() {
-            invalid = self.complete_from_archive(segment, &piece, &mut bytes);
+            invalid = self.complete_from_archive(segment, &block_range, &mut bytes);
         }
         if let Some(part) = invalid.first() {
             return Err(CheckpointError::Unavailable(part.to_chunk_id()));
         }
-        for index in 0..piece.blocks.len() {
+        for index in 0..block_range.blocks.len() {
             let block_end = (index + 1) * BLOCK_SIZE;
             bytes.copy_within(block_end - PAYLOAD_SIZE..block_end, index * PAYLOAD_SIZE);
         }
@@ -411,29 +430,30 @@ impl TieredStore {
         Ok(Bytes::from(bytes).slice(start..start + range.len()))
     }
 
-    /// Returns the blocks of piece `id` for a peer, if any of them is intact.
+    /// Returns the blocks of block range `id` for a peer, if any of them is intact.
     pub(crate) fn read_surviving_blocks(&self, id: ChunkId) -> Result<Bytes, CheckpointError> {
-        let piece = Piece::from_chunk_id(id).ok_or(CheckpointError::Unavailable(id))?;
-        let (bytes, invalid) = self.read_piece(&piece)?;
-        let invalid_size: usize = invalid.iter().map(Piece::get_size).sum();
+        let block_range = BlockRange::from_chunk_id(id).ok_or(CheckpointError::Unavailable(id))?;
+        let (bytes, invalid) = self.read_block_range(&block_range)?;
+        let invalid_size: usize = invalid.iter().map(BlockRange::get_size).sum();
         (invalid_size < bytes.len()).then(|| bytes.into()).ok_or(CheckpointError::Unavailable(id))
     }
 
-    /// Keeps the intact blocks of a piece from a peer in memory, and in file `file_number` if that exists.
-    pub(super) fn write_piece(
+    /// Keeps the intact blocks of a block range from a peer in memory, and in file `file_number` if that exists.
+    pub(super) fn write_block_range(
         &self,
-        piece: &Piece,
+        block_range: &BlockRange,
         bytes: &[u8],
         file_number: Option<u64>,
     ) -> Result<(), CheckpointError> {
-        for part in piece.find_valid_parts(bytes) {
-            let bytes = piece.slice_part(bytes, &part);
+        for part in block_range.find_valid_parts(bytes) {
+            let bytes = block_range.slice_part(bytes, &part);
             let write_part = |number| self.files.write_blocks(number, part.blocks.start, bytes);
             match file_number.map_or(Ok(()), write_part) {
                 Ok(()) | Err(CheckpointError::DiskFull) => {}
                 Err(error) => return Err(error),
             }
-            lock(&self.fetched_pieces).insert_piece(part, Bytes::copy_from_slice(bytes));
+            lock(&self.fetched_block_ranges)
+                .insert_block_range(part, Bytes::copy_from_slice(bytes));
         }
         Ok(())
     }
@@ -442,27 +462,30 @@ impl TieredStore {
         lock(&self.state)
     }
 
-    /// Returns the holdings as they are on disk, whichever archive they refer to.
-    pub(super) fn get_saved_holdings(&self) -> Holdings {
-        lock(&self.saved_holdings).1.clone()
+    /// Returns the inventory as it is on disk, whichever archive it refers to.
+    pub(super) fn get_saved_inventory(&self) -> SegmentInventory {
+        lock(&self.saved_inventory).1.clone()
     }
 
-    /// Writes the holdings if they have changed.
-    pub(super) fn save_holdings(&self) -> Result<(), CheckpointError> {
-        let saved = &mut *lock(&self.saved_holdings);
-        let holdings = {
+    /// Writes the inventory if it has changed.
+    pub(super) fn save_inventory(&self) -> Result<(), CheckpointError> {
+        let saved = &mut *lock(&self.saved_inventory);
+        let inventory = {
             let state = self.lock_state();
             // The next boot finds the retained files when it verifies their objects.
-            Holdings { unlinked_end: state.get_first_file_number(), ..state.holdings.clone() }
-        };
-        if holdings != saved.1 {
-            let (index, block) = holdings.encode(saved.0 + 1);
-            let size = 2 * BLOCK_SIZE as u64;
-            if self.files.get_size(HOLDINGS_FILE_NUMBER)? < size {
-                self.files.allocate_segment(HOLDINGS_FILE_NUMBER, size, true)?;
+            SegmentInventory {
+                unlinked_end: state.get_first_file_number(),
+                ..state.inventory.clone()
             }
-            self.files.write_blocks(HOLDINGS_FILE_NUMBER, index, &block)?;
-            *saved = (saved.0 + 1, holdings);
+        };
+        if inventory != saved.1 {
+            let (index, block) = inventory.encode(saved.0 + 1);
+            let size = 2 * BLOCK_SIZE as u64;
+            if self.files.get_size(INVENTORY_FILE_NUMBER)? < size {
+                self.files.allocate_segment(INVENTORY_FILE_NUMBER, size, true)?;
+            }
+            self.files.write_blocks(INVENTORY_FILE_NUMBER, index, &block)?;
+            *saved = (saved.0 + 1, inventory);
         }
         Ok(())
     }
@@ -470,8 +493,8 @@ impl TieredStore {
 
 impl ChunkStore for TieredStore {
     fn contains_chunk(&self, id: ChunkId) -> bool {
-        if let Some(piece) = Piece::from_chunk_id(id) {
-            lock(&self.fetched_pieces).contains_piece(&piece)
+        if let Some(block_range) = BlockRange::from_chunk_id(id) {
+            lock(&self.fetched_block_ranges).contains_block_range(&block_range)
         } else if let Some(segment) = SegmentId::from_chunk_id(id) {
             self.lock_state().written.contains(&segment)
         } else {
@@ -480,8 +503,8 @@ impl ChunkStore for TieredStore {
     }
 
     fn write_chunk(&self, id: ChunkId, bytes: &[u8]) -> Result<(), CheckpointError> {
-        if let Some(piece) = Piece::from_chunk_id(id) {
-            self.write_piece(&piece, bytes, Some(piece.get_number()))
+        if let Some(block_range) = BlockRange::from_chunk_id(id) {
+            self.write_block_range(&block_range, bytes, Some(block_range.get_number()))
         } else if let Some(segment) = SegmentId::from_chunk_id(id) {
             self.write_segment(segment, bytes, &mut drop)
         } else {
@@ -508,7 +531,8 @@ impl ChunkStore for TieredStore {
     }
 
     fn is_lost(&self, id: ChunkId) -> bool {
-        id.find_segment_number().is_some_and(|it| self.lock_state().holdings.lost.contains(&it))
+        id.find_segment_number()
+            .is_some_and(|number| self.lock_state().inventory.lost.contains(&number))
     }
 
     fn find_external_store(&self) -> Option<&ExternalChunkStore> {
@@ -541,10 +565,10 @@ mod tests {
         assert!(!state.may_be_archived(1));
     }
 
-    /// Stores only the file of the holdings.
-    struct HoldingsFile(Mutex<Vec<u8>>);
+    /// Stores only the file of the inventory.
+    struct InventoryFile(Mutex<Vec<u8>>);
 
-    impl SegmentFiles for HoldingsFile {
+    impl SegmentFiles for InventoryFile {
         fn allocate_segment(&self, _: u64, _: u64, _: bool) -> Result<(), CheckpointError> {
             Ok(())
         }
@@ -559,7 +583,7 @@ mod tests {
             first_block: usize,
             bytes: &[u8],
         ) -> Result<(), CheckpointError> {
-            if number == HOLDINGS_FILE_NUMBER {
+            if number == INVENTORY_FILE_NUMBER {
                 lock(&self.0)[first_block * BLOCK_SIZE..][..bytes.len()].copy_from_slice(bytes);
             }
             Ok(())
@@ -576,16 +600,16 @@ mod tests {
 
     #[test]
     fn file_below_the_deleted_segments_is_recorded_before_it_is_created() {
-        let files = Arc::new(HoldingsFile(vec![0; 2 * BLOCK_SIZE].into()));
+        let files = Arc::new(InventoryFile(vec![0; 2 * BLOCK_SIZE].into()));
         let open_store = || {
             TieredStore::open(Arc::new(MemoryChunkStore::default()), files.clone(), None).unwrap()
         };
         let store = open_store();
-        store.lock_state().holdings.unlinked_end = 5;
-        store.save_holdings().unwrap();
+        store.lock_state().inventory.unlinked_end = 5;
+        store.save_inventory().unwrap();
 
         store.write_segment(SegmentId::compute(None, b"content"), b"content", &mut drop).unwrap();
 
-        assert_eq!(open_store().lock_state().holdings.unlinked_end, 0);
+        assert_eq!(open_store().lock_state().inventory.unlinked_end, 0);
     }
 }

@@ -4,7 +4,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use super::segment::Lineage;
 
-/// The holdings of a replica, in numbers of segments.
+/// The inventory of a replica, in numbers of segments.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct HistorySummary {
     /// The history to which the numbers refer.

@@ -1,4 +1,4 @@
-//! Finds the pieces of the segments that a state transfer must fetch before it installs its checkpoint.
+//! Finds the block ranges of the segments that a state transfer must fetch before it installs its checkpoint.
 //!
 //! A checkpoint takes the place of log entries, and its new segments are part of it. So a replica that
 //! installs a peer's checkpoint may leave a segment to the background only if a replication quorum of other
@@ -29,7 +29,7 @@ const MAX_VERIFIED_COUNT: usize = 4;
 pub struct SegmentSources {
     pub(crate) membership: Membership,
     pub(crate) summaries: Vec<(ReplicaId, HistorySummary)>,
-    /// The segment of which the previous attempt has found a piece lost.
+    /// The segment of which the previous attempt has found a block range lost.
     pub(crate) lost_number: Option<u64>,
     /// Whether the segments may take the space of the reserve.
     pub(crate) may_use_reserve: bool,
@@ -40,7 +40,7 @@ pub(crate) struct SegmentTransfer {
     pub(crate) store: Arc<TieredStore>,
     /// The segments of `history` that were found complete.
     complete: Range<u64>,
-    /// The size of the segments after the one whose pieces were last returned.
+    /// The size of the segments after the one whose block ranges were last returned.
     pub(crate) later_bytes: u64,
 }
 
@@ -56,7 +56,7 @@ impl SegmentTransfer {
         Self { history, store, complete: 0..0, later_bytes: 0 }
     }
 
-    /// Returns the missing pieces of the first incomplete segment of `root` that may not be left to the
+    /// Returns the missing block ranges of the first incomplete segment of `root` that may not be left to the
     /// background, or `None` if it takes another call to tell.
     pub(crate) fn list_missing(
         &mut self,
@@ -79,7 +79,7 @@ impl SegmentTransfer {
                 return Ok(None);
             }
             let id = id?;
-            let is_lost = self.store.lock_state().holdings.lost.contains(&id.number);
+            let is_lost = self.store.lock_state().inventory.lost.contains(&id.number);
             if is_lost && !self.is_resident(id.number)? {
                 self.complete.end = id.number + 1;
                 continue;
@@ -87,7 +87,8 @@ impl SegmentTransfer {
             let missing = self.store.prepare_transfer(id, sources.may_use_reserve)?;
             if !missing.is_empty() {
                 let entry = self.history.find_segment(id.number)?;
-                self.later_bytes = entry.map_or(0, |it| root.end_offset - it.range.end.offset);
+                self.later_bytes =
+                    entry.map_or(0, |entry| root.end_offset - entry.range.end.offset);
                 return Ok(Some(missing));
             }
             self.complete.end = id.number + 1;
@@ -117,7 +118,7 @@ impl SegmentTransfer {
         }
         let number = dropped_end.max(sources.membership.find_replicated_value(complete_ends));
         // The transfer discards no copy of the segments of the replica's previous checkpoint.
-        let last_segment = self.store.lock_state().holdings.last_segment;
+        let last_segment = self.store.lock_state().inventory.last_segment;
         let own = last_segment.map(SegmentId::get_lineage).unwrap_or_default();
         Ok(if self.check_lineage(own, number)? == Some(true) { own.segment_count } else { number })
     }

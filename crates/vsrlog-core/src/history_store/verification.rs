@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use super::piece::Piece;
+use super::block_range::BlockRange;
 use super::reader::History;
 use super::store::TieredStore;
 use crate::checkpoint::CheckpointError;
@@ -24,9 +24,9 @@ pub struct HistoryVerification {
 impl TieredStore {
     /// Returns the numbers of the segments of `history` whose files should be complete. It reads none.
     pub fn list_held_numbers(&self, history: &History) -> Vec<u64> {
-        let holdings = self.get_saved_holdings();
-        let local = holdings.iter_local_numbers().flatten();
-        let known_count = holdings.last_segment.map_or(0, |id| id.number + 1);
+        let inventory = self.get_saved_inventory();
+        let local = inventory.iter_local_numbers().flatten();
+        let known_count = inventory.last_segment.map_or(0, |id| id.number + 1);
         local.chain(known_count..history.root.count_segments()).collect()
     }
 
@@ -36,17 +36,19 @@ impl TieredStore {
         &self,
         history: &History,
     ) -> Result<HistoryVerification, CheckpointError> {
-        let (holdings, mut result) = (self.get_saved_holdings(), HistoryVerification::default());
-        let known_count = holdings.last_segment.map_or(0, |id| id.number + 1);
-        for number in holdings.start.number..history.root.count_segments() {
-            let is_local = holdings.is_local(number);
-            if !is_local && number < holdings.archive.evicted_end.number {
+        let (inventory, mut result) = (self.get_saved_inventory(), HistoryVerification::default());
+        let known_count = inventory.last_segment.map_or(0, |id| id.number + 1);
+        for number in inventory.start.number..history.root.count_segments() {
+            let is_local = inventory.is_local(number);
+            if !is_local && number < inventory.archive.evicted_end.number {
                 result.archived_segment_count += 1;
                 continue;
             }
             let is_intact = match history.find_segment(number) {
                 Ok(None) => continue,
-                Ok(Some(entry)) => self.read_piece(&Piece::cover_segment(entry.id))?.1.is_empty(),
+                Ok(Some(entry)) => {
+                    self.read_block_range(&BlockRange::cover_segment(entry.id))?.1.is_empty()
+                }
                 Err(CheckpointError::Unavailable(_)) => false,
                 Err(error) => return Err(error),
             };

@@ -1,8 +1,8 @@
 //! The background work on the history, one segment at a time.
 //!
-//! It runs in *lanes*, each meant for its own thread, so that a slow archive does not delay the copy
-//! from peers. A step performs the first task of its lane that has something to do. A task that lacks
-//! pieces returns them; the replica fetches them and asks for another step. A task that fails is passed
+//! It runs in *workers*, each meant for its own thread, so that a slow archive does not delay the copy
+//! from peers. A step performs the first task of its worker that has something to do. A task that lacks
+//! block ranges returns them; the replica fetches them and asks for another step. A task that fails is passed
 //! over for a while, so that it does not block the others.
 //!
 //! A segment with a block that no source has is *lost*. A replica that has its other blocks counts as its
@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use super::archive::ArchiveError;
 use super::copy_check::{CopyCheck, IntactCopy};
-use super::holdings::Position;
 use super::index::HistoryRoot;
+use super::inventory::Position;
 use super::node_cache::NodeCache;
 use super::reader::History;
 use super::segment::SegmentId;
@@ -33,22 +33,22 @@ pub(super) const MAX_PROBED_COUNT: usize = 4096;
 
 /// One of the sequences of background work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum HistoryLane {
+pub enum HistoryWorkerId {
     /// Copies, repairs, scrubs and frees the segments on the local disk.
     Local,
     /// Uploads, verifies and deletes the objects in the archive.
     Archive,
-    /// Uploads and verifies the segments that the archive lane needs next, because one request at a time
+    /// Uploads and verifies the segments that the archive worker needs next, because one request at a time
     /// gets a fraction of an object store's throughput. There are several, from index 0.
     Lookahead(usize),
 }
 
-impl HistoryLane {
-    /// All lanes, in the order of their indexes.
+impl HistoryWorkerId {
+    /// All workers, in the order of their indexes.
     pub const ALL: [Self; 5] =
         [Self::Local, Self::Archive, Self::Lookahead(0), Self::Lookahead(1), Self::Lookahead(2)];
 
-    /// Returns the index of the lane in [`HistoryLane::ALL`].
+    /// Returns the index of the worker in [`HistoryWorkerId::ALL`].
     pub fn to_index(self) -> usize {
         match self {
             Self::Local => 0,
@@ -90,8 +90,8 @@ pub struct HistoryStatus {
 /// Asks a [`HistoryWorker`] for one step, which one [`HistoryEvent`] answers.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HistoryCommand {
-    /// The lane whose worker performs it.
-    pub lane: HistoryLane,
+    /// The worker that performs it.
+    pub worker_id: HistoryWorkerId,
     /// The history of the saved checkpoint, which the executor uses too.
     pub(crate) root: Arc<HistoryRoot>,
     pub(crate) budget_bytes: Option<u64>,
@@ -115,9 +115,9 @@ pub struct HistoryCommand {
     pub(crate) is_disk_full: bool,
     pub(crate) may_scrub: bool,
     pub(crate) copy_check: Option<CopyCheck>,
-    /// Whether no peer has supplied the pieces that the previous step lacked.
+    /// Whether no peer has supplied the block ranges that the previous step lacked.
     pub(crate) has_fetch_failed: bool,
-    /// The segment of such a piece, if the peers have lost it, and are not merely unreachable.
+    /// The segment of such a block range, if the peers have lost it, and are not merely unreachable.
     pub(crate) lost_number: Option<u64>,
 }
 
@@ -133,7 +133,7 @@ pub(crate) enum StepOutcome {
         copy: IntactCopy,
         size_bytes: u64,
     },
-    /// The step needs these pieces from peers.
+    /// The step needs these block ranges from peers.
     Missing(Vec<ChunkId>),
     /// The local disk is full.
     DiskFull,
@@ -166,9 +166,9 @@ pub(super) type Task = fn(&mut HistoryWorker, &mut Step<'_>) -> TaskResult;
 /// A report for [`Replica::handle_history_event`](crate::Replica).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HistoryEvent {
-    pub(crate) lane: HistoryLane,
+    pub(crate) worker_id: HistoryWorkerId,
     pub(crate) outcome: StepOutcome,
-    /// The holdings. The local lane reports them, once they refer to the root of the command.
+    /// The inventory. The local worker reports it, once it refers to the root of the command.
     pub(crate) report: Option<(HistorySummary, HistoryStatus)>,
     /// Whether the step has made a successful request to the archive.
     pub(crate) has_reached_archive: bool,
@@ -179,26 +179,26 @@ pub(super) struct Step<'a> {
     pub(super) command: &'a HistoryCommand,
     pub(super) history: History,
     pub(super) pace: PaceFn<'a>,
-    /// That of the holdings at the start of the step.
+    /// That of the inventory at the start of the step.
     pub(super) generation: u64,
     pub(super) has_reached_archive: bool,
 }
 
-/// Performs the steps of one lane.
+/// Performs the steps for one [`HistoryWorkerId`].
 pub struct HistoryWorker {
     pub(super) store: Arc<TieredStore>,
     node_cache: Arc<NodeCache>,
-    /// The task of the previous step, and the pieces that it lacked.
+    /// The task of the previous step, and the block ranges that it lacked.
     last_task_index: usize,
     last_missing: Vec<ChunkId>,
     pub(super) failed_task_indexes: BTreeSet<usize>,
     step_count: u32,
-    /// Whether missing pieces are read from the archive, because peers have lacked the last ones.
+    /// Whether missing block ranges are read from the archive, because peers have lacked the last ones.
     pub(super) prefers_archive: bool,
     /// The segment on which the running task works, and the last one on which each task has failed.
     pub(super) attempted_number: Option<u64>,
     failed_numbers: BTreeMap<usize, u64>,
-    /// The segment whose file lacked the pieces of the previous step.
+    /// The segment whose file lacked the block ranges of the previous step.
     pub(super) incomplete_segment: Option<SegmentEntry>,
     /// The root for which the budget was last divided, and the first position that the replica copies.
     pub(super) plan: Option<(Arc<HistoryRoot>, Position)>,
@@ -211,7 +211,7 @@ pub struct HistoryWorker {
 }
 
 impl HistoryWorker {
-    /// Creates a worker for `store`. Each lane has its own.
+    /// Creates a worker for `store`. Each [`HistoryWorkerId`] has its own.
     pub fn new(store: Arc<TieredStore>) -> Self {
         Self {
             store,
@@ -233,7 +233,8 @@ impl HistoryWorker {
 
     /// Performs one step.
     pub fn handle_command(&mut self, command: &HistoryCommand, pace: PaceFn<'_>) -> HistoryEvent {
-        let is_local = command.lane == HistoryLane::Local && command.root.count_segments() > 0;
+        let is_local =
+            command.worker_id == HistoryWorkerId::Local && command.root.count_segments() > 0;
         let has_archive = self.store.archive.is_some();
         if command.has_fetch_failed {
             // The task gets a second attempt, with the archive as its source.
@@ -254,22 +255,26 @@ impl HistoryWorker {
         };
         let generation = self.store.lock_state().generation;
         let mut step = Step { command, history, pace, generation, has_reached_archive: false };
-        let mut outcome = match command.lane {
-            HistoryLane::Local if is_local => self.run_first_task(&Self::LOCAL_TASKS, &mut step),
-            // Without a history there are only chunks, and no holdings to keep.
-            HistoryLane::Local => self.run_first_task(&[Self::check_copy], &mut step),
+        let mut outcome = match command.worker_id {
+            HistoryWorkerId::Local if is_local => {
+                self.run_first_task(&Self::LOCAL_TASKS, &mut step)
+            }
+            // Without a history there are only chunks, and no inventory to keep.
+            HistoryWorkerId::Local => self.run_first_task(&[Self::check_copy], &mut step),
             _ if !has_archive || !self.has_adopted(&command.root) => StepOutcome::Idle,
-            HistoryLane::Archive => self.run_first_task(&Self::ARCHIVE_TASKS, &mut step),
-            HistoryLane::Lookahead(_) => self.archive_ahead(&mut step).unwrap_or_else(|it| it),
+            HistoryWorkerId::Archive => self.run_first_task(&Self::ARCHIVE_TASKS, &mut step),
+            HistoryWorkerId::Lookahead(_) => {
+                self.archive_ahead(&mut step).unwrap_or_else(|outcome| outcome)
+            }
         };
-        if is_local && let Err(error @ CheckpointError::Fatal(_)) = self.store.save_holdings() {
+        if is_local && let Err(error @ CheckpointError::Fatal(_)) = self.store.save_inventory() {
             outcome = error.into();
         }
         HistoryEvent {
-            lane: command.lane,
+            worker_id: command.worker_id,
             outcome,
             report: (is_local && self.has_adopted(&command.root))
-                .then(|| self.describe_holdings(&command.root)),
+                .then(|| self.describe_inventory(&command.root)),
             has_reached_archive: step.has_reached_archive,
         }
     }
@@ -280,7 +285,7 @@ impl HistoryWorker {
             self.failed_task_indexes.clear();
         }
         for (index, task) in tasks.iter().enumerate() {
-            // The first task of a lane is the precondition of the others, and handles its own failure.
+            // The first task of a worker is the precondition of the others, and handles its own failure.
             if index > 0 && self.failed_task_indexes.contains(&index) {
                 continue;
             }
@@ -291,7 +296,7 @@ impl HistoryWorker {
                 StepOutcome::Missing(ids) => ids.clone(),
                 _ => Vec::new(),
             };
-            // The fetched pieces did not stay, for example because the disk is full.
+            // The fetched block ranges did not stay, for example because the disk is full.
             let is_repeated = !missing.is_empty() && missing == self.last_missing;
             self.last_missing = missing;
             if is_repeated
@@ -308,16 +313,18 @@ impl HistoryWorker {
 
     fn record_failure(&mut self) {
         self.failed_task_indexes.insert(self.last_task_index);
-        self.failed_numbers.extend(self.attempted_number.map(|it| (self.last_task_index, it)));
+        self.failed_numbers
+            .extend(self.attempted_number.map(|number| (self.last_task_index, number)));
     }
 
-    /// Records that the peers have lost a piece of segment `number`, unless the archive may have it.
+    /// Records that the peers have lost a block range of segment `number`, unless the archive may have it.
     fn record_loss(&mut self, number: u64) {
         let state = &mut *self.store.lock_state();
         let has_archive_failed = self.store.archive.is_some() && state.may_be_archived(number);
-        if !has_archive_failed && number >= state.holdings.start.number {
-            if let Some(entry) = self.incomplete_segment.take_if(|it| it.id.number == number) {
-                state.holdings.insert_local(entry.range);
+        if !has_archive_failed && number >= state.inventory.start.number {
+            if let Some(entry) = self.incomplete_segment.take_if(|entry| entry.id.number == number)
+            {
+                state.inventory.insert_local(entry.range);
             }
             state.record_loss(number);
         }
@@ -343,42 +350,42 @@ impl HistoryWorker {
         self.attempted_number
     }
 
-    /// Returns whether the holdings refer to `root`.
+    /// Returns whether the inventory refers to `root`.
     pub(super) fn has_adopted(&self, root: &HistoryRoot) -> bool {
-        self.store.lock_state().holdings.last_segment == root.last_segment
+        self.store.lock_state().inventory.last_segment == root.last_segment
     }
 
-    fn describe_holdings(&self, root: &HistoryRoot) -> (HistorySummary, HistoryStatus) {
+    fn describe_inventory(&self, root: &HistoryRoot) -> (HistorySummary, HistoryStatus) {
         let state = self.store.lock_state();
-        let (holdings, archive) = (&state.holdings, &state.holdings.archive);
+        let (inventory, archive) = (&state.inventory, &state.inventory.archive);
         let count_bytes =
             |range: Range<Position>| range.end.offset.saturating_sub(range.start.offset);
-        let kept_range = holdings.get_kept_start()..root.get_end();
+        let kept_range = inventory.get_kept_start()..root.get_end();
         let evicted_end = archive.get_freed_end();
         let last_damaged_object =
             state.damaged_in_archive.range(..archive.evicted_end.number).next_back();
         let summary = HistorySummary {
             lineage: root.last_segment.map(SegmentId::get_lineage).unwrap_or_default(),
-            deleted_end: holdings.start.number,
+            deleted_end: inventory.start.number,
             evicted_end,
-            complete_end: holdings.find_local_end(holdings.start.number.max(evicted_end)),
+            complete_end: inventory.find_local_end(inventory.start.number.max(evicted_end)),
             archived_end: archive.archived_end.number,
             archive_tag: archive.tag,
-            has_lost_segments: holdings.has_lost_segments() || !state.retained_numbers.is_empty(),
+            has_lost_segments: inventory.has_lost_segments() || !state.retained_numbers.is_empty(),
             damaged_object_end: last_damaged_object.map_or(0, |number| number + 1),
-            is_complete: holdings.find_local_end(kept_range.start.number) >= root.count_segments()
-                && state.damaged.iter().all(|number| holdings.lost.contains(number)),
+            is_complete: inventory.find_local_end(kept_range.start.number) >= root.count_segments()
+                && state.damaged.iter().all(|number| inventory.lost.contains(number)),
             ..Default::default()
         };
         let status = HistoryStatus {
-            total_bytes: count_bytes(holdings.start..root.get_end()),
-            local_bytes: holdings.local.iter().cloned().map(count_bytes).sum(),
-            missing_bytes: holdings.local.gaps(&kept_range).map(count_bytes).sum(),
+            total_bytes: count_bytes(inventory.start..root.get_end()),
+            local_bytes: inventory.local.iter().cloned().map(count_bytes).sum(),
+            missing_bytes: inventory.local.gaps(&kept_range).map(count_bytes).sum(),
             archived_bytes: (self.store.archive.as_ref())
-                .map(|_| count_bytes(holdings.start..archive.archived_end)),
+                .map(|_| count_bytes(inventory.start..archive.archived_end)),
             damaged_segment_count: state.damaged.len(),
-            lost_segment_count: holdings.lost.iter().map(|range| range.end - range.start).sum(),
-            first_lost_number: holdings.lost.first().map(|range| range.start),
+            lost_segment_count: inventory.lost.iter().map(|range| range.end - range.start).sum(),
+            first_lost_number: inventory.lost.first().map(|range| range.start),
             damaged_object_count: state.damaged_in_archive.len(),
             ..Default::default()
         };

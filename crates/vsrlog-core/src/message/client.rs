@@ -50,14 +50,20 @@ define_wire_struct! {
         /// How often the client has sent the request before. Only a retry may have executed already.
         retry_count: u32,
         /// The replicas to which the client sends a [`RequestCopy`].
-        copy_holders: ReplicaSet,
+        copy_recipients: ReplicaSet,
     }
 }
 
 impl Request {
     /// Returns the fields of a first transmission without a copy.
     pub fn new(session: SessionId, number: RequestNumber, acknowledged: RequestNumber) -> Self {
-        Self { session, number, acknowledged, retry_count: 0, copy_holders: ReplicaSet::default() }
+        Self {
+            session,
+            number,
+            acknowledged,
+            retry_count: 0,
+            copy_recipients: ReplicaSet::default(),
+        }
     }
 }
 
@@ -162,7 +168,7 @@ define_wire_struct! {
 }
 
 define_wire_struct! {
-    /// Asks for a [`ViewNotice`], to measure the round trip or to learn whether the replica is of use.
+    /// Asks for a [`ViewNotification`], to measure the round trip or to learn whether the replica is of use.
     Probe {
         /// The client's monotonic time, which is not zero.
         sent_at: Instant,
@@ -310,7 +316,7 @@ define_wire_struct! {
 define_wire_struct! {
     /// Describes the message's view. A replica sends it to a client that connects or probes, and to all of
     /// its clients when the view or the entry points change.
-    ViewNotice {
+    ViewNotification {
         /// The `sent_at` of the [`Probe`] that this answers, or zero.
         echo: Instant,
         /// Empty if the sender is not linked to a primary.

@@ -118,7 +118,7 @@ impl Message {
         let payload = join_payload(header, body)?;
         let has_zero_reserved_bytes = match &payload {
             Payload::DoViewChange(vote, _) => is_zero(&vote.reserved),
-            Payload::ViewNotice(notice) => is_zero(&notice.reserved),
+            Payload::ViewNotification(notification) => is_zero(&notification.reserved),
             Payload::BodyReceipt(receipt) => is_zero(&receipt.reserved),
             Payload::ForwardedRequest(fields, _) | Payload::ForwardedChecksum(fields, _) => {
                 is_zero(&fields.reserved)
@@ -275,7 +275,7 @@ define_commands! {
         CreditRequest = 81,
         Registered = 128,
         Rejection = 131,
-        ViewNotice = 132,
+        ViewNotification = 132,
         LogTrimmed = 135,
         LostHistory = 144,
         CopyDeclined = 145,
@@ -285,7 +285,7 @@ define_commands! {
     with_body {
         Chunk = 17,
         Membership = 41,
-        MembershipNotice = 140,
+        MembershipNotification = 140,
         ForwardedRequest = 24,
         PrepareHeader = 25,
         ForwardedChecksum = 27,

@@ -12,8 +12,8 @@ use crate::entry::{Body, MAX_PAYLOAD_SIZE};
 use crate::types::{ClientIdentity, OpNumber, RegistrationNonce, RequestNumber, SessionId};
 
 define_wire_struct! {
-    /// Follows submissions on their lane (`ForwardingFence`). The primary returns it (`FenceCommitted`) once
-    /// it has judged them, and their entries have committed.
+    /// Follows submissions on their traffic class (`ForwardingFence`). The primary returns it
+    /// (`FenceCommitted`) once it has evaluated them, and their entries have committed.
     ForwardingFence {
         /// The last token that was forwarded before the fence.
         token: u64,
@@ -68,7 +68,7 @@ pub struct Forwarded {
     pub token: u64,
     /// The identity that the entry point has authenticated.
     pub identity: ClientIdentity,
-    /// What the client sent. A bundle omits [`Request::retry_count`] and [`Request::copy_holders`].
+    /// What the client sent. A bundle omits [`Request::retry_count`] and [`Request::copy_recipients`].
     pub submission: Submission,
 }
 

@@ -114,16 +114,16 @@ pub enum Payload {
     LogTrimmed(LogTrimmed),
     LostHistory(LostHistory),
     Rejection(Rejection),
-    ViewNotice(ViewNotice),
-    MembershipNotice(NoFields, Body),
+    ViewNotification(ViewNotification),
+    MembershipNotification(NoFields, Body),
     StatusReply(StatusQuery, Body),
     OperatorResponse(StatusQuery, Body),
 }
 
-/// A class of traffic. Messages of different lanes must not queue behind one another. Within a
-/// lane, delivery in order is expected for speed, not for safety.
+/// A class of traffic. Messages of different classes must not queue behind one another. Within a
+/// class, delivery in order is expected for speed, not for safety.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Lane {
+pub enum TrafficClass {
     /// Small periodic messages, which are never retransmitted.
     Heartbeat,
     /// Small messages between replicas on which latency depends.
@@ -135,7 +135,7 @@ pub enum Lane {
     /// Messages from a client to a replica.
     FromClient,
     /// The results of reads. They get what the other messages to clients leave over.
-    Answers,
+    Responses,
     /// The other messages from a replica to a client.
     ToClient,
 }
@@ -144,23 +144,27 @@ impl Payload {
     /// Returns the checksum of the sender's [`BootRecord`]s, if the message counts only where they are equal.
     pub fn find_boots_checksum_mut(&mut self) -> Option<&mut u64> {
         match self {
-            Self::PrepareOk(it) => Some(&mut it.boots_checksum),
-            Self::ConfirmVote(it) | Self::ConfirmVoteOk(it) => Some(&mut it.boots_checksum),
-            Self::ConfirmView(it) | Self::ConfirmViewOk(it) => Some(&mut it.boots_checksum),
-            Self::ConfirmEpochOk(it) => Some(&mut it.boots_checksum),
-            Self::RecoveryResponse(it) => Some(&mut it.boots_checksum),
+            Self::PrepareOk(fields) => Some(&mut fields.boots_checksum),
+            Self::ConfirmVote(fields) | Self::ConfirmVoteOk(fields) => {
+                Some(&mut fields.boots_checksum)
+            }
+            Self::ConfirmView(fields) | Self::ConfirmViewOk(fields) => {
+                Some(&mut fields.boots_checksum)
+            }
+            Self::ConfirmEpochOk(fields) => Some(&mut fields.boots_checksum),
+            Self::RecoveryResponse(fields) => Some(&mut fields.boots_checksum),
             _ => None,
         }
     }
 
-    /// Returns the lane on which the message travels.
-    pub fn get_lane(&self) -> Lane {
+    /// Returns the traffic class of the message.
+    pub fn get_traffic_class(&self) -> TrafficClass {
         match self {
-            Self::Heartbeat(_) => Lane::Heartbeat,
+            Self::Heartbeat(_) => TrafficClass::Heartbeat,
             Self::Prepare(prepare, entries)
                 if prepare.transfer_id == 0 || entries.get_first_op() > prepare.commit =>
             {
-                Lane::Replication
+                TrafficClass::Replication
             }
             Self::Submissions(..)
             | Self::ForwardingFence(_)
@@ -169,9 +173,9 @@ impl Payload {
             | Self::PrepareHeader(..)
             | Self::ValidationQuery(..)
             | Self::PrefetchQuery(..)
-            | Self::BodyFence(_) => Lane::Replication,
-            Self::ReplicationFence(_) => Lane::Replication,
-            Self::Prepare(..) | Self::Chunk(..) | Self::BulkFence(_) => Lane::Bulk,
+            | Self::BodyFence(_) => TrafficClass::Replication,
+            Self::ReplicationFence(_) => TrafficClass::Replication,
+            Self::Prepare(..) | Self::Chunk(..) | Self::BulkFence(_) => TrafficClass::Bulk,
             Self::PrepareOk(_)
             | Self::Commit(_)
             | Self::FenceCommitted(_)
@@ -199,7 +203,7 @@ impl Payload {
             | Self::ConfirmView(_)
             | Self::ConfirmViewOk(_)
             | Self::RequestReadIndex(_)
-            | Self::ReadIndex(_) => Lane::Control,
+            | Self::ReadIndex(_) => TrafficClass::Control,
             Self::Register(_)
             | Self::Request(..)
             | Self::CreditRequest(_)
@@ -211,8 +215,8 @@ impl Payload {
             | Self::StaleRead(..)
             | Self::RequestEntries(_)
             | Self::CheckOp(_)
-            | Self::RequestStatus(_) => Lane::FromClient,
-            Self::ReadReply(..) | Self::Entries(..) => Lane::Answers,
+            | Self::RequestStatus(_) => TrafficClass::FromClient,
+            Self::ReadReply(..) | Self::Entries(..) => TrafficClass::Responses,
             Self::Registered(_)
             | Self::Credit(_)
             | Self::Reply(..)
@@ -222,9 +226,9 @@ impl Payload {
             | Self::LostHistory(_)
             | Self::Rejection(_)
             | Self::OperatorResponse(..)
-            | Self::ViewNotice(_)
-            | Self::MembershipNotice(..)
-            | Self::StatusReply(..) => Lane::ToClient,
+            | Self::ViewNotification(_)
+            | Self::MembershipNotification(..)
+            | Self::StatusReply(..) => TrafficClass::ToClient,
         }
     }
 }

@@ -35,7 +35,7 @@ pub enum Action {
     Execute(ExecutorCommand),
     /// Pass this command to the chunk worker after all earlier ones.
     Chunk(ChunkCommand),
-    /// Pass this command to the history worker of its lane.
+    /// Pass this command to the history worker that it names.
     History(HistoryCommand),
     /// Call [`Checkpointer::resume_job`](crate::checkpoint::Checkpointer::resume_job).
     ResumeCheckpointer,
@@ -120,7 +120,7 @@ define_trace_events! {
     /// The replica began to complain about its view.
     Complained,
     /// The primary began to offer its resignation.
-    OfferedResignation,
+    OfferedStepDown,
     /// The primary named a successor because it lags or lacks space.
     YieldedForImpairment,
     /// The primary named a successor because it was often paused or cut off.
@@ -143,8 +143,8 @@ define_trace_events! {
     RefusedSecondPrimaryBoot,
     /// The new primary selected another replica's log.
     SelectedOtherLog,
-    /// The new primary could not fetch the selected log and excluded its holders.
-    ExcludedHolders,
+    /// The new primary could not fetch the selected log and excluded the replicas that store it.
+    ExcludedSources,
     /// The replica started a view as its primary.
     StartedView,
     /// The view started with an unverified voter in its quorum.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::checkpoint::CheckpointDescriptor;
 use crate::entry::LogHead;
 use crate::history_store::HistoryStatus;
-use crate::message::{Role, Standing, ViewChangeReason};
+use crate::message::{RecoveryState, Role, ViewChangeReason};
 use crate::quorum::Membership;
 use crate::replica::{ClockStatus, DiskStatus, Phase, Replica, TransferProgress};
 use crate::types::{BootId, OpNumber, ReplicaId, View};
@@ -35,7 +35,7 @@ pub struct ReplicaStatus {
     /// What it does in the view.
     pub role: Role,
     /// How far its state can be relied on.
-    pub standing: Standing,
+    pub standing: RecoveryState,
     /// The last entry of its log.
     pub head: LogHead,
     /// The highest op that it has synced.
@@ -107,12 +107,12 @@ impl ReplicaStatus {
     /// before they were queried.
     pub fn is_confirmed_primary<'a>(&self, statuses: impl Iterator<Item = &'a Self>) -> bool {
         let membership = &self.membership;
-        let confirming = statuses.filter(|it| {
-            (it.view, it.membership.get_epoch(), it.standing)
-                == (self.view, membership.get_epoch(), Standing::Verified)
+        let confirming = statuses.filter(|status| {
+            (status.view, status.membership.get_epoch(), status.standing)
+                == (self.view, membership.get_epoch(), RecoveryState::Verified)
         });
-        (self.role, self.standing) == (Role::Primary, Standing::Verified)
-            && membership.compute_weight(confirming.map(|it| it.id))
+        (self.role, self.standing) == (Role::Primary, RecoveryState::Verified)
+            && membership.compute_weight(confirming.map(|status| status.id))
                 >= membership.get_replication_quorum()
     }
 }
@@ -273,7 +273,7 @@ impl Replica {
             view: self.view,
             primary: self.get_primary(),
             role: self.get_role(),
-            standing: self.standing,
+            standing: self.recovery_state,
             head: self.log.get_head(),
             synced_op: self.log.get_synced_op(),
             commit: self.log.get_commit(),
@@ -290,7 +290,7 @@ impl Replica {
             transfer_count: self.state_transfer.begun_count,
             history: self.get_history_status(),
             divergence: self.determinism.find_divergence(),
-            is_state_refused: !self.determinism.can_answer_requests(),
+            is_state_refused: !self.determinism.can_serve_requests(),
             kept_op: self.determinism.get_record().kept_op,
             linked_replicas: self.peers.get_linked().iter().collect(),
             repair_request_count: self.repair.sent_request_count,
@@ -335,7 +335,7 @@ impl Replica {
     pub(super) fn is_serving(&self) -> bool {
         matches!(self.phase, Phase::Primary(_))
             && self.find_space_refusal().is_none()
-            && self.determinism.can_answer_requests()
+            && self.determinism.can_serve_requests()
             && !self.is_confirmation_overdue()
             && !self.checkpoints.is_executor_blocked()
             && self.find_quorum_wait().is_none()
@@ -351,7 +351,8 @@ impl Replica {
     /// Returns why the primary of this started view does not commit.
     fn find_service_wait(&self) -> Option<WaitReason> {
         let Phase::Primary(primary) = &self.phase else {
-            let is_blocked = self.find_primary_heartbeat().is_some_and(|it| !it.is_serving);
+            let is_blocked =
+                self.find_primary_heartbeat().is_some_and(|heartbeat| !heartbeat.is_serving);
             return is_blocked
                 .then(|| WaitReason::PrimaryNotServing { primary: self.get_primary() });
         };
@@ -436,13 +437,13 @@ impl Replica {
             let (confirmed_count, required_count) = self.count_epoch_confirmations();
             return Some(WaitReason::EpochConfirmations { confirmed_count, required_count });
         }
-        if self.standing == Standing::Verified {
+        if self.recovery_state == RecoveryState::Verified {
             return (!self.has_space).then_some(WaitReason::LogSpace);
         }
         Some(match self.find_verification_op() {
             Some((op, _)) => WaitReason::CatchUp { op },
             None => WaitReason::RecoveryAnswers {
-                answer_count: self.count_recovery_answers(),
+                answer_count: self.count_recovery_responses(),
                 required_count: self.membership.get_recovery_quorum(),
             },
         })

@@ -95,13 +95,15 @@ impl ImportBatch<'_> {
         let snapshot = self.writer.open_snapshot()?;
         let entries = MergedEntries::new(&*snapshot, &[], &page.first_key, end_key);
         if page.matches_bytes(
-            &entries.and_then(|it| it.encode_page(page.get_size())).map_err(convert_error)?,
+            &entries
+                .and_then(|entries| entries.encode_page(page.get_size()))
+                .map_err(convert_error)?,
         ) {
             return Ok(());
         }
-        let pieces =
+        let parts =
             page.chunks.iter().map(|&id| chunks.read_chunk(id)).collect::<Result<Vec<_>, _>>()?;
-        let entries = decode_entries(pieces.concat().into()).map_err(convert_error)?;
+        let entries = decode_entries(parts.concat().into()).map_err(convert_error)?;
         for entry in snapshot.iter_entries(&page.first_key, end_key).map_err(convert_error)? {
             let (key, _) = entry.map_err(convert_error)?;
             if !entries.contains_key(&key) {

@@ -118,7 +118,9 @@ impl Transaction {
         if removal_count >= MIN_RECORDED_REMOVAL_COUNT {
             empty_ranges.insert(start..entry.as_ref().map_or(end, |(key, _)| key).clone());
         }
-        entry.map(|(key, value)| self.verify_value(&key, value).map(|it| (key, it))).transpose()
+        entry
+            .map(|(key, value)| self.verify_value(&key, value).map(|bytes| (key, bytes)))
+            .transpose()
     }
 
     /// The newest is first.

@@ -103,8 +103,8 @@ impl Version {
         for (first_key, bytes) in
             [(HEADER_KEY, header.as_bytes()), (INDEX_KEY, &index), (CHANGES_KEY, &encoded_changes)]
         {
-            for (key, piece) in (first_key..).zip(bytes.chunks(MAX_CHUNK_SIZE)) {
-                writer.write_chunk(key, piece)?;
+            for (key, part) in (first_key..).zip(bytes.chunks(MAX_CHUNK_SIZE)) {
+                writer.write_chunk(key, part)?;
             }
         }
         writer.set_external_chunks(pages.iter().flat_map(|page| &page.chunks).copied());
@@ -175,7 +175,10 @@ impl Version {
     ) -> Result<Bytes, CheckpointError> {
         let (page, end_key) = (&self.pages[index], get_end_key(&self.pages, index));
         let entries = MergedEntries::new(snapshot, layers, &page.first_key, &end_key);
-        match entries.and_then(|it| it.encode_page(page.get_size())).map_err(convert_error)? {
+        match entries
+            .and_then(|entries| entries.encode_page(page.get_size()))
+            .map_err(convert_error)?
+        {
             bytes if page.matches_bytes(&bytes) => Ok(bytes.into()),
             _ => Err(convert_error(self.store.report_damage(&page.first_key))),
         }
@@ -217,7 +220,7 @@ fn split_entries(
         let ids = compute_chunk_ids(&bytes);
         if chunks.find_external_store().is_none() {
             (ids.iter().zip(bytes.chunks(MAX_CHUNK_SIZE)))
-                .try_for_each(|(&id, piece)| chunks.write_chunk(id, piece))?;
+                .try_for_each(|(&id, part)| chunks.write_chunk(id, part))?;
         }
         pages.push(Page { first_key, chunks: ids });
         let Some((key, _)) = entries.peek() else { return Ok(()) };

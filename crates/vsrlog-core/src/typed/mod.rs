@@ -270,7 +270,7 @@ pub(crate) fn process_request<I, O: PartialEq + Serialize + DeserializeOwned>(
     // skipped. A wrapper with another validator may pass malformed bytes, which get an error reply.
     if let Err(error) = &input
         && !request.is_empty()
-        && context.validator_address == validator.map(|it| it as usize)
+        && context.validator_address == validator.map(|function| function as usize)
     {
         panic!(
             "the request of op {} passed validation, and then failed to decode: {}",
@@ -389,7 +389,8 @@ mod tests {
     fn validated_request_that_fails_to_decode_is_not_skipped() {
         let mut context = ApplyContext::new(Default::default(), Default::default());
         assert!(decode_output::<()>(&EmptyState.apply(&context, b"malformed")).is_err());
-        context.validator_address = EmptyState.get_replay_validator().map(|it| it as usize);
+        context.validator_address =
+            EmptyState.get_replay_validator().map(|function| function as usize);
         assert!(decode_output::<()>(&EmptyState.apply(&context, b"")).is_err());
         assert!(std::panic::catch_unwind(|| EmptyState.apply(&context, b"malformed")).is_err());
     }

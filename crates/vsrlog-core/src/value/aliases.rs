@@ -28,7 +28,7 @@ impl NameTrace {
         offset: usize,
     ) {
         // An undeclared name is no alias: it is ignored, or selects a `#[serde(other)]` variant.
-        let Some(name) = declared_names.iter().find(|&&it| it == name) else { return };
+        let Some(name) = declared_names.iter().find(|&&declared| declared == name) else { return };
         let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(discriminant(identifier));
         let names = self.0.entry((type_name::<T>(), hash, declared_names)).or_default();
         names.entry(name).or_default().push(offset);
@@ -50,11 +50,11 @@ impl NameTrace {
                 identifier.2.iter().find(|&&name| {
                     encoding.is_skipped_anywhere(name)
                         && trace_replacement(offset, name)
-                            .is_some_and(|it| it.0.contains_key(identifier))
+                            .is_some_and(|trace| trace.0.contains_key(identifier))
                 })
             };
             if let Some(&name) =
-                restored_names.and_then(|it| it.keys().next()).or_else(find_skipped_name)
+                restored_names.and_then(|names| names.keys().next()).or_else(find_skipped_name)
             {
                 for (_, offsets) in names.iter().filter(|&(&alias, _)| alias != name) {
                     resolved_names.extend(offsets.iter().map(|&offset| (offset, name)));

@@ -113,7 +113,7 @@ impl<'a> Comparison<'a> {
                 let is_merged = self
                     .encoding
                     .find_collection(restored)
-                    .is_some_and(|it| it.kind == CollectionKind::MergedMap);
+                    .is_some_and(|collection| collection.kind == CollectionKind::MergedMap);
                 let mut added_values: Vec<_> = restored_values.iter().copied().map(Some).collect();
                 indexes.iter().flatten().for_each(|&index| added_values[index] = None);
                 for ((key, value), index) in keys.into_iter().zip(values).zip(indexes) {
@@ -188,23 +188,24 @@ impl<'a> Comparison<'a> {
         restored_keys: &[Position<'a>],
         (stored, restored): (Position<'a>, Position<'a>),
     ) -> Result<Vec<Option<usize>>> {
-        let is_unordered = match self.encoding.find_collection(restored).map(|it| it.kind) {
-            Some(CollectionKind::BTreeSet) => self.stored.is_set(stored),
-            Some(
-                CollectionKind::Other
-                | CollectionKind::IndexSet
-                | CollectionKind::HashedIterator
-                | CollectionKind::Tuple,
-            )
-            | None => {
-                matches!(self.exemption, OrderExemption::All)
-            }
-            // A `BTreeMap` must be able to replace a `HashMap`, which makes a state nondeterministic.
-            Some(_) => true,
-        };
+        let is_unordered =
+            match self.encoding.find_collection(restored).map(|collection| collection.kind) {
+                Some(CollectionKind::BTreeSet) => self.stored.is_set(stored),
+                Some(
+                    CollectionKind::Other
+                    | CollectionKind::IndexSet
+                    | CollectionKind::HashedIterator
+                    | CollectionKind::Tuple,
+                )
+                | None => {
+                    matches!(self.exemption, OrderExemption::All)
+                }
+                // A `BTreeMap` must be able to replace a `HashMap`, which makes a state nondeterministic.
+                Some(_) => true,
+            };
         if !is_unordered {
             return Ok((0..keys.len())
-                .map(|it| (it < restored_keys.len()).then_some(it))
+                .map(|index| (index < restored_keys.len()).then_some(index))
                 .collect());
         }
         let mut indexes = vec![None; keys.len()];
@@ -218,7 +219,7 @@ impl<'a> Comparison<'a> {
                 is_exact,
             };
             let mut unmatched = Vec::new();
-            for (index, &key) in indexes.iter_mut().zip(keys).filter(|(it, _)| it.is_none()) {
+            for (index, &key) in indexes.iter_mut().zip(keys).filter(|(index, _)| index.is_none()) {
                 unmatched.push((index, hasher.hash_key(&mut self.stored, key, 0)?));
             }
             if unmatched.is_empty() {
@@ -234,7 +235,7 @@ impl<'a> Comparison<'a> {
                 *index = candidates
                     .get_mut(&hash)
                     .and_then(Vec::pop)
-                    .inspect(|&it| is_matched[it] = true);
+                    .inspect(|&index| is_matched[index] = true);
             }
         }
         Ok(indexes)

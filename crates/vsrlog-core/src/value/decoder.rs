@@ -206,7 +206,9 @@ impl<'de> Decoder<'de> {
         declared_names: &'static [Name],
     ) -> Result<S::Value> {
         let offset = self.get_offset();
-        if let Some((_, name)) = self.replacement.filter(|it| it.0 == offset) {
+        if let Some((_, name)) =
+            self.replacement.filter(|(replaced_offset, _)| *replaced_offset == offset)
+        {
             let identifier = seed.deserialize(BorrowedStrDeserializer::<ValueError>::new(name))?;
             self.name_trace.get_or_insert_default().record_name(
                 &identifier,

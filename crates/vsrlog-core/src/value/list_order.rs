@@ -99,7 +99,10 @@ fn find_unordered_types<T: DeserializeOwned + PartialEq>(
 /// Returns the ascending offsets of the collections whose type hash is in `types`.
 fn find_offsets(encoding: &Encoding, types: &BTreeSet<u64>) -> Vec<usize> {
     let collections = encoding.trace.collections.iter();
-    collections.filter(|it| types.contains(&it.type_hash)).map(|it| it.offset).collect()
+    collections
+        .filter(|collection| types.contains(&collection.type_hash))
+        .map(|collection| collection.offset)
+        .collect()
 }
 
 fn compute_list_digest(
@@ -141,7 +144,7 @@ mod tests {
         for ListedSet<T, S>
     {
         fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-            Vec::deserialize(deserializer).map(|it| Self(HashSet::from_iter(it)))
+            Vec::deserialize(deserializer).map(|items| Self(HashSet::from_iter(items)))
         }
     }
 
@@ -152,8 +155,10 @@ mod tests {
     fn count_digests<T: Serialize + DeserializeOwned + PartialEq>(
         states: impl IntoIterator<Item = T>,
     ) -> usize {
-        BTreeSet::from_iter(states.into_iter().map(|it| compute_typed_state_digest(&it).unwrap()))
-            .len()
+        BTreeSet::from_iter(
+            states.into_iter().map(|state| compute_typed_state_digest(&state).unwrap()),
+        )
+        .len()
     }
 
     #[test]
@@ -179,8 +184,8 @@ mod tests {
     #[test]
     fn order_of_a_list_counts_beside_and_within_a_hashed_one() {
         let lists = || [[1, 2, 2, 1], [2, 1, 1, 2]].map(Vec::from).into_iter().cycle().take(20);
-        assert_eq!(count_digests(lists().map(|it| (it, create_set([1, 2, 3])))), 2);
-        assert_eq!(count_digests(lists().map(|it| create_set([it, vec![3]]))), 2);
+        assert_eq!(count_digests(lists().map(|list| (list, create_set([1, 2, 3])))), 2);
+        assert_eq!(count_digests(lists().map(|list| create_set([list, vec![3]]))), 2);
         assert_eq!(count_digests(lists().map(IndexSet::<u8>::from_iter)), 2);
     }
 

@@ -322,7 +322,7 @@ fn resolve_aliases<T: DeserializeOwned>(
         |offset, name| Decoder::new(stored).trace_replacement::<T>(offset, name);
     let restored = (&trace_names(restored)?, encoding);
     Some(trace_names(stored)?.resolve_aliases(restored, trace_replacement))
-        .filter(|it| !it.is_empty())
+        .filter(|aliases| !aliases.is_empty())
 }
 
 /// Decodes all of `bytes`, which are in the encoding of the first format.

@@ -66,7 +66,7 @@ pub(super) fn check_with_varying_paths<T: Serialize>(
         }
         let (other, path_count) =
             (PathOrders::compute_orders(&decode_again()?)?, varying_paths.len());
-        varying_paths.extend(orders.find_differences(&other, |it| it.all));
+        varying_paths.extend(orders.find_differences(&other, |sums| sums.all));
         if varying_paths.len() > path_count {
             result = check(&varying_paths);
         }
@@ -84,9 +84,9 @@ pub(super) fn check_reordering<T: Serialize>(
 ) -> Result {
     let (orders, other) =
         (PathOrders::compute_orders(original)?, PathOrders::compute_orders(decoded)?);
-    let reordered_paths = orders.find_differences(&other, |it| it.significant);
+    let reordered_paths = orders.find_differences(&other, |sums| sums.significant);
     // The sums are equal if collections at one path have exchanged their orders.
-    let is_located = !orders.find_differences(&other, |it| it.all).is_empty();
+    let is_located = !orders.find_differences(&other, |sums| sums.all).is_empty();
     check_with_varying_paths(decoded, decode_again, |varying_paths| {
         if reordered_paths.is_subset(varying_paths) && (is_located || !varying_paths.is_empty()) {
             return Ok(());

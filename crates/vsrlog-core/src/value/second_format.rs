@@ -131,7 +131,9 @@ fn count_keys(bytes: &[u8]) -> Result<BTreeMap<&str, u64>, ValueError> {
                 pending.extend([(Position::Name(name), true), (content, false)]);
             }
             Node::Some(content) => pending.push((content, is_key)),
-            Node::Sequence(elements) => pending.extend(elements.into_iter().map(|it| (it, false))),
+            Node::Sequence(elements) => {
+                pending.extend(elements.into_iter().map(|position| (position, false)))
+            }
             Node::Map(keys, values) => {
                 pending.extend(keys.into_iter().map(|key| (key, true)));
                 pending.extend(values.into_iter().map(|value| (value, false)));

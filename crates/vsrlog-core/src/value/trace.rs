@@ -78,7 +78,7 @@ impl EncodingTrace {
     }
 
     fn find_index(&self, offset: usize) -> Option<usize> {
-        self.collections.binary_search_by_key(&offset, |it| it.offset).ok()
+        self.collections.binary_search_by_key(&offset, |collection| collection.offset).ok()
     }
 
     pub(super) fn get_collection(&self, offset: usize) -> Collection {

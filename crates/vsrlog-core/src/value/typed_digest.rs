@@ -132,7 +132,7 @@ impl Encoding {
     }
 
     fn count_collections(&self, type_hash: u64) -> usize {
-        self.trace.collections.iter().filter(|it| it.type_hash == type_hash).count()
+        self.trace.collections.iter().filter(|collection| collection.type_hash == type_hash).count()
     }
 
     fn count_fields(&self, type_hash: u64, key_hash: u64) -> usize {
@@ -186,7 +186,7 @@ impl Encoding {
         let inputs = [(&reversed_bytes, hash_order(entries)), (&self.bytes, order)];
         // Maps with equal keys may share a seed, so only disjoint pairs of keys are independent.
         let maps = split_into_maps(entries).filter(|map| map.len() > 1);
-        let pair_count = BTreeSet::from_iter(maps.flatten().map(|it| it.key_hash)).len() / 2;
+        let pair_count = BTreeSet::from_iter(maps.flatten().map(|entry| entry.key_hash)).len() / 2;
         let decoding_count = PAIR_DECODING_COUNT.div_ceil(pair_count.max(1)).max(inputs.len());
         inputs.iter().cycle().take(decoding_count).all(|&(bytes, expected_order)| {
             let Some(restored) = self.reencode_bytes::<T>(bytes) else { return false };
@@ -216,7 +216,8 @@ fn hash_order(entries: &mut [Entry]) -> u64 {
 
 /// Reverses the order of the entries of `map` in `bytes`. With `flatten`, fields may lie between them.
 fn reverse_entries(bytes: &mut [u8], map: &[Entry]) {
-    let boundaries = Vec::from_iter(map.iter().flat_map(|it| [it.range.start, it.range.end]));
+    let boundaries =
+        Vec::from_iter(map.iter().flat_map(|entry| [entry.range.start, entry.range.end]));
     boundaries.windows(2).for_each(|pair| bytes[pair[0]..pair[1]].reverse());
     bytes[boundaries[0]..boundaries[boundaries.len() - 1]].reverse();
 }
@@ -266,7 +267,7 @@ mod tests {
     fn count_digests<T: Serialize + DeserializeOwned>(
         states: impl IntoIterator<Item = T>,
     ) -> usize {
-        BTreeSet::from_iter(states.into_iter().map(|it| compute_checked_digest(&it))).len()
+        BTreeSet::from_iter(states.into_iter().map(|state| compute_checked_digest(&state))).len()
     }
 
     fn assert_unrefined(state: &(impl Serialize + DeserializeOwned)) {
@@ -285,7 +286,8 @@ mod tests {
         let create_accounts = || [0, u64::MAX].map(|limit| Account { limit, id: 0 });
         assert_eq!(count_digests(create_accounts()), 2);
         assert_eq!(count_digests(create_accounts().map(flatten_value)), 2);
-        let add_variant = |it| [Tagged::Required { limit: 0, id: 0 }, Tagged::Optional(it)];
+        let add_variant =
+            |account| [Tagged::Required { limit: 0, id: 0 }, Tagged::Optional(account)];
         assert_eq!(count_digests(create_accounts().map(add_variant)), 2);
 
         let create_map = |limits: [u64; 3]| {

@@ -99,7 +99,7 @@ impl Link<'_> {
                 continue;
             };
             let range = start..start + self.corrupt_packet(packet);
-            let is_duplicated = self.draw_event(self.rule.duplicate_probability);
+            let is_duplicated = self.sample_event(self.rule.duplicate_probability);
             self.counters.duplicated += u64::from(is_duplicated);
             for _ in 0..=u8::from(is_duplicated) {
                 self.schedule_packet(range.clone(), departure_ns, schedule);
@@ -122,7 +122,7 @@ impl Link<'_> {
             self.counters.dropped_by_mtu += 1;
             return None;
         }
-        if self.advance_loss_burst() || self.draw_event(self.rule.loss_probability) {
+        if self.advance_loss_burst() || self.sample_event(self.rule.loss_probability) {
             self.counters.dropped_by_loss += 1;
             return None;
         }
@@ -158,13 +158,13 @@ impl Link<'_> {
         } else {
             burst.start_probability
         };
-        state.is_in_loss_burst = self.draw_event(probability);
+        state.is_in_loss_burst = self.sample_event(probability);
         state.is_in_loss_burst
     }
 
     /// Returns the size of `packet` after a possible truncation.
     fn corrupt_packet(&mut self, packet: &mut [u8]) -> usize {
-        if packet.is_empty() || !self.draw_event(self.rule.corrupt_probability) {
+        if packet.is_empty() || !self.sample_event(self.rule.corrupt_probability) {
             return packet.len();
         }
         self.counters.corrupted += 1;
@@ -180,7 +180,7 @@ impl Link<'_> {
         let jitter_ns = self.random.random_range(0..=self.rule.jitter.as_nanos() as u64);
         let due_ns = departure_ns + self.rule.delay.as_nanos() as u64 + jitter_ns;
         let due_ns = due_ns.max(*self.last_due_ns);
-        if self.draw_event(self.rule.reorder_probability) {
+        if self.sample_event(self.rule.reorder_probability) {
             self.counters.reordered += 1;
             let due_ns = due_ns + self.rule.reorder_delay.as_nanos() as u64;
             schedule.reordered.push(ScheduledPacket { due_ns, range });
@@ -190,7 +190,7 @@ impl Link<'_> {
         }
     }
 
-    fn draw_event(&mut self, probability: f64) -> bool {
+    fn sample_event(&mut self, probability: f64) -> bool {
         probability > 0.0 && self.random.random_bool(probability)
     }
 }

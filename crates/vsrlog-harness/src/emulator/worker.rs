@@ -174,7 +174,7 @@ impl Worker {
             for event in events {
                 match event.data.u64() {
                     TIMER_TOKEN => self.timer_deadline_ns = 0,
-                    CONTROL_TOKEN if !self.answer_counter_requests()? => return Ok(()),
+                    CONTROL_TOKEN if !self.respond_to_counter_requests()? => return Ok(()),
                     CONTROL_TOKEN => {}
                     token @ FIRST_FLOW_TOKEN.. => {
                         self.receive_from_replica(FlowId(token - FIRST_FLOW_TOKEN), &mut buffer)?;
@@ -334,7 +334,7 @@ impl Worker {
     }
 
     /// Returns whether the worker's handle still exists.
-    fn answer_counter_requests(&mut self) -> io::Result<bool> {
+    fn respond_to_counter_requests(&mut self) -> io::Result<bool> {
         loop {
             let response_sender = match self.counter_requests.try_recv() {
                 Ok(response_sender) => response_sender,

@@ -81,7 +81,7 @@ fn spawn_thread<T: Send + 'static>(
     std::thread::Builder::new().name(name.to_owned()).spawn(run).expect("cannot start a thread")
 }
 
-/// Passes a panic on, because a thread that ended early would leave requests out of the figures.
+/// Passes a panic on, because a thread that ended early would leave requests out of the metrics.
 fn join_thread<T>(thread: JoinHandle<T>) -> T {
     thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
@@ -340,7 +340,7 @@ impl<D: Driver> OpenLoop<D> {
             let client = rng.random_range(0..self.clients.len());
             let replica = ReplicaId(rng.random_range(0..self.replica_count as u8));
             let replica = rng.random_bool(0.5).then_some(replica);
-            let ids = [(); ACCOUNTS_PER_READ].map(|()| self.workload.draw_account_id(&mut rng));
+            let ids = [(); ACCOUNTS_PER_READ].map(|()| self.workload.sample_account_id(&mut rng));
             let load = Arc::clone(self);
             self.threads.get_runtime(client).spawn(async move {
                 let read = load.clients[client].read_accounts(replica, &ids);

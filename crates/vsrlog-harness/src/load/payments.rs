@@ -44,22 +44,22 @@ impl PaymentMix {
             - RESENT_FRACTION * load.reference_fraction;
         let [hold_probability, reference_probability] =
             [load.hold_fraction, load.reference_fraction]
-                .map(|it| (it / original_fraction).min(1.0));
+                .map(|fraction| (fraction / original_fraction).min(1.0));
         Self { original_fraction, hold_probability, reference_probability }
     }
 
     /// Yields the role of each transfer of the batch with `seed`, or nothing if all are plain.
     fn iter_roles(self, seed: u64) -> impl Iterator<Item = Role> {
         let mut rng = SmallRng::seed_from_u64(!seed);
-        let draw_role = move || {
+        let sample_role = move || {
             let (is_hold, has_reference) = (
                 rng.random_bool(self.hold_probability),
                 rng.random_bool(self.reference_probability),
             );
             let follow_up = match rng.random::<f64>() {
                 // The rate of resendings is that of all references, but only plain payments are resent.
-                draw if !is_hold => (has_reference
-                    && draw * (1.0 - self.hold_probability) < RESENT_FRACTION)
+                sample if !is_hold => (has_reference
+                    && sample * (1.0 - self.hold_probability) < RESENT_FRACTION)
                     .then_some(FollowUp::Resending),
                 ..0.4 => Some(FollowUp::WholePost),
                 ..0.8 => Some(FollowUp::PartialPost),
@@ -73,7 +73,7 @@ impl PaymentMix {
             }
         };
         (self.original_fraction < 1.0)
-            .then(|| std::iter::repeat_with(draw_role))
+            .then(|| std::iter::repeat_with(sample_role))
             .into_iter()
             .flatten()
     }
@@ -104,17 +104,17 @@ impl PaymentMix {
         self,
         seed: u64,
         originals: &[Transfer],
-        mut draw_id: impl FnMut() -> u128,
+        mut sample_id: impl FnMut() -> u128,
     ) -> Vec<Transfer> {
         let create_follow_up = |(&original, role): (&Transfer, Role)| {
             let (flags, amount) = match role.follow_up? {
                 FollowUp::WholePost => (Transfer::POST_PENDING, original.amount),
                 FollowUp::PartialPost => (Transfer::POST_PENDING, original.amount / 2),
                 FollowUp::Void => (Transfer::VOID_PENDING, 0),
-                FollowUp::Resending => return Some(Transfer { id: draw_id(), ..original }),
+                FollowUp::Resending => return Some(Transfer { id: sample_id(), ..original }),
             };
             Some(Transfer {
-                id: draw_id(),
+                id: sample_id(),
                 flags,
                 amount,
                 pending_id: original.id,
@@ -138,7 +138,9 @@ mod tests {
         let text = "duration_s = 100\n[load]\ntransfers_per_s = 5000\nbatch_sizes = [[1, 99, 1]]\nhold_fraction = 0.2\nreference_fraction = 0.3";
         let scenario = Scenario::parse(text).unwrap();
         let (workload, mut transfers) = (Workload::new(&scenario), Vec::new());
-        for arrival in Schedule::new(&scenario, 0, 1).filter(|it| it.intended.as_secs() >= 25) {
+        for arrival in
+            Schedule::new(&scenario, 0, 1).filter(|arrival| arrival.intended.as_secs() >= 25)
+        {
             let batch = workload
                 .generate_batch(&arrival.describe_batch(arrival.created.as_millis() as u64));
             assert_eq!(batch.count_items(), arrival.transfer_count as usize);
@@ -151,7 +153,7 @@ mod tests {
             (Transfer::VOID_PENDING, 0.02),
             (Transfer::UNIQUE_REFERENCE, 0.3),
         ] {
-            let count = transfers.iter().filter(|it| it.flags & flag == flag).count();
+            let count = transfers.iter().filter(|transfer| transfer.flags & flag == flag).count();
             assert!(
                 (count as f64 / (80.0 * 5000.0 * fraction) - 1.0).abs() < 0.05,
                 "{count} have flag {flag}"

@@ -18,7 +18,8 @@ impl<D: Driver> OpenLoop<D> {
     /// Sends the reads of the clients of one thread, and waits for their answers.
     pub(super) async fn send_scheduled_reads(self: Arc<Self>, thread_index: usize) {
         let clients = Vec::from_iter(
-            (0..self.clients.len()).filter(|&it| self.threads.get_thread_index(it) == thread_index),
+            (0..self.clients.len())
+                .filter(|&index| self.threads.get_thread_index(index) == thread_index),
         );
         let load = &self.scenario.load;
         let total_rate =
@@ -50,7 +51,7 @@ impl<D: Driver> OpenLoop<D> {
             }
             let query = match rng.random_bool(load.statements_per_s / total_rate) {
                 true => ReadQuery::Statement {
-                    account_id: self.workload.draw_uniform_account_id(&mut rng),
+                    account_id: self.workload.sample_uniform_account_id(&mut rng),
                 },
                 false => ReadQuery::Balances { seed: rng.random() },
             };

@@ -1,7 +1,7 @@
 //! When each batch is due, how large it is and who submits it. The schedule depends only on the
 //! scenario, never on replies: that is what makes the load open-loop.
 //!
-//! A sum of independent Poisson processes is a Poisson process, so each shard of the load draws
+//! A sum of independent Poisson processes is a Poisson process, so each shard of the load samples
 //! its own arrivals at its share of the rate.
 
 use std::cmp::Reverse;
@@ -95,11 +95,11 @@ impl Schedule {
             next_original: None,
             duplicates: BinaryHeap::new(),
         };
-        schedule.next_original = schedule.draw_original();
+        schedule.next_original = schedule.sample_original();
         schedule
     }
 
-    fn draw_original(&mut self) -> Option<Arrival> {
+    fn sample_original(&mut self) -> Option<Arrival> {
         loop {
             let &(step_end_s, batches_per_s) = self.steps.last()?;
             self.time_s += self.rng.sample::<f64, _>(Exp1) / batches_per_s;
@@ -133,13 +133,13 @@ impl Schedule {
                 .extend((intended.as_secs_f64() < self.end_s).then_some(Reverse(follow_up)));
         }
         if self.rng.random_bool(self.load.duplicate_fraction) {
-            let duplicate = self.draw_duplicate(arrival);
+            let duplicate = self.sample_duplicate(arrival);
             self.duplicates.push(Reverse(duplicate));
         }
         Some(arrival)
     }
 
-    fn draw_duplicate(&mut self, original: Arrival) -> Arrival {
+    fn sample_duplicate(&mut self, original: Arrival) -> Arrival {
         let max_delay_s = MAX_DUPLICATE_DELAY_S.min(self.end_s - self.time_s);
         let delay = Duration::from_secs_f64(self.rng.random::<f64>() * max_delay_s);
         let client_count = self.load.clients as u32;
@@ -160,7 +160,7 @@ impl Iterator for Schedule {
         let next_duplicate = self.duplicates.peek().map(|duplicate| duplicate.0.intended);
         match self.next_original {
             Some(original) if next_duplicate.is_none_or(|time| original.intended <= time) => {
-                self.next_original = self.draw_original();
+                self.next_original = self.sample_original();
                 Some(original)
             }
             _ => self.duplicates.pop().map(|duplicate| duplicate.0),

@@ -71,7 +71,7 @@ fn mix_bits(mut bits: u64) -> u64 {
 }
 
 /// Returns a UUIDv7 with 74 random bits.
-fn draw_transfer_id(time_ms: u64, rng: &mut SmallRng) -> u128 {
+fn sample_transfer_id(time_ms: u64, rng: &mut SmallRng) -> u128 {
     const RANDOM_MASK: u128 = 0x0fff_3fff_ffff_ffff_ffff;
     const VERSION_AND_VARIANT: u128 = 0x7000_8000_0000_0000_0000;
     u128::from(time_ms) << 80 | VERSION_AND_VARIANT | rng.random::<u128>() & RANDOM_MASK
@@ -100,9 +100,9 @@ impl Workload {
             }
             BatchDescription::Transfers { seed, id_time_ms, count, is_altered } => {
                 let rng = &mut SmallRng::seed_from_u64(seed);
-                let draw_transfer =
-                    |_| self.draw_transfer(id_time_ms - self.draw_id_delay_ms(rng), rng);
-                let mut transfers = Vec::from_iter((0..count).map(draw_transfer));
+                let sample_transfer =
+                    |_| self.sample_transfer(id_time_ms - self.sample_id_delay_ms(rng), rng);
+                let mut transfers = Vec::from_iter((0..count).map(sample_transfer));
                 self.payment_mix.assign_roles(seed, &mut transfers);
                 (transfers, is_altered)
             }
@@ -114,12 +114,12 @@ impl Workload {
                     is_altered: false,
                 };
                 let rng = &mut SmallRng::seed_from_u64(mix_bits(seed));
-                let draw_id = || draw_transfer_id(id_time_ms + u64::from(delay_ms), rng);
+                let sample_id = || sample_transfer_id(id_time_ms + u64::from(delay_ms), rng);
                 (
                     self.payment_mix.list_follow_ups(
                         seed,
                         self.generate_batch(&original).get_transfers(),
-                        draw_id,
+                        sample_id,
                     ),
                     false,
                 )
@@ -127,7 +127,7 @@ impl Workload {
             BatchDescription::OldTransfers { seed, first_time_ms, span_ms, count, is_altered } => {
                 let (rng, count) = (&mut SmallRng::seed_from_u64(seed), u64::from(count));
                 let offsets_ms = (0..count).map(|index| index * u64::from(span_ms) / count);
-                let transfers = offsets_ms.map(|ms| self.draw_transfer(first_time_ms + ms, rng));
+                let transfers = offsets_ms.map(|ms| self.sample_transfer(first_time_ms + ms, rng));
                 (transfers.collect(), is_altered)
             }
         };
@@ -144,18 +144,18 @@ impl Workload {
         ranks.map(|rank| self.get_id_of_rank(rank)).collect()
     }
 
-    pub(crate) fn draw_account_id(&self, rng: &mut SmallRng) -> u128 {
-        self.get_id_of_rank(self.draw_rank(rng))
+    pub(crate) fn sample_account_id(&self, rng: &mut SmallRng) -> u128 {
+        self.get_id_of_rank(self.sample_rank(rng))
     }
 
-    pub(super) fn draw_uniform_account_id(&self, rng: &mut SmallRng) -> u128 {
+    pub(super) fn sample_uniform_account_id(&self, rng: &mut SmallRng) -> u128 {
         self.get_account_id(rng.random_range(0..self.account_count))
     }
 
     /// Returns the accounts of the read of balances with `seed`.
     pub(crate) fn list_read_ids(&self, seed: u64) -> Vec<u128> {
         let rng = &mut SmallRng::seed_from_u64(seed);
-        (0..ACCOUNTS_PER_BALANCE_READ).map(|_| self.draw_account_id(rng)).collect()
+        (0..ACCOUNTS_PER_BALANCE_READ).map(|_| self.sample_account_id(rng)).collect()
     }
 
     fn get_account(&self, index: u64) -> Account {
@@ -177,12 +177,12 @@ impl Workload {
         self.get_account_id(rank * self.rank_stride % self.account_count)
     }
 
-    fn draw_id_delay_ms(&self, rng: &mut SmallRng) -> u64 {
+    fn sample_id_delay_ms(&self, rng: &mut SmallRng) -> u64 {
         let [min, max] = self.id_delay_ms;
         if min == max { min } else { rng.random_range(min..=max) }
     }
 
-    fn draw_rank(&self, rng: &mut SmallRng) -> u64 {
+    fn sample_rank(&self, rng: &mut SmallRng) -> u64 {
         match self.zipf {
             Some(zipf) => (rng.sample(zipf) as u64).clamp(1, self.account_count) - 1,
             None => rng.random_range(0..self.account_count),
@@ -191,13 +191,13 @@ impl Workload {
 
     /// Debits and credits have the same distribution, so the balance of a limited account is a
     /// random walk from zero, and it both accepts and refuses transfers.
-    fn draw_transfer(&self, id_time_ms: u64, rng: &mut SmallRng) -> Transfer {
-        let (debit_rank, mut credit_rank) = (self.draw_rank(rng), self.draw_rank(rng));
+    fn sample_transfer(&self, id_time_ms: u64, rng: &mut SmallRng) -> Transfer {
+        let (debit_rank, mut credit_rank) = (self.sample_rank(rng), self.sample_rank(rng));
         if credit_rank == debit_rank {
             credit_rank = (credit_rank + 1) % self.account_count;
         }
         Transfer {
-            id: draw_transfer_id(id_time_ms, rng),
+            id: sample_transfer_id(id_time_ms, rng),
             debit_account_id: self.get_id_of_rank(debit_rank),
             credit_account_id: self.get_id_of_rank(credit_rank),
             amount: rng.random_range(1..=MAX_AMOUNT),

@@ -1,4 +1,4 @@
-//! The checkpoint figures. Replicas count per boot, so each figure is a sum of increments between
+//! The checkpoint metrics. Replicas count per boot, so each metric is a sum of increments between
 //! consecutive status samples.
 
 use std::ops::Range;

@@ -1,4 +1,4 @@
-//! Figures computed after a run from what was recorded during it. Nothing here does I/O or reads
+//! Metrics computed after a run from what was recorded during it. Nothing here does I/O or reads
 //! a clock. Every time is a [`Duration`] since the start of the warm-up.
 
 mod checkpoints;
@@ -61,7 +61,7 @@ impl From<DurationHistogram> for Vec<(u64, u64)> {
         histogram
             .0
             .iter_recorded()
-            .map(|it| (it.value_iterated_to(), it.count_at_value()))
+            .map(|value| (value.value_iterated_to(), value.count_at_value()))
             .collect()
     }
 }

@@ -1,4 +1,4 @@
-//! Figures that come from polling the replicas' status.
+//! Metrics that come from polling the replicas' status.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

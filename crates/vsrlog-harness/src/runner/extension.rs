@@ -1,7 +1,7 @@
 //! Continues a run after its schedule until conditions hold. How many checkpoints or op numbers fit
 //! into `duration_s` depends on the machine, so a test that needs one waits for it here.
 //!
-//! The requests are closed-loop. They are verified like all others, and count in no figure.
+//! The requests are closed-loop. They are verified like all others, and count in no metric.
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 

@@ -28,7 +28,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 const REPEATED_WRITE_COUNT: usize = 500;
 /// Each replica is asked for balances at about this many ops.
 const PAST_OP_COUNT: usize = 12;
-/// A quarter are the most popular ones, a quarter are spread evenly, and half are drawn by popularity.
+/// A quarter are the most popular ones, a quarter are spread evenly, and half are sampled by popularity.
 const ACCOUNTS_PER_PAST_READ: u64 = 32;
 
 pub(super) type History = ClientHistory<BatchDescription>;
@@ -185,7 +185,9 @@ impl<D: Driver> Run<D> {
         let (mut tasks, rng) = (JoinSet::new(), &mut SmallRng::seed_from_u64(self.scenario.seed));
         for &replica in replicas {
             let mut ids = self.workload.sample_account_ids(ACCOUNTS_PER_PAST_READ / 4);
-            ids.resize_with(ACCOUNTS_PER_PAST_READ as usize, || self.workload.draw_account_id(rng));
+            ids.resize_with(ACCOUNTS_PER_PAST_READ as usize, || {
+                self.workload.sample_account_id(rng)
+            });
             let (driver, ops) = (Arc::clone(driver), ops.to_vec());
             tasks.spawn(async move {
                 let mut reads = Vec::new();

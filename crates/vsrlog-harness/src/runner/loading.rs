@@ -142,7 +142,9 @@ impl<D: Driver> Run<D> {
         }
         let has_freed_history = |&replica: &usize| {
             let history = monitor.get_latest(replica).and_then(|status| status.history);
-            history.is_some_and(|it| it.local_bytes + it.missing_bytes < it.total_bytes)
+            history.is_some_and(|status| {
+                status.local_bytes + status.missing_bytes < status.total_bytes
+            })
         };
         let needs_archive = wait_for_trimming && self.scenario.archive.is_some();
         (needs_archive && !replicas.iter().all(has_freed_history))

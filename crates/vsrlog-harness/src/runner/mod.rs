@@ -11,9 +11,9 @@ mod distributed;
 mod estimate;
 mod existing;
 mod extension;
-mod figures;
 mod history;
 mod loading;
+mod metrics;
 mod phases;
 mod progress;
 mod restoration;
@@ -143,7 +143,8 @@ pub fn run_scenario<D: Driver>(
             progress.print_line(&format!("starting {count} replicas in 3 zones under {path}"));
             let placement = CorePlacement::divide_available_cores(count)?
                 .filter(|_| !options.shared_cores && !options.answers_only);
-            report.cores_per_replica = placement.as_ref().map(|it| it.count_cores_per_replica());
+            report.cores_per_replica =
+                placement.as_ref().map(|placement| placement.count_cores_per_replica());
             let archive_url = options.archive.clone();
             let cluster = Cluster::start(&scaled, commands, &directory, archive_url, placement)?;
             (cluster.direct_config.clone(), Some(cluster))
@@ -228,9 +229,10 @@ impl<D> Run<D> {
             config,
             local,
             client_threads,
-            share: options
-                .processes
-                .map_or(Share::WHOLE, |it| Share { index: 0, count: it.into() }),
+            share: options.processes.map_or(Share::WHOLE, |process_count| Share {
+                index: 0,
+                count: process_count.into(),
+            }),
             create_driver,
             progress,
         })

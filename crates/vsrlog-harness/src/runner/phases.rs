@@ -11,7 +11,7 @@ use super::clients::create_connector;
 use super::cluster::{Cluster, Commands};
 use super::distributed::Coordinator;
 use super::verification::{Verification, read_final_states, record_expiries, wait_until_settled};
-use super::{Run, existing, figures};
+use super::{Run, existing, metrics};
 use crate::driver::Driver;
 use crate::faults::FaultRecord;
 use crate::launcher::GIB;
@@ -48,8 +48,8 @@ struct Connections<D> {
     _clients: (RecordedClient<D>, Arc<OpenLoop<D>>),
 }
 
-fn raise_figure(figure: &mut Option<f64>, value: f64) {
-    *figure = Some(figure.map_or(value, |previous| previous.max(value)));
+fn raise_metric(metric: &mut Option<f64>, value: f64) {
+    *metric = Some(metric.map_or(value, |previous| previous.max(value)));
 }
 
 impl<D: Driver> Run<D> {
@@ -132,7 +132,7 @@ impl<D: Driver> Run<D> {
         let driver = (self.create_driver)(direct_client);
         match observations.drain_time {
             None => existing::check_ledger_is_empty(&driver).await?,
-            Some(time) => raise_figure(&mut report.figures.restore_s, time.elapsed().as_secs_f64()),
+            Some(time) => raise_metric(&mut report.metrics.restore_s, time.elapsed().as_secs_f64()),
         }
 
         let (recorder, connectors) = (&observations.recorder, self.create_connectors()?);
@@ -165,7 +165,7 @@ impl<D: Driver> Run<D> {
         };
         let ((faults, extension), row_count) =
             tokio::try_join!(self.apply_load(&load, &loader, recorder, &monitor, report), export)?;
-        report.figures.export_transfers_per_s =
+        report.metrics.export_transfers_per_s =
             row_count.map(|count| count as f64 / self.scenario.duration_s);
         observations.faults.extend(faults);
         (observations.extension, observations.drain_time) = (extension, Some(Instant::now()));
@@ -193,13 +193,13 @@ impl<D: Driver> Run<D> {
     /// Reports the replicas' peak use of memory and disk, and kills them.
     fn stop_replicas(&self, report: &mut Report) -> anyhow::Result<()> {
         let Some(cluster) = &self.local else { return Ok(()) };
-        raise_figure(
-            &mut report.figures.rss_gib,
+        raise_metric(
+            &mut report.metrics.rss_gib,
             cluster.processes.get_peak_rss_bytes() as f64 / GIB,
         );
         let (disk_bytes, history_bytes) = cluster.update_peak_sizes();
-        raise_figure(&mut report.figures.disk_gib, disk_bytes as f64 / GIB);
-        raise_figure(&mut report.figures.local_history_gib, history_bytes as f64 / GIB);
+        raise_metric(&mut report.metrics.disk_gib, disk_bytes as f64 / GIB);
+        raise_metric(&mut report.metrics.local_history_gib, history_bytes as f64 / GIB);
         cluster.processes.shut_down();
         Ok(cluster.processes.check_for_exit()?)
     }
@@ -221,8 +221,8 @@ impl<D: Driver> Run<D> {
         // An export cannot be compared with a write whose outcome is unknown, which fails the run anyway.
         let checks_history = self.scenario.verify_history && recording.first_error.is_none();
 
-        figures::fill_read_figures(
-            &mut report.figures,
+        metrics::fill_read_metrics(
+            &mut report.metrics,
             &self.scenario,
             &mut recording.read_timings,
         );
@@ -235,14 +235,14 @@ impl<D: Driver> Run<D> {
         let settled = wait_until_settled(monitor).await;
         self.collect_samples(monitor, phase, &mut samples).await;
         let count_voters = |all: Vec<ReplicaStatus>| all[0].membership.get_voter_count() as u64;
-        report.figures.final_voters = monitor.get_all_latest().map(count_voters);
+        report.metrics.final_voters = monitor.get_all_latest().map(count_voters);
         if self.local.is_none() {
             faults = existing::list_faults(&self.scenario, &samples);
             let window = self.scenario.get_warmup()..phase.end;
             report.processors.replica_cores =
                 samples.iter().map(|samples| existing::compute_cores(samples, &window)).collect();
         }
-        figures::fill_report(
+        metrics::fill_report(
             report,
             &self.scenario,
             recording.timings,
@@ -251,16 +251,16 @@ impl<D: Driver> Run<D> {
             extension,
         );
         if let Some(error) = recording.first_error {
-            let count = report.figures.failed_requests;
+            let count = report.metrics.failed_requests;
             report.failures.push(format!("{count} requests got no reply; the first: {error}"));
         }
         let members: Vec<_> = settled?.iter().map(|status| status.id).collect();
         if checks_history {
             histories.push(self.repeat_writes(driver, &histories).await?);
             let row_count = self.verify_history(&self.config, &members, &mut histories).await?;
-            report.figures.exported_transfers = Some(row_count);
+            report.metrics.exported_transfers = Some(row_count);
             let lacks_history = |status: &ReplicaStatus| {
-                status.history.as_ref().is_some_and(|it| it.missing_bytes > 0)
+                status.history.as_ref().is_some_and(|status| status.missing_bytes > 0)
             };
             let find_complete =
                 || monitor.get_all_latest().filter(|all| !all.iter().any(lacks_history));
@@ -268,18 +268,18 @@ impl<D: Driver> Run<D> {
         }
         let states = read_final_states(monitor, driver, &self.workload, &histories).await?;
         let histories_by_replica =
-            monitor.get_all_latest().into_iter().flatten().filter_map(|it| it.history);
+            monitor.get_all_latest().into_iter().flatten().filter_map(|status| status.history);
         let history_gib =
-            histories_by_replica.map(|it| it.total_bytes as f64 / GIB).reduce(f64::max);
+            histories_by_replica.map(|status| status.total_bytes as f64 / GIB).reduce(f64::max);
         self.stop_replicas(report)?;
-        let figures = &mut report.figures;
-        figures.history_gib = history_gib.filter(|&size| size > 0.0);
-        figures.local_history_ratio =
-            figures.local_history_gib.zip(figures.history_gib).map(|(local, total)| local / total);
+        let metrics = &mut report.metrics;
+        metrics.history_gib = history_gib.filter(|&size| size > 0.0);
+        metrics.local_history_ratio =
+            metrics.local_history_gib.zip(metrics.history_gib).map(|(local, total)| local / total);
 
         if let Some(restoration) = self.local.as_ref().and_then(Cluster::take_restoration) {
             let count = self.verify_backup(restoration, &histories).await;
-            report.figures.repeated_ids_after_restore =
+            report.metrics.repeated_ids_after_restore =
                 Some(count.context("cannot verify the backup")?);
         }
         self.progress.print_line("verifying every answer against a reference ledger");

@@ -66,7 +66,7 @@ impl<D: Driver> Run<D> {
         let backup = move || create_backup(&config, source, repository, &options);
         let summary = spawn_blocking(backup).await?.context("cannot complete the backup")?;
         let [copied_mib, reused_mib] =
-            [summary.copied_bytes, summary.reused_bytes].map(|it| it >> 20);
+            [summary.copied_bytes, summary.reused_bytes].map(|bytes| bytes >> 20);
         self.progress.print_line(&format!("copied {copied_mib} MiB, reused {reused_mib} MiB"));
         Ok(())
     }

@@ -87,11 +87,10 @@ pub(super) async fn record_expiries<D: Driver>(
     }
     let last_op = wait_until_settled(monitor).await?[0].head.op.0;
     let load_ops = histories.iter().flat_map(|history| {
-        let writes = history
-            .writes
-            .iter()
-            .enumerate()
-            .filter(|(_, it)| matches!(it.description, BatchDescription::Transfers { .. }));
+        let writes =
+            history.writes.iter().enumerate().filter(|(_, write)| {
+                matches!(write.description, BatchDescription::Transfers { .. })
+            });
         writes.filter_map(|(index, _)| Some(history.get_reply(index)?.0.op))
     });
     let (sender, mut receiver) = tokio::sync::mpsc::channel::<Vec<Decision>>(8);
@@ -170,7 +169,7 @@ impl Verified {
     pub(super) fn fill_report(self, report: &mut Report) {
         (report.verified, report.coverage) = (true, Some(self.coverage));
         let counts = self.dropped_ops.iter().map(|&(_, count)| count);
-        report.figures.dropped_ops = counts.reduce(|sum, count| Some(sum? + count?)).flatten();
+        report.metrics.dropped_ops = counts.reduce(|sum, count| Some(sum? + count?)).flatten();
         let unknown = self.dropped_ops.iter().find(|(_, count)| count.is_none());
         if let Some((LogHead { view, op, .. }, _)) = unknown.filter(|_| !report.answers_only) {
             report.failures.push(format!(
@@ -295,7 +294,7 @@ mod tests {
         let dropped_ops = vec![(create_head(), Some(0)), (create_head(), None)];
         let mut report = Report::default();
         Verified { coverage: Coverage::default(), dropped_ops }.fill_report(&mut report);
-        assert_eq!(report.figures.dropped_ops, None);
+        assert_eq!(report.metrics.dropped_ops, None);
         assert!(report.failures[0].starts_with("dropped_ops is unknown"));
     }
 }

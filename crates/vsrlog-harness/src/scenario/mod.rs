@@ -1,4 +1,4 @@
-//! A scenario is a load, a fault schedule and the figures to reach, read from one TOML file.
+//! A scenario is a load, a fault schedule and the metrics to reach, read from one TOML file.
 //!
 //! Parsing has two steps. Serde rejects unknown keys and wrong types, quoting the line. Validation
 //! then rejects values out of range and keys that do not apply to a fault's kind. Code that
@@ -23,7 +23,7 @@ pub use self::fault::{DiskChange, Fault, FaultKind, Target};
 pub(crate) use self::phase::Phase;
 pub use self::scale::Scale;
 use crate::faults::Topology;
-use crate::report::Figures;
+use crate::report::Metrics;
 
 /// The number of zones in every scenario.
 pub const ZONE_COUNT: usize = 3;
@@ -83,7 +83,7 @@ pub struct Scenario {
     pub load: Load,
     /// The fault schedule.
     pub faults: Vec<Fault>,
-    /// Bounds on the report's figures, by key.
+    /// Bounds on the report's metrics, by key.
     pub expect: BTreeMap<String, Bounds>,
 }
 
@@ -338,7 +338,7 @@ impl Scenario {
             return reject_key("load.exporters", "cannot be combined with a restore");
         }
         self.validate_holds()?;
-        let known_keys = Figures::default().to_map();
+        let known_keys = Metrics::default().to_map();
         for (name, bounds) in &self.expect {
             let key = format!("expect.{name}");
             if !known_keys.contains_key(name) {

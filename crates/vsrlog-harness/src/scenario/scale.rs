@@ -1,5 +1,5 @@
 //! Scales a scenario down, for CI and quick experiments. A scaled run keeps the scenario's faults
-//! and their order, but its figures say nothing about the full-size scenario.
+//! and their order, but its metrics say nothing about the full-size scenario.
 
 use serde::Serialize;
 

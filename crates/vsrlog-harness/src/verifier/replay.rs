@@ -56,7 +56,7 @@ impl<'a> Replay<'a> {
         let expiries = clients
             .iter()
             .map(|history| &history.expiries[..])
-            .find(|it| !it.is_empty())
+            .find(|expiries| !expiries.is_empty())
             .unwrap_or_default();
         let lookups = replicas.iter().flat_map(|state| &state.transfer_lookups);
         Self {

@@ -23,7 +23,7 @@ use crate::state_machine::DEVIATION_MARKER;
 struct Content {
     chunks: BTreeSet<ChunkId>,
     /// Whether a nondeterministic state machine wrote it, or the state in it.
-    is_deviant: bool,
+    is_divergent: bool,
     history: SegmentList,
 }
 
@@ -32,7 +32,7 @@ pub(crate) struct CheckpointChecker {
     archive: Arc<MemoryChunkStore>,
     /// By root chunk.
     contents: BTreeMap<ChunkId, Content>,
-    /// The checkpoints that are not deviant.
+    /// The checkpoints that are not divergent.
     descriptors: BTreeMap<OpNumber, CheckpointDescriptor>,
     max_chunk_count: usize,
     empty_history: SegmentList,
@@ -67,13 +67,13 @@ impl CheckpointChecker {
             let history =
                 list_segments(&self.archive, root).expect("no replica has written a segment");
             let (chunks, archive) = (manifest.iter_chunks().collect(), self.archive.lock_chunks());
-            let is_deviant =
+            let is_divergent =
                 manifest.iter_chunks().any(|id| archive[&id].starts_with(DEVIATION_MARKER));
-            Content { chunks, is_deviant, history }
+            Content { chunks, is_divergent, history }
         });
         self.max_chunk_count = self.max_chunk_count.max(content.chunks.len());
         assert!(
-            content.is_deviant || self.descriptors.entry(op).or_insert(*checkpoint) == checkpoint,
+            content.is_divergent || self.descriptors.entry(op).or_insert(*checkpoint) == checkpoint,
             "the checkpoint of {name} at op {op} differs from that of another replica"
         );
     }
@@ -87,11 +87,13 @@ impl CheckpointChecker {
     }
 
     pub(crate) fn get_segments(&self, checkpoint: &CheckpointDescriptor) -> &SegmentList {
-        self.contents.get(&checkpoint.manifest).map_or(&self.empty_history, |it| &it.history)
+        self.contents
+            .get(&checkpoint.manifest)
+            .map_or(&self.empty_history, |content| &content.history)
     }
 
-    pub(crate) fn is_deviant(&self, checkpoint: &CheckpointDescriptor) -> bool {
-        self.contents.get(&checkpoint.manifest).is_some_and(|content| content.is_deviant)
+    pub(crate) fn is_divergent(&self, checkpoint: &CheckpointDescriptor) -> bool {
+        self.contents.get(&checkpoint.manifest).is_some_and(|content| content.is_divergent)
     }
 
     /// Checks that the undamaged `store` of `replica` holds its saved `checkpoint`.
@@ -141,8 +143,8 @@ impl ChunkStore for ObservedStore {
     }
 
     fn write_chunk(&self, id: ChunkId, bytes: &[u8]) -> Result<(), CheckpointError> {
-        // A piece is checked when its segment is read.
-        if id.is_piece() {
+        // A block range is checked when its segment is read.
+        if id.is_block_range() {
             return self.store.write_chunk(id, bytes);
         }
         self.archive.write_chunk(id, bytes)?;
@@ -158,11 +160,11 @@ impl ChunkStore for ObservedStore {
         &self,
         ranges: &[(ChunkId, Range<usize>)],
     ) -> Result<Vec<Bytes>, CheckpointError> {
-        let pieces = self.store.read_ranges(ranges)?;
-        let is_correct = ranges.iter().all(|(id, _)| id.is_piece())
-            || self.archive.read_ranges(ranges).as_ref() == Ok(&pieces);
+        let block_ranges = self.store.read_ranges(ranges)?;
+        let is_correct = ranges.iter().all(|(id, _)| id.is_block_range())
+            || self.archive.read_ranges(ranges).as_ref() == Ok(&block_ranges);
         assert!(is_correct, "a read of {ranges:?} returned wrong bytes");
-        Ok(pieces)
+        Ok(block_ranges)
     }
 
     fn read_cold_ranges(

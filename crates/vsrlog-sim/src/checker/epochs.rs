@@ -2,7 +2,7 @@
 //!
 //! The quorums are restated here, so that a mistake in the core's arithmetic is not shared.
 
-use vsrlog_core::message::Standing;
+use vsrlog_core::message::RecoveryState;
 use vsrlog_core::quorum::{MemberRole, Membership};
 use vsrlog_core::types::{Epoch, ReplicaId, ReplicaSet};
 
@@ -18,13 +18,15 @@ pub(crate) struct Quorums {
 
 impl Quorums {
     pub(super) fn new(membership: &Membership) -> Self {
-        let voters = || membership.get_members().iter().filter(|it| it.role == MemberRole::Voter);
-        let zone_sizes = voters().map(|voter| voters().filter(|it| it.zone == voter.zone).count());
+        let voters =
+            || membership.get_members().iter().filter(|member| member.role == MemberRole::Voter);
+        let zone_sizes =
+            voters().map(|voter| voters().filter(|member| member.zone == voter.zone).count());
         let count = voters().count();
         let largest_zone = zone_sizes.filter(|&size| size < count).max().unwrap_or(0);
         let replication_quorum = count.div_ceil(2).max(count.min(2)).max(largest_zone + 1);
         let (voters, tie_breakers) =
-            (voters().map(|it| it.id).collect(), membership.get_tie_breakers());
+            (voters().map(|member| member.id).collect(), membership.get_tie_breakers());
         Self { voters, tie_breakers, replication_quorum }
     }
 
@@ -47,17 +49,21 @@ impl Quorums {
     }
 
     pub(super) fn is_vote_quorum(self, votes: &[CastVote], rollback_tolerance: usize) -> bool {
-        let select_voters = |predicate: fn(Standing) -> bool| -> ReplicaSet {
-            votes.iter().filter(|it| predicate(it.standing)).map(|it| it.replica).collect()
+        let select_voters = |predicate: fn(RecoveryState) -> bool| -> ReplicaSet {
+            votes
+                .iter()
+                .filter(|vote| predicate(vote.recovery_state))
+                .map(|vote| vote.replica)
+                .collect()
         };
         let count = self.get_total_weight();
-        let vote_count = self.compute_weight(select_voters(|it| it != Standing::Empty));
-        let unverified = select_voters(|it| it == Standing::Unverified).0;
+        let vote_count = self.compute_weight(select_voters(|state| state != RecoveryState::Empty));
+        let unverified = select_voters(|state| state == RecoveryState::Unverified).0;
         let rollback_sets =
-            std::iter::successors(Some(unverified), |it| Some(it.checked_sub(1)? & unverified));
+            std::iter::successors(Some(unverified), |mask| Some(mask.checked_sub(1)? & unverified));
         let rollback_count = (rollback_sets.map(ReplicaSet))
-            .filter(|it| it.count_replicas() <= rollback_tolerance)
-            .fold(0, |weight, it| weight.max(self.compute_weight(it)));
+            .filter(|replicas| replicas.count_replicas() <= rollback_tolerance)
+            .fold(0, |weight, replicas| weight.max(self.compute_weight(replicas)));
         // The votes share an intact replica with every earlier quorum of either kind.
         let is_intersecting = |size: &usize| vote_count + size > count + rollback_count;
         vote_count == count
@@ -70,7 +76,7 @@ impl Quorums {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct CastVote {
     pub(crate) replica: ReplicaId,
-    pub(crate) standing: Standing,
+    pub(crate) recovery_state: RecoveryState,
     pub(crate) head_epoch: Epoch,
 }
 
@@ -121,7 +127,7 @@ impl EpochChecker {
     }
 
     /// Returns whether `replica` has weight in `epoch` or in the one before.
-    pub(super) fn is_in_electorate(&self, epoch: Epoch, replica: ReplicaId) -> bool {
+    pub(super) fn is_in_voting_set(&self, epoch: Epoch, replica: ReplicaId) -> bool {
         (epoch.0.saturating_sub(1)..=epoch.0)
             .any(|epoch| self.get_quorums(Epoch(epoch)).has_weight(replica))
     }
@@ -133,7 +139,8 @@ impl EpochChecker {
         votes: &[CastVote],
     ) -> impl Iterator<Item = Quorums> {
         let can_vote = |vote: &&CastVote| {
-            vote.standing != Standing::Empty && self.is_in_electorate(epoch, vote.replica)
+            vote.recovery_state != RecoveryState::Empty
+                && self.is_in_voting_set(epoch, vote.replica)
         };
         let has_started = votes.iter().filter(can_vote).any(|vote| vote.head_epoch == epoch);
         let first_epoch = epoch.0.saturating_sub((!has_started).into());
@@ -146,6 +153,7 @@ impl EpochChecker {
         votes: &[CastVote],
         tolerance: usize,
     ) -> bool {
-        self.iter_required_quorums(epoch, votes).all(|it| it.is_vote_quorum(votes, tolerance))
+        self.iter_required_quorums(epoch, votes)
+            .all(|quorums| quorums.is_vote_quorum(votes, tolerance))
     }
 }

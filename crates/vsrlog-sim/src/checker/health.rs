@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use vsrlog_core::message::{Role, Standing};
+use vsrlog_core::message::{RecoveryState, Role};
 use vsrlog_core::quorum::MAX_REPLICA_COUNT;
 use vsrlog_core::types::{Instant, OpNumber, ReplicaId, View};
 use vsrlog_core::{ProtocolConfig, ReplicaStatus};
@@ -111,7 +111,7 @@ impl HealthChecker {
         if status.is_ready() {
             let name = Node::from(status.id);
             assert!(
-                status.standing == Standing::Verified
+                status.standing == RecoveryState::Verified
                     && !status.membership.is_demoted(status.id)
                     && status.is_serving == (status.role == Role::Primary),
                 "{name} is ready, although it does not take part in a serving view"

@@ -165,7 +165,8 @@ impl LogChecker {
             self.find_header(head.view, head.op).map(EntryHeader::to_head).unwrap_or_default();
         // Storage knows only bounds of the timestamp and the epoch of a damaged head.
         let timestamp = known.timestamp.max(head.timestamp);
-        let first_epoch = self.branches.get(&head.view).map(|it| it.entries[0].header.epoch);
+        let first_epoch =
+            self.branches.get(&head.view).map(|branch| branch.entries[0].header.epoch);
         let epoch = head.epoch.clamp(first_epoch.unwrap_or_default(), known.epoch);
         assert!(
             LogHead { timestamp, epoch, ..known } == *head,
@@ -209,11 +210,11 @@ impl LogChecker {
         *acknowledged_op = op;
         let (ops, lowest_op) =
             (branch.acknowledged_ops, branch.epoch_start_op.max(branch.commit + 1));
-        let find_holders =
+        let find_sources =
             |op| (0..).zip(ops).filter(move |&(_, other)| other >= op).map(|(id, _)| ReplicaId(id));
         let candidates = ops.into_iter().filter(|&op| op >= lowest_op);
         if let Some(op) =
-            candidates.filter(|&op| quorums.is_replication_quorum(find_holders(op).collect())).max()
+            candidates.filter(|&op| quorums.is_replication_quorum(find_sources(op).collect())).max()
         {
             self.commit_entries(view, op, quorums);
         }

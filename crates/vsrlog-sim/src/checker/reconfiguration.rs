@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use vsrlog_core::entry::{Entry, EntryKind};
-use vsrlog_core::message::{Message, Payload, Role, Standing};
+use vsrlog_core::message::{Message, Payload, RecoveryState, Role};
 use vsrlog_core::quorum::{MAX_REPLICA_COUNT, MemberRole, Membership};
 use vsrlog_core::types::{Epoch, ReplicaId, ReplicaSet, View};
 use vsrlog_core::{ProtocolConfig, ReplicaStatus, WaitReason};
@@ -74,7 +74,12 @@ impl ReconfigurationChecker {
         *record = ReplicaRecord {
             synced_epoch: epoch,
             has_placeholder: is_empty && epoch == Epoch(0),
-            prior_epoch: self.views.values().map(|it| it.last_epoch).max().unwrap_or_default(),
+            prior_epoch: self
+                .views
+                .values()
+                .map(|record| record.last_epoch)
+                .max()
+                .unwrap_or_default(),
             prior_view: self.views.keys().next_back().copied().unwrap_or_default(),
             position: None,
             ..*record
@@ -123,7 +128,7 @@ impl ReconfigurationChecker {
                 record.synced_epoch >= epoch,
                 "{name} votes in epoch {epoch} before syncing it"
             );
-            let may_vote = epochs.is_in_electorate(epoch, sender);
+            let may_vote = epochs.is_in_voting_set(epoch, sender);
             assert!(
                 may_vote,
                 "{name} votes in epoch {epoch} without being a current or past voter"
@@ -150,7 +155,7 @@ impl ReconfigurationChecker {
             status.role != Role::Primary || epochs.get_quorums(epoch).voters.contains(status.id),
             "{name} leads view {view} as a standby"
         );
-        if status.standing == Standing::Verified {
+        if status.standing == RecoveryState::Verified {
             record.has_been_verified = true;
             assert!(
                 view >= record.prior_view && epoch >= record.prior_epoch,
@@ -186,8 +191,11 @@ impl ReconfigurationChecker {
             EntryKind::ViewStart => {}
             _ => return,
         }
-        let is_ordered =
-            self.views.values().flat_map(|it| [it.first_epoch, it.last_epoch]).is_sorted();
+        let is_ordered = self
+            .views
+            .values()
+            .flat_map(|record| [record.first_epoch, record.last_epoch])
+            .is_sorted();
         assert!(is_ordered, "view {view} of epoch {epoch} is out of order with other epochs");
     }
 
@@ -232,18 +240,21 @@ impl ReconfigurationChecker {
         self.check_durability(current, next);
         let epoch = next.get_epoch();
         check_demotion(current, next, self.rollback_tolerance);
-        let has_weight =
-            |&id: &ReplicaId| [current, next].iter().any(|it| Quorums::new(it).has_weight(id));
-        let electorate = next.iter_replicas().filter(has_weight).collect();
-        assert!(next.get_electorate() == electorate, "epoch {epoch} has wrong previous voters");
+        let has_weight = |&id: &ReplicaId| {
+            [current, next].iter().any(|membership| Quorums::new(membership).has_weight(id))
+        };
+        let voting_set = next.iter_replicas().filter(has_weight).collect();
+        assert!(next.get_voting_set() == voting_set, "epoch {epoch} has wrong previous voters");
         for member in next.get_members() {
             let (name, record) = (Node::from(member.id), &self.replicas[member.id.to_index()]);
             let previous = current.find_member(member.id);
             assert!(
-                previous.is_none_or(|it| (it.zone, &it.address) == (member.zone, &member.address)),
+                previous.is_none_or(
+                    |other| (other.zone, &other.address) == (member.zone, &member.address)
+                ),
                 "epoch {epoch} moves {name}"
             );
-            match (previous.map(|it| it.role), member.role) {
+            match (previous.map(|member| member.role), member.role) {
                 (Some(MemberRole::Voter), MemberRole::Demoted) => assert!(
                     self.is_demotion_enabled
                         && member.id != primary
@@ -281,9 +292,9 @@ fn check_demotion(current: &Membership, next: &Membership, rollback_tolerance: u
     // An operator may have added so many voters that the demoted ones cannot all return.
     let Ok(fixed) = Membership::from_members(Epoch(0), members) else { return };
     let (before, after, all) = (Quorums::new(&fixed), Quorums::new(next), fixed.get_voters().0);
-    for group in std::iter::successors(Some(all), |it| Some(it.checked_sub(1)? & all)) {
-        for standing in [Standing::Verified, Standing::Unverified] {
-            let create_vote = |replica| CastVote { replica, standing, head_epoch: Epoch(0) };
+    for group in std::iter::successors(Some(all), |mask| Some(mask.checked_sub(1)? & all)) {
+        for recovery_state in [RecoveryState::Verified, RecoveryState::Unverified] {
+            let create_vote = |replica| CastVote { replica, recovery_state, head_epoch: Epoch(0) };
             let votes: Vec<_> = ReplicaSet(group).iter().map(create_vote).collect();
             let can_continue = |quorums: Quorums| {
                 quorums.is_replication_quorum(ReplicaSet(group))
@@ -291,7 +302,7 @@ fn check_demotion(current: &Membership, next: &Membership, rollback_tolerance: u
             };
             assert!(
                 can_continue(after) || !can_continue(before),
-                "epoch {} stops the {standing:?} replicas {:?}, which would continue without a demotion",
+                "epoch {} stops the {recovery_state:?} replicas {:?}, which would continue without a demotion",
                 next.get_epoch(),
                 ReplicaSet(group)
             );

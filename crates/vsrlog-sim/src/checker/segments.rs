@@ -9,7 +9,9 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use vsrlog_core::checkpoint::CheckpointError;
-use vsrlog_core::history_store::{HOLDINGS_FILE_NUMBER, STAGED_FILE_FLAG, SegmentFiles, SegmentId};
+use vsrlog_core::history_store::{
+    INVENTORY_FILE_NUMBER, STAGED_FILE_FLAG, SegmentFiles, SegmentId,
+};
 use vsrlog_core::types::ReplicaId;
 use vsrlog_storage::BLOCK_SIZE;
 
@@ -50,7 +52,8 @@ impl FileActivity {
     /// An old copy of the disk, which has the files `numbers`, can bring back what was erased.
     pub(crate) fn record_rollback(&mut self, numbers: &[u64]) {
         self.allocated_numbers.clear();
-        self.owned_numbers.extend(numbers.iter().filter(|it| self.once_owned_numbers.contains(it)));
+        self.owned_numbers
+            .extend(numbers.iter().filter(|number| self.once_owned_numbers.contains(number)));
     }
 
     pub(crate) fn record_installation(&mut self, list: &SegmentList) {
@@ -96,7 +99,7 @@ pub(crate) struct ObservedFiles {
 
 impl ObservedFiles {
     fn record_activity(&self, number: u64, record: impl FnOnce(&mut FileActivity)) {
-        if number != HOLDINGS_FILE_NUMBER {
+        if number != INVENTORY_FILE_NUMBER {
             record(&mut self.activity.lock().expect("a violation ends the simulation"));
         }
     }

@@ -7,7 +7,7 @@ use vsrlog_core::checkpoint::{
 };
 use vsrlog_core::client::{CallError, Execution as Effect, Reply};
 use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
-use vsrlog_core::message::{DoViewChange, Message, Payload, PrepareOk, Standing, StartView};
+use vsrlog_core::message::{DoViewChange, Message, Payload, PrepareOk, RecoveryState, StartView};
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::state_machine::{ApplyContext, StateMachine};
 use vsrlog_core::storage::{StoredState, WriteCommand, WriteOperation};
@@ -225,13 +225,13 @@ fn create_status() -> ReplicaStatus {
     Replica::new(options, StoredState::default(), now).get_status()
 }
 
-fn create_vote(boot_id: u64, standing: Standing) -> DoViewChange {
+fn create_vote(boot_id: u64, recovery_state: RecoveryState) -> DoViewChange {
     let (head, commit, has_discarded_tail, reserved, conditions) = Default::default();
     DoViewChange {
         boot_id: BootId(boot_id),
         head,
         commit,
-        standing,
+        recovery_state,
         has_discarded_tail,
         reserved,
         conditions,
@@ -253,7 +253,7 @@ fn acknowledgement_of_an_unverified_replica_is_caught() {
 #[test]
 #[should_panic(expected = "A votes before it syncs view 1")]
 fn vote_before_sync_is_caught() {
-    let vote = Box::new(create_vote(1, Standing::Unverified));
+    let vote = Box::new(create_vote(1, RecoveryState::Unverified));
     check_sent_payload(Payload::DoViewChange(vote, Default::default()));
 }
 
@@ -278,7 +278,7 @@ fn decreasing_commit_is_caught() {
 /// Starts view 0 with the votes of A, which is unverified, and of B.
 fn start_view_with_two_votes(is_confirmed: bool) {
     let mut checker = RestartChecker::new(1);
-    checker.record_vote(B, View(0), create_vote(2, Standing::Verified));
+    checker.record_vote(B, View(0), create_vote(2, RecoveryState::Verified));
     if is_confirmed {
         checker.record_confirmation(View(0), BootId(2), BootId(1));
     }
@@ -421,7 +421,7 @@ fn is_outdated_after_log_reset(promised_view: u32) -> bool {
     };
     let promised = append_entry(&mut log, &parent, promised_view, EntryKind::Request, 2);
     let (mut checker, mut status) = (PromiseChecker::default(), create_status());
-    (status.role, status.standing) = (vsrlog_core::message::Role::Primary, Standing::Verified);
+    (status.role, status.standing) = (vsrlog_core::message::Role::Primary, RecoveryState::Verified);
     (status.view, status.synced_op) = (promised.view, promised.op);
     checker.check_step(&status, &[], &log);
 

@@ -240,7 +240,8 @@ impl TimestampChecker {
             return;
         }
         let count = self.executions.len();
-        for (op, timestamp) in [0, count / 2, count.saturating_sub(2)].map(|it| self.executions[it])
+        for (op, timestamp) in
+            [0, count / 2, count.saturating_sub(2)].map(|index| self.executions[index])
         {
             let age = context.get_age(op, timestamp);
             assert!(

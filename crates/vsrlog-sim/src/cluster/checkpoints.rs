@@ -7,14 +7,14 @@ use vsrlog_core::FatalError;
 use vsrlog_core::checkpoint::{CheckpointDescriptor, CheckpointJob, Checkpointer};
 use vsrlog_core::checkpoint::{ChunkCommand, ChunkId, ChunkStore, ChunkWorker};
 use vsrlog_core::entry::EntryKind;
-use vsrlog_core::history_store::{HistoryLane, HistoryWorker, TieredStore};
+use vsrlog_core::history_store::{HistoryWorker, HistoryWorkerId, TieredStore};
 use vsrlog_core::operator::OperatorCommand;
 use vsrlog_core::types::{OpNumber, ReplicaId};
 use vsrlog_storage::{BLOCK_SIZE, CHUNK_FILE_NAME, Storage};
 
 use super::Cluster;
 use super::control::Stage;
-use super::host::{Input, Milestone, Task};
+use super::host::{FaultTrigger, Input, Task};
 use crate::checker::bounds::check_bound;
 use crate::network::{ClientId, Node};
 use crate::state_machine::Nondeterminism;
@@ -36,15 +36,15 @@ pub(super) struct Workers {
     pub(super) jobs: VecDeque<CheckpointerCommand>,
     chunk_worker: ChunkWorker,
     pub(super) chunk_commands: VecDeque<ChunkCommand>,
-    /// By lane.
-    pub(super) history_workers: [HistoryWorker; HistoryLane::ALL.len()],
+    /// By worker.
+    pub(super) history_workers: [HistoryWorker; HistoryWorkerId::ALL.len()],
 }
 
 impl Workers {
     pub(super) fn new(store: Arc<dyn ChunkStore>, tiers: &Arc<TieredStore>) -> Self {
         let (checkpointer, jobs, chunk_commands) = Default::default();
         let chunk_worker = ChunkWorker::new(store, Arc::clone(tiers));
-        let history_workers = HistoryLane::ALL.map(|_| HistoryWorker::new(Arc::clone(tiers)));
+        let history_workers = HistoryWorkerId::ALL.map(|_| HistoryWorker::new(Arc::clone(tiers)));
         Self { checkpointer, jobs, chunk_worker, chunk_commands, history_workers }
     }
 }
@@ -66,9 +66,9 @@ impl Cluster {
             self.commit_request(client);
             // A `Checkpoint` entry directly follows the request that makes it due.
             self.wait_until(|cluster| {
-                cluster
-                    .find_primary()
-                    .is_none_or(|it| cluster.get_status(it).head.op <= cluster.get_commit())
+                cluster.find_primary().is_none_or(|replica| {
+                    cluster.get_status(replica).head.op <= cluster.get_commit()
+                })
             });
         }
         let op = self.get_checkpoint_op();
@@ -149,8 +149,8 @@ impl Cluster {
     }
 
     /// Returns whether the running `replica` gives replies that a correct one would not.
-    pub(crate) fn has_deviant_state(&self, replica: ReplicaId) -> bool {
-        self.hosts[replica.to_index()].get_process().executor.get_state_machine().is_deviant()
+    pub(crate) fn has_divergent_state(&self, replica: ReplicaId) -> bool {
+        self.hosts[replica.to_index()].get_process().executor.get_state_machine().is_divergent()
     }
 
     /// Returns whether the running `replica` has restored a checkpoint since its boot.
@@ -195,7 +195,7 @@ impl Cluster {
             self.schedule_work(replica, Stage::Checkpoint, Task::WriteCheckpoint);
         }
         self.trace(Node::from(replica), format_args!("reports {event:?}"));
-        self.milestones.push((replica, Milestone::WroteCheckpoint));
+        self.fault_triggers.push((replica, FaultTrigger::WroteCheckpoint));
         event.map(Input::Checkpointer)
     }
 
@@ -203,10 +203,10 @@ impl Cluster {
     pub(super) fn perform_chunk_command(&mut self, replica: ReplicaId) -> Option<Input> {
         let workers = &mut self.get_process(replica).workers;
         let command = workers.chunk_commands.pop_front()?;
-        let milestone = match command {
-            ChunkCommand::Serve { .. } => Some(Milestone::ServedChunk),
-            ChunkCommand::Store { .. } => Some(Milestone::StoredChunk),
-            ChunkCommand::Collect { .. } => Some(Milestone::CollectedChunks),
+        let fault_trigger = match command {
+            ChunkCommand::Serve { .. } => Some(FaultTrigger::ServedChunk),
+            ChunkCommand::Store { .. } => Some(FaultTrigger::StoredChunk),
+            ChunkCommand::Collect { .. } => Some(FaultTrigger::CollectedChunks),
             _ => None,
         };
         let event = workers.chunk_worker.handle_command(command);
@@ -214,10 +214,10 @@ impl Cluster {
             self.schedule_work(replica, Stage::Chunk, Task::PerformChunkCommand);
         }
         self.trace(Node::from(replica), format_args!("reports {event:?}"));
-        if milestone == Some(Milestone::CollectedChunks) {
+        if fault_trigger == Some(FaultTrigger::CollectedChunks) {
             self.check_stored_chunks(replica);
         }
-        self.milestones.extend(milestone.map(|milestone| (replica, milestone)));
+        self.fault_triggers.extend(fault_trigger.map(|fault_trigger| (replica, fault_trigger)));
         Some(Input::Chunk(event))
     }
 

@@ -157,7 +157,7 @@ impl Cluster {
     #[track_caller]
     pub fn commit_request(&mut self, client: ClientId) -> Answer {
         let call = self.submit_request(client);
-        self.wait_for_answer(call)
+        self.wait_for_reply(call)
     }
 
     /// Starts a read that only `replica` may answer.
@@ -231,7 +231,7 @@ impl Cluster {
 
     /// Runs until `call` is complete, and panics if it failed.
     #[track_caller]
-    pub fn wait_for_answer(&mut self, call: CallId) -> Answer {
+    pub fn wait_for_reply(&mut self, call: CallId) -> Answer {
         match self.wait_for_result(call) {
             Ok(answer) => answer,
             Err(error) => panic!("{call:?} failed: {error}"),
@@ -244,7 +244,7 @@ impl Cluster {
         self.clients[client.0].connections[replica.to_index()] = None;
         for event in [Event::Disconnect(client, replica), Event::Connect(client, replica)] {
             let options = &self.network.options;
-            let delay = self.rng.draw_duration(options.min_delay, 8 * options.max_delay);
+            let delay = self.rng.sample_duration(options.min_delay, 8 * options.max_delay);
             self.schedule_event(self.now + delay, event);
         }
     }
@@ -273,7 +273,9 @@ impl Cluster {
     pub(super) fn move_clients_to_primary(&mut self, primary: ReplicaId) {
         for client in self.iter_clients() {
             if self.clients[client.0].location == ClientLocation::AtPrimary {
-                self.drive_client(client, |it, now| it.set_nearest_replica(now, Some(primary)));
+                self.drive_client(client, |client, now| {
+                    client.set_nearest_replica(now, Some(primary))
+                });
             }
         }
     }

@@ -158,13 +158,14 @@ impl Cluster {
         let (budget, mut newer_bytes) = (self.options.protocol.get_kept_history_bytes(), 0);
         let last_index = list.segments.iter().rposition(|id| {
             newer_bytes += id.get_object_size();
-            id.number < list.first_resident_number && budget.is_some_and(|it| newer_bytes > it)
+            id.number < list.first_resident_number
+                && budget.is_some_and(|budget_bytes| newer_bytes > budget_bytes)
         });
         &list.segments[..last_index.map_or(0, |index| index + 1)]
     }
 
     /// Reads every record of the saved checkpoint of `replica` as the jobs of reads would, and checks it.
-    /// Returns false if a piece is missing, which the replica then fetches.
+    /// Returns false if a block range is missing, which the replica then fetches.
     pub fn read_whole_history(&mut self, replica: ReplicaId) -> bool {
         let options = self.options.history.expect("the state machine has a history");
         let Some(root) = self.protocol.get_saved_checkpoint(replica).find_manifest() else {
@@ -176,7 +177,8 @@ impl Cluster {
             let ([stored_count, _, _, deleted_count], history): ([u64; 4], _) =
                 (checkpoint.read_value()?, checkpoint.get_history());
             let options = HistoryOptions { deleted_count, ..options };
-            (0..stored_count).try_for_each(|it| options.check_record(&history, stored_count, it))
+            (0..stored_count)
+                .try_for_each(|index| options.check_record(&history, stored_count, index))
         });
         if let Err(CheckpointError::Unavailable(id)) = result {
             self.push_input(replica, Input::Chunk(ChunkEvent::Damaged(id)));
@@ -203,7 +205,7 @@ impl Cluster {
         let archive = Arc::new(ArchiveClient::new(self.history_state.archive.clone()));
         let activity = Arc::clone(&self.hosts[replica.to_index()].file_activity);
         let files = Arc::new(ObservedFiles { files: Arc::clone(&storage.segments), activity });
-        let has_archive = self.options.history.is_some_and(|it| it.has_archive);
+        let has_archive = self.options.history.is_some_and(|options| options.has_archive);
         let client = has_archive.then(|| Arc::clone(&archive) as _);
         // The cells have no copy in memory, so their repair needs a peer.
         let chunks = Arc::new(MirroredChunkStore::new(storage.chunks.clone(), 0, drop));
@@ -228,12 +230,14 @@ impl Cluster {
         read: DeferredRead,
     ) -> Vec<ExecutorOutput> {
         let mut outputs = Vec::new();
-        let result = self.run_in_background(replica, |_| read.run_job(&mut |it| outputs.push(it)));
+        let result =
+            self.run_in_background(replica, |_| read.run_job(&mut |output| outputs.push(output)));
         if result.is_err() {
             assert!(!self.get_disk(replica).get_memory().has_power(), "a job fails: {result:?}");
         }
-        for id in self.get_process(replica).executor.get_state_machine().take_lacked_pieces() {
-            self.coverage.record_mark("history: ReadLackedPiece");
+        for id in self.get_process(replica).executor.get_state_machine().take_missing_block_ranges()
+        {
+            self.coverage.record_mark("history: ReadMissingBlockRange");
             self.push_input(replica, Input::Chunk(ChunkEvent::Damaged(id)));
         }
         outputs
@@ -243,7 +247,7 @@ impl Cluster {
         let request_count = self.history_state.archive.lock_state().request_count;
         let event = Box::new(self.run_in_background(replica, |cluster| {
             let workers = &mut cluster.get_process(replica).workers.history_workers;
-            workers[command.lane.to_index()].handle_command(command, &mut drop)
+            workers[command.worker_id.to_index()].handle_command(command, &mut drop)
         }));
         self.trace(Node::from(replica), format_args!("reports {event:?}"));
         self.check_freed_segments(replica);
@@ -300,8 +304,10 @@ impl Cluster {
             |&replica: &ReplicaId| !self.select_stored_segments(replica, &[id]).is_empty();
         let (intact, others): (Vec<_>, Vec<_>) = self.iter_replicas().partition(is_intact);
         let membership = self.get_membership();
-        let intact_count = intact.into_iter().filter(|&it| membership.contains(it)).count();
-        let is_damaged = |&it: &ReplicaId| self.lock_file_activity(it).has_written(id.number);
+        let intact_count =
+            intact.into_iter().filter(|&replica| membership.contains(replica)).count();
+        let is_damaged =
+            |&replica: &ReplicaId| self.lock_file_activity(replica).has_written(id.number);
         intact_count == 0
             || intact_count < membership.get_replication_quorum() && others.iter().any(is_damaged)
     }
@@ -348,8 +354,8 @@ impl Cluster {
             return;
         }
         let epochs = (0..=self.get_membership().get_epoch().0).map(Epoch);
-        let quorums =
-            epochs.map(|it| self.protocol.log.epochs.get_membership(it).get_replication_quorum());
+        let quorums = epochs
+            .map(|epoch| self.protocol.log.epochs.get_membership(epoch).get_replication_quorum());
         let (quorum, state) = (quorums.min().expect("there is an epoch"), &self.history_state);
         let mut has_deferred = false;
         for &segment in &list.segments {

@@ -62,7 +62,7 @@ impl Cluster {
     }
 
     /// Restores every link, also those of clients. Rules stay active.
-    pub fn heal_links(&mut self) {
+    pub fn restore_links(&mut self) {
         let replicas = self.iter_replicas().map(Node::from);
         let nodes: Vec<_> = replicas.chain(self.iter_clients().map(Node::from)).collect();
         for &source in &nodes {
@@ -72,7 +72,7 @@ impl Cluster {
         }
     }
 
-    /// Limits `bottleneck` to `bytes_per_s`, or removes its limit. Messages queue before it, by lane.
+    /// Limits `bottleneck` to `bytes_per_s`, or removes its limit. Messages queue before it, by traffic class.
     pub fn set_bandwidth(&mut self, bottleneck: Bottleneck, bytes_per_s: Option<u64>) {
         self.trace("network", format_args!("{bottleneck:?} carries {bytes_per_s:?} bytes/s"));
         self.bandwidth.set_limit(bottleneck, bytes_per_s);

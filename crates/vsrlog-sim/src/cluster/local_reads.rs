@@ -4,7 +4,7 @@
 //! The id of each poll is the op that it asks for.
 
 use vsrlog_core::entry::Body;
-use vsrlog_core::message::{CLIENT, Message, Payload, RequestEntries, StaleRead, Standing};
+use vsrlog_core::message::{CLIENT, Message, Payload, RecoveryState, RequestEntries, StaleRead};
 use vsrlog_core::types::{ClientAddress, ConnectionId, OpNumber, ReplicaId};
 
 use super::Cluster;
@@ -44,7 +44,7 @@ impl Cluster {
                 self.coverage.record_mark("poll: StaleRead");
             }
             Payload::Entries(reply, entries) => {
-                let is_verified = self.get_status(replica).standing == Standing::Verified;
+                let is_verified = self.get_status(replica).standing == RecoveryState::Verified;
                 assert!(is_verified, "{name} sends entries to a subscriber before it is verified");
                 let committed = self.get_committed_log().iter().skip(reply.read_id as usize - 1);
                 assert!(

@@ -32,7 +32,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use vsrlog_core::entry::EntryHeader;
-use vsrlog_core::message::{Message, Payload, Role, Standing};
+use vsrlog_core::message::{Message, Payload, RecoveryState, Role};
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::types::{Epoch, Instant, OpNumber, ReplicaId, View};
 use vsrlog_core::{ReplicaStatus, WaitReason};
@@ -40,7 +40,7 @@ use vsrlog_core::{ReplicaStatus, WaitReason};
 use self::client::ClientHost;
 pub use self::client::{Answer, CallOptions, ClientLocation};
 pub use self::control::{BootFailure, Stage};
-pub(crate) use self::host::Milestone;
+pub(crate) use self::host::FaultTrigger;
 use self::host::{Host, Task};
 pub(crate) use self::local_reads::POLL_CALL;
 pub use self::options::{ClusterOptions, HostDelays};
@@ -88,7 +88,7 @@ pub struct Cluster {
     health: HealthChecker,
     coverage: Coverage,
     /// What the replicas did in the last step.
-    milestones: Vec<(ReplicaId, Milestone)>,
+    fault_triggers: Vec<(ReplicaId, FaultTrigger)>,
     step_count: u64,
     steps_at_this_instant: u64,
     digest: u64,
@@ -115,7 +115,7 @@ impl Cluster {
             clients: Vec::new(),
             connection_count: 0,
             coverage: Coverage::default(),
-            milestones: Vec::new(),
+            fault_triggers: Vec::new(),
             step_count: 0,
             steps_at_this_instant: 0,
             digest: 0,
@@ -135,7 +135,7 @@ impl Cluster {
         let backups: Vec<_> = cluster.iter_replicas().filter(|&id| id != primary).collect();
         cluster.cut_links(&backups, &backups);
         cluster.wait_for_primary_after(View(0));
-        cluster.heal_links();
+        cluster.restore_links();
         cluster.run_for(cluster.get_suspicion_timeout());
         cluster.wait_for_convergence();
         cluster
@@ -195,7 +195,7 @@ impl Cluster {
         replicas.iter().all(|&replica| {
             self.find_status(replica).is_some_and(|status| {
                 [status.head.op, status.synced_op, status.applied_op] == [commit; 3]
-                    && status.standing == Standing::Verified
+                    && status.standing == RecoveryState::Verified
                     && matches!(status.role, Role::Primary | Role::Backup)
                     && status.view == status.head.view
                     && status.head.epoch == self.get_membership().get_epoch()
@@ -283,7 +283,7 @@ impl Cluster {
         self.step_count
     }
 
-    /// Returns a hash of the run so far: the time of every step, every delivery, every random draw
+    /// Returns a hash of the run so far: the time of every step, every delivery, every random sample
     /// and the committed log.
     pub fn compute_digest(&self) -> u64 {
         let checksum = self.get_committed_log().last().map(|header| header.checksum.0);
@@ -293,7 +293,7 @@ impl Cluster {
 
     /// Performs the next event, or advances to `limit` and returns false if there is none until then.
     pub(crate) fn run_step(&mut self, limit: Instant) -> bool {
-        self.milestones.clear();
+        self.fault_triggers.clear();
         let Some((time, event)) = self.events.pop_event(limit) else {
             self.now = self.now.max(limit);
             return false;
@@ -320,8 +320,8 @@ impl Cluster {
         true
     }
 
-    pub(crate) fn get_milestones(&self) -> &[(ReplicaId, Milestone)] {
-        &self.milestones
+    pub(crate) fn get_fault_triggers(&self) -> &[(ReplicaId, FaultTrigger)] {
+        &self.fault_triggers
     }
 
     pub(crate) fn get_coverage_mut(&mut self) -> &mut Coverage {
@@ -384,12 +384,21 @@ impl fmt::Display for Cluster {
 }
 
 fn describe_status(status: &ReplicaStatus) -> String {
-    let ReplicaStatus { view, role, standing, head, synced_op, commit, applied_op, .. } = status;
+    let ReplicaStatus {
+        view,
+        role,
+        standing: recovery_state,
+        head,
+        synced_op,
+        commit,
+        applied_op,
+        ..
+    } = status;
     let epoch = status.membership.get_epoch();
     let linked: String =
         status.linked_replicas.iter().map(|&id| Node::from(id).to_string()).collect();
     format!(
-        "epoch {epoch} view {view} {role:?} {standing:?}, head {}.{}, synced {synced_op}, commit {commit}, \
+        "epoch {epoch} view {view} {role:?} {recovery_state:?}, head {}.{}, synced {synced_op}, commit {commit}, \
          applied {applied_op}, checkpoint {}, trimmed {}, transfer {:?}, \
          damaged {} ops and {} chunks, linked [{linked}], waiting {:?}",
         head.view,

@@ -25,7 +25,7 @@ pub struct ClusterOptions {
     pub spare_zones: Vec<u8>,
     /// The configuration of every replica.
     pub protocol: ProtocolConfig,
-    /// The storage options of every replica. The salt is drawn from `seed`.
+    /// The storage options of every replica. The salt is sampled from `seed`.
     pub storage: StorageOptions,
     /// The configuration of every client.
     pub client: ClientConfig,

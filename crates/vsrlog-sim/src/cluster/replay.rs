@@ -23,33 +23,37 @@ impl Cluster {
         stored: &StoredState,
     ) -> Option<(ChangedLogic, OpNumber)> {
         let change = self.hosts[replica.to_index()].changed_logic.take()?;
-        let commit = self.find_primary().map(|it| self.get_status(it).commit).unwrap_or_default();
+        let commit =
+            self.find_primary().map(|replica| self.get_status(replica).commit).unwrap_or_default();
         let op = commit.max(stored.commit).max(stored.durable_state.reply_mark.op);
         self.trace(Node::from(replica), format_args!("has changed {change:?} through op {op}"));
         Some((change, op))
     }
 
     fn find_state_machine(&self, replica: ReplicaId) -> Option<&HashChain> {
-        self.hosts[replica.to_index()].process.as_ref().map(|it| it.executor.get_state_machine())
+        self.hosts[replica.to_index()]
+            .process
+            .as_ref()
+            .map(|process| process.executor.get_state_machine())
     }
 
     pub(crate) fn has_changed_logic(&self, replica: ReplicaId) -> bool {
-        self.find_state_machine(replica).is_some_and(|it| it.changed_logic.is_some())
+        self.find_state_machine(replica).is_some_and(|chain| chain.changed_logic.is_some())
     }
 
     fn is_state_rewritten(&self, replica: ReplicaId) -> bool {
-        self.find_state_machine(replica).is_some_and(|it| it.is_rewritten)
+        self.find_state_machine(replica).is_some_and(|chain| chain.is_rewritten)
     }
 
     /// Changed logic has no effect on the ops that a restored checkpoint covers.
     fn may_rewrite_state(&self, replica: ReplicaId) -> bool {
-        let change = self.find_state_machine(replica).and_then(|it| it.changed_logic);
+        let change = self.find_state_machine(replica).and_then(|chain| chain.changed_logic);
         change.is_some_and(|(_, op)| op > self.get_status(replica).checkpoint.head.op)
     }
 
     pub(super) fn may_fail_replay(&self, replica: ReplicaId) -> bool {
         self.is_state_rewritten(replica)
-            || self.iter_replicas().any(|it| self.protocol.has_deviated(it))
+            || self.iter_replicas().any(|replica| self.protocol.has_deviated(replica))
     }
 
     pub(super) fn check_replay_answer(&self, replica: ReplicaId) {
@@ -69,7 +73,7 @@ impl Cluster {
             }
             Action::Write(command) => {
                 if let WriteOperation::SaveCheckpoint(checkpoint) = &command.operation {
-                    let is_rewritten = self.protocol.checkpoints.is_deviant(checkpoint);
+                    let is_rewritten = self.protocol.checkpoints.is_divergent(checkpoint);
                     assert!(!is_rewritten, "{} saves a rewritten state", Node::from(replica));
                 }
             }

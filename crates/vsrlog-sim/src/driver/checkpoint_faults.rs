@@ -20,14 +20,14 @@ impl Driver {
     pub(super) fn damage_chunks(&mut self, replica: ReplicaId) {
         let checkpoint = self.cluster.get_protocol_checker().get_saved_checkpoint(replica);
         let mut chunks = self.cluster.list_checkpoint_chunks(&checkpoint);
-        if chunks.is_empty() || !self.draw_damage_permission() {
+        if chunks.is_empty() || !self.sample_damage_permission() {
             return;
         }
         self.rng.shuffle(&mut chunks);
-        chunks.truncate(self.rng.draw_scaled(1, chunks.len() as u64) as usize);
-        for replica in self.draw_damaged_group(replica) {
+        chunks.truncate(self.rng.sample_log_uniform(1, chunks.len() as u64) as usize);
+        for replica in self.sample_damaged_group(replica) {
             chunks.iter().for_each(|&id| _ = self.cluster.corrupt_chunk(replica, id));
-            if self.rng.draw_chance(0.3) {
+            if self.rng.sample_bernoulli(0.3) {
                 self.crash_replica(replica);
             }
         }
@@ -36,12 +36,12 @@ impl Driver {
     /// Takes a minority around `replica` out of the cluster while the others commit more requests.
     pub(super) fn create_lag(&mut self, replica: ReplicaId) {
         let max_count = ((self.get_replica_count() - 1) / 2).max(1);
-        let (count, duration) = (self.rng.usize(1..=max_count), self.draw_timeouts(3.0, 8.0));
-        let group = self.draw_group(replica, count);
+        let (count, duration) = (self.rng.usize(1..=max_count), self.sample_timeouts(3.0, 8.0));
+        let group = self.sample_group(replica, count);
         self.separate_groups(&group, &self.list_other_replicas(&group), duration);
         // A transfer then overtakes the replica's own checkpoint.
-        if self.rng.draw_chance(0.3) {
-            let stage = self.rng.draw_element(&[Stage::Checkpoint, Stage::Apply, Stage::Chunk]);
+        if self.rng.sample_bernoulli(0.3) {
+            let stage = self.rng.sample_element(&[Stage::Checkpoint, Stage::Apply, Stage::Chunk]);
             self.cluster.stall_stage(replica, stage);
             self.schedule_end_after(duration * 2, FaultEnd::ResumeStage(replica, stage));
         }
@@ -50,10 +50,11 @@ impl Driver {
     }
 
     /// Selects the binary for the next boot of `replica`.
-    pub(super) fn draw_changed_logic(&mut self, replica: ReplicaId) {
+    pub(super) fn sample_changed_logic(&mut self, replica: ReplicaId) {
         if self.cluster.get_options().protocol.checks_replay {
-            let change = self.rng.draw_element(&[ChangedLogic::State, ChangedLogic::Replies]);
-            self.cluster.set_changed_logic(replica, self.rng.draw_chance(0.25).then_some(change));
+            let change = self.rng.sample_element(&[ChangedLogic::State, ChangedLogic::Replies]);
+            self.cluster
+                .set_changed_logic(replica, self.rng.sample_bernoulli(0.25).then_some(change));
         }
     }
 
@@ -68,7 +69,7 @@ impl Driver {
 
     pub(super) fn start_nondeterminism(&mut self) {
         let Some(replica) = self.parameters.nondeterministic_replica else { return };
-        let kind = self.rng.draw_element(&[Nondeterminism::Replies, Nondeterminism::Snapshots]);
+        let kind = self.rng.sample_element(&[Nondeterminism::Replies, Nondeterminism::Snapshots]);
         self.cluster.set_nondeterminism(replica, Some(kind));
         self.record_mark("fault: StartedNondeterminism");
         self.schedule_end(FaultEnd::RestoreDeterminism(replica));
@@ -76,7 +77,7 @@ impl Driver {
         if let Some(other) = self.rng.choice(self.list_other_replicas(&[replica]))
             && self.rng.bool()
         {
-            let duration = self.draw_timeouts(3.0, 8.0);
+            let duration = self.sample_timeouts(3.0, 8.0);
             self.separate_groups(&[other], &[replica], duration);
             self.separate_groups(
                 &[other],
@@ -103,12 +104,14 @@ impl Driver {
         if coverage.count_mark("liveness: OperatorKeptState") > MAX_KEEP_STATE_COUNT {
             return false;
         }
-        let count_choices = |it: &Cluster| it.get_coverage().count_event(TraceEvent::KeptState);
-        let (replica, choice_count) = (self.rng.draw_element(group), count_choices(&self.cluster));
+        let count_choices =
+            |cluster: &Cluster| cluster.get_coverage().count_event(TraceEvent::KeptState);
+        let (replica, choice_count) =
+            (self.rng.sample_element(group), count_choices(&self.cluster));
         for _ in 0..KEEP_STATE_TIMEOUTS {
             self.cluster.send_keep_state(replica);
             let timeout = self.cluster.get_suspicion_timeout();
-            if self.cluster.run_until(timeout, |it| count_choices(it) > choice_count) {
+            if self.cluster.run_until(timeout, |cluster| count_choices(cluster) > choice_count) {
                 break;
             }
         }

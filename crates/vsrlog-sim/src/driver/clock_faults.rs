@@ -22,7 +22,7 @@ impl Driver {
     pub(super) fn skew_wall_clocks(&mut self) {
         self.correct_wall_clocks(&self.list_other_replicas(&[]));
         if self.parameters.faults.contains(&Fault::WallClockJump) && self.rng.bool() {
-            let replica = self.draw_replica();
+            let replica = self.sample_replica();
             self.start_fault(Fault::WallClockJump, replica);
         }
     }
@@ -34,23 +34,23 @@ impl Driver {
         }
     }
 
-    /// Draws the replicas of a clock fault, which include `replica` unless the seed has one wrong clock.
-    fn draw_clock_group(&mut self, replica: ReplicaId) -> Vec<ReplicaId> {
+    /// Samples the replicas of a clock fault, which include `replica` unless the seed has one wrong clock.
+    fn sample_clock_group(&mut self, replica: ReplicaId) -> Vec<ReplicaId> {
         if let Some(replica) = self.parameters.wrong_clock {
             return vec![replica];
         }
-        let probability = self.rng.draw_element(&[0.0, 0.0, 0.3, 0.6, 1.0]);
+        let probability = self.rng.sample_element(&[0.0, 0.0, 0.3, 0.6, 1.0]);
         let mut group = self.list_other_replicas(&[]);
-        group.retain(|&id| id == replica || self.rng.draw_chance(probability));
+        group.retain(|&id| id == replica || self.rng.sample_bernoulli(probability));
         group
     }
 
     pub(super) fn step_wall_clocks(&mut self, replica: ReplicaId) {
-        let sign = self.rng.draw_element(&[-1, -1, 0, 1, 1, 1]);
-        let offset_ms = sign * self.rng.draw_scaled(100, 50 * YEAR_MS) as i64;
-        let group = self.draw_clock_group(replica);
+        let sign = self.rng.sample_element(&[-1, -1, 0, 1, 1, 1]);
+        let offset_ms = sign * self.rng.sample_log_uniform(100, 50 * YEAR_MS) as i64;
+        let group = self.sample_clock_group(replica);
         group.iter().for_each(|&replica| self.cluster.set_wall_clock_offset(replica, offset_ms));
-        if self.rng.draw_chance(0.2) {
+        if self.rng.sample_bernoulli(0.2) {
             // The clocks are wrong at boot.
             self.schedule_step(Duration::ZERO, Step::StartFault(Fault::PowerLoss, replica));
         }
@@ -60,16 +60,16 @@ impl Driver {
     }
 
     pub(super) fn start_wall_clock_drift(&mut self, replica: ReplicaId) {
-        let rate_percent = self.rng.draw_element(&[0, 50, 90, 110, 200, 1_000, 100_000]);
-        let group = self.draw_clock_group(replica);
+        let rate_percent = self.rng.sample_element(&[0, 50, 90, 110, 200, 1_000, 100_000]);
+        let group = self.sample_clock_group(replica);
         group.iter().for_each(|&replica| self.cluster.set_wall_clock_rate(replica, rate_percent));
         self.schedule_end(FaultEnd::CorrectWallClocks(group));
     }
 
     pub(super) fn disturb_monotonic_clocks(&mut self, replica: ReplicaId) {
-        let (kind, group) = (self.rng.u8(..4), self.draw_clock_group(replica));
+        let (kind, group) = (self.rng.u8(..4), self.sample_clock_group(replica));
         let (duration, rate_percent) =
-            (self.draw_timeouts(0.1, 1000.0), self.rng.draw_scaled(10, 400));
+            (self.sample_timeouts(0.1, 1000.0), self.rng.sample_log_uniform(10, 400));
         for &replica in &group {
             match kind {
                 0 => self.cluster.advance_monotonic_clock(replica, duration),
@@ -81,7 +81,7 @@ impl Driver {
             self.schedule_end(FaultEnd::ResetClockRate(group));
         } else if kind == 0 && self.rng.bool() {
             // A later jump of the wall clocks to the same time must not count as a confirmation.
-            let (delay, offset_ms) = (self.draw_timeouts(0.5, 2.0), duration.as_millis() as i64);
+            let (delay, offset_ms) = (self.sample_timeouts(0.5, 2.0), duration.as_millis() as i64);
             self.schedule_end_after(delay, FaultEnd::AdvanceWallClocks(group, offset_ms));
         }
     }
@@ -90,13 +90,13 @@ impl Driver {
     /// either share it or keep their rate.
     pub(super) fn start_oscillator_drift(&mut self, replica: ReplicaId) {
         let (rate_percent, group) =
-            (self.rng.draw_element(&[25, 400, 400]), self.draw_clock_group(replica));
-        let wall_rate_percent = self.rng.draw_element(&[rate_percent, 100]);
+            (self.rng.sample_element(&[25, 400, 400]), self.sample_clock_group(replica));
+        let wall_rate_percent = self.rng.sample_element(&[rate_percent, 100]);
         for &replica in &group {
             self.cluster.set_clock_rate(replica, rate_percent);
             self.cluster.set_wall_clock_rate(replica, wall_rate_percent);
         }
-        let duration = self.draw_timeouts(10.0, 70.0);
+        let duration = self.sample_timeouts(10.0, 70.0);
         self.schedule_end_after(duration, FaultEnd::ResetOscillators(group));
     }
 
@@ -166,18 +166,26 @@ impl Driver {
         const GOAL: &str = "a reset of log time";
         let find_resetting = |cluster: &Cluster| {
             let statuses = group.iter().map(|&id| cluster.get_status(id));
-            statuses.filter(|it| it.clock.is_resetting).map(|it| (it.id, it.view)).next()
+            statuses
+                .filter(|status| status.clock.is_resetting)
+                .map(|status| (status.id, status.view))
+                .next()
         };
         // No heartbeat from before the correction may remain.
         self.run_one_timeout(group, deadline, GOAL)?;
         loop {
-            self.require_condition(group, deadline, GOAL, |it| find_resetting(it).is_none())?;
+            self.require_condition(group, deadline, GOAL, |cluster| {
+                find_resetting(cluster).is_none()
+            })?;
             self.send_time_reset(get_true_wall_time(self.cluster.get_time()));
             let end = self.cluster.get_time() + self.cluster.get_suspicion_timeout();
-            let is_answered = |it: &Cluster| find_resetting(it).is_some() || it.get_time() >= end;
+            let is_answered =
+                |cluster: &Cluster| find_resetting(cluster).is_some() || cluster.get_time() >= end;
             self.require_condition(group, deadline, GOAL, is_answered)?;
             let Some((primary, view)) = find_resetting(&self.cluster) else { continue };
-            self.require_condition(group, deadline, GOAL, |it| find_resetting(it).is_none())?;
+            self.require_condition(group, deadline, GOAL, |cluster| {
+                find_resetting(cluster).is_none()
+            })?;
             if self.cluster.get_status(primary).view == view {
                 return Ok(());
             }

@@ -10,7 +10,7 @@ use vsrlog_core::types::{ReplicaId, ReplicaSet, View};
 
 use super::Driver;
 use super::liveness::{PROGRESS_TIMEOUT_COUNT, count_yields};
-use crate::cluster::{Cluster, Milestone, Stage};
+use crate::cluster::{Cluster, FaultTrigger, Stage};
 use crate::network::ClientId;
 use crate::random::RngExt;
 
@@ -18,15 +18,15 @@ impl Driver {
     /// Impairs one replica of an idle cluster, for the health checker.
     pub(super) fn impair_idle_replica(&mut self) {
         self.record_mark("liveness: ImpairedIdleReplica");
-        let replica = self.draw_replica();
-        let stage = self.rng.draw_element(&[Some(Stage::Write), Some(Stage::Apply), None]);
+        let replica = self.sample_replica();
+        let stage = self.rng.sample_element(&[Some(Stage::Write), Some(Stage::Apply), None]);
         match stage {
             Some(stage) => self.cluster.stall_stage(replica, stage),
             None => self.cluster.isolate_replicas(&[replica]),
         }
         self.cluster.run_for(self.cluster.get_options().protocol.get_health_timeout() * 2);
         stage.inspect(|&stage| self.cluster.resume_stage(replica, stage));
-        self.cluster.heal_links();
+        self.cluster.restore_links();
     }
 
     /// Leaves a replication quorum with the primary intact, and checks that it keeps committing. Of the
@@ -36,12 +36,12 @@ impl Driver {
         let spare_count = membership.get_voter_count() - membership.get_replication_quorum();
         let Some(primary) = self.cluster.find_primary().filter(|_| spare_count > 0) else { return };
         let mut intact: Vec<_> =
-            membership.get_voters().iter().filter(|&it| it != primary).collect();
+            membership.get_voters().iter().filter(|&replica| replica != primary).collect();
         self.rng.shuffle(&mut intact);
         let mut crashed: Vec<_> = intact.drain(..spare_count).collect();
         intact.push(primary);
         let hung = crashed.split_off(self.rng.usize(1..=spare_count));
-        let trigger = self.rng.draw_element(&[
+        let trigger = self.rng.sample_element(&[
             None,
             Some(TraceEvent::DemotedVoter),
             Some(TraceEvent::EnteredEpoch),
@@ -84,10 +84,10 @@ impl Driver {
                      and the disks of {hung:?} hanging from {trigger:?} on\n{}",
                     self.cluster
                 );
-                let is_trigger = |&(_, milestone): &(ReplicaId, Milestone)| {
-                    Some(milestone) == trigger.map(Milestone::Traced)
+                let is_trigger = |&(_, fault_trigger): &(ReplicaId, FaultTrigger)| {
+                    Some(fault_trigger) == trigger.map(FaultTrigger::Traced)
                 };
-                if self.cluster.get_milestones().iter().any(is_trigger) {
+                if self.cluster.get_fault_triggers().iter().any(is_trigger) {
                     stall_disks(&mut self.cluster);
                 }
             }
@@ -135,7 +135,7 @@ mod tests {
             } else {
                 cluster.isolate_replicas(&[primary]);
                 cluster.wait_for_primary_after(view);
-                cluster.heal_links();
+                cluster.restore_links();
             }
             assert!(!has_handed_over(&cluster, primary, view));
 

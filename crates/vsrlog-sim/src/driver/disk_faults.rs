@@ -35,21 +35,21 @@ impl Driver {
     }
 
     /// Returns whether to damage entries. With one copy, the cluster could then only wait.
-    pub(super) fn draw_damage_permission(&mut self) -> bool {
-        self.get_replica_count() > 1 || self.rng.draw_chance(0.1)
+    pub(super) fn sample_damage_permission(&mut self) -> bool {
+        self.get_replica_count() > 1 || self.rng.sample_bernoulli(0.1)
     }
 
-    /// Draws the replicas that get the same damage: mostly only `replica`.
-    pub(super) fn draw_damaged_group(&mut self, replica: ReplicaId) -> Vec<ReplicaId> {
+    /// Samples the replicas that get the same damage: mostly only `replica`.
+    pub(super) fn sample_damaged_group(&mut self, replica: ReplicaId) -> Vec<ReplicaId> {
         let all_but_one = (self.get_replica_count() - 1).max(1);
-        let max_count = if self.rng.draw_chance(0.2) { all_but_one } else { 1 };
+        let max_count = if self.rng.sample_bernoulli(0.2) { all_but_one } else { 1 };
         let count = self.rng.usize(1..=max_count);
-        self.draw_group(replica, count)
+        self.sample_group(replica, count)
     }
 
     pub(super) fn erase_disk(&mut self, replica: ReplicaId) {
         if self.reserve_empty_boot(replica) {
-            self.cluster.keep_machine_running(replica, |it| it.erase_disk(replica));
+            self.cluster.keep_machine_running(replica, |cluster| cluster.erase_disk(replica));
             self.schedule_boot(replica);
         }
     }
@@ -83,9 +83,10 @@ impl Driver {
         self.cluster.remove_rule(snapshot.rule);
         if self.cluster.get_protocol_checker().can_roll_back(replica) {
             snapshot.is_replay_due = self.rng.bool();
-            self.cluster
-                .keep_machine_running(replica, |it| it.restore_disk(replica, &snapshot.image));
-            if self.rng.draw_chance(0.3) {
+            self.cluster.keep_machine_running(replica, |cluster| {
+                cluster.restore_disk(replica, &snapshot.image)
+            });
+            if self.rng.sample_bernoulli(0.3) {
                 self.cluster.crash_replica(replica);
             }
             self.schedule_boot(replica);
@@ -111,11 +112,11 @@ impl Driver {
     /// Damages one op, mostly a recent one, on one or several replicas.
     pub(super) fn damage_entry(&mut self, replica: ReplicaId) {
         let head_op = self.cluster.get_protocol_checker().get_synced_head(replica).op;
-        if head_op == OpNumber(0) || !self.draw_damage_permission() {
+        if head_op == OpNumber(0) || !self.sample_damage_permission() {
             return;
         }
-        let op = head_op - self.rng.draw_scaled(0, head_op.0 - 1);
-        for replica in self.draw_damaged_group(replica) {
+        let op = head_op - self.rng.sample_log_uniform(0, head_op.0 - 1);
+        for replica in self.sample_damaged_group(replica) {
             let disk = self.cluster.get_disk(replica);
             let Some(location) = disk.locate_entry(op) else { continue };
             disk.flip_bit(&location.file_name, self.rng.usize(location.byte_range));
@@ -128,28 +129,28 @@ impl Driver {
 
     /// Damages random used blocks, of the superblock, of the log or of the chunk store.
     pub(super) fn damage_block(&mut self, replica: ReplicaId) {
-        let is_superblock = self.rng.draw_chance(0.3);
+        let is_superblock = self.rng.sample_bernoulli(0.3);
         let is_allowed = match is_superblock {
             true => self.reserve_empty_boot(replica),
-            false => self.draw_damage_permission(),
+            false => self.sample_damage_permission(),
         };
         let disk = self.cluster.get_disk(replica);
         let mut blocks = disk.get_memory().list_used_blocks();
         blocks.retain(|(name, _)| SUPERBLOCK_FILE_NAMES.contains(&name.as_str()) == is_superblock);
         if !is_superblock {
-            let is_in_chunks = self.rng.draw_chance(0.3);
+            let is_in_chunks = self.rng.sample_bernoulli(0.3);
             blocks.retain(|(name, _)| is_chunk_file(name) == is_in_chunks);
         }
-        let count = if is_allowed { self.rng.draw_scaled(1, 4) as usize } else { 0 };
+        let count = if is_allowed { self.rng.sample_log_uniform(1, 4) as usize } else { 0 };
         for _ in 0..count.min(blocks.len()) {
-            let distance = self.rng.draw_scaled(1, blocks.len() as u64) as usize;
+            let distance = self.rng.sample_log_uniform(1, blocks.len() as u64) as usize;
             let (name, index) = blocks.remove(blocks.len() - distance);
             self.cluster.trace(Node::from(replica), format_args!("gets a damaged {name}[{index}]"));
             match self.rng.u8(..4) {
                 0 => disk.corrupt_block(&name, index),
                 1 => disk.mark_unreadable(&name, index),
                 _ => {
-                    let offset = self.rng.draw_scaled(0, BLOCK_SIZE as u64 - 1) as usize;
+                    let offset = self.rng.sample_log_uniform(0, BLOCK_SIZE as u64 - 1) as usize;
                     disk.flip_bit(&name, index as usize * BLOCK_SIZE + offset);
                 }
             }
@@ -170,28 +171,28 @@ impl Driver {
         let snapshot = self.snapshots.iter().rfind(|snapshot| snapshot.replica == replica);
         let mut names = memory.list_files().expect("the disk has power");
         self.rng.shuffle(&mut names);
-        for name in names.into_iter().take(self.rng.draw_scaled(1, 4) as usize) {
+        for name in names.into_iter().take(self.rng.sample_log_uniform(1, 4) as usize) {
             self.cluster.trace(Node::from(replica), format_args!("gets a damaged {name}"));
             match (self.rng.u8(..3), snapshot) {
                 (0, _) => disk.remove_file(&name),
-                (1, _) | (_, None) => disk.truncate_file(&name, self.rng.draw_scaled(0, 16)),
+                (1, _) | (_, None) => disk.truncate_file(&name, self.rng.sample_log_uniform(0, 16)),
                 (_, Some(snapshot)) => disk.restore_file(&name, &snapshot.image),
             }
         }
     }
 
-    /// Draws the name prefix of the files that are unreadable during one boot, of any replica.
-    pub(super) fn draw_unreadable_prefix(&mut self) -> Option<&'static str> {
+    /// Samples the name prefix of the files that are unreadable during one boot, of any replica.
+    pub(super) fn sample_unreadable_prefix(&mut self) -> Option<&'static str> {
         let prefixes = ["", "wal-", "superblock-", "chunk-index-"];
-        self.rng.draw_chance(0.05).then(|| self.rng.draw_element(&prefixes))
+        self.rng.sample_bernoulli(0.05).then(|| self.rng.sample_element(&prefixes))
     }
 
     pub(super) fn start_device_errors(&mut self, replica: ReplicaId) {
         let (mut faults, probability) =
-            (DiskFaults::default(), self.rng.draw_element(&[0.03, 0.1, 0.5]));
+            (DiskFaults::default(), self.rng.sample_element(&[0.03, 0.1, 0.5]));
         // Each of the last three can hit every copy of the superblock.
         let kind_count =
-            if self.rng.draw_chance(0.8) && self.reserve_empty_boot(replica) { 5 } else { 2 };
+            if self.rng.sample_bernoulli(0.8) && self.reserve_empty_boot(replica) { 5 } else { 2 };
         match self.rng.u8(..kind_count) {
             0 => faults.failed_sync = probability,
             1 => faults.no_space = probability,
@@ -205,9 +206,9 @@ impl Driver {
     }
 
     pub(super) fn fill_disk(&mut self, replica: ReplicaId) {
-        let count = self.rng.draw_scaled(1, self.get_replica_count() as u64) as usize;
-        let duration = self.draw_fault_duration() * 2;
-        for replica in self.draw_group(replica, count) {
+        let count = self.rng.sample_log_uniform(1, self.get_replica_count() as u64) as usize;
+        let duration = self.sample_fault_duration() * 2;
+        for replica in self.sample_group(replica, count) {
             self.cluster.trace(Node::from(replica), format_args!("has a full disk"));
             let memory = self.cluster.get_disk(replica).get_memory();
             memory.set_capacity(memory.count_used_bytes());

@@ -59,7 +59,7 @@ define_faults! {
     /// One replica loses its inbound links, its outbound links or both.
     Isolation = 3,
     Partition = 4,
-    /// All links heal, and a minority around the replica is cut off until the next such fault.
+    /// All links are restored, and a minority around the replica is cut off until the next such fault.
     Repartition = 2,
     /// The primary's next entries reach few replicas, and then it fails.
     DivergentSuffix = 3,
@@ -104,7 +104,7 @@ define_faults! {
     ClientClone = 2,
     Cancellation = 1,
     ConnectionReset = 1,
-    /// Not faults, but as useful right after a milestone.
+    /// Not faults, but as useful right after a fault trigger.
     Calls = 1,
     Reads = 2,
 }
@@ -155,19 +155,19 @@ impl FaultEnd {
 }
 
 impl Driver {
-    pub(super) fn draw_fault(&mut self) -> Fault {
-        self.rng.draw_element(&self.parameters.faults)
+    pub(super) fn sample_fault(&mut self) -> Fault {
+        self.rng.sample_element(&self.parameters.faults)
     }
 
-    pub(super) fn draw_fault_duration(&mut self) -> Duration {
+    pub(super) fn sample_fault_duration(&mut self) -> Duration {
         let max_count = self.parameters.max_fault_timeouts;
         // Most faults are long enough to be noticed.
-        let min_count = self.rng.draw_element(&[0.02, 0.5, 1.0]);
-        self.draw_timeouts(min_count, max_count)
+        let min_count = self.rng.sample_element(&[0.02, 0.5, 1.0]);
+        self.sample_timeouts(min_count, max_count)
     }
 
     pub(super) fn schedule_end(&mut self, end: FaultEnd) {
-        let delay = self.draw_fault_duration();
+        let delay = self.sample_fault_duration();
         self.schedule_end_after(delay, end);
     }
 
@@ -205,7 +205,7 @@ impl Driver {
             }
             Fault::Pause => {}
             Fault::Stall | Fault::Slowdown => {
-                let stage = self.rng.draw_element(&[
+                let stage = self.rng.sample_element(&[
                     Stage::Write,
                     Stage::Write,
                     Stage::Read,
@@ -217,7 +217,11 @@ impl Driver {
                 if fault == Fault::Stall {
                     self.cluster.stall_stage(replica, stage);
                 } else {
-                    self.cluster.slow_stage(replica, stage, self.rng.draw_scaled(4, 256) as u32);
+                    self.cluster.slow_stage(
+                        replica,
+                        stage,
+                        self.rng.sample_log_uniform(4, 256) as u32,
+                    );
                 }
                 self.schedule_end(FaultEnd::ResumeStage(replica, stage));
             }
@@ -256,7 +260,7 @@ impl Driver {
             Fault::ClientClone => self.clone_client(),
             Fault::Cancellation => self.cancel_calls(),
             Fault::ConnectionReset => {
-                let client = self.draw_client();
+                let client = self.sample_client();
                 self.cluster.reset_connection(client, replica);
             }
             Fault::Calls => self.start_calls(),
@@ -274,7 +278,7 @@ impl Driver {
             FaultEnd::AdvanceWallClocks(replicas, offset_ms) => {
                 replicas
                     .into_iter()
-                    .for_each(|it| self.cluster.set_wall_clock_offset(it, offset_ms));
+                    .for_each(|replica| self.cluster.set_wall_clock_offset(replica, offset_ms));
             }
             FaultEnd::ResetClockRate(replicas) => {
                 replicas.into_iter().for_each(|replica| self.cluster.set_clock_rate(replica, 100));
@@ -299,7 +303,7 @@ impl Driver {
             FaultEnd::ReplayPackets(rule) => self.cluster.replay_packets(rule),
             FaultEnd::FailPrimary(rule, primary) => {
                 self.cluster.remove_rule(rule);
-                let fault = self.rng.draw_element(&[
+                let fault = self.rng.sample_element(&[
                     Fault::Crash,
                     Fault::Pause,
                     Fault::Isolation,
@@ -323,7 +327,9 @@ impl Driver {
         match self.rng.u8(..5) {
             0 => self.cluster.kill_replica(replica),
             1 => self.cluster.crash_replica(replica),
-            2 => self.cluster.keep_machine_running(replica, |it| it.crash_during_write(replica)),
+            2 => self
+                .cluster
+                .keep_machine_running(replica, |cluster| cluster.crash_during_write(replica)),
             _ => self.cluster.crash_during_write(replica),
         }
         self.schedule_boot(replica);
@@ -333,7 +339,7 @@ impl Driver {
         let Some(view) = self.cluster.find_status(replica).map(|status| status.view) else {
             return;
         };
-        let successor = self.rng.bool().then(|| self.draw_replica());
+        let successor = self.rng.bool().then(|| self.sample_replica());
         let command = OperatorCommand::Handover { view, successor };
         self.cluster.send_operator_command(ClientId(0), replica, &command);
     }
@@ -349,9 +355,9 @@ impl Driver {
             }
             1 => {
                 let count = self.rng.usize(1..=replica_count);
-                self.draw_group(replica, count)
+                self.sample_group(replica, count)
             }
-            _ => self.draw_group(replica, replica_count),
+            _ => self.sample_group(replica, replica_count),
         };
         for replica in group {
             self.cluster.crash_during_write(replica);
@@ -361,7 +367,7 @@ impl Driver {
 
     pub(super) fn schedule_boot(&mut self, replica: ReplicaId) {
         if !std::mem::replace(&mut self.is_boot_scheduled[replica.to_index()], true) {
-            let downtime = self.draw_timeouts(0.01, self.parameters.max_downtime_timeouts);
+            let downtime = self.sample_timeouts(0.01, self.parameters.max_downtime_timeouts);
             self.schedule_end_after(downtime, FaultEnd::Boot(replica));
         }
     }
@@ -372,12 +378,12 @@ impl Driver {
         self.is_boot_scheduled[replica.to_index()] = false;
         let memory = self.cluster.get_disk(replica).get_memory();
         memory.restore_power();
-        if self.rng.draw_chance(0.1) {
-            memory.schedule_power_loss(self.rng.draw_scaled(0, 64));
+        if self.rng.sample_bernoulli(0.1) {
+            memory.schedule_power_loss(self.rng.sample_log_uniform(0, 64));
         }
-        let trust_disk = self.rng.draw_chance(self.parameters.trust_disk_probability);
-        self.draw_changed_logic(replica);
-        let unreadable_prefix = self.draw_unreadable_prefix();
+        let trust_disk = self.rng.sample_bernoulli(self.parameters.trust_disk_probability);
+        self.sample_changed_logic(replica);
+        let unreadable_prefix = self.sample_unreadable_prefix();
         self.cluster.get_disk(replica).set_unreadable_prefix(unreadable_prefix);
         let result = self.cluster.boot_replica(replica, trust_disk);
         self.cluster.get_disk(replica).set_unreadable_prefix(None);

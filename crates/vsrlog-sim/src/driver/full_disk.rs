@@ -43,11 +43,11 @@ pub(super) fn run_full_disks(rng: &mut Rng, verbosity: Verbosity) -> Cluster {
     let history = HistoryOptions { limits, resident_count: rng.u64(..16), ..Default::default() };
     let mut options =
         ClusterOptions { seed: rng.u64(..), history: Some(history), ..Default::default() };
-    options.zones = rng.draw_element::<&[u8]>(&[&[0], &[0, 1, 2], &[0, 0, 1, 1, 2, 2]]).to_vec();
+    options.zones = rng.sample_element::<&[u8]>(&[&[0], &[0, 1, 2], &[0, 0, 1, 1, 2, 2]]).to_vec();
     options.spare_zones = vec![0];
-    options.protocol.checkpoint_interval_bytes = rng.draw_scaled(32 << 10, 1 << 20) as usize;
+    options.protocol.checkpoint_interval_bytes = rng.sample_log_uniform(32 << 10, 1 << 20) as usize;
     options.protocol.checkpoint_lease_ms = 1_000;
-    options.storage.segment_size = rng.draw_element(&[32 << 10, 64 << 10]);
+    options.storage.segment_size = rng.sample_element(&[32 << 10, 64 << 10]);
     options.storage.reserve_margin = MARGIN_BYTES;
     options.is_tracing = verbosity != Verbosity::Silent;
     options.is_tracing_heartbeats = verbosity == Verbosity::Heartbeats;
@@ -69,7 +69,8 @@ fn is_answered(cluster: &Cluster, call: CallId) -> bool {
 impl FullDisks<'_> {
     /// Submits requests until one is refused.
     fn fill_disks(&mut self) {
-        let (capacity, spread) = (self.rng.u64(3 << 19..2 << 20), self.rng.draw_scaled(0, 1 << 19));
+        let (capacity, spread) =
+            (self.rng.u64(3 << 19..2 << 20), self.rng.sample_log_uniform(0, 1 << 19));
         for &replica in &self.replicas {
             let memory = self.cluster.get_disk(replica).get_memory();
             memory.set_capacity(capacity + self.rng.u64(..=spread));
@@ -80,7 +81,7 @@ impl FullDisks<'_> {
             timeout: REQUEST_TIMEOUT,
             ..Default::default()
         };
-        let (window, mut calls) = (self.rng.draw_scaled(1, 24) as usize, VecDeque::new());
+        let (window, mut calls) = (self.rng.sample_log_uniform(1, 24) as usize, VecDeque::new());
         for request_count in 0.. {
             if request_count == theft_count {
                 self.take_free_space();
@@ -110,7 +111,9 @@ impl FullDisks<'_> {
         replicas.truncate(self.rng.usize(1..=replicas.len()));
         let is_during_checkpoint = self.rng.bool();
         if is_during_checkpoint {
-            replicas.iter().for_each(|&it| self.cluster.stall_stage(it, Stage::Checkpoint));
+            replicas
+                .iter()
+                .for_each(|&replica| self.cluster.stall_stage(replica, Stage::Checkpoint));
             self.request_checkpoint();
             self.cluster.run_for(Duration::from_millis(20));
         }
@@ -151,7 +154,7 @@ impl FullDisks<'_> {
     }
 
     fn free_disks(&mut self) {
-        if self.rng.draw_chance(0.8) {
+        if self.rng.sample_bernoulli(0.8) {
             let options = CallOptions { deletes_history: true, ..Default::default() };
             let deletion = self.cluster.submit_request_with(self.operator, options);
             self.require_condition("a deletion", |cluster| is_answered(cluster, deletion));
@@ -166,7 +169,7 @@ impl FullDisks<'_> {
         let replicas = self.replicas.clone();
         self.require_condition("every replica", |cluster| {
             cluster.has_converged(&replicas)
-                && replicas.iter().all(|&it| cluster.get_status(it).is_ready())
+                && replicas.iter().all(|&replica| cluster.get_status(replica).is_ready())
         });
     }
 

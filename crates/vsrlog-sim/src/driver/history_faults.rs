@@ -17,7 +17,7 @@ use crate::random::RngExt;
 use crate::records::HistoryOptions;
 
 /// Gives half of the seeds a history, and most of those an archive.
-pub(super) fn draw_history_options(rng: &mut Rng, options: &mut ClusterOptions) {
+pub(super) fn sample_history_options(rng: &mut Rng, options: &mut ClusterOptions) {
     if rng.bool() {
         return;
     }
@@ -25,18 +25,22 @@ pub(super) fn draw_history_options(rng: &mut Rng, options: &mut ClusterOptions) 
         last_required_op: 0,
         has_request_selector: false,
         limits: HistoryLimits {
-            segment_bytes: rng.draw_scaled(1 << 10, 32 << 10) as usize,
-            node_item_count: rng.draw_scaled(3, 16) as usize,
-            root_item_count: rng.draw_scaled(2, 32) as usize,
+            segment_bytes: rng.sample_log_uniform(1 << 10, 32 << 10) as usize,
+            node_item_count: rng.sample_log_uniform(3, 16) as usize,
+            root_item_count: rng.sample_log_uniform(2, 32) as usize,
         },
-        resident_count: rng.draw_scaled(0, 128),
-        deletion_period: if rng.draw_chance(0.4) { rng.draw_scaled(4, 64) } else { u64::MAX },
+        resident_count: rng.sample_log_uniform(0, 128),
+        deletion_period: if rng.sample_bernoulli(0.4) {
+            rng.sample_log_uniform(4, 64)
+        } else {
+            u64::MAX
+        },
         deleted_count: 0,
-        has_archive: rng.draw_chance(0.6),
+        has_archive: rng.sample_bernoulli(0.6),
     };
-    let has_budget = history.has_archive && rng.draw_chance(0.85);
+    let has_budget = history.has_archive && rng.sample_bernoulli(0.85);
     options.protocol.history_budget_bytes =
-        has_budget.then(|| rng.draw_scaled(0, 16) * BLOCK_SIZE as u64);
+        has_budget.then(|| rng.sample_log_uniform(0, 16) * BLOCK_SIZE as u64);
     options.history = Some(history);
 }
 
@@ -44,12 +48,12 @@ impl Driver {
     /// Damages some segments of `replica`, on one or several replicas.
     pub(super) fn damage_segments(&mut self, replica: ReplicaId) {
         let segments = self.cluster.list_segments(replica);
-        if segments.is_empty() || !self.draw_damage_permission() {
+        if segments.is_empty() || !self.sample_damage_permission() {
             return;
         }
-        let group = self.draw_damaged_group(replica);
-        for _ in 0..self.rng.draw_scaled(1, 4) {
-            let number = self.rng.draw_element(&segments).number;
+        let group = self.sample_damaged_group(replica);
+        for _ in 0..self.rng.sample_log_uniform(1, 4) {
+            let number = self.rng.sample_element(&segments).number;
             group.iter().for_each(|&replica| _ = self.cluster.corrupt_segment(replica, number));
         }
     }
@@ -57,11 +61,11 @@ impl Driver {
     /// Damages objects, mostly ones of which `replica` still has a copy.
     pub(super) fn damage_objects(&mut self, replica: ReplicaId) {
         let mut ids: Vec<_> = self.cluster.list_objects().into_iter().map(|(id, _)| id).collect();
-        if self.rng.draw_chance(0.9) {
+        if self.rng.sample_bernoulli(0.9) {
             ids = self.cluster.select_stored_segments(replica, &ids);
         }
         self.rng.shuffle(&mut ids);
-        ids.truncate(self.rng.draw_scaled(1, 4) as usize);
+        ids.truncate(self.rng.sample_log_uniform(1, 4) as usize);
         ids.into_iter().for_each(|id| self.cluster.damage_object(id));
     }
 
@@ -71,23 +75,23 @@ impl Driver {
             0 => faults.error_probability = 1.0,
             1 => faults.error_probability = 0.2,
             2 => faults.bad_upload_probability = 0.5,
-            _ => faults.delay = self.draw_timeouts(0.5, 32.0),
+            _ => faults.delay = self.sample_timeouts(0.5, 32.0),
         }
         self.cluster.set_archive_faults(faults);
-        let duration = self.draw_fault_duration() * 2;
+        let duration = self.sample_fault_duration() * 2;
         self.schedule_end_after(duration, FaultEnd::RepairArchive);
     }
 
     /// Erases the disks one after another, whether or not the earlier ones have copied the history.
     pub(super) fn erase_disks_in_turn(&mut self, replica: ReplicaId) {
         let mut delay = Duration::ZERO;
-        for replica in self.draw_group(replica, self.get_replica_count()) {
+        for replica in self.sample_group(replica, self.get_replica_count()) {
             self.schedule_step(delay, super::Step::StartFault(Fault::ErasedDisk, replica));
-            delay += self.draw_timeouts(1.0, 8.0);
+            delay += self.sample_timeouts(1.0, 8.0);
         }
     }
 
-    /// Checks that every replica of the healed `group` reads the whole history, holds what it should,
+    /// Checks that every replica of the recovered `group` reads the whole history, holds what it should,
     /// and has freed the rest.
     pub(super) fn require_settled_history(
         &mut self,
@@ -96,10 +100,10 @@ impl Driver {
     ) -> Result<(), StaleExpectation> {
         let checker = self.cluster.get_protocol_checker();
         // Segments that only a nondeterministic replica had are gone with its disk.
-        let is_deviant =
-            |&id: &ReplicaId| checker.checkpoints.is_deviant(&checker.get_saved_checkpoint(id));
+        let is_divergent =
+            |&id: &ReplicaId| checker.checkpoints.is_divergent(&checker.get_saved_checkpoint(id));
         if self.cluster.get_options().history.is_none()
-            || group.iter().any(is_deviant)
+            || group.iter().any(is_divergent)
             || self.has_lost_released_segment()
         {
             return Ok(());
@@ -147,7 +151,12 @@ impl Driver {
         let goals = [
             ("a complete history", status.missing_bytes == 0 && status.damaged_segment_count == 0),
             ("the size of the history", status.total_bytes == total_bytes),
-            ("a complete archive", status.archived_bytes.is_none_or(|it| it == status.total_bytes)),
+            (
+                "a complete archive",
+                status
+                    .archived_bytes
+                    .is_none_or(|archived_bytes| archived_bytes == status.total_bytes),
+            ),
             (
                 "intact objects",
                 status.archived_bytes.is_none()
@@ -164,7 +173,10 @@ impl Driver {
             ),
             (
                 "freed segments",
-                cluster.list_segment_files(replica).iter().all(|&it| it >= first_kept_number)
+                cluster
+                    .list_segment_files(replica)
+                    .iter()
+                    .all(|&number| number >= first_kept_number)
                     || cluster.get_disk(replica).may_have_old_files(),
             ),
         ];

@@ -65,7 +65,7 @@ impl Driver {
     pub(super) fn partition_replicas(&mut self, replica: ReplicaId) {
         let all: Vec<_> = self.cluster.iter_replicas().collect();
         let count = self.rng.usize(1..=all.len().div_ceil(2));
-        let group = self.draw_group(replica, count);
+        let group = self.sample_group(replica, count);
         let mut others = self.list_other_replicas(&group);
         let links = match self.rng.u8(..8) {
             // The others reach each other only through the group.
@@ -78,7 +78,7 @@ impl Driver {
             }
             2 | 3 => {
                 let (mut links, probability) = (list_links(&all, &all), self.rng.f64() / 2.0);
-                links.retain(|_| self.rng.draw_chance(probability));
+                links.retain(|_| self.rng.sample_bernoulli(probability));
                 links
             }
             _ => list_links(&group, &others),
@@ -111,7 +111,7 @@ impl Driver {
     }
 
     pub(super) fn isolate_and_replay(&mut self, rule: RuleId, primary: ReplicaId) {
-        let duration = self.draw_timeouts(4.0, 8.0);
+        let duration = self.sample_timeouts(4.0, 8.0);
         self.cluster.remove_rule(rule);
         self.separate_groups(&[primary], &self.list_other_replicas(&[primary]), duration);
         self.schedule_bursts(Fault::Calls, duration);
@@ -122,8 +122,8 @@ impl Driver {
     }
 
     pub(super) fn partition_client(&mut self, replica: ReplicaId) {
-        let (client, count) = (self.draw_client(), self.rng.usize(1..=self.get_replica_count()));
-        let group = self.draw_group(replica, count);
+        let (client, count) = (self.sample_client(), self.rng.usize(1..=self.get_replica_count()));
+        let group = self.sample_group(replica, count);
         self.interrupt_links(group.into_iter().map(|id| (client.into(), id.into())).collect());
     }
 
@@ -135,7 +135,7 @@ impl Driver {
             1 => links,
             _ => reversed.chain(links.iter().copied()).collect(),
         };
-        let state = self.rng.draw_element(&[LinkState::Cut, LinkState::Cut, LinkState::Held]);
+        let state = self.rng.sample_element(&[LinkState::Cut, LinkState::Cut, LinkState::Held]);
         for &(source, destination) in &links {
             self.cluster.set_link(source, destination, state);
         }
@@ -144,34 +144,34 @@ impl Driver {
 
     /// From too little for the heartbeats to enough for most of the load.
     pub(super) fn limit_bandwidth(&mut self, replica: ReplicaId) {
-        let (node, peer) = (Node::from(replica), Node::from(self.draw_replica()));
-        let bottleneck = self.rng.draw_element(&[
+        let (node, peer) = (Node::from(replica), Node::from(self.sample_replica()));
+        let bottleneck = self.rng.sample_element(&[
             Bottleneck::Egress(node),
             Bottleneck::Ingress(node),
             Bottleneck::Link(node, peer),
         ]);
         let interval_ms = self.cluster.get_options().protocol.heartbeat_interval_ms;
-        let bytes_per_s = self.rng.draw_scaled(256, 16 << 10) * 1000 / interval_ms;
+        let bytes_per_s = self.rng.sample_log_uniform(256, 16 << 10) * 1000 / interval_ms;
         self.cluster.set_bandwidth(bottleneck, Some(bytes_per_s));
         self.schedule_end(FaultEnd::RestoreBandwidth(bottleneck));
     }
 
-    /// Draws a bit mask of command classes.
-    fn draw_command_classes(&mut self) -> u32 {
+    /// Samples a bit mask of command classes.
+    fn sample_command_classes(&mut self) -> u32 {
         match self.rng.u8(..4) {
             // Heartbeats, entries, acknowledgements or bodies.
-            0 => 1 << self.rng.draw_element(&[0, 1, 2, BODY_CLASS]),
+            0 => 1 << self.rng.sample_element(&[0, 1, 2, BODY_CLASS]),
             1 => 1 << self.rng.u32(..COMMAND_CLASS_COUNT),
             2 => self.rng.u32(..) & self.rng.u32(..),
             _ => self.rng.u32(..),
         }
     }
 
-    /// Draws a predicate for some commands from or to a group around `replica`.
-    fn draw_packet_filter(&mut self, replica: ReplicaId) -> impl Fn(&Packet) -> bool + use<> {
-        let classes = self.draw_command_classes();
-        let count = self.rng.draw_scaled(1, self.get_replica_count() as u64) as usize;
-        let group: ReplicaSet = self.draw_group(replica, count).into_iter().collect();
+    /// Samples a predicate for some commands from or to a group around `replica`.
+    fn sample_packet_filter(&mut self, replica: ReplicaId) -> impl Fn(&Packet) -> bool + use<> {
+        let classes = self.sample_command_classes();
+        let count = self.rng.sample_log_uniform(1, self.get_replica_count() as u64) as usize;
+        let group: ReplicaSet = self.sample_group(replica, count).into_iter().collect();
         let is_outbound = self.rng.bool();
         let description =
             format_args!("classes {classes:#b}, group {:#b}, outbound {is_outbound}", group.0);
@@ -184,33 +184,33 @@ impl Driver {
     }
 
     pub(super) fn drop_selected_packets(&mut self, replica: ReplicaId) {
-        if self.rng.draw_chance(0.2) {
+        if self.rng.sample_bernoulli(0.2) {
             // Longer than a backup waits for a body.
-            let duration = self.draw_timeouts(5.0, 12.0);
+            let duration = self.sample_timeouts(5.0, 12.0);
             let rule = self.cluster.drop_packets(move |packet| {
                 packet.destination == replica && has_class(packet, 1 << BODY_CLASS)
             });
             return self.schedule_end_after(duration, FaultEnd::RemoveRule(rule));
         }
-        let filter = self.draw_packet_filter(replica);
+        let filter = self.sample_packet_filter(replica);
         let rule = self.cluster.drop_packets(filter);
         self.schedule_end(FaultEnd::RemoveRule(rule));
     }
 
     pub(super) fn delay_selected_packets(&mut self, replica: ReplicaId) {
-        let filter = self.draw_packet_filter(replica);
-        let rule = match self.rng.draw_chance(0.7) {
+        let filter = self.sample_packet_filter(replica);
+        let rule = match self.rng.sample_bernoulli(0.7) {
             true => self.cluster.drop_packets(filter),
             false => self.cluster.copy_packets(filter),
         };
-        let delay = self.draw_timeouts(0.1, 32.0);
+        let delay = self.sample_timeouts(0.1, 32.0);
         self.schedule_end(FaultEnd::ScheduleReplay(rule, delay));
     }
 
     pub(super) fn delay_packets_across_restart(&mut self, replica: ReplicaId) {
         let rule = self.cluster.drop_packets(move |packet| packet.source == replica);
         let (window, delay) =
-            (self.cluster.get_options().network.max_delay, self.draw_timeouts(0.2, 16.0));
+            (self.cluster.get_options().network.max_delay, self.sample_timeouts(0.2, 16.0));
         self.crash_replica(replica);
         self.schedule_end_after(window, FaultEnd::ScheduleReplay(rule, delay));
         self.replace_disk(replica);
@@ -241,28 +241,28 @@ impl Driver {
         let all = self.list_other_replicas(&[]);
         self.cluster.set_links(&all, &all, LinkState::Up);
         let count = self.rng.usize(1..=(all.len() / 2).max(1));
-        let group = self.draw_group(replica, count);
+        let group = self.sample_group(replica, count);
         self.cluster.isolate_replicas(&group);
     }
 
     pub(super) fn create_divergent_suffix(&mut self, replica: ReplicaId) {
         let primary = self.cluster.find_primary().unwrap_or(replica);
         let count = self.rng.usize(1..=self.cluster.get_membership().get_replication_quorum());
-        let holders: ReplicaSet = self.draw_group(primary, count).into_iter().collect();
+        let source_replicas: ReplicaSet = self.sample_group(primary, count).into_iter().collect();
         let rule = self.cluster.drop_packets(move |packet| {
             matches!(packet.message.payload, Payload::Prepare(..))
-                && matches!(packet.destination, Node::Replica(other) if !holders.contains(other))
+                && matches!(packet.destination, Node::Replica(other) if !source_replicas.contains(other))
         });
         // A read of the suffix for a peer then spans its truncation.
-        if self.rng.draw_chance(0.2) {
-            for holder in holders.iter() {
-                self.cluster.stall_stage(holder, Stage::Read);
-                let duration = self.draw_timeouts(4.0, 16.0);
-                self.schedule_end_after(duration, FaultEnd::ResumeReads(holder));
+        if self.rng.sample_bernoulli(0.2) {
+            for source_replica in source_replicas.iter() {
+                self.cluster.stall_stage(source_replica, Stage::Read);
+                let duration = self.sample_timeouts(4.0, 16.0);
+                self.schedule_end_after(duration, FaultEnd::ResumeReads(source_replica));
             }
         }
         self.start_calls();
-        let delay = self.draw_timeouts(0.1, 1.0);
+        let delay = self.sample_timeouts(0.1, 1.0);
         self.schedule_end_after(delay, FaultEnd::FailPrimary(rule, primary));
     }
 
@@ -278,10 +278,11 @@ impl Driver {
     }
 
     pub(super) fn replay_old_packets(&mut self, replica: ReplicaId) {
-        let classes = self.draw_command_classes() | self.draw_command_classes();
+        let classes = self.sample_command_classes() | self.sample_command_classes();
         let Some(rule) = self.archive else { return };
         let packets = self.cluster.get_matched_packets(rule);
-        let first_index = packets.len() - self.rng.draw_scaled(0, packets.len() as u64) as usize;
+        let first_index =
+            packets.len() - self.rng.sample_log_uniform(0, packets.len() as u64) as usize;
         let first_index =
             if self.rng.bool() { first_index } else { self.rng.usize(..=packets.len()) };
         let is_selected =

@@ -10,7 +10,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use vsrlog_core::ProtocolConfig;
 use vsrlog_core::entry::ENTRY_HEADER_SIZE;
-use vsrlog_core::message::{Credit, HEADER_SIZE, Heartbeat, Lane, Payload};
+use vsrlog_core::message::{Credit, HEADER_SIZE, Heartbeat, Payload, TrafficClass};
 use vsrlog_core::types::{Instant, ReplicaId};
 
 use super::Verbosity;
@@ -75,7 +75,7 @@ struct Traffic {
     requests: u64,
     /// The number of requests among them that are not retries.
     first_attempt_count: usize,
-    /// On the lanes of entries, by replica.
+    /// On the traffic classes of entries, by replica.
     entries: Vec<u64>,
 }
 
@@ -83,9 +83,9 @@ pub(super) fn run_overload(rng: &mut Rng, verbosity: Verbosity) -> Cluster {
     use Topology::{
         AllEgress, ClientEgress, PrimaryEgress, PrimaryLinks, ReturningZone, SlowBackup,
     };
-    let capacity = rng.draw_scaled(256 << 10, 2 << 20);
+    let capacity = rng.sample_log_uniform(256 << 10, 2 << 20);
     let mut overload = Overload {
-        topology: rng.draw_element(&[
+        topology: rng.sample_element(&[
             PrimaryEgress,
             AllEgress,
             SlowBackup,
@@ -95,14 +95,14 @@ pub(super) fn run_overload(rng: &mut Rng, verbosity: Verbosity) -> Cluster {
             Topology::EntryPoints,
         ]),
         capacity,
-        factor: rng.draw_element(&[2, 4, 20, 100]),
-        request_bytes: rng.draw_scaled(capacity / 256, capacity / 32) as usize,
+        factor: rng.sample_element(&[2, 4, 20, 100]),
+        request_bytes: rng.sample_log_uniform(capacity / 256, capacity / 32) as usize,
         client_count: rng.usize(2..=16),
     };
     // A range takes 8 to 60 ms, which is less or more than the timeout of its request.
-    let max_range_bytes = rng.draw_scaled(capacity / 128, capacity / 16) as usize;
+    let max_range_bytes = rng.sample_log_uniform(capacity / 128, capacity / 16) as usize;
     let seed = rng.u64(..);
-    let zones = rng.draw_element::<&[u8]>(&[&[0, 1, 2], &[0, 0, 1, 1, 2, 2]]);
+    let zones = rng.sample_element::<&[u8]>(&[&[0, 1, 2], &[0, 0, 1, 1, 2, 2]]);
     if overload.topology == Topology::EntryPoints {
         overload.client_count = 12;
     }
@@ -198,19 +198,28 @@ impl Overload {
                 cluster.iter_replicas().map(create_egress).collect()
             }
             Topology::PrimaryLinks => (backups.iter())
-                .map(|&it| (Bottleneck::Link(A.into(), it.into()), log_rate + heartbeat_rate))
+                .map(|&replica| {
+                    (Bottleneck::Link(A.into(), replica.into()), log_rate + heartbeat_rate)
+                })
                 .collect(),
             Topology::EntryPoints => {
                 let ingress_rate = log_rate + backups.len() as u64 * heartbeat_rate;
-                let create_ingress = |it: ReplicaId| (Bottleneck::Ingress(it.into()), ingress_rate);
+                let create_ingress =
+                    |replica: ReplicaId| (Bottleneck::Ingress(replica.into()), ingress_rate);
                 let replicas = cluster.iter_replicas();
-                replicas.flat_map(|it| [create_egress(it), create_ingress(it)]).collect()
+                replicas
+                    .flat_map(|replica| [create_egress(replica), create_ingress(replica)])
+                    .collect()
             }
             Topology::ClientEgress => (cluster.iter_clients())
-                .map(|it| (Bottleneck::Egress(it.into()), log_rate / self.client_count as u64))
+                .map(|client_id| {
+                    (Bottleneck::Egress(client_id.into()), log_rate / self.client_count as u64)
+                })
                 .collect(),
         };
-        limits.into_iter().for_each(|(it, rate)| cluster.set_bandwidth(it, Some(rate)));
+        limits
+            .into_iter()
+            .for_each(|(bottleneck, rate)| cluster.set_bandwidth(bottleneck, Some(rate)));
     }
 
     fn impair_backups(self, cluster: &mut Cluster) {
@@ -235,7 +244,7 @@ impl Overload {
             cluster.run_for(STEP * 4);
             let start = cluster.get_time();
             let call = cluster.submit_request_with(ClientId(0), self.get_call_options());
-            cluster.wait_for_answer(call);
+            cluster.wait_for_reply(call);
             cluster.get_time() - start
         };
         (0..4).map(measure_request).max().expect("there are samples")
@@ -268,7 +277,7 @@ impl Overload {
             cluster.run_for(STEP);
             self.check_queues(cluster);
             if elapsed_time == OUTAGE_TIME {
-                cluster.heal_links();
+                cluster.restore_links();
             }
             let pending_count: usize =
                 clients.iter().map(|&client| cluster.iter_pending_calls(client).len()).sum();
@@ -354,8 +363,10 @@ fn count_traffic(cluster: &mut Cluster) -> Rc<RefCell<Traffic>> {
         if let Payload::Request(request, _) = payload {
             counts.first_attempt_count += usize::from(request.retry_count == 0);
             counts.requests += bytes;
-        } else if matches!(payload.get_lane(), Lane::Replication | Lane::Bulk)
-            && let Node::Replica(replica) = packet.destination
+        } else if matches!(
+            payload.get_traffic_class(),
+            TrafficClass::Replication | TrafficClass::Bulk
+        ) && let Node::Replica(replica) = packet.destination
             && let Some(count) = counts.entries.get_mut(replica.to_index())
         {
             *count += bytes;
@@ -425,7 +436,7 @@ mod tests {
         check_schedules(overload, 3_494, THREE_ZONES, 8);
     }
 
-    /// A survey of the client delays one sample of the final measurement.
+    /// A probe round of the client delays one sample of the final measurement.
     #[test]
     #[should_panic(expected = "overload: the latency is")]
     fn latency_on_the_narrow_link_of_a_client_returns_to_normal() {

@@ -17,7 +17,7 @@ const REQUEST_TIMEOUT_COUNT: u32 = 100;
 
 impl Driver {
     pub(super) fn clone_client(&mut self) {
-        let (original, client) = (self.draw_client(), self.draw_client());
+        let (original, client) = (self.sample_client(), self.sample_client());
         let is_idle = self.cluster.get_client(original).get_next_deadline().is_none();
         // The first client keeps its operator's certificate.
         if is_idle && client != original && client != ClientId(0) {

@@ -15,7 +15,7 @@
 //!   become verified, and its log is a prefix of the detailed model's. Likewise a quorum contains no
 //!   verified voter that it does not need.
 
-use vsrlog_core::message::Standing;
+use vsrlog_core::message::RecoveryState;
 
 use super::ProtocolModel;
 use super::options::Detail;
@@ -28,8 +28,9 @@ impl ProtocolModel {
     }
 
     pub(super) fn create_initial_state(&self) -> State {
-        let standing = if self.is_coarse() { Standing::Verified } else { Standing::Unverified };
-        State::new(self.options.replica_count, standing)
+        let recovery_state =
+            if self.is_coarse() { RecoveryState::Verified } else { RecoveryState::Unverified };
+        State::new(self.options.replica_count, recovery_state)
     }
 
     /// Returns the replicas whose answers in `view` count for every probe.
@@ -40,11 +41,11 @@ impl ProtocolModel {
         let has_listener = state.replicas.iter().any(|replica| {
             replica.primary_head_ops[view] != 0 && replica.responders[view] != COMPLETE_QUORUM
         });
-        let is_useful = has_listener || self.can_primary_answer(state, view);
+        let is_useful = has_listener || self.can_primary_respond(state, view);
         for replica in &mut state.replicas {
-            let can_answer = replica.is_verified() && replica.view <= view;
+            let can_respond = replica.is_verified() && replica.view <= view;
             let has_answered = &mut replica.messages[view].has_answered;
-            *has_answered = is_useful && (*has_answered || can_answer);
+            *has_answered = is_useful && (*has_answered || can_respond);
         }
         state.select_replicas(|replica| replica.messages[view].has_answered)
     }

@@ -5,7 +5,7 @@
 //! their messages violates nothing that the eager schedule does not. They are not atomic: each
 //! answer is recorded when its sender could give it, and outlives that sender's later faults.
 
-use vsrlog_core::message::Standing;
+use vsrlog_core::message::RecoveryState;
 
 use super::ProtocolModel;
 use super::coverage::Event;
@@ -16,7 +16,7 @@ use super::tree::ViewLog;
 impl ProtocolModel {
     pub(super) fn deliver_eager_messages(&self, state: &mut State) {
         loop {
-            (1..=self.options.max_view).for_each(|view| self.answer_probes(state, view));
+            (1..=self.options.max_view).for_each(|view| self.respond_to_probes(state, view));
             if !self.verify_replicas(state) {
                 break;
             }
@@ -35,14 +35,14 @@ impl ProtocolModel {
     }
 
     /// Returns whether the primary of `view` can answer a probe, now or later.
-    pub(super) fn can_primary_answer(&self, state: &State, view: u8) -> bool {
+    pub(super) fn can_primary_respond(&self, state: &State, view: u8) -> bool {
         state.find_active_primary(view).is_some()
             || !state.tree[view].has_started()
             || !self.has_rule(Rule::PrimaryAnswer)
     }
 
     /// Records the answers in `view`. A verified replica of a lower view would enter it to answer.
-    fn answer_probes(&self, state: &mut State, view: u8) {
+    fn respond_to_probes(&self, state: &mut State, view: u8) {
         let responders = if self.is_coarse() {
             self.collect_shared_answers(state, view)
         } else {
@@ -51,7 +51,7 @@ impl ProtocolModel {
         let quorum =
             self.reduce_without(Rule::RecoveryQuorum, self.membership.get_recovery_quorum());
         let (view_log, primary) = (state.tree[view], state.find_active_primary(view));
-        let can_primary_answer = self.can_primary_answer(state, view);
+        let can_primary_respond = self.can_primary_respond(state, view);
         let answer = if self.has_rule(Rule::PrimaryAnswer) {
             primary.filter(|primary| primary.is_verified()).map(|_| view_log.head_op)
         } else {
@@ -72,7 +72,7 @@ impl ProtocolModel {
                 && prober.view <= view
                 && !prober.messages[view].is_primary
                 && !is_listed
-                && (prober.primary_head_ops[view] != 0 || can_primary_answer);
+                && (prober.primary_head_ops[view] != 0 || can_primary_respond);
             if !can_recover {
                 (prober.responders[view], prober.primary_head_ops[view]) = (0, 0);
             }
@@ -95,8 +95,8 @@ impl ProtocolModel {
         }
         let has_recovered = replica.responders[view] == COMPLETE_QUORUM
             && (1..=log.op).contains(&replica.primary_head_ops[view]);
-        has_recovered.then_some(match (replica.standing, replica.is_rolled_back) {
-            (Standing::Empty, _) => Event::RecoveredEmptyReplica,
+        has_recovered.then_some(match (replica.recovery_state, replica.is_rolled_back) {
+            (RecoveryState::Empty, _) => Event::RecoveredEmptyReplica,
             (_, true) => Event::RecoveredRolledBackReplica,
             (_, false) => Event::RecoveredRestartedReplica,
         })
@@ -108,7 +108,7 @@ impl ProtocolModel {
         for replica in &mut state.replicas {
             let Some(event) = self.find_verification(replica) else { continue };
             self.coverage.record_event(event);
-            (replica.standing, replica.is_rolled_back) = (Standing::Verified, false);
+            (replica.recovery_state, replica.is_rolled_back) = (RecoveryState::Verified, false);
             replica.progress.is_listed = false;
             if replica.progress.phase == Phase::Voter {
                 replica.enter_view(replica.view, Phase::Follower);

@@ -2,7 +2,7 @@
 //!
 //! A crash needs no step of its own: a replica that takes no steps is down, paused or cut off.
 
-use vsrlog_core::message::Standing;
+use vsrlog_core::message::RecoveryState;
 
 use super::ProtocolModel;
 use super::coverage::Event;
@@ -58,18 +58,18 @@ impl ProtocolModel {
     pub(super) fn apply_fault(&self, state: &mut State, index: usize, fault: Fault) {
         state.fault_count += u8::from(self.options.max_fault_count.is_some());
         let replica = &mut state.replicas[index];
-        let mut standing = Standing::Unverified;
+        let mut recovery_state = RecoveryState::Unverified;
         match fault {
             Fault::Restart => {}
-            Fault::TrustedRestart => standing = Standing::Trusted,
+            Fault::TrustedRestart => recovery_state = RecoveryState::Trusted,
             Fault::PowerLoss => {
                 for other in (0..state.replicas.len()).filter(|&other| other != index) {
-                    self.restart_replica(state, other, standing);
+                    self.restart_replica(state, other, recovery_state);
                 }
             }
             Fault::Erasure => {
                 (replica.view, replica.log, replica.is_rolled_back) = Default::default();
-                replica.standing = Standing::Empty;
+                replica.recovery_state = RecoveryState::Empty;
             }
             Fault::Rollback(log) => {
                 let is_lost = |(_, entry)| {
@@ -80,13 +80,13 @@ impl ProtocolModel {
                 }
                 (replica.view, replica.log, replica.is_rolled_back) = (log.view, log, true);
                 // The old copy may also predate the empty mark.
-                replica.standing = Standing::Unverified;
+                replica.recovery_state = RecoveryState::Unverified;
             }
         }
-        self.restart_replica(state, index, standing);
+        self.restart_replica(state, index, recovery_state);
     }
 
-    fn restart_replica(&self, state: &mut State, index: usize, standing: Standing) {
+    fn restart_replica(&self, state: &mut State, index: usize, recovery_state: RecoveryState) {
         let messages = state.replicas[index].messages;
         state.replicas[index].progress.confirmed_boot = ConfirmedBoot::None;
         for voter in &mut state.replicas {
@@ -97,8 +97,8 @@ impl ProtocolModel {
             }
         }
         let replica = &mut state.replicas[index];
-        if replica.standing != Standing::Empty {
-            replica.standing = standing;
+        if replica.recovery_state != RecoveryState::Empty {
+            replica.recovery_state = recovery_state;
         }
         let is_voter =
             !self.has_rule(Rule::VoteAboveStoredView) && replica.view > 0 && self.may_vote(replica);

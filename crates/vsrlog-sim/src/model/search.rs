@@ -12,8 +12,8 @@ use super::options::{Detail, InvalidModelOptions, ModelOptions};
 use super::real::RealModel;
 use super::step::{OPERATION_LISTS, Operation, Step};
 
-/// The number of times that a random walk draws a replica and a kind of step. Most find no step.
-const WALK_DRAW_COUNT: usize = 4096;
+/// The number of times that a random walk samples a replica and a kind of step. Most find no step.
+const WALK_SAMPLE_COUNT: usize = 4096;
 
 /// A schedule that violates a property.
 #[derive(Clone, Debug)]
@@ -133,7 +133,7 @@ where
 ///
 /// The simulation of `stateright` lists every step of every state and stops at the first repeated
 /// state, which any restart followed by recovery produces. A walk here lists one kind of step of one
-/// replica, and draws its own weights for the kinds.
+/// replica, and samples its own weights for the kinds.
 pub fn check_random_walks(
     options: &ModelOptions,
     seeds: std::ops::Range<u64>,
@@ -158,10 +158,10 @@ fn run_walk(model: &ProtocolModel, seed: u64, state_count: &mut usize) -> Option
     let lists: Vec<_> = (OPERATION_LISTS.into_iter())
         .flat_map(|(list, weight)| std::iter::repeat_n(list, weight << random.u32(0..4)))
         .collect();
-    let draws_per_view = WALK_DRAW_COUNT >> random.u32(2..6);
+    let samples_per_view = WALK_SAMPLE_COUNT >> random.u32(2..6);
     let mut state = model.create_initial_state();
     let (mut steps, mut operations) = (Vec::new(), Vec::new());
-    for draw_index in 0..WALK_DRAW_COUNT {
+    for sample_index in 0..WALK_SAMPLE_COUNT {
         let replica = random.usize(..state.replicas.len());
         let list_operations = lists[random.usize(..lists.len())];
         operations.clear();
@@ -169,7 +169,7 @@ fn run_walk(model: &ProtocolModel, seed: u64, state_count: &mut usize) -> Option
         // Unpaced, a walk would use up its views at once, and discard most confirmations.
         operations.retain(|&operation| match operation {
             Operation::Vote { view } | Operation::ChangeView { view, .. } => {
-                usize::from(view) <= 1 + draw_index / draws_per_view
+                usize::from(view) <= 1 + sample_index / samples_per_view
             }
             Operation::BeginConfirmation => random.u8(..16) == 0,
             _ => true,

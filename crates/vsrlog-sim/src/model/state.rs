@@ -8,7 +8,7 @@
 use std::fmt;
 use std::mem::offset_of;
 
-use vsrlog_core::message::Standing;
+use vsrlog_core::message::RecoveryState;
 use vsrlog_core::quorum::MAX_VOTER_COUNT;
 use zerocopy::{Immutable, IntoBytes};
 
@@ -97,7 +97,7 @@ pub(super) struct ReplicaState {
     pub(super) view: u8,
     /// The synced log.
     pub(super) log: Viewstamp,
-    pub(super) standing: Standing,
+    pub(super) recovery_state: RecoveryState,
     /// Whether the disk was rolled back and the replica has not been verified since. Only the fault
     /// model reads this.
     pub(super) is_rolled_back: bool,
@@ -114,7 +114,7 @@ pub(super) struct ReplicaState {
 
 impl ReplicaState {
     pub(super) fn is_verified(&self) -> bool {
-        self.standing == Standing::Verified
+        self.recovery_state == RecoveryState::Verified
     }
 
     pub(super) fn enter_view(&mut self, view: u8, phase: Phase) {
@@ -151,11 +151,11 @@ pub(super) struct State {
 
 impl State {
     /// Returns a cluster that has just been created.
-    pub(super) fn new(replica_count: usize, standing: Standing) -> Self {
+    pub(super) fn new(replica_count: usize, recovery_state: RecoveryState) -> Self {
         let replica = ReplicaState {
             view: 0,
             log: Viewstamp::default(),
-            standing,
+            recovery_state,
             is_rolled_back: false,
             reserved: 0,
             progress: ViewProgress::default(),
@@ -229,18 +229,18 @@ impl State {
 implement_identity!(State);
 
 impl fmt::Display for State {
-    /// Writes each replica's view, log and standing, and the highest commit of each view.
+    /// Writes each replica's view, log and recovery state, and the highest commit of each view.
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut replicas: Vec<_> = self.names.iter().zip(&self.replicas).collect();
         replicas.sort_by_key(|&(&name, _)| name);
-        for (&name, ReplicaState { view, log, standing, .. }) in replicas {
-            let standing = match standing {
-                Standing::Verified => 'V',
-                Standing::Unverified => 'U',
-                Standing::Trusted | Standing::Resumed => 'T',
-                Standing::Empty => 'E',
+        for (&name, ReplicaState { view, log, recovery_state, .. }) in replicas {
+            let recovery_state = match recovery_state {
+                RecoveryState::Verified => 'V',
+                RecoveryState::Unverified => 'U',
+                RecoveryState::Trusted | RecoveryState::Resumed => 'T',
+                RecoveryState::Empty => 'E',
             };
-            write!(formatter, "{}:v{view},{log},{standing} ", char::from(name))?;
+            write!(formatter, "{}:v{view},{log},{recovery_state} ", char::from(name))?;
         }
         write!(formatter, "committed:")?;
         self.tree.iter_commits().try_for_each(|(_, entry)| write!(formatter, " {entry}"))

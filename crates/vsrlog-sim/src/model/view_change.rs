@@ -10,7 +10,7 @@
 //! in the quorum only disables steps, and so does a delay of `StartView`. Selecting again is then
 //! the same as changing to another view.
 
-use vsrlog_core::message::Standing;
+use vsrlog_core::message::RecoveryState;
 
 use super::ProtocolModel;
 use super::coverage::Event;
@@ -24,7 +24,10 @@ pub(super) fn create_vote(replica: &ReplicaState) -> Vote {
     Vote {
         is_present: true,
         head: replica.log,
-        is_unverified: matches!(replica.standing, Standing::Unverified | Standing::Empty),
+        is_unverified: matches!(
+            replica.recovery_state,
+            RecoveryState::Unverified | RecoveryState::Empty
+        ),
         is_current_boot: true,
     }
 }
@@ -58,7 +61,7 @@ impl ProtocolModel {
     }
 
     pub(super) fn may_vote(&self, replica: &ReplicaState) -> bool {
-        replica.standing != Standing::Empty || !self.has_rule(Rule::EmptyNeverVotes)
+        replica.recovery_state != RecoveryState::Empty || !self.has_rule(Rule::EmptyNeverVotes)
     }
 
     pub(super) fn is_vote_quorum(&self, votes: impl Iterator<Item = Vote>) -> bool {

@@ -1,6 +1,6 @@
 //! Schedules that lose a committed entry, fork the log or return a stale read in other protocols.
 
-use vsrlog_core::message::{Payload, Role, Standing};
+use vsrlog_core::message::{Payload, RecoveryState, Role};
 use vsrlog_core::types::View;
 use vsrlog_core::{ProtocolConfig, TraceEvent, WaitReason};
 use vsrlog_sim::{A, B, C, ClientLocation, Cluster, ClusterOptions, D, E, F, LinkState, Stage};
@@ -27,7 +27,7 @@ fn a01_backup_that_catches_up_keeps_its_acknowledged_entries() {
 
     cluster.erase_disk(A);
     cluster.erase_disk(B);
-    assert_eq!(cluster.list_holders(x), [C]);
+    assert_eq!(cluster.list_replicas_with_entry(x), [C]);
     cluster.partition_replicas(&[]);
     cluster.run_for_timeouts(1);
     cluster.remove_rule(entries);
@@ -123,7 +123,7 @@ fn a04_old_primary_that_applied_more_than_any_voter_applies_nothing_twice() {
     assert_eq!(cluster.get_role(A), (Role::Backup, View(2)));
     assert!(cluster.get_status(C).commit < cluster.get_status(A).commit);
     cluster.remove_rule(entries);
-    cluster.heal_cluster();
+    cluster.recover_cluster();
 
     cluster.assert_state(client, answer);
 }
@@ -156,33 +156,36 @@ fn a05_vote_that_its_sender_has_forgotten_does_not_count() {
 
     cluster.partition_replicas(&[&[C, D, E, F]]);
     cluster.wait_for_primary_after(View(1));
-    cluster.heal_cluster();
+    cluster.recover_cluster();
     cluster.assert_state(client, answer);
 }
 
 #[test]
-fn a06_cluster_waits_for_a_holder_when_the_third_copy_is_rolled_back_or_erased() {
-    for (standing, wait_reason) in [
-        (Standing::Unverified, WaitReason::VotesAfterRestart { vote_count: 4, required_count: 5 }),
-        (Standing::Empty, WaitReason::Votes { vote_count: 3, required_count: 4 }),
+fn a06_cluster_waits_for_a_source_when_the_third_copy_is_rolled_back_or_erased() {
+    for (recovery_state, wait_reason) in [
+        (
+            RecoveryState::Unverified,
+            WaitReason::VotesAfterRestart { vote_count: 4, required_count: 5 },
+        ),
+        (RecoveryState::Empty, WaitReason::Votes { vote_count: 3, required_count: 4 }),
     ] {
         let (mut cluster, client) = start_cluster();
         let old_image = cluster.copy_disk(C);
         let (answer, x) = cluster.commit_on(&[A, B, C], client);
         cluster.partition_replicas(&[&[C, D, E, F]]);
-        match standing {
-            Standing::Empty => cluster.erase_disk(C),
+        match recovery_state {
+            RecoveryState::Empty => cluster.erase_disk(C),
             _ => cluster.restore_disk(C, &old_image),
         }
         cluster.restart_replica(C);
         cluster.run_for_timeouts(50);
-        assert_eq!(cluster.list_holders(x), [A, B]);
-        assert_eq!(cluster.get_status(C).standing, standing);
+        assert_eq!(cluster.list_replicas_with_entry(x), [A, B]);
+        assert_eq!(cluster.get_status(C).standing, recovery_state);
         assert_eq!(cluster.get_status(D).wait_reason, Some(wait_reason));
         assert_eq!(cluster.count_started_views(), 1);
 
         cluster.crash_replica(A);
-        cluster.heal_links();
+        cluster.restore_links();
 
         cluster.assert_state(client, answer);
     }
@@ -206,7 +209,7 @@ fn a07_three_copies_of_an_entry_of_an_old_view_do_not_commit_it() {
     assert_eq!(cluster.elect_primary(A, &[B, D, E]), View(7));
     cluster.wait_until(|cluster| cluster.list_senders(acknowledgements) == [B, D, E]);
     cluster.run_for_timeouts(1);
-    assert_eq!(cluster.list_holders(x), [A, B, D, E]);
+    assert_eq!(cluster.list_replicas_with_entry(x), [A, B, D, E]);
     assert!(cluster.get_status(A).commit < x.op);
     assert_eq!(cluster.get_result(calls[0]), None);
 
@@ -216,7 +219,7 @@ fn a07_three_copies_of_an_entry_of_an_old_view_do_not_commit_it() {
     cluster.remove_rule(view_starts);
     cluster.elect_primary(C, &[B, D, E]);
 
-    let answer = cluster.wait_for_answer(calls[0]);
+    let answer = cluster.wait_for_reply(calls[0]);
     assert!(cluster.is_committed(rival) && answer.op > x.op);
     assert_eq!(answer.state.version, 2);
 }
@@ -237,8 +240,8 @@ fn a08_restarted_primary_never_assigns_an_unsynced_viewstamp_again() {
         let answer = cluster.commit_request(client);
 
         assert!(cluster.get_committed_entry(x.op).view > x.view);
-        cluster.heal_cluster();
-        assert_eq!(cluster.list_holders(x), []);
+        cluster.recover_cluster();
+        assert_eq!(cluster.list_replicas_with_entry(x), []);
         cluster.assert_state(client, answer);
     }
 }
@@ -248,7 +251,7 @@ fn a09_replaced_primary_answers_no_read_after_a_pause() {
     let (mut cluster, client) = start_cluster();
     let old_round = cluster.copy_packets(match_packets!(Payload::ConfirmViewOk(_)));
     let read = cluster.start_read(client, A);
-    let old_answer = cluster.wait_for_answer(read);
+    let old_answer = cluster.wait_for_reply(read);
     cluster.wait_until(|cluster| cluster.list_senders(old_round).len() == 5);
     cluster.remove_rule(old_round);
     cluster.pause_replica(A);
@@ -269,8 +272,8 @@ fn a09_replaced_primary_answers_no_read_after_a_pause() {
     assert_eq!(cluster.get_role(A), (Role::Primary, View(1)));
     assert_eq!(cluster.get_result(read), None);
 
-    cluster.heal_links();
-    assert_eq!(cluster.wait_for_answer(read).state, answer.state);
+    cluster.restore_links();
+    assert_eq!(cluster.wait_for_reply(read).state, answer.state);
 }
 
 #[test]
@@ -290,11 +293,11 @@ fn a10_write_that_completes_two_views_later_does_not_cover_its_replacement() {
     cluster.wait_until(|cluster| cluster.get_status(D).head.view == View(3));
 
     cluster.resume_stage(D, Stage::Write);
-    cluster.wait_until(|cluster| cluster.list_holders(x).contains(&D));
+    cluster.wait_until(|cluster| cluster.list_replicas_with_entry(x).contains(&D));
 
     assert_eq!(cluster.get_status(D).synced_op, synced_op);
-    cluster.heal_cluster();
-    assert_eq!(cluster.list_holders(x), []);
+    cluster.recover_cluster();
+    assert_eq!(cluster.list_replicas_with_entry(x), []);
 }
 
 #[test]
@@ -338,7 +341,7 @@ fn a11_single_replica_replies_only_after_its_sync() {
     cluster.resume_stage(A, Stage::Write);
     cluster.wait_until(|cluster| cluster.find_executed_op(call).is_some());
     cluster.crash_during_write(A);
-    let answer = cluster.wait_for_answer(call);
+    let answer = cluster.wait_for_reply(call);
     cluster.restart_replica(A);
 
     cluster.assert_state(client, answer);
@@ -372,10 +375,10 @@ fn a12_empty_replica_does_not_recover_from_a_view_that_has_not_started() {
     cluster.run_for_timeouts(50);
 
     assert_eq!(cluster.list_senders(answers), [D, E, F]);
-    assert_eq!(cluster.list_holders(x), [A, B]);
-    assert_eq!(cluster.get_status(C).standing, Standing::Empty);
+    assert_eq!(cluster.list_replicas_with_entry(x), [A, B]);
+    assert_eq!(cluster.get_status(C).standing, RecoveryState::Empty);
     assert_eq!(cluster.count_started_views(), 1);
-    cluster.heal_cluster();
+    cluster.recover_cluster();
     cluster.assert_state(client, answer);
 }
 
@@ -389,7 +392,7 @@ fn a13_delayed_start_view_does_not_verify_a_rolled_back_voter() {
     }));
     cluster.elect_primary(B, &[C, D, E]);
     cluster.wait_for_packet(start);
-    cluster.heal_cluster();
+    cluster.recover_cluster();
     cluster.remove_rule(delayed);
     let (answer, x) = cluster.commit_on(&[A, B, C], client);
 
@@ -403,9 +406,9 @@ fn a13_delayed_start_view_does_not_verify_a_rolled_back_voter() {
 
     assert_eq!(cluster.get_role(C), (Role::Backup, View(4)));
     assert_eq!(cluster.get_status(C).head.get_viewstamp(), (View(4), x.op - 1));
-    assert_eq!(cluster.get_status(C).standing, Standing::Unverified);
+    assert_eq!(cluster.get_status(C).standing, RecoveryState::Unverified);
     assert_eq!(cluster.count_started_views(), 2);
-    cluster.heal_cluster();
+    cluster.recover_cluster();
     cluster.assert_state(client, answer);
 }
 
@@ -413,7 +416,7 @@ fn a13_delayed_start_view_does_not_verify_a_rolled_back_voter() {
 fn a14_delayed_votes_do_not_start_a_view_twice_after_three_rollbacks() {
     let (mut cluster, client) = start_cluster();
     cluster.elect_primary(C, &[D, E, F]);
-    cluster.heal_cluster();
+    cluster.recover_cluster();
     let old_images = [B, C, A].map(|replica| (replica, cluster.copy_disk(replica)));
     let votes = cluster.hold_packets(match_packets!(Payload::DoViewChange(..)));
     let confirmations = cluster.copy_packets(match_packets!(Payload::ConfirmVoteOk(_)));
@@ -421,7 +424,7 @@ fn a14_delayed_votes_do_not_start_a_view_twice_after_three_rollbacks() {
     cluster.wait_until(|cluster| cluster.list_senders(votes) == [B, C, D, E, F]);
     cluster.remove_rule(votes);
     cluster.wait_for_primary_after(View(2));
-    cluster.heal_cluster();
+    cluster.recover_cluster();
     cluster.remove_rule(confirmations);
     let answer = cluster.commit_request(client);
 
@@ -477,7 +480,7 @@ fn a15_read_at_a_new_primary_sees_the_last_reply_of_the_old_one() {
     assert_eq!(cluster.get_status(C).commit, x.op - 1);
     cluster.remove_rule(entries);
 
-    assert_eq!(reads.map(|read| cluster.wait_for_answer(read).state), [answer.state; 2]);
+    assert_eq!(reads.map(|read| cluster.wait_for_reply(read).state), [answer.state; 2]);
 }
 
 /// Backups count the acknowledgements of a large request and reply to it themselves.
@@ -499,7 +502,7 @@ fn a15_read_at_the_primary_sees_the_reply_of_a_backup() {
     assert!(cluster.get_status(A).commit < answer.op);
     cluster.remove_rule(acknowledgements);
 
-    assert_eq!(cluster.wait_for_answer(read).state, answer.state);
+    assert_eq!(cluster.wait_for_reply(read).state, answer.state);
 }
 
 #[test]
@@ -515,7 +518,7 @@ fn a16_entry_received_beyond_a_gap_counts_neither_as_a_copy_nor_in_a_vote() {
     let call = cluster.submit_request(client);
     let x = find_entries(&cluster.wait_for_packet(live_log)).expect("a Prepare").get_head();
     cluster.run_for_timeouts(2);
-    assert_eq!((x.op, cluster.list_holders(x)), (gap.op + 1, vec![A, B]));
+    assert_eq!((x.op, cluster.list_replicas_with_entry(x)), (gap.op + 1, vec![A, B]));
     assert_eq!(cluster.get_result(call), None);
 
     let votes = cluster.copy_packets(match_packets!(Payload::DoViewChange(..), |p| p.source == F));
@@ -526,6 +529,6 @@ fn a16_entry_received_beyond_a_gap_counts_neither_as_a_copy_nor_in_a_vote() {
     cluster.remove_rule(ranges);
 
     assert_eq!(vote.head.op, gap.op - 1);
-    assert_eq!(cluster.wait_for_answer(call).state.version, 3);
+    assert_eq!(cluster.wait_for_reply(call).state.version, 3);
     assert!(cluster.is_committed(gap) && !cluster.is_committed(x));
 }

@@ -87,7 +87,7 @@ fn restart_with_moved_archive(cluster: &mut Cluster) {
     cluster.move_archive("moved");
     let delay = Duration::from_secs(60);
     cluster.set_archive_faults(ArchiveFaults { delay, ..Default::default() });
-    // The second boot reads the holdings that the first has saved.
+    // The second boot reads the inventory that the first has saved.
     for _ in 0..2 {
         VOTERS.into_iter().for_each(|voter| cluster.restart_trusted(voter));
         cluster.run_for_timeouts(32);
@@ -109,7 +109,10 @@ fn disks_are_replaced_while_a_moved_archive_is_verified() {
     }
 
     cluster.set_archive_faults(ArchiveFaults::default());
-    assert!(cluster.run_until(TIMEOUT, |it| get_history(it, A).copy_count == 3), "{cluster}");
+    assert!(
+        cluster.run_until(TIMEOUT, |cluster| get_history(cluster, A).copy_count == 3),
+        "{cluster}"
+    );
     assert_history_is_readable(&mut cluster, A);
 }
 
@@ -135,13 +138,13 @@ fn former_primary_reports_no_archive_error_after_the_outage() {
     let (mut cluster, client) = start_with_history(options);
     set_error_probability(&mut cluster, 1.0);
     commit_checkpoints(&mut cluster, client, &VOTERS, 2);
-    cluster.wait_until(|it| get_history(it, A).archive_error.is_some());
+    cluster.wait_until(|cluster| get_history(cluster, A).archive_error.is_some());
     cluster.commit_membership(&[B, C], &[A]);
     cluster.wait_for_convergence();
 
     set_error_probability(&mut cluster, 0.0);
 
-    cluster.wait_until(|it| get_history(it, A).archive_error.is_none());
+    cluster.wait_until(|cluster| get_history(cluster, A).archive_error.is_none());
 }
 
 #[test]
@@ -152,7 +155,7 @@ fn member_is_not_removed_with_the_retained_file_of_an_incomplete_object() {
     commit_checkpoints(&mut cluster, client, &[A], 30);
     cluster.get_disk(A).set_unreadable_prefix(Some(SECOND_SEGMENT_FILE));
     set_error_probability(&mut cluster, 0.0);
-    cluster.wait_until(|it| it.list_segment_files(A)[1] > 20);
+    cluster.wait_until(|cluster| cluster.list_segment_files(A)[1] > 20);
     cluster.commit_membership(&[A], &[B]);
     cluster.wait_for_convergence();
     cluster.commit_membership(&[B], &[A]);
@@ -177,12 +180,14 @@ fn unreadable_object_is_replaced_only_with_a_complete_copy() {
 
     commit_checkpoints(&mut cluster, client, &VOTERS, 15);
 
-    cluster.wait_until(|it| VOTERS.iter().all(|&id| it.list_segment_files(id)[0] > local.number));
-    cluster.wait_until(|it| get_history(it, A).damaged_object_count == 1);
+    cluster.wait_until(|cluster| {
+        VOTERS.iter().all(|&id| cluster.list_segment_files(id)[0] > local.number)
+    });
+    cluster.wait_until(|cluster| get_history(cluster, A).damaged_object_count == 1);
     cluster.run_for_timeouts(128);
     assert!(VOTERS.iter().all(|&voter| get_history(&cluster, voter).lost_segment_count == 0));
 
     cluster.set_unreadable_objects(&[]);
-    cluster.wait_until(|it| get_history(it, A).damaged_object_count == 0);
+    cluster.wait_until(|cluster| get_history(cluster, A).damaged_object_count == 0);
     assert_history_is_readable(&mut cluster, A);
 }

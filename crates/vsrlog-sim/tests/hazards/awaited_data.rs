@@ -52,7 +52,7 @@ fn request_waits_for_the_only_intact_copy_and_delays_no_other_session() {
 
     let call = submit_checked_request(&mut cluster, client);
     let next_call = cluster.submit_request(client);
-    while !cluster.run_until(Duration::from_secs(1), |it| it.get_result(call).is_some()) {
+    while !cluster.run_until(Duration::from_secs(1), |cluster| cluster.get_result(call).is_some()) {
         cluster.commit_request(other_client);
     }
 
@@ -61,7 +61,7 @@ fn request_waits_for_the_only_intact_copy_and_delays_no_other_session() {
     assert_eq!(last_rejection, Some(RejectionReason::DataUnavailable));
     assert_eq!(cluster.find_executed_op(next_call), None);
     cluster.restart_replica(C);
-    let next_op = cluster.wait_for_answer(next_call).op;
+    let next_op = cluster.wait_for_reply(next_call).op;
     assert!(cluster.find_executed_op(call).is_some_and(|op| op < next_op));
     assert_eq!(cluster.count_started_views(), 1);
 }
@@ -77,7 +77,7 @@ fn only_other_sessions_overtake_a_request_during_its_read() {
     let other_op = cluster.commit_request(other_client).op;
 
     cluster.resume_stage(A, Stage::Apply);
-    let [first_op, second_op] = calls.map(|call| cluster.wait_for_answer(call).op);
+    let [first_op, second_op] = calls.map(|call| cluster.wait_for_reply(call).op);
     assert!([other_op, first_op, second_op].is_sorted());
     assert_eq!((cluster.get_status(B).view, cluster.list_senders(rejections)), (View(1), vec![]));
 }
@@ -98,9 +98,9 @@ fn only_its_session_waits_for_the_prefetch_of_a_request() {
     assert_eq!(cluster.list_senders(results), [B, C]);
     assert_eq!(cluster.get_matched_packets(results).len(), 4);
     cluster.resume_stage(A, Stage::Read);
-    let [first_op, second_op] = calls.map(|call| cluster.wait_for_answer(call).op);
+    let [first_op, second_op] = calls.map(|call| cluster.wait_for_reply(call).op);
     assert!([other_op, first_op, second_op].is_sorted());
-    cluster.wait_for_answer(other_call);
+    cluster.wait_for_reply(other_call);
     assert_eq!(cluster.count_started_views(), 1);
 }
 
@@ -115,7 +115,7 @@ fn request_waits_for_the_prefetch_of_a_backup_only_until_a_timeout() {
     cluster.run_for(Duration::from_millis(15));
 
     assert_eq!((cluster.list_senders(results), cluster.get_status(A).commit), (vec![B], head_op));
-    cluster.wait_for_answer(call);
+    cluster.wait_for_reply(call);
     assert_eq!(cluster.count_started_views(), 1);
 }
 
@@ -126,7 +126,7 @@ fn request_is_ordered_although_every_prefetch_hangs() {
 
     let call = submit_checked_request(&mut cluster, client);
 
-    cluster.wait_for_answer(call);
+    cluster.wait_for_reply(call);
     assert_eq!(cluster.count_started_views(), 1);
 }
 
@@ -137,7 +137,7 @@ fn primary_hands_over_if_its_read_for_the_only_request_hangs() {
     cluster.stall_stage(A, Stage::Apply);
 
     let call = submit_checked_request(&mut cluster, client);
-    cluster.wait_for_answer(call);
+    cluster.wait_for_reply(call);
 
     assert_eq!(cluster.count_started_views(), 2);
     assert_eq!(cluster.get_status(B).view_reason, ViewChangeReason::ReplicationStalled);
@@ -155,7 +155,8 @@ fn handovers_end_if_the_read_for_one_request_is_slow_on_every_primary() {
     while cluster.get_time() < read_end {
         assert!(cluster.get_result(call).is_none(), "no primary has finished the read\n{cluster}");
         cluster.submit_request(other_client);
-        let has_successor = |it: &Cluster| it.find_primary().is_some_and(|id| id != reader);
+        let has_successor =
+            |cluster: &Cluster| cluster.find_primary().is_some_and(|id| id != reader);
         if cluster.run_until(Duration::from_millis(200), has_successor) {
             cluster.resume_stage(reader, Stage::Apply);
             (reader, read_end) =
@@ -165,7 +166,7 @@ fn handovers_end_if_the_read_for_one_request_is_slow_on_every_primary() {
     }
     cluster.resume_stage(reader, Stage::Apply);
 
-    cluster.wait_for_answer(call);
+    cluster.wait_for_reply(call);
     assert_eq!(cluster.count_started_views(), 3);
 }
 
@@ -173,19 +174,19 @@ fn handovers_end_if_the_read_for_one_request_is_slow_on_every_primary() {
 fn primary_that_is_copying_the_history_hands_over_only_if_a_request_needs_it() {
     let (mut cluster, [client, other_client]) = start_with_two_clients();
     cluster.drop_packets(
-        |packet| matches!(&packet.message.payload, Payload::Chunk(it, _) if it.id.is_piece()),
+        |packet| matches!(&packet.message.payload, Payload::Chunk(chunk, _) if chunk.id.is_block_range()),
     );
     replace_replica(&mut cluster, C);
     cluster.run_for_timeouts(16);
     cluster.set_link(client, A, LinkState::Up);
     let read = cluster.start_read(client, A);
-    cluster.wait_for_answer(read);
+    cluster.wait_for_reply(read);
     hand_over_to(&mut cluster, client, C);
     cluster.run_for_timeouts(128);
     assert_eq!(cluster.find_primary(), Some(C));
 
     let call = submit_checked_request(&mut cluster, other_client);
-    cluster.wait_for_answer(call);
+    cluster.wait_for_reply(call);
 
     assert_ne!(cluster.find_primary(), Some(C));
 }
@@ -203,7 +204,7 @@ fn reads_of_a_second_cause_no_handover() {
             cluster.commit_request(other_client);
         }
         cluster.resume_stage(A, Stage::Apply);
-        cluster.wait_for_answer(call);
+        cluster.wait_for_reply(call);
     }
 
     assert_eq!(cluster.count_started_views(), 1);
@@ -220,10 +221,11 @@ fn lag_from_before_a_read_causes_a_handover_however_many_preceded_it() {
         cluster.run_for_timeouts(1);
         let call = submit_checked_request(&mut cluster, client);
 
-        let has_successor = |it: &Cluster| it.find_primary().is_some_and(|id| id != primary);
+        let has_successor =
+            |cluster: &Cluster| cluster.find_primary().is_some_and(|id| id != primary);
         assert!(cluster.run_until(Duration::from_secs(1), has_successor), "stall {stall_index}");
 
         cluster.resume_stage(primary, Stage::Apply);
-        cluster.wait_for_answer(call);
+        cluster.wait_for_reply(call);
     }
 }

@@ -183,8 +183,8 @@ fn backlog_is_answered_while_the_new_primary_applies_it() {
     cluster.slow_stage(C, Stage::Apply, 100);
 
     cluster.elect_primary(C, &[D, E, F]);
-    cluster.wait_for_answer(calls[0]);
+    cluster.wait_for_reply(calls[0]);
 
     assert!(cluster.get_status(C).applied_op < last_entry.op - 50, "{cluster}");
-    assert!(calls.into_iter().map(|call| cluster.wait_for_answer(call).state.version).eq(2..=101));
+    assert!(calls.into_iter().map(|call| cluster.wait_for_reply(call).state.version).eq(2..=101));
 }

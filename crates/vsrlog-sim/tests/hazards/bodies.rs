@@ -34,7 +34,8 @@ impl Fixture {
         fixture.commit_large_request();
         fixture.cluster.remove_rule(forwarded);
         let entry_point = fixture.cluster.get_matched_packets(forwarded)[0].message.sender;
-        let others = ALL.into_iter().filter(|&it| it != A && it != entry_point).collect();
+        let others =
+            ALL.into_iter().filter(|&replica| replica != A && replica != entry_point).collect();
         Self { entry_point, others, ..fixture }
     }
 
@@ -46,12 +47,12 @@ impl Fixture {
 
     fn commit_large_request(&mut self) {
         let call = self.submit_large_request();
-        self.cluster.wait_for_answer(call);
+        self.cluster.wait_for_reply(call);
         self.cluster.wait_for_convergence();
     }
 
-    /// Holds the lane from the entry point to `receivers`, as a long queue would.
-    fn hold_lane(&mut self, receivers: &[ReplicaId]) -> RuleId {
+    /// Holds the bodies from the entry point to `receivers`, as a long queue would.
+    fn hold_bodies(&mut self, receivers: &[ReplicaId]) -> RuleId {
         let receivers = receivers.to_vec();
         self.cluster.hold_packets(match_packets!(
             Payload::ForwardedRequest(..) | Payload::BodyFence(_),
@@ -61,11 +62,11 @@ impl Fixture {
 
     /// Submits a large request whose body only the primary receives, until that has sent its header.
     fn prepare_without_bodies(&mut self) -> (CallId, RuleId) {
-        let lane = self.hold_lane(&self.others.clone());
+        let rule = self.hold_bodies(&self.others.clone());
         let headers = self.cluster.copy_packets(match_packets!(Payload::PrepareHeader(..)));
         let call = self.submit_large_request();
         self.cluster.wait_for_packet(headers);
-        (call, lane)
+        (call, rule)
     }
 
     /// Returns a rule that copies the `Prepare` messages with a large body.
@@ -77,8 +78,8 @@ impl Fixture {
     }
 
     fn assert_executed_once(&mut self, call: CallId) {
-        let version = self.cluster.wait_for_answer(call).state.version;
-        self.cluster.heal_cluster();
+        let version = self.cluster.wait_for_reply(call).state.version;
+        self.cluster.recover_cluster();
         assert_eq!(self.cluster.count_committed_entries(EntryKind::Request) as u64, version);
     }
 }
@@ -101,14 +102,14 @@ fn queued_body_is_not_fetched_and_later_entries_wait_behind_it() {
     let other_client = fixture.cluster.add_client();
     fixture.cluster.commit_request(other_client);
     let prepares = fixture.copy_large_prepares();
-    let (call, lane) = fixture.prepare_without_bodies();
+    let (call, rule) = fixture.prepare_without_bodies();
     let later_call = fixture.cluster.submit_request(other_client);
 
     fixture.cluster.run_for_timeouts(2);
     assert!(fixture.cluster.get_result(later_call).is_none());
-    fixture.cluster.remove_rule(lane);
+    fixture.cluster.remove_rule(rule);
 
-    fixture.cluster.wait_for_answer(call);
+    fixture.cluster.wait_for_reply(call);
     fixture.assert_executed_once(later_call);
     assert_eq!(fixture.cluster.list_senders(prepares), []);
 }
@@ -122,7 +123,7 @@ fn lost_body_is_fetched_as_soon_as_a_fence_shows_the_loss() {
     let start = fixture.cluster.get_time();
 
     let call = fixture.submit_large_request();
-    fixture.cluster.wait_for_answer(call);
+    fixture.cluster.wait_for_reply(call);
 
     assert!(fixture.cluster.get_time() - start < fixture.cluster.get_suspicion_timeout());
     assert_eq!(fixture.cluster.get_matched_packets(bodies).len(), 4);
@@ -168,19 +169,19 @@ fn request_executes_once_when_the_view_changes_between_its_body_and_its_header()
 fn backup_takes_bodies_from_the_primary_while_the_link_from_their_entry_point_is_slow() {
     let mut fixture = Fixture::start();
     let backup = fixture.others[0];
-    let lane = fixture.hold_lane(&[backup]);
+    let rule = fixture.hold_bodies(&[backup]);
     fixture.commit_large_request();
     fixture.cluster.run_for_timeouts(1);
     assert_eq!(fixture.cluster.count_event(TraceEvent::RefusedSlowEntryPoint), 1);
     let prepares = fixture.copy_large_prepares();
 
     fixture.commit_large_request();
-    fixture.cluster.remove_rule(lane);
+    fixture.cluster.remove_rule(rule);
     fixture.cluster.run_for_timeouts(1);
     fixture.commit_large_request();
 
     let packets = fixture.cluster.get_matched_packets(prepares);
-    let hops: Vec<_> = packets.iter().map(|it| (it.source, it.destination)).collect();
+    let hops: Vec<_> = packets.iter().map(|packet| (packet.source, packet.destination)).collect();
     assert_eq!(hops, [(A.into(), backup.into())]);
 }
 
@@ -251,7 +252,9 @@ fn acknowledged_headers_do_not_let_the_primary_queue_a_burst_of_its_own_clients(
     let mut cluster = Cluster::start(options);
     let [backup_client, primary_client] =
         [C, A].map(|replica| cluster.add_client_at(ClientLocation::At(replica)));
-    [backup_client, primary_client].into_iter().for_each(|it| _ = cluster.commit_requests(it, 2));
+    [backup_client, primary_client]
+        .into_iter()
+        .for_each(|client_id| _ = cluster.commit_requests(client_id, 2));
     for backup in [B, C] {
         cluster.set_bandwidth(Bottleneck::Link(A.into(), backup.into()), Some(BYTES_PER_S));
     }
@@ -260,7 +263,7 @@ fn acknowledged_headers_do_not_let_the_primary_queue_a_burst_of_its_own_clients(
         cluster.submit_request_with(client, options)
     };
     let call = submit_request(&mut cluster, backup_client);
-    cluster.wait_for_answer(call);
+    cluster.wait_for_reply(call);
     assert!(cluster.get_coverage().count_event(TraceEvent::JoinedBody) > 0);
 
     let calls: Vec<_> = (0..16).map(|_| submit_request(&mut cluster, primary_client)).collect();

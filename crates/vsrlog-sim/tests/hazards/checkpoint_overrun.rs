@@ -68,7 +68,7 @@ fn entries_in_the_pipeline_count_towards_the_interval() {
     ALL.into_iter().for_each(|replica| cluster.slow_stage(replica, Stage::Write, 20));
 
     let calls: Vec<_> = (0..1_000).map(|_| cluster.submit_request(client)).collect();
-    calls.into_iter().for_each(|call| _ = cluster.wait_for_answer(call));
+    calls.into_iter().for_each(|call| _ = cluster.wait_for_reply(call));
 
     assert!(count_longest_interval(&cluster) <= INTERVAL_ENTRY_COUNT + OVERRUN_ENTRY_COUNT / 2);
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use vsrlog_core::checkpoint::ChunkId;
 use vsrlog_core::entry::{Entry, EntryKind};
-use vsrlog_core::message::{Lane, Payload, Role, Standing};
+use vsrlog_core::message::{Payload, RecoveryState, Role, TrafficClass};
 use vsrlog_core::types::{ReplicaId, View};
 use vsrlog_core::{ProtocolConfig, TraceEvent};
 use vsrlog_sim::{A, B, C, ClientId, Cluster, ClusterOptions, D, E, F, Packet, RuleId, Stage};
@@ -72,7 +72,7 @@ fn a16_replica_in_state_transfer_acknowledges_nothing_and_votes_with_its_live_lo
         let (mut cluster, client) = start_with_checkpoints(|_| {});
         trim_logs_beyond(&mut cluster, client, &[F]);
         cluster.stall_stage(F, Stage::Chunk);
-        cluster.heal_links();
+        cluster.restore_links();
         // F resets its log when its peers apply an entry that commits after the pin.
         cluster.wait_until(|cluster| cluster.get_status(F).transfer.is_some());
         cluster.commit_request(client);
@@ -83,8 +83,8 @@ fn a16_replica_in_state_transfer_acknowledges_nothing_and_votes_with_its_live_lo
         let call = cluster.submit_request(client);
         cluster.run_for_timeouts(2);
         let x = cluster.get_status(A).head;
-        assert_eq!(cluster.list_holders(x), [A, B, F]);
-        assert_eq!(cluster.get_status(F).standing, Standing::Verified);
+        assert_eq!(cluster.list_replicas_with_entry(x), [A, B, F]);
+        assert_eq!(cluster.get_status(F).standing, RecoveryState::Verified);
         assert!(cluster.get_commit() < x.op && cluster.get_result(call).is_none());
 
         [A, B].into_iter().for_each(|replica| cluster.crash_replica(replica));
@@ -96,7 +96,7 @@ fn a16_replica_in_state_transfer_acknowledges_nothing_and_votes_with_its_live_lo
         assert!(cluster.get_status(F).transfer.is_some());
 
         cluster.resume_stage(F, Stage::Chunk);
-        assert_eq!(cluster.wait_for_answer(call).op, x.op);
+        assert_eq!(cluster.wait_for_reply(call).op, x.op);
         assert_recovery(&mut cluster, client);
     }
 }
@@ -119,7 +119,7 @@ fn c01_primary_restored_from_a_checkpoint_repeats_a_lost_reply() {
         let old_count = cluster.get_status(C).checkpoint_count;
         if is_transferred {
             trim_logs_beyond(&mut cluster, other_client, &[C]);
-            cluster.heal_links();
+            cluster.restore_links();
         } else {
             cluster.commit_checkpoint(other_client, &ALL);
             cluster.restart_replica(C);
@@ -134,7 +134,7 @@ fn c01_primary_restored_from_a_checkpoint_repeats_a_lost_reply() {
         cluster.crash_replica(A);
         cluster.elect_primary(C, &[B, D, E, F]);
 
-        assert_eq!(cluster.wait_for_answer(call).op, op);
+        assert_eq!(cluster.wait_for_reply(call).op, op);
         assert_eq!(cluster.wait_for_packet(repeated).message.payload, original);
     }
 }
@@ -197,7 +197,7 @@ fn interrupt_every_disk_operation(
         cluster.restart_replica(D);
 
         let status = cluster.get_status(D);
-        assert_eq!((status.standing, status.damaged_op_count), (Standing::Unverified, 0));
+        assert_eq!((status.standing, status.damaged_op_count), (RecoveryState::Unverified, 0));
         assert_eq!(cluster.list_damaged_chunks(D), []);
         inspect(&cluster);
         assert_recovery(&mut cluster, client);
@@ -230,7 +230,7 @@ fn s07_power_loss_at_every_disk_operation_of_a_state_transfer_is_survived() {
 
     let cluster = interrupt_every_disk_operation(
         |cluster, client| trim_logs_beyond(cluster, client, &[D]),
-        |cluster, _| cluster.heal_links(),
+        |cluster, _| cluster.restore_links(),
         |cluster| {
             let (status, op) = (cluster.get_status(D), cluster.get_checkpoint_op());
             phases.insert((status.trimmed_op == op, status.checkpoint.head.op == op));
@@ -248,7 +248,7 @@ fn p08_one_transfer_suffices_while_the_peers_trim_their_logs_many_times() {
     trim_logs_beyond(&mut cluster, client, &[F]);
     cluster.slow_stage(F, Stage::Chunk, 100);
     let requests = copy_chunk_requests(&mut cluster, F);
-    cluster.heal_links();
+    cluster.restore_links();
     let old_count = cluster.get_status(E).checkpoint_count;
     let mut obsolete_chunks = BTreeSet::new();
 
@@ -274,7 +274,7 @@ fn p09_three_replicas_complete_their_transfers_at_once() {
     let lagging = [D, E, F];
     trim_logs_beyond(&mut cluster, client, &lagging);
     lagging.into_iter().for_each(|replica| cluster.slow_stage(replica, Stage::Chunk, 20));
-    cluster.heal_links();
+    cluster.restore_links();
     cluster
         .wait_until(|cluster| lagging.iter().all(|&id| cluster.get_status(id).transfer.is_some()));
 
@@ -290,7 +290,7 @@ fn p09_fetched_chunks_are_kept_when_the_source_crashes() {
     let (mut cluster, client) = start_with_checkpoints(limit_window);
     trim_logs_beyond(&mut cluster, client, &[F]);
     let early_requests = copy_chunk_requests(&mut cluster, F);
-    cluster.heal_links();
+    cluster.restore_links();
     cluster.wait_until(|cluster| cluster.get_matched_packets(early_requests).len() == 4);
     assert!(cluster.get_matched_packets(early_requests)[3].destination == E);
     let mut fetched = list_requested_chunks(&cluster, early_requests);
@@ -331,7 +331,7 @@ fn p10_state_transfer_spares_the_primary_and_stays_within_its_window() {
     let (mut cluster, client) =
         start_with_checkpoints(|protocol| protocol.transfer_window_bytes = WINDOW_BYTES as usize);
     trim_logs_beyond(&mut cluster, client, &[F]);
-    cluster.heal_links();
+    cluster.restore_links();
     cluster.wait_until(|cluster| cluster.get_status(F).transfer.is_some_and(|t| t.total_bytes > 0));
     let missing_bytes = cluster.get_status(F).transfer.expect("it has begun").remaining_bytes;
     let requests = copy_chunk_requests(&mut cluster, F);
@@ -349,7 +349,8 @@ fn p10_state_transfer_spares_the_primary_and_stays_within_its_window() {
     cluster.resume_stage(F, Stage::Chunk);
     assert_recovery(&mut cluster, client);
     assert_eq!(cluster.get_role(A), (Role::Primary, View(1)));
-    let is_background = |p: &Packet| p.source != A && p.message.payload.get_lane() == Lane::Bulk;
+    let is_background =
+        |p: &Packet| p.source != A && p.message.payload.get_traffic_class() == TrafficClass::Bulk;
     assert!(cluster.get_matched_packets(chunks).iter().all(is_background));
 }
 
@@ -363,12 +364,13 @@ fn p10_log_repair_spares_the_primary_and_stays_within_its_window() {
     });
     cluster.isolate_replicas(&[F]);
     run_load(&mut cluster, client, Duration::from_millis(500));
-    let ranges = cluster.copy_packets(|packet| packet.message.payload.get_lane() == Lane::Bulk);
+    let ranges = cluster
+        .copy_packets(|packet| packet.message.payload.get_traffic_class() == TrafficClass::Bulk);
     cluster.stall_stage(F, Stage::Write);
     // F meets the backups first, so that it has a choice of sources.
     cluster.partition_replicas(&[&[A, B, C, D, E], &[B, C, D, E, F]]);
     cluster.wait_for_packet(ranges);
-    cluster.heal_links();
+    cluster.restore_links();
 
     let max_latency = run_load(&mut cluster, client, Duration::from_millis(200));
 
@@ -393,7 +395,7 @@ fn entries_committed_before_the_pin_do_not_cause_a_reset() {
     cluster.partition_replicas(&[&[A, B, C, D], &[E, F]]);
     cluster.wait_until(|cluster| cluster.get_status(F).transfer.is_some());
 
-    cluster.heal_links();
+    cluster.restore_links();
     cluster.run_for_timeouts(2);
 
     assert_eq!(cluster.count_event(TraceEvent::ResetLog), 0);
@@ -439,7 +441,7 @@ fn unmatched_entries_before_the_view_history_are_matched_by_their_successor() {
     cluster.connect_star(A, &[B, C]);
     cluster.wait_until(|cluster| cluster.get_status(C).transfer.is_some());
 
-    cluster.heal_links();
+    cluster.restore_links();
     cluster.run_for_timeouts(8);
 
     assert_eq!(cluster.get_status(C).commit, cluster.get_commit(), "{cluster}");

@@ -15,7 +15,7 @@ fn submit_large_request(cluster: &mut Cluster, client: ClientId) -> CallId {
 
 fn commit_large_request(cluster: &mut Cluster, client: ClientId) {
     let call = submit_large_request(cluster, client);
-    cluster.wait_for_answer(call);
+    cluster.wait_for_reply(call);
 }
 
 /// Returns a cluster whose primary is A, and a client near `replica` that has sent a large request.
@@ -63,7 +63,7 @@ fn lost_copies_are_replaced_in_order_and_pause_further_ones() {
     let calls = [(); 2].map(|()| submit_large_request(&mut cluster, client));
     let small_call = cluster.submit_request(client);
     for call in calls.into_iter().chain([small_call]) {
-        cluster.wait_for_answer(call);
+        cluster.wait_for_reply(call);
     }
 
     assert!(cluster.get_time() - start_time < cluster.get_suspicion_timeout());
@@ -91,8 +91,8 @@ fn request_commits_once_if_its_copy_and_the_replacement_are_lost() {
     cluster.wait_for_packet(bodies);
     cluster.remove_rule(bodies);
 
-    cluster.wait_for_answer(call);
-    cluster.heal_cluster();
+    cluster.wait_for_reply(call);
+    cluster.recover_cluster();
     assert_eq!(cluster.count_committed_entries(EntryKind::Request), request_count + 1);
 }
 
@@ -108,7 +108,7 @@ fn copy_executes_nothing_until_the_entry_point_forwards_the_request() {
 
     assert_eq!(cluster.find_executed_op(call), None);
     cluster.remove_rule(requests);
-    cluster.wait_for_answer(call);
+    cluster.wait_for_reply(call);
 }
 
 #[test]
@@ -131,7 +131,7 @@ fn copy_with_another_body_or_from_another_identity_is_not_joined() {
         }
         cluster.inject_packets([packet]);
 
-        cluster.wait_for_answer(call);
+        cluster.wait_for_reply(call);
         assert_eq!(cluster.count_event(TraceEvent::JoinedClientCopy), joined_count);
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use vsrlog_core::client::{CallError, Execution};
 use vsrlog_core::entry::EntryKind;
 use vsrlog_core::message::{
-    CloseSession, EntryPoints, Payload, RejectionReason, Request, Role, ViewNotice,
+    CloseSession, EntryPoints, Payload, RejectionReason, Request, Role, ViewNotification,
 };
 use vsrlog_core::types::{Instant, ReplicaSet, RequestNumber, SessionId, View};
 use vsrlog_core::{ProtocolConfig, TraceEvent};
@@ -40,7 +40,7 @@ fn c01_new_primary_repeats_a_lost_reply() {
     let original = cluster.wait_for_packet(lost).message.payload;
 
     cluster.crash_replica(A);
-    let answer = cluster.wait_for_answer(call);
+    let answer = cluster.wait_for_reply(call);
 
     assert_eq!(cluster.wait_for_packet(repeated).message.payload, original);
     assert_eq!(cluster.count_committed_entries(EntryKind::Request), 2);
@@ -64,7 +64,7 @@ fn c02_dropped_tail_of_a_pipeline_is_resent_in_order() {
     cluster.wait_for_packet(lost);
 
     let calls = kept_calls.into_iter().chain(dropped_calls);
-    let answers: Vec<_> = calls.map(|call| cluster.wait_for_answer(call)).collect();
+    let answers: Vec<_> = calls.map(|call| cluster.wait_for_reply(call)).collect();
     assert!(cluster.is_committed(kept) && !cluster.is_committed(dropped));
     assert!(answers.iter().map(|answer| answer.state.version).eq(2..=7));
     assert_eq!((answers[2].op, answers[3].op), (kept.op, kept.op + 2));
@@ -83,7 +83,7 @@ fn c03_registration_at_the_end_of_a_view_yields_one_session() {
 
         cluster.elect_primary(C, &voters);
 
-        assert_eq!(cluster.wait_for_answer(calls[0]).state.version, 1);
+        assert_eq!(cluster.wait_for_reply(calls[0]).state.version, 1);
         assert!(!cluster.get_matched_packets(retries).is_empty());
         assert_eq!(cluster.is_committed(registration), is_kept);
         let session = cluster.get_client(client).get_session();
@@ -113,7 +113,7 @@ fn c04_session_that_expires_with_requests_in_flight_reports_unknown_outcomes() {
     let lost = cluster.submit_request(client);
     wait_for_expiry(&mut cluster);
 
-    cluster.heal_links();
+    cluster.restore_links();
 
     for call in [executed, lost] {
         let error = cluster.wait_for_result(call).expect_err("the session has expired");
@@ -142,7 +142,7 @@ fn c04_request_is_not_rejected_for_an_expiry_that_a_view_change_drops() {
     cluster.wait_for_primary_after(View(1));
     cluster.remove_rule(entries);
 
-    assert_eq!(cluster.wait_for_answer(call).state.version, 2);
+    assert_eq!(cluster.wait_for_reply(call).state.version, 2);
     assert_eq!(cluster.get_client(client).get_session(), session);
 }
 
@@ -161,7 +161,7 @@ fn c05_higher_view_of_an_isolated_replica_does_not_divert_the_client() {
 
     // A replica announces only views that have started. The client does not depend on that.
     let entry_points = EntryPoints { replicas: ReplicaSet::from_iter([C]), version: 1 };
-    let notice = ViewNotice {
+    let notification = ViewNotification {
         echo: Instant(0),
         entry_points,
         primary: C,
@@ -169,7 +169,7 @@ fn c05_higher_view_of_an_isolated_replica_does_not_divert_the_client() {
         reserved: [0; 2],
         session_timeout_ms: 0,
     };
-    packet.message.payload = Payload::ViewNotice(notice);
+    packet.message.payload = Payload::ViewNotification(notification);
     cluster.inject_packets([packet]);
     cluster.wait_until(|cluster| cluster.get_client(client).get_entry_point() == C);
 
@@ -191,7 +191,7 @@ fn c06_cancelled_calls_do_not_block_their_session() {
     }
     cluster.remove_rule(requests);
 
-    assert_eq!([second, last].map(|call| cluster.wait_for_answer(call).state.version), [3, 4]);
+    assert_eq!([second, last].map(|call| cluster.wait_for_reply(call).state.version), [3, 4]);
     assert_eq!(cluster.find_executed_op(waiting), None);
     assert_eq!(cluster.get_client(client).get_next_deadline(), None);
 }
@@ -269,7 +269,7 @@ fn client_without_a_link_to_the_primary_is_served_through_a_backup() {
         );
         assert_eq!(cluster.count_started_views(), 1);
 
-        cluster.heal_links();
+        cluster.restore_links();
         cluster.reset_connection(client, A);
         cluster.run_for_timeouts(1);
         let forwarded_count = cluster.get_matched_packets(forwarded).len();
@@ -302,12 +302,12 @@ fn client_cannot_use_the_session_of_another_identity() {
     let large = CallOptions { request_size: 16 * MIN_PAYLOAD_SIZE, ..Default::default() };
     let call = cluster.submit_request_with(owner, large);
 
-    assert_eq!(cluster.wait_for_answer(call).state.version, 3);
+    assert_eq!(cluster.wait_for_reply(call).state.version, 3);
     cluster.run_for_timeouts(1);
     assert_eq!(calls.map(|call| cluster.find_executed_op(call)), [None; 2]);
     let answers = cluster.get_matched_packets(received).iter().filter_map(|packet| {
         match packet.message.payload {
-            Payload::ViewNotice(_) | Payload::MembershipNotice(..) => None,
+            Payload::ViewNotification(_) | Payload::MembershipNotification(..) => None,
             Payload::Rejection(rejection) => Some((packet.source, rejection.reason)),
             ref payload => panic!("the other client received {payload:?}"),
         }
@@ -333,8 +333,8 @@ fn clients_do_not_stampede_during_an_outage_or_after_it() {
     [retries, probes].into_iter().for_each(|rule| cluster.remove_rule(rule));
     let resent = cluster.copy_packets(match_packets!(Payload::Request(..)));
     cluster.crash_replica(A);
-    cluster.heal_links();
-    calls.iter().for_each(|&call| _ = cluster.wait_for_answer(call));
+    cluster.restore_links();
+    calls.iter().for_each(|&call| _ = cluster.wait_for_reply(call));
 
     // About one probe per client and second, no request that is still queued, and then each once.
     assert!((8..=8 * 11).contains(&cluster.get_matched_packets(probes).len()));

@@ -125,7 +125,8 @@ fn one_wrong_clock_neither_stops_nor_moves_log_time_at_any_size() {
             options.protocol.clock_jump_delay_ms = 2_000;
             let (mut cluster, client) = start_with_options(options);
             cluster.run_for_timeouts(2);
-            (1..=down_count).for_each(|it| cluster.crash_replica(ReplicaId(replica_count - it)));
+            (1..=down_count)
+                .for_each(|index| cluster.crash_replica(ReplicaId(replica_count - index)));
             start_fault(&mut cluster, wrong);
             cluster.run_for(SECOND * 6);
             assert_log_time(&mut cluster, client, 0);
@@ -230,7 +231,9 @@ fn jump_after_a_start_from_disagreeing_clocks_waits_for_the_delay() {
         let (mut cluster, client) = start_replicas(6);
         set_offsets(&mut cluster, &[A, B, C], YEAR_MS);
         ALL.into_iter().for_each(|replica| cluster.crash_replica(replica));
-        ALL.into_iter().filter(|&it| Some(it) != down).for_each(|it| cluster.restart_replica(it));
+        ALL.into_iter()
+            .filter(|&replica| Some(replica) != down)
+            .for_each(|replica| cluster.restart_replica(replica));
         cluster.run_for(SECOND * 2);
         assert_log_time(&mut cluster, client, 0);
         set_offsets(&mut cluster, &ALL, YEAR_MS);
@@ -262,7 +265,7 @@ fn jump_before_the_first_view_waits_for_the_delay() {
 fn fast_monotonic_clocks_do_not_advance_log_time_beyond_the_wall_clocks() {
     for (replica_count, down_count) in [(1, 0), (2, 0), (3, 0), (3, 1), (6, 0), (6, 3)] {
         let (mut cluster, client) = start_replicas(replica_count);
-        (1..=down_count).for_each(|it| cluster.crash_replica(ReplicaId(2 * it - 1)));
+        (1..=down_count).for_each(|index| cluster.crash_replica(ReplicaId(2 * index - 1)));
         let old_op = cluster.commit_request(client).op;
         cluster.iter_replicas().for_each(|replica| cluster.set_clock_rate(replica, 200));
         for elapsed_s in [4, 8, 12, 16] {
@@ -487,7 +490,7 @@ fn primary_that_resumes_before_its_backups_does_not_use_the_time_of_the_pause() 
     cluster.resume_replica(A);
     cluster.run_for(cluster.get_suspicion_timeout() / 4);
     [B, C].into_iter().for_each(|replica| cluster.resume_replica(replica));
-    let op = cluster.wait_for_answer(call).op;
+    let op = cluster.wait_for_reply(call).op;
     let timestamp_ns = cluster.get_committed_entry(op).timestamp.0;
     let lag_ms = (get_true_wall_time(cluster.get_time()).0 - timestamp_ns) / 1_000_000;
     assert!(lag_ms < 2_000, "log time is {lag_ms} ms behind\n{cluster}");
@@ -503,7 +506,7 @@ fn resumed_primary_does_not_use_the_readings_of_backups_that_are_still_paused() 
 
     cluster.resume_replica(A);
 
-    let op = cluster.wait_for_answer(call).op;
+    let op = cluster.wait_for_reply(call).op;
     let timestamp_ns = cluster.get_committed_entry(op).timestamp.0;
     let lag_ms = (get_true_wall_time(cluster.get_time()).0 - timestamp_ns) / 1_000_000;
     assert!(lag_ms < 2_000, "log time is {lag_ms} ms behind\n{cluster}");
@@ -524,7 +527,7 @@ fn primary_that_stalls_again_after_a_pause_does_not_use_outdated_readings() {
         cluster.run_for_timeouts(3);
         cluster.resume_replica(A);
 
-        let op = cluster.wait_for_answer(call).op;
+        let op = cluster.wait_for_reply(call).op;
         let timestamp_ns = cluster.get_committed_entry(op).timestamp.0;
         let lag_ms = (get_true_wall_time(cluster.get_time()).0 - timestamp_ns) / 1_000_000;
         assert!(lag_ms < 2_000, "log time is {lag_ms} ms behind\n{cluster}");
@@ -579,7 +582,7 @@ fn fast_primary_does_not_advance_log_time_with_the_reading_of_a_crashed_voter() 
         for cut_number in 1..=cut_count {
             cluster.cut_links(&[B, D], &[A]);
             cluster.run_for(Duration::from_millis(cut_number * 4_000 / rate_percent));
-            cluster.heal_links();
+            cluster.restore_links();
             cluster.commit_request(client);
         }
         hand_over_to(&mut cluster, client, A);
@@ -625,7 +628,7 @@ fn demotion_does_not_make_three_wall_clocks_of_six_a_majority() {
     for (down, has_outage) in [(&[F][..], false), (&[F], true), (&[E, F], false), (&[E, F], true)] {
         let (mut cluster, client) = start_with_demotion(down);
         set_offsets(&mut cluster, &[A, B, C], YEAR_MS);
-        let restarted = ALL.into_iter().filter(|it| has_outage && !down.contains(it));
+        let restarted = ALL.into_iter().filter(|replica| has_outage && !down.contains(replica));
         restarted.clone().for_each(|replica| cluster.crash_replica(replica));
         restarted.for_each(|replica| cluster.restart_replica(replica));
         cluster.run_for(JUMP_DELAY * 2);

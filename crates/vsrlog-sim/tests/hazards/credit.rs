@@ -51,7 +51,7 @@ fn idle_client_sends_a_full_batch_without_asking() {
     for idle_time in [Duration::ZERO, Duration::from_secs(70)] {
         cluster.run_for(idle_time);
         let call = submit_batch(&mut cluster, clients[1]);
-        cluster.wait_for_answer(call);
+        cluster.wait_for_reply(call);
     }
     assert_eq!(cluster.get_coverage().count_event(TraceEvent::GrantedCredit), 0);
 }
@@ -78,7 +78,7 @@ fn burst_on_narrow_links_is_sent_once_and_small_requests_pass_it() {
     assert!(small_latency < Duration::from_millis(400), "{small_latency:?}");
     assert!(calls.iter().filter(|&&call| cluster.get_result(call).is_none()).count() > 60);
 
-    calls.iter().for_each(|&call| _ = cluster.wait_for_answer(call));
+    calls.iter().for_each(|&call| _ = cluster.wait_for_reply(call));
     // B sends two copies of each batch.
     let min_time = Duration::from_secs((2 * 240 * BATCH_BYTES as u64).div_ceil(LINK_BYTES_PER_S));
     assert!(cluster.get_time() - start < min_time * 6 / 5, "{:?}", cluster.get_time() - start);
@@ -98,7 +98,7 @@ fn request_that_times_out_without_credit_is_not_executed() {
     assert_eq!(cluster.wait_for_result(call).unwrap_err().get_execution(), Execution::NotExecuted);
 
     [A, B, C].into_iter().for_each(|replica| cluster.resume_stage(replica, Stage::Apply));
-    calls.iter().for_each(|&call| _ = cluster.wait_for_answer(call));
+    calls.iter().for_each(|&call| _ = cluster.wait_for_reply(call));
     cluster.commit_request(clients[0]);
     assert_eq!(cluster.find_executed_op(call), None);
 }
@@ -115,7 +115,7 @@ fn lost_credit_messages_are_repeated() {
         assert!(cluster.get_result(call).is_none());
         cluster.remove_rule(rule);
     }
-    cluster.wait_for_answer(call);
+    cluster.wait_for_reply(call);
     assert_eq!(cluster.get_client(clients[0]).get_entry_point(), B);
 }
 
@@ -151,7 +151,8 @@ fn backlog_uses_the_uplinks_of_all_entry_points() {
     }
     let options = CallOptions { request_size: REQUEST_BYTES, ..Default::default() };
     let senders = clients.iter().cycle().take(2_400);
-    let calls: Vec<CallId> = senders.map(|&it| cluster.submit_request_with(it, options)).collect();
+    let calls: Vec<CallId> =
+        senders.map(|&client_id| cluster.submit_request_with(client_id, options)).collect();
 
     let [first_count, second_count] = [1, 2].map(|duration_s| {
         cluster.run_for(Duration::from_secs(duration_s));

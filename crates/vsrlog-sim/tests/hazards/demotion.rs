@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use vsrlog_core::message::Standing;
+use vsrlog_core::message::RecoveryState;
 use vsrlog_core::quorum::{MAX_VOTER_COUNT, Membership};
 use vsrlog_core::types::Epoch;
 use vsrlog_core::{ProtocolConfig, TraceEvent};
@@ -30,7 +30,7 @@ fn list_layouts(count: usize, max_size: usize) -> Vec<Vec<u8>> {
     }
     let list_with_first_zone = |size: usize| {
         let prepend_zone = move |rest: Vec<u8>| {
-            vec![0; size].into_iter().chain(rest.iter().map(|it| it + 1)).collect()
+            vec![0; size].into_iter().chain(rest.iter().map(|index| index + 1)).collect()
         };
         list_layouts(count - size, size).into_iter().map(prepend_zone)
     };
@@ -46,9 +46,12 @@ fn assert_durable_commit(
     zone_count: usize,
 ) {
     let op = cluster.commit_request(client).op;
-    let holders = cluster.list_holders(cluster.get_committed_entry(op));
-    let zones: BTreeSet<u8> = holders.iter().map(|&id| cluster.get_zone(id)).collect();
-    assert!(holders.len() >= copy_count && zones.len() >= zone_count, "{holders:?}\n{cluster}");
+    let source_replicas = cluster.list_replicas_with_entry(cluster.get_committed_entry(op));
+    let zones: BTreeSet<u8> = source_replicas.iter().map(|&id| cluster.get_zone(id)).collect();
+    assert!(
+        source_replicas.len() >= copy_count && zones.len() >= zone_count,
+        "{source_replicas:?}\n{cluster}"
+    );
     assert_eq!(cluster.get_membership().get_replication_quorum(), copy_count, "{cluster}");
 }
 
@@ -122,7 +125,7 @@ fn demotion_never_leaves_a_reply_in_one_zone() {
         let (mut cluster, client) =
             start_with_zones(&[0, 0, 0, 0, 1, 1], SHORT_DEMOTION_TIMEOUT_MS);
         for (isolated, duration_ms) in [(&[E, F][..], 400), (&[F], return_ms), (&[E, F], 1_000)] {
-            cluster.heal_links();
+            cluster.restore_links();
             cluster.isolate_replicas(isolated);
             cluster.run_for(Duration::from_millis(duration_ms));
         }
@@ -130,7 +133,7 @@ fn demotion_never_leaves_a_reply_in_one_zone() {
         cluster.run_for(Duration::from_secs(1));
 
         assert_eq!(cluster.get_result(call), None);
-        cluster.heal_links();
+        cluster.restore_links();
         assert_durable_commit(&mut cluster, client, 5, 2);
     }
 }
@@ -166,7 +169,7 @@ fn returned_zone_is_promoted_before_two_disks_are_lost_100_ms_later() {
     cluster.run_for(Duration::from_secs(11));
     let answer = cluster.commit_request(client);
     assert_eq!(cluster.get_membership().get_voter_count(), 4);
-    cluster.heal_links();
+    cluster.restore_links();
     cluster.run_for(Duration::from_millis(100));
 
     for replica in [A, B] {
@@ -210,9 +213,9 @@ fn promotion_waits_until_the_log_is_synced() {
     cluster.isolate_replicas(&[F]);
     run_load(&mut cluster, client, Duration::from_secs(1));
     let entries = cluster.drop_entries_to(&[F]);
-    cluster.heal_links();
+    cluster.restore_links();
     run_load(&mut cluster, client, Duration::from_secs(1));
-    assert_eq!(cluster.get_status(F).standing, Standing::Verified);
+    assert_eq!(cluster.get_status(F).standing, RecoveryState::Verified);
     assert!(cluster.get_membership().is_demoted(F));
 
     let commit = cluster.get_commit();
@@ -242,7 +245,7 @@ fn run_exchange_of_failures(zones: &[u8], absent_count: usize, is_restarted: boo
     if is_restarted && has_joint_weight && absent_count == 2 {
         absent.iter().for_each(|&replica| cluster.restart_replica(replica));
     }
-    cluster.heal_links();
+    cluster.restore_links();
 
     assert_eq!(cluster.commit_request(client).state.version, answer.state.version + 1, "{zones:?}");
     assert_durable_commit(
@@ -303,7 +306,7 @@ fn rolled_back_voter_does_not_erase_a_commit_of_the_tie_breakers() {
     let (mut cluster, client) = start_with_protocol(protocol);
     cluster.isolate_replicas(&[E, F]);
     run_load(&mut cluster, client, Duration::from_secs(1));
-    cluster.heal_links();
+    cluster.restore_links();
     cluster.wait_for_convergence();
     assert_eq!(cluster.get_membership().get_tie_breakers(), [E, F].into_iter().collect());
     let image = cluster.copy_disk(B);
@@ -313,7 +316,7 @@ fn rolled_back_voter_does_not_erase_a_commit_of_the_tie_breakers() {
     [A, E, F].into_iter().for_each(|replica| cluster.crash_replica(replica));
     cluster.restore_disk(B, &image);
     cluster.restart_replica(B);
-    cluster.heal_links();
+    cluster.restore_links();
     let view_count = cluster.count_started_views();
     cluster.run_for(Duration::from_secs(2));
     assert_eq!(cluster.count_started_views(), view_count);
@@ -332,7 +335,7 @@ fn primary_commits_with_a_returned_zone_while_three_voters_are_down() {
         cluster.run_for(Duration::from_secs(1));
 
         [B, C, D].into_iter().for_each(|replica| cluster.crash_replica(replica));
-        cluster.heal_links();
+        cluster.restore_links();
 
         let is_answered = try_commit_request(&mut cluster, client);
         assert!(is_answered, "commits stop with demotion_timeout_ms = {demotion_timeout_ms}");

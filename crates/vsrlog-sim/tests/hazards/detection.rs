@@ -96,7 +96,7 @@ fn primary_that_commits_does_not_resign_for_late_heartbeats() {
     }
 
     assert!(cluster.get_status(A).linked_replicas.is_empty());
-    assert_eq!(cluster.count_event(TraceEvent::OfferedResignation), 0);
+    assert_eq!(cluster.count_event(TraceEvent::OfferedStepDown), 0);
 }
 
 /// Whole messages are lost here, which is harsher than the loss of packets below QUIC.
@@ -135,7 +135,7 @@ fn view_number_stays_while_no_group_is_a_quorum() {
     }
     assert_eq!([B, C, D, E, F].map(|replica| cluster.get_status(replica).view), [View(1); 5]);
 
-    cluster.heal_links();
+    cluster.restore_links();
     cluster.commit_request(client);
     assert_eq!(cluster.count_started_views(), 2);
 }
@@ -161,7 +161,7 @@ fn late_heartbeat_of_an_earlier_boot_does_not_make_the_primary_resign() {
         cluster.run_for_timeouts(1);
     }
 
-    assert_eq!(cluster.count_event(TraceEvent::OfferedResignation), 0);
+    assert_eq!(cluster.count_event(TraceEvent::OfferedStepDown), 0);
 }
 
 #[test]

@@ -33,8 +33,8 @@ fn repairable_checkpoint_is_not_replaced_by_a_diverged_one_with_a_lost_segment()
 
     // The repair from the archive takes longer than a transfer, and B cannot copy A's checkpoint yet.
     cluster.stall_stage(A, Stage::History);
-    let rule =
-        cluster.drop_packets(match_packets!(Payload::RequestChunk(_), |it| it.destination == A));
+    let rule = cluster
+        .drop_packets(match_packets!(Payload::RequestChunk(_), |packet| packet.destination == A));
     // Each call damages a random block.
     for _ in 0..16 {
         assert!([A, B].into_iter().all(|replica| cluster.corrupt_segment(replica, lost.number)));
@@ -135,7 +135,9 @@ fn take_checkpoint(cluster: &mut Cluster, client: ClientId, replicas: &[ReplicaI
     let op = cluster.commit_request(client).op;
     let command = OperatorCommand::TakeCheckpoint;
     cluster.send_operator_command(client, cluster.find_primary().unwrap(), &command);
-    cluster.wait_until(|it| replicas.iter().all(|&id| it.get_status(id).checkpoint.head.op > op));
+    cluster.wait_until(|cluster| {
+        replicas.iter().all(|&id| cluster.get_status(id).checkpoint.head.op > op)
+    });
     cluster.run_for_timeouts(2);
 }
 
@@ -184,7 +186,7 @@ fn assert_serving(cluster: &mut Cluster, client: ClientId, replicas: &[ReplicaId
         let status = cluster.get_status(replica);
         assert_eq!((status.wait_reason, status.divergence), (None, None), "replica {replica}");
         let call = cluster.start_read(client, replica);
-        cluster.wait_for_answer(call);
+        cluster.wait_for_reply(call);
     }
 }
 
@@ -354,8 +356,8 @@ fn outvoted_replica_with_an_earlier_checkpoint_returns_only_with_the_replies_of_
 fn outvoted_replica_is_no_source_of_a_transfer() {
     let (mut cluster, client) = start_with_checkpoint();
     cluster.set_nondeterminism(B, Some(Nondeterminism::State));
-    let rule = cluster.drop_packets(match_packets!(Payload::Heartbeat(_), |it| {
-        it.destination == B && it.message.sender == C
+    let rule = cluster.drop_packets(match_packets!(Payload::Heartbeat(_), |packet| {
+        packet.destination == B && packet.message.sender == C
     }));
     take_checkpoint(&mut cluster, client, &[A, B, C]);
     // B stops only once its verdict is synced.
@@ -391,8 +393,8 @@ fn checkpoint_that_differs_from_a_restored_majority_is_disputed_until_all_agree(
 fn restored_checkpoints_that_differ_are_disputed() {
     let (mut cluster, client) = start_with_checkpoint();
     cluster.set_nondeterminism(B, Some(Nondeterminism::State));
-    let rule = cluster.drop_packets(match_packets!(Payload::Heartbeat(_), |it| {
-        it.destination == B && it.message.sender == C
+    let rule = cluster.drop_packets(match_packets!(Payload::Heartbeat(_), |packet| {
+        packet.destination == B && packet.message.sender == C
     }));
     take_checkpoint(&mut cluster, client, &[A, B, C]);
     cluster.set_nondeterminism(B, None);

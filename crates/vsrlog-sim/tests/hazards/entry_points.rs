@@ -12,7 +12,8 @@ use vsrlog_sim::{LinkState, Packet, RuleId, Stage};
 use crate::script::*;
 
 const FAILOVER_BUDGET: Duration = Duration::from_millis(100);
-/// Longer than a client's survey and the review after it, and shorter than the 6 s until its next survey.
+/// Longer than a client's probe round and the recheck after it, and shorter than the 6 s until its next probe
+/// round.
 const SETTLING_TIME: Duration = Duration::from_millis(5_500);
 
 /// Makes one call every 100 ms.
@@ -29,7 +30,8 @@ fn add_settled_client(cluster: &mut Cluster, replica: ReplicaId) -> ClientId {
     let client = cluster.add_client_at(ClientLocation::At(replica));
     run_light_load(cluster, &[client], SETTLING_TIME);
     let required = cluster.get_client(client).find_required_replicas().unwrap();
-    let zones: Vec<_> = required.iter().map(|it| cluster.get_membership().find_zone(it)).collect();
+    let zones: Vec<_> =
+        required.iter().map(|replica| cluster.get_membership().find_zone(replica)).collect();
     assert!(matches!(zones[..], [first, second] if first != second), "{required:?}");
     assert_eq!(cluster.get_client(client).get_entry_point(), replica);
     client
@@ -101,7 +103,7 @@ fn client_leaves_a_failed_entry_point_within_the_budget_and_returns_later() {
 
         assert!(max_latency <= FAILOVER_BUDGET, "fault {index}: {max_latency:?}");
         assert_ne!(cluster.get_client(client).get_entry_point(), C, "fault {index}");
-        cluster.heal_links();
+        cluster.restore_links();
         cluster.resume_replica(C);
         cluster.resume_stage(C, Stage::Apply);
         cluster.slow_stage(C, Stage::Apply, 1);
@@ -134,11 +136,11 @@ fn flapping_entry_point_delays_its_client_only_once() {
     let max_latencies = [(); 16].map(|()| {
         cluster.isolate_replicas(&[C]);
         let max_latency = run_load(&mut cluster, client, Duration::from_millis(300));
-        cluster.heal_links();
+        cluster.restore_links();
         max_latency.max(run_load(&mut cluster, client, Duration::from_millis(200)))
     });
     let bound = 2 * compute_latency_bound(&cluster);
-    assert!(max_latencies[1..].iter().all(|&it| it <= bound), "{max_latencies:?}");
+    assert!(max_latencies[1..].iter().all(|&duration| duration <= bound), "{max_latencies:?}");
 }
 
 /// The flapping has lengthened the replica's own timeout, so it claims to hear the primary for long.
@@ -149,7 +151,7 @@ fn client_leaves_a_deaf_entry_point_that_has_flapped_before_within_the_budget() 
     for _ in 0..8 {
         cluster.cut_links(&ALL, &[C]);
         cluster.run_for(Duration::from_millis(200));
-        cluster.heal_links();
+        cluster.restore_links();
         cluster.run_for(Duration::from_millis(200));
     }
     while cluster.get_client(client).get_entry_point() != C {
@@ -201,19 +203,22 @@ fn run_overload(is_backlogged: bool) -> u64 {
     for (replica, factor) in ALL.into_iter().zip([400, 410, 420, 430, 440, 450]) {
         cluster.slow_stage(replica, Stage::Apply, factor);
     }
-    let notices = cluster.copy_packets(match_packets!(Payload::ViewNotice(_)));
+    let notifications = cluster.copy_packets(match_packets!(Payload::ViewNotification(_)));
     let requests = cluster.copy_packets(match_packets!(Payload::Request(..)));
 
     let calls: Vec<_> =
         (0..1_800).map(|index| cluster.submit_request(clients[index % 6])).collect();
-    calls.into_iter().for_each(|call| _ = cluster.wait_for_answer(call));
+    calls.into_iter().for_each(|call| _ = cluster.wait_for_reply(call));
 
-    for packet in cluster.get_matched_packets(notices) {
-        let Payload::ViewNotice(notice) = packet.message.payload else { unreachable!() };
-        assert!(notice.entry_points.replicas.count_replicas() >= 4, "{notice:?}");
+    for packet in cluster.get_matched_packets(notifications) {
+        let Payload::ViewNotification(notification) = packet.message.payload else {
+            unreachable!()
+        };
+        assert!(notification.entry_points.replicas.count_replicas() >= 4, "{notification:?}");
     }
     for client in clients {
-        let packets = cluster.get_matched_packets(requests).iter().filter(|it| it.source == client);
+        let packets =
+            cluster.get_matched_packets(requests).iter().filter(|packet| packet.source == client);
         let mut entry_points: Vec<_> = packets.map(|packet| packet.destination).collect();
         entry_points.dedup();
         // Its own, its spare, the best one of its next review, and its own again at the end.
@@ -238,7 +243,7 @@ fn entry_point_resends_after_a_view_change_and_its_client_does_not() {
     calls.extend([(); 3].map(|()| cluster.submit_request(client)));
     let start = cluster.get_time();
 
-    let versions = calls.iter().map(|&call| cluster.wait_for_answer(call).state.version);
+    let versions = calls.iter().map(|&call| cluster.wait_for_reply(call).state.version);
 
     assert!(versions.eq(version + 1..=version + 9));
     assert!(cluster.get_time() - start <= FAILOVER_BUDGET);
@@ -254,8 +259,8 @@ fn retry_of_a_pending_request_is_not_forwarded_again() {
         let client = add_settled_client(&mut cluster, C);
         let forwarded = cluster
             .copy_packets(match_packets!(Payload::Submissions(..) | Payload::ForwardedRequest(..)));
-        // The lane is as slow as a long queue would make it.
-        let lane = cluster.hold_packets(match_packets!(
+        // The traffic class is as slow as a long queue would make it.
+        let rule = cluster.hold_packets(match_packets!(
             Payload::Submissions(..) | Payload::ForwardedRequest(..) | Payload::ForwardingFence(_)
         ));
         let options = CallOptions { request_size, ..Default::default() };
@@ -263,8 +268,8 @@ fn retry_of_a_pending_request_is_not_forwarded_again() {
 
         cluster.wait_until(|cluster| cluster.count_event(TraceEvent::AbsorbedRetry) == 3);
 
-        cluster.remove_rule(lane);
-        cluster.wait_for_answer(call);
+        cluster.remove_rule(rule);
+        cluster.wait_for_reply(call);
         assert_eq!(count_forwarded(&cluster, forwarded), expected_count);
     }
 }
@@ -278,7 +283,7 @@ fn entry_point_repeats_a_reply_without_the_primary() {
     cluster.remove_rule(replies);
     cluster.partition_replicas(&[]);
 
-    let answer = cluster.wait_for_answer(call);
+    let answer = cluster.wait_for_reply(call);
 
     assert_eq!(Some(answer.op), cluster.find_executed_op(call));
     assert_eq!(cluster.count_event(TraceEvent::RepeatedReply), 1);
@@ -309,14 +314,14 @@ fn entry_point_forwards_one_window_and_keeps_room_for_another_client() {
     let other = add_settled_client(&mut cluster, C);
     let options = CallOptions { request_size: 64 << 10, ..Default::default() };
     let calls = [(); 256].map(|()| cluster.submit_request_with(flood, options));
-    cluster.wait_for_answer(calls[128]);
+    cluster.wait_for_reply(calls[128]);
     let start_op = cluster.get_commit();
 
     let answer = cluster.commit_request(other);
 
     // One share of the flood and one common share, in requests of 64 KiB.
     assert!(answer.op <= start_op + 34, "{start_op} {answer:?}");
-    calls.into_iter().for_each(|call| _ = cluster.wait_for_answer(call));
+    calls.into_iter().for_each(|call| _ = cluster.wait_for_reply(call));
 }
 
 #[test]
@@ -352,7 +357,7 @@ fn client_without_a_link_to_its_entry_point_returns_once_that_answers_again() {
     let max_latency = run_load(&mut cluster, client, Duration::from_secs(15));
     assert!(max_latency <= 2 * compute_latency_bound(&cluster), "{max_latency:?}");
 
-    cluster.heal_links();
+    cluster.restore_links();
     run_light_load(&mut cluster, &[client], SETTLING_TIME);
 
     assert_eq!(cluster.get_client(client).get_entry_point(), C);

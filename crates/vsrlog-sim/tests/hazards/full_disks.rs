@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use vsrlog_core::WaitReason;
 use vsrlog_core::history_store::HistoryLimits;
-use vsrlog_core::message::{Payload, Standing};
+use vsrlog_core::message::{Payload, RecoveryState};
 use vsrlog_core::operator::OperatorCommand;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_sim::{A, B, C, CallOptions, ClientId, ClientLocation, Cluster, ClusterOptions, D, E};
@@ -172,7 +172,10 @@ fn backup_that_has_voted_before_its_append_catches_up_when_it_has_space() {
 
     cluster.get_disk(C).get_memory().set_capacity(CAPACITY_BYTES);
 
-    assert!(cluster.run_until(RECOVERY_TIMEOUT, |it| it.get_status(C).is_ready()), "{cluster}");
+    assert!(
+        cluster.run_until(RECOVERY_TIMEOUT, |cluster| cluster.get_status(C).is_ready()),
+        "{cluster}"
+    );
 }
 
 #[test]
@@ -184,7 +187,7 @@ fn view_change_verifies_a_restarted_backup_while_a_full_voter_cannot_catch_up() 
     cluster.restart_replica(A);
     assert_requests_resume(&mut cluster);
     cluster.run_for_timeouts(16);
-    assert_eq!(cluster.get_status(C).standing, Standing::Unverified);
+    assert_eq!(cluster.get_status(C).standing, RecoveryState::Unverified);
     let backup = if cluster.find_primary() == Some(A) { B } else { A };
 
     cluster.restart_replica(backup);
@@ -193,7 +196,7 @@ fn view_change_verifies_a_restarted_backup_while_a_full_voter_cannot_catch_up() 
     let view = cluster.get_status(backup).view;
     cluster.run_for(RECOVERY_TIMEOUT);
     assert_eq!(cluster.get_status(backup).view, view);
-    assert_eq!(cluster.get_status(C).standing, Standing::Unverified);
+    assert_eq!(cluster.get_status(C).standing, RecoveryState::Unverified);
 }
 
 #[test]
@@ -209,16 +212,16 @@ fn full_unverified_primary_resigns_for_a_restarted_backup() {
     cluster.elect_primary(C, &[A, B]);
     cluster.run_for_timeouts(4);
     assert_eq!(cluster.find_primary(), Some(C));
-    assert_eq!(cluster.get_status(C).standing, Standing::Unverified);
+    assert_eq!(cluster.get_status(C).standing, RecoveryState::Unverified);
 
     cluster.restart_replica(B);
-    cluster.heal_links();
+    cluster.restore_links();
 
     assert_requests_resume(&mut cluster);
     let view = cluster.get_status(B).view;
     cluster.run_for(RECOVERY_TIMEOUT);
     assert_eq!(cluster.get_status(B).view, view);
-    assert_eq!(cluster.get_status(C).standing, Standing::Unverified);
+    assert_eq!(cluster.get_status(C).standing, RecoveryState::Unverified);
 }
 
 /// Starts five replicas, of which D and E are full and unverified, so that every commit needs A, B and C.
@@ -231,7 +234,10 @@ fn start_with_two_full_unverified_voters() -> (Cluster, ReplicaId) {
     [D, E, A].into_iter().for_each(|replica| cluster.restart_replica(replica));
     assert_requests_resume(&mut cluster);
     cluster.run_for_timeouts(16);
-    assert_eq!([D, E].map(|it| cluster.get_status(it).standing), [Standing::Unverified; 2]);
+    assert_eq!(
+        [D, E].map(|replica| cluster.get_status(replica).standing),
+        [RecoveryState::Unverified; 2]
+    );
     let backup = if cluster.find_primary() == Some(B) { C } else { B };
     (cluster, backup)
 }
@@ -319,7 +325,8 @@ fn deletion_frees_slow_disks_that_fill_during_a_burst() {
         delete_history(&mut cluster);
 
         assert_requests_resume(&mut cluster);
-        let is_ready = |it: &Cluster| it.iter_replicas().all(|id| it.get_status(id).is_ready());
+        let is_ready =
+            |cluster: &Cluster| cluster.iter_replicas().all(|id| cluster.get_status(id).is_ready());
         assert!(cluster.run_until(RECOVERY_TIMEOUT, is_ready), "{cluster}");
     }
 }
@@ -353,7 +360,7 @@ fn transfer_that_the_quorum_needs_uses_the_reserve_of_a_full_disk() {
     request_checkpoint(&mut cluster);
     take_free_space(&cluster, C);
     cluster.crash_replica(B);
-    cluster.heal_links();
+    cluster.restore_links();
 
     delete_history(&mut cluster);
 
@@ -418,7 +425,7 @@ fn deletion_frees_the_resident_history_of_a_full_backup_whose_log_ends_at_its_ch
 
     let lease = Duration::from_millis(cluster.get_options().protocol.checkpoint_lease_ms);
     assert!(
-        cluster.run_until(lease + RECOVERY_TIMEOUT, |it| it.get_status(C).is_ready()),
+        cluster.run_until(lease + RECOVERY_TIMEOUT, |cluster| cluster.get_status(C).is_ready()),
         "{cluster}"
     );
 }
@@ -433,12 +440,12 @@ fn full_backup_frees_what_was_archived_after_it_fell_behind() {
     cluster.isolate_replicas(&[C]);
     request_checkpoint(&mut cluster);
     cluster.set_archive_faults(ArchiveFaults::default());
-    cluster.wait_until(|it| get_history(it, A).local_bytes <= BUDGET_BYTES);
+    cluster.wait_until(|cluster| get_history(cluster, A).local_bytes <= BUDGET_BYTES);
     cluster.run_for_timeouts(64);
 
-    cluster.heal_links();
+    cluster.restore_links();
 
-    let is_freed = |it: &Cluster| get_history(it, C).local_bytes <= BUDGET_BYTES;
+    let is_freed = |cluster: &Cluster| get_history(cluster, C).local_bytes <= BUDGET_BYTES;
     assert!(cluster.run_until(RECOVERY_TIMEOUT, is_freed), "{cluster}");
 }
 
@@ -453,7 +460,10 @@ fn full_logs_of_the_backups_force_a_checkpoint() {
     cluster.commit_requests(client, 100);
 
     cluster.run_for(RECOVERY_TIMEOUT);
-    assert!(cluster.iter_replicas().all(|it| cluster.get_status(it).is_ready()), "{cluster}");
+    assert!(
+        cluster.iter_replicas().all(|replica| cluster.get_status(replica).is_ready()),
+        "{cluster}"
+    );
 }
 
 /// Known issue: a session keeps its order, and the refused request is repeated until its timeout.

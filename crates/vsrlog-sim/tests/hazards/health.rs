@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vsrlog_core::message::{Payload, Standing, ViewChangeReason};
+use vsrlog_core::message::{Payload, RecoveryState, ViewChangeReason};
 use vsrlog_core::operator::OperatorCommand;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_core::{ProtocolConfig, WaitReason};
@@ -21,7 +21,8 @@ fn start_ready_cluster(zones: &[u8]) -> (Cluster, ClientId) {
 }
 
 fn list_unready(cluster: &Cluster) -> Vec<ReplicaId> {
-    let is_unready = |&id: &ReplicaId| cluster.find_status(id).is_some_and(|it| !it.is_ready());
+    let is_unready =
+        |&id: &ReplicaId| cluster.find_status(id).is_some_and(|status| !status.is_ready());
     cluster.iter_replicas().filter(is_unready).collect()
 }
 
@@ -33,7 +34,7 @@ fn wait_for_readiness(cluster: &mut Cluster) {
 #[test]
 fn hung_disk_or_executor_is_not_ready_with_and_without_requests() {
     for (stage, is_idle) in
-        [Stage::Write, Stage::Apply].into_iter().flat_map(|it| [(it, true), (it, false)])
+        [Stage::Write, Stage::Apply].into_iter().flat_map(|stage| [(stage, true), (stage, false)])
     {
         let (mut cluster, client) = start_ready_cluster(&[0, 1, 2]);
         let op = cluster.get_status(C).applied_op;
@@ -108,7 +109,7 @@ fn restarted_replica_is_ready_only_after_its_backlog() {
     cluster.restart_replica(C);
 
     assert!(!cluster.run_until(DETECTION_TIME, |cluster| cluster.get_status(C).is_ready()));
-    assert_eq!(cluster.get_status(C).standing, Standing::Verified);
+    assert_eq!(cluster.get_status(C).standing, RecoveryState::Verified);
     cluster.resume_stage(C, Stage::Apply);
     wait_for_readiness(&mut cluster);
     assert_eq!(cluster.get_status(C).applied_op, op);
@@ -123,7 +124,7 @@ fn replica_that_waits_long_for_its_membership_reports_no_stall() {
     cluster.run_for(DETECTION_TIME);
     assert_eq!(cluster.get_status(C).wait_reason, Some(WaitReason::Membership));
 
-    cluster.heal_links();
+    cluster.restore_links();
     let is_decided = |reason| matches!(reason, None | Some(WaitReason::DiskStalled));
     cluster.wait_until(|cluster| is_decided(cluster.get_status(C).wait_reason));
 
@@ -172,7 +173,9 @@ fn saturated_cluster_stays_ready() {
     let last_call = (0..3_000).map(|_| cluster.submit_request(client)).last().unwrap();
     let start = cluster.get_time();
 
-    cluster.wait_until(|it| it.get_result(last_call).is_some() || !list_unready(it).is_empty());
+    cluster.wait_until(|cluster| {
+        cluster.get_result(last_call).is_some() || !list_unready(cluster).is_empty()
+    });
 
     assert_eq!(list_unready(&cluster), [], "{cluster}");
     assert!(cluster.get_time() - start > DETECTION_TIME);
@@ -184,7 +187,7 @@ fn cluster_stays_ready_when_it_is_idle_or_loses_packets() {
     for loss_probability in [0.0, 0.3] {
         cluster.get_network_options_mut().loss_probability = loss_probability;
         assert!(
-            !cluster.run_until(DETECTION_TIME * 3, |it| !list_unready(it).is_empty()),
+            !cluster.run_until(DETECTION_TIME * 3, |cluster| !list_unready(cluster).is_empty()),
             "{cluster}"
         );
     }
@@ -256,10 +259,11 @@ fn primary_stops_serving_within_the_health_timeout_after_the_loss_of_its_quorum(
                 }
 
                 let timeout = cluster.get_options().protocol.get_health_timeout();
-                let is_reported = cluster.run_until(timeout, |it| !it.get_status(A).is_serving);
+                let is_reported =
+                    cluster.run_until(timeout, |cluster| !cluster.get_status(A).is_serving);
 
                 assert!(is_reported, "fault {fault_index}\n{cluster}");
-                assert!(!cluster.run_until(timeout, |it| it.get_status(A).is_serving));
+                assert!(!cluster.run_until(timeout, |cluster| cluster.get_status(A).is_serving));
             }
         }
     }

@@ -109,8 +109,8 @@ fn transfer_reports_the_segments_that_it_must_fetch() {
     cluster.restart_replica(F);
     cluster.wait_until(|cluster| {
         let progress = cluster.get_status(F).transfer;
-        progress.is_some_and(|it| {
-            (it.remaining_bytes, it.total_bytes) == (history_bytes, history_bytes)
+        progress.is_some_and(|progress| {
+            (progress.remaining_bytes, progress.total_bytes) == (history_bytes, history_bytes)
         })
     });
 }
@@ -146,7 +146,9 @@ fn segment_that_is_lost_everywhere_blocks_neither_commits_nor_the_copy_of_the_ot
         |cluster: &Cluster| !cluster.select_stored_segments(F, &segments[..1]).is_empty();
     assert!(cluster.run_until(Duration::from_secs(20), is_copied));
     assert!(!cluster.read_whole_history(F));
-    assert!(cluster.run_until(Duration::from_secs(20), |it| has_only_lost_segments(it, F, 1)));
+    assert!(
+        cluster.run_until(Duration::from_secs(20), |cluster| has_only_lost_segments(cluster, F, 1))
+    );
     assert_eq!(get_history(&cluster, F).copy_count, 0);
 }
 
@@ -192,9 +194,9 @@ fn every_disk_is_replaced_although_a_block_is_lost_everywhere() {
         }
         if !waits_for_copy {
             replicas.iter().for_each(|&replica| cluster.resume_stage(replica, Stage::History));
-            assert!(
-                cluster.run_until(Duration::from_secs(20), |it| has_only_lost_segments(it, A, 1))
-            );
+            assert!(cluster.run_until(Duration::from_secs(20), |cluster| has_only_lost_segments(
+                cluster, A, 1
+            )));
         }
         assert_eq!(count_stored_segments(&cluster, A), cluster.list_segments(A).len() - 1);
 
@@ -229,16 +231,19 @@ fn loss_of_any_released_segment_hides_no_other_from_a_replacement() {
 }
 
 #[test]
-fn transfer_waits_for_the_unreachable_last_holders_of_a_segment() {
+fn transfer_waits_for_the_unreachable_last_sources_of_a_segment() {
     let (mut cluster, _) = start_with_history(create_options(false));
     ALL.into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::History));
     [D, E, F].into_iter().for_each(|replica| replace_replica(&mut cluster, replica));
-    let is_from_holder = |packet: &vsrlog_sim::Packet| packet.source == A || packet.source == B;
-    let rule = cluster.drop_packets(match_packets!(Payload::Chunk(..), |it| is_from_holder(it)));
+    let is_from_source = |packet: &vsrlog_sim::Packet| packet.source == A || packet.source == B;
+    let rule =
+        cluster.drop_packets(match_packets!(Payload::Chunk(..), |packet| is_from_source(packet)));
 
     cluster.erase_disk(C);
     cluster.restart_replica(C);
-    assert!(!cluster.run_until(Duration::from_secs(20), |it| it.get_status(C).is_ready()));
+    assert!(
+        !cluster.run_until(Duration::from_secs(20), |cluster| cluster.get_status(C).is_ready())
+    );
 
     cluster.remove_rule(rule);
     cluster.wait_for_convergence();
@@ -246,11 +251,11 @@ fn transfer_waits_for_the_unreachable_last_holders_of_a_segment() {
 }
 
 #[test]
-fn segment_that_two_holders_lack_is_not_lost_while_the_others_do_not_answer() {
+fn segment_that_two_sources_lack_is_not_lost_while_the_others_do_not_answer() {
     let (mut cluster, _) = start_with_history(create_options(false));
     lose_block(&mut cluster, &[A, B]);
-    let rule = cluster.drop_packets(match_packets!(Payload::Chunk(..), |it| {
-        it.source != A && it.source != B
+    let rule = cluster.drop_packets(match_packets!(Payload::Chunk(..), |packet| {
+        packet.source != A && packet.source != B
     }));
     assert!(!cluster.read_whole_history(A));
 
@@ -268,11 +273,15 @@ fn loss_ends_when_a_member_returns_with_a_copy() {
     cluster.crash_replica(F);
     lose_block(&mut cluster, &ALL[..5]);
     assert!(!cluster.read_whole_history(A));
-    assert!(cluster.run_until(Duration::from_secs(20), |it| has_only_lost_segments(it, A, 1)));
+    assert!(
+        cluster.run_until(Duration::from_secs(20), |cluster| has_only_lost_segments(cluster, A, 1))
+    );
 
     cluster.restart_replica(F);
 
-    assert!(cluster.run_until(Duration::from_secs(20), |it| has_only_lost_segments(it, A, 0)));
+    assert!(
+        cluster.run_until(Duration::from_secs(20), |cluster| has_only_lost_segments(cluster, A, 0))
+    );
     assert_history_is_readable(&mut cluster, A);
 }
 
@@ -338,8 +347,8 @@ fn object_that_is_read_back_from_a_store_without_the_marker_frees_no_segment() {
     assert_eq!(list_first_files(&cluster), first_files);
     assert!(get_history(&cluster, A).archive_error.is_some());
     cluster.set_archive_faults(ArchiveFaults::default());
-    assert!(cluster.run_until(Duration::from_secs(20), |it| {
-        list_first_files(it).iter().zip(first_files).all(|(&new, old)| new > old)
+    assert!(cluster.run_until(Duration::from_secs(20), |cluster| {
+        list_first_files(cluster).iter().zip(first_files).all(|(&new, old)| new > old)
     }));
 }
 
@@ -369,8 +378,10 @@ fn archive_that_is_down_or_hangs_delays_no_commit_and_frees_no_segment() {
         cluster.set_archive_faults(ArchiveFaults::default());
         let is_settled = |cluster: &Cluster| {
             let mut statuses = ALL.into_iter().map(|replica| get_history(cluster, replica));
-            statuses.all(|it| {
-                it.local_bytes <= BUDGET_BYTES && it.copy_count == 6 && it.archive_error.is_none()
+            statuses.all(|status| {
+                status.local_bytes <= BUDGET_BYTES
+                    && status.copy_count == 6
+                    && status.archive_error.is_none()
             })
         };
         assert!(cluster.run_until(Duration::from_secs(20), is_settled));
@@ -386,8 +397,8 @@ fn object_that_is_damaged_after_its_upload_is_replaced_before_a_copy_is_freed() 
     cluster.damage_object(id);
 
     commit_checkpoints(&mut cluster, client, &ALL, 15);
-    cluster.wait_until(|it| {
-        ALL.iter().all(|&replica| !it.list_segment_files(replica).contains(&id.number))
+    cluster.wait_until(|cluster| {
+        ALL.iter().all(|&replica| !cluster.list_segment_files(replica).contains(&id.number))
     });
     assert!(cluster.list_objects().contains(&(id, true)));
 }
@@ -410,8 +421,8 @@ fn check_superseded_checkpoint_job(seed: u64) -> bool {
     cluster.run_for_timeouts(1);
     cluster.isolate_replicas(&[F]);
     commit_checkpoints(&mut cluster, client, others, 20);
-    cluster.heal_links();
-    cluster.wait_until(|it| it.list_segment_files(F) == it.list_segment_files(A));
+    cluster.restore_links();
+    cluster.wait_until(|cluster| cluster.list_segment_files(F) == cluster.list_segment_files(A));
     cluster.run_for_timeouts(16);
     assert!(ALL.iter().all(|&replica| !cluster.list_segment_files(replica).contains(&id.number)));
     cluster.damage_object(id);
@@ -520,7 +531,9 @@ fn diverge_history(
     others: &[ReplicaId],
 ) -> RuleId {
     let rule =
-        cluster.drop_packets(match_packets!(Payload::Heartbeat(_), |it| it.destination == replica));
+        cluster.drop_packets(
+            match_packets!(Payload::Heartbeat(_), |packet| packet.destination == replica)
+        );
     cluster.set_nondeterminism(replica, Some(Nondeterminism::Replies));
     let op = cluster.commit_checkpoint(client, others);
     cluster.commit_request(client);
@@ -559,8 +572,8 @@ fn peer_with_another_history_does_not_count_as_a_copy() {
     let rule = diverge_history(&mut cluster, client, D, &[A, B, C, E, F]);
     // D hears too few replicas to be outvoted.
     cluster.remove_rule(rule);
-    cluster.drop_packets(match_packets!(Payload::Heartbeat(_), |it| {
-        it.destination == D && it.source != A && it.source != C
+    cluster.drop_packets(match_packets!(Payload::Heartbeat(_), |packet| {
+        packet.destination == D && packet.source != A && packet.source != C
     }));
     cluster.stall_stage(D, Stage::Checkpoint);
     cluster.run_for_timeouts(4);

@@ -23,7 +23,11 @@ pub(crate) fn try_change(cluster: &mut Cluster, change: MembershipChange) -> boo
 
 /// Once `voter` has lost one segment, removes all other members, which must need `allows_history_loss`.
 pub(crate) fn assert_removal_requires_waiver(cluster: &mut Cluster, voter: ReplicaId) {
-    assert!(cluster.run_until(Duration::from_secs(20), |it| has_only_lost_segments(it, voter, 1)));
+    assert!(
+        cluster.run_until(Duration::from_secs(20), |cluster| has_only_lost_segments(
+            cluster, voter, 1
+        ))
+    );
     let removal = cluster.create_change(&[voter], &[]);
     assert!(!try_change(cluster, removal.clone()));
     assert!(try_change(cluster, MembershipChange { allows_history_loss: true, ..removal }));
@@ -68,7 +72,7 @@ fn silent_member_with_the_last_copy_is_removed_only_if_the_loss_is_allowed() {
 }
 
 #[test]
-fn restarted_member_is_not_removed_before_it_reports_its_holdings() {
+fn restarted_member_is_not_removed_before_it_reports_its_inventory() {
     let (mut cluster, removal) = start_with_last_copy_on_standby();
     cluster.stall_stage(A, Stage::History);
     cluster.restart_replica(A);
@@ -132,7 +136,8 @@ fn stopped_member_that_may_have_a_lost_block_is_not_removed() {
     cluster.crash_replica(F);
     lose_block(&mut cluster, &ALL[..5]);
     assert!(!cluster.read_whole_history(A));
-    let is_lost = |it: &Cluster| ALL[..5].iter().all(|&id| has_only_lost_segments(it, id, 1));
+    let is_lost =
+        |cluster: &Cluster| ALL[..5].iter().all(|&id| has_only_lost_segments(cluster, id, 1));
     assert!(cluster.run_until(Duration::from_secs(20), is_lost));
 
     let removal = cluster.create_change(&ALL[..5], &[]);
@@ -212,7 +217,7 @@ fn replica_computes_a_segment_that_is_damaged_everywhere_before_it_discards_its_
     cluster.get_disk(A).flip_bit(&format_history_file_name(id.number), 99);
     cluster.wait_until(|cluster| get_history(cluster, A).damaged_segment_count == 1);
 
-    cluster.heal_links();
+    cluster.restore_links();
     cluster.run_for_timeouts(128);
     cluster.resume_stage(B, Stage::Apply);
     cluster.wait_for_convergence();
@@ -235,7 +240,7 @@ fn transfer_keeps_the_log_of_a_segment_whose_damage_is_undetected() {
     commit_checkpoints(&mut cluster, client, &[A], 20);
     cluster.get_disk(A).flip_bit(&format_history_file_name(id.number), 99);
 
-    cluster.heal_links();
+    cluster.restore_links();
     cluster.run_for_timeouts(128);
     cluster.resume_stage(B, Stage::Apply);
     cluster.run_for_timeouts(256);
@@ -250,7 +255,7 @@ fn transfer_keeps_the_log_of_a_segment_whose_damage_is_undetected() {
 }
 
 #[test]
-fn last_holder_of_the_history_stays_a_voter_until_its_successor_has_a_copy() {
+fn last_source_of_the_history_stays_a_voter_until_its_successor_has_a_copy() {
     let mut cluster = start_with_incomplete_standby();
     let mut change = cluster.create_change(&[B], &[A]);
     change.allows_fewer_copies = true;
@@ -270,7 +275,8 @@ fn member_with_read_errors_is_not_removed_with_the_last_copy() {
     let name = format_history_file_name(find_record_segment(&cluster).number);
     cluster.get_disk(A).set_unreadable_prefix(Some(name.leak()));
     cluster.resume_stage(B, Stage::History);
-    let is_lost = |it: &Cluster| [A, B].iter().all(|&id| has_only_lost_segments(it, id, 1));
+    let is_lost =
+        |cluster: &Cluster| [A, B].iter().all(|&id| has_only_lost_segments(cluster, id, 1));
     assert!(cluster.run_until(Duration::from_secs(20), is_lost));
     assert!(!try_change(&mut cluster, removal));
 
@@ -292,10 +298,10 @@ fn damaged_object_prevents_a_removal_after_the_primary_that_found_it_is_erased()
     cluster.crash_replica(D);
     commit_checkpoints(&mut cluster, client, &[A, B, C], 30);
     cluster.wait_until(|cluster| {
-        [A, B, C].iter().all(|&it| cluster.select_stored_segments(it, &[id]).is_empty())
+        [A, B, C].iter().all(|&replica| cluster.select_stored_segments(replica, &[id]).is_empty())
     });
     cluster.corrupt_object(id, 0);
-    let is_found = |it: &Cluster| get_history(it, A).damaged_object_count == 1;
+    let is_found = |cluster: &Cluster| get_history(cluster, A).damaged_object_count == 1;
     assert!(cluster.run_until(Duration::from_secs(20), is_found));
     let removal = cluster.create_change(&[A, B, C], &[]);
     assert!(!try_change(&mut cluster, removal.clone()));
@@ -344,7 +350,9 @@ fn replica_reports_its_required_log_until_storage_has_reset_it() {
     commit_checkpoints(&mut cluster, client, &[A, B], 30);
     cluster.restart_replica(C);
 
-    cluster.wait_until(|it| it.find_status(C).is_some_and(|status| status.commit > head_op + 10));
+    cluster.wait_until(|cluster| {
+        cluster.find_status(C).is_some_and(|status| status.commit > head_op + 10)
+    });
     assert_eq!(cluster.get_status(C).trimmed_op, trimmed_op);
 
     // The simulated storage preserves no log.

@@ -39,7 +39,7 @@ fn standby_repairs_the_segment_and_the_object_that_the_only_voter_has_declared_l
     cluster.run_for_timeouts(16);
     let segment = cluster.list_segments(A)[1];
     cluster.isolate_replicas(&[B]);
-    // The archive lane of B is stalled, so only A can upload.
+    // The archive worker of B is stalled, so only A can upload.
     cluster.stall_stage(B, Stage::History);
     for replica in [A, C] {
         cluster.get_disk(replica).flip_bit(&format_history_file_name(segment.number), 100);
@@ -50,7 +50,7 @@ fn standby_repairs_the_segment_and_the_object_that_the_only_voter_has_declared_l
     assert_eq!(get_history(&cluster, A).lost_segment_count, 1);
 
     cluster.resume_stage(B, Stage::History);
-    cluster.heal_links();
+    cluster.restore_links();
     cluster.run_for_timeouts(256);
 
     assert!(cluster.list_objects().contains(&(segment, true)));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vsrlog_core::message::{Payload, Role, Standing};
+use vsrlog_core::message::{Payload, RecoveryState, Role};
 use vsrlog_core::operator::{ChangeRefusal, MembershipChange, OperatorError, decode_result};
 use vsrlog_core::quorum::{Durability, InvalidMembership, MemberRole};
 use vsrlog_core::types::{Epoch, ReplicaId, View};
@@ -36,8 +36,8 @@ fn list_voters(cluster: &Cluster) -> Vec<ReplicaId> {
 }
 
 fn get_refusal(cluster: &mut Cluster, client: ClientId, change: MembershipChange) -> OperatorError {
-    let rule =
-        cluster.copy_packets(|it| matches!(it.message.payload, Payload::OperatorResponse(..)));
+    let rule = cluster
+        .copy_packets(|packet| matches!(packet.message.payload, Payload::OperatorResponse(..)));
     cluster.request_membership_change(client, cluster.find_primary().unwrap(), change);
     let Payload::OperatorResponse(_, body) = cluster.wait_for_packet(rule).message.payload else {
         unreachable!("the rule matches only responses")
@@ -124,7 +124,7 @@ fn standby_answers_reads_and_never_counts() {
     let (mut cluster, client) = start_with_standbys();
     let answer = cluster.commit_request(client);
     let read = cluster.start_read(client, D);
-    assert_eq!(cluster.wait_for_answer(read).state, answer.state);
+    assert_eq!(cluster.wait_for_reply(read).state, answer.state);
 
     let view = cluster.get_status(A).view;
     [B, C].into_iter().for_each(|replica| cluster.crash_replica(replica));
@@ -272,10 +272,10 @@ fn old_epoch_stays_ended_when_a_voter_is_erased_or_rolled_back_into_it() {
 
         assert_eq!(cluster.get_status(A).role, Role::Primary);
         assert_eq!(cluster.get_status(B).membership.get_epoch(), Epoch(1));
-        assert_ne!(cluster.get_status(B).standing, Standing::Verified);
+        assert_ne!(cluster.get_status(B).standing, RecoveryState::Verified);
         assert_eq!((cluster.get_commit(), cluster.count_started_views()), (commit, view_count));
         assert_eq!(cluster.get_result(read), None);
-        cluster.heal_cluster();
+        cluster.recover_cluster();
         cluster.assert_state(client, answer);
     }
 }
@@ -369,7 +369,7 @@ fn view_does_not_continue_into_an_epoch_that_the_previous_voters_have_not_entere
     assert_eq!(cluster.get_status(A).wait_reason, Some(expected));
     assert_eq!([call, read].map(|call| cluster.get_result(call)), [None, None]);
     cluster.remove_rule(commits);
-    assert!(cluster.wait_for_answer(call).op > answer.op);
+    assert!(cluster.wait_for_reply(call).op > answer.op);
 }
 
 #[test]
@@ -402,7 +402,7 @@ fn read_in_a_continued_view_covers_the_commits_of_the_previous_voters() {
     cluster.run_for(Duration::from_millis(20));
     cluster.remove_rule(entries);
 
-    assert_eq!(cluster.wait_for_answer(read).state, answer.state);
+    assert_eq!(cluster.wait_for_reply(read).state, answer.state);
 }
 
 /// E, which lags, tells F of its removal before any peer tells it of the epoch that adds it again.
@@ -420,12 +420,12 @@ fn replica_that_is_added_again_keeps_its_old_disk() {
     [E, F].into_iter().for_each(|replica| cluster.restart_replica(replica));
     cluster.run_for_timeouts(4);
 
-    cluster.heal_links();
+    cluster.restore_links();
     cluster.run_for_timeouts(100);
 
     assert_eq!(cluster.count_event(TraceEvent::RejoinedAfterRemoval), 1);
     let read = cluster.start_read(client, F);
-    assert_eq!(cluster.wait_for_answer(read).state, answer.state);
+    assert_eq!(cluster.wait_for_reply(read).state, answer.state);
 }
 
 #[test]
@@ -434,7 +434,7 @@ fn flapping_voter_is_demoted_once_and_not_promoted() {
     for _ in 0..5 {
         cluster.isolate_replicas(&[F]);
         run_load(&mut cluster, client, Duration::from_millis(1_200));
-        cluster.heal_links();
+        cluster.restore_links();
         run_load(&mut cluster, client, Duration::from_millis(1_200));
     }
     assert_eq!(cluster.get_membership().get_epoch(), Epoch(1));
@@ -509,7 +509,7 @@ fn log_of_a_standby_does_not_make_voters_propose_views_that_cannot_start() {
 
     assert_eq!(cluster.get_status(B).view, view);
     cluster.remove_rule(entries);
-    cluster.heal_links();
+    cluster.restore_links();
     cluster.commit_request(client);
 }
 
@@ -578,7 +578,7 @@ fn primary_stays_a_voter_unless_a_successor_is_linked_to_both_quorums() {
     let change = cluster.create_change(&[C, D, E, F], &[A, B]);
     assert_eq!(get_refusal(&mut cluster, client, change), ChangeRefusal::NoLinkedSuccessor.into());
 
-    cluster.heal_links();
+    cluster.restore_links();
     cluster.cut_links(&[C], &[E, F]);
     cluster.commit_membership(&[C, D, E, F], &[A, B]);
     cluster.commit_request(client);

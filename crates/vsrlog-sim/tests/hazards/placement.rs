@@ -136,7 +136,7 @@ fn primary_with_a_saturated_link_does_not_look_distant() {
     let options = CallOptions { request_size: 16 << 10, ..Default::default() };
     let calls: Vec<_> = (0..800).map(|_| cluster.submit_request_with(client, options)).collect();
 
-    calls.into_iter().for_each(|call| _ = cluster.wait_for_answer(call));
+    calls.into_iter().for_each(|call| _ = cluster.wait_for_reply(call));
 
     assert!(cluster.get_time().0 > 40_000_000_000, "{cluster}");
     assert_eq!(cluster.count_started_views(), 1);
@@ -152,7 +152,7 @@ fn placement_returns_to_a_flapping_replica_only_after_it_is_stable() {
     for up_ms in [250, 250, 250, 2_000, 2_000, 2_000] {
         cluster.isolate_replicas(&[A]);
         cluster.run_for(down_time);
-        cluster.heal_links();
+        cluster.restore_links();
         run_load(&mut cluster, client, Duration::from_millis(up_ms));
     }
     assert_eq!(cluster.count_started_views(), 2);
@@ -168,7 +168,7 @@ fn placement_replaces_a_primary_whose_outages_are_shorter_than_the_timeout() {
     for _ in 0..40 {
         cluster.isolate_replicas(&[A]);
         cluster.run_for(Duration::from_millis(50));
-        cluster.heal_links();
+        cluster.restore_links();
         run_load(&mut cluster, client, Duration::from_millis(50));
     }
 
@@ -191,7 +191,8 @@ fn placement_avoids_lagging_replicas_when_only_four_run() {
         let votes = cluster.drop_packets(match_packets!(Payload::DoViewChange(..)));
 
         cluster.crash_replica(A);
-        cluster.wait_until(|it| it.count_event(TraceEvent::ProposedView) >= expected_count);
+        cluster
+            .wait_until(|cluster| cluster.count_event(TraceEvent::ProposedView) >= expected_count);
         cluster.remove_rule(votes);
         cluster.commit_request(client);
 
@@ -224,7 +225,7 @@ fn placement_replaces_a_slow_primary_and_not_an_overloaded_one() {
         cluster.slow_stage(A, Stage::Apply, slowdown_factor);
 
         let calls = [(); 250].map(|()| cluster.submit_request(client));
-        cluster.wait_for_answer(calls[249]);
+        cluster.wait_for_reply(calls[249]);
 
         assert_eq!(cluster.count_started_views(), view_count);
     }
@@ -288,7 +289,7 @@ fn handover_at_shutdown_lets_all_replicas_restart_in_turn_without_a_timeout() {
         let max_latency = run_load(&mut cluster, client, Duration::from_millis(30));
         assert!(max_latency < Duration::from_millis(15), "{max_latency:?}");
         assert!(!cluster.is_running(primary));
-        cluster.heal_cluster();
+        cluster.recover_cluster();
     }
 
     assert_eq!(cluster.count_event(TraceEvent::AcceptedHandover), 6);

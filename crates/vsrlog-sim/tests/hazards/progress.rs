@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use vsrlog_core::entry::EntryKind;
-use vsrlog_core::message::{Lane, Payload, Role, Standing};
+use vsrlog_core::message::{Payload, RecoveryState, Role, TrafficClass};
 use vsrlog_core::types::{ReplicaId, View};
 use vsrlog_core::{ProtocolConfig, TraceEvent, WaitReason};
 use vsrlog_sim::{A, B, C, CallOptions, Cluster, ClusterOptions, D, E, F};
@@ -43,7 +43,7 @@ fn p01_flapping_backup_causes_no_view_change() {
     for outage_ms in [30, 70, 130, 250, 500, 1_000] {
         cluster.isolate_replicas(&[C]);
         run_load(&mut cluster, client, Duration::from_millis(outage_ms));
-        cluster.heal_links();
+        cluster.restore_links();
         run_load(&mut cluster, client, Duration::from_millis(20));
     }
     cluster.wait_for_convergence();
@@ -62,9 +62,9 @@ fn p02_primary_that_receives_nothing_is_replaced_also_when_idle() {
         assert_eq!(cluster.wait_for_primary_after(View(1)), C);
 
         assert_eq!(cluster.get_role(A), (Role::Primary, View(1)));
-        assert_eq!(cluster.count_event(TraceEvent::OfferedResignation), 1);
+        assert_eq!(cluster.count_event(TraceEvent::OfferedStepDown), 1);
         let call = call.unwrap_or_else(|| cluster.submit_request(client));
-        assert_eq!(cluster.wait_for_answer(call).state.version, 2);
+        assert_eq!(cluster.wait_for_reply(call).state.version, 2);
     }
 }
 
@@ -96,7 +96,7 @@ fn p04_primary_keeps_committing_through_an_even_partition_and_its_end() {
     let wait_reason = WaitReason::Votes { vote_count: 3, required_count: 4 };
     assert_eq!(cluster.get_status(D).wait_reason, Some(wait_reason));
     assert_eq!(cluster.get_status(D).head.op, stale_op);
-    cluster.heal_links();
+    cluster.restore_links();
     let max_latency = max_latency.max(run_load(&mut cluster, client, Duration::from_secs(2)));
 
     assert!(max_latency <= compute_latency_bound(&cluster), "{max_latency:?}");
@@ -116,7 +116,7 @@ fn p05_idle_primaries_of_different_views_converge() {
     assert_eq!([A, primary].map(|replica| cluster.get_role(replica).0), [Role::Primary; 2]);
     let client_messages = cluster.copy_packets(move |packet| packet.source == client);
 
-    cluster.heal_links();
+    cluster.restore_links();
     cluster.wait_for_convergence();
 
     assert!(cluster.get_matched_packets(client_messages).is_empty());
@@ -134,7 +134,7 @@ fn p06_primary_whose_disk_hangs_is_replaced() {
 
     assert_eq!(cluster.get_status(A).synced_op, synced_op);
     assert!(cluster.get_status(C).linked_replicas.contains(&A));
-    assert_eq!(cluster.count_event(TraceEvent::OfferedResignation), 1);
+    assert_eq!(cluster.count_event(TraceEvent::OfferedStepDown), 1);
     assert_eq!((cluster.find_primary(), cluster.count_started_views()), (Some(C), 2));
 }
 
@@ -191,7 +191,9 @@ fn run_with_periodic_loss(
         cluster.run_for(period * 3 / 4);
         // The first period lasts until the exchange has begun.
         if lost_count == 0 {
-            cluster.wait_until(|it| !it.get_matched_packets(rule).is_empty() || condition(it));
+            cluster.wait_until(|cluster| {
+                !cluster.get_matched_packets(rule).is_empty() || condition(cluster)
+            });
         }
         cluster.remove_rule(rule);
         lost_count += cluster.get_matched_packets(rule).len();
@@ -225,7 +227,8 @@ fn p11_repair_does_not_resonate_with_periodic_loss() {
         let (mut cluster, client) = start_cluster();
         cluster.run_for(delay);
         cluster.commit_on(&[A, B, C], client);
-        let is_range = |packet: &Packet| packet.message.payload.get_lane() == Lane::Bulk;
+        let is_range =
+            |packet: &Packet| packet.message.payload.get_traffic_class() == TrafficClass::Bulk;
         // The next entry reveals the gap to D, E and F.
         cluster.submit_request(client);
 
@@ -235,7 +238,8 @@ fn p11_repair_does_not_resonate_with_periodic_loss() {
 
 #[test]
 fn p11_control_messages_do_not_resonate_with_periodic_loss() {
-    let is_control = |packet: &Packet| packet.message.payload.get_lane() == Lane::Control;
+    let is_control =
+        |packet: &Packet| packet.message.payload.get_traffic_class() == TrafficClass::Control;
     for (period, delay) in iter_loss_schedules() {
         let (mut cluster, client) = start_cluster();
         cluster.run_for(delay);
@@ -326,7 +330,7 @@ fn p14_view_starts_with_the_pipeline_at_its_limit() {
         let status = cluster.get_status(C);
         assert_eq!((status.commit, status.head.op), (last_entry.op - 8, last_entry.op + 1));
         assert!(
-            calls.into_iter().map(|call| cluster.wait_for_answer(call).state.version).eq(2..=17)
+            calls.into_iter().map(|call| cluster.wait_for_reply(call).state.version).eq(2..=17)
         );
     }
 }
@@ -365,7 +369,7 @@ fn p15_five_replicas_resume_after_three_restart_within_the_timeout() {
     cluster.crash_replica(F);
     cluster.run_for_timeouts(2);
     let count_events = |cluster: &Cluster| {
-        [TraceEvent::OfferedResignation, TraceEvent::StartedViewWithUnverifiedVoter]
+        [TraceEvent::OfferedStepDown, TraceEvent::StartedViewWithUnverifiedVoter]
             .map(|event| cluster.count_event(event))
     };
     let old_counts = count_events(&cluster);
@@ -389,7 +393,7 @@ fn p16_replicas_follow_a_higher_view_after_its_complaints_have_expired() {
     cluster.remove_rule(vote);
     assert_eq!([A, B, C, D].map(|id| cluster.get_status(id).view), [1, 1, 2, 2].map(View));
 
-    cluster.heal_links();
+    cluster.restore_links();
 
     assert_eq!(cluster.commit_request(client).state.version, 2);
     cluster.wait_for_convergence();
@@ -404,7 +408,7 @@ fn p17_commits_resume_after_a_pause_on_the_primarys_side_of_an_even_partition() 
     cluster.pause_replica(B);
     let call = cluster.submit_request(client);
     cluster.run_for(Duration::from_millis(100));
-    assert_eq!(cluster.count_event(TraceEvent::OfferedResignation), 1);
+    assert_eq!(cluster.count_event(TraceEvent::OfferedStepDown), 1);
     assert_eq!(cluster.get_result(call), None);
 
     cluster.resume_replica(B);
@@ -412,17 +416,17 @@ fn p17_commits_resume_after_a_pause_on_the_primarys_side_of_an_even_partition() 
     let timeout = cluster.get_suspicion_timeout() / 2;
     assert!(cluster.run_until(timeout, |cluster| cluster.get_result(call).is_some()), "{cluster}");
     run_load(&mut cluster, client, Duration::from_millis(200));
-    cluster.heal_cluster();
+    cluster.recover_cluster();
     assert_no_view_change(&cluster);
 }
 
 #[test]
 fn p18_restarted_backup_recovers_through_peers() {
-    for standing in [Standing::Unverified, Standing::Empty] {
+    for recovery_state in [RecoveryState::Unverified, RecoveryState::Empty] {
         let (mut cluster, client) = start_cluster();
         cluster.partition_replicas(&[&[A, B, C, D, E], &[B, C, D, E, F]]);
-        match standing {
-            Standing::Empty => cluster.erase_disk(F),
+        match recovery_state {
+            RecoveryState::Empty => cluster.erase_disk(F),
             _ => cluster.crash_replica(F),
         }
         let answers = cluster.commit_requests(client, 200);
@@ -431,7 +435,7 @@ fn p18_restarted_backup_recovers_through_peers() {
         }));
 
         cluster.restart_replica(F);
-        assert_eq!(cluster.get_status(F).standing, standing);
+        assert_eq!(cluster.get_status(F).standing, recovery_state);
         cluster.wait_for_convergence();
 
         assert!(cluster.wait_for_packet(relayed).source != A);
@@ -450,11 +454,11 @@ fn read_does_not_wait_for_a_request_that_too_few_replicas_hold() {
 
     for replica in ALL {
         let read = cluster.start_read(client, replica);
-        assert_eq!(cluster.wait_for_answer(read).state.version, 1);
+        assert_eq!(cluster.wait_for_reply(read).state.version, 1);
     }
 
     cluster.remove_rule(entries);
-    assert_eq!(cluster.wait_for_answer(call).state.version, 2);
+    assert_eq!(cluster.wait_for_reply(call).state.version, 2);
 }
 
 /// F follows through its peers, and each transfer completes in one step while the next is needed.
@@ -491,14 +495,15 @@ fn new_view_answers_reads_although_it_needs_a_lagging_backup_with_a_full_log() {
     let request = CallOptions { request_size: 20_000, ..Default::default() };
     while cluster.get_commit() < cluster.get_status(C).head.op + 4 {
         let call = cluster.submit_request_with(client, request);
-        cluster.wait_for_answer(call);
+        cluster.wait_for_reply(call);
     }
     assert_eq!(cluster.get_status(C).wait_reason, Some(WaitReason::LogSpace));
 
     cluster.crash_replica(A);
     let read = cluster.start_read(client, B);
-    let is_answered =
-        cluster.run_until(Duration::from_secs(10), |it| matches!(it.get_result(read), Some(Ok(_))));
+    let is_answered = cluster.run_until(Duration::from_secs(10), |cluster| {
+        matches!(cluster.get_result(read), Some(Ok(_)))
+    });
     cluster.resume_stage(C, Stage::Checkpoint);
     cluster.commit_request(client);
 

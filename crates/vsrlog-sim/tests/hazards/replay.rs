@@ -48,26 +48,27 @@ fn restart_replicas(cluster: &mut Cluster, replicas: &[ReplicaId], change: Optio
 fn shut_down_replicas(cluster: &mut Cluster, replicas: &[ReplicaId]) -> Duration {
     let start = cluster.get_time();
     replicas.iter().for_each(|&replica| cluster.shut_down_replica(replica));
-    let have_stopped = |it: &Cluster| replicas.iter().all(|&replica| !it.is_running(replica));
+    let have_stopped =
+        |cluster: &Cluster| replicas.iter().all(|&replica| !cluster.is_running(replica));
     assert!(cluster.run_until(10 * SECOND, have_stopped), "{cluster}");
     cluster.get_time() - start
 }
 
 #[track_caller]
 fn wait_for_mismatch(cluster: &mut Cluster, replica: ReplicaId, has_other_replies: bool) {
-    assert!(cluster.run_until(5 * SECOND, |it| !it.is_running(replica)), "{cluster}");
+    assert!(cluster.run_until(5 * SECOND, |cluster| !cluster.is_running(replica)), "{cluster}");
     let error = cluster.find_fatal_error(replica);
     assert!(
-        matches!(error, Some(FatalError::ReplayMismatch(it)) if it.has_other_replies == has_other_replies),
+        matches!(error, Some(FatalError::ReplayMismatch(mismatch)) if mismatch.has_other_replies == has_other_replies),
         "{error:?}"
     );
 }
 
 #[track_caller]
-fn assert_all_answer(cluster: &mut Cluster, client: ClientId) {
+fn assert_all_respond(cluster: &mut Cluster, client: ClientId) {
     let answer = cluster.commit_request(client);
     cluster.assert_state(client, answer);
-    assert!(cluster.iter_replicas().all(|it| cluster.is_running(it)), "{cluster}");
+    assert!(cluster.iter_replicas().all(|replica| cluster.is_running(replica)), "{cluster}");
 }
 
 #[test]
@@ -78,7 +79,7 @@ fn changed_state_stops_beside_running_peers_and_the_previous_binary_starts() {
         wait_for_mismatch(&mut cluster, replica, false);
 
         restart_replicas(&mut cluster, &[replica], None);
-        assert_all_answer(&mut cluster, client);
+        assert_all_respond(&mut cluster, client);
         assert_eq!(cluster.count_event(TraceEvent::BeganStateTransfer), 0);
     }
 }
@@ -98,7 +99,7 @@ fn replica_answers_nothing_and_acknowledges_until_its_state_is_compared() {
     // Silent peers are not absent ones.
     cluster.partition_replicas(&[]);
     cluster.run_for(3 * SECOND);
-    cluster.heal_links();
+    cluster.restore_links();
     cluster.resume_stage(A, Stage::Checkpoint);
     wait_for_mismatch(&mut cluster, C, false);
 }
@@ -116,7 +117,7 @@ fn replay_is_compared_at_a_checkpoint_that_the_peers_have_replaced() {
 
         restart_replicas(&mut cluster, &[C], change);
         match change {
-            None => assert_all_answer(&mut cluster, client),
+            None => assert_all_respond(&mut cluster, client),
             Some(_) => wait_for_mismatch(&mut cluster, C, false),
         }
         assert_eq!(cluster.count_event(TraceEvent::BeganStateTransfer), 0);
@@ -131,7 +132,7 @@ fn changed_replies_stop_every_replica_after_all_were_killed() {
         replicas.iter().for_each(|&replica| wait_for_mismatch(&mut cluster, replica, true));
 
         restart_replicas(&mut cluster, replicas, None);
-        assert_all_answer(&mut cluster, client);
+        assert_all_respond(&mut cluster, client);
     }
 }
 
@@ -151,8 +152,8 @@ fn lagging_replica_fetches_the_checkpoint_that_its_peers_have_restored() {
         restart_replicas(&mut cluster, &[A, B, C], Some(change));
         cluster.run_for(SECOND);
         cluster.resume_stage(C, Stage::Checkpoint);
-        assert!(cluster.run_until(SECOND, |it| it.get_status(C).is_ready()), "{cluster}");
-        assert_all_answer(&mut cluster, client);
+        assert!(cluster.run_until(SECOND, |cluster| cluster.get_status(C).is_ready()), "{cluster}");
+        assert_all_respond(&mut cluster, client);
         assert_eq!(cluster.get_status(C).transfer_count, 1);
         // Unlike the server, the simulator does not cancel an abandoned job. It overwrites a fetched segment,
         // which the first read finds damaged.
@@ -179,7 +180,7 @@ fn changed_reply_is_found_although_an_earlier_restart_has_reset_the_checksum() {
     wait_for_mismatch(&mut cluster, A, true);
 
     restart_replicas(&mut cluster, &[A], None);
-    assert_all_answer(&mut cluster, client);
+    assert_all_respond(&mut cluster, client);
 }
 
 #[test]
@@ -191,7 +192,8 @@ fn checkpoint_that_is_saved_during_a_replay_does_not_change_its_checksum() {
     restart_replicas(&mut cluster, &[A, B, C], None);
     cluster.commit_request(client);
     // The comparison of the replays takes a checkpoint.
-    cluster.wait_until(|it| [A, B].iter().all(|&id| it.get_status(id).checkpoint != saved));
+    cluster
+        .wait_until(|cluster| [A, B].iter().all(|&id| cluster.get_status(id).checkpoint != saved));
     let op = cluster.commit_request(client).op;
     cluster.run_for(2 * SECOND);
 
@@ -199,11 +201,11 @@ fn checkpoint_that_is_saved_during_a_replay_does_not_change_its_checksum() {
     cluster.resume_stage(C, Stage::Checkpoint);
     cluster.slow_stage(C, Stage::Apply, 1000);
     restart_replicas(&mut cluster, &[C], None);
-    cluster.wait_until(|it| it.get_status(C).checkpoint != saved);
+    cluster.wait_until(|cluster| cluster.get_status(C).checkpoint != saved);
     assert!(cluster.get_status(C).applied_op < op, "{cluster}");
     cluster.resume_stage(C, Stage::Apply);
 
-    assert_all_answer(&mut cluster, client);
+    assert_all_respond(&mut cluster, client);
     assert_eq!(cluster.count_event(TraceEvent::BeganStateTransfer), 0);
 }
 
@@ -237,18 +239,19 @@ fn orderly_shutdown_under_load_leaves_no_executed_request_to_replay() {
         let replicas = order.concat();
         let (mut cluster, client) = start_with_large_state(replicas.len() as u8);
         let calls: Vec<_> = (0..2000).map(|_| cluster.submit_request(client)).collect();
-        cluster.wait_for_answer(calls[0]);
+        cluster.wait_for_reply(calls[0]);
         for group in order {
             assert!(shut_down_replicas(&mut cluster, group) < SECOND);
         }
 
         let answers = calls
             .iter()
-            .filter_map(|&call| cluster.get_result(call)?.as_ref().ok().map(|it| it.op));
+            .filter_map(|&call| cluster.get_result(call)?.as_ref().ok().map(|answer| answer.op));
         let last_op = answers.max().unwrap();
         restart_replicas(&mut cluster, &replicas, None);
-        let covering =
-            replicas.iter().filter(|&&it| cluster.get_status(it).checkpoint.head.op > last_op);
+        let covering = replicas
+            .iter()
+            .filter(|&&replica| cluster.get_status(replica).checkpoint.head.op > last_op);
         assert!(covering.count() > replicas.len() / 2, "{order:?}: {cluster}");
     }
 }
@@ -259,7 +262,7 @@ fn rolling_restart_takes_a_checkpoint_at_shutdown_only_of_a_small_state() {
     for replica in [A, B, C] {
         shut_down_replicas(&mut cluster, &[replica]);
         restart_replicas(&mut cluster, &[replica], Some(ChangedLogic::Replies));
-        assert_all_answer(&mut cluster, client);
+        assert_all_respond(&mut cluster, client);
     }
 
     let (mut cluster, _) = start_with_large_state(3);

@@ -80,7 +80,9 @@ pub(crate) fn run_load(cluster: &mut Cluster, client: ClientId, duration: Durati
 /// Submits a request, and returns whether it is answered within 30 s, which is three demotion timeouts.
 pub(crate) fn try_commit_request(cluster: &mut Cluster, client: ClientId) -> bool {
     let call = cluster.submit_request(client);
-    cluster.run_until(Duration::from_secs(30), |it| matches!(it.get_result(call), Some(Ok(_))))
+    cluster.run_until(Duration::from_secs(30), |cluster| {
+        matches!(cluster.get_result(call), Some(Ok(_)))
+    })
 }
 
 /// Returns the latency of a request that waits for no timer and no retry: four hops, two writes (a
@@ -104,17 +106,17 @@ pub(crate) trait Script {
     /// Drops every `Prepare`, new or requested, that arrives at one of `replicas`.
     fn drop_entries_to(&mut self, replicas: &[ReplicaId]) -> RuleId;
 
-    /// Submits `count` requests that only `holders` sync. Returns the calls and the last entry.
+    /// Submits `count` requests that only `source_replicas` sync. Returns the calls and the last entry.
     /// The backups learn no commit number until the caller lets time pass with the links up.
     fn prepare_on(
         &mut self,
-        holders: &[ReplicaId],
+        source_replicas: &[ReplicaId],
         client: ClientId,
         count: usize,
     ) -> (Vec<CallId>, LogHead);
 
-    /// Commits one request on exactly `holders`. Only the primary knows that it is committed.
-    fn commit_on(&mut self, holders: &[ReplicaId], client: ClientId) -> (Answer, LogHead);
+    /// Commits one request on exactly `source_replicas`. Only the primary knows that it is committed.
+    fn commit_on(&mut self, source_replicas: &[ReplicaId], client: ClientId) -> (Answer, LogHead);
 
     /// Commits `count` requests, one at a time.
     fn commit_requests(&mut self, client: ClientId, count: usize) -> Vec<Answer>;
@@ -126,13 +128,13 @@ pub(crate) trait Script {
     fn wait_for_packet(&mut self, rule: RuleId) -> Packet;
 
     /// Restores all links, starts all stopped replicas and runs until the cluster has converged.
-    fn heal_cluster(&mut self);
+    fn recover_cluster(&mut self);
 
     /// Asserts that a read from each running replica returns the state of `answer`.
     fn assert_state(&mut self, client: ClientId, answer: Answer);
 
     /// Returns the replicas, running or not, whose disks have an intact copy of `entry`.
-    fn list_holders(&self, entry: LogHead) -> Vec<ReplicaId>;
+    fn list_replicas_with_entry(&self, entry: LogHead) -> Vec<ReplicaId>;
 
     /// Returns the distinct senders of the packets that `rule` has matched, in ascending order.
     fn list_senders(&self, rule: RuleId) -> Vec<ReplicaId>;
@@ -179,34 +181,39 @@ impl Script for Cluster {
     #[track_caller]
     fn prepare_on(
         &mut self,
-        holders: &[ReplicaId],
+        source_replicas: &[ReplicaId],
         client: ClientId,
         count: usize,
     ) -> (Vec<CallId>, LogHead) {
         let primary = self.find_primary().expect("a view has started");
         let last_op = self.get_status(primary).head.op + count as u64;
-        let rule = drop_all_but_entries(self, primary, holders);
+        let rule = drop_all_but_entries(self, primary, source_replicas);
         let calls = (0..count).map(|_| self.submit_request(client)).collect();
         self.wait_until(|cluster| {
-            holders.iter().all(|&holder| cluster.get_status(holder).synced_op >= last_op)
+            source_replicas
+                .iter()
+                .all(|&source_replica| cluster.get_status(source_replica).synced_op >= last_op)
         });
         self.remove_rule(rule);
         let entry = self.get_status(primary).head;
-        assert_eq!((entry.op, self.list_holders(entry)), (last_op, holders.to_vec()));
+        assert_eq!(
+            (entry.op, self.list_replicas_with_entry(entry)),
+            (last_op, source_replicas.to_vec())
+        );
         (calls, entry)
     }
 
     #[track_caller]
-    fn commit_on(&mut self, holders: &[ReplicaId], client: ClientId) -> (Answer, LogHead) {
+    fn commit_on(&mut self, source_replicas: &[ReplicaId], client: ClientId) -> (Answer, LogHead) {
         let primary = self.find_primary().expect("a view has started");
-        let rule = drop_all_but_entries(self, primary, holders);
+        let rule = drop_all_but_entries(self, primary, source_replicas);
         let answer = self.commit_request(client);
         self.remove_rule(rule);
         let entry = self.get_committed_entry(answer.op);
-        let mut expected_holders = holders.to_vec();
-        expected_holders.sort();
-        assert_eq!(self.list_holders(entry), expected_holders);
-        for &backup in holders.iter().filter(|&&holder| holder != primary) {
+        let mut expected_sources = source_replicas.to_vec();
+        expected_sources.sort();
+        assert_eq!(self.list_replicas_with_entry(entry), expected_sources);
+        for &backup in source_replicas.iter().filter(|&&source_replica| source_replica != primary) {
             assert!(self.get_status(backup).commit < entry.op, "{self}");
         }
         (answer, entry)
@@ -228,8 +235,8 @@ impl Script for Cluster {
     }
 
     #[track_caller]
-    fn heal_cluster(&mut self) {
-        self.heal_links();
+    fn recover_cluster(&mut self) {
+        self.restore_links();
         for replica in self.iter_replicas() {
             if !self.is_running(replica) {
                 self.restart_replica(replica);
@@ -243,17 +250,17 @@ impl Script for Cluster {
         for replica in self.iter_replicas() {
             if self.is_running(replica) {
                 let read = self.start_read(client, replica);
-                assert_eq!(self.wait_for_answer(read).state, answer.state, "replica {replica}");
+                assert_eq!(self.wait_for_reply(read).state, answer.state, "replica {replica}");
             }
         }
     }
 
-    fn list_holders(&self, entry: LogHead) -> Vec<ReplicaId> {
-        let is_holder = |&replica: &ReplicaId| {
+    fn list_replicas_with_entry(&self, entry: LogHead) -> Vec<ReplicaId> {
+        let is_source = |&replica: &ReplicaId| {
             let mut stored = self.get_disk(replica).scan_log().into_iter().flatten().flatten();
             stored.any(|stored| stored.get_header().checksum == entry.checksum)
         };
-        self.iter_replicas().filter(is_holder).collect()
+        self.iter_replicas().filter(is_source).collect()
     }
 
     fn list_senders(&self, rule: RuleId) -> Vec<ReplicaId> {
@@ -285,16 +292,16 @@ impl Script for Cluster {
     }
 }
 
-/// Drops what `primary` sends to other replicas, except for entries to `holders`.
+/// Drops what `primary` sends to other replicas, except for entries to `source_replicas`.
 fn drop_all_but_entries(
     cluster: &mut Cluster,
     primary: ReplicaId,
-    holders: &[ReplicaId],
+    source_replicas: &[ReplicaId],
 ) -> RuleId {
-    let holders = holders.to_vec();
+    let source_replicas = source_replicas.to_vec();
     cluster.drop_packets(move |packet| {
         packet.source == primary
             && matches!(packet.destination, Node::Replica(_))
-            && !(find_entries(packet).is_some() && is_sent_to(packet, &holders))
+            && !(find_entries(packet).is_some() && is_sent_to(packet, &source_replicas))
     })
 }

@@ -128,7 +128,7 @@ fn second_run_of_a_memory_image_takes_no_answer_to_a_read_of_the_first() {
         let call = cluster.start_read(client, A);
         cluster.replay_packets(first_run_packets);
 
-        assert_eq!(cluster.wait_for_answer(call).state, written.state);
+        assert_eq!(cluster.wait_for_reply(call).state, written.state);
     }
 }
 
@@ -138,7 +138,7 @@ fn clones_register_different_sessions() {
     let original = cluster.add_client();
     let clients = [original, add_clone(&mut cluster, original)];
     let calls = clients.map(|client| cluster.submit_request(client));
-    calls.into_iter().for_each(|call| _ = cluster.wait_for_answer(call));
+    calls.into_iter().for_each(|call| _ = cluster.wait_for_reply(call));
     assert_eq!(cluster.count_committed_entries(EntryKind::Register), 2);
 }
 
@@ -286,7 +286,7 @@ fn session_is_not_evicted_after_the_end_of_an_older_one_has_protected_it() {
     // The next scan for evictable sessions is 250 ms away.
     cluster.run_for(Duration::from_millis(5_250));
     cluster.close_client(oldest_client);
-    cluster.wait_until(|it| it.count_committed_entries(EntryKind::Expire) == 1);
+    cluster.wait_until(|cluster| cluster.count_committed_entries(EntryKind::Expire) == 1);
     cluster.restart_client(oldest_client);
     cluster.commit_request(oldest_client);
 
@@ -294,7 +294,8 @@ fn session_is_not_evicted_after_the_end_of_an_older_one_has_protected_it() {
     cluster.commit_request(new_client);
 
     let log = cluster.get_committed_log();
-    let eviction = log.iter().find(|it| it.kind == EntryKind::Register && it.session.0 > 0);
+    let eviction =
+        log.iter().find(|header| header.kind == EntryKind::Register && header.session.0 > 0);
     let evicted_session = eviction.map(|header| header.session);
     assert_ne!(evicted_session, cluster.get_client(idle_client).get_session());
     assert_eq!(evicted_session, cluster.get_client(oldest_client).get_session());

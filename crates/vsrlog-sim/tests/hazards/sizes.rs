@@ -1,6 +1,6 @@
 //! Checks the table of cluster sizes in `docs/guarantees.md`, at each limit and one beyond it.
 
-use vsrlog_core::message::Standing;
+use vsrlog_core::message::RecoveryState;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_sim::{ClientId, Cluster, ClusterOptions};
 
@@ -114,15 +114,16 @@ fn sizes_resume_after_a_total_power_loss_with_the_documented_number_of_replicas(
 fn sizes_keep_a_committed_entry_through_the_documented_rollback() {
     for row in read_rows().iter().filter(|row| row.max_rollback_count == 1) {
         let (mut cluster, client, replicas) = start_row(row);
-        let (holders, old_image) = (&replicas[..row.quorums.0], cluster.copy_disk(replicas[0]));
-        let (answer, _) = cluster.commit_on(holders, client);
-        cluster.isolate_replicas(&holders[1..]);
+        let (source_replicas, old_image) =
+            (&replicas[..row.quorums.0], cluster.copy_disk(replicas[0]));
+        let (answer, _) = cluster.commit_on(source_replicas, client);
+        cluster.isolate_replicas(&source_replicas[1..]);
         cluster.restore_disk(replicas[0], &old_image);
         cluster.restart_replica(replicas[0]);
         cluster.run_for_timeouts(20);
         assert_eq!(cluster.count_started_views(), 1);
 
-        cluster.heal_cluster();
+        cluster.recover_cluster();
 
         cluster.assert_state(client, answer);
     }
@@ -133,7 +134,7 @@ fn size_two_recovers_an_erased_backup_while_the_primary_keeps_running() {
     let (mut cluster, client, replicas) = start_row(&read_rows()[1]);
     cluster.erase_disk(replicas[1]);
     cluster.restart_replica(replicas[1]);
-    assert_eq!(cluster.get_status(replicas[1]).standing, Standing::Empty);
+    assert_eq!(cluster.get_status(replicas[1]).standing, RecoveryState::Empty);
 
     assert!(can_commit(&mut cluster, client), "{cluster}");
 }

@@ -149,7 +149,9 @@ fn view_change_verifies_a_demoted_zone_whose_recovery_needs_a_hung_disk() {
     for hung_replica in [A, B] {
         let (mut cluster, client) = start_cluster();
         [E, F].into_iter().for_each(|replica| cluster.crash_replica(replica));
-        cluster.wait_until(|it| it.get_membership().get_tie_breakers().count_replicas() == 2);
+        cluster.wait_until(|cluster| {
+            cluster.get_membership().get_tie_breakers().count_replicas() == 2
+        });
         cluster.commit_request(client);
         cluster.crash_replica(D);
         cluster.stall_stage(hung_replica, Stage::Write);
@@ -230,7 +232,7 @@ fn cluster_commits_with_two_disks_that_stall_at_each_write_and_restarted_voters(
 
 fn start_with_entry_point(entry_point: ReplicaId) -> (Cluster, ClientId) {
     let (mut cluster, client) = start_with_zones(&[0, 0, 1, 1, 2, 2]);
-    for replica in ALL.into_iter().filter(|&it| it != entry_point) {
+    for replica in ALL.into_iter().filter(|&replica| replica != entry_point) {
         cluster.set_link(client, replica, LinkState::Cut);
     }
     cluster.commit_request(client);
@@ -243,7 +245,7 @@ fn commit_with_slow_links(entry_point: ReplicaId, slow_replica: ReplicaId) -> (C
     let (mut cluster, client) = start_with_entry_point(entry_point);
     slow_links(&mut cluster, slow_replica);
     let (start, call) = (cluster.get_time(), submit_large_request(&mut cluster, client));
-    cluster.wait_for_answer(call);
+    cluster.wait_for_reply(call);
     let latency = cluster.get_time() - start;
     (cluster, latency)
 }
@@ -273,7 +275,7 @@ fn slow_links_between_all_replicas_cause_at_most_one_handover() {
 
     for _ in 0..12 {
         let call = submit_large_request(&mut cluster, client);
-        cluster.wait_for_answer(call);
+        cluster.wait_for_reply(call);
     }
 
     assert!(cluster.count_started_views() <= 2, "{cluster}");
@@ -286,7 +288,7 @@ fn view_with_another_reason_allows_no_second_handover_for_slow_links() {
     let commit_large_requests = |cluster: &mut Cluster| {
         for _ in 0..2 {
             let call = submit_large_request(cluster, client);
-            cluster.wait_for_answer(call);
+            cluster.wait_for_reply(call);
         }
     };
     commit_large_requests(&mut cluster);
@@ -312,7 +314,7 @@ fn assert_handover_for_slow_links(cluster: &mut Cluster, client: ClientId) {
     let (primary, view_count) = (cluster.find_primary().unwrap(), cluster.count_started_views());
     limit_links(cluster, primary, Some(50_000));
     let call = submit_large_request(cluster, client);
-    cluster.wait_for_answer(call);
+    cluster.wait_for_reply(call);
     assert_eq!(
         cluster.count_started_views(),
         view_count + 1,
@@ -357,7 +359,7 @@ fn primary_hands_over_if_its_links_become_slow_after_a_congestion_of_all_links()
         [A, B, C].into_iter().for_each(|replica| slow_links(&mut cluster, replica));
         for _ in 0..2 {
             let call = submit_large_request(&mut cluster, client);
-            cluster.wait_for_answer(call);
+            cluster.wait_for_reply(call);
         }
         assert_eq!(cluster.count_started_views(), 2, "{cluster}");
         [A, B, C].into_iter().for_each(|replica| limit_links(&mut cluster, replica, None));
@@ -376,7 +378,7 @@ fn primary_hands_over_if_its_links_become_slow_after_a_congestion_of_all_links()
 fn successor_hands_over_if_its_links_are_slow_from_the_start() {
     let (mut cluster, client) = start_with_entry_point(E);
     let slow_replicas = [A, B, C];
-    slow_replicas.into_iter().for_each(|it| limit_links(&mut cluster, it, Some(50_000)));
+    slow_replicas.into_iter().for_each(|replica| limit_links(&mut cluster, replica, Some(50_000)));
 
     submit_large_request(&mut cluster, client);
     cluster.run_for(cluster.get_options().protocol.get_health_timeout() * 9);
@@ -396,7 +398,7 @@ fn replica_that_learns_of_an_old_stall_hands_over_for_a_new_one() {
         } else {
             cluster.crash_replica(B)
         }
-        cluster.heal_cluster();
+        cluster.recover_cluster();
         cluster.run_for_timeouts(8);
         assert_eq!(cluster.get_status(B).view_reason, ViewChangeReason::ReplicationStalled);
         hand_over_to(&mut cluster, client, B);
@@ -410,11 +412,13 @@ fn replica_that_learns_of_an_old_stall_hands_over_for_a_new_one() {
 fn handovers_end_if_all_links_are_slow_and_large_requests_are_rare() {
     for bytes_per_s in [200_000, 250_000, 300_000] {
         let (mut cluster, client) = start_with_zones(&[0, 1, 2]);
-        [A, B, C].into_iter().for_each(|it| limit_links(&mut cluster, it, Some(bytes_per_s)));
+        [A, B, C]
+            .into_iter()
+            .for_each(|replica| limit_links(&mut cluster, replica, Some(bytes_per_s)));
         let mut commit_large_requests = || {
             for _ in 0..4 {
                 let call = submit_large_request(&mut cluster, client);
-                cluster.wait_for_answer(call);
+                cluster.wait_for_reply(call);
                 cluster.run_for(Duration::from_secs(8));
             }
             cluster.count_started_views()
@@ -426,7 +430,7 @@ fn handovers_end_if_all_links_are_slow_and_large_requests_are_rare() {
     }
 }
 
-/// A client surveys the other replicas only if none of its connections recommends an entry point.
+/// A client probes the other replicas only if none of its connections recommends an entry point.
 #[test]
 fn primary_and_standby_without_a_quorum_recommend_no_entry_point() {
     let options = ClusterOptions { spare_zones: vec![0], ..Default::default() };
@@ -436,14 +440,16 @@ fn primary_and_standby_without_a_quorum_recommend_no_entry_point() {
     cluster.isolate_replicas(&[A, D]);
     cluster.run_for_timeouts(8);
 
-    let notices = cluster.copy_packets(match_packets!(Payload::ViewNotice(_)));
+    let notifications = cluster.copy_packets(match_packets!(Payload::ViewNotification(_)));
     cluster.add_client();
-    cluster.wait_until(|cluster| cluster.list_senders(notices) == [A, B, C, D]);
+    cluster.wait_until(|cluster| cluster.list_senders(notifications) == [A, B, C, D]);
 
-    for packet in cluster.get_matched_packets(notices) {
+    for packet in cluster.get_matched_packets(notifications) {
         let (sender, payload) = (packet.message.sender, &packet.message.payload);
-        let Payload::ViewNotice(notice) = payload else { panic!("the rule matched {payload:?}") };
-        let has_entry_points = notice.entry_points.replicas.count_replicas() > 0;
+        let Payload::ViewNotification(notification) = payload else {
+            panic!("the rule matched {payload:?}")
+        };
+        let has_entry_points = notification.entry_points.replicas.count_replicas() > 0;
         assert_eq!(has_entry_points, [B, C].contains(&sender), "replica {sender}");
     }
 }
@@ -481,7 +487,8 @@ fn transfer_omits_a_lost_segment_after_an_attempt_at_an_unavailable_checkpoint()
     assert!(cluster.corrupt_chunk(B, cluster.get_status(B).checkpoint.manifest));
 
     cluster.restart_replica(C);
-    cluster.wait_until(|it| it.get_status(C).checkpoint == it.get_status(A).checkpoint);
+    cluster
+        .wait_until(|cluster| cluster.get_status(C).checkpoint == cluster.get_status(A).checkpoint);
 
     assert!(cluster.count_event(TraceEvent::AbandonedStateTransfer) >= 2);
 }
@@ -497,7 +504,9 @@ fn primary_with_slow_links_hands_over_although_small_requests_commit() {
         let options = CallOptions { request_size: 1_000_000, timeout, ..Default::default() };
 
         let call = cluster.submit_request_with(client, options);
-        while !cluster.run_until(Duration::from_secs(1), |it| it.get_result(call).is_some()) {
+        while !cluster
+            .run_until(Duration::from_secs(1), |cluster| cluster.get_result(call).is_some())
+        {
             if has_small_requests {
                 cluster.commit_request(other_client);
             }

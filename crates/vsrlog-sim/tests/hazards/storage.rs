@@ -1,6 +1,6 @@
 //! Torn, lost, damaged and unreadable data on disk.
 
-use vsrlog_core::message::{Payload, Role, Standing};
+use vsrlog_core::message::{Payload, RecoveryState, Role};
 use vsrlog_core::types::{OpNumber, View};
 use vsrlog_core::{ProtocolConfig, TraceEvent, WaitReason};
 use vsrlog_sim::{
@@ -35,11 +35,11 @@ fn s01_total_power_loss_with_torn_writes_loses_no_answered_request() {
             cluster.resume_stage(replica, Stage::Write);
         }
         cluster.wait_until(|cluster| ALL.iter().all(|&replica| !cluster.is_running(replica)));
-        cluster.heal_cluster();
+        cluster.recover_cluster();
 
-        let versions = calls.map(|call| cluster.wait_for_answer(call).state.version);
+        let versions = calls.map(|call| cluster.wait_for_reply(call).state.version);
         assert_eq!(versions, [1, 2, 3, 4].map(|count| answer.state.version + count));
-        assert_eq!(cluster.list_holders(x), ALL);
+        assert_eq!(cluster.list_replicas_with_entry(x), ALL);
         max_torn_count =
             max_torn_count.max(cluster.get_coverage().count_mark("boot: DiscardedTail"));
     }
@@ -95,15 +95,15 @@ fn s03_cluster_waits_while_the_only_reachable_copy_of_a_committed_entry_is_damag
         assert_eq!(cluster.get_status(C).wait_reason, Some(damaged_entry));
 
         cluster.crash_replica(A);
-        cluster.heal_links();
+        cluster.restore_links();
         cluster.wait_for_convergence();
-        assert_eq!(cluster.list_holders(x), ALL);
+        assert_eq!(cluster.list_replicas_with_entry(x), ALL);
         cluster.assert_state(client, answer);
     }
 }
 
 #[test]
-fn s03_cluster_waits_for_a_commit_that_is_damaged_in_the_last_write_of_two_holders() {
+fn s03_cluster_waits_for_a_commit_that_is_damaged_in_the_last_write_of_two_sources() {
     let (mut cluster, client) = start_cluster();
     cluster.partition_replicas(&[&[A, B, C]]);
     let answer = cluster.commit_request(client);
@@ -111,12 +111,12 @@ fn s03_cluster_waits_for_a_commit_that_is_damaged_in_the_last_write_of_two_holde
     // A message in flight would tell the next boots that the entry is committed.
     cluster.run_for_timeouts(1);
     [A, B].into_iter().for_each(|replica| cluster.corrupt_entry(replica, answer.op));
-    cluster.heal_links();
+    cluster.restore_links();
     [A, B, D, E, F].into_iter().for_each(|replica| cluster.restart_replica(replica));
     cluster.run_for_timeouts(50);
     assert_eq!(cluster.count_started_views(), 1);
 
-    cluster.heal_cluster();
+    cluster.recover_cluster();
     cluster.assert_state(client, answer);
 }
 
@@ -132,7 +132,7 @@ fn s08_read_errors_during_the_boot_of_every_replica_lose_nothing() {
             cluster.get_disk(replica).set_unreadable_prefix(None);
         }
 
-        cluster.heal_cluster();
+        cluster.recover_cluster();
         cluster.assert_state(client, answers[2]);
     }
 }
@@ -155,8 +155,8 @@ fn s04_view_starts_without_an_uncommitted_entry_whose_only_copy_is_damaged() {
     cluster.wait_for_primary_after(View(1));
 
     assert_eq!(cluster.get_role(C), (Role::Primary, View(2)));
-    assert_eq!(cluster.count_event(TraceEvent::ExcludedHolders), 1);
-    cluster.heal_cluster();
+    assert_eq!(cluster.count_event(TraceEvent::ExcludedSources), 1);
+    cluster.recover_cluster();
     assert_eq!(cluster.find_executed_op(calls[0]), None);
     assert_eq!(cluster.list_damaged_ops(A), []);
 }
@@ -193,25 +193,25 @@ fn s05_lost_rewrite_does_not_restore_a_truncated_suffix() {
             false => (common_op, 0),
         };
         assert_eq!((status.head.op, status.damaged_op_count), expected);
-        assert_eq!(cluster.list_holders(x), [A]);
+        assert_eq!(cluster.list_replicas_with_entry(x), [A]);
         let answer = cluster.commit_request(client);
-        cluster.heal_cluster();
+        cluster.recover_cluster();
         cluster.assert_state(client, answer);
     }
 }
 
 /// Damages the disk of the stopped replica D, and checks that it boots twice with
-/// `expected_standing` and then recovers. `damage_disk` gets an image from an earlier view and the
+/// `expected_recovery_state` and then recovers. `damage_disk` gets an image from an earlier view and the
 /// location of the last entry.
 #[track_caller]
 fn check_boot_after_damage(
-    expected_standing: Standing,
+    expected_recovery_state: RecoveryState,
     damage_disk: impl FnOnce(&Cluster, &DiskImage, &EntryLocation),
 ) {
     let (mut cluster, client) = start_cluster();
     let old_image = cluster.copy_disk(D);
     cluster.elect_primary(C, &[D, E, F]);
-    cluster.heal_cluster();
+    cluster.recover_cluster();
     let answer = cluster.commit_request(client);
     cluster.run_for_timeouts(1);
     cluster.kill_replica(D);
@@ -220,10 +220,11 @@ fn check_boot_after_damage(
     damage_disk(&cluster, &old_image, &location);
 
     // Only the first boot has a restart record.
-    let is_intact = expected_standing == Standing::Unverified;
-    for expected in
-        [if is_intact { Standing::Resumed } else { expected_standing }, expected_standing]
-    {
+    let is_intact = expected_recovery_state == RecoveryState::Unverified;
+    for expected in [
+        if is_intact { RecoveryState::Resumed } else { expected_recovery_state },
+        expected_recovery_state,
+    ] {
         cluster.restart_replica(D);
         assert_eq!(cluster.get_status(D).standing, expected);
     }
@@ -232,15 +233,16 @@ fn check_boot_after_damage(
     cluster.run_for_timeouts(1);
     cluster.restart_replica(D);
     let status = cluster.get_status(D);
-    assert_eq!((status.standing, status.head.op), (Standing::Unverified, answer.op));
+    assert_eq!((status.standing, status.head.op), (RecoveryState::Unverified, answer.op));
     assert_eq!(cluster.list_damaged_ops(D), []);
     cluster.assert_state(client, answer);
 }
 
 #[test]
 fn s06_old_superblock_under_a_newer_log_is_detected() {
-    for (file_count, standing) in [(1, Standing::Unverified), (2, Standing::Empty)] {
-        check_boot_after_damage(standing, |cluster, old_image, _| {
+    for (file_count, recovery_state) in [(1, RecoveryState::Unverified), (2, RecoveryState::Empty)]
+    {
+        check_boot_after_damage(recovery_state, |cluster, old_image, _| {
             for name in &SUPERBLOCK_FILE_NAMES[..file_count] {
                 cluster.get_disk(D).restore_file(name, old_image);
             }
@@ -250,7 +252,7 @@ fn s06_old_superblock_under_a_newer_log_is_detected() {
 
 #[test]
 fn s06_flipped_bits_in_padding_are_harmless() {
-    check_boot_after_damage(Standing::Unverified, |cluster, _, location| {
+    check_boot_after_damage(RecoveryState::Unverified, |cluster, _, location| {
         let disk = cluster.get_disk(D);
         assert_ne!(location.byte_range.end % BLOCK_SIZE, 0, "the record has no padding");
         disk.flip_bit(&location.file_name, location.byte_range.end);
@@ -260,19 +262,20 @@ fn s06_flipped_bits_in_padding_are_harmless() {
 
 #[test]
 fn s06_missing_or_shortened_file_is_repaired() {
-    for (file_count, standing) in [(1, Standing::Unverified), (2, Standing::Empty)] {
+    for (file_count, recovery_state) in [(1, RecoveryState::Unverified), (2, RecoveryState::Empty)]
+    {
         let names = &SUPERBLOCK_FILE_NAMES[..file_count];
-        check_boot_after_damage(standing, |cluster, _, _| {
+        check_boot_after_damage(recovery_state, |cluster, _, _| {
             names.iter().for_each(|name| cluster.get_disk(D).get_memory().remove_file(name));
         });
-        check_boot_after_damage(standing, |cluster, _, _| {
+        check_boot_after_damage(recovery_state, |cluster, _, _| {
             names.iter().for_each(|name| cluster.get_disk(D).get_memory().truncate_file(name, 0));
         });
     }
-    check_boot_after_damage(Standing::Empty, |cluster, _, location| {
+    check_boot_after_damage(RecoveryState::Empty, |cluster, _, location| {
         cluster.get_disk(D).get_memory().remove_file(&location.file_name);
     });
-    check_boot_after_damage(Standing::Empty, |cluster, _, location| {
+    check_boot_after_damage(RecoveryState::Empty, |cluster, _, location| {
         let block_count = (location.byte_range.start / BLOCK_SIZE) as u64;
         cluster.get_disk(D).get_memory().truncate_file(&location.file_name, block_count);
     });
@@ -287,8 +290,8 @@ fn s07_power_loss_at_every_disk_operation_of_a_boot_and_a_truncation_is_survived
         cluster.crash_replica(A);
         cluster.kill_replica(D);
         cluster.elect_primary(C, &[B, E, F]);
-        let answer = cluster.wait_for_answer(calls[1]);
-        cluster.heal_links();
+        let answer = cluster.wait_for_reply(calls[1]);
+        cluster.restore_links();
 
         cluster.get_disk(D).get_memory().schedule_power_loss(operation_count);
         let has_power = |cluster: &Cluster| cluster.get_disk(D).get_memory().has_power();
@@ -305,9 +308,9 @@ fn s07_power_loss_at_every_disk_operation_of_a_boot_and_a_truncation_is_survived
         cluster.crash_replica(D);
         cluster.restart_replica(D);
 
-        assert_eq!(cluster.get_status(D).standing, Standing::Unverified);
+        assert_eq!(cluster.get_status(D).standing, RecoveryState::Unverified);
         cluster.wait_for_convergence();
-        assert_eq!(cluster.list_holders(x), [A]);
+        assert_eq!(cluster.list_replicas_with_entry(x), [A]);
         cluster.assert_state(client, answer);
     }
     assert!(interrupted_boot_count >= 4 && interrupted_recovery_count >= 4);
@@ -320,7 +323,7 @@ fn s08_read_error_while_serving_a_range_is_reported_to_the_peer() {
     cluster.isolate_replicas(&[F]);
     let answers = [(); 5].map(|()| {
         let call = cluster.submit_request_with(client, configure_large_request());
-        cluster.wait_for_answer(call)
+        cluster.wait_for_reply(call)
     });
     cluster.run_for_timeouts(2);
     let unreadable_op = answers[2].op;
@@ -358,7 +361,7 @@ fn s09_restarted_replica_does_not_apply_its_uncommitted_entries() {
     cluster.elect_primary(C, &[D, E, F]);
     let answer = cluster.commit_request(client);
     assert!(answer.op > x.op);
-    cluster.heal_cluster();
+    cluster.recover_cluster();
 
     assert!(calls.iter().all(|&call| cluster.find_executed_op(call).is_none()));
     cluster.assert_state(client, answer);
@@ -382,9 +385,9 @@ fn cluster_with_an_erased_voter_continues_without_a_damaged_uncommitted_entry() 
         cluster.erase_disk(C);
         cluster.restart_replica(C);
         assert!(!cluster.is_committed(entry));
-        assert_eq!(cluster.list_holders(entry).is_empty(), is_damaged);
+        assert_eq!(cluster.list_replicas_with_entry(entry).is_empty(), is_damaged);
 
-        cluster.heal_links();
+        cluster.restore_links();
 
         let is_answered = try_commit_request(&mut cluster, client);
         assert!(is_answered, "commits stop with is_damaged = {is_damaged}\n{cluster}");

@@ -2,7 +2,7 @@
 //! everywhere.
 
 use vsrlog_core::entry::EntryKind;
-use vsrlog_core::message::{Lane, Payload, Role};
+use vsrlog_core::message::{Payload, Role, TrafficClass};
 use vsrlog_core::types::{ReplicaId, View};
 use vsrlog_core::{FatalError, TraceEvent};
 use vsrlog_sim::{A, B, C, ClientId, Cluster, ClusterOptions, D, DiskFaults, E, F, Packet, Stage};
@@ -11,13 +11,14 @@ use crate::checkpoints::{assert_recovery, limit_window, start_with_checkpoints, 
 use crate::script::*;
 
 fn is_bulk_to(packet: &Packet, replica: ReplicaId) -> bool {
-    packet.destination == replica && packet.message.payload.get_lane() == Lane::Bulk
+    packet.destination == replica
+        && packet.message.payload.get_traffic_class() == TrafficClass::Bulk
 }
 
-/// Heals the links after a silence that is too long to raise the suspicion timeout.
+/// Restores the links after a silence that is too long to raise the suspicion timeout.
 fn end_outage(cluster: &mut Cluster) {
     cluster.run_for_timeouts(8);
-    cluster.heal_links();
+    cluster.restore_links();
 }
 
 /// Delivers the bulk messages to F in order, one per `timeout_count` suspicion timeouts, until F has
@@ -32,7 +33,7 @@ fn catch_up_over_slow_link(cluster: &mut Cluster, timeout_count: u32) -> (usize,
         cluster.run_for_timeouts(timeout_count);
         let queued = &cluster.get_matched_packets(rule)[delivered_count..];
         let packets =
-            queued.split_inclusive(|it| !is_fence(it)).next().unwrap_or_default().to_vec();
+            queued.split_inclusive(|packet| !is_fence(packet)).next().unwrap_or_default().to_vec();
         delivered_count += packets.len();
         cluster.inject_packets(packets);
         if cluster.has_converged(&ALL) {
@@ -41,7 +42,7 @@ fn catch_up_over_slow_link(cluster: &mut Cluster, timeout_count: u32) -> (usize,
     }
     assert!(cluster.has_converged(&ALL), "{cluster}");
     let mut contents = Vec::new();
-    for packet in cluster.get_matched_packets(rule).iter().filter(|it| !is_fence(it)) {
+    for packet in cluster.get_matched_packets(rule).iter().filter(|packet| !is_fence(packet)) {
         contents.push(match &packet.message.payload {
             Payload::Prepare(_, entries) => entries.get_head().checksum,
             Payload::Chunk(_, body) => body.get_checksum(),
@@ -192,12 +193,12 @@ fn failed_sync_during_the_rewrite_of_a_checkpoint_stops_the_replica() {
 }
 
 #[test]
-fn new_primary_fetches_entries_whose_only_holder_has_missed_their_commit() {
+fn new_primary_fetches_entries_whose_only_source_has_missed_their_commit() {
     elect_primary_behind_a_lost_checkpoint(&[&[F, A, E], &[F, B], &[F, D]]);
 }
 
 #[test]
-fn only_holder_of_entries_learns_of_their_commit_from_the_new_primary() {
+fn only_source_of_entries_learns_of_their_commit_from_the_new_primary() {
     elect_primary_behind_a_lost_checkpoint(&[&[F, A], &[F, E], &[F, B], &[F, D]]);
 }
 
@@ -231,7 +232,7 @@ fn elect_primary_behind_a_lost_checkpoint(partitions: &[&[ReplicaId]]) {
     assert_eq!(cluster.wait_for_primary_after(cluster.get_status(A).view), F);
     assert_eq!(cluster.count_event(TraceEvent::ResetLog), 0);
     cluster.resume_stage(E, Stage::Apply);
-    cluster.heal_cluster();
+    cluster.recover_cluster();
     assert_recovery(&mut cluster, client);
 }
 
@@ -248,7 +249,7 @@ fn log_is_not_reset_while_a_peer_extends_it() {
     cluster.partition_replicas(&[&[A, B, C, D, E], &[A, B, C, D, F]]);
     cluster.wait_until(|cluster| cluster.get_status(F).transfer.is_some());
     let entries = cluster.hold_packets(|packet| packet.source == E && is_bulk_to(packet, F));
-    cluster.heal_links();
+    cluster.restore_links();
     cluster.wait_for_packet(entries);
 
     cluster.commit_request(client);
@@ -328,7 +329,7 @@ fn replaced_checkpoint_supplies_a_chunk_that_a_later_one_has_lost() {
         cluster.remove_rule(heartbeats);
 
         cluster.wait_until(|cluster| cluster.get_status(F).checkpoint == latest);
-        cluster.heal_links();
+        cluster.restore_links();
         assert_recovery(&mut cluster, client);
     }
 }
@@ -348,7 +349,7 @@ fn unmatched_entries_are_matched_although_the_log_diverges_at_their_successor() 
     let mut packets = cluster.get_matched_packets(rule).to_vec();
     let get_header = |packet: &Packet| *find_entries(packet).expect("a Prepare")[0].get_header();
     let checkpoint_entry =
-        packets.iter().map(get_header).find(|it| it.kind == EntryKind::Checkpoint);
+        packets.iter().map(get_header).find(|header| header.kind == EntryKind::Checkpoint);
     let op = checkpoint_entry.expect("eight requests exceed the checkpoint interval").op;
     assert!(cluster.get_status(A).head.op > op);
     cluster.isolate_replicas(&[A]);
@@ -368,7 +369,7 @@ fn unmatched_entries_are_matched_although_the_log_diverges_at_their_successor() 
     cluster.wait_until(|cluster| cluster.get_status(A).transfer.is_some());
     assert!(cluster.get_status(A).commit < op);
 
-    cluster.heal_links();
+    cluster.restore_links();
     cluster.run_for_timeouts(8);
 
     assert_eq!(cluster.get_status(A).commit, cluster.get_commit(), "{cluster}");

@@ -97,7 +97,8 @@ impl IndexFiles {
                 }
                 let is_quarantined = current.is_none();
                 self.quarantined_pages.extend(is_quarantined.then_some(page_index));
-                self.zero_pages.extend(current.filter(|it| !it.is_written()).map(|_| page_index));
+                self.zero_pages
+                    .extend(current.filter(|page| !page.is_written()).map(|_| page_index));
                 let current = current.unwrap_or(&empty_page);
                 for (copy, invalid_pages) in copies.into_iter().zip(&mut self.invalid_pages) {
                     if !is_quarantined && copy.is_none_or(|copy| copy.slots != current.slots) {

@@ -106,7 +106,7 @@ impl DiskChunkStore {
             && stored_state
                 .checkpoint
                 .find_manifest()
-                .is_some_and(|it| store.has_unlisted_chunk(it))
+                .is_some_and(|chunk_id| store.has_unlisted_chunk(chunk_id))
         {
             store.lock_files().index.quarantine_zero_pages(&store.table);
         }
@@ -235,9 +235,11 @@ impl DiskChunkStore {
         }
         // Meanwhile a write finds no free blocks, and waits for `files`.
         let free = std::mem::take(&mut self.table.lock_exclusive().allocator);
-        let result =
-            free.iter_ranges().try_for_each(|it| self.disk.discard_blocks(CHUNK_FILE_NAME, it));
-        free.iter_ranges().for_each(|it| self.table.lock_exclusive().allocator.free_blocks(it));
+        let result = free
+            .iter_ranges()
+            .try_for_each(|range| self.disk.discard_blocks(CHUNK_FILE_NAME, range));
+        free.iter_ranges()
+            .for_each(|range| self.table.lock_exclusive().allocator.free_blocks(range));
         result.map_err(StorageError::from_io("discard blocks of", CHUNK_FILE_NAME))?;
         files.peak_used_count = used_count;
         Ok(())

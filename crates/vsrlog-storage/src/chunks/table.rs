@@ -123,7 +123,8 @@ impl ChunkTable {
     /// Withholds from allocation the slots of `page_indexes`, whose content is unknown, and all unlisted blocks.
     pub(super) fn quarantine_pages(&mut self, page_indexes: &BTreeSet<usize>) {
         if !page_indexes.is_empty() {
-            self.free_slots.retain(|&it| !page_indexes.contains(&(it as usize / SLOTS_PER_PAGE)));
+            self.free_slots
+                .retain(|&slot| !page_indexes.contains(&(slot as usize / SLOTS_PER_PAGE)));
             self.quarantined_blocks.extend(std::mem::take(&mut self.allocator).iter_ranges());
         }
     }
@@ -147,13 +148,14 @@ impl ChunkTable {
 
     /// Removes `blocks` from the quarantine if all of them are in it, and returns whether it did.
     fn take_quarantined_blocks(&mut self, blocks: Range<u64>) -> bool {
-        let contains_blocks = |it: &Range<u64>| it.start <= blocks.start && blocks.end <= it.end;
+        let contains_blocks =
+            |range: &Range<u64>| range.start <= blocks.start && blocks.end <= range.end;
         let Some(index) = self.quarantined_blocks.iter().position(contains_blocks) else {
             return false;
         };
         let range = self.quarantined_blocks.swap_remove(index);
         let remainders = [range.start..blocks.start, blocks.end..range.end];
-        self.quarantined_blocks.extend(remainders.into_iter().filter(|it| !it.is_empty()));
+        self.quarantined_blocks.extend(remainders.into_iter().filter(|range| !range.is_empty()));
         true
     }
 

@@ -276,7 +276,8 @@ fn request_body_cannot_pass_as_a_record() {
     let mut fixture = Fixture::new(create_options());
     fixture.append_entries(1, &[10]);
     let body_offset = fixture.locate_entry(1).byte_range.end - 10;
-    let content: Vec<u8> = record[0].0.chunks(512).flat_map(|it| &it[..504]).copied().collect();
+    let content: Vec<u8> =
+        record[0].0.chunks(512).flat_map(|sector| &sector[..504]).copied().collect();
     let body = [vec![1; content.len() - body_offset], content].concat();
     let entries = EntryRange::new(vec![create_entry(&get_head(&fixture.log), 1, body)]).unwrap();
     let operation = WriteOperation::Append { entries, commit: OpNumber(0) };

@@ -244,7 +244,8 @@ fn files_are_written_through_descriptors_with_o_dsync() {
         disk.write_blocks("file", 0, &Block::allocate_zeroed(1)).unwrap();
 
         let mut entries = fs::read_dir("/proc/self/fd").unwrap().flatten();
-        let entry = entries.find(|entry| fs::read_link(entry.path()).is_ok_and(|it| it == path));
+        let entry =
+            entries.find(|entry| fs::read_link(entry.path()).is_ok_and(|target| target == path));
         let info_path = Path::new("/proc/self/fdinfo").join(entry.unwrap().file_name());
         let info = fs::read_to_string(info_path).unwrap();
         let flags = info.lines().find_map(|line| line.strip_prefix("flags:")).unwrap();

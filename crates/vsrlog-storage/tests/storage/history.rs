@@ -97,12 +97,12 @@ fn damage_to_any_block_is_detected_and_repaired_with_one_block_from_a_peer() {
             _ => disk.mark_unreadable(name, *index),
         }
         let store = open_store(&disk);
-        let Err(CheckpointError::Unavailable(piece)) = check_chunks(&store, root, 2) else {
+        let Err(CheckpointError::Unavailable(block_range)) = check_chunks(&store, root, 2) else {
             panic!("the damage to block {index} is not detected");
         };
-        assert_eq!(piece.size, BLOCK_SIZE as u64);
+        assert_eq!(block_range.size, BLOCK_SIZE as u64);
 
-        store.write_chunk(piece, &peer.read_chunk(piece).unwrap()).unwrap();
+        store.write_chunk(block_range, &peer.read_chunk(block_range).unwrap()).unwrap();
         disk.cut_power();
         disk.restore_power();
         check_chunks(&open_store(&disk), root, 2).unwrap();

@@ -14,7 +14,7 @@ use crate::fixture::*;
 
 const CHUNK: &[u8] = &[7; 5000];
 
-/// A chunk, and a log of two segments whose last records follow the anchor.
+/// A chunk, and a log of two segments whose last records follow the sync point.
 fn create_directory() -> Fixture {
     let mut fixture = Fixture::new(create_options());
     fixture.storage.chunks.write_chunk(ChunkId::compute(CHUNK), CHUNK).unwrap();

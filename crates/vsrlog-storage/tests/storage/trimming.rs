@@ -386,7 +386,10 @@ fn required_log_survives_a_power_loss_at_each_step_of_a_reset() {
         let compare_required_log = |fixture: &mut Fixture| {
             for (op, entry) in (1..).zip(&required_log) {
                 let outcome = read_from(&mut fixture.storage.reader, op);
-                assert!(matches!(outcome, ReadOutcome::Entries(it) if it[0] == *entry), "op {op}");
+                assert!(
+                    matches!(outcome, ReadOutcome::Entries(actual) if actual[0] == *entry),
+                    "op {op}"
+                );
             }
         };
         fixture.storage.writer.record_commit(OpNumber(9));
@@ -444,7 +447,7 @@ fn list_readable_ops(fixture: &mut Fixture) -> Vec<u64> {
     }
     let is_readable = |&op: &u64| {
         let outcome = read_from(&mut fixture.storage.reader, op);
-        matches!(outcome, ReadOutcome::Entries(it) if it[0] == fixture.log[op as usize - 1])
+        matches!(outcome, ReadOutcome::Entries(actual) if actual[0] == fixture.log[op as usize - 1])
     };
     (1..=60).filter(is_readable).collect()
 }

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use support::*;
-use vsrlog_core::message::{Lane, Message};
+use vsrlog_core::message::{Message, TrafficClass};
 use vsrlog_core::types::ReplicaId;
 use vsrlog_transport::{CongestionControl, ReplicaEvent};
 
@@ -20,8 +20,10 @@ pub(crate) const LARGE_SIZE: usize = 512 << 10;
 /// Runs the measurements that the command line names, or all.
 pub(crate) fn run_selected(measurements: &[(&str, fn())]) {
     let selected: Vec<_> = std::env::args().skip(1).collect();
-    if let Some(name) = selected.iter().find(|name| measurements.iter().all(|it| it.0 != *name)) {
-        let names: Vec<_> = measurements.iter().map(|it| it.0).collect();
+    if let Some(name) =
+        selected.iter().find(|name| measurements.iter().all(|(known_name, _)| *known_name != *name))
+    {
+        let names: Vec<_> = measurements.iter().map(|(known_name, _)| *known_name).collect();
         eprintln!("error: unknown measurement {name:?}, expected one of {names:?}");
         std::process::exit(2);
     }
@@ -88,7 +90,7 @@ impl Pair {
             let ReplicaEvent::ReplicaMessages(_, batch) = event else { continue };
             let is_measured = start.elapsed() > run_time / 2;
             for received in batch {
-                if received.payload.get_lane() != Lane::Heartbeat {
+                if received.payload.get_traffic_class() != TrafficClass::Heartbeat {
                     message_count += usize::from(is_measured);
                     send(message.clone());
                 } else if is_measured {

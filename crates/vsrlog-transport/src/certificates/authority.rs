@@ -16,7 +16,7 @@ use vsrlog_core::types::Checksum;
 use super::pem_file::WARNING_PERIOD;
 use super::validation::{CredentialFiles, build_provider};
 use super::{ANY_REPLICA_NAME, Certificate, CertificateError, Credentials, Identity, PemFile};
-use crate::random::draw_bytes;
+use crate::random::generate_bytes;
 
 /// A certificate and its private key.
 #[derive(Clone)]
@@ -71,7 +71,8 @@ impl CertificateAuthority {
         let key = KeyPair::try_from(&private_key.parse_private_key()?)
             .map_err(|error| private_key.report_malformed("private key", error))?;
         let public_key = key.subject_public_key_info();
-        let Some(certificate) = certificates.into_iter().find(|it| it.public_key == public_key)
+        let Some(certificate) =
+            certificates.into_iter().find(|certificate| certificate.public_key == public_key)
         else {
             return Err(CertificateError::WrongKey {
                 certificate: certificate_path.as_ref().into(),
@@ -171,7 +172,7 @@ impl CertificateAuthority {
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = purposes;
         // rcgen would derive it from the public key, which a renewal keeps.
-        parameters.serial_number = Some(u64::from_le_bytes(draw_bytes()).max(1).into());
+        parameters.serial_number = Some(u64::from_le_bytes(generate_bytes()).max(1).into());
         let now = SystemTime::now();
         parameters.not_after = self.certificate.expiry_time.min(now + self.validity).into();
         // Valid from rcgen's default of 1975, a short-lived certificate would be due from its start.

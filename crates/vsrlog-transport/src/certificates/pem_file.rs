@@ -125,7 +125,7 @@ impl Certificate {
         let sections = pem::parse_many(&file.text).map_err(|_| {
             file.report_malformed("section", "its BEGIN line, END line or base64 text is invalid")
         })?;
-        Ok(sections.iter().filter(|it| it.tag() != CERTIFICATE_TAG).map(encode_section).collect())
+        Ok(sections.iter().filter(|pem| pem.tag() != CERTIFICATE_TAG).map(encode_section).collect())
     }
 
     /// Encodes the certificate as PEM.

@@ -112,20 +112,26 @@ fn find_first_to_expire<'a>(
     provider: &CryptoProvider,
 ) -> &'a Certificate {
     let Ok(leaf) = webpki::EndEntityCert::try_from(&chain[0].der) else { return &chain[0] };
-    let intermediates = Vec::from_iter(chain[1..].iter().map(|it| it.der.clone()));
+    let intermediates =
+        Vec::from_iter(chain[1..].iter().map(|certificate| certificate.der.clone()));
     let algorithms = provider.signature_verification_algorithms.all;
     let (now, usage) = (UnixTime::now(), webpki::KeyUsage::client_auth());
     let result =
         leaf.verify_for_usage(algorithms, &roots.roots, &intermediates, now, usage, None, None);
     let is_on_path = |certificate: &&Certificate| match &result {
-        Ok(path) => path.intermediate_certificates().any(|it| it.der() == certificate.der),
+        Ok(path) => path
+            .intermediate_certificates()
+            .any(|intermediate| intermediate.der() == certificate.der),
         Err(webpki::Error::CertExpired { not_after, .. }) => {
             certificate.expiry_time == UNIX_EPOCH + Duration::from_secs(not_after.as_secs())
         }
         Err(_) => false,
     };
-    let first_intermediate = chain[1..].iter().filter(is_on_path).min_by_key(|it| it.expiry_time);
-    first_intermediate.filter(|it| it.expiry_time < chain[0].expiry_time).unwrap_or(&chain[0])
+    let first_intermediate =
+        chain[1..].iter().filter(is_on_path).min_by_key(|certificate| certificate.expiry_time);
+    first_intermediate
+        .filter(|certificate| certificate.expiry_time < chain[0].expiry_time)
+        .unwrap_or(&chain[0])
 }
 
 /// With X25519 alone, each flight of the handshake fits one packet, which matters under loss.

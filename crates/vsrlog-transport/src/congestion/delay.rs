@@ -41,7 +41,7 @@ const MIN_FOREIGN_DELAY: Duration = Duration::from_millis(10);
 /// After this long, any remaining delay counts as foreign, as after a change of the route.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(200);
 
-/// The loss ratio is judged once per window, and at most once per this many bytes.
+/// The loss ratio is evaluated once per window, and at most once per this many bytes.
 const MIN_LOSS_SAMPLE_BYTES: u64 = 64 << 10;
 /// The loss above the background that is tolerated, beside three standard deviations of a sample.
 const LOSS_MARGIN: f64 = 0.02;
@@ -72,7 +72,7 @@ impl DelayConfig {
 
 /// Consecutive ACKs that report a delay above the target.
 #[derive(Clone, Copy)]
-struct DelayEpisode {
+struct DelayPeriod {
     started_at: Instant,
     last_counted_at: Instant,
     ack_count: u32,
@@ -113,7 +113,7 @@ pub(super) struct DelayController {
     background_loss: f64,
     /// The send time of the newest packet in the ACK being processed, and the ACK's bytes.
     current_ack: Option<(Instant, u64)>,
-    episode: Option<DelayEpisode>,
+    period: Option<DelayPeriod>,
     /// A round trip after the first ACK since the change. Until then the queue refills, and losses are
     /// underrepresented because they take longer to detect than deliveries.
     sampling_starts_at: Option<Instant>,
@@ -136,7 +136,7 @@ impl DelayController {
             base_rtt: Duration::MAX,
             background_loss: 0.0,
             current_ack: None,
-            episode: None,
+            period: None,
             sampling_starts_at: None,
             sample: LossSample::default(),
             previous_loss: 0.0,
@@ -159,16 +159,16 @@ impl DelayController {
         // With little in flight, the delay is a delayed ACK or the queue of another sender.
         let may_queue = self.in_flight_bytes + bytes >= MIN_WINDOW / 2;
         if rtt - self.base_rtt > self.config.target_delay && may_queue {
-            self.extend_episode(now, bytes, rtt);
+            self.extend_period(now, bytes, rtt);
         } else if let Some(Experiment::Delay { window }) = self.experiment {
             let factor = self.base_rtt.div_duration_f64(self.base_rtt + self.config.target_delay);
             let window = (window as f64 * factor.clamp(0.5, 0.75)) as u64;
             self.set_window(now, self.window.max(window), true);
         } else {
-            self.episode = None;
+            self.period = None;
             self.grow_window(now, if is_window_used { bytes } else { 0 });
         }
-        self.judge_loss(now);
+        self.evaluate_loss(now);
     }
 
     fn grow_window(&mut self, now: Instant, used_bytes: u64) {
@@ -187,9 +187,9 @@ impl DelayController {
         }
     }
 
-    fn extend_episode(&mut self, now: Instant, bytes: u64, rtt: Duration) {
-        let Some(episode) = &mut self.episode else {
-            self.episode = Some(DelayEpisode {
+    fn extend_period(&mut self, now: Instant, bytes: u64, rtt: Duration) {
+        let Some(period) = &mut self.period else {
+            self.period = Some(DelayPeriod {
                 started_at: now,
                 last_counted_at: now,
                 ack_count: 1,
@@ -198,18 +198,18 @@ impl DelayController {
             });
             return;
         };
-        episode.delivered_bytes += bytes;
-        episode.min_rtt = episode.min_rtt.min(rtt);
-        if now >= episode.last_counted_at + MIN_ACK_SPACING {
-            episode.last_counted_at = now;
-            episode.ack_count += 1;
+        period.delivered_bytes += bytes;
+        period.min_rtt = period.min_rtt.min(rtt);
+        if now >= period.last_counted_at + MIN_ACK_SPACING {
+            period.last_counted_at = now;
+            period.ack_count += 1;
         }
-        if episode.ack_count < STANDING_QUEUE_ACK_COUNT {
+        if period.ack_count < STANDING_QUEUE_ACK_COUNT {
             return;
         }
         if let Some(Experiment::Delay { window }) = self.experiment {
-            let min_rtt = episode.min_rtt;
-            self.episode = None;
+            let min_rtt = period.min_rtt;
+            self.period = None;
             if min_rtt - self.base_rtt >= MIN_FOREIGN_DELAY
                 || now >= self.changed_at + DRAIN_TIMEOUT
             {
@@ -219,7 +219,7 @@ impl DelayController {
             return;
         }
         // The queue kept the link busy, so the delivery rate is this sender's share of it.
-        let rate = episode.delivered_bytes as f64 / (now - episode.started_at).as_secs_f64();
+        let rate = period.delivered_bytes as f64 / (now - period.started_at).as_secs_f64();
         let product = rate * self.get_base_rtt_s() / (1.0 - self.background_loss);
         let window = self.window;
         self.set_window(now, (product as u64).min(window * 3 / 4), true);
@@ -231,7 +231,7 @@ impl DelayController {
         self.base_rtt.as_secs_f64().max(0.001)
     }
 
-    fn judge_loss(&mut self, now: Instant) {
+    fn evaluate_loss(&mut self, now: Instant) {
         let LossSample { delivered_bytes, lost_bytes, is_window_used, has_seen_empty_queue } =
             self.sample;
         let total_bytes = (delivered_bytes + lost_bytes) as f64;
@@ -277,7 +277,7 @@ impl DelayController {
         self.window = window.max(MIN_WINDOW);
         self.growth_origin = if is_congested { self.window } else { 0 };
         self.changed_at = now;
-        (self.episode, self.sampling_starts_at, self.sample, self.experiment) = Default::default();
+        (self.period, self.sampling_starts_at, self.sample, self.experiment) = Default::default();
         self.signals.is_congested.store(is_congested, Relaxed);
     }
 }

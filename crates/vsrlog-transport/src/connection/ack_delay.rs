@@ -60,7 +60,7 @@ impl AckDelay {
     /// Returns whether the connection sends nothing now. `delay` is the longest wait from its start.
     pub(super) fn poll_waiting(&mut self, now: Instant, delay: Option<Duration>) -> bool {
         let deadline =
-            delay.map(|delay| self.deadline.map_or(now + delay, |it| it.min(now + delay)));
+            delay.map(|delay| self.deadline.map_or(now + delay, |time| time.min(now + delay)));
         self.deadline = deadline.filter(|&deadline| now < deadline);
         self.deadline.is_some()
     }
@@ -80,11 +80,11 @@ mod tests {
             change(&mut statistics);
             delay.find_replica_delay(&statistics).is_some()
         };
-        assert!(find_delay(|it| it.frame_rx.datagram += 1));
+        assert!(find_delay(|stats| stats.frame_rx.datagram += 1));
         assert!(!find_delay(|_| {}));
-        assert!(!find_delay(|it| it.frame_rx.stream += 63));
-        assert!(!find_delay(|it| (it.frame_rx.datagram, it.frame_rx.ping) = (1, 8)));
-        assert!(!find_delay(|it| (it.frame_rx.datagram, it.path.lost_packets) = (1, 1)));
+        assert!(!find_delay(|stats| stats.frame_rx.stream += 63));
+        assert!(!find_delay(|stats| (stats.frame_rx.datagram, stats.frame_rx.ping) = (1, 8)));
+        assert!(!find_delay(|stats| (stats.frame_rx.datagram, stats.path.lost_packets) = (1, 1)));
     }
 
     #[test]

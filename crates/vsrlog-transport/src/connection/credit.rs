@@ -38,8 +38,9 @@ impl Budget {
     }
 
     /// If this returns false, the driver receives [`Command::ResumeReading`] when that changes.
-    pub(super) fn has_room(&self) -> bool {
-        self.iterate_ancestry().all(|it| it.used_bytes.load(Ordering::Acquire) < it.limit_bytes)
+    pub(super) fn has_capacity(&self) -> bool {
+        self.iterate_ancestry()
+            .all(|budget| budget.used_bytes.load(Ordering::Acquire) < budget.limit_bytes)
     }
 
     fn iterate_ancestry(&self) -> impl Iterator<Item = &Self> {
@@ -73,7 +74,7 @@ impl Drop for Charge {
     }
 }
 
-/// Verified messages of one lane from one peer, in the order in which they were sent.
+/// Verified messages of one traffic class from one peer, in the order in which they were sent.
 ///
 /// The batch counts against the transport's inbound limits until it is dropped, so it may pass
 /// through an unbounded channel. It is an iterator over its messages.

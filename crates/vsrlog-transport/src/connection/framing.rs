@@ -1,4 +1,4 @@
-//! Messages on a QUIC stream: one byte that names the lane, then encoded messages back to back.
+//! Messages on a QUIC stream: one byte that names the traffic class, then encoded messages back to back.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -6,20 +6,28 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use quinn_proto::{Dir, SendStream, StreamId, VarInt, WriteError, Written};
-use vsrlog_core::message::{DecodeError, EncodedMessages, HEADER_SIZE, Header, Lane, Message};
+use vsrlog_core::message::{
+    DecodeError, EncodedMessages, HEADER_SIZE, Header, Message, TrafficClass,
+};
 use vsrlog_core::types::ClusterId;
 
 use super::Context;
 use super::reassembly::{PartialMessage, STALL_TIMEOUT, StallTimer};
 use crate::mailbox::SendGuard;
-use crate::profile::get_lane_limits;
+use crate::profile::get_traffic_class_limits;
 
 /// The error code of a stream that failed a check.
 pub(super) const STREAM_REJECTED: VarInt = VarInt::from_u32(1);
 
 /// Indexed by the first byte of a stream.
-const STREAM_LANES: [Lane; 6] =
-    [Lane::Control, Lane::Replication, Lane::Bulk, Lane::FromClient, Lane::ToClient, Lane::Answers];
+const STREAM_TRAFFIC_CLASSES: [TrafficClass; 6] = [
+    TrafficClass::Control,
+    TrafficClass::Replication,
+    TrafficClass::Bulk,
+    TrafficClass::FromClient,
+    TrafficClass::ToClient,
+    TrafficClass::Responses,
+];
 
 /// Why received bytes are discarded.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,18 +36,21 @@ pub(super) enum FramingError {
     Decode(#[from] DecodeError),
     #[error("stream type {0} is not permitted on this connection")]
     ForbiddenStream(u8),
-    #[error("a message of lane {actual:?} arrived on lane {expected:?}")]
-    WrongLane { expected: Lane, actual: Lane },
+    #[error("a message of traffic class {actual:?} arrived on the stream of {expected:?}")]
+    WrongTrafficClass { expected: TrafficClass, actual: TrafficClass },
     #[error("the stream ended inside a message")]
     Truncated,
     #[error("an incomplete message made no progress for {STALL_TIMEOUT:?}")]
     Stalled,
 }
 
-pub(super) fn require_lane(message: Message, expected: Lane) -> Result<Message, FramingError> {
-    match message.payload.get_lane() {
+pub(super) fn require_traffic_class(
+    message: Message,
+    expected: TrafficClass,
+) -> Result<Message, FramingError> {
+    match message.payload.get_traffic_class() {
         actual if actual == expected => Ok(message),
-        actual => Err(FramingError::WrongLane { expected, actual }),
+        actual => Err(FramingError::WrongTrafficClass { expected, actual }),
     }
 }
 
@@ -65,9 +76,9 @@ fn write_guarded_chunk(
     stream.write_chunks(&mut [guarded_chunk]).inspect(|written| chunk.advance(written.bytes))
 }
 
-/// The outbound queue of one lane, and the stream that drains it.
+/// The outbound queue of one traffic class, and the stream that drains it.
 pub(super) struct StreamWriter {
-    pub(super) lane: Lane,
+    pub(super) traffic_class: TrafficClass,
     stream: Option<StreamId>,
     encoder: EncodedMessages,
     chunks: VecDeque<Bytes>,
@@ -76,21 +87,22 @@ pub(super) struct StreamWriter {
     chunk_bytes: usize,
     /// Set by the overflow timer, and cleared when the stream accepts data.
     pub(super) is_stalled: bool,
-    /// On a lane to a client, each unacknowledged chunk in the stream holds a clone.
+    /// On a traffic class to a client, each unacknowledged chunk in the stream holds a clone.
     ack_guard: Option<Arc<()>>,
 }
 
 impl StreamWriter {
-    pub(super) fn new(lane: Lane) -> Self {
+    pub(super) fn new(traffic_class: TrafficClass) -> Self {
         Self {
-            lane,
+            traffic_class,
             stream: None,
             encoder: EncodedMessages::default(),
             chunks: VecDeque::new(),
             encoder_bytes: 0,
             is_stalled: false,
             chunk_bytes: 0,
-            ack_guard: matches!(lane, Lane::ToClient | Lane::Answers).then(Arc::default),
+            ack_guard: matches!(traffic_class, TrafficClass::ToClient | TrafficClass::Responses)
+                .then(Arc::default),
         }
     }
 
@@ -105,12 +117,13 @@ impl StreamWriter {
 
     /// Returns false if the queue is full.
     pub(super) fn push_message(&mut self, message: &Message, cluster_id: ClusterId) -> bool {
-        let has_room = self.get_queued_bytes() < get_lane_limits(self.lane).outbound_bytes;
-        if has_room {
+        let has_capacity =
+            self.get_queued_bytes() < get_traffic_class_limits(self.traffic_class).outbound_bytes;
+        if has_capacity {
             self.encoder_bytes += message.estimate_size();
             self.encoder.push_message(message, cluster_id);
         }
-        has_room
+        has_capacity
     }
 
     /// Keeps `guard` until the peer has acknowledged all that is queued, or that has been discarded.
@@ -187,10 +200,13 @@ impl StreamWriter {
 
     fn open_stream(&mut self, quic: &mut quinn_proto::Connection) -> Option<StreamId> {
         let stream = quic.streams().open(Dir::Uni)?;
-        let is_urgent = matches!(self.lane, Lane::Control | Lane::ToClient);
+        let is_urgent =
+            matches!(self.traffic_class, TrafficClass::Control | TrafficClass::ToClient);
         let _ = quic.send_stream(stream).set_priority(is_urgent.into());
-        let tag = STREAM_LANES.iter().position(|&lane| lane == self.lane);
-        self.chunks.push_front(vec![tag.expect("the lane uses a stream") as u8].into());
+        let tag = STREAM_TRAFFIC_CLASSES
+            .iter()
+            .position(|&traffic_class| traffic_class == self.traffic_class);
+        self.chunks.push_front(vec![tag.expect("the traffic class uses a stream") as u8].into());
         self.chunk_bytes += 1;
         self.stream = Some(stream);
         self.stream
@@ -199,7 +215,7 @@ impl StreamWriter {
 
 /// Turns the bytes of one inbound stream into verified messages.
 pub(super) struct StreamDecoder {
-    lane: Option<Lane>,
+    traffic_class: Option<TrafficClass>,
     header_bytes: [u8; HEADER_SIZE],
     header_size: usize,
     pub(super) partial_message: Option<PartialMessage>,
@@ -209,7 +225,7 @@ pub(super) struct StreamDecoder {
 impl StreamDecoder {
     pub(super) fn new() -> Self {
         Self {
-            lane: None,
+            traffic_class: None,
             header_bytes: [0; HEADER_SIZE],
             header_size: 0,
             partial_message: None,
@@ -217,8 +233,8 @@ impl StreamDecoder {
         }
     }
 
-    pub(super) fn get_lane(&self) -> Option<Lane> {
-        self.lane
+    pub(super) fn get_traffic_class(&self) -> Option<TrafficClass> {
+        self.traffic_class
     }
 
     pub(super) fn has_partial_message(&self) -> bool {
@@ -235,13 +251,14 @@ impl StreamDecoder {
         messages: &mut Vec<Message>,
         message_bytes: &mut usize,
     ) -> Result<(), FramingError> {
-        let lane = match self.lane {
-            Some(lane) => lane,
+        let traffic_class = match self.traffic_class {
+            Some(traffic_class) => traffic_class,
             None => {
                 let Some(&tag) = bytes.split_off_first() else { return Ok(()) };
-                let lane = STREAM_LANES.get(usize::from(tag)).copied();
-                let lane = lane.filter(|&lane| context.profile.can_receive(lane));
-                *self.lane.insert(lane.ok_or(FramingError::ForbiddenStream(tag))?)
+                let traffic_class = STREAM_TRAFFIC_CLASSES.get(usize::from(tag)).copied();
+                let traffic_class = traffic_class
+                    .filter(|&traffic_class| context.profile.can_receive(traffic_class));
+                *self.traffic_class.insert(traffic_class.ok_or(FramingError::ForbiddenStream(tag))?)
             }
         };
         loop {
@@ -265,7 +282,8 @@ impl StreamDecoder {
                 return Ok(());
             }
             let body = Bytes::from(mem::take(body));
-            let message = require_lane(Message::decode_body(header, body)?, lane)?;
+            let message =
+                require_traffic_class(Message::decode_body(header, body)?, traffic_class)?;
             let wire_size = HEADER_SIZE + header.get_body_size();
             self.partial_message = None;
             self.stall_timer.stop_timer();

@@ -1,20 +1,20 @@
 //! One QUIC connection, from its handshake to its close.
 //!
-//! A connection goes through TLS, then the greeting, and is then *established*: it belongs to a
-//! link and carries messages. Each lane has one unidirectional stream per direction, except
+//! A connection goes through TLS, then the hello, and is then *established*: it belongs to a
+//! link and carries messages. Each traffic class has one unidirectional stream per direction, except
 //! heartbeats, which are datagrams. The driver calls the `poll_*` methods after every event.
 
 mod ack_delay;
-mod answers;
 mod arrival;
 mod credit;
 mod framing;
-mod greeting;
+mod hello;
 mod host_silence;
 mod overflow;
 mod prober;
 mod reassembly;
 mod receiver;
+mod responses;
 
 use std::cell::Cell;
 use std::mem;
@@ -23,7 +23,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use ack_delay::{AckDelay, MAX_BURST_DELAY};
-pub(crate) use answers::ANSWER_BYTES_PER_TURN;
 use arrival::ArrivalMonitor;
 pub(crate) use credit::Budget;
 pub use credit::MessageBatch;
@@ -34,8 +33,9 @@ use prober::{ProbeAction, Prober};
 use quinn_proto::{Event, StreamEvent};
 pub(crate) use receiver::Backlog;
 use receiver::Receiver;
+pub(crate) use responses::RESPONSE_BYTES_PER_TURN;
 use rustls::pki_types::CertificateDer;
-use vsrlog_core::message::{Lane, Message, Payload};
+use vsrlog_core::message::{Message, Payload, TrafficClass};
 use vsrlog_core::types::ClientIdentity;
 
 use crate::body_pool::BodyPool;
@@ -51,7 +51,7 @@ use crate::statistics::Counters;
 
 /// A dial that receives nothing for this long is replaced, before quinn's timers back off far.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
-/// The limit for a handshake and greeting once the peer has been heard.
+/// The limit for a handshake and hello once the peer has been heard.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// After this much silence, a client must answer a probe before its waiting body is allocated.
@@ -73,7 +73,7 @@ impl Context {
     fn allocate_body(&self, size: usize) -> Vec<u8> {
         self.body_pool
             .as_ref()
-            .map_or_else(|| Vec::with_capacity(size), |it| it.allocate_buffer(size))
+            .map_or_else(|| Vec::with_capacity(size), |pool| pool.allocate_buffer(size))
     }
 }
 
@@ -81,7 +81,7 @@ enum Phase {
     /// `peer` is known once TLS has completed.
     Opening {
         peer: Option<Identity>,
-        greeting: Vec<u8>,
+        hello: Vec<u8>,
         ping_at: Instant,
     },
     Established {
@@ -103,7 +103,7 @@ pub(crate) struct Connection {
     pub(crate) owner: Arc<LinkOwner>,
     /// Absent for an accepted connection.
     pub(crate) target: Option<DialTarget>,
-    /// Present once a replica has sent its greeting.
+    /// Present once a replica has sent its hello.
     pub(crate) peer_process: Option<ReplicaProcess>,
     pub(crate) started_at: Instant,
     /// The arrival of the last packet.
@@ -129,7 +129,7 @@ pub(crate) struct Connection {
     quantum_batch_count: usize,
     ack_delay: AckDelay,
     /// Present while answers wait for the client's flow control.
-    answer_stall_deadline: Option<Instant>,
+    response_stall_deadline: Option<Instant>,
     overflow_timer: Option<OverflowTimer>,
     /// The expiry of a client's certificate. It is monotonic, so a step of the wall clock ends no connection.
     expiry_deadline: Option<Instant>,
@@ -154,7 +154,7 @@ impl Connection {
             peer_process: None,
             started_at: now,
             received_at: now,
-            phase: Phase::Opening { peer: None, greeting: Vec::new(), ping_at },
+            phase: Phase::Opening { peer: None, hello: Vec::new(), ping_at },
             writers: Vec::new(),
             receiver: Receiver::default(),
             arrival_monitor: ArrivalMonitor::default(),
@@ -167,7 +167,7 @@ impl Connection {
             is_replica_link: profile == Profile::Replica,
             quantum_batch_count: profile.get_quantum_batch_count(),
             ack_delay: AckDelay::default(),
-            answer_stall_deadline: None,
+            response_stall_deadline: None,
             overflow_timer: None,
             expiry_deadline: None,
         }
@@ -212,30 +212,35 @@ impl Connection {
         window_bytes.inspect(|&window| self.quic.set_receive_window(window.into()));
         self.phase = Phase::Established { link, peer: peer.to_client_identity() };
         if self.target.is_none() {
-            greeting::send_greeting(&mut self.quic, &self.owner);
+            hello::send_hello(&mut self.quic, &self.owner);
         }
     }
 
     /// Discards the queues and tells the peer about `error`, unless it already knows.
     pub(crate) fn close(&mut self, now: Instant, error: &ConnectionError) {
-        let (code, reason) = greeting::encode_close(error, &self.owner);
+        let (code, reason) = hello::encode_close(error, &self.owner);
         self.quic.close(now, code, reason);
-        (self.phase, self.answer_stall_deadline) = (Phase::Closed, None);
+        (self.phase, self.response_stall_deadline) = (Phase::Closed, None);
         (self.writers, self.receiver, self.overflow_timer) = Default::default();
         self.is_next_packet_urgent = true;
     }
 
     /// Returns false if the message is dropped.
     pub(crate) fn queue_message(&mut self, message: &Message) -> bool {
-        let (lane, cluster_id) = (message.payload.get_lane(), self.owner.cluster_id);
-        if lane == Lane::Heartbeat {
+        let (traffic_class, cluster_id) =
+            (message.payload.get_traffic_class(), self.owner.cluster_id);
+        if traffic_class == TrafficClass::Heartbeat {
             self.is_next_packet_urgent = true;
             return self.quic.datagrams().send(message.encode(cluster_id), true).is_ok();
         }
-        let index = self.writers.iter().position(|it| it.lane == lane).unwrap_or_else(|| {
-            self.writers.push(StreamWriter::new(lane));
-            self.writers.len() - 1
-        });
+        let index = self
+            .writers
+            .iter()
+            .position(|writer| writer.traffic_class == traffic_class)
+            .unwrap_or_else(|| {
+                self.writers.push(StreamWriter::new(traffic_class));
+                self.writers.len() - 1
+            });
         let is_queued = self.writers[index].push_message(message, cluster_id);
         if is_queued
             && matches!(message.payload, Payload::Request(..))
@@ -304,7 +309,7 @@ impl Connection {
     fn probe_silent_sender(&mut self, context: &Context) -> bool {
         let is_silent = context.profile == Profile::ClientAcceptor
             && self.receiver.has_unallocated_body()
-            && context.reassembly_budget.has_room()
+            && context.reassembly_budget.has_capacity()
             && self.received_at.elapsed() >= MAX_SENDER_SILENCE;
         if is_silent {
             self.probe_if_idle(Instant::now(), Duration::ZERO);
@@ -353,7 +358,9 @@ impl Connection {
         socket: &mut PacketSocket,
         buffer: &mut Vec<u8>,
     ) -> bool {
-        for writer in self.writers.iter_mut().filter(|it| it.lane != Lane::Answers) {
+        for writer in
+            self.writers.iter_mut().filter(|writer| writer.traffic_class != TrafficClass::Responses)
+        {
             writer.write_queue(&mut self.quic, usize::MAX);
         }
         // A probe that is filled with data could otherwise be lost for ever, and no loss be detected.
@@ -414,7 +421,11 @@ impl Connection {
         let deadlines =
             [own_deadline, stalled_at, self.ack_delay.get_deadline(), self.quic.poll_timeout()];
         let overflow_deadline = self.overflow_timer.as_ref().map(|timer| timer.deadline);
-        deadlines.into_iter().chain([self.answer_stall_deadline, overflow_deadline]).flatten().min()
+        deadlines
+            .into_iter()
+            .chain([self.response_stall_deadline, overflow_deadline])
+            .flatten()
+            .min()
     }
 
     fn handle_events(&mut self, context: &Context) -> Result<(), ConnectionError> {
@@ -422,14 +433,14 @@ impl Connection {
             match event {
                 Event::Connected => self.handle_tls_completed(context)?,
                 Event::ConnectionLost { reason } => {
-                    return Err(greeting::decode_close(reason, &self.quic, &self.owner));
+                    return Err(hello::decode_close(reason, &self.quic, &self.owner));
                 }
                 Event::Stream(StreamEvent::Stopped { id, .. }) => {
                     for writer in &mut self.writers {
                         writer.handle_stopped(&mut self.quic, id);
                     }
-                    if !self.has_queued_answers() {
-                        self.answer_stall_deadline = None;
+                    if !self.has_queued_responses() {
+                        self.response_stall_deadline = None;
                     }
                 }
                 // The few streams of a connection are polled on every turn.
@@ -457,13 +468,13 @@ impl Connection {
                 let (address, expected, actual) = (self.get_peer_address(), replica, identity);
                 return Err(ConnectionError::WrongReplica { address, expected, actual });
             }
-            greeting::send_greeting(&mut self.quic, &self.owner);
+            hello::send_hello(&mut self.quic, &self.owner);
         }
         *peer = Some(identity);
         Ok(())
     }
 
-    /// Returns the peer when its greeting has been verified.
+    /// Returns the peer when its hello has been verified.
     fn advance_phase(
         &mut self,
         now: Instant,
@@ -472,18 +483,12 @@ impl Connection {
         let no_response = ConnectionError::NoResponse(self.get_peer_address());
         let is_peer_heard = self.is_opening() && self.is_peer_heard();
         match &mut self.phase {
-            Phase::Opening { peer, greeting, ping_at } => {
+            Phase::Opening { peer, hello, ping_at } => {
                 let was_complete = self.peer_process.is_some();
                 let is_replica = matches!(peer, Some(Identity::Replica(_)));
                 let (quic, process) = (&mut self.quic, &mut self.peer_process);
                 let is_complete = peer.is_some()
-                    && greeting::receive_greeting(
-                        quic,
-                        greeting,
-                        &self.owner,
-                        is_replica,
-                        process,
-                    )?;
+                    && hello::receive_hello(quic, hello, &self.owner, is_replica, process)?;
                 let timeout = if is_peer_heard { HANDSHAKE_TIMEOUT } else { DIAL_TIMEOUT };
                 let is_late = now >= self.started_at + timeout;
                 if is_complete && !(is_late && was_complete) {
@@ -493,13 +498,14 @@ impl Connection {
                 }
                 // An acceptor does not probe, because the peer's address may be forged.
                 if self.target.is_some() && now >= *ping_at {
-                    *ping_at = match self.owner.process.and_then(|it| it.find_greeting_event()) {
-                        Some(LinkEvent::RemovalNotice(_)) if !is_peer_heard => {
-                            now + DIAL_TIMEOUT / 2
-                        }
-                        Some(_) if !is_peer_heard => now + REQUEST_PING_INTERVAL,
-                        _ => now + context.profile.get_max_probe_interval(),
-                    };
+                    *ping_at =
+                        match self.owner.process.and_then(|process| process.find_hello_event()) {
+                            Some(LinkEvent::RemovalNotification(_)) if !is_peer_heard => {
+                                now + DIAL_TIMEOUT / 2
+                            }
+                            Some(_) if !is_peer_heard => now + REQUEST_PING_INTERVAL,
+                            _ => now + context.profile.get_max_probe_interval(),
+                        };
                     self.send_ping(true);
                 }
             }
@@ -508,7 +514,7 @@ impl Connection {
                 if self.expiry_deadline.is_some_and(|deadline| deadline <= now) {
                     return Err(ConnectionError::Closed);
                 }
-                if self.answer_stall_deadline.is_some_and(|deadline| deadline <= now)
+                if self.response_stall_deadline.is_some_and(|deadline| deadline <= now)
                     || self.poll_overflow_timer(now)
                 {
                     context.counters.slow_client_count.add(1);

@@ -57,7 +57,7 @@ impl PartialMessage {
         let (size, budget) = (self.header.get_body_size(), &context.reassembly_budget);
         self.memory = match self.memory {
             Memory::Awaited if size <= MIN_CLIENT_WINDOW_BYTES => Memory::Uncharged,
-            Memory::Awaited if budget.has_room() => {
+            Memory::Awaited if budget.has_capacity() => {
                 let _charge = Charge::new(budget.clone(), size);
                 Memory::Charged { _charge, is_window_extended: false }
             }

@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use quinn_proto::{Dir, ReadError, StreamId};
-use vsrlog_core::message::{Lane, Message};
+use vsrlog_core::message::{Message, TrafficClass};
 use vsrlog_core::types::ClusterId;
 
 use super::Context;
 use super::credit::{Budget, MessageBatch};
-use super::framing::{FramingError, STREAM_REJECTED, StreamDecoder, require_lane};
+use super::framing::{FramingError, STREAM_REJECTED, StreamDecoder, require_traffic_class};
 use super::reassembly::PartialMessage;
-use crate::profile::{MIN_CLIENT_WINDOW_BYTES, get_lane_limits};
+use crate::profile::{MIN_CLIENT_WINDOW_BYTES, get_traffic_class_limits};
 
 /// Bytes read from a stream in one turn, which bounds the delay of other streams.
 const READ_QUANTUM_BYTES: usize = 512 << 10;
@@ -37,7 +37,7 @@ pub(crate) struct Backlog {
 #[derive(Default)]
 pub(super) struct Receiver {
     streams: Vec<(StreamId, StreamDecoder)>,
-    budgets: Vec<(Lane, Arc<Budget>)>,
+    budgets: Vec<(TrafficClass, Arc<Budget>)>,
     /// Limits a client to [`MAX_CLIENT_MESSAGE_COUNT`].
     count_budget: Option<Arc<Budget>>,
     rejected_count: u64,
@@ -63,10 +63,13 @@ impl Receiver {
         deliver: impl Fn(MessageBatch),
     ) -> Backlog {
         while let Some(datagram) = quic.datagrams().recv() {
-            let (size, budget) = (datagram.len(), self.get_budget(Lane::Heartbeat, context));
+            let (size, budget) =
+                (datagram.len(), self.get_budget(TrafficClass::Heartbeat, context));
             let message = Message::decode(datagram, cluster_id).map_err(FramingError::from);
-            match message.and_then(|message| require_lane(message, Lane::Heartbeat)) {
-                Ok(message) if budget.has_room() => {
+            match message
+                .and_then(|message| require_traffic_class(message, TrafficClass::Heartbeat))
+            {
+                Ok(message) if budget.has_capacity() => {
                     deliver(MessageBatch::new(vec![message], size, budget, None));
                 }
                 Ok(_) => context.counters.dropped_message_count.add(1),
@@ -79,12 +82,17 @@ impl Receiver {
         let mut backlog = Backlog::default();
         self.is_inside_burst = false;
         for index in (0..self.streams.len()).rev() {
-            let lane = self.streams[index].1.get_lane();
-            let is_full = lane.is_some_and(|lane| !self.get_budget(lane, context).has_room())
-                || self.count_budget.as_ref().is_some_and(|budget| !budget.has_room());
+            let traffic_class = self.streams[index].1.get_traffic_class();
+            let is_full =
+                traffic_class.is_some_and(|traffic_class| {
+                    !self.get_budget(traffic_class, context).has_capacity()
+                }) || self.count_budget.as_ref().is_some_and(|budget| !budget.has_capacity());
             let decoder = &mut self.streams[index].1;
             if is_full
-                || decoder.partial_message.as_mut().is_some_and(|it| !it.try_allocate(context))
+                || decoder
+                    .partial_message
+                    .as_mut()
+                    .is_some_and(|message| !message.try_allocate(context))
             {
                 decoder.stall_timer.stop_timer();
                 backlog.is_blocked = true;
@@ -108,17 +116,22 @@ impl Receiver {
     }
 
     pub(super) fn has_unallocated_body(&self) -> bool {
-        self.iter_partial_messages(Lane::FromClient).any(|message| !message.is_allocated())
+        self.iter_partial_messages(TrafficClass::FromClient).any(|message| !message.is_allocated())
     }
 
     pub(super) fn has_partial_large_reply(&self) -> bool {
-        self.iter_partial_messages(Lane::ToClient)
+        self.iter_partial_messages(TrafficClass::ToClient)
             .any(|message| message.header.get_body_size() > MIN_CLIENT_WINDOW_BYTES)
     }
 
-    fn iter_partial_messages(&self, lane: Lane) -> impl Iterator<Item = &PartialMessage> {
-        let streams =
-            self.streams.iter().filter(move |(_, decoder)| decoder.get_lane() == Some(lane));
+    fn iter_partial_messages(
+        &self,
+        traffic_class: TrafficClass,
+    ) -> impl Iterator<Item = &PartialMessage> {
+        let streams = self
+            .streams
+            .iter()
+            .filter(move |(_, decoder)| decoder.get_traffic_class() == Some(traffic_class));
         streams.filter_map(|(_, decoder)| decoder.partial_message.as_ref())
     }
 
@@ -135,27 +148,29 @@ impl Receiver {
         let Ok(mut chunks) = stream.read(true) else { return StreamState::Ended };
         let (mut messages, mut message_bytes, mut read_bytes) = (Vec::new(), 0, 0);
         let mut state = loop {
-            // The byte that names the lane is read alone, so that the lane's budget applies to
+            // The byte that names the traffic class is read alone, so that the traffic class's budget applies to
             // all of the stream.
-            let is_lane_known = decoder.get_lane().is_some();
-            let bytes = match chunks.next(if is_lane_known { READ_QUANTUM_BYTES } else { 1 }) {
-                Ok(Some(chunk)) => chunk.bytes,
-                Err(ReadError::Blocked) => break StreamState::Drained,
-                Ok(None) | Err(ReadError::Reset(_)) if decoder.has_partial_message() => {
-                    break StreamState::Failed(FramingError::Truncated);
-                }
-                Ok(None) | Err(ReadError::Reset(_)) => break StreamState::Ended,
-            };
+            let is_traffic_class_known = decoder.get_traffic_class().is_some();
+            let bytes =
+                match chunks.next(if is_traffic_class_known { READ_QUANTUM_BYTES } else { 1 }) {
+                    Ok(Some(chunk)) => chunk.bytes,
+                    Err(ReadError::Blocked) => break StreamState::Drained,
+                    Ok(None) | Err(ReadError::Reset(_)) if decoder.has_partial_message() => {
+                        break StreamState::Failed(FramingError::Truncated);
+                    }
+                    Ok(None) | Err(ReadError::Reset(_)) => break StreamState::Ended,
+                };
             read_bytes += bytes.len();
             if let Err(error) =
                 decoder.decode_bytes(&bytes, context, cluster_id, &mut messages, &mut message_bytes)
             {
                 break StreamState::Failed(error);
             }
-            let is_waiting = decoder.partial_message.as_ref().is_some_and(|it| !it.is_allocated());
+            let is_waiting =
+                decoder.partial_message.as_ref().is_some_and(|message| !message.is_allocated());
             let is_batch_full = read_bytes >= READ_QUANTUM_BYTES
                 || self.count_budget.is_some() && messages.len() >= MAX_CLIENT_BATCH_COUNT;
-            if !is_lane_known || is_waiting || is_batch_full {
+            if !is_traffic_class_known || is_waiting || is_batch_full {
                 break StreamState::Readable;
             }
         };
@@ -171,22 +186,24 @@ impl Receiver {
             state = StreamState::Failed(FramingError::Stalled);
         }
         self.is_inside_burst |= read_bytes >= MIN_BURST_BYTES && decoder.has_partial_message();
-        if let Some(lane) = decoder.get_lane().filter(|_| !messages.is_empty()) {
-            let budget = self.get_budget(lane, context);
+        if let Some(traffic_class) = decoder.get_traffic_class().filter(|_| !messages.is_empty()) {
+            let budget = self.get_budget(traffic_class, context);
             deliver(MessageBatch::new(messages, message_bytes, budget, self.count_budget.clone()));
         }
         state
     }
 
-    fn get_budget(&mut self, lane: Lane, context: &Context) -> Arc<Budget> {
-        if let Some((_, budget)) = self.budgets.iter().find(|(other, _)| *other == lane) {
+    fn get_budget(&mut self, traffic_class: TrafficClass, context: &Context) -> Arc<Budget> {
+        if let Some((_, budget)) = self.budgets.iter().find(|(other, _)| *other == traffic_class) {
             return budget.clone();
         }
-        let budget = context.inbound_budget.create_child(get_lane_limits(lane).inbound_bytes);
-        if lane == Lane::FromClient {
+        let budget = context
+            .inbound_budget
+            .create_child(get_traffic_class_limits(traffic_class).inbound_bytes);
+        if traffic_class == TrafficClass::FromClient {
             self.count_budget = Some(budget.create_sibling(MAX_CLIENT_MESSAGE_COUNT));
         }
-        self.budgets.push((lane, budget.clone()));
+        self.budgets.push((traffic_class, budget.clone()));
         budget
     }
 

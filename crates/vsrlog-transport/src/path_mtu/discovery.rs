@@ -12,7 +12,7 @@
 use std::time::{Duration, Instant};
 
 use super::{MAX_PACKET_SIZE, MIN_PACKET_SIZE};
-use crate::random::draw_bytes;
+use crate::random::generate_bytes;
 
 /// Usual MTUs, and the headers of IP and UDP, are multiples of this.
 const MIN_STEP: u16 = 4;
@@ -56,7 +56,7 @@ impl Discovery {
     pub(super) fn new(now: Instant) -> Self {
         Self {
             packet_size: MIN_PACKET_SIZE,
-            nonce: u64::from_le_bytes(draw_bytes()),
+            nonce: u64::from_le_bytes(generate_bytes()),
             step_limit: MAX_STEP,
             next_round_at: now,
             unconfirmed: None,
@@ -112,7 +112,8 @@ impl Discovery {
                 self.step_limit.max(step * STEP_FACTOR).max(MIN_STEP_LIMIT_AFTER_GAIN);
             (self.packet_size, self.next_round_at) = (size, now);
         } else if size == MIN_PACKET_SIZE
-            && let Some(packet) = self.unconfirmed.as_mut().filter(|it| it.last_pair_at.is_some())
+            && let Some(packet) =
+                self.unconfirmed.as_mut().filter(|packet| packet.last_pair_at.is_some())
         {
             packet.small_echo_count += 1;
             if packet.small_echo_count < FALLBACK_ECHO_COUNT {
@@ -168,7 +169,7 @@ mod tests {
             }
         }
 
-        fn draw_loss(&mut self, direction: usize) -> bool {
+        fn sample_loss(&mut self, direction: usize) -> bool {
             let Some(length) = self.mean_burst_length else { return false };
             let is_dropping = &mut self.is_dropping[direction];
             let change_probability = if *is_dropping { 1.0 } else { 0.3 / 0.7 } / length;
@@ -183,7 +184,7 @@ mod tests {
             let probes: Vec<_> = std::iter::from_fn(|| self.discovery.poll_probe()).collect();
             self.probe_count += probes.len();
             for (size, token) in probes {
-                if size <= self.max_size && !self.draw_loss(0) && !self.draw_loss(1) {
+                if size <= self.max_size && !self.sample_loss(0) && !self.sample_loss(1) {
                     self.discovery.handle_echo(self.now, size, token);
                 }
             }

@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use super::discovery::{FALLBACK_ECHO_COUNT, PAIR_COUNT};
-use crate::random::draw_bytes;
+use crate::random::generate_bytes;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The packets in the batch of a pair.
@@ -30,7 +30,7 @@ impl OffloadCheck {
     pub(super) fn new(now: Instant) -> Self {
         Self {
             is_enabled: true,
-            nonce: u64::from_le_bytes(draw_bytes()),
+            nonce: u64::from_le_bytes(generate_bytes()),
             next_check_at: now,
             has_unconfirmed_batch: false,
             single_echo_count: 0,

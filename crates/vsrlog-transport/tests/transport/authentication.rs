@@ -36,7 +36,8 @@ fn replica_rejects_a_certificate_of_another_authority() {
     let replica = cluster.start_replica(0, &[]);
     let directory = tempfile::tempdir().unwrap();
     let [bundle, certificate, key] = ["ca", "cert", "key"].map(|name| directory.path().join(name));
-    let authorities = [&cluster, &other_cluster].map(|it| it.authority.get_certificate_pem());
+    let authorities =
+        [&cluster, &other_cluster].map(|cluster| cluster.authority.get_certificate_pem());
     std::fs::write(&bundle, authorities.concat()).unwrap();
     let issued = other_cluster.authority.issue_certificate(&Identity::Client("test".into()));
     issued.unwrap().save(&certificate, &key).unwrap();
@@ -72,7 +73,9 @@ fn wrong_replica_at_an_address_is_reported_to_clients_and_replicas() {
     let client = cluster.start_client(cluster.configure_client(&[address]));
     assert_eq!(wait_for_permanent_error(&client), create_error(0));
     let error = cluster.start_replica(0, &[address]).wait_for_event(|event| match event {
-        ReplicaEvent::ReplicaDisconnected(_, error) => Some(error).filter(|it| it.is_permanent()),
+        ReplicaEvent::ReplicaDisconnected(_, error) => {
+            Some(error).filter(|error| error.is_permanent())
+        }
         event => panic!("unexpected {event:?}"),
     });
     assert_eq!(error, create_error(1));

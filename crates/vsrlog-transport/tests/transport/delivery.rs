@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use vsrlog_core::entry::MAX_PAYLOAD_SIZE;
-use vsrlog_core::message::{Lane, Message};
+use vsrlog_core::message::{Message, TrafficClass};
 use vsrlog_core::types::ReplicaId;
 use vsrlog_transport::{Identity, ReplicaEvent};
 
@@ -12,7 +12,7 @@ use crate::support::*;
 const BODY_SIZES: [usize; 8] = [0, 1, 64, 1400, 4096, 512 << 10, MAX_PAYLOAD_SIZE, 3];
 
 #[test]
-fn every_lane_delivers_in_order_between_all_replicas() {
+fn every_traffic_class_delivers_in_order_between_all_replicas() {
     let cluster = Cluster::new();
     let last = cluster.start_replica(2, &[]);
     let middle = cluster.start_replica(1, &[last.get_address()]);
@@ -22,8 +22,8 @@ fn every_lane_delivers_in_order_between_all_replicas() {
 
     let mut sent = Vec::new();
     for (number, size) in (0..).zip(BODY_SIZES) {
-        sent.push(create_prepare(Lane::Replication, number, size));
-        sent.push(create_prepare(Lane::Bulk, number, size));
+        sent.push(create_prepare(TrafficClass::Replication, number, size));
+        sent.push(create_prepare(TrafficClass::Bulk, number, size));
         sent.push(create_prepare_ok(number));
     }
     for (source, destination) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
@@ -31,9 +31,13 @@ fn every_lane_delivers_in_order_between_all_replicas() {
             replicas[source].transport.send_to_replica(ReplicaId(destination), message.clone());
         }
         let received = replicas[usize::from(destination)].receive_messages(sent.len());
-        for lane in [Lane::Control, Lane::Replication, Lane::Bulk] {
-            let is_on_lane = |message: &&Message| message.payload.get_lane() == lane;
-            assert!(received.iter().filter(is_on_lane).eq(sent.iter().filter(is_on_lane)));
+        for traffic_class in [TrafficClass::Control, TrafficClass::Replication, TrafficClass::Bulk]
+        {
+            let has_traffic_class =
+                |message: &&Message| message.payload.get_traffic_class() == traffic_class;
+            assert!(
+                received.iter().filter(has_traffic_class).eq(sent.iter().filter(has_traffic_class))
+            );
         }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use quinn_proto::{Dir, Side, StreamId};
-use vsrlog_core::message::{HEADER_SIZE, Lane, Message, Payload, StatusQuery};
+use vsrlog_core::message::{HEADER_SIZE, Message, Payload, StatusQuery, TrafficClass};
 use vsrlog_core::types::{ReplicaId, View};
 use vsrlog_transport::{ClientEvent, MessageBatch, ReplicaEvent};
 
@@ -30,7 +30,7 @@ fn start_with_one_client_thread(cluster: &Cluster) -> Replica {
 }
 
 #[test]
-fn full_lanes_drop_the_excess_and_do_not_block_control() {
+fn full_traffic_classes_drop_the_excess_and_do_not_block_control() {
     let cluster = Cluster::new();
     let receiver = cluster.start_replica(1, &[]);
     let sender = cluster.start_replica(0, &[receiver.get_address()]);
@@ -39,9 +39,11 @@ fn full_lanes_drop_the_excess_and_do_not_block_control() {
     let get_dropped_count = || sender.transport.get_statistics().dropped_message_count;
 
     // Nothing is taken from `receiver.events`, so it stops reading.
-    // The counts are totals, because one lane may still be dropping when the next one starts.
-    for (lane, min_count, max_count) in [(Lane::Replication, 100, 200), (Lane::Bulk, 300, 450)] {
-        let message = create_prepare(lane, 0, MIB);
+    // The counts are totals, because one traffic class may still be dropping when the next one starts.
+    for (traffic_class, min_count, max_count) in
+        [(TrafficClass::Replication, 100, 200), (TrafficClass::Bulk, 300, 450)]
+    {
+        let message = create_prepare(traffic_class, 0, MIB);
         (0..300).for_each(|number| send(Message { view: View(number), ..message.clone() }));
         // The receiver's limit, the stream's window and the sender's limit total below 200 MiB.
         wait_until(|| get_dropped_count() >= min_count);
@@ -52,11 +54,16 @@ fn full_lanes_drop_the_excess_and_do_not_block_control() {
     let mut has_control = false;
     let mut record_messages = |batch: &mut MessageBatch| {
         let messages: Vec<_> = batch.collect();
-        for (lane, views) in [(Lane::Replication, &mut views), (Lane::Bulk, &mut bulk_views)] {
-            let lane_messages = messages.iter().filter(|it| it.payload.get_lane() == lane);
-            views.extend(lane_messages.map(|message| message.view.0));
+        for (traffic_class, views) in
+            [(TrafficClass::Replication, &mut views), (TrafficClass::Bulk, &mut bulk_views)]
+        {
+            let class_messages = messages
+                .iter()
+                .filter(|message| message.payload.get_traffic_class() == traffic_class);
+            views.extend(class_messages.map(|message| message.view.0));
         }
-        let has_control = messages.iter().any(|it| matches!(it.payload, Payload::PrepareOk(_)));
+        let has_control =
+            messages.iter().any(|message| matches!(message.payload, Payload::PrepareOk(_)));
         (has_control, views.len(), bulk_views.len())
     };
     while !has_control {
@@ -67,7 +74,7 @@ fn full_lanes_drop_the_excess_and_do_not_block_control() {
         batches.push(batch);
     }
 
-    // Each lane has kept the start of its burst.
+    // Each traffic class has kept the start of its burst.
     drop(batches);
     while !matches!(record_messages(&mut receive_batch(&receiver)), (_, 100.., 50..)) {}
     assert!(views[..100].iter().copied().eq(0..100));
@@ -79,7 +86,7 @@ fn messages_to_absent_peers_are_dropped() {
     let replica = Cluster::new().start_replica(1, &[]);
     for id in [0, 1, 2, 255] {
         replica.transport.send_to_replica(ReplicaId(id), create_prepare_ok(1));
-        replica.transport.send_to_replica(ReplicaId(id), create_prepare(Lane::Bulk, 1, 1));
+        replica.transport.send_to_replica(ReplicaId(id), create_prepare(TrafficClass::Bulk, 1, 1));
     }
     replica.transport.send_to_client(Default::default(), create_reply(1, 1));
     wait_until(|| replica.transport.get_statistics().dropped_message_count == 9);
@@ -119,9 +126,9 @@ fn client_that_reads_keeps_its_connection_and_queue_when_replies_overflow() {
     assert_eq!(replica.transport.get_statistics().slow_client_count, 0);
 }
 
-/// Overflows the queue of replies behind a link of `bytes_per_second`, with `answer_count` answers of 1 MiB
+/// Overflows the queue of replies behind a link of `bytes_per_second`, with `response_count` answers of 1 MiB
 /// queued too, and receives replies for at least 12 s, which is over two periods of the overflow timer.
-fn check_overflow_on_slow_link(bytes_per_second: usize, answer_count: u32) {
+fn check_overflow_on_slow_link(bytes_per_second: usize, response_count: u32) {
     const REPLY_BYTES: usize = 40_000;
     let cluster = Cluster::new();
     let replica = cluster.start_replica(0, &[]);
@@ -132,13 +139,15 @@ fn check_overflow_on_slow_link(bytes_per_second: usize, answer_count: u32) {
     let send = |message| replica.transport.send_to_client(address.connection, message);
     let reply = create_reply(1, REPLY_BYTES);
     (0..2000).for_each(|_| send(reply.clone()));
-    (0..answer_count).for_each(|number| send(create_answer(number, MIB)));
+    (0..response_count).for_each(|number| send(create_response(number, MIB)));
     wait_until(|| replica.transport.get_statistics().dropped_message_count > 0);
 
     let mut reply_count = 0;
     while reply_count < 12 * bytes_per_second / REPLY_BYTES {
         reply_count += client.wait_for_event(|event| match event {
-            ClientEvent::Messages(_, batch) => Some(batch.filter(|it| *it == reply).count()),
+            ClientEvent::Messages(_, batch) => {
+                Some(batch.filter(|message| *message == reply).count())
+            }
             ClientEvent::Disconnected(_, error) => panic!("the client was disconnected: {error}"),
             _ => None,
         });
@@ -158,18 +167,19 @@ fn client_whose_answers_wait_for_replies_keeps_its_connection_when_replies_overf
 
 #[test]
 fn unread_answers_keep_their_guards_and_delay_no_reply_on_their_connection() {
-    const ANSWER_COUNT: u32 = 40;
+    const RESPONSE_COUNT: u32 = 40;
     let cluster = Cluster::new();
     let replica = cluster.start_replica(0, &[]);
     let (client, address) = cluster.connect_client(&replica, replica.get_address());
     let guard = std::sync::Arc::new(());
     let count_guards = || std::sync::Arc::strong_count(&guard) - 1;
-    let answers: Vec<_> = (0..ANSWER_COUNT).map(|number| create_answer(number, MIB)).collect();
-    for answer in answers.iter().cloned() {
+    let responses: Vec<_> =
+        (0..RESPONSE_COUNT).map(|number| create_response(number, MIB)).collect();
+    for response in responses.iter().cloned() {
         let pending = &mut Default::default();
-        replica.transport.queue_answer(address.connection, answer, guard.clone(), pending);
+        replica.transport.queue_response(address.connection, response, guard.clone(), pending);
     }
-    wait_until(|| count_guards() < ANSWER_COUNT as usize);
+    wait_until(|| count_guards() < RESPONSE_COUNT as usize);
     replica.transport.send_to_client(address.connection, create_reply(1, 10));
 
     // The batches of answers are kept, so the client stops reading their stream.
@@ -187,8 +197,8 @@ fn unread_answers_keep_their_guards_and_delay_no_reply_on_their_connection() {
     }
     assert!(count_guards() >= 30, "only {} answers are still queued", count_guards());
     let mut received: Vec<_> = batches.into_iter().flat_map(|(_, messages)| messages).collect();
-    received.extend(client.receive_messages(answers.len() - received.len()));
-    assert!(received == answers);
+    received.extend(client.receive_messages(responses.len() - received.len()));
+    assert!(received == responses);
     wait_until(|| count_guards() == 0);
 }
 
@@ -299,7 +309,7 @@ fn client_among_many_has_a_small_window_that_a_large_body_extends() {
     let config = cluster.configure_client(&[replica.get_address()]);
     let _idle_clients: Vec<_> = (0..511).map(|_| cluster.start_client(config.clone())).collect();
     replica.wait_for_connections(511);
-    // The replica reads no more of the greeting's stream, so what fits into it is the window.
+    // The replica reads no more of the hello's stream, so what fits into it is the window.
     let fill_window = |first_bytes: &[u8], min_size| {
         let mut client = RawClient::connect(&cluster, replica.get_address(), CLIENT_ROUTE);
         client.send_stream(Dir::Uni, &[&[FROM_CLIENT_STREAM], first_bytes]);
@@ -321,7 +331,9 @@ fn small_body_owns_an_allocation_of_its_own_size() {
     let cluster = Cluster::new();
     let replica = cluster.start_replica(0, &[]);
     let (client, _) = cluster.connect_client(&replica, replica.get_address());
-    (0..1000).for_each(|it| client.transport.send_to_replica(ReplicaId(0), create_request(it, 64)));
+    (0..1000).for_each(|index| {
+        client.transport.send_to_replica(ReplicaId(0), create_request(index, 64))
+    });
     for message in replica.receive_messages(1000) {
         let Payload::Request(_, body) = message.payload else { panic!("expected a request") };
         let bytes = body.get_bytes().clone();
@@ -337,8 +349,8 @@ fn client_that_reads_no_answer_is_disconnected_and_its_guards_are_dropped() {
     let (_client, address) = cluster.connect_client(&replica, replica.get_address());
     let guard = std::sync::Arc::new(());
     for number in 0..20 {
-        let (answer, pending) = (create_answer(number, MIB), &mut Default::default());
-        replica.transport.queue_answer(address.connection, answer, guard.clone(), pending);
+        let (response, pending) = (create_response(number, MIB), &mut Default::default());
+        replica.transport.queue_response(address.connection, response, guard.clone(), pending);
     }
     wait_until(|| std::sync::Arc::strong_count(&guard) == 1);
     assert_eq!(replica.transport.get_statistics().slow_client_count, 1);
@@ -352,22 +364,22 @@ fn answer_keeps_its_guard_until_it_is_acknowledged() {
     let relay = Relay::start(replica.get_address(), healthy);
     let (client, address) = cluster.connect_client(&replica, relay.address);
     let (other_client, other_address) = cluster.connect_client(&replica, replica.get_address());
-    let (guard, answer) = (std::sync::Arc::new(()), create_answer(1, 40_000));
+    let (guard, response) = (std::sync::Arc::new(()), create_response(1, 40_000));
 
     relay.set_conditions(Conditions { loss_probability: 1.0, ..healthy });
     let transport = &replica.transport;
-    transport.queue_answer(
+    transport.queue_response(
         address.connection,
-        answer.clone(),
+        response.clone(),
         guard.clone(),
         &mut Default::default(),
     );
     // Connections take turns, so the first answer is in its stream when this one arrives.
-    transport.send_to_client(other_address.connection, create_answer(2, MIB));
+    transport.send_to_client(other_address.connection, create_response(2, MIB));
     other_client.receive_messages(1);
     assert_eq!(std::sync::Arc::strong_count(&guard), 2);
 
     relay.set_conditions(healthy);
-    assert!(client.receive_messages(1) == [answer]);
+    assert!(client.receive_messages(1) == [response]);
     wait_until(|| std::sync::Arc::strong_count(&guard) == 1);
 }

@@ -10,7 +10,7 @@ use vsrlog_core::types::ReplicaId;
 
 use crate::support::*;
 
-/// Relays between one client socket and a replica. With receive offload, loopback delivers a batch in one piece.
+/// Relays between one client socket and a replica. With receive offload, loopback delivers a batch as one datagram.
 struct BatchFilter {
     socket: UdpSocket,
     state: UdpSocketState,

@@ -3,7 +3,7 @@
 use std::net::{Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
-use vsrlog_core::message::Lane;
+use vsrlog_core::message::TrafficClass;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_harness::emulator::BurstLoss;
 
@@ -39,7 +39,8 @@ impl Path {
 
     /// Sends `count` large messages in each direction at once, and checks their arrival.
     fn exchange_messages(&self, count: u32) {
-        let create_message = |number| create_prepare(Lane::Replication, number, MESSAGE_SIZE);
+        let create_message =
+            |number| create_prepare(TrafficClass::Replication, number, MESSAGE_SIZE);
         let messages: Vec<_> = (0..count).map(create_message).collect();
         for message in &messages {
             self.dialer.transport.send_to_replica(ReplicaId(1), message.clone());

@@ -31,7 +31,7 @@ pub(crate) struct RawClient {
 }
 
 impl RawClient {
-    /// Completes TLS with a client certificate and sends the greeting.
+    /// Completes TLS with a client certificate and sends the hello.
     pub(crate) fn connect(cluster: &Cluster, address: SocketAddr, route: u8) -> Self {
         let issued = cluster.authority.issue_certificate(&Identity::Client("raw".into())).unwrap();
         let parse = |pem: &str| CertificateDer::from_pem_slice(pem.as_bytes()).unwrap();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vsrlog_core::message::Lane;
+use vsrlog_core::message::TrafficClass;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_transport::{ClientEvent, CongestionControl, ConnectionError, ReplicaEvent};
 
@@ -23,17 +23,26 @@ fn connect_pair(cluster: &Cluster, conditions: Conditions) -> (Replica, Relay, R
     (dialer, relay, acceptor)
 }
 
-fn assert_delivery(source: &Replica, destination: &Replica, id: u8, lane: Lane, count: u32) {
+fn assert_delivery(
+    source: &Replica,
+    destination: &Replica,
+    id: u8,
+    traffic_class: TrafficClass,
+    count: u32,
+) {
     let get_size = |number| if number % 4 == 0 { 512 << 10 } else { 64 };
-    let messages: Vec<_> = (0..count).map(|it| create_prepare(lane, it, get_size(it))).collect();
-    messages.iter().for_each(|it| source.transport.send_to_replica(ReplicaId(id), it.clone()));
+    let messages: Vec<_> =
+        (0..count).map(|index| create_prepare(traffic_class, index, get_size(index))).collect();
+    messages
+        .iter()
+        .for_each(|message| source.transport.send_to_replica(ReplicaId(id), message.clone()));
     assert_eq!(destination.receive_messages(messages.len()), messages);
 }
 
 fn assert_delivery_on_both_connections(dialer: &Replica, acceptor: &Replica, count: u32) {
-    for lane in [Lane::Replication, Lane::Bulk] {
-        assert_delivery(dialer, acceptor, 1, lane, count);
-        assert_delivery(acceptor, dialer, 0, lane, count);
+    for traffic_class in [TrafficClass::Replication, TrafficClass::Bulk] {
+        assert_delivery(dialer, acceptor, 1, traffic_class, count);
+        assert_delivery(acceptor, dialer, 0, traffic_class, count);
     }
 }
 
@@ -77,7 +86,7 @@ fn short_outage_with_a_full_window_loses_nothing() {
     let (dialer, relay, acceptor) = connect_pair(&Cluster::new(), HEALTHY);
     relay.set_conditions(CUT);
     std::thread::scope(|scope| {
-        scope.spawn(|| assert_delivery(&dialer, &acceptor, 1, Lane::Replication, 40));
+        scope.spawn(|| assert_delivery(&dialer, &acceptor, 1, TrafficClass::Replication, 40));
         std::thread::sleep(Duration::from_millis(500));
         relay.set_conditions(HEALTHY);
     });
@@ -97,7 +106,7 @@ fn long_outage_is_reported_and_ends_with_a_new_connection() {
     assert_eq!(error, ConnectionError::NoResponse(relay.address));
     relay.set_conditions(HEALTHY);
     dialer.wait_for_event(|event| matches!(event, ReplicaEvent::ReplicaConnected(_)).then_some(()));
-    assert_delivery(&dialer, &acceptor, 1, Lane::Replication, 4);
+    assert_delivery(&dialer, &acceptor, 1, TrafficClass::Replication, 4);
 }
 
 #[test]
@@ -169,7 +178,7 @@ fn narrow_link_is_not_flooded() {
     let bottleneck = Some((12.5e6, Duration::from_millis(30)));
     let (dialer, relay, acceptor) =
         connect_pair(&Cluster::new(), Conditions { bottleneck, ..HEALTHY });
-    assert_delivery(&dialer, &acceptor, 1, Lane::Replication, 200);
+    assert_delivery(&dialer, &acceptor, 1, TrafficClass::Replication, 200);
     let (received, overflowed) = relay.take_byte_counts();
     assert!(overflowed < received / 2, "{overflowed} of {received} bytes overflowed the queue");
 }
@@ -185,7 +194,7 @@ fn every_congestion_controller_delivers_on_a_shared_narrow_link() {
         config.network.congestion_control = algorithm;
         let dialer = Replica::start(config);
         dialer.wait_for_connections(2);
-        assert_delivery(&dialer, &acceptor, 1, Lane::Replication, 20);
+        assert_delivery(&dialer, &acceptor, 1, TrafficClass::Replication, 20);
     };
     std::thread::scope(|scope| {
         for algorithm in
@@ -215,12 +224,12 @@ fn stalled_thread_delays_no_other_and_causes_no_reconnection() {
     let cluster = Cluster::new();
     // The sink blocks the bulk thread for as long as `resume` is open.
     let (resume, stall) = crossbeam_channel::bounded::<()>(0);
-    let (sender, lanes) = crossbeam_channel::unbounded();
+    let (sender, traffic_classes) = crossbeam_channel::unbounded();
     let sink = move |event| {
         let ReplicaEvent::ReplicaMessages(_, batch) = event else { return };
-        for lane in batch.map(|message| message.payload.get_lane()) {
-            sender.send(lane).unwrap();
-            if lane == Lane::Bulk {
+        for traffic_class in batch.map(|message| message.payload.get_traffic_class()) {
+            sender.send(traffic_class).unwrap();
+            if traffic_class == TrafficClass::Bulk {
                 let _ = stall.recv_timeout(TIMEOUT);
             }
         }
@@ -229,14 +238,14 @@ fn stalled_thread_delays_no_other_and_causes_no_reconnection() {
     let dialer = cluster.start_replica(0, &[acceptor.get_local_address()]);
     dialer.wait_for_connections(2);
     let send = |message| dialer.transport.send_to_replica(ReplicaId(1), message);
-    (0..20).for_each(|number| send(create_prepare(Lane::Bulk, number, 1 << 20)));
-    assert_eq!(lanes.recv_timeout(TIMEOUT), Ok(Lane::Bulk));
+    (0..20).for_each(|number| send(create_prepare(TrafficClass::Bulk, number, 1 << 20)));
+    assert_eq!(traffic_classes.recv_timeout(TIMEOUT), Ok(TrafficClass::Bulk));
     std::thread::sleep(Duration::from_millis(500));
-    send(create_prepare(Lane::Replication, 0, 1 << 20));
-    assert_eq!(lanes.recv_timeout(TIMEOUT), Ok(Lane::Replication));
+    send(create_prepare(TrafficClass::Replication, 0, 1 << 20));
+    assert_eq!(traffic_classes.recv_timeout(TIMEOUT), Ok(TrafficClass::Replication));
 
     drop(resume);
-    (1..20).for_each(|_| assert_eq!(lanes.recv_timeout(TIMEOUT), Ok(Lane::Bulk)));
+    (1..20).for_each(|_| assert_eq!(traffic_classes.recv_timeout(TIMEOUT), Ok(TrafficClass::Bulk)));
     assert_eq!(acceptor.get_statistics().established_connection_count, 2);
 }
 
@@ -246,7 +255,9 @@ fn restart_with_another_key_is_detected_before_the_silence_timeout() {
     let (dialer, relay, acceptor) = connect_pair(&cluster, HEALTHY);
     let client =
         cluster.start_client(cluster.configure_client(&[dialer.get_address(), relay.address]));
-    client.wait_for_event(|it| matches!(it, ClientEvent::Connected(ReplicaId(1))).then_some(()));
+    client.wait_for_event(|event| {
+        matches!(event, ClientEvent::Connected(ReplicaId(1))).then_some(())
+    });
 
     relay.set_conditions(CUT);
     drop(acceptor);

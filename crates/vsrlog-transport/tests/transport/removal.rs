@@ -43,7 +43,8 @@ fn dial_of_a_removed_replica_does_not_affect_its_successor() {
             ClientEvent::Disconnected(_, error) => Some(error),
             _ => None,
         });
-        if matches!(error, ConnectionError::NoResponse(it) if it.port() == new_address.port()) {
+        if matches!(error, ConnectionError::NoResponse(address) if address.port() == new_address.port())
+        {
             break;
         }
         assert!(event_index < earlier_count, "{error}");

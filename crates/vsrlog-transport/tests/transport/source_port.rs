@@ -2,7 +2,7 @@
 
 use std::net::{SocketAddr, UdpSocket};
 
-use vsrlog_core::message::Lane;
+use vsrlog_core::message::TrafficClass;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_transport::{ClientEvent, ReplicaEvent};
 
@@ -36,7 +36,7 @@ impl StaleNat {
                     self.flows.push((source, bind_socket()));
                 }
                 if let Some(flow) =
-                    self.flows.iter().skip(self.stale_count).find(|it| it.0 == source)
+                    self.flows.iter().skip(self.stale_count).find(|(address, _)| *address == source)
                 {
                     let _ = flow.1.send_to(&buffer[..size], self.destination);
                 }
@@ -60,8 +60,8 @@ fn both_connections_of_a_replica_change_their_source_port() {
 
     nat.forward_until(|| dialer.transport.get_statistics().established_connection_count >= 2);
 
-    for lane in [Lane::Replication, Lane::Bulk] {
-        dialer.transport.send_to_replica(ReplicaId(1), create_prepare(lane, 1, 100_000));
+    for traffic_class in [TrafficClass::Replication, TrafficClass::Bulk] {
+        dialer.transport.send_to_replica(ReplicaId(1), create_prepare(traffic_class, 1, 100_000));
         let is_message = |event| matches!(event, ReplicaEvent::ReplicaMessages(..));
         nat.forward_until(|| acceptor.events.try_iter().any(is_message));
     }

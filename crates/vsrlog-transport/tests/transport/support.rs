@@ -251,12 +251,12 @@ pub(crate) fn create_prepare_ok(number: u32) -> Message {
     )
 }
 
-/// `lane` is `Replication` or `Bulk`.
-pub(crate) fn create_prepare(lane: Lane, number: u32, size: usize) -> Message {
+/// `traffic_class` is `Replication` or `Bulk`.
+pub(crate) fn create_prepare(traffic_class: TrafficClass, number: u32, size: usize) -> Message {
     let (epoch, view, timestamp) = Default::default();
     let content = EntryContent::new(EntryKind::Request, create_body(number, size));
     let entry = Entry::new(&LogHead::default(), epoch, view, timestamp, content);
-    let prepare = Prepare::new(OpNumber(1), (lane == Lane::Bulk).into());
+    let prepare = Prepare::new(OpNumber(1), (traffic_class == TrafficClass::Bulk).into());
     create_message(number, Payload::Prepare(prepare, EntryRange::new(vec![entry]).unwrap()))
 }
 
@@ -266,7 +266,7 @@ pub(crate) fn create_request(number: u32, size: usize) -> Message {
     create_message(number, Payload::Request(request, create_body(number, size)))
 }
 
-pub(crate) fn create_answer(number: u32, size: usize) -> Message {
+pub(crate) fn create_response(number: u32, size: usize) -> Message {
     let reply = vsrlog_core::message::ReadReply { read_id: number.into(), op: Default::default() };
     create_message(number, Payload::ReadReply(reply, create_body(number, size)))
 }

@@ -1,7 +1,7 @@
-//! The list of a repository's checkpoints and pieces of log.
+//! The list of a repository's checkpoints and log ranges.
 //!
-//! A checkpoint and the pieces that follow it without a gap restore any op in between. The last
-//! checkpoint always reaches the last piece. There is a gap wherever the replica trimmed entries between
+//! A checkpoint and the log ranges that follow it without a gap restore any op in between. The last
+//! checkpoint always reaches the last log range. There is a gap wherever the replica trimmed entries between
 //! two backups.
 
 use std::collections::BTreeSet;
@@ -21,7 +21,7 @@ use super::executables::Executables;
 const FORMAT_LINE: &[u8; 16] = b"vsrlog backup 4\n";
 /// This format ends before `reply_marks`.
 const THIRD_FORMAT_LINE: &[u8; 16] = b"vsrlog backup 3\n";
-/// These formats end after `log_pieces`, and their checksum covers only the content.
+/// These formats end after `log_ranges`, and their checksum covers only the content.
 const OLD_FORMAT_LINES: [&[u8; 16]; 2] = [b"vsrlog backup 1\n", b"vsrlog backup 2\n"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -48,13 +48,13 @@ pub(super) struct Catalog {
     /// In ascending order. One at op 0 stands for the initial state.
     pub(super) checkpoints: Vec<CheckpointDescriptor>,
     /// In ascending order, without overlap.
-    pub(super) log_pieces: Vec<LogPiece>,
+    pub(super) log_ranges: Vec<LogRange>,
     /// Raised by each save. It is 0 in the old formats.
     pub(super) sequence_number: u64,
     /// The old formats have it only in separate files, without a checksum.
     pub(super) metadata: Option<ClusterMetadata>,
     pub(super) chunk_generations: ChunkGenerations,
-    /// The pieces from this op on hold a log's suffix that was not known to be committed. It may have
+    /// The log ranges from this op on hold a log's suffix that was not known to be committed. It may have
     /// been acknowledged, or a later view may replace it.
     pub(super) first_unconfirmed_op: Option<OpNumber>,
     /// The segments of the checkpoints that no source of a backup has had.
@@ -66,7 +66,7 @@ pub(super) struct Catalog {
 
 /// Consecutive entries, stored like a chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct LogPiece {
+pub(super) struct LogRange {
     pub(super) first_op: OpNumber,
     pub(super) head: LogHead,
     pub(super) id: ChunkId,
@@ -109,8 +109,8 @@ impl Catalog {
         }
         let catalog =
             if is_old {
-                postcard::from_bytes(content).ok().map(|(cluster_id, checkpoints, log_pieces)| {
-                    Self { cluster_id, checkpoints, log_pieces, ..Self::default() }
+                postcard::from_bytes(content).ok().map(|(cluster_id, checkpoints, log_ranges)| {
+                    Self { cluster_id, checkpoints, log_ranges, ..Self::default() }
                 })
             } else if line == THIRD_FORMAT_LINE {
                 // A zero byte encodes an empty list.
@@ -154,41 +154,47 @@ impl Catalog {
         gaps
     }
 
-    /// Returns the pieces that have any op after `op`.
-    pub(super) fn get_pieces_after(&self, op: OpNumber) -> &[LogPiece] {
-        &self.log_pieces[self.log_pieces.partition_point(|piece| piece.head.op <= op)..]
+    /// Returns the log ranges that have any op after `op`.
+    pub(super) fn get_log_ranges_after(&self, op: OpNumber) -> &[LogRange] {
+        &self.log_ranges[self.log_ranges.partition_point(|log_range| log_range.head.op <= op)..]
     }
 
-    /// Returns the lowest op after which the pieces have every op up to `last_op`.
+    /// Returns the lowest op after which the log ranges have every op up to `last_op`.
     pub(super) fn find_log_start(&self, last_op: OpNumber) -> OpNumber {
-        self.log_pieces.iter().rev().fold(last_op, |op, piece| {
-            if (piece.first_op..=piece.head.op).contains(&op) { piece.first_op - 1 } else { op }
+        self.log_ranges.iter().rev().fold(last_op, |op, log_range| {
+            if (log_range.first_op..=log_range.head.op).contains(&op) {
+                log_range.first_op - 1
+            } else {
+                op
+            }
         })
     }
 
-    /// Removes and returns the pieces that are not known to be committed.
-    pub(super) fn take_unconfirmed_pieces(&mut self) -> Vec<LogPiece> {
+    /// Removes and returns the log ranges that are not known to be committed.
+    pub(super) fn take_unconfirmed_log_ranges(&mut self) -> Vec<LogRange> {
         let Some(op) = self.first_unconfirmed_op.take() else { return Vec::new() };
-        self.log_pieces.split_off(self.log_pieces.partition_point(|piece| piece.first_op < op))
+        self.log_ranges
+            .split_off(self.log_ranges.partition_point(|log_range| log_range.first_op < op))
     }
 
     /// Keeps the last `count` checkpoints and the log after them.
     pub(super) fn keep_checkpoints(&mut self, count: usize) {
         self.checkpoints.drain(..self.checkpoints.len().saturating_sub(count));
-        self.reply_marks
-            .retain(|mark| self.checkpoints.iter().any(|it| mark.continues_checkpoint(it)));
+        self.reply_marks.retain(|mark| {
+            self.checkpoints.iter().any(|checkpoint| mark.continues_checkpoint(checkpoint))
+        });
         if let Some(first) = self.checkpoints.first() {
-            self.log_pieces = self.get_pieces_after(first.head.op).to_vec();
+            self.log_ranges = self.get_log_ranges_after(first.head.op).to_vec();
         }
     }
 
     fn find_range(&self, checkpoint: &CheckpointDescriptor) -> RestoreRange {
         let mut head = checkpoint.head;
-        for piece in self.get_pieces_after(head.op) {
-            if piece.first_op > head.op + 1 {
+        for log_range in self.get_log_ranges_after(head.op) {
+            if log_range.first_op > head.op + 1 {
                 break;
             }
-            head = piece.head;
+            head = log_range.head;
         }
         RestoreRange { checkpoint: *checkpoint, head }
     }
@@ -198,10 +204,10 @@ impl Catalog {
 mod tests {
     use super::*;
 
-    fn create_catalog(checkpoint_ops: &[u64], pieces: &[(u64, u64)]) -> Catalog {
+    fn create_catalog(checkpoint_ops: &[u64], log_ranges: &[(u64, u64)]) -> Catalog {
         let to_head = |op| LogHead { op: OpNumber(op), ..LogHead::default() };
         let to_checkpoint = |&op| CheckpointDescriptor { head: to_head(op), ..Default::default() };
-        let to_piece = |&(first_op, last_op)| LogPiece {
+        let to_log_range = |&(first_op, last_op)| LogRange {
             first_op: OpNumber(first_op),
             head: to_head(last_op),
             id: ChunkId::default(),
@@ -209,7 +215,7 @@ mod tests {
         Catalog {
             cluster_id: 7.into(),
             checkpoints: checkpoint_ops.iter().map(to_checkpoint).collect(),
-            log_pieces: pieces.iter().map(to_piece).collect(),
+            log_ranges: log_ranges.iter().map(to_log_range).collect(),
             ..Catalog::default()
         }
     }

@@ -60,7 +60,7 @@ impl CatalogCopies {
             // A catalog of an old format is replaced before the second copy is created. S3 answers 403 for a
             // missing object if the reader may not list the bucket.
             Err(BackupError::Object(_))
-                if first.find_catalog().is_some_and(|it| it.sequence_number == 0) =>
+                if first.find_catalog().is_some_and(|catalog| catalog.sequence_number == 0) =>
             {
                 CatalogCopy { name: CATALOG_NAMES[1], version: None, state: CopyState::Missing }
             }
@@ -199,7 +199,7 @@ mod tests {
         assert!(CatalogCopies::read_from(&storage).is_err());
 
         let content =
-            postcard::to_stdvec(&(catalog.cluster_id, catalog.checkpoints, catalog.log_pieces))
+            postcard::to_stdvec(&(catalog.cluster_id, catalog.checkpoints, catalog.log_ranges))
                 .unwrap();
         let checksum = Checksum::compute(&content);
         std::fs::write(&path, [&b"vsrlog backup 2\n"[..], &checksum.0, &content].concat()).unwrap();

@@ -1,4 +1,4 @@
-//! The immutable objects of a repository. `chunks/` has one per chunk or piece of log, named by its BLAKE3
+//! The immutable objects of a repository. `chunks/` has one per chunk or log range, named by its BLAKE3
 //! hash and its [generation](ChunkGenerations).
 //! `history/` has one per segment of the history, as an archive does.
 

@@ -22,7 +22,7 @@ use vsrlog_core::types::{OpNumber, ReplicaId, StateMachineName, View};
 use vsrlog_storage::{DirectoryMetadata, Disk, FileDisk, LogIterator, StorageError};
 use zerocopy::IntoBytes;
 
-use super::catalog::{Catalog, LogPiece};
+use super::catalog::{Catalog, LogRange};
 use super::parallel::run_in_parallel;
 use super::reply_marks::find_covered_op;
 use super::required_log::{RequiredOpReader, check_unconfirmed_ops};
@@ -36,7 +36,7 @@ use crate::replica::limit_read_rate;
 use crate::store::PageClient;
 use crate::{Config, PlainLog, StateMachine};
 
-const LOG_PIECE_BYTES: usize = 8 << 20;
+const LOG_RANGE_BYTES: usize = 8 << 20;
 const MAX_ATTEMPT_COUNT: u32 = 10;
 /// Multiplied by the number of the attempt.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -126,8 +126,9 @@ pub fn create_backup_with_store(
         None => None,
     };
     let membership = identity.map(|identity| identity.membership);
-    let stored_config =
-        membership.as_ref().map_or(config.clone(), |it| config.with_stored_values(it));
+    let stored_config = membership
+        .as_ref()
+        .map_or(config.clone(), |membership| config.with_stored_values(membership));
     let mut repository = Repository::open_for_backup(
         location.as_ref(),
         &stored_config,
@@ -194,7 +195,7 @@ impl Source<'_> {
     fn read_lowest_trimmed_op(&self, replica: ReplicaId) -> Option<OpNumber> {
         let data_directory = &self.config.replicas.get(replica.to_index())?.data_directory;
         let peer = Source { data_directory, archive: None, ..*self };
-        peer.read_metadata().ok()?.identity.filter(|it| it.replica == replica)?;
+        peer.read_metadata().ok()?.identity.filter(|identity| identity.replica == replica)?;
         let log = LogIterator::open_live(peer.open_disk().ok()?).ok()?;
         let preserved_ops = log.read_preserved_ops().ok()?;
         Some(
@@ -232,7 +233,9 @@ impl Source<'_> {
     fn has_embedded_store(&self) -> Result<bool, BackupError> {
         let DirectoryMetadata { chunks, checkpoint, .. } = self.read_metadata()?;
         let checkpoint = open_checkpoint(chunks, &checkpoint);
-        Ok(checkpoint.is_ok_and(|it| it.get_manifest().iter_external_chunks().next().is_some()))
+        Ok(checkpoint.is_ok_and(|checkpoint| {
+            checkpoint.get_manifest().iter_external_chunks().next().is_some()
+        }))
     }
 
     fn report_unavailable(&self, reason: impl ToString) -> BackupError {
@@ -289,8 +292,8 @@ pub(super) fn confirms_entry(committed: &LogHead, entry: &LogHead) -> bool {
 /// Returns whether an entry of `log` up to `commit` [confirms](confirms_entry) `entry`.
 fn is_confirmed_by_log(log: &mut LogIterator, commit: OpNumber, entry: &LogHead) -> bool {
     log.seek_to_op(entry.op);
-    let next = log.find_map(Result::ok).map(|it| it.get_header().to_head());
-    next.is_some_and(|it| it.op <= commit && confirms_entry(&it, entry))
+    let next = log.find_map(Result::ok).map(|entry| entry.get_header().to_head());
+    next.is_some_and(|head| head.op <= commit && confirms_entry(&head, entry))
 }
 
 impl Backup<'_> {
@@ -310,7 +313,7 @@ impl Backup<'_> {
         if catalog.checkpoints.is_empty() && self.may_start_at_first_op(&mut log, &checkpoint)? {
             catalog.checkpoints.push(CheckpointDescriptor::default());
         }
-        let mut previous_suffix = catalog.take_unconfirmed_pieces();
+        let mut previous_suffix = catalog.take_unconfirmed_log_ranges();
         let suffix_ends = previous_suffix.first().zip(previous_suffix.last());
         let previous_suffix_ops = suffix_ends.map(|(first, last)| first.first_op..=last.head.op);
         // The source has trimmed at least the start of that suffix, so it cannot replace it.
@@ -319,7 +322,7 @@ impl Backup<'_> {
             && (confirms_entry(&checkpoint.head, &last.head)
                 || is_confirmed_by_log(&mut log, commit, &last.head))
         {
-            catalog.log_pieces.append(&mut previous_suffix);
+            catalog.log_ranges.append(&mut previous_suffix);
         }
         let previous_head = catalog.find_head();
         // An earlier source may have had another state at this op, and have been outvoted or superseded since.
@@ -336,11 +339,12 @@ impl Backup<'_> {
             )));
         };
         // Damage before the checkpoint only adds a gap.
-        let pieces = self.copy_intact_log(&mut log, parent, end_op, checkpoint.head.op)?;
-        let has_gap = pieces.last().map_or(parent, |piece| piece.head).op < checkpoint.head.op;
-        catalog.log_pieces.extend(pieces);
+        let log_ranges = self.copy_intact_log(&mut log, parent, end_op, checkpoint.head.op)?;
+        let has_gap =
+            log_ranges.last().map_or(parent, |log_range| log_range.head).op < checkpoint.head.op;
+        catalog.log_ranges.extend(log_ranges);
         if has_gap {
-            catalog.log_pieces.extend(self.copy_log(&mut log, checkpoint.head, end_op)?);
+            catalog.log_ranges.extend(self.copy_log(&mut log, checkpoint.head, end_op)?);
         }
         let committed = catalog.find_head().unwrap_or_default();
         if committed.op < end_op {
@@ -356,8 +360,8 @@ impl Backup<'_> {
         let last_op = if is_head_committed { head.op } else { commit };
         self.copy_required_log(&mut log, &mut catalog, last_op.max(checkpoint.head.op))?;
         let suffix = self.select_suffix(&mut log, committed, previous_suffix)?;
-        catalog.first_unconfirmed_op = suffix.first().map(|piece| piece.first_op);
-        catalog.log_pieces.extend(suffix);
+        catalog.first_unconfirmed_op = suffix.first().map(|log_range| log_range.first_op);
+        catalog.log_ranges.extend(suffix);
         if let Some(reader) = self.source.options.required_op_reader {
             // This precedes the save, after which the previous suffix is gone.
             check_unconfirmed_ops(
@@ -365,7 +369,11 @@ impl Backup<'_> {
                 self.repository.contents.to_reader(),
                 &catalog.checkpoints.last().copied().unwrap_or_default(),
                 &Vec::from_iter(previous_suffix_ops.into_iter().chain([commit + 1..=head.op])),
-                catalog.log_pieces.iter().map(|piece| piece.first_op..=piece.head.op).collect(),
+                catalog
+                    .log_ranges
+                    .iter()
+                    .map(|log_range| log_range.first_op..=log_range.head.op)
+                    .collect(),
                 &self.source.options.skipped_ops,
             )?;
         }
@@ -430,14 +438,16 @@ impl Backup<'_> {
         catalog: &Catalog,
         entry: &LogHead,
     ) -> Result<bool, BackupError> {
-        if catalog.checkpoints.iter().any(|it| confirms_entry(&it.head, entry)) {
+        if catalog.checkpoints.iter().any(|checkpoint| confirms_entry(&checkpoint.head, entry)) {
             return Ok(true);
         }
-        let Some(piece) = catalog.get_pieces_after(entry.op - 1).first() else { return Ok(false) };
-        let op = piece.first_op.max(entry.op);
-        let committed = match self.repository.read_entries(piece, op..=op) {
-            Err(BackupError::Checkpoint(CheckpointError::Unavailable(_))) => piece.head,
-            entries => entries?.map_or(piece.head, |it| it.get_head()),
+        let Some(log_range) = catalog.get_log_ranges_after(entry.op - 1).first() else {
+            return Ok(false);
+        };
+        let op = log_range.first_op.max(entry.op);
+        let committed = match self.repository.read_entries(log_range, op..=op) {
+            Err(BackupError::Checkpoint(CheckpointError::Unavailable(_))) => log_range.head,
+            entries => entries?.map_or(log_range.head, |range| range.get_head()),
         };
         Ok(confirms_entry(&committed, entry))
     }
@@ -453,9 +463,10 @@ impl Backup<'_> {
         let checkpoint = catalog.checkpoints.last().copied().unwrap_or_default();
         let mut missing_op = catalog.find_log_start(last_op.min(checkpoint.head.op));
         while missing_op > trimmed_op && self.repository.requires_log(&checkpoint, trimmed_op)? {
-            let index = catalog.log_pieces.partition_point(|piece| piece.head.op < missing_op);
-            let previous = catalog.log_pieces[..index].last();
-            let op = previous.map_or(trimmed_op, |piece| piece.head.op.max(trimmed_op));
+            let index =
+                catalog.log_ranges.partition_point(|log_range| log_range.head.op < missing_op);
+            let previous = catalog.log_ranges[..index].last();
+            let op = previous.map_or(trimmed_op, |log_range| log_range.head.op.max(trimmed_op));
             let create_error =
                 || self.source.report_unavailable(format!("its log ends before op {missing_op}"));
             log.seek_to_op(op + 1);
@@ -463,27 +474,27 @@ impl Backup<'_> {
             let first = first.map_err(|error| self.source.convert_error(error))?;
             let parent =
                 LogHead { op, checksum: first.get_header().parent_checksum, ..LogHead::default() };
-            let pieces = self.copy_log(log, parent, missing_op)?;
-            if pieces.last().is_none_or(|piece| piece.head.op != missing_op) {
+            let log_ranges = self.copy_log(log, parent, missing_op)?;
+            if log_ranges.last().is_none_or(|log_range| log_range.head.op != missing_op) {
                 return Err(create_error());
             }
-            catalog.log_pieces.splice(index..index, pieces);
+            catalog.log_ranges.splice(index..index, log_ranges);
             missing_op = catalog.find_log_start(op);
         }
         Ok(())
     }
 
-    /// Returns the unconfirmed pieces to keep after `committed`: those of an earlier backup, `previous`,
+    /// Returns the unconfirmed log ranges to keep after `committed`: those of an earlier backup, `previous`,
     /// or a copy of the rest of `log`. As in a view change, the higher viewstamp wins.
     fn select_suffix(
         &self,
         log: &mut LogIterator,
         committed: LogHead,
-        mut previous: Vec<LogPiece>,
-    ) -> Result<Vec<LogPiece>, BackupError> {
+        mut previous: Vec<LogRange>,
+    ) -> Result<Vec<LogRange>, BackupError> {
         let head = log.get_stored_state().head;
-        previous.retain(|piece| piece.head.op > committed.op);
-        let previous_head = previous.last().map_or(committed, |piece| piece.head);
+        previous.retain(|log_range| log_range.head.op > committed.op);
+        let previous_head = previous.last().map_or(committed, |log_range| log_range.head);
         if self.source.options.commit.is_none()
             && head.op > committed.op
             && head.get_viewstamp() >= previous_head.get_viewstamp().max(committed.get_viewstamp())
@@ -496,7 +507,9 @@ impl Backup<'_> {
         let first_op = committed.op + 1;
         if self.repository.catalog.first_unconfirmed_op != Some(first_op) {
             let entries = self.repository.read_entries(&previous[0], first_op..=first_op)?;
-            if entries.is_none_or(|it| it[0].get_header().parent_checksum != committed.checksum) {
+            if entries
+                .is_none_or(|range| range[0].get_header().parent_checksum != committed.checksum)
+            {
                 return Ok(Vec::new());
             }
             previous[0].first_op = first_op;
@@ -563,7 +576,8 @@ impl Backup<'_> {
             find_segment_numbers(&checkpoint.get_resident_history()).map_err(to_error)?;
         let may_omit = |id| {
             is_last_attempt
-                && SegmentId::from_chunk_id(id).is_some_and(|it| it.number < resident_numbers.start)
+                && SegmentId::from_chunk_id(id)
+                    .is_some_and(|segment_id| segment_id.number < resident_numbers.start)
                 && self.source.archive.iter().all(|archive| archive.require_marker().is_ok())
         };
         let omitted_ids = Mutex::new(Vec::new());
@@ -594,7 +608,7 @@ impl Backup<'_> {
         log: &mut LogIterator,
         parent: LogHead,
         commit: OpNumber,
-    ) -> Result<Vec<LogPiece>, BackupError> {
+    ) -> Result<Vec<LogRange>, BackupError> {
         self.copy_intact_log(log, parent, commit, parent.op)
     }
 
@@ -605,8 +619,8 @@ impl Backup<'_> {
         parent: LogHead,
         commit: OpNumber,
         checkpoint_op: OpNumber,
-    ) -> Result<Vec<LogPiece>, BackupError> {
-        let (mut pieces, mut head) = (Vec::new(), parent);
+    ) -> Result<Vec<LogRange>, BackupError> {
+        let (mut log_ranges, mut head) = (Vec::new(), parent);
         log.seek_to_op(parent.op + 1);
         let ends_copy = |entry: &Result<Entry, StorageError>| match entry {
             Err(StorageError::DamagedEntries(ops)) => *ops.end() <= checkpoint_op,
@@ -614,9 +628,9 @@ impl Backup<'_> {
         };
         let entries = log.take(commit.count_since(parent.op) as usize);
         let mut entries = entries.take_while(|entry| !ends_copy(entry)).fuse();
-        let mut read_piece = || {
+        let mut read_log_range = || {
             let (first_op, mut bytes) = (head.op + 1, Vec::new());
-            while bytes.len() < LOG_PIECE_BYTES
+            while bytes.len() < LOG_RANGE_BYTES
                 && let Some(entry) = entries.next()
             {
                 let entry = entry.map_err(|error| self.source.convert_error(error))?;
@@ -629,13 +643,13 @@ impl Backup<'_> {
             }
             Ok((!bytes.is_empty()).then(|| {
                 let id = ChunkId::compute(&bytes);
-                pieces.push(LogPiece { first_op, head, id });
+                log_ranges.push(LogRange { first_op, head, id });
                 (id, Bytes::from(bytes))
             }))
         };
-        let contents = std::iter::from_fn(|| read_piece().transpose());
+        let contents = std::iter::from_fn(|| read_log_range().transpose());
         run_in_parallel(contents, |(id, bytes)| self.write_content(id, bytes))?;
-        Ok(pieces)
+        Ok(log_ranges)
     }
 
     pub(super) fn write_content(&self, id: ChunkId, bytes: Bytes) -> Result<(), BackupError> {
@@ -645,7 +659,7 @@ impl Backup<'_> {
     }
 }
 
-/// Appends `entry` to the `bytes` of a piece of log.
+/// Appends `entry` to the `bytes` of a log range.
 pub(super) fn encode_entry(entry: &Entry, bytes: &mut Vec<u8>) {
     bytes.extend_from_slice(entry.get_header().as_bytes());
     bytes.extend_from_slice(entry.get_body());

@@ -44,7 +44,7 @@ impl EarlierLog {
             let reader = reader.map_err(create_storage_error(source.path))?;
             let state = source.entries.get_stored_state();
             let is_head_committed =
-                committed_heads.iter().any(|it| confirms_entry(it, &state.head));
+                committed_heads.iter().any(|head| confirms_entry(head, &state.head));
             let commit = if is_head_committed { state.head.op } else { state.commit };
             for ops in list_retained_ops(source, last_op.min(commit))? {
                 let log = LogPart { path: source.path.to_owned(), reader: reader.clone(), ops };
@@ -123,7 +123,8 @@ impl Iterator for LogPart {
     type Item = Result<EntryRange, BackupError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let (first_op, last_op) = Some(self.ops.clone()).filter(|it| !it.is_empty())?.into_inner();
+        let (first_op, last_op) =
+            Some(self.ops.clone()).filter(|range| !range.is_empty())?.into_inner();
         let command = ReadCommand { id: 0, first_op, last_op, max_bytes: APPEND_BYTES };
         let report_damage = |op| (op, Err(StorageError::DamagedEntries(first_op..=op)));
         let (read_op, result) = match self.reader.read_entries(&command) {
@@ -147,8 +148,9 @@ pub(super) fn find_first_omitted_op<'a>(
     let mut first_ops = Vec::new();
     for source in sources {
         for ops in list_retained_ops(source, last_op)? {
-            first_ops
-                .extend(find_uncovered_ops(ops, kept_ops).map(|it| (*it.start(), source.path)));
+            first_ops.extend(
+                find_uncovered_ops(ops, kept_ops).map(|range| (*range.start(), source.path)),
+            );
         }
     }
     Ok(first_ops.into_iter().min())
@@ -177,7 +179,7 @@ mod tests {
         let expected =
             [vec![(2, (1, 137)), (0, (138, 394)), (4, (395, 400))], vec![(1, (500, 895))]];
         let to_run =
-            |run: Vec<_>| Vec::from_iter(run.into_iter().map(|(index, it)| (index, to_ops(it))));
+            |run: Vec<_>| Vec::from_iter(run.into_iter().map(|(index, run)| (index, to_ops(run))));
         assert_eq!(list_runs(ranges.into_iter()), expected.map(to_run));
         assert!(list_runs(std::iter::empty()).is_empty());
     }

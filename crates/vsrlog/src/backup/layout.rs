@@ -21,9 +21,10 @@ impl Layout {
             Some(membership) => (membership.get_members().iter())
                 .filter_map(|member| Some((find_location(config, member)?, member.role)))
                 .unzip(),
-            None => {
-                config.iter_replicas().map(|(_, it)| (to_location(it), MemberRole::Voter)).unzip()
-            }
+            None => config
+                .iter_replicas()
+                .map(|(_, config)| (to_location(config), MemberRole::Voter))
+                .unzip(),
         };
         Self { locations, roles }
     }
@@ -59,17 +60,20 @@ impl Repository {
         let epoch = self.catalog.find_head().unwrap_or_default().epoch;
         let checkpoints = self.catalog.checkpoints.iter().rev();
         let from_checkpoints = checkpoints
-            .filter(|it| it.head.epoch == epoch)
+            .filter(|checkpoint| checkpoint.head.epoch == epoch)
             .map(|checkpoint| Ok(Membership::load_from(self.contents.to_reader(), checkpoint)?));
         // The reconfiguration directly precedes the first entry of its epoch.
-        let pieces = &self.catalog.log_pieces;
-        let end_index = pieces.partition_point(|piece| piece.head.epoch < epoch) + 1;
+        let log_ranges = &self.catalog.log_ranges;
+        let end_index = log_ranges.partition_point(|log_range| log_range.head.epoch < epoch) + 1;
         let from_log = std::iter::once_with(|| {
-            for piece in pieces.iter().take(end_index).rev().take(2) {
-                let entries = self.read_entries(piece, piece.first_op..=piece.head.op)?;
+            for log_range in log_ranges.iter().take(end_index).rev().take(2) {
+                let entries =
+                    self.read_entries(log_range, log_range.first_op..=log_range.head.op)?;
                 let entries = entries.iter().flat_map(|entries| entries.iter());
                 let mut memberships = entries.filter_map(Entry::find_membership);
-                if let Some(membership) = memberships.find(|it| it.get_epoch() == epoch) {
+                if let Some(membership) =
+                    memberships.find(|membership| membership.get_epoch() == epoch)
+                {
                     return Ok(Some(membership));
                 }
             }
@@ -89,7 +93,8 @@ impl Repository {
 /// Returns the location of `member`, unless neither it nor `config` has its address.
 pub(super) fn find_location(config: &Config, member: &Member) -> Option<ReplicaLocation> {
     // The placeholder for an id that the file lacks has an empty address.
-    let entry = config.replicas.get(member.id.to_index()).filter(|it| !it.address.is_empty());
+    let entry =
+        config.replicas.get(member.id.to_index()).filter(|config| !config.address.is_empty());
     let address = member.address.as_ref().or(entry.map(|entry| &entry.address))?;
     Some(match entry.filter(|entry| entry.address == *address) {
         Some(entry) => to_location(entry),

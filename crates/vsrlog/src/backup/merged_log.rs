@@ -23,7 +23,8 @@ pub(super) struct SourceLog<'a> {
 
 impl SourceLog<'_> {
     fn read_intact_entry(&mut self) -> Result<Option<Entry>, BackupError> {
-        let entry = self.entries.find(|it| !matches!(it, Err(StorageError::DamagedEntries(_))));
+        let entry =
+            self.entries.find(|result| !matches!(result, Err(StorageError::DamagedEntries(_))));
         entry.transpose().map_err(create_storage_error(self.path))
     }
 
@@ -74,10 +75,13 @@ impl MergedLog {
         let (mut parents, mut latest) = (Vec::<Self>::new(), None::<Self>);
         loop {
             let entry_ops = next_entries.iter().flatten().map(|entry| entry.get_header().op);
-            let op = entry_ops.chain(checkpoints.iter().flatten().map(|it| it.head.op)).min();
+            let op = entry_ops
+                .chain(checkpoints.iter().flatten().map(|checkpoint| checkpoint.head.op))
+                .min();
             let mut chains = Vec::new();
             for (index, source) in sources.iter_mut().enumerate() {
-                let Some(entry) = next_entries[index].take_if(|it| Some(it.get_header().op) == op)
+                let Some(entry) =
+                    next_entries[index].take_if(|entry| Some(entry.get_header().op) == op)
                 else {
                     continue;
                 };
@@ -92,7 +96,9 @@ impl MergedLog {
                 next_entries[index] = source.read_intact_entry()?;
             }
             for (index, checkpoint) in checkpoints.iter_mut().enumerate() {
-                if let Some(checkpoint) = checkpoint.take_if(|it| Some(it.head.op) == op) {
+                if let Some(checkpoint) =
+                    checkpoint.take_if(|checkpoint| Some(checkpoint.head.op) == op)
+                {
                     let chain =
                         find_or_insert_chain(&mut chains, checkpoint.head, index, Self::default);
                     chain.commit = checkpoint.head.op;
@@ -155,7 +161,7 @@ fn find_or_insert_chain(
     create_chain: impl FnOnce() -> MergedLog,
 ) -> &mut MergedLog {
     let index =
-        chains.iter().position(|it| it.head.checksum == head.checksum).unwrap_or_else(|| {
+        chains.iter().position(|log| log.head.checksum == head.checksum).unwrap_or_else(|| {
             chains.push(MergedLog { head, head_source_index, ..create_chain() });
             chains.len() - 1
         });

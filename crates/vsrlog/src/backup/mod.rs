@@ -23,8 +23,8 @@ mod reply_marks;
 mod repository;
 mod required_log;
 mod restore;
+mod source_directories;
 mod sources;
-mod survivors;
 mod verify;
 
 use std::path::{Path, PathBuf};
@@ -42,7 +42,7 @@ pub use self::copy::{BackupOptions, BackupSummary, create_backup, create_backup_
 pub use self::prune::{prune_backups, prune_backups_for};
 pub use self::repository::Repository;
 pub use self::restore::{restore_backup, restore_backup_with_archive};
-pub use self::survivors::{Survivor, Survivors};
+pub use self::source_directories::{Survivor, Survivors};
 pub use self::verify::BackupVerification;
 pub use crate::objects::ObjectError;
 use crate::{ConfigError, CreateError};

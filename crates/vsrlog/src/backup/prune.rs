@@ -7,7 +7,7 @@ use std::path::Path;
 use vsrlog_core::checkpoint::{CheckpointError, ChunkId};
 use vsrlog_core::state_machine::StateMachine;
 
-use super::catalog::LogPiece;
+use super::catalog::LogRange;
 use super::contents::{CHUNK_PREFIX, parse_generation};
 use super::copy::encode_entry;
 use super::parallel::run_in_parallel;
@@ -49,19 +49,20 @@ fn prune_repository(
         return Err(BackupError::PruneRefused(Box::new(CheckpointError::Unavailable(id).into())));
     }
     repository.catalog.missing_segments.clear();
-    let piece = match if has_required_log { Ok(None) } else { trim_first_piece(&repository) } {
-        // The store may be full until the older backups are deleted.
-        Err(BackupError::Object(error)) => {
-            tracing::info!("{error}; repeating that after the deletion of the older backups");
-            delete_other_contents(&mut repository, &retained, first_segment_number)?;
-            trim_first_piece(&repository)?
-        }
-        result => result?,
-    };
-    if let Some(piece) = piece {
-        retained.remove(&repository.catalog.log_pieces[0].id);
-        retained.insert(piece.id);
-        repository.catalog.log_pieces[0] = piece;
+    let log_range =
+        match if has_required_log { Ok(None) } else { trim_first_log_range(&repository) } {
+            // The store may be full until the older backups are deleted.
+            Err(BackupError::Object(error)) => {
+                tracing::info!("{error}; repeating that after the deletion of the older backups");
+                delete_other_contents(&mut repository, &retained, first_segment_number)?;
+                trim_first_log_range(&repository)?
+            }
+            result => result?,
+        };
+    if let Some(log_range) = log_range {
+        retained.remove(&repository.catalog.log_ranges[0].id);
+        retained.insert(log_range.id);
+        repository.catalog.log_ranges[0] = log_range;
     }
     delete_other_contents(&mut repository, &retained, first_segment_number)?;
     Ok(Repository { lock: None, ..repository })
@@ -93,15 +94,17 @@ fn delete_other_contents(
     Ok(())
 }
 
-/// If the first piece of log has entries up to the first checkpoint, which may hold deleted history,
+/// If the first log range has entries up to the first checkpoint, which may hold deleted history,
 /// writes and returns a replacement without them.
-fn trim_first_piece(repository: &Repository) -> Result<Option<LogPiece>, BackupError> {
+fn trim_first_log_range(repository: &Repository) -> Result<Option<LogRange>, BackupError> {
     let Repository { catalog, contents, .. } = repository;
     let first_op = catalog.checkpoints[0].head.op + 1;
-    let Some(piece) = catalog.log_pieces.first().filter(|piece| piece.first_op < first_op) else {
+    let Some(log_range) =
+        catalog.log_ranges.first().filter(|log_range| log_range.first_op < first_op)
+    else {
         return Ok(None);
     };
-    let entries = repository.read_entries(piece, first_op..=piece.head.op)?;
+    let entries = repository.read_entries(log_range, first_op..=log_range.head.op)?;
     let mut bytes = Vec::new();
     for entry in entries.ok_or(BackupError::BrokenChain(first_op))?.iter() {
         encode_entry(entry, &mut bytes);
@@ -109,5 +112,5 @@ fn trim_first_piece(repository: &Repository) -> Result<Option<LogPiece>, BackupE
     let id = ChunkId::compute(&bytes);
     contents.write_content(id, bytes.into())?;
     contents.read_content(id)?.ok_or(CheckpointError::Unavailable(id))?;
-    Ok(Some(LogPiece { first_op, head: piece.head, id }))
+    Ok(Some(LogRange { first_op, head: log_range.head, id }))
 }

@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use vsrlog_core::checkpoint::{CheckpointError, ChunkId};
 
 use super::BackupError;
-use super::catalog::LogPiece;
+use super::catalog::LogRange;
 use super::copy::Backup;
 use super::parallel::run_in_parallel;
 use super::verify::ContentCheck;
@@ -28,8 +28,8 @@ impl Backup<'_> {
             let store = self.source.open_chunks(&self.source.read_metadata()?)?;
             let mut chunk_ids = Vec::new();
             for id in ids {
-                match self.repository.catalog.log_pieces.iter().position(|it| it.id == id) {
-                    Some(index) => intact.extend(self.repair_piece(index)?),
+                match self.repository.catalog.log_ranges.iter().position(|range| range.id == id) {
+                    Some(index) => intact.extend(self.repair_log_range(index)?),
                     None => chunk_ids.push(Ok::<ChunkId, BackupError>(id)),
                 }
             }
@@ -46,42 +46,44 @@ impl Backup<'_> {
         }
     }
 
-    /// Copies the piece at `index` again. If the replica has trimmed its first entries, copies the part
+    /// Copies the log range at `index` again. If the replica has trimmed its first entries, copies the part
     /// that follows a checkpoint, and leaves the earlier ops in the damaged object.
     /// Returns the objects that it wrote.
-    fn repair_piece(&mut self, index: usize) -> Result<Vec<ChunkId>, BackupError> {
+    fn repair_log_range(&mut self, index: usize) -> Result<Vec<ChunkId>, BackupError> {
         let catalog = &self.repository.catalog;
-        let (piece, (mut log, commit)) = (catalog.log_pieces[index], self.source.open_log()?);
+        let (log_range, (mut log, commit)) = (catalog.log_ranges[index], self.source.open_log()?);
         let state = log.get_stored_state();
         let trimmed_op = state.trimmed_op;
-        let has_piece = commit >= piece.head.op
-            || (state.head.view >= piece.head.view && state.head.op >= piece.head.op);
-        if !has_piece {
+        let has_log_range = commit >= log_range.head.op
+            || (state.head.view >= log_range.head.view && state.head.op >= log_range.head.op);
+        if !has_log_range {
             return Ok(Vec::new());
         }
-        let (mut pieces, mut parent) = (Vec::new(), piece.head);
-        if piece.first_op > trimmed_op {
-            log.seek_to_op(piece.first_op);
+        let (mut log_ranges, mut parent) = (Vec::new(), log_range.head);
+        if log_range.first_op > trimmed_op {
+            log.seek_to_op(log_range.first_op);
             let Some(entry) = log.next() else { return Ok(Vec::new()) };
             let entry = entry.map_err(|error| self.source.convert_error(error))?;
-            (parent.op, parent.checksum) = (piece.first_op - 1, entry.get_header().parent_checksum);
+            (parent.op, parent.checksum) =
+                (log_range.first_op - 1, entry.get_header().parent_checksum);
         } else {
             let mut heads = catalog.checkpoints.iter().map(|checkpoint| checkpoint.head);
-            let Some(head) = heads.find(|it| (trimmed_op..piece.head.op).contains(&it.op)) else {
+            let Some(head) = heads.find(|head| (trimmed_op..log_range.head.op).contains(&head.op))
+            else {
                 return Ok(Vec::new());
             };
-            pieces.push(LogPiece { head, ..piece });
+            log_ranges.push(LogRange { head, ..log_range });
             parent = head;
         }
-        let copied = self.copy_log(&mut log, parent, piece.head.op)?;
-        pieces.extend(&copied);
-        if pieces.last().map(|last| last.head) != Some(piece.head) {
-            return Err(BackupError::BrokenChain(piece.head.op));
+        let copied = self.copy_log(&mut log, parent, log_range.head.op)?;
+        log_ranges.extend(&copied);
+        if log_ranges.last().map(|last| last.head) != Some(log_range.head) {
+            return Err(BackupError::BrokenChain(log_range.head.op));
         }
         let catalog = &mut self.repository.catalog;
-        catalog.log_pieces.splice(index..=index, pieces);
+        catalog.log_ranges.splice(index..=index, log_ranges);
         let checkpoint_count = catalog.checkpoints.len();
         self.repository.keep_checkpoints(checkpoint_count)?;
-        Ok(copied.iter().map(|piece| piece.id).collect())
+        Ok(copied.iter().map(|log_range| log_range.id).collect())
     }
 }

@@ -32,8 +32,10 @@ impl Source<'_> {
         if self.read_metadata()?.state_machine == StateMachineName::new(PlainLog::get_name()) {
             return Ok(false);
         }
-        let read_covered_op =
-            || self.read_metadata().map(|it| find_covered_op(&it.checkpoint, &[it.reply_mark]));
+        let read_covered_op = || {
+            self.read_metadata()
+                .map(|metadata| find_covered_op(&metadata.checkpoint, &[metadata.reply_mark]))
+        };
         // The copy reports an unreadable log.
         let request_op = self.find_last_request_op(read_covered_op()?, commit).unwrap_or(commit);
         let deadline = Instant::now() + MARK_TIMEOUT;

@@ -14,7 +14,7 @@ use vsrlog_core::history_store::SegmentId;
 use vsrlog_core::op_gaps::OpGaps;
 use vsrlog_core::types::{ClusterId, OpNumber, StateMachineName};
 
-use super::catalog::{Catalog, ClusterMetadata, LogPiece, RestoreRange};
+use super::catalog::{Catalog, ClusterMetadata, LogRange, RestoreRange};
 use super::catalog_copies::{CATALOG_NAMES, CatalogCopies};
 use super::contents::{CHUNK_PREFIX, ChunkGenerations, Contents};
 use super::required_log::RequiredOpReader;
@@ -132,7 +132,7 @@ impl Repository {
         let storage = open_storage(location)?;
         storage.create_directory()?;
         let (path, names) = (storage.get_location().to_path(), storage.list_children("")?);
-        let has_name = |name: &str| names.iter().any(|it| it == name);
+        let has_name = |name: &str| names.iter().any(|other| other == name);
         // A name with a leading dot is the temporary file of an interrupted write.
         let is_empty = names.iter().all(|name| {
             name == WriterLock::NAME || name == "lost+found" || name.starts_with(".catalog")
@@ -179,8 +179,9 @@ impl Repository {
         };
         let previous = repository.catalog.metadata.replace(metadata.clone());
         let needs_marker = !repository.catalog.checkpoints.is_empty()
-            && previous.is_none_or(|it| {
-                it.config != metadata.config || it.state_machine != metadata.state_machine
+            && previous.is_none_or(|previous| {
+                previous.config != metadata.config
+                    || previous.state_machine != metadata.state_machine
             });
         if needs_marker {
             storage.write_object(UPDATE_MARKER_NAME, Default::default())?;
@@ -220,18 +221,19 @@ impl Repository {
         Ok(is_pruned.then_some(current))
     }
 
-    /// Reads those entries of `piece` that are in `ops`. If there are none, it reads nothing.
+    /// Reads those entries of `log_range` that are in `ops`. If there are none, it reads nothing.
     pub(super) fn read_entries(
         &self,
-        piece: &LogPiece,
+        log_range: &LogRange,
         ops: RangeInclusive<OpNumber>,
     ) -> Result<Option<EntryRange>, BackupError> {
-        let (first_op, last_op) = (piece.first_op.max(*ops.start()), piece.head.op.min(*ops.end()));
+        let (first_op, last_op) =
+            (log_range.first_op.max(*ops.start()), log_range.head.op.min(*ops.end()));
         if first_op > last_op {
             return Ok(None);
         }
-        let entries = EntryRange::decode(self.contents.to_reader().read_chunk(piece.id)?);
-        let entries = entries.map_err(|_| BackupError::BrokenChain(piece.first_op))?;
+        let entries = EntryRange::decode(self.contents.to_reader().read_chunk(log_range.id)?);
+        let entries = entries.map_err(|_| BackupError::BrokenChain(log_range.first_op))?;
         Ok(entries.slice_ops(first_op, last_op))
     }
 

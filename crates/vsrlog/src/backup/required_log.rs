@@ -34,7 +34,8 @@ impl Repository {
         Self { required_op_reader: Some(S::read_last_required_op), ..self }
     }
 
-    /// Lets a restore omit a required log up to its last damaged piece, and the segments without an intact copy.
+    /// Lets a restore omit a required log up to its last damaged log range, and the segments without an
+    /// intact copy.
     pub fn with_history_loss_allowed(self) -> Self {
         Self { allows_history_loss: true, ..self }
     }
@@ -86,10 +87,10 @@ impl Repository {
         let first = catalog.checkpoints[0];
         // A gap may follow the required ops.
         let trimmed_op =
-            self.catalog.log_pieces.first().map_or(first.head.op, |it| it.first_op - 1);
+            self.catalog.log_ranges.first().map_or(first.head.op, |range| range.first_op - 1);
         let is_required = self.requires_log(&first, trimmed_op)?;
         if is_required {
-            catalog.log_pieces = self.catalog.get_pieces_after(trimmed_op).to_vec();
+            catalog.log_ranges = self.catalog.get_log_ranges_after(trimmed_op).to_vec();
         }
         self.catalog = catalog;
         Ok(is_required)
@@ -154,7 +155,7 @@ pub(super) fn to_stored_ranges(
     let gaps = OpGaps::load_from(chunks, checkpoint)?;
     Ok(ranges
         .iter()
-        .map(|it| gaps.to_stored_op(*it.start())..=gaps.to_stored_op(*it.end()))
+        .map(|range| gaps.to_stored_op(*range.start())..=gaps.to_stored_op(*range.end()))
         .collect())
 }
 

@@ -61,8 +61,8 @@ pub fn restore_backup_with_archive(
     archive: Option<ArchiveConfig>,
 ) -> Result<(Config, LogHead), BackupError> {
     let mut previous = repository.load_config()?;
-    let inherits_archive =
-        archive.as_ref().map(|it| &it.url) == previous.archive.as_ref().map(|it| &it.url);
+    let inherits_archive = archive.as_ref().map(|config| &config.url)
+        == previous.archive.as_ref().map(|config| &config.url);
     previous.archive = archive;
     let (ranges, chunks) = (repository.list_ranges(), repository.contents.to_reader());
     let (gaps, state_machine) = (repository.load_op_gaps()?, repository.read_state_machine_name()?);
@@ -76,10 +76,13 @@ pub fn restore_backup_with_archive(
     };
     let roles = repository.load_layout()?.select_roles(locations);
     let mut usable = ranges.clone();
-    usable.retain(|it| (it.checkpoint.head.op..=it.head.op).contains(&op));
+    usable.retain(|range| (range.checkpoint.head.op..=range.head.op).contains(&op));
     let read_log = |ops: RangeInclusive<OpNumber>| -> BoxedLog {
-        let pieces = repository.catalog.get_pieces_after(*ops.start() - 1).iter();
-        Box::new(pieces.filter_map(move |it| repository.read_entries(it, ops.clone()).transpose()))
+        let log_ranges = repository.catalog.get_log_ranges_after(*ops.start() - 1).iter();
+        Box::new(
+            log_ranges
+                .filter_map(move |range| repository.read_entries(range, ops.clone()).transpose()),
+        )
     };
     let restore_checkpoint = |checkpoint: CheckpointDescriptor, omits_damaged_segments| {
         let create_cluster = |earlier_ops: &[RangeInclusive<OpNumber>], trimmed_op: OpNumber| {
@@ -130,13 +133,16 @@ pub fn restore_backup_with_archive(
         result
     };
     // An earlier checkpoint may recompute a damaged segment, so the first attempt omits none.
-    let mut result = use_last_intact(repository, &usable, |&it| restore_checkpoint(it, false));
+    let mut result =
+        use_last_intact(repository, &usable, |&checkpoint| restore_checkpoint(checkpoint, false));
     if repository.allows_history_loss && matches!(result, Some(Err(_))) {
-        result = use_last_intact(repository, &usable, |&it| restore_checkpoint(it, true));
+        result = use_last_intact(repository, &usable, |&checkpoint| {
+            restore_checkpoint(checkpoint, true)
+        });
     }
     if let Some(Err(BackupError::Checkpoint(CheckpointError::Unavailable(_)))) = result
         && let Some(current) = repository.reopen_if_pruned()?
-        && usable.iter().any(|it| current.catalog.checkpoints.contains(&it.checkpoint))
+        && usable.iter().any(|range| current.catalog.checkpoints.contains(&range.checkpoint))
     {
         let archive = previous.archive;
         return restore_backup_with_archive(&current, last_op, directory, locations, archive);
@@ -154,14 +160,14 @@ fn find_trimmed_op(
     retained_bytes: u64,
 ) -> Result<OpNumber, BackupError> {
     let (mut op, mut checksum, mut size) = (checkpoint.op, checkpoint.checksum, 0);
-    let pieces = repository.catalog.log_pieces.iter().rev();
-    for piece in pieces.skip_while(|piece| piece.first_op > checkpoint.op) {
-        if size >= retained_bytes || piece.head.op < op {
+    let log_ranges = repository.catalog.log_ranges.iter().rev();
+    for log_range in log_ranges.skip_while(|log_range| log_range.first_op > checkpoint.op) {
+        if size >= retained_bytes || log_range.head.op < op {
             break;
         }
-        match repository.read_entries(piece, piece.first_op..=op) {
+        match repository.read_entries(log_range, log_range.first_op..=op) {
             Ok(Some(entries)) if entries.get_head().checksum == checksum => {
-                (op, checksum) = (piece.first_op - 1, entries[0].get_header().parent_checksum);
+                (op, checksum) = (log_range.first_op - 1, entries[0].get_header().parent_checksum);
                 size += entries.compute_encoded_size() as u64;
             }
             Ok(_) | Err(BackupError::Checkpoint(CheckpointError::Unavailable(_))) => {
@@ -174,29 +180,31 @@ fn find_trimmed_op(
     Ok(op)
 }
 
-/// Returns the ascending runs of intact pieces up to `trimmed_op` that `checkpoint` requires, and the last op of the
-/// last damaged piece that it requires.
+/// Returns the ascending runs of intact log ranges up to `trimmed_op` that `checkpoint` requires, and the
+/// last op of the last damaged log range that it requires.
 fn list_earlier_ops(
     repository: &Repository,
     checkpoint: &CheckpointDescriptor,
     trimmed_op: OpNumber,
 ) -> Result<(Vec<RangeInclusive<OpNumber>>, Option<OpNumber>), BackupError> {
-    let pieces = &repository.catalog.log_pieces;
-    if pieces.first().is_none_or(|first| first.first_op > trimmed_op) {
+    let log_ranges = &repository.catalog.log_ranges;
+    if log_ranges.first().is_none_or(|first| first.first_op > trimmed_op) {
         return Ok((Vec::new(), None));
     }
     let last_required_op = repository.read_required_op(checkpoint)?;
     let (mut runs, mut damaged_op, mut end_op) = (Vec::new(), None, trimmed_op);
-    for piece in pieces.iter().rev().filter(|piece| piece.first_op <= last_required_op) {
-        if piece.first_op > end_op {
+    for log_range in
+        log_ranges.iter().rev().filter(|log_range| log_range.first_op <= last_required_op)
+    {
+        if log_range.first_op > end_op {
             continue;
         }
-        // A required piece that contains `end_op` has ended the following run by its damage.
-        if piece.head.op < end_op {
-            end_op = find_trimmed_op(repository, piece.head, u64::MAX)?;
+        // A required log range that contains `end_op` has ended the following run by its damage.
+        if log_range.head.op < end_op {
+            end_op = find_trimmed_op(repository, log_range.head, u64::MAX)?;
         }
-        if end_op < piece.first_op {
-            runs.push(end_op + 1..=piece.head.op);
+        if end_op < log_range.first_op {
+            runs.push(end_op + 1..=log_range.head.op);
         } else {
             damaged_op.get_or_insert(end_op);
         }
@@ -220,7 +228,7 @@ fn use_last_intact<T>(
         BackupError::DamagedSegment { number } => (repository.find_last_segment(checkpoint))
             .is_ok_and(|last| last.is_none_or(|last| last.number < number)),
         BackupError::Checkpoint(CheckpointError::Unavailable(id)) => {
-            !repository.catalog.log_pieces.iter().any(|piece| piece.id == id)
+            !repository.catalog.log_ranges.iter().any(|log_range| log_range.id == id)
         }
         _ => false,
     };
@@ -323,8 +331,11 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
         let mut rebase = Rebase::new(chunks, checkpoint, common_op, random)?;
         let mut last_executed_op = OpNumber(0);
         let log = log.inspect(|entries| {
-            let headers = entries.iter().flat_map(|it| it.iter()).map(|it| it.get_header());
-            let ops = headers.filter(|it| EXECUTED_KINDS.contains(&it.kind)).map(|it| it.op);
+            let headers =
+                entries.iter().flat_map(|range| range.iter()).map(|entry| entry.get_header());
+            let ops = headers
+                .filter(|header| EXECUTED_KINDS.contains(&header.kind))
+                .map(|header| header.op);
             last_executed_op = ops.fold(last_executed_op, OpNumber::max);
         });
         let head = targets.write_log(log, checkpoint.head, &mut rebase, &progress)?;
@@ -435,11 +446,11 @@ impl<'a> Targets<'a> {
         omits_damaged_segments: bool,
         progress: &Progress,
     ) -> Result<(), BackupError> {
-        let open_store = |(it, _): &(Storage, _)| {
+        let open_store = |(storage, _): &(Storage, _)| {
             TieredStore::open(
-                it.chunks.clone(),
-                it.segments.clone(),
-                archive.map(|it| Arc::clone(it) as _),
+                storage.chunks.clone(),
+                storage.segments.clone(),
+                archive.map(|objects| Arc::clone(objects) as _),
             )
         };
         let stores = self.0.iter().map(open_store).collect::<Result<Vec<_>, _>>()?;

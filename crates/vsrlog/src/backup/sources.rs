@@ -29,8 +29,9 @@ pub(super) fn read_directories<'a>(
     directories: impl IntoIterator<Item = &'a DirectoryMetadata>,
     archive: Option<Arc<SegmentObjects>>,
 ) -> Result<Arc<dyn ChunkStore>, CheckpointError> {
-    let open_store =
-        |it: &DirectoryMetadata| TieredStore::open(it.chunks.clone(), it.segments.clone(), None);
+    let open_store = |metadata: &DirectoryMetadata| {
+        TieredStore::open(metadata.chunks.clone(), metadata.segments.clone(), None)
+    };
     let stores = directories.into_iter().map(open_store).collect::<Result<Vec<_>, _>>()?;
     Ok(create_reader(move |id| {
         let segment = SegmentId::from_chunk_id(id);
@@ -52,12 +53,13 @@ pub(super) fn read_directories<'a>(
             object = match result {
                 Ok(object) => object.unwrap_or_default(),
                 Err(error) => {
-                    let content = combine_blocks(&stores, &[], id)?.filter(|it| is_intact(it));
+                    let content =
+                        combine_blocks(&stores, &[], id)?.filter(|bytes| is_intact(bytes));
                     return content.map(Some).ok_or_else(|| CheckpointError::from_cause(error));
                 }
             };
         }
-        Ok(combine_blocks(&stores, &object, id)?.filter(|it| is_intact(it)))
+        Ok(combine_blocks(&stores, &object, id)?.filter(|bytes| is_intact(bytes)))
     }))
 }
 

@@ -29,7 +29,7 @@ pub struct BackupVerification {
     pub gaps: Vec<RangeInclusive<OpNumber>>,
 }
 
-/// The result of reading every chunk, piece of log and segment that a catalog needs.
+/// The result of reading every chunk, log range and segment that a catalog needs.
 pub(super) struct ContentCheck {
     /// All of them, unless a damaged one hides others.
     pub(super) ids: BTreeSet<ChunkId>,
@@ -58,7 +58,7 @@ impl Repository {
             return current.verify_files();
         }
         let mut intact = self.catalog.clone();
-        intact.log_pieces.retain(|piece| !damaged.contains(&piece.id));
+        intact.log_ranges.retain(|log_range| !damaged.contains(&log_range.id));
         intact.checkpoints = intact_checkpoints;
 
         let get_path = |name| self.storage.get_location().join_name(name);
@@ -66,8 +66,8 @@ impl Repository {
             (self.catalog_copies.list_damaged_names(), Vec::new());
         let metadata = self.catalog.metadata.as_ref();
         for (name, expected) in [
-            (CONFIG_FILE_NAME, metadata.map(|it| &it.config)),
-            (STATE_MACHINE_OBJECT_NAME, metadata.map(|it| &it.state_machine)),
+            (CONFIG_FILE_NAME, metadata.map(|metadata| &metadata.config)),
+            (STATE_MACHINE_OBJECT_NAME, metadata.map(|metadata| &metadata.state_machine)),
         ] {
             match expected {
                 None => unchecked_paths.push(get_path(name)),
@@ -100,7 +100,8 @@ impl Repository {
         intact: &BTreeSet<ChunkId>,
     ) -> Result<ContentCheck, BackupError> {
         let mut damaged = BTreeSet::new();
-        let mut ids: BTreeSet<_> = self.catalog.log_pieces.iter().map(|piece| piece.id).collect();
+        let mut ids: BTreeSet<_> =
+            self.catalog.log_ranges.iter().map(|log_range| log_range.id).collect();
         let (mut last_segment, mut listed) = (None, Vec::new());
         for descriptor in &self.catalog.checkpoints {
             match self.list_needs(descriptor, &mut last_segment, &mut ids) {
@@ -124,10 +125,13 @@ impl Repository {
             !needs.chunks.iter().any(|id| damaged.contains(id))
                 && !segments.any(|id| needs.segment_numbers.contains(&id.number))
         };
-        let intact_checkpoints =
-            listed.iter().filter(|it| is_intact(&it.1)).map(|it| it.0).collect();
+        let intact_checkpoints = listed
+            .iter()
+            .filter(|(_, contents)| is_intact(contents))
+            .map(|(checkpoint, _)| *checkpoint)
+            .collect();
         let first_segment_number =
-            listed.iter().map(|it| it.1.segment_numbers.start).min().unwrap_or(0);
+            listed.iter().map(|(_, contents)| contents.segment_numbers.start).min().unwrap_or(0);
         Ok(ContentCheck { ids, damaged, first_segment_number, intact_checkpoints })
     }
 

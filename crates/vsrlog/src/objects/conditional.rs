@@ -55,7 +55,7 @@ impl ObjectStorage {
     ) -> Result<(), ObjectError> {
         let (base, path) = (self.location.join_name(prefix), self.location.join_name(name));
         let write_with_parents = move || {
-            let parents = Vec::from_iter(path.ancestors().skip(1).take_while(|it| *it != base));
+            let parents = Vec::from_iter(path.ancestors().skip(1).take_while(|path| *path != base));
             for parent in parents.into_iter().rev() {
                 match fs::create_dir(parent) {
                     Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
@@ -84,7 +84,7 @@ impl ObjectStorage {
             file.set_len(bytes.len() as u64)?;
             ranges
                 .into_iter()
-                .try_for_each(|it| file.write_all_at(&bytes[it.clone()], it.start as u64))
+                .try_for_each(|range| file.write_all_at(&bytes[range.clone()], range.start as u64))
         })
     }
 
@@ -116,7 +116,7 @@ impl ObjectStorage {
             }
             file.sync_all()?;
             let mut parents = path.ancestors().skip(1).chain([Path::new("..")]);
-            parents.try_for_each(|it| open_file(&Path::new(".").join(it))?.sync_all())
+            parents.try_for_each(|path| open_file(&Path::new(".").join(path))?.sync_all())
         };
         self.run_attempt("sync", name, TIMEOUT, |_, _| async move {
             tokio::task::spawn_blocking(sync_file).await?.map_err(convert_io_error)

@@ -117,8 +117,8 @@ impl ObjectStorage {
             Location::Directory(path) => Backend::Directory(path.clone()),
             Location::Bucket(url) => {
                 let prefix = Path::from_url_path(url.path()).expect("the location was validated");
-                let client =
-                    cloud::create_client(url).map_err(|it| to_error(redact_secrets(&it)))?;
+                let client = cloud::create_client(url)
+                    .map_err(|message| to_error(redact_secrets(&message)))?;
                 Backend::Bucket(Arc::new(PrefixStore::new(client, prefix)))
             }
         };
@@ -183,9 +183,10 @@ impl ObjectStorage {
     /// was interrupted leaves them visible but unsynced. A bucket shows only durable objects.
     pub(crate) fn sync_object(&self, name: &str) -> Result<(), ObjectError> {
         let Location::Directory(root) = &self.location else { return Ok(()) };
-        let paths = Vec::from_iter(std::path::Path::new(name).ancestors().map(|it| root.join(it)));
+        let paths =
+            Vec::from_iter(std::path::Path::new(name).ancestors().map(|path| root.join(path)));
         let sync_paths =
-            move || paths.iter().try_for_each(|it| std::fs::File::open(it)?.sync_all());
+            move || paths.iter().try_for_each(|path| std::fs::File::open(path)?.sync_all());
         self.run_call("sync", name, TIMEOUT, |_, _| async move {
             tokio::task::spawn_blocking(sync_paths).await?.map_err(convert_io_error)
         })
@@ -208,7 +209,9 @@ impl ObjectStorage {
             RANGE_TIMEOUT + RANGE_TIMEOUT_PER_MIB * ((range.end - range.start) >> 20) as u32;
         self.run_call("read", name, timeout, |store, path| async move {
             match allow_missing(store.get_range(&path, range.clone()).await) {
-                Ok(bytes) => Ok(bytes.filter(|it| it.len() as u64 == range.end - range.start)),
+                Ok(bytes) => {
+                    Ok(bytes.filter(|bytes| bytes.len() as u64 == range.end - range.start))
+                }
                 // A range that starts after the end has no error variant of its own.
                 Err(error) => match store.head(&path).await {
                     Ok(metadata) if metadata.size < range.end => Ok(None),
@@ -367,7 +370,7 @@ fn has_media_error(error: &(dyn std::error::Error + 'static)) -> bool {
 fn describe_error(error: &(dyn std::error::Error + 'static)) -> String {
     let mut text = error.to_string();
     let root_cause = std::iter::successors(Some(error), |error| error.source()).last();
-    if let Some(cause) = root_cause.map(ToString::to_string).filter(|it| !text.contains(it)) {
+    if let Some(cause) = root_cause.map(ToString::to_string).filter(|cause| !text.contains(cause)) {
         text = format!("{text}: {cause}");
     }
     redact_secrets(&text).split_whitespace().collect::<Vec<_>>().join(" ")

@@ -16,7 +16,8 @@ pub(super) fn redact_secrets(message: &str) -> String {
 fn redact_variables(message: &str, variables: impl Iterator<Item = (String, String)>) -> String {
     let is_secret = |(name, value): &(String, String)| {
         // Google's variables for the path of a JSON key are often given its content.
-        (SECRET_SUFFIXES.iter().any(|it| name.ends_with(it)) || value.trim_start().starts_with('{'))
+        (SECRET_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
+            || value.trim_start().starts_with('{'))
             && value.trim().len() >= MIN_SECRET_LENGTH
     };
     variables

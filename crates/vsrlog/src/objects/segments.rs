@@ -105,8 +105,8 @@ impl SegmentObjects {
             for (second, _) in self.list_below(&first, &digits, second_digit_count, number)? {
                 self.storage.delete_staged_files(&second, move |name| {
                     name.get(..12)
-                        .and_then(|it| u64::from_str_radix(it, 16).ok())
-                        .is_some_and(|it| it < number)
+                        .and_then(|digits| u64::from_str_radix(digits, 16).ok())
+                        .is_some_and(|object_number| object_number < number)
                 })?;
                 let objects = self.list_below(&second, "", 12, number)?;
                 if !objects.is_empty() {

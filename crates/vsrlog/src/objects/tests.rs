@@ -74,7 +74,11 @@ fn deletion_of_segments_crosses_prefixes_and_spares_later_ones_and_other_objects
     let exists = |name: &str| storage.read_size(name).unwrap().is_some();
     for end in numbers.into_iter().filter(|&number| number != 0xff_ffff).chain([u64::MAX]) {
         segments.delete_segments_before(end).unwrap();
-        assert_eq!(numbers.map(|it| exists(&get_name(it))), numbers.map(|it| it >= end), "{end:x}");
+        assert_eq!(
+            numbers.map(|number| exists(&get_name(number))),
+            numbers.map(|number| number >= end),
+            "{end:x}"
+        );
     }
     assert!(other_names.into_iter().all(exists));
 }

@@ -106,7 +106,8 @@ pub(super) fn read_block(
 ) -> Result<Vec<u8>, CheckpointError> {
     // A link to `op` or a later one shows that a wrapper has replaced or removed the previous block.
     let is_next_block = |frames: &Vec<u8>| {
-        Frame::take_from(&mut &frames[..]).is_some_and(|it| !it.records.is_empty() || it.op < op)
+        Frame::take_from(&mut &frames[..])
+            .is_some_and(|frame| !frame.records.is_empty() || frame.op < op)
     };
     // Any other reply would make a subscription skip records.
     (find_block(checkpoint, op)?.filter(is_next_block))
@@ -115,7 +116,8 @@ pub(super) fn read_block(
 
 fn find_block(checkpoint: &Checkpoint, op: OpNumber) -> Result<Option<Vec<u8>>, CheckpointError> {
     let (history, keys) = (checkpoint.get_history(), compose_key(op, 0)..=u128::MAX);
-    let read_chunk = |key| history.find_chunk(key)?.map(|it| history.read_chunk(&it)).transpose();
+    let read_chunk =
+        |key| history.find_chunk(key)?.map(|chunk| history.read_chunk(&chunk)).transpose();
     let blocks =
         history.iter_chunks(keys.clone()).map(|chunk| assemble_block(chunk?.get_key(), read_chunk));
     let queued = checkpoint.iter_chunks(keys).map(|(key, _)| read_queued_block(checkpoint, key));

@@ -18,7 +18,7 @@ pub(super) fn admit_batches(
     token: WriterToken,
     mut batches: &[u8],
 ) -> Result<(Vec<u8>, Fence), Response> {
-    let mut fence = fence.filter(|it| it.token == token).ok_or(Response::Fenced)?;
+    let mut fence = fence.filter(|fence| fence.token == token).ok_or(Response::Fenced)?;
     let mut records = Vec::with_capacity(batches.len());
     while !batches.is_empty() {
         let (number, batch) = take_batch(&mut batches).ok_or(Response::Malformed)?;

@@ -31,7 +31,7 @@ fn create_token(index: usize) -> WriterToken {
 }
 
 impl WriterWorkload {
-    fn draw_op(&self, rng: &mut Rng) -> OpNumber {
+    fn sample_op(&self, rng: &mut Rng) -> OpNumber {
         OpNumber(rng.u64(1..=self.confirmed.last_key_value().map_or(1, |(op, _)| op.0)))
     }
 }
@@ -44,7 +44,7 @@ impl Workload<PlainLog> for WriterWorkload {
             return encode_message(&Request::AcquireWriter(create_token(writer_count)), &[]);
         }
         let index = writer_count.saturating_sub(if rng.u8(..4) == 0 { 2 } else { 1 });
-        let position = rng.bool().then(|| self.draw_op(rng).into());
+        let position = rng.bool().then(|| self.sample_op(rng).into());
         let (token, writer) = (create_token(index), &mut self.writers[index]);
         match rng.u8(..20) {
             0 => return encode_message(&Request::ReleaseWriter(token), &[]),
@@ -67,7 +67,7 @@ impl Workload<PlainLog> for WriterWorkload {
 
     fn create_query(&mut self, rng: &mut Rng) -> Vec<u8> {
         let query = match rng.bool() {
-            true => Query::Read { from: self.draw_op(rng).into(), max_count: rng.u32(..5) },
+            true => Query::Read { from: self.sample_op(rng).into(), max_count: rng.u32(..5) },
             false => Query::ListOffsets { consumer: None },
         };
         encode_message(&query, &[])

@@ -58,7 +58,9 @@ pub(super) fn shorten_queue(
         if span.last_op <= trimmed_op
             && iter_chunks().map(|(_, size)| size as u64).sum::<u64>() == span.size_bytes
         {
-            iter_chunks().filter(|it| it.1 > 0).for_each(|(key, _)| writer.remove_chunk(key));
+            iter_chunks()
+                .filter(|(_, size)| *size > 0)
+                .for_each(|(key, _)| writer.remove_chunk(key));
             continue;
         }
         for (first_key, _) in iter_chunks() {
@@ -120,7 +122,8 @@ pub(super) fn list_first_format_spans(
     {
         return Ok(spans);
     }
-    let read_span =
-        |(key, _)| Ok(read_queued_block(checkpoint, key)?.map(|it| create_span((key, it.len()))));
+    let read_span = |(key, _)| {
+        Ok(read_queued_block(checkpoint, key)?.map(|block| create_span((key, block.len()))))
+    };
     chunks.into_iter().map(read_span).filter_map(Result::transpose).collect()
 }

@@ -47,7 +47,9 @@ impl Offsets {
     /// Returns the offset of `consumer`, or all offsets for `None`.
     pub(super) fn list_offsets(&self, consumer: Option<String>) -> Response {
         Response::Offsets(match consumer {
-            Some(consumer) => self.0.get(&consumer).map(|&it| (consumer, it)).into_iter().collect(),
+            Some(consumer) => {
+                self.0.get(&consumer).map(|&position| (consumer, position)).into_iter().collect()
+            }
             None => self.0.clone(),
         })
     }

@@ -83,9 +83,9 @@ impl RecordIndex {
     /// Returns the cursors between which the block has the records of `read`.
     fn find_range(&self, read: RecordRead) -> (Cursor, Cursor) {
         let get_cursor = |index| self.cursors.get(index).copied().unwrap_or(self.end);
-        let next_index = self.cursors.partition_point(|it| it.position <= read.from);
+        let next_index = self.cursors.partition_point(|cursor| cursor.position <= read.from);
         let end_count = get_cursor(next_index).record_count.saturating_add(read.max_count) - 1;
-        let end_index = self.cursors.partition_point(|it| it.record_count < end_count);
+        let end_index = self.cursors.partition_point(|cursor| cursor.record_count < end_count);
         let start = self.cursors[..next_index].last().copied().unwrap_or_default();
         (start, get_cursor(end_index.max(next_index)))
     }

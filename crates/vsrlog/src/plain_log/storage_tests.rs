@@ -92,7 +92,7 @@ impl Driver {
     fn check_records(&mut self) {
         let mut first_op = self.get_bounds().first_op;
         let records = self.records.clone();
-        let mut expected = records[records.partition_point(|it| it.0 < first_op)..].iter();
+        let mut expected = records[records.partition_point(|(op, _)| *op < first_op)..].iter();
         while expected.len() > 0 {
             let reply = self.fetch_frames(first_op.into());
             let Some((Response::Done, mut frames @ [_, ..])) = decode_message(&reply) else {
@@ -163,7 +163,8 @@ fn state_stays_small_and_retention_stays_precise_in_a_long_log() {
             live_sizes.push(ids.map(|id| id.size).sum::<u64>());
         }
         // The root of the history is bounded, and is full after 1,024 checkpoints.
-        let [early, late] = [&live_sizes[..1_100], &live_sizes].map(|it| *it.iter().max().unwrap());
+        let [early, late] =
+            [&live_sizes[..1_100], &live_sizes].map(|sizes| *sizes.iter().max().unwrap());
         assert!(late < early * 5 / 4, "{early} bytes grew to {late}");
         let retention = Retention { max_bytes: Some(2_000_000), max_age: None };
         driver.apply_request(&Request::SetRetention(retention), &[]);
@@ -214,15 +215,20 @@ fn fetch_fails_exactly_if_a_record_from_its_position_on_is_removed() {
                 let position = Position { op: OpNumber(number / 4), index: number as u32 % 4 };
                 let reply = driver.fetch_frames(position);
                 let (response, mut frames) = decode_message(&reply).unwrap();
-                let is_removed = positions.iter().any(|&it| it >= position && it.op < first_op);
+                let is_removed =
+                    positions.iter().any(|&other| other >= position && other.op < first_op);
                 assert_eq!(
                     matches!(response, Response::Trimmed { .. }),
                     is_removed,
                     "seed {seed}, position {position}"
                 );
-                let expected =
-                    positions.iter().find(|it| !is_removed && it.op >= first_op.max(position.op));
-                assert_eq!(Frame::take_from(&mut frames).map(|it| it.op), expected.map(|it| it.op));
+                let expected = positions
+                    .iter()
+                    .find(|other| !is_removed && other.op >= first_op.max(position.op));
+                assert_eq!(
+                    Frame::take_from(&mut frames).map(|frame| frame.op),
+                    expected.map(|position| position.op)
+                );
             }
         }
     }
@@ -259,7 +265,7 @@ fn chunks_of_a_wrapper_are_not_moved_removed_counted_or_read_as_blocks() {
                 driver.check_records();
                 bounds.push(driver.get_bounds());
             }
-            assert!(driver.checkpoint.iter_chunks(0..=u128::MAX).map(|it| it.0).eq(keys));
+            assert!(driver.checkpoint.iter_chunks(0..=u128::MAX).map(|(key, _)| key).eq(keys));
             bounds
         };
         assert_eq!(run_log(list_wrapper_keys()), run_log(Vec::new()));

@@ -72,7 +72,7 @@ impl Workload<PlainLog> for LogWorkload {
         let last_op = frames.last().map_or(reply.op, |frame| frame.op);
         for (&op, records) in self.appends.range(first_op..).take_while(|(op, _)| **op <= last_op) {
             assert!(
-                frames.iter().any(|it| it.op == op && it.records == records),
+                frames.iter().any(|frame| frame.op == op && frame.records == records),
                 "op {op} is lost"
             );
         }

@@ -38,9 +38,9 @@ pub(super) fn check_unnamed_directory<S: StateMachine>(
     if !metadata.state_machine.is_empty() {
         return Ok(());
     }
-    let owner = match judge_checkpoint(&metadata, state_machine) {
+    let owner = match evaluate_checkpoint(&metadata, state_machine) {
         Some(owner) => owner,
-        None => judge_requests(Arc::clone(&disk), state_machine)?,
+        None => evaluate_requests(Arc::clone(&disk), state_machine)?,
     };
     match owner {
         Owner::OtherProgram => Err(StorageError::UnrecognizedData { expected: name }),
@@ -81,7 +81,7 @@ fn open_checkpoint(metadata: &DirectoryMetadata) -> Option<Checkpoint> {
 }
 
 /// Returns `None` if there is no checkpoint of a state machine, or if it is damaged.
-fn judge_checkpoint(
+fn evaluate_checkpoint(
     metadata: &DirectoryMetadata,
     state_machine: &mut impl StateMachine,
 ) -> Option<Owner> {
@@ -93,7 +93,7 @@ fn judge_checkpoint(
     }
 }
 
-fn judge_requests<S: StateMachine>(
+fn evaluate_requests<S: StateMachine>(
     disk: Arc<dyn Disk>,
     state_machine: &mut S,
 ) -> Result<Owner, StorageError> {

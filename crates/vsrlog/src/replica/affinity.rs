@@ -19,7 +19,8 @@ impl ReservedProcessor {
         };
         let previous_set = sched_getaffinity(None)
             .map_err(|error| to_error(format!("the processors are unknown: {error}")))?;
-        let indexes: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&it| previous_set.is_set(it)).collect();
+        let indexes: Vec<_> =
+            (0..CpuSet::MAX_CPU).filter(|&cpu| previous_set.is_set(cpu)).collect();
         if indexes.len() < 2 {
             return Err(to_error("the process may use only one processor".into()));
         }

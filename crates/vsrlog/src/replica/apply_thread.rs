@@ -275,7 +275,7 @@ pub(super) fn run_executor(
     let result = catch_unwind(AssertUnwindSafe(|| {
         let mut queue = CommandQueue::new(commands);
         while let Some(Task { command, is_expired, start_time }) =
-            queue.wait_for_task(|it| clients.can_answer(it))
+            queue.wait_for_task(|connection_id| clients.can_respond(connection_id))
             && !lifecycle.is_stopping()
         {
             if let ExecutorCommand::Restore(checkpoint) = &command {

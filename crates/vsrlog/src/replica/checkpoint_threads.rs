@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, Once};
 use std::time::Duration;
 
 use vsrlog_core::checkpoint::{CheckpointJob, Checkpointer, ChunkCommand, ChunkStore, ChunkWorker};
-use vsrlog_core::history_store::{HistoryCommand, HistoryLane, HistoryWorker, TieredStore};
+use vsrlog_core::history_store::{HistoryCommand, HistoryWorker, HistoryWorkerId, TieredStore};
 use vsrlog_core::types::OpNumber;
 use vsrlog_transport::{PoolOptions, ThreadClass};
 
@@ -18,8 +18,8 @@ use super::lifecycle::{Lifecycle, TaskPool, ThreadGroup, describe_panic};
 use super::protocol_host::Event;
 use super::protocol_runner::ProtocolRunner;
 
-/// No request waits for a lane, so a start of its thread costs no latency.
-const LANE_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// No request waits for a worker, so a start of its thread costs no latency.
+const HISTORY_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) enum CheckpointerCommand {
     Write(CheckpointJob),
@@ -79,7 +79,7 @@ pub(super) fn run_chunk_worker(
     let mut worker = ChunkWorker::new(Arc::clone(store) as _, Arc::clone(store));
     for command in commands.iter().take_while(|_| !lifecycle.is_stopping()) {
         match &command {
-            ChunkCommand::Serve { id, .. } if id.is_piece() || store.contains_chunk(*id) => {
+            ChunkCommand::Serve { id, .. } if id.is_block_range() || store.contains_chunk(*id) => {
                 pacer.wait_for_budget(lifecycle, id.size as usize);
             }
             ChunkCommand::Store { bytes, .. } => pacer.wait_for_budget(lifecycle, bytes.len()),
@@ -89,25 +89,25 @@ pub(super) fn run_chunk_worker(
     }
 }
 
-/// Runs the commands of one lane of the history, which has at most one at a time.
-pub(super) struct LaneRunner {
+/// Runs the commands of one history worker, which has at most one at a time.
+pub(super) struct HistoryRunner {
     thread: TaskPool,
     worker: Arc<Mutex<(HistoryWorker, Pacer)>>,
     protocol: Arc<ProtocolRunner>,
 }
 
-impl LaneRunner {
+impl HistoryRunner {
     pub(super) fn new(
-        lane: HistoryLane,
+        worker_id: HistoryWorkerId,
         threads: &mut ThreadGroup,
         store: &Arc<TieredStore>,
         pacer: Pacer,
         protocol: &Arc<ProtocolRunner>,
     ) -> Result<Self, ReplicaError> {
-        let name = if lane == HistoryLane::Local { "history" } else { "archive" };
+        let name = if worker_id == HistoryWorkerId::Local { "history" } else { "archive" };
         let options = PoolOptions::new(name, ThreadClass::Background, 1);
         Ok(Self {
-            thread: threads.create_pool(options.with_idle_timeout(LANE_IDLE_TIMEOUT))?,
+            thread: threads.create_pool(options.with_idle_timeout(HISTORY_IDLE_TIMEOUT))?,
             worker: Arc::new(Mutex::new((HistoryWorker::new(Arc::clone(store)), pacer))),
             protocol: Arc::clone(protocol),
         })
@@ -119,8 +119,9 @@ impl LaneRunner {
             let (worker, pacer) =
                 &mut *worker.lock().expect("no command follows one that panicked");
             if !lifecycle.is_stopping() {
-                let event =
-                    worker.handle_command(&command, &mut |it| pacer.wait_for_budget(lifecycle, it));
+                let event = worker.handle_command(&command, &mut |byte_count| {
+                    pacer.wait_for_budget(lifecycle, byte_count)
+                });
                 protocol.send_event(Event::History(Box::new(event)));
             }
             Ok(())

@@ -6,9 +6,9 @@ use vsrlog_core::message::{Message, Payload, Rejection, RejectionReason};
 use vsrlog_core::types::{ConnectionId, SessionId};
 use vsrlog_transport::{PendingSends, ReplicaTransport};
 
-use super::answer_budget::AnswerBudget;
 use super::local_clients::LocalClients;
 use super::read_progress::{ReadProgress, ReadStage};
+use super::response_budget::ResponseBudget;
 
 /// Smaller answers are not counted. All that a client can have in flight are below the limit.
 const MIN_COUNTED_BYTES: usize = 1 << 10;
@@ -21,26 +21,26 @@ pub(super) struct ClientOutput {
     pub(super) local_clients: Arc<LocalClients>,
     pub(super) read_progress: Arc<ReadProgress>,
     transport: Arc<ReplicaTransport>,
-    answer_budget: Arc<AnswerBudget>,
+    response_budget: Arc<ResponseBudget>,
 }
 
 impl ClientOutput {
     pub(super) fn new(
         local_clients: Arc<LocalClients>,
         transport: Arc<ReplicaTransport>,
-        max_answer_bytes: usize,
+        max_response_bytes: usize,
     ) -> Self {
         Self {
             local_clients,
             read_progress: Arc::default(),
             transport,
-            answer_budget: Arc::new(AnswerBudget::new(max_answer_bytes)),
+            response_budget: Arc::new(ResponseBudget::new(max_response_bytes)),
         }
     }
 
     /// Returns whether a read of `connection` may start.
-    pub(super) fn can_answer(&self, connection: ConnectionId) -> bool {
-        self.answer_budget.can_answer(connection)
+    pub(super) fn can_respond(&self, connection: ConnectionId) -> bool {
+        self.response_budget.can_respond(connection)
     }
 
     /// Dropping the result leaves the sending to a network thread.
@@ -66,19 +66,19 @@ impl ClientOutput {
             // The answer to an earlier attempt is in transit.
             let Some(stage) = stage else { return };
             let Message { epoch, view, sender, receiver, .. } = message;
-            let mut queue_notice = |reason| {
-                let notice = Rejection { reason, session: SessionId(0), id: reply.read_id };
-                let payload = Payload::Rejection(notice);
+            let mut queue_notification = |reason| {
+                let notification = Rejection { reason, session: SessionId(0), id: reply.read_id };
+                let payload = Payload::Rejection(notification);
                 let message = Message { epoch, view, sender, receiver, payload };
                 self.transport.queue_for_client(connection, message, pending);
             };
-            let Some(charge) = self.answer_budget.try_charge(connection, size) else {
-                return queue_notice(RejectionReason::ReadUnavailable);
+            let Some(charge) = self.response_budget.try_charge(connection, size) else {
+                return queue_notification(RejectionReason::ReadUnavailable);
             };
             if size >= MIN_ANNOUNCED_BYTES {
-                queue_notice(RejectionReason::AnswerInTransit);
+                queue_notification(RejectionReason::AnswerInTransit);
             }
-            self.transport.queue_answer(connection, message, (charge, stage), pending);
+            self.transport.queue_response(connection, message, (charge, stage), pending);
         } else {
             self.transport.queue_for_client(connection, message, pending);
         }

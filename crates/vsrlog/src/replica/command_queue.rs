@@ -44,13 +44,13 @@ impl<'a> CommandQueue<'a> {
     /// Ends the last task, and waits for the next. Returns `None` when the channel is closed.
     pub(super) fn wait_for_task(
         &mut self,
-        can_answer: impl Fn(ConnectionId) -> bool,
+        can_respond: impl Fn(ConnectionId) -> bool,
     ) -> Option<Task> {
         let mut now = Instant::now();
         self.finish_task(now);
         loop {
             self.receive_commands(now);
-            if let Some(task) = self.start_task(now, &can_answer) {
+            if let Some(task) = self.start_task(now, &can_respond) {
                 return Some(task);
             }
             let command = match self.reads.get_deadline(now) {
@@ -86,13 +86,13 @@ impl<'a> CommandQueue<'a> {
     fn start_task(
         &mut self,
         now: Instant,
-        can_answer: impl Fn(ConnectionId) -> bool,
+        can_respond: impl Fn(ConnectionId) -> bool,
     ) -> Option<Task> {
         let is_restore = matches!(self.next_command, Some(ExecutorCommand::Restore(_)));
         let turn = if is_restore {
             self.reads.expire_next_read(now)
         } else if self.next_command.is_none() || self.read_credit_ns > 0 {
-            self.reads.start_turn(now, |connection, _| can_answer(connection))
+            self.reads.start_turn(now, |connection, _| can_respond(connection))
         } else {
             None
         };

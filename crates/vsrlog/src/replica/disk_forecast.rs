@@ -37,7 +37,8 @@ impl DiskForecast {
         let samples = self.samples.make_contiguous();
         if samples.len() >= MIN_SAMPLE_COUNT {
             // A retention returns to the same peak after each checkpoint, which counts as no consumption.
-            let find_peak = |half: &[(Instant, u64)]| half.iter().map(|it| it.1).max().unwrap_or(0);
+            let find_peak =
+                |half: &[(Instant, u64)]| half.iter().map(|(_, bytes)| *bytes).max().unwrap_or(0);
             let (older, newer) = samples.split_at(samples.len() / 2);
             let consumed_bytes = find_peak(older).saturating_sub(find_peak(newer));
             self.consumed_bytes_per_s =

@@ -189,7 +189,7 @@ fn log_checkpoint_changes(previous: &ReplicaStatus, status: &ReplicaStatus) {
     } else if damaged_chunk_count == 0 && previous.damaged_chunk_count > 0 {
         tracing::info!(replica, "all damaged chunks are repaired or replaced");
     }
-    let get_kind = |it: Option<Divergence>| it.as_ref().map(std::mem::discriminant);
+    let get_kind = |divergence: Option<Divergence>| divergence.as_ref().map(std::mem::discriminant);
     match divergence {
         _ if get_kind(divergence) == get_kind(previous.divergence) => {}
         Some(divergence) => {

@@ -56,12 +56,12 @@ impl Disk for PacedDisk {
         if self.is_paced.load(Ordering::Relaxed) {
             let mut pacer = self.pacer.lock().unwrap_or_else(PoisonError::into_inner);
             let first_blocks = (first_block..).step_by(MAX_READ_BLOCK_COUNT);
-            for (first_block, piece) in first_blocks.zip(blocks.chunks_mut(MAX_READ_BLOCK_COUNT)) {
-                pacer.wait_for_budget(&self.lifecycle, piece.len() * BLOCK_SIZE);
+            for (first_block, part) in first_blocks.zip(blocks.chunks_mut(MAX_READ_BLOCK_COUNT)) {
+                pacer.wait_for_budget(&self.lifecycle, part.len() * BLOCK_SIZE);
                 if self.is_cancellable && self.lifecycle.is_stopping() {
                     return Err(io::Error::other("cancelled by a shutdown"));
                 }
-                self.inner.read_blocks(name, first_block, piece)?;
+                self.inner.read_blocks(name, first_block, part)?;
             }
             return Ok(());
         }

@@ -8,7 +8,7 @@ use vsrlog_core::types::ReplicaId;
 use vsrlog_transport::ReplicaTransport;
 
 use super::lifecycle::Lifecycle;
-use super::removal_notices::RemovalNotices;
+use super::removal_notifications::RemovalNotifications;
 use super::shared_status::SharedStatus;
 use crate::peer_addresses::PeerAddresses;
 
@@ -18,7 +18,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) fn follow_membership(
     lifecycle: &Lifecycle,
     mut peers: PeerAddresses,
-    mut notices: RemovalNotices,
+    mut notifications: RemovalNotifications,
     shared_status: &SharedStatus,
     transport: &ReplicaTransport,
 ) {
@@ -45,13 +45,16 @@ pub(super) fn follow_membership(
             tracing::error!(replica, "cannot dial a replica that requested it: {error}");
         }
         let (epoch, version) = (membership.get_epoch(), membership.get_version());
-        let has_linked_peer =
-            |address| peers.iter_addresses().any(|(id, it)| it.contains(&address) && is_linked(id));
+        let has_linked_peer = |address| {
+            peers
+                .iter_addresses()
+                .any(|(id, addresses)| addresses.contains(&address) && is_linked(id))
+        };
         for (peer, addresses) in
-            notices.poll_receivers(Instant::now(), &membership, has_linked_peer)
+            notifications.poll_receivers(Instant::now(), &membership, has_linked_peer)
         {
             if peer != lifecycle.replica {
-                transport.send_removal_notice(peer, &addresses, epoch);
+                transport.send_removal_notification(peer, &addresses, epoch);
             }
         }
         if std::mem::replace(&mut logged_epoch, epoch) != epoch {

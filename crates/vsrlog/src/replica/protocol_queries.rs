@@ -73,7 +73,7 @@ fn is_query(message: &Message) -> bool {
 }
 
 /// Returns the answer that replaces `message`, a request for entries or its answer.
-fn create_expiry_notice(message: &Message) -> Message {
+fn create_expiry_notification(message: &Message) -> Message {
     let (sender, id) = match message.payload {
         Payload::RequestEntries(request) => (message.receiver, request.read_id),
         Payload::Entries(reply, _) => (message.sender, reply.read_id),
@@ -160,11 +160,11 @@ impl ProtocolHost {
 
     fn run_entries_turn(&mut self, pending: &mut PendingSends) -> Result<bool, FatalError> {
         let (now, clients) = (Instant::now(), &self.clients);
-        let turn = self.query_queues.entries.start_turn(now, |id, _| clients.can_answer(id));
+        let turn = self.query_queues.entries.start_turn(now, |id, _| clients.can_respond(id));
         let Some(Turn { connection, read, is_expired, .. }) = turn else { return Ok(false) };
         if is_expired {
             let (Work::Query(_, message, _) | Work::Entries(message)) = &read;
-            self.clients.add_message(connection, create_expiry_notice(message), pending);
+            self.clients.add_message(connection, create_expiry_notification(message), pending);
         } else {
             self.perform_work(connection, read, pending);
             // The protocol collects the entries here, which is most of the cost.

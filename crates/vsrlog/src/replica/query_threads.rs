@@ -114,7 +114,7 @@ impl QueryPool {
         index: usize,
     ) -> Option<Turn<QueuedRead>> {
         let can_start = |connection, running_count| {
-            running_count < MAX_CONNECTION_THREAD_COUNT && self.clients.can_answer(connection)
+            running_count < MAX_CONNECTION_THREAD_COUNT && self.clients.can_respond(connection)
         };
         while !lifecycle.is_stopping() {
             let (mut state, now) = (self.lock_state(), Instant::now());

@@ -203,7 +203,8 @@ mod tests {
         push_reads(&mut queue, now, (3, 1000, MILLISECOND));
         let later_turns = run_turns(&mut queue, now, 210);
 
-        let count_turns = |turns: &[u64], id| turns.iter().filter(|&&it| it == id).count();
+        let count_turns =
+            |turns: &[u64], id| turns.iter().filter(|&&connection| connection == id).count();
         assert_eq!([1, 2].map(|id| count_turns(&turns, id)), [10, 100]);
         assert_eq!(later_turns[0], 3);
         assert_eq!([1, 2, 3].map(|id| count_turns(&later_turns, id)), [10, 100, 100]);
@@ -216,7 +217,10 @@ mod tests {
         push_reads(&mut queue, now, (1, 1, 10 * MILLISECOND));
         assert_eq!(run_turns(&mut queue, now, 3), [1, 2, 2]);
         push_reads(&mut queue, now, (1, 1, 10 * MILLISECOND));
-        assert_eq!(run_turns(&mut queue, now, 20).iter().position(|&it| it == 1), Some(8));
+        assert_eq!(
+            run_turns(&mut queue, now, 20).iter().position(|&connection| connection == 1),
+            Some(8)
+        );
     }
 
     #[test]
@@ -225,7 +229,7 @@ mod tests {
         [1, 1, 2].into_iter().for_each(|id| push_reads(&mut queue, now, (id, 1, MILLISECOND)));
         let mut start_turn = |delay, blocked_id| {
             let turn = queue.start_turn(now + delay, |connection, _| connection.0 != blocked_id);
-            (turn.map(|it| (it.connection.0, it.is_expired)), queue.get_deadline(now + delay))
+            (turn.map(|turn| (turn.connection.0, turn.is_expired)), queue.get_deadline(now + delay))
         };
 
         assert_eq!(start_turn(Duration::ZERO, 1).0, Some((2, false)));

@@ -26,7 +26,7 @@ pub(super) struct ReplyBatch {
 impl ReplyBatch {
     pub(super) fn begin_command(&self, command: &ExecutorCommand) {
         self.has_small_requests_only.set(matches!(command, ExecutorCommand::Apply(entries)
-            if entries.len() > 1 && entries.iter().all(|it| it.get_body().len() <= MAX_SMALL_REQUEST_BYTES)));
+            if entries.len() > 1 && entries.iter().all(|entry| entry.get_body().len() <= MAX_SMALL_REQUEST_BYTES)));
     }
 
     pub(super) fn send_reply(

@@ -1,8 +1,8 @@
 //! Tells the application when its replica's view, role or standing changes.
 
 use tokio::sync::watch;
+use vsrlog_client::{Role, Standing};
 use vsrlog_core::ReplicaStatus;
-use vsrlog_core::message::{Role, Standing};
 use vsrlog_core::types::{ReplicaId, View};
 
 /// What a replica believes about its part in the cluster.

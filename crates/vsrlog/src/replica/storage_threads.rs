@@ -20,7 +20,7 @@ use super::retained_log::ScanQueue;
 
 /// The time without commands after which the log is sealed.
 const SEAL_DELAY: Duration = Duration::from_millis(3);
-/// How often the writer of a sealed log moves the anchor, and checks for rewrites and free space.
+/// How often the writer of a sealed log moves the sync point, and checks for rewrites and free space.
 const SEALED_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The base rate of zero-filling.

@@ -16,7 +16,7 @@ const BLOCK_BYTES: u64 = 1 << 20;
 pub(super) static EXECUTABLE_CHECKSUM: LazyLock<u64> = LazyLock::new(|| {
     compute_executable_checksum().unwrap_or_else(|error| {
         tracing::warn!(%error, "cannot read {EXECUTABLE_PATH}, so each request takes another round trip");
-        crate::random::draw_unique_number() as u64
+        crate::random::generate_unique_number() as u64
     })
 });
 

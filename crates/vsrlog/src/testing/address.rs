@@ -4,7 +4,7 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::sync::atomic::{AtomicU16, Ordering};
 
-/// The first port of Linux's default ephemeral range, from which sockets that bind port 0 draw.
+/// The first port of Linux's default ephemeral range, from which sockets that bind port 0 sample.
 const FIRST_EPHEMERAL_PORT: u16 = 32_768;
 
 /// Returns a UDP address for a replica on this machine.

@@ -176,7 +176,7 @@ impl<S> TestCluster<S> {
             self.replicas.values().try_for_each(Replica::check_health)?;
             let statuses: Vec<_> = self.replicas.values().map(Replica::get_status).collect();
             if let Some(primary) = statuses.iter().find(|status| status.role == Role::Primary)
-                && statuses.iter().all(|it| it.view == primary.view && it.is_ready())
+                && statuses.iter().all(|status| status.view == primary.view && status.is_ready())
             {
                 return Ok(primary.id);
             }

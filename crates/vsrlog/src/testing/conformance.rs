@@ -182,7 +182,9 @@ impl<S: StateMachine> Run<S> {
             let deadline = self.state_machine.find_next_deadline();
             let mut timer_context = None;
             // In a cluster too, a request may precede the timer of a reached deadline.
-            if deadline.is_some_and(|it| context.has_reached(it)) && self.rng.u8(..4) > 0 {
+            if deadline.is_some_and(|deadline| context.has_reached(deadline))
+                && self.rng.u8(..4) > 0
+            {
                 let timer_context = timer_context.insert(context);
                 timer_context.caller = Default::default();
                 self.apply_timer(timer_context);
@@ -233,7 +235,8 @@ impl<S: StateMachine> Run<S> {
                 // A request is prepared before the previous one is applied, or not at all.
                 self.prepared = next_prepared.take();
                 let next_step = script.get(index + 1).filter(|_| self.rng.u8(..4) > 0);
-                next_prepared = next_step.and_then(|it| self.state_machine.prepare(&it.request));
+                next_prepared =
+                    next_step.and_then(|step| self.state_machine.prepare(&step.request));
                 if self.rng.bool() {
                     self.state_machine.prepare(&other.request);
                 }
@@ -322,7 +325,11 @@ impl<S: StateMachine> Run<S> {
 
     fn apply_timer(&mut self, context: &ApplyContext) {
         self.op = context.op;
-        if self.state_machine.find_next_deadline().is_some_and(|it| context.has_reached(it)) {
+        if self
+            .state_machine
+            .find_next_deadline()
+            .is_some_and(|deadline| context.has_reached(deadline))
+        {
             self.state_machine.apply_timer(context);
             self.state_machine.finish_request();
         }
@@ -421,7 +428,8 @@ impl FailingStore {
             self.countdown.store(countdown, Ordering::Relaxed);
             let result = call();
             let has_failed = self.countdown.swap(0, Ordering::Relaxed) == 0 && countdown > 0;
-            let is_reread = self.lock_unread_ranges().take().is_some_and(|it| it.is_empty());
+            let is_reread =
+                self.lock_unread_ranges().take().is_some_and(|ranges| ranges.is_empty());
             match result {
                 Ok(_) if has_failed && !is_reread => {
                     return Err(format!("{name} ignored an error of the store"));

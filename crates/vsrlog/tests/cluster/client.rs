@@ -156,7 +156,8 @@ async fn expired_idle_session_is_renewed() {
     cluster.stop_all_replicas().unwrap();
     let entries = vsrlog::read_log(cluster.get_data_directory(ReplicaId(0))).unwrap();
     let headers = entries.map(|entry| *entry.unwrap().get_header());
-    let registrations: Vec<_> = headers.filter(|it| it.kind == EntryKind::Register).collect();
+    let registrations: Vec<_> =
+        headers.filter(|header| header.kind == EntryKind::Register).collect();
     assert_eq!(registrations.len(), 2 + expiry_count);
     assert!((op..second_op).contains(&registrations[1 + expiry_count].op));
 }

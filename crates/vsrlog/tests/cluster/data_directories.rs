@@ -346,7 +346,9 @@ async fn directory_from_before_the_cluster_grew_starts_no_view_alone() {
         wait_until("the replica waits for replica 1", || {
             let status = cluster.get_replica(FIRST).get_status();
             assert!(!status.is_serving, "the {copy_name} directory serves");
-            status.wait_reason.is_some_and(|it| it.to_string().contains("reconnect replica 1"))
+            status
+                .wait_reason
+                .is_some_and(|reason| reason.to_string().contains("reconnect replica 1"))
         })
         .await;
 
@@ -389,7 +391,7 @@ async fn directories_of_two_voters_from_before_the_cluster_grew_start_no_view() 
             !status.linked_replicas.is_empty()
                 && status
                     .wait_reason
-                    .is_some_and(|it| it.to_string().contains("reconnect replica 2"))
+                    .is_some_and(|reason| reason.to_string().contains("reconnect replica 2"))
         })
     })
     .await;
@@ -494,7 +496,7 @@ async fn trusted_disk_ends_the_wait_of_an_only_voter_with_a_restart_record() {
 
     wait_until("the voter serves", || {
         let status = cluster.get_replica(FIRST).get_status();
-        let reason = status.wait_reason.map(|it| it.to_string()).unwrap_or_default();
+        let reason = status.wait_reason.map(|reason| reason.to_string()).unwrap_or_default();
         assert!(!reason.contains("reconnect replica 2"), "the trusted voter waits");
         status.is_serving
     })
@@ -522,7 +524,7 @@ async fn only_voter_restarts_with_a_configuration_from_before_a_removal() {
     let cluster = restart_after_removal_of_standby().await;
     wait_until("the replica serves", || {
         let status = cluster.get_replica(FIRST).get_status();
-        let reason = status.wait_reason.map(|it| it.to_string()).unwrap_or_default();
+        let reason = status.wait_reason.map(|reason| reason.to_string()).unwrap_or_default();
         assert!(
             !reason.contains("reconnect replica 1"),
             "the only voter waits for a removed replica"
@@ -539,7 +541,7 @@ async fn only_voter_waits_for_a_removed_replica_that_may_have_been_added_again()
     wait_until("the replica waits for replica 1", || {
         let status = cluster.get_replica(FIRST).get_status();
         assert!(!status.is_serving, "the old directory serves");
-        status.wait_reason.is_some_and(|it| it.to_string().contains("reconnect replica 1"))
+        status.wait_reason.is_some_and(|reason| reason.to_string().contains("reconnect replica 1"))
     })
     .await;
 }
@@ -569,7 +571,7 @@ async fn directory_and_configuration_from_before_the_cluster_grew_start_no_view(
     wait_until("the replica waits for a peer", || {
         let status = cluster.get_replica(FIRST).get_status();
         assert!(!status.is_serving, "the old directory serves");
-        status.wait_reason.is_some_and(|it| it.to_string().contains("reconnect replica"))
+        status.wait_reason.is_some_and(|reason| reason.to_string().contains("reconnect replica"))
     })
     .await;
 }

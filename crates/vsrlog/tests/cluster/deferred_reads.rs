@@ -140,7 +140,8 @@ async fn expired_read_is_not_reported_as_an_idle_log() {
         loop {
             if let Err(ClientError::Call(CallError::Timeout { last_rejection, .. })) =
                 short_client.read_stale("").await
-                && let Some(reason) = last_rejection.filter(|&it| !progress_reports.contains(&it))
+                && let Some(reason) =
+                    last_rejection.filter(|&reason| !progress_reports.contains(&reason))
             {
                 return reason;
             }

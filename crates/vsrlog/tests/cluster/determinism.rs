@@ -91,7 +91,7 @@ async fn hash_map_that_is_serialized_as_a_list_is_no_divergence() {
     let checkpoint_count = || cluster.get_replica(ReplicaId(2)).get_status().checkpoint_count;
     submit_until(&client, &mut count, || checkpoint_count() >= 2).await;
     assert_count(&cluster, &client, count).await;
-    assert!(cluster.iter_replicas().all(|(_, it)| it.get_status().divergence.is_none()));
+    assert!(cluster.iter_replicas().all(|(_, replica)| replica.get_status().divergence.is_none()));
 }
 
 #[tokio::test]
@@ -211,7 +211,8 @@ async fn outvoted_directory_neither_starts_nor_enters_a_backup_or_a_new_cluster(
     cluster.stop_all_replicas().unwrap();
 
     let config = cluster.get_config().clone();
-    let directories: Vec<_> = config.replicas.iter().map(|it| it.data_directory.clone()).collect();
+    let directories: Vec<_> =
+        config.replicas.iter().map(|config| config.data_directory.clone()).collect();
     let location = directories[0].with_extension("backup");
     for result in [
         create_backup(&config, &directories[2], &location, &BackupOptions::default()).map(drop),

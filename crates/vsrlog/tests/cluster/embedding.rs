@@ -59,5 +59,8 @@ async fn watchers_follow_a_shutdown_of_the_primary() {
         assert!(state.view >= previous_view);
     }
     assert_eq!(state.role == Role::Primary, state.primary == backup.get_status().id);
-    assert_eq!(backup.watch_role().next_state().await.map(|it| it.view >= state.view), Some(true));
+    assert_eq!(
+        backup.watch_role().next_state().await.map(|next_state| next_state.view >= state.view),
+        Some(true)
+    );
 }

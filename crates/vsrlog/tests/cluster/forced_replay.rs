@@ -103,8 +103,9 @@ async fn changed_logic_stops_until_it_is_reverted_or_accepted() {
         let (cluster, directory) =
             (create_crashed_cluster(has_checkpoint, None).await, create_directory());
         let paths = [cluster.get_data_directory(REPLICA).to_owned()];
-        let survivors = Survivors::read_directories(cluster.get_config(), &paths).unwrap();
-        let config = survivors.create_cluster(directory.path(), &create_locations(1)).unwrap();
+        let source_directories = Survivors::read_directories(cluster.get_config(), &paths).unwrap();
+        let config =
+            source_directories.create_cluster(directory.path(), &create_locations(1)).unwrap();
         assert_changed_logic_stops(config, is_accepted).await;
     }
 }

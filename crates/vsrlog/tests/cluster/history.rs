@@ -142,7 +142,8 @@ impl JournalCluster {
 
     async fn trim_logs(&mut self) {
         let (op, deadline) = (self.append_record().await, Instant::now() + TEST_TIMEOUT);
-        while self.cluster.iter_replicas().any(|(_, it)| it.get_status().trimmed_op < op) {
+        while self.cluster.iter_replicas().any(|(_, replica)| replica.get_status().trimmed_op < op)
+        {
             assert!(Instant::now() < deadline, "op {op} is not trimmed: {:?}", self.cluster);
             self.append_record().await;
         }

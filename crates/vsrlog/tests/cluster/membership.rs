@@ -286,8 +286,8 @@ async fn rollback_tolerance_of_one_configuration_file_binds_all_replicas_until_i
     let _runtime_directory = reboot_machines(&mut cluster);
     restart_four_replicas(&mut cluster);
     wait_until("all replicas wait for five votes", || {
-        cluster.iter_replicas().map(|(_, it)| it.get_status().wait_reason).all(|it| {
-            matches!(it, Some(vsrlog::WaitReason::VotesAfterRestart { required_count: 5, .. }))
+        cluster.iter_replicas().map(|(_, replica)| replica.get_status().wait_reason).all(|reason| {
+            matches!(reason, Some(vsrlog::WaitReason::VotesAfterRestart { required_count: 5, .. }))
         })
     })
     .await;
@@ -295,7 +295,9 @@ async fn rollback_tolerance_of_one_configuration_file_binds_all_replicas_until_i
     cluster.connect_operator().await.unwrap().set_rollback_tolerance(0).await.unwrap();
     wait_until("every replica has the new value", || {
         let mut statuses = cluster.iter_replicas().map(|(_, replica)| replica.get_status());
-        statuses.all(|it| it.is_ready() && it.head.epoch == Epoch(1) && it.synced_op == it.head.op)
+        statuses.all(|status| {
+            status.is_ready() && status.head.epoch == Epoch(1) && status.synced_op == status.head.op
+        })
     })
     .await;
     let _runtime_directory = reboot_machines(&mut cluster);

@@ -18,7 +18,10 @@ async fn writer_fences_earlier_ones_across_a_restart() {
     let first = log.acquire_writer().await.unwrap();
     let position = first.append(vec![1; first.get_max_record_bytes()]).await.unwrap();
     let second = log.acquire_writer().await.unwrap();
-    assert_eq!([&first, &second].map(|it| it.get_previous_position()), [None, Some(position)]);
+    assert_eq!(
+        [&first, &second].map(|writer| writer.get_previous_position()),
+        [None, Some(position)]
+    );
     cluster.stop_all_replicas().unwrap();
     cluster.start_stopped_replicas().unwrap();
     first.release_log().await.unwrap();
@@ -58,7 +61,11 @@ async fn outage_longer_than_the_timeout_leaves_a_prefix() {
     writer.append(create_record(4000)).await.unwrap_err();
     log.acquire_writer().await.unwrap();
     assert!(
-        read_bodies(&log).await.iter().zip(0..).all(|(it, number)| *it == create_record(number))
+        read_bodies(&log)
+            .await
+            .iter()
+            .zip(0..)
+            .all(|(bytes, number)| *bytes == create_record(number))
     );
 }
 
@@ -92,13 +99,13 @@ async fn bounded_reads_match_a_model_in_memory_on_disk_and_after_a_trim() {
         let (max_count, max_size) = rng.choice(shapes).unwrap();
         let indexes = 0..rng.u32(1..=max_count);
         let batch =
-            Vec::from_iter(indexes.clone().map(|it| vec![it as u8; rng.usize(..=max_size)]));
+            Vec::from_iter(indexes.clone().map(|index| vec![index as u8; rng.usize(..=max_size)]));
         let op = log.append_batch(&batch).await.unwrap().op;
         model.extend(indexes.map(|index| Position { op, index }).zip(batch));
         if round % 50 == 49 {
             let first_op = model[model.len() / 2].0.op;
             operator.trim(first_op).await.unwrap();
-            trimmed_count = model.partition_point(|it| it.0.op < first_op);
+            trimmed_count = model.partition_point(|(position, _)| position.op < first_op);
         }
         for _ in 0..20 {
             let position = model[rng.usize(..model.len())].0;
@@ -107,13 +114,15 @@ async fn bounded_reads_match_a_model_in_memory_on_disk_and_after_a_trim() {
                 [position, position.to_next(), other_op.into(), Position { index, ..position }];
             let (from, count) =
                 (rng.choice(starts).unwrap(), rng.choice([1, 1, 2, 70, 900]).unwrap());
-            let first_index = model.partition_point(|it| it.0 < from);
+            let first_index = model.partition_point(|(position, _)| *position < from);
             match log.read_records(from, count).await {
                 Err(ClientError::Call(CallError::Trimmed { .. }))
                     if first_index < trimmed_count => {}
                 result => {
-                    let actual =
-                        result.unwrap().into_iter().map(|it| (it.position, it.body.to_vec()));
+                    let actual = result
+                        .unwrap()
+                        .into_iter()
+                        .map(|record| (record.position, record.body.to_vec()));
                     let expected = model[first_index..].iter().take(count).cloned();
                     assert!(
                         first_index >= trimmed_count && actual.eq(expected),
@@ -131,7 +140,10 @@ async fn offsets_have_limits_and_survive_a_restart() {
     let position = log.append("record").await.unwrap();
     let expect_refusal = async |consumer: &str, position, expected| {
         let result = log.store_offset(consumer, position).await;
-        assert!(matches!(result, Err(ClientError::Offset(it)) if it == expected), "{result:?}");
+        assert!(
+            matches!(result, Err(ClientError::Offset(error)) if error == expected),
+            "{result:?}"
+        );
     };
     for size in [0, 256] {
         expect_refusal(&"x".repeat(size), position, OffsetError::NameSize { size }).await;
@@ -139,7 +151,9 @@ async fn offsets_have_limits_and_survive_a_restart() {
     let future = Position::from(position.op + 1000);
     expect_refusal("early", future, OffsetError::AfterLog { position: future }).await;
     let create_name = |number: usize| format!("{number:0255}");
-    for call in Vec::from_iter((0..10_000).map(|it| log.store_offset(&create_name(it), position))) {
+    for call in
+        Vec::from_iter((0..10_000).map(|index| log.store_offset(&create_name(index), position)))
+    {
         call.await.unwrap();
     }
     expect_refusal("extra", position, OffsetError::TooManyConsumers).await;

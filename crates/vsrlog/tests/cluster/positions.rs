@@ -84,8 +84,10 @@ async fn restored_cluster_keeps_original_ops_and_refuses_lost_ones_also_on_a_rep
         Vec::from_iter(config.iter_replica_ids().map(|id| start_replica(&config, id)));
     let client = connect_client(&config).await;
     expected.push((client.submit("c").await.unwrap().op, "c".to_owned()));
-    wait_until("all are ready", || replicas.iter().all(|it| it.get_status().wait_reason.is_none()))
-        .await;
+    wait_until("all are ready", || {
+        replicas.iter().all(|replica| replica.get_status().wait_reason.is_none())
+    })
+    .await;
     replicas.pop().unwrap().shutdown().unwrap();
     std::fs::remove_dir_all(data_directory).unwrap();
     replicas.push(start_replica(&config, ReplicaId(2)));
@@ -133,18 +135,20 @@ pub(crate) fn append_unconfirmed_session(directory: &Path, request_count: u64) -
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn unconfirmed_entries_of_a_lone_survivor_get_new_ops() {
     let mut cluster = TestCluster::start(3, RequestCounter::default).unwrap();
-    let (survivor, client) =
+    let (source_directory, client) =
         (cluster.wait_until_ready().unwrap(), cluster.connect_client().await.unwrap());
     let kept_op = client.submit("a").await.unwrap().op;
-    let has_commit =
-        |(_, it): (_, &Replica)| it.get_status().commit.min(it.get_status().synced_op) >= kept_op;
+    let has_commit = |(_, replica): (_, &Replica)| {
+        replica.get_status().commit.min(replica.get_status().synced_op) >= kept_op
+    };
     wait_until("the request is committed", || cluster.iter_replicas().all(has_commit)).await;
     cluster.stop_all_replicas().unwrap();
-    let kept_head_op = append_unconfirmed_session(cluster.get_data_directory(survivor), 20);
+    let kept_head_op = append_unconfirmed_session(cluster.get_data_directory(source_directory), 20);
 
-    let (directory, paths) = (create_directory(), [cluster.get_data_directory(survivor).into()]);
-    let survivors = Survivors::read_directories(cluster.get_config(), &paths).unwrap();
-    let config = survivors.create_cluster(directory.path(), &create_locations(1)).unwrap();
+    let (directory, paths) =
+        (create_directory(), [cluster.get_data_directory(source_directory).into()]);
+    let source_directories = Survivors::read_directories(cluster.get_config(), &paths).unwrap();
+    let config = source_directories.create_cluster(directory.path(), &create_locations(1)).unwrap();
     let _replica = start_replica(&config, ReplicaId(0));
     let client = connect_client(&config).await;
     let mut subscription = client.subscribe(kept_head_op + 5);
@@ -230,8 +234,9 @@ async fn consumed_record_from_before_a_rollback_of_all_disks_is_an_error() {
     cluster.start_stopped_replicas().unwrap();
     let log = LogClient::new(cluster.connect_operator().await.unwrap());
     while log.append("new").await.unwrap() <= lost.position {}
-    let resume =
-        |it: &vsrlog::Record| log.subscribe(it.position).skip_consumed_record(it.timestamp);
+    let resume = |record: &vsrlog::Record| {
+        log.subscribe(record.position).skip_consumed_record(record.timestamp)
+    };
 
     for mut subscription in [resume(&lost), open_subscription] {
         for _ in 0..2 {

@@ -29,7 +29,7 @@ async fn checkpoint_has_an_intact_copy_although_every_disk_loses_the_same_write(
         cluster.stop_all_replicas().unwrap();
 
         assert!(
-            switches.iter().all(|it| it.lock().unwrap().is_none()),
+            switches.iter().all(|switch| switch.lock().unwrap().is_none()),
             "no write to {prefix} was lost"
         );
         let is_intact = |id| {

@@ -17,8 +17,8 @@ const CLIENT_NODE: Node = Node::Clients(0);
 async fn start_cluster() -> (TestCluster<RequestCounter>, Emulator, Client) {
     let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
     let replicas = &mut cluster.get_config_mut().replicas;
-    replicas.iter_mut().for_each(|it| it.listen_address = Some(it.address.clone()));
-    let addresses = replicas.iter().map(|it| it.address.parse().unwrap()).collect();
+    replicas.iter_mut().for_each(|config| config.listen_address = Some(config.address.clone()));
+    let addresses = replicas.iter().map(|config| config.address.parse().unwrap()).collect();
     let config = EmulatorConfig { thread_count: 1, ..EmulatorConfig::new(addresses, 1, 1) };
     let emulator = Emulator::start_threads(config, &Rules::default()).unwrap();
     let set_addresses = |config: &mut Config, node| {

@@ -85,7 +85,7 @@ async fn replica_whose_apply_thread_is_stuck_in_a_query_is_not_ready() {
 #[tokio::test]
 async fn outdated_status_of_a_stuck_protocol_step_is_not_ready() {
     let validator: RequestValidator =
-        |_, _| VALIDATOR_LOCK.lock().map(drop).map_err(|it| it.to_string());
+        |_, _| VALIDATOR_LOCK.lock().map(drop).map_err(|error| error.to_string());
     let machine = BlockingMachine { validator: Some(validator), ..Default::default() };
     let is_expected = |reason| reason == WaitReason::Unresponsive;
     check_blocked_replica(machine, &VALIDATOR_LOCK, |client| client.submit("request"), is_expected)
@@ -104,7 +104,8 @@ fn stopped_replica_is_not_ready() {
 #[tokio::test]
 async fn validation_of_a_large_request_does_not_block_the_protocol() {
     static LOCK: Mutex<()> = Mutex::new(());
-    let validator: RequestValidator = |_, _| LOCK.lock().map(drop).map_err(|it| it.to_string());
+    let validator: RequestValidator =
+        |_, _| LOCK.lock().map(drop).map_err(|error| error.to_string());
     let machine = BlockingMachine { validator: Some(validator), ..Default::default() };
     // Only a running protocol thread reports this reason.
     let is_expected = |reason| matches!(reason, WaitReason::ApplyStalled { .. });

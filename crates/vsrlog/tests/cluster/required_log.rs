@@ -80,7 +80,7 @@ async fn create_lagging_cluster(
     cluster.stop_replica(LAGGING).unwrap();
     let missed_op = submit_requests(&cluster, &client).await[2].0;
     while (cluster.iter_replicas())
-        .any(|(id, it)| Some(id) != retaining && it.get_status().trimmed_op < missed_op)
+        .any(|(id, replica)| Some(id) != retaining && replica.get_status().trimmed_op < missed_op)
     {
         take_checkpoint(&cluster, client.submit(vec![0; 256 << 10]).await.unwrap().op).await;
     }
@@ -101,9 +101,9 @@ async fn commit_checkpoint(client: &Client, replicas: &[Replica]) {
     let op = client.submit(vec![0; 256 << 10]).await.unwrap().op;
     client.request_checkpoint().await.unwrap();
     wait_until("all replicas have the checkpoint", || {
-        replicas.iter().map(|it| it.get_status()).all(|it| {
-            it.applied_op.min(it.checkpoint.head.op) >= op
-                && it.standing == vsrlog::Standing::Verified
+        replicas.iter().map(|replica| replica.get_status()).all(|status| {
+            status.applied_op.min(status.checkpoint.head.op) >= op
+                && status.standing == vsrlog::Standing::Verified
         })
     })
     .await;
@@ -131,13 +131,15 @@ fn force_new_cluster(
 ) -> Result<Config, BackupError> {
     let paths =
         Vec::from_iter(ids.iter().map(|&id| cluster.get_data_directory(ReplicaId(id)).into()));
-    let mut survivors = Survivors::read_directories(cluster.get_config(), &paths)?
+    let mut source_directories = Survivors::read_directories(cluster.get_config(), &paths)?
         .with_state_machine::<LogImporter>();
     if allows_history_loss {
-        survivors = survivors.with_history_loss_allowed().with_skipped_ops(vec![ALL_OPS]);
+        source_directories =
+            source_directories.with_history_loss_allowed().with_skipped_ops(vec![ALL_OPS]);
     }
-    let locations = survivors.list_locations();
-    survivors.create_cluster(cluster.get_directory().join(format!("forced-{ids:?}")), &locations)
+    let locations = source_directories.list_locations();
+    source_directories
+        .create_cluster(cluster.get_directory().join(format!("forced-{ids:?}")), &locations)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -168,7 +170,8 @@ fn extend_lagging_log(
         vsrlog::read_log(cluster.get_data_directory(LAGGING)).unwrap().get_head().op + 1..=last_op;
     let log =
         LogIterator::open(Arc::new(FileDisk::open(cluster.get_data_directory(source)).unwrap()));
-    let entries = log.unwrap().map(Result::unwrap).filter(|it| ops.contains(&it.get_header().op));
+    let entries =
+        log.unwrap().map(Result::unwrap).filter(|entry| ops.contains(&entry.get_header().op));
     let entries = EntryRange::new(Vec::<Entry>::from_iter(entries)).unwrap();
     let disk = FileDisk::open(cluster.get_data_directory(LAGGING)).unwrap();
     let disk = Arc::new(disk);
@@ -216,12 +219,12 @@ async fn check_unrecorded_commits(min_view: u32) {
     let client = cluster.connect_client().await.unwrap();
     let missed_op = client.submit("missed").await.unwrap().op;
     let operator = cluster.connect_operator().await.unwrap();
-    while cluster.iter_replicas().any(|(_, it)| it.get_status().view.0 < min_view) {
+    while cluster.iter_replicas().any(|(_, replica)| replica.get_status().view.0 < min_view) {
         // A failed handover is repeated.
         let _ = operator.hand_over_primary(None).await;
         client.submit("view").await.unwrap();
     }
-    while cluster.iter_replicas().any(|(_, it)| it.get_status().trimmed_op < missed_op) {
+    while cluster.iter_replicas().any(|(_, replica)| replica.get_status().trimmed_op < missed_op) {
         take_checkpoint(&cluster, client.submit(vec![0; 256 << 10]).await.unwrap().op).await;
     }
     cluster.stop_all_replicas().unwrap();
@@ -374,7 +377,8 @@ async fn backups_drop_an_unconfirmed_suffix_of_an_earlier_view_before_a_gap() {
     append_unconfirmed_session(&divergent_directory, 2);
     cluster.start_stopped_replicas().unwrap();
     let client = cluster.connect_client().await.unwrap();
-    while cluster.iter_replicas().any(|(_, it)| it.get_status().trimmed_op < last_op + 10) {
+    while cluster.iter_replicas().any(|(_, replica)| replica.get_status().trimmed_op < last_op + 10)
+    {
         take_checkpoint(&cluster, client.submit("later").await.unwrap().op).await;
     }
     cluster.stop_all_replicas().unwrap();
@@ -420,21 +424,23 @@ async fn new_cluster_omits_unconfirmed_ops_only_if_they_are_named() {
     cluster.stop_replica(LAGGING).unwrap();
     let last_op = append_unconfirmed_session(cluster.get_data_directory(LAGGING), 2) + 3;
     let view = vsrlog::read_log(cluster.get_data_directory(LAGGING)).unwrap().get_head().view;
-    while cluster.iter_replicas().any(|(_, it)| it.get_status().head.view <= view) {
+    while cluster.iter_replicas().any(|(_, replica)| replica.get_status().head.view <= view) {
         // A failed handover is repeated.
         let _ = client.hand_over_primary(None).await;
     }
-    while cluster.iter_replicas().any(|(_, it)| it.get_status().trimmed_op < last_op + 10) {
+    while cluster.iter_replicas().any(|(_, replica)| replica.get_status().trimmed_op < last_op + 10)
+    {
         take_checkpoint(&cluster, client.submit(vec![0; 256 << 10]).await.unwrap().op).await;
     }
     cluster.stop_all_replicas().unwrap();
     let create_cluster = |skipped_ops| {
         let paths = [0, 1, 2].map(|id| cluster.get_data_directory(ReplicaId(id)).into());
-        let survivors = Survivors::read_directories(cluster.get_config(), &paths).unwrap();
+        let source_directories = Survivors::read_directories(cluster.get_config(), &paths).unwrap();
         let (directory, locations) =
-            (cluster.get_directory().join("forced"), survivors.list_locations());
-        let survivors = survivors.with_state_machine::<LogImporter>().with_history_loss_allowed();
-        survivors.with_skipped_ops(skipped_ops).create_cluster(directory, &locations)
+            (cluster.get_directory().join("forced"), source_directories.list_locations());
+        let source_directories =
+            source_directories.with_state_machine::<LogImporter>().with_history_loss_allowed();
+        source_directories.with_skipped_ops(skipped_ops).create_cluster(directory, &locations)
     };
 
     let ops = get_unconfirmed_ops(create_cluster(Vec::new()));
@@ -588,7 +594,7 @@ async fn new_cluster_gets_each_required_op_that_is_intact_in_any_directory() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn restore_omits_only_the_damaged_pieces_of_a_required_log() {
+async fn restore_omits_only_the_damaged_log_ranges_of_a_required_log() {
     let mut cluster = start_without_idle_checkpoints(1, RequestCounter::default);
     let backup = cluster.get_directory().join("backup");
     let options = BackupOptions::default().with_state_machine::<LogImporter>();
@@ -628,10 +634,16 @@ async fn restore_omits_only_the_damaged_pieces_of_a_required_log() {
 /// Damages each file below `path` that contains `marker`, and returns their number.
 fn damage_files(path: &std::path::Path, marker: &[u8]) -> usize {
     if path.is_dir() {
-        return path.read_dir().unwrap().map(|it| damage_files(&it.unwrap().path(), marker)).sum();
+        return path
+            .read_dir()
+            .unwrap()
+            .map(|result| damage_files(&result.unwrap().path(), marker))
+            .sum();
     }
     let mut bytes = std::fs::read(path).unwrap();
-    let Some(offset) = bytes.windows(marker.len()).position(|it| it == marker) else { return 0 };
+    let Some(offset) = bytes.windows(marker.len()).position(|window| window == marker) else {
+        return 0;
+    };
     bytes[offset] ^= 1;
     std::fs::write(path, bytes).unwrap();
     1
@@ -656,13 +668,15 @@ async fn new_cluster_on_a_small_disk_omits_the_optional_log_before_a_required_on
     let disk = vsrlog_harness::SmallFileSystem::mount(32).unwrap();
 
     for allows_history_loss in [false, true] {
-        let survivors = Survivors::read_directories(cluster.get_config(), &paths).unwrap();
-        let mut survivors = survivors.with_state_machine::<LogImporter<2>>();
+        let source_directories = Survivors::read_directories(cluster.get_config(), &paths).unwrap();
+        let mut source_directories = source_directories.with_state_machine::<LogImporter<2>>();
         if allows_history_loss {
-            survivors = survivors.with_history_loss_allowed();
+            source_directories = source_directories.with_history_loss_allowed();
         }
-        let (directory, locations) = (disk.get_path().join("forced"), survivors.list_locations());
-        let ranges = list_log_ranges(&survivors.create_cluster(&directory, &locations).unwrap());
+        let (directory, locations) =
+            (disk.get_path().join("forced"), source_directories.list_locations());
+        let ranges =
+            list_log_ranges(&source_directories.create_cluster(&directory, &locations).unwrap());
         assert_eq!(ranges[0], OpNumber(1)..=damaged_op - 1);
         assert!(*ranges[1].start() > op, "{ranges:?}");
         std::fs::remove_dir_all(directory).unwrap();
@@ -680,7 +694,7 @@ async fn new_cluster_gets_the_unrecorded_commits_of_a_lagging_replica() {
     cluster.stop_replica(LAGGING).unwrap();
     let last_op = submit_requests(&cluster, &client).await[2].0;
     let missed_op = client.submit("missed").await.unwrap().op;
-    while cluster.iter_replicas().all(|(_, it)| it.get_status().trimmed_op < missed_op) {
+    while cluster.iter_replicas().all(|(_, replica)| replica.get_status().trimmed_op < missed_op) {
         take_checkpoint(&cluster, client.submit(vec![0; 256 << 10]).await.unwrap().op).await;
     }
     cluster.stop_all_replicas().unwrap();
@@ -711,7 +725,7 @@ async fn replica_with_a_preserved_log_keeps_its_current_log_through_a_state_tran
     // The peers lose their logs, as they do with new disks.
     last_required_op.store(0, Ordering::SeqCst);
     let missed_op = client.submit("missed").await.unwrap().op;
-    while replicas.iter().any(|it| it.get_status().trimmed_op < missed_op) {
+    while replicas.iter().any(|replica| replica.get_status().trimmed_op < missed_op) {
         commit_checkpoint(&client, &replicas).await;
     }
     drop(replicas);
@@ -755,7 +769,10 @@ async fn offline_backup_fails_if_a_member_may_have_earlier_required_ops() {
         assert_eq!(is_complete(cluster.get_config(), 0, "local"), retaining.is_none());
 
         let mut config = cluster.get_config().clone();
-        config.replicas.iter_mut().for_each(|it| it.data_directory.push("on-another-machine"));
+        config
+            .replicas
+            .iter_mut()
+            .for_each(|config| config.data_directory.push("on-another-machine"));
         assert!(!is_complete(&config, 0, "remote"));
         assert_eq!(is_complete(&config, 1, "remote"), retaining.is_some());
     }
@@ -774,8 +791,10 @@ async fn lagging_replica_commits_and_serves_the_only_required_log_after_its_stat
         let op = client.submit(vec![0; 256 << 10]).await.unwrap().op;
         client.request_checkpoint().await.unwrap();
         wait_until("all replicas have recovered", || {
-            let mut statuses = replicas.iter().map(|it| it.get_status());
-            statuses.all(|it| it.applied_op >= op && it.standing == vsrlog::Standing::Verified)
+            let mut statuses = replicas.iter().map(|replica| replica.get_status());
+            statuses.all(|status| {
+                status.applied_op >= op && status.standing == vsrlog::Standing::Verified
+            })
         })
         .await;
         let record = client.subscribe(first_op).with_replica(LAGGING).next_record().await.unwrap();

@@ -16,7 +16,7 @@ async fn start_bare_majority(runtime_directory: &str) -> TestCluster<RequestCoun
     cluster.wait_until_ready().unwrap();
     cluster.stop_replica(ReplicaId(2)).unwrap();
     wait_until("no replica is linked to replica 2", || {
-        cluster.iter_replicas().all(|(_, it)| it.get_status().linked_replicas.len() == 1)
+        cluster.iter_replicas().all(|(_, replica)| replica.get_status().linked_replicas.len() == 1)
     })
     .await;
     tokio::time::sleep(Duration::from_secs(3)).await;
@@ -44,7 +44,7 @@ async fn replica_without_a_runtime_directory_keeps_its_vote_after_a_shutdown_but
 
     let expected = Some(WaitReason::VotesAfterRestart { vote_count: 2, required_count: 3 });
     wait_until("both replicas wait for a third vote", || {
-        cluster.iter_replicas().all(|(_, it)| it.get_status().wait_reason == expected)
+        cluster.iter_replicas().all(|(_, replica)| replica.get_status().wait_reason == expected)
     })
     .await;
 }
@@ -61,7 +61,7 @@ async fn restart_record_has_the_required_peer_of_the_shutdown_marker() {
 
     let expected = Some(WaitReason::RequiredPeer { replica, peer });
     wait_until("both replicas wait for the required peer", || {
-        cluster.iter_replicas().all(|(_, it)| it.get_status().wait_reason == expected)
+        cluster.iter_replicas().all(|(_, replica)| replica.get_status().wait_reason == expected)
     })
     .await;
     cluster.start_replica(peer).unwrap();

@@ -21,9 +21,9 @@ async fn create_clusters(directory: &Path) {
     let (location, locations) = (directory.join("backups"), create_locations(1));
     let mut cluster = create_crashed_cluster(true, Some(&location)).await;
     let source = cluster.get_data_directory(REPLICA).to_owned();
-    let survivors =
+    let source_directories =
         Survivors::read_directories(cluster.get_config(), std::slice::from_ref(&source));
-    survivors.unwrap().create_cluster(directory.join("forced"), &locations).unwrap();
+    source_directories.unwrap().create_cluster(directory.join("forced"), &locations).unwrap();
     let restore_cluster = |name, last_op| {
         let repository = Repository::open(&location).unwrap();
         restore_backup(&repository, last_op, directory.join(name), &create_locations(1)).unwrap();

@@ -80,7 +80,7 @@ pub(crate) fn damage_entry(directory: &Path, op: OpNumber) {
     flip_bit(&directory.join(location.file_name), location.byte_range.end as u64 - 1);
 }
 
-fn read_survivors(cluster: &Cluster, ids: [u8; 2]) -> Survivors {
+fn read_source_directories(cluster: &Cluster, ids: [u8; 2]) -> Survivors {
     let paths = ids.map(|id| cluster.get_data_directory(ReplicaId(id)).to_owned());
     Survivors::read_directories(cluster.get_config(), &paths).unwrap()
 }
@@ -93,7 +93,7 @@ pub(crate) async fn submit_requests(cluster: &Cluster, client: &Client) -> Vec<(
     }
     wait_until("the requests are synced and committed", || {
         let mut statuses = cluster.iter_replicas().map(|(_, replica)| replica.get_status());
-        statuses.all(|it| it.synced_op.min(it.commit) >= requests[2].0)
+        statuses.all(|status| status.synced_op.min(status.commit) >= requests[2].0)
     })
     .await;
     requests
@@ -101,7 +101,7 @@ pub(crate) async fn submit_requests(cluster: &Cluster, client: &Client) -> Vec<(
 
 pub(crate) async fn take_checkpoint<S>(cluster: &TestCluster<S>, op: OpNumber) {
     cluster.connect_operator().await.unwrap().request_checkpoint().await.unwrap();
-    let is_saved = |(_, it): (_, &Replica)| it.get_status().checkpoint.head.op >= op;
+    let is_saved = |(_, replica): (_, &Replica)| replica.get_status().checkpoint.head.op >= op;
     wait_until("the checkpoint is saved", || cluster.iter_replicas().all(is_saved)).await;
 }
 
@@ -121,11 +121,13 @@ async fn new_clusters_retain_the_log_before_the_checkpoint() {
     let join_path = |name| directory.path().join(name);
     let repository = Repository::open(backup).unwrap();
     let restored = restore_backup(&repository, None, join_path("restored"), &create_locations(3));
-    let survivors = read_survivors(&cluster, [0, 1]);
-    let forced = survivors.create_cluster(join_path("forced"), &create_locations(1)).unwrap();
+    let source_directories = read_source_directories(&cluster, [0, 1]);
+    let forced =
+        source_directories.create_cluster(join_path("forced"), &create_locations(1)).unwrap();
     let paths = [forced.replicas[0].data_directory.clone()];
-    let survivors = Survivors::read_directories(&forced, &paths).unwrap();
-    let forced_twice = survivors.create_cluster(join_path("twice"), &create_locations(3)).unwrap();
+    let source_directories = Survivors::read_directories(&forced, &paths).unwrap();
+    let forced_twice =
+        source_directories.create_cluster(join_path("twice"), &create_locations(3)).unwrap();
     for config in [restored.unwrap().0, forced, forced_twice] {
         let _replicas =
             Vec::from_iter(config.iter_replica_ids().map(|id| start_replica(&config, id)));
@@ -156,9 +158,11 @@ async fn each_entry_and_chunk_comes_from_any_directory_with_an_intact_copy() {
         }
     }
     for ids in [[0, 1], [1, 0]] {
-        let (survivors, directory) = (read_survivors(&cluster, ids), create_directory());
-        assert!(!survivors.may_lose_requests());
-        let config = survivors.create_cluster(directory.path(), &create_locations(1)).unwrap();
+        let (source_directories, directory) =
+            (read_source_directories(&cluster, ids), create_directory());
+        assert!(!source_directories.may_lose_requests());
+        let config =
+            source_directories.create_cluster(directory.path(), &create_locations(1)).unwrap();
         let _replica = start_replica(&config, ReplicaId(0));
         let client = connect_client(&config).await;
         assert_eq!(get_count(&client.read("").await.unwrap()), 9);
@@ -195,9 +199,10 @@ async fn commit_of_a_divergent_log_does_not_confirm_the_selected_suffix() {
     let head_op = append_unconfirmed_session(deposed, 20);
     damage_entry(current, append_later_view(current, 20));
 
-    let (survivors, directory) = (read_survivors(&cluster, [0, 1]), create_directory());
-    assert!(survivors.may_lose_requests());
-    let config = survivors.create_cluster(directory.path(), &create_locations(1)).unwrap();
+    let (source_directories, directory) =
+        (read_source_directories(&cluster, [0, 1]), create_directory());
+    assert!(source_directories.may_lose_requests());
+    let config = source_directories.create_cluster(directory.path(), &create_locations(1)).unwrap();
     let _replica = start_replica(&config, ReplicaId(0));
     let client = connect_client(&config).await;
     assert!(get_restored_op(client.subscribe(head_op + 10).next_record().await) >= kept_op);
@@ -208,8 +213,9 @@ async fn log_reader_fails_if_the_original_ops_are_unknown() {
     let mut cluster = start_with_requested_checkpoints();
     let op = submit_requests(&cluster, &cluster.connect_client().await.unwrap()).await[2].0;
     cluster.stop_all_replicas().unwrap();
-    let (survivors, directory) = (read_survivors(&cluster, [0, 1]), create_directory());
-    let config = survivors.create_cluster(directory.path(), &create_locations(1)).unwrap();
+    let (source_directories, directory) =
+        (read_source_directories(&cluster, [0, 1]), create_directory());
+    let config = source_directories.create_cluster(directory.path(), &create_locations(1)).unwrap();
     let data_directory = &config.replicas[0].data_directory;
     assert!(list_logged_ops(data_directory).contains(&op));
     flip_bit(&data_directory.join(CHUNK_FILE_NAME), 40);
@@ -262,13 +268,14 @@ async fn new_cluster_is_refused_if_a_gap_follows_the_required_log_of_a_lagging_r
     submit_requests(&cluster, &client).await;
     cluster.stop_replica(ReplicaId(2)).unwrap();
     let missed_op = submit_requests(&cluster, &client).await[2].0;
-    while cluster.iter_replicas().any(|(_, it)| it.get_status().trimmed_op < missed_op) {
+    while cluster.iter_replicas().any(|(_, replica)| replica.get_status().trimmed_op < missed_op) {
         take_checkpoint(&cluster, client.submit(vec![0; 256 << 10]).await.unwrap().op).await;
     }
     cluster.stop_all_replicas().unwrap();
     let (directory, locations) = (create_directory(), create_locations(1));
     let path = directory.path().join("forced");
-    let read_directories = || read_survivors(&cluster, [0, 2]).with_state_machine::<LogUser>();
+    let read_directories =
+        || read_source_directories(&cluster, [0, 2]).with_state_machine::<LogUser>();
 
     let result = read_directories().create_cluster(&path, &locations);
 
@@ -287,8 +294,9 @@ async fn new_cluster_without_log_retention_keeps_the_ops_that_its_state_machine_
     take_checkpoint(&cluster, expected[2].0).await;
     cluster.stop_all_replicas().unwrap();
     cluster.get_config_mut().storage.log_retention_mib = 0;
-    let (survivors, directory) = (read_survivors(&cluster, [0, 1]), create_directory());
-    let config = survivors.create_cluster(directory.path(), &create_locations(1)).unwrap();
+    let (source_directories, directory) =
+        (read_source_directories(&cluster, [0, 1]), create_directory());
+    let config = source_directories.create_cluster(directory.path(), &create_locations(1)).unwrap();
     let state_machine = LogUser(OpNumber(u64::MAX));
     let replica = Replica::start(&config, ReplicaId(0), Default::default(), state_machine).unwrap();
     let client = connect_client(&config.to_operator_config()).await;
@@ -325,8 +333,9 @@ async fn restored_log_does_not_continue_the_initial_checkpoint_of_an_empty_direc
     let mut cluster = start_without_idle_checkpoints(3, RequestCounter::default);
     submit_requests(&cluster, &cluster.connect_client().await.unwrap()).await;
     cluster.stop_all_replicas().unwrap();
-    let (survivors, directory) = (read_survivors(&cluster, [0, 1]), create_directory());
-    let config = survivors.create_cluster(directory.path(), &create_locations(3)).unwrap();
+    let (source_directories, directory) =
+        (read_source_directories(&cluster, [0, 1]), create_directory());
+    let config = source_directories.create_cluster(directory.path(), &create_locations(3)).unwrap();
     let paths = [0, 1].map(|index| config.replicas[index].data_directory.clone());
     flip_bit(&paths[0].join(CHUNK_FILE_NAME), 40);
     let identity = read_log(&paths[1]).unwrap().get_identity().unwrap().clone();
@@ -335,7 +344,12 @@ async fn restored_log_does_not_continue_the_initial_checkpoint_of_an_empty_direc
     let disk = Arc::new(FileDisk::open(&paths[1]).unwrap());
     drop(Storage::open(disk, &identity, &Default::default()).unwrap());
 
-    let survivors = Survivors::read_directories(&config, &paths).unwrap();
-    assert_eq!(survivors.get_selected().1.op, OpNumber(0));
-    assert!(survivors.get_survivors().iter().all(|survivor| !survivor.is_complete));
+    let source_directories = Survivors::read_directories(&config, &paths).unwrap();
+    assert_eq!(source_directories.get_selected().1.op, OpNumber(0));
+    assert!(
+        source_directories
+            .get_survivors()
+            .iter()
+            .all(|source_directory| !source_directory.is_complete)
+    );
 }

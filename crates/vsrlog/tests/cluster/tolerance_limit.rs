@@ -32,8 +32,9 @@ fn create_with_stored_tolerance(voter_count: u8, tolerance: u8) -> TestCluster<R
 
 async fn wait_for_tolerance(cluster: &TestCluster<RequestCounter>, expected: u8) {
     wait_until(&format!("every running replica has the tolerance {expected}"), || {
-        let mut memberships = cluster.iter_replicas().map(|(_, it)| it.get_status().membership);
-        memberships.all(|it| it.find_rollback_tolerance() == Some(expected))
+        let mut memberships =
+            cluster.iter_replicas().map(|(_, replica)| replica.get_status().membership);
+        memberships.all(|membership| membership.find_rollback_tolerance() == Some(expected))
     })
     .await;
 }

@@ -302,8 +302,10 @@ async fn added_reply_field_causes_no_lasting_divergence() {
     wait_until("all replicas have one checkpoint and report no divergence", || {
         let expected = cluster.get_replica(ReplicaId(0)).get_status().checkpoint;
         let mut statuses = cluster.iter_replicas().map(|(_, replica)| replica.get_status());
-        statuses.all(|it| {
-            it.checkpoint == expected && it.divergence.is_none() && it.wait_reason.is_none()
+        statuses.all(|status| {
+            status.checkpoint == expected
+                && status.divergence.is_none()
+                && status.wait_reason.is_none()
         })
     })
     .await;

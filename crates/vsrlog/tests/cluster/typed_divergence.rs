@@ -77,7 +77,7 @@ async fn assert_calls_refused(cluster: &Cluster, ids: &[u8]) {
             cluster.get_replica(id).get_status().wait_reason == Some(WaitReason::Diverged)
         })
         .await;
-        assert_eq!(client.read_from(id, &()).await.ok().map(|it| it.value), None);
+        assert_eq!(client.read_from(id, &()).await.ok().map(|reply| reply.value), None);
     }
     let error = client.submit(&10).await.unwrap_err().to_string();
     assert!(error.contains("keep-state"), "{error}");
@@ -147,6 +147,8 @@ async fn equal_states_with_different_encodings_answer_reads() {
         submit_and_take_checkpoint(&cluster, 100).await;
         wait_for_distinct_checkpoints(&cluster).await;
         assert_totals(&cluster, &[0, 1, 2], expected).await;
-        assert!(cluster.iter_replicas().all(|(_, it)| it.get_status().divergence.is_none()));
+        assert!(
+            cluster.iter_replicas().all(|(_, replica)| replica.get_status().divergence.is_none())
+        );
     }
 }

@@ -84,8 +84,10 @@ async fn each_watch_gets_its_events_once_and_in_order_across_failovers() {
     }
     for (prefix, task) in prefixes.into_iter().zip(tasks) {
         let mut expected =
-            Vec::from_iter(expected.iter().filter(|it| it.1.starts_with(prefix)).cloned());
-        expected.truncate(expected.iter().position(|it| it.1 == format!("{prefix}.")).unwrap() + 1);
+            Vec::from_iter(expected.iter().filter(|(_, text)| text.starts_with(prefix)).cloned());
+        expected.truncate(
+            expected.iter().position(|(_, text)| *text == format!("{prefix}.")).unwrap() + 1,
+        );
         assert_eq!(timeout(TIMEOUT, task).await.unwrap().unwrap(), expected, "prefix {prefix:?}");
     }
 }

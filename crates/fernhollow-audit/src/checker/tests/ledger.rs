@@ -68,7 +68,7 @@ fn id_below_the_window_gets_its_first_answer_unless_it_is_new() {
     for transfer in transfers {
         assert_eq!(execute_request(&mut ledger, &[transfer]), [Ok]);
     }
-    assert_eq!(ledger.find_decision(transfers[0].id).map(|it| it.result), Some(Ok));
+    assert_eq!(ledger.find_decision(transfers[0].id).map(|decision| decision.result), Some(Ok));
     assert_eq!(ledger.get_summary().remembered_id_count, 2);
     let old = transfers[0];
     let retries = [old, Transfer { code: 1, ..old }, Transfer { id: old.id + 1, ..old }];

@@ -42,9 +42,9 @@ impl Payments {
             .books
             .holds
             .values()
-            .map(|it| it.transfer)
-            .filter(|it| it.amount > 0)
-            .min_by_key(|it| it.id)
+            .map(|hold| hold.transfer)
+            .filter(|transfer| transfer.amount > 0)
+            .min_by_key(|transfer| transfer.id)
             .unwrap();
         let void = Transfer {
             id: hold.id ^ 1,
@@ -125,7 +125,7 @@ fn success_in_place_of_each_refusal_is_rejected() {
             panic!("{refusal} is not among {:?}", HashSet::<_>::from_iter(&payments.results))
         });
         assert_eq!(
-            payments.list_violated_checks(|it| it.results[index] = Ok),
+            payments.list_violated_checks(|payments| payments.results[index] = Ok),
             [Check::WriteResults]
         );
     }
@@ -138,8 +138,9 @@ fn post_that_is_refused_before_the_deadline_is_rejected() {
     let index = (0..)
         .find(|&index| transfers[index].pending_id != 0 && payments.results[index] == Ok)
         .unwrap();
-    let violated_checks = payments.list_violated_checks(|it| {
-        (it.results[index], it.refused_release_ids) = (PendingNotOpen, vec![transfers[index].id]);
+    let violated_checks = payments.list_violated_checks(|payments| {
+        (payments.results[index], payments.refused_release_ids) =
+            (PendingNotOpen, vec![transfers[index].id]);
     });
     assert_eq!(violated_checks, [Check::WriteResults]);
 }
@@ -148,13 +149,19 @@ fn post_that_is_refused_before_the_deadline_is_rejected() {
 fn early_repeated_wrong_or_missing_expiry_is_rejected() {
     let payments = Payments::new();
     let changes: [fn(&mut Payments); 4] = [
-        |it| it.expiries[0].timestamp_ns -= 1,
-        |it| it.expiries.push(it.expiries[0]),
-        |it| it.expiries[0].amounts.released += 1,
-        |it| it.expiries[0].transfer.credit_account_id = it.expiries[0].transfer.debit_account_id,
+        |payments| payments.expiries[0].timestamp_ns -= 1,
+        |payments| payments.expiries.push(payments.expiries[0]),
+        |payments| payments.expiries[0].amounts.released += 1,
+        |payments| {
+            payments.expiries[0].transfer.credit_account_id =
+                payments.expiries[0].transfer.debit_account_id
+        },
     ];
     for change in changes {
         assert!(payments.list_violated_checks(change).contains(&Check::Expiry));
     }
-    assert_eq!(payments.list_violated_checks(|it| it.expiries.clear()), [Check::ReadValues]);
+    assert_eq!(
+        payments.list_violated_checks(|payments| payments.expiries.clear()),
+        [Check::ReadValues]
+    );
 }

@@ -25,7 +25,7 @@ pub(crate) struct Arguments {
     /// Write the report to this file as JSON.
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
-    /// Draw the timeline with its faults, or for --sweep latency against throughput, as SVG.
+    /// Plot the timeline with its faults, or for --sweep latency against throughput, as SVG.
     #[arg(long, value_name = "FILE")]
     svg: Option<PathBuf>,
     /// Run once at each of these transfers/s, until a run fails. Implies --answers-only.

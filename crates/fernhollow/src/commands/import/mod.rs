@@ -189,7 +189,7 @@ fn read_transfers(arguments: &TransferArguments) -> anyhow::Result<Vec<Line<Tran
         let parse_amount = |text: &str| {
             u64::try_from(arguments.notation.parse_amount(text)?)
                 .ok()
-                .filter(|&it| it > 0)
+                .filter(|&amount| amount > 0)
                 .context("expected an amount above zero")
         };
         let (reference, unique_reference) = (

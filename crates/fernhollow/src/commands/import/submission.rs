@@ -97,7 +97,7 @@ async fn begin_attempt(client: &LedgerClient, marker_id: u128) -> anyhow::Result
         Account { id: marker_id, ledger: MARKER_LEDGER, user_data: time_ms, ..Account::default() };
     let result = client.create_accounts(&[marker]).await?.results[0];
     let stored = client.lookup_accounts(&[marker_id]).await?.results[0]
-        .filter(|it| it.account.ledger == MARKER_LEDGER);
+        .filter(|state| state.account.ledger == MARKER_LEDGER);
     let stored = stored
         .with_context(|| format!("cannot create the account that marks the import: {result}"))?;
     Ok((stored.account.user_data, result == AccountResult::Ok))
@@ -157,7 +157,7 @@ async fn remove_later_successes(
         let mut remaining_lines = Vec::new();
         let handle_state = |line: &Line<Transfer>, state: TransferState| match state
             .to_exported()
-            .filter(|it| it.result == Some(TransferResult::Ok))
+            .filter(|transfer| transfer.result == Some(TransferResult::Ok))
         {
             Some(first) if first.transfer == assign_id(line.0, marker.id, marker.user_data) => {
                 outcome.existing_count += 1

@@ -29,7 +29,7 @@ impl Row<'_> {
         let index = self.indexes.iter().find(|(name, _)| *name == column[0]);
         let text = index.and_then(|&(_, index)| self.record.get(index)).unwrap_or("");
         // Banks write a formula to keep a long number as text.
-        let text = text.strip_prefix("=\"").and_then(|it| it.strip_suffix('"')).unwrap_or(text);
+        let text = text.strip_prefix("=\"").and_then(|text| text.strip_suffix('"')).unwrap_or(text);
         (!text.is_empty())
             .then(|| parse(text).with_context(|| format!("invalid {} {text:?}", column[0])))
             .transpose()
@@ -62,7 +62,9 @@ fn create_reader(text: &str, delimiter: u8) -> csv::Reader<&[u8]> {
 fn has_unclosed_quote(record_text: &str, delimiter: u8) -> bool {
     let mut unquoted_parts = record_text.split('"').step_by(2).skip(1);
     let is_field_end = |part: &str| {
-        part.bytes().find(|&it| it != b' ').is_none_or(|it| [delimiter, b'\r', b'\n'].contains(&it))
+        part.bytes()
+            .find(|&byte| byte != b' ')
+            .is_none_or(|byte| [delimiter, b'\r', b'\n'].contains(&byte))
     };
     record_text.trim_end().contains(['\r', '\n'])
         && (record_text.matches('"').count() % 2 == 1 || !unquoted_parts.all(is_field_end))
@@ -120,7 +122,7 @@ pub(super) fn read_rows<T>(
     let mut first_row = None;
     while reader.read_record(&mut record)? {
         // The reader's own line is that of the empty lines before a record.
-        let start = record.position().map_or(0, |it| it.byte() as usize);
+        let start = record.position().map_or(0, |position| position.byte() as usize);
         let start = text.len() - text[start..].trim_start_matches(['\r', '\n']).len();
         let passed = &text[std::mem::replace(&mut counted_offset, start)..start];
         line += passed.matches('\n').count().max(passed.matches('\r').count()) as u64;

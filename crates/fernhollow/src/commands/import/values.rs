@@ -37,15 +37,17 @@ fn is_digits(text: &str) -> bool {
 
 /// Returns the digits of a whole number that may be in groups of three, or of two before the last one.
 fn join_groups(text: &str) -> Option<String> {
-    let separator =
-        text.chars().find(|it| ".,' \u{a0}\u{202f}\u{2019}".contains(*it)).unwrap_or(',');
+    let separator = text
+        .chars()
+        .find(|character| ".,' \u{a0}\u{202f}\u{2019}".contains(*character))
+        .unwrap_or(',');
     let groups = Vec::from_iter(text.split(separator));
     let is_valid = match &groups[..] {
         [first, middle @ .., last] => {
             first.len() <= 3
                 && !first.starts_with('0')
                 && last.len() == 3
-                && middle.iter().all(|it| [2, 3].contains(&it.len()))
+                && middle.iter().all(|group| [2, 3].contains(&group.len()))
         }
         _ => true,
     };
@@ -65,8 +67,9 @@ impl Notation {
                 join_groups(if whole.is_empty() && !number.is_empty() { "0" } else { whole })?;
             is_digits(fraction).then(|| (whole, fraction.trim_end_matches('0')))
         };
-        let marks =
-            ['.', ','].into_iter().filter(|&mark| self.decimal_mark.is_none_or(|it| it == mark));
+        let marks = ['.', ',']
+            .into_iter()
+            .filter(|&mark| self.decimal_mark.is_none_or(|character| character == mark));
         let mut readings = Vec::from_iter(marks.filter_map(read_with_mark));
         readings.dedup();
         let (whole, fraction) = match &readings[..] {
@@ -93,7 +96,7 @@ impl Notation {
     pub(super) fn parse_date(self, text: &str) -> anyhow::Result<u32> {
         let (date, time) = text.split_once([' ', 'T']).unwrap_or((text, ""));
         ensure!(
-            time.trim_end_matches('Z').chars().all(|it| "0:.".contains(it)),
+            time.trim_end_matches('Z').chars().all(|character| "0:.".contains(character)),
             "expected a date without a time of day, such as 2027-01-31"
         );
         let compose_date = |year: &str, month: &str, day: &str| {
@@ -111,8 +114,8 @@ impl Notation {
                 ];
                 readings
                     .into_iter()
-                    .filter(|(order, _)| self.date_order.is_none_or(|it| it == *order))
-                    .map(|it| it.1)
+                    .filter(|(order, _)| self.date_order.is_none_or(|other| other == *order))
+                    .map(|(_, date)| date)
                     .collect()
             }
             _ => Vec::new(),

@@ -183,7 +183,7 @@ impl LedgerSnapshot {
             self.write_totals(
                 writer,
                 &copied_groups,
-                last_record.map_or(changes.write_op, |it| it.op),
+                last_record.map_or(changes.write_op, |record| record.op),
             )?;
         } else {
             self.write_totals(writer, &copied_groups, changes.write_op)?;

@@ -265,7 +265,7 @@ mod tests {
             rows in vec((any::<[u64; 2]>(), 0..64_u32), 1..200),
             capacity in 16..1_000_usize,
         ) {
-            let rows: Vec<_> = rows.iter().map(|(row, shift)| row.map(|it| it >> shift)).collect();
+            let rows: Vec<_> = rows.iter().map(|(row, shift)| row.map(|value| value >> shift)).collect();
             let layout = Layout::fit_page(rows.len(), capacity, |index| (rows[index], 1));
             let count = layout.count_rows();
             let get_size = |count: usize| {

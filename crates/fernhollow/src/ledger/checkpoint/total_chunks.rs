@@ -178,7 +178,9 @@ fn visit_postings(records: &[RecordRange], mut visit: impl FnMut(usize, Posting)
                 for (side, row) in (0..2).zip(record.rows) {
                     let number = row % GROUP_ACCOUNTS as u32 * 2 + side;
                     let group_index = row as usize / GROUP_ACCOUNTS;
-                    Posting::split_amount(number, record.amount, |it| visit(group_index, it));
+                    Posting::split_amount(number, record.amount, |posting| {
+                        visit(group_index, posting)
+                    });
                 }
             }
         }

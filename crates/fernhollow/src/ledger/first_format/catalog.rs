@@ -97,7 +97,7 @@ impl Catalog {
             if must_count {
                 decode_chunk(key, &bytes, &mut records)?;
                 let ok_records =
-                    records.drain(..).filter(|it| it.result == TransferResult::Ok as u8);
+                    records.drain(..).filter(|record| record.result == TransferResult::Ok as u8);
                 self.ok_record_count += ok_records.count() as u64;
             }
             self.chunks.push((chunk, layout.get_bounds(OP_COLUMN)));

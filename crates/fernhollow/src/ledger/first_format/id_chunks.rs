@@ -150,7 +150,8 @@ pub(in crate::ledger) fn decode_ids(
 ) -> Result<impl Iterator<Item = u128>, CheckpointError> {
     let Directory { layout, size, .. } = Directory::decode_prefix(key, bytes.len(), bytes)?;
     let rows = &bytes[size..];
-    Ok((0..layout.count_rows()).map(move |it| convert_to_id(layout.decode_first_columns(rows, it))))
+    Ok((0..layout.count_rows())
+        .map(move |index| convert_to_id(layout.decode_first_columns(rows, index))))
 }
 
 /// Returns the chunks of `source` in the groups of `times_ms`, each with the time of its last id. That

@@ -30,15 +30,16 @@ fn collect_id_slices(ids: impl Iterator<Item = u128>) -> HashSet<u64> {
 /// Gives each of `transfers` its lost fields from `imported`, which is in order. An import never
 /// replaces a stored field.
 fn complete_transfers(transfers: &mut [ExportedTransfer], imported: &[ExportedTransfer]) {
-    for stored in transfers.iter_mut().filter(|it| it.lost_fields.timestamp) {
-        if let Some(first) = imported.get(imported.partition_point(|it| it.op < stored.op))
+    for stored in transfers.iter_mut().filter(|transfer| transfer.lost_fields.timestamp) {
+        if let Some(first) =
+            imported.get(imported.partition_point(|transfer| transfer.op < stored.op))
             && first.op == stored.op
         {
             (stored.timestamp_ns, stored.lost_fields.timestamp) = (first.timestamp_ns, false);
         }
         if stored.lost_fields.accounts
-            && let Ok(index) =
-                imported.binary_search_by_key(&stored.get_position(), |it| it.get_position())
+            && let Ok(index) = imported
+                .binary_search_by_key(&stored.get_position(), |transfer| transfer.get_position())
         {
             let Transfer { id, amount, code, .. } = stored.transfer;
             stored.transfer = Transfer { id, amount, code, ..imported[index].transfer };
@@ -70,7 +71,11 @@ impl JournalView {
         op: u64,
     ) -> Result<Option<u64>, CheckpointError> {
         let Some(key) = self.iter_import_keys(op).next() else { return Ok(None) };
-        Ok(self.read_import(key)?.iter().find(|it| it.op.0 == op).map(|it| it.timestamp_ns))
+        Ok(self
+            .read_import(key)?
+            .iter()
+            .find(|transfer| transfer.op.0 == op)
+            .map(|transfer| transfer.timestamp_ns))
     }
 
     /// Adds the imported fields to `transfers`, and reorders them.
@@ -104,15 +109,20 @@ impl JournalView {
             self.iter_import_keys(0).filter(|&key| split_op_key(key).1 / 1_000_000 >= start_ms)
         {
             let cached = self.catalog.find_id_slices(key);
-            if cached.as_ref().is_some_and(|it| !it.iter().any(|slice| slices.contains(slice))) {
+            if cached.as_ref().is_some_and(|cached_slices| {
+                !cached_slices.iter().any(|slice| slices.contains(slice))
+            }) {
                 continue;
             }
             let imported = self.read_import(key)?;
             if cached.is_none() {
-                let slices = collect_id_slices(imported.iter().map(|it| it.transfer.id));
+                let slices =
+                    collect_id_slices(imported.iter().map(|transfer| transfer.transfer.id));
                 self.catalog.insert_id_slices(key, slices.into_iter().collect());
             }
-            transfers.extend(imported.into_iter().filter(|it| missing_ids.remove(&it.transfer.id)));
+            transfers.extend(
+                imported.into_iter().filter(|transfer| missing_ids.remove(&transfer.transfer.id)),
+            );
             if missing_ids.is_empty() {
                 break;
             }
@@ -133,8 +143,9 @@ impl JournalView {
             let (last_op, last_timestamp_ns) = split_op_key(key);
             if last_timestamp_ns >= timestamp_ns {
                 let imported = self.read_import(key)?;
-                let earlier = imported.iter().rfind(|it| it.timestamp_ns < timestamp_ns);
-                return Ok(Some(earlier.map_or(first_op, |it| it.op.0 + 1)));
+                let earlier =
+                    imported.iter().rfind(|transfer| transfer.timestamp_ns < timestamp_ns);
+                return Ok(Some(earlier.map_or(first_op, |transfer| transfer.op.0 + 1)));
             }
             first_op = last_op + 1;
         }
@@ -149,10 +160,15 @@ impl JournalView {
         let Some(ids) = self.get_first_format_ids() else { return Ok(0) };
         let key = self.iter_import_keys(ops.end).next();
         let imported = key.map(|key| self.read_import(key)).transpose()?.unwrap_or_default();
-        let (earlier, later) = imported.split_at(imported.partition_point(|it| it.op.0 < ops.end));
-        let last = earlier.last().map(|it| (it.op.0, it.timestamp_ns)).or_else(|| {
-            self.iter_import_keys(0).map(split_op_key).take_while(|it| it.0 < ops.end).last()
-        });
+        let (earlier, later) =
+            imported.split_at(imported.partition_point(|transfer| transfer.op.0 < ops.end));
+        let last =
+            earlier.last().map(|transfer| (transfer.op.0, transfer.timestamp_ns)).or_else(|| {
+                self.iter_import_keys(0)
+                    .map(split_op_key)
+                    .take_while(|(first_op, _)| *first_op < ops.end)
+                    .last()
+            });
         // No op from this one on has a transfer, if the imports cover those ops.
         let first_empty_op = last.map_or(1, |(op, _)| op + 1).max(ops.start);
         let imported_ops = &self.edits.imported_ops;
@@ -161,7 +177,7 @@ impl JournalView {
         {
             last.filter(|(op, _)| ops.contains(op)).map(|(_, timestamp_ns)| timestamp_ns)
         } else {
-            Some(later.first().map_or(ids.timestamp_ns, |it| it.timestamp_ns))
+            Some(later.first().map_or(ids.timestamp_ns, |transfer| transfer.timestamp_ns))
         };
         Ok(last_timestamp_ns.map_or(0, |timestamp_ns| timestamp_ns.saturating_add(1)))
     }
@@ -182,8 +198,8 @@ impl JournalView {
         let last_imported_op = import_key.map_or(u64::MAX, |key| split_op_key(key).0);
         ops.last_op = ops.last_op.min(ids.last_op).min(last_imported_op);
         let earlier_ops =
-            self.edits.earlier_imported_ops.iter().find(|it| it.contains(&ops.first_op));
-        ops.last_op = ops.last_op.min(earlier_ops.map_or(u64::MAX, |it| it.end - 1));
+            self.edits.earlier_imported_ops.iter().find(|range| range.contains(&ops.first_op));
+        ops.last_op = ops.last_op.min(earlier_ops.map_or(u64::MAX, |range| range.end - 1));
         let records = self.read_records(&catalog, &mut ops)?;
         let mut transfers = resolve_records(&records, &self.fields, &self.journal);
         if let Some(key) = import_key {
@@ -191,7 +207,10 @@ impl JournalView {
             imported.retain(|transfer| (ops.first_op..=ops.last_op).contains(&transfer.op.0));
             complete_transfers(&mut transfers, &imported);
             // Of two transfers with one position, the map keeps the later, which has the stored result.
-            let all = imported.into_iter().chain(transfers).map(|it| (it.get_position(), it));
+            let all = imported
+                .into_iter()
+                .chain(transfers)
+                .map(|transfer| (transfer.get_position(), transfer));
             transfers = all.collect::<BTreeMap<_, _>>().into_values().collect();
         }
         let imported_ops = &self.edits.imported_ops;
@@ -213,7 +232,8 @@ impl JournalView {
         catalog: &Catalog,
         ops: &mut ExportRange,
     ) -> Result<Vec<FullRecord>, CheckpointError> {
-        let begun_count = catalog.chunks.partition_point(|(_, it)| *it.start() <= ops.first_op);
+        let begun_count =
+            catalog.chunks.partition_point(|(_, range)| *range.start() <= ops.first_op);
         if let Some((_, later_ops)) = catalog.chunks.get(begun_count + PAGE_CHUNK_COUNT) {
             ops.last_op = ops.last_op.min(later_ops.start() - 1);
         }
@@ -232,8 +252,9 @@ impl JournalView {
             if *chunk_ops.end() >= ops.first_op {
                 let key = chunk.get_key();
                 decode_chunk(key, &self.source.checkpoint.read_chunk(key)?, &mut decoded)?;
-                let selected =
-                    decoded.drain(..).filter(|it| (ops.first_op..=ops.last_op).contains(&it.op));
+                let selected = decoded
+                    .drain(..)
+                    .filter(|record| (ops.first_op..=ops.last_op).contains(&record.op));
                 records.extend(selected.map(|record| (record, Default::default())));
                 if records.len() > 4 * PAGE_RECORD_COUNT {
                     shorten_page(&mut records, ops);

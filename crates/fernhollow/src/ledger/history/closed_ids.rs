@@ -20,17 +20,23 @@ struct TimeRanges(Vec<Range<u64>>);
 
 impl TimeRanges {
     fn iter_ranges_before(&self, end_ms: u64) -> impl Iterator<Item = Range<u64>> {
-        self.0.iter().map(move |it| it.start..it.end.min(end_ms)).filter(|it| !it.is_empty())
+        self.0
+            .iter()
+            .map(move |range| range.start..range.end.min(end_ms))
+            .filter(|range| !range.is_empty())
     }
 
     #[inline]
     fn insert_range(&mut self, mut range: Range<u64>) {
         let ranges = &mut self.0;
-        let first = ranges.partition_point(|it| it.end < range.start);
-        if ranges.get(first).is_some_and(|it| it.start <= range.start && range.end <= it.end) {
+        let first = ranges.partition_point(|stored| stored.end < range.start);
+        if ranges
+            .get(first)
+            .is_some_and(|stored| stored.start <= range.start && range.end <= stored.end)
+        {
             return;
         }
-        let end = ranges.partition_point(|it| it.start <= range.end);
+        let end = ranges.partition_point(|stored| stored.start <= range.end);
         for touched in ranges.drain(first..end) {
             range = range.start.min(touched.start)..range.end.max(touched.end);
         }
@@ -86,14 +92,17 @@ impl ClosedIds {
     }
 
     pub(super) fn has_open_times(&self, times_ms: &RangeInclusive<u64>) -> bool {
-        self.open.0.iter().any(|it| it.start <= *times_ms.end() && *times_ms.start() < it.end)
+        self.open
+            .0
+            .iter()
+            .any(|range| range.start <= *times_ms.end() && *times_ms.start() < range.end)
     }
 
     /// Closes the times of the decided ids that are not within `resident_ms`.
     pub(super) fn close_times_outside(&mut self, resident_ms: Range<u64>) {
         let Self { open: TimeRanges(open), closed, .. } = self;
-        if open.first().is_some_and(|it| it.start < resident_ms.start)
-            || open.last().is_some_and(|it| it.end > resident_ms.end)
+        if open.first().is_some_and(|range| range.start < resident_ms.start)
+            || open.last().is_some_and(|range| range.end > resident_ms.end)
         {
             open.retain_mut(|range| {
                 let below = range.start..range.end.min(resident_ms.start);
@@ -110,8 +119,9 @@ impl ClosedIds {
     /// Returns the gap between closed times that contains `time_ms`, or else the next one.
     pub(super) fn find_gap(&self, time_ms: u64) -> Range<u64> {
         let (earlier, later) =
-            self.closed.0.split_at(self.closed.0.partition_point(|it| it.start <= time_ms));
-        earlier.last().map_or(0, |it| it.end)..later.first().map_or(u64::MAX, |it| it.start)
+            self.closed.0.split_at(self.closed.0.partition_point(|range| range.start <= time_ms));
+        earlier.last().map_or(0, |range| range.end)
+            ..later.first().map_or(u64::MAX, |range| range.start)
     }
 }
 

@@ -151,7 +151,9 @@ impl Generation {
                 let run_hashes = hashes.split_off(..run.id_count).expect("each id has a hash");
                 for burst in run_hashes.chunks(BURST_SIZE) {
                     if index.count_entries() > MAX_CACHED_ENTRIES {
-                        burst.iter().for_each(|&it| prefetch(index.locate_bucket(&pool.pages, it)));
+                        burst
+                            .iter()
+                            .for_each(|&hash| prefetch(index.locate_bucket(&pool.pages, hash)));
                     }
                     for (number, &hash) in (self.numbers.end..).zip(burst) {
                         index.insert_row(&mut pool.pages, hash, number as u32);

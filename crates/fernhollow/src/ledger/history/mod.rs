@@ -172,7 +172,10 @@ impl IdHistory {
     /// Yields the generations with records from `first_number` on, the latest first.
     #[inline(always)]
     fn iter_generations(&self, first_number: u64) -> impl Iterator<Item = &Generation> {
-        self.generations.iter().rev().take_while(move |it| it.get_numbers().end > first_number)
+        self.generations
+            .iter()
+            .rev()
+            .take_while(move |generation| generation.get_numbers().end > first_number)
     }
 
     #[inline(always)]
@@ -189,8 +192,10 @@ impl IdHistory {
     /// Returns the number of the record of `id`, if that is in memory.
     pub(super) fn find_record_number(&self, id: u128, hash: IdHash) -> Option<u64> {
         let time_ms = get_id_time_ms(id);
-        (self.iter_generations(0).filter(|it| it.overlaps_times(&(time_ms..=time_ms))))
-            .find_map(|generation| self.search_index(generation.find_index(time_ms), id, hash))
+        (self
+            .iter_generations(0)
+            .filter(|generation| generation.overlaps_times(&(time_ms..=time_ms))))
+        .find_map(|generation| self.search_index(generation.find_index(time_ms), id, hash))
     }
 
     /// Starts loading the buckets that a new `id` needs.
@@ -324,8 +329,9 @@ impl IdHistory {
     fn evict_records(&mut self, cache_size: usize) {
         self.records.evict_records(cache_size);
         while self.generations.len() > 1
-            && let Some(generation) = (self.generations)
-                .pop_front_if(|it| it.get_numbers().end <= self.records.get_numbers().start)
+            && let Some(generation) = (self.generations).pop_front_if(|generation| {
+                generation.get_numbers().end <= self.records.get_numbers().start
+            })
         {
             generation.release_pages(&mut self.pool);
         }

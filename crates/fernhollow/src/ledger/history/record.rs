@@ -193,7 +193,7 @@ impl RecordPage {
             let mut filter = vec![0_u64; FILTER_WORDS];
             self.records
                 .iter()
-                .flat_map(|it| it.rows)
+                .flat_map(|record| record.rows)
                 .map(locate_bits)
                 .for_each(|(index, bits)| filter[index] |= bits);
             filter.into()

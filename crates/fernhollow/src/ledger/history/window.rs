@@ -153,7 +153,7 @@ impl IdWindow {
     #[inline]
     pub(in crate::ledger) fn get_accepted_end_ms(&self) -> u64 {
         let ids = self.closed_ids.iter().chain(&self.deleted_ids);
-        ids.filter_map(|it| it.max_time_ms).fold(self.end_ms, u64::min)
+        ids.filter_map(|ids| ids.max_time_ms).fold(self.end_ms, u64::min)
     }
 
     /// Returns the ids whose closed times `window_move` excludes.

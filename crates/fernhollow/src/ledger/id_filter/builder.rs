@@ -224,7 +224,9 @@ impl<R: FilterRun> PartBuilder<R> {
             _ => 0,
         };
         let (start, runs) = load_runs(checkpoint, journal, periods, get_max_count)?;
-        self.filter.periods.extend(runs.into_iter().map(|(it, run)| (it, vec![Arc::new(run)])));
+        self.filter
+            .periods
+            .extend(runs.into_iter().map(|(period, run)| (period, vec![Arc::new(run)])));
         Ok(start)
     }
 
@@ -266,7 +268,10 @@ impl<R: FilterRun> PartBuilder<R> {
 /// period's turn also with the large one.
 fn add_run<R: FilterRun>(runs: &mut Vec<Arc<R>>, mut run: R, is_turn: bool) {
     while runs.iter().filter(|other| other.can_merge_run(&run)).count() > usize::from(!is_turn) {
-        let index = runs.iter().rposition(|it| it.can_merge_run(&run)).expect("it was counted");
+        let index = runs
+            .iter()
+            .rposition(|stored_run| stored_run.can_merge_run(&run))
+            .expect("it was counted");
         run = runs.remove(index).merge_run(&run);
     }
     runs.push(Arc::new(run));

@@ -130,7 +130,9 @@ impl FilterRun for Run {
     const WIDTH: HashWidth = HashWidth::Narrow;
 
     fn from_fingerprints(fingerprints: &[Fingerprint]) -> Self {
-        let keys = fingerprints.iter().map(|it| compose_key(it.id_time_ms, it.hash as u32));
+        let keys = fingerprints
+            .iter()
+            .map(|fingerprint| compose_key(fingerprint.id_time_ms, fingerprint.hash as u32));
         Self::from_keys(Precision::Coarse, fingerprints.len(), keys)
     }
 
@@ -195,7 +197,9 @@ impl FilterRun for Run {
                 .extend(searches.filter_map(|((id, run), &key)| Some((id, run.begin_probe(key)?))));
             probes.iter().for_each(|(_, probe)| probe.prefetch_prediction());
             probes.iter_mut().for_each(|(_, probe)| probe.refine_prediction());
-            matches.extend(probes.iter().filter(|(_, it)| it.finish_search()).map(|it| *it.0));
+            matches.extend(
+                probes.iter().filter(|(_, probe)| probe.finish_search()).map(|(id, _)| **id),
+            );
         }
     }
 }

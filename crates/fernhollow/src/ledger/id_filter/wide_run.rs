@@ -154,15 +154,20 @@ impl WideRun {
     }
 
     fn compute_union(runs: &[&Self]) -> Self {
-        let mut sections: Vec<_> =
-            runs.iter().flat_map(|&run| run.sections.iter().map(move |&it| (run, it))).collect();
+        let mut sections: Vec<_> = runs
+            .iter()
+            .flat_map(|&run| run.sections.iter().map(move |&section| (run, section)))
+            .collect();
         sections.sort_by_key(|(_, section)| section.time_ms);
         let mut union = Self::default();
         union.values.reserve_exact(runs.iter().map(|run| run.values.len()).sum());
         for parts in sections.chunk_by(|first, second| first.1.time_ms == second.1.time_ms) {
             union.append_section(
                 parts[0].1.time_ms.into(),
-                parts.iter().map(|(run, it)| run.locate_values(it.get_buckets()).len()).sum(),
+                parts
+                    .iter()
+                    .map(|(run, section)| run.locate_values(section.get_buckets()).len())
+                    .sum(),
                 parts.iter().flat_map(|&(run, section)| run.iter_hashes(section)),
             );
         }
@@ -174,9 +179,9 @@ impl WideRun {
     #[inline(always)]
     fn contains_value(&self, indexes: Range<usize>, value: u32) -> bool {
         let window = self.values[indexes.start..].first_chunk::<WINDOW_SIZE>();
-        (window.filter(|_| indexes.len() <= WINDOW_SIZE))
-            .is_none_or(|it| it.iter().fold(false, |is_found, &other| is_found | (other == value)))
-            && self.values[indexes].contains(&value)
+        (window.filter(|_| indexes.len() <= WINDOW_SIZE)).is_none_or(|window| {
+            window.iter().fold(false, |is_found, &other| is_found | (other == value))
+        }) && self.values[indexes].contains(&value)
     }
 
     #[inline(always)]
@@ -194,7 +199,11 @@ impl FilterRun for WideRun {
     fn from_fingerprints(fingerprints: &[Fingerprint]) -> Self {
         let mut run = Self::default();
         for part in fingerprints.chunk_by(|first, second| first.id_time_ms == second.id_time_ms) {
-            run.append_section(part[0].id_time_ms, part.len(), part.iter().map(|it| it.hash));
+            run.append_section(
+                part[0].id_time_ms,
+                part.len(),
+                part.iter().map(|fingerprint| fingerprint.hash),
+            );
         }
         run.free_spare_capacity();
         run
@@ -223,7 +232,8 @@ impl FilterRun for WideRun {
         for searches in searches.chunks(BURST_SIZE) {
             let mut sections = [None; BURST_SIZE];
             for (section, &(id, run)) in sections.iter_mut().zip(searches) {
-                *section = run.find_section(get_id_time_ms(id)).inspect(|&it| prefetch(it));
+                *section =
+                    run.find_section(get_id_time_ms(id)).inspect(|&section| prefetch(section));
             }
             let (mut values, mut offsets) = ([0; BURST_SIZE], [&[0; 2]; BURST_SIZE]);
             for (index, &(id, run)) in searches.iter().enumerate() {

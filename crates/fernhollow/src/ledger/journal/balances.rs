@@ -122,14 +122,18 @@ impl JournalView {
             }
             let Some((_, chunks)) = copy.filter(|_| !is_pending) else { continue };
             items.sort_by_key(|(index, _)| *index);
-            for (kind, chunks) in
-                split_copy(chunks).into_iter().enumerate().filter(|it| !it.1.is_empty())
+            for (kind, chunks) in split_copy(chunks)
+                .into_iter()
+                .enumerate()
+                .filter(|(_, copy_chunks)| !copy_chunks.is_empty())
             {
                 let mut start = 0;
                 let mut set_total = |number: usize, total| {
                     start +=
                         items[start..].iter().take_while(|(index, _)| *index < number / 2).count();
-                    for (_, totals) in items[start..].iter_mut().take_while(|it| it.0 == number / 2)
+                    for (_, totals) in items[start..]
+                        .iter_mut()
+                        .take_while(|(item_number, _)| *item_number == number / 2)
                     {
                         let AccountState {
                             debits, credits, debits_pending, credits_pending, ..

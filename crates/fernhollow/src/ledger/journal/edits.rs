@@ -23,7 +23,7 @@ pub(in crate::ledger) struct TimeReset {
 }
 
 /// Consecutive ops within which log time does not go back.
-pub(super) struct TimeStretch {
+pub(super) struct MonotonicRun {
     pub(super) ops: Range<u64>,
     /// Contains the timestamp of each of their writes.
     pub(super) timestamps_ns: Range<u64>,
@@ -121,20 +121,16 @@ impl PartialEq for HistoryEdits {
 
 impl HistoryEdits {
     /// Returns the parts of `ops` between resets of log time. The latest write has `last_timestamp_ns`.
-    pub(super) fn list_stretches(
-        &self,
-        ops: Range<u64>,
-        last_timestamp_ns: u64,
-    ) -> Vec<TimeStretch> {
+    pub(super) fn list_runs(&self, ops: Range<u64>, last_timestamp_ns: u64) -> Vec<MonotonicRun> {
         let end =
             TimeReset { op: u64::MAX, timestamp_ns: 0, previous_timestamp_ns: last_timestamp_ns };
         let resets = self.time_resets.iter().copied();
         (std::iter::once(TimeReset::default()).chain(resets.clone()).zip(resets.chain([end])))
-            .map(|(start, end)| TimeStretch {
+            .map(|(start, end)| MonotonicRun {
                 ops: start.op.max(ops.start)..end.op.min(ops.end),
                 timestamps_ns: start.timestamp_ns..end.previous_timestamp_ns.saturating_add(1),
             })
-            .filter(|stretch| !stretch.ops.is_empty())
+            .filter(|run| !run.ops.is_empty())
             .collect()
     }
 
@@ -173,7 +169,7 @@ impl HistoryEdits {
 
     /// Returns a time above each id that left the window while the log had the first format.
     pub(in crate::ledger) fn get_forgotten_end_ms(&self, window: &IdWindow) -> u64 {
-        self.format_switch.map_or(window.get_expired_end_ms(), |it| it.window_start_ms)
+        self.format_switch.map_or(window.get_expired_end_ms(), |switch| switch.window_start_ms)
     }
 
     /// Returns the id time below which records may be missing, and to which the window must not return.
@@ -194,8 +190,8 @@ impl HistoryEdits {
         let DeletionRequest { op, end_timestamp_ns, awaits_plan, .. } = request;
         let mut times = self.get_deleted_times();
         if op >= self.first_retained_op.max(2) {
-            let stretches = self.list_stretches(self.first_retained_op..op, now_ns);
-            let ends_ns = stretches.iter().map(|stretch| stretch.timestamps_ns.end);
+            let runs = self.list_runs(self.first_retained_op..op, now_ns);
+            let ends_ns = runs.iter().map(|run| run.timestamps_ns.end);
             times.end_ns = ends_ns.fold(times.end_ns, u64::max).min(end_timestamp_ns);
             if end_timestamp_ns != u64::MAX {
                 (times.planned_op, times.planned_end_ns) = (op, times.end_ns);
@@ -243,10 +239,12 @@ impl HistoryEdits {
             Import::decode_item(&std::mem::take(&mut self.partial_import))
             && partial_ops.first_op == ops.first_op
         {
-            let last_position = merged.last().map(|it| it.get_position());
-            let count = transfers.partition_point(|it| it.op.0 == ops.first_op);
+            let last_position = merged.last().map(|transfer| transfer.get_position());
+            let count = transfers.partition_point(|transfer| transfer.op.0 == ops.first_op);
             merged.extend(
-                transfers.drain(..count).filter(|it| Some(it.get_position()) > last_position),
+                transfers
+                    .drain(..count)
+                    .filter(|transfer| Some(transfer.get_position()) > last_position),
             );
             merged.truncate(MAX_BATCH_SIZE);
             self.store_import(write_op, partial_ops, merged);
@@ -263,7 +261,8 @@ impl HistoryEdits {
         mut transfers: Vec<ExportedTransfer>,
     ) {
         let next_op = self.imported_ops.end;
-        let partial = transfers.split_off(transfers.partition_point(|it| it.op.0 < next_op));
+        let partial =
+            transfers.split_off(transfers.partition_point(|transfer| transfer.op.0 < next_op));
         if !partial.is_empty() {
             let ops = ExportRange { first_op: next_op, last_op: next_op };
             self.partial_import = Import { ops, transfers: partial }.encode_item();

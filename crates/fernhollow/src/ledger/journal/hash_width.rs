@@ -105,7 +105,8 @@ impl WidthSelector {
 /// Returns the log time of the middle record of `spans`. The middle span would differ between replicas, because
 /// spans end at page boundaries, which depend on the last restore.
 fn find_median_log_time_ms(spans: &[Span<'_>]) -> u64 {
-    let mut records = spans.iter().flat_map(|span| span.indexes.clone().map(|it| (span.page, it)));
+    let mut records =
+        spans.iter().flat_map(|span| span.indexes.clone().map(|index| (span.page, index)));
     let (page, index) = records.nth(count_span_records(spans) / 2).expect("no span is empty");
     page.get_record(index.into()).timestamp_ns / 1_000_000
 }

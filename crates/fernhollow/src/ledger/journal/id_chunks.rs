@@ -69,7 +69,10 @@ impl JournalState {
         times_ms: Range<u64>,
     ) -> Result<Vec<IdChunk>, CheckpointError> {
         let (first_ms, last_ms, mut chunks) = (times_ms.start, times_ms.end - 1, Vec::new());
-        if !self.iter_id_times_ms(width).any(|it| *it.start() <= last_ms && first_ms <= *it.end()) {
+        if !self
+            .iter_id_times_ms(width)
+            .any(|range| *range.start() <= last_ms && first_ms <= *range.end())
+        {
             return Ok(chunks);
         }
         for tier in Tier::get_tiers(width) {

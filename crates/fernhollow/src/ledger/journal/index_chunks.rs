@@ -205,8 +205,10 @@ pub(super) fn find_candidates(
     fingerprints.sort_unstable();
     fingerprints.dedup();
     let searches = plan_chunk_searches(source, width, &fingerprints)?;
-    let directory_ranges: Vec<_> =
-        searches.iter().map(|it| (it.chunk, 0..get_directory_size(it.chunk.get_size()))).collect();
+    let directory_ranges: Vec<_> = searches
+        .iter()
+        .map(|search| (search.chunk, 0..get_directory_size(search.chunk.get_size())))
+        .collect();
     let (mut page_searches, mut page_ranges) = (Vec::new(), Vec::new());
     for (search, directory) in searches.iter().zip(cache.read_ranges(source, &directory_ranges)?) {
         for (range, page_search) in search.plan_page_searches(&directory)? {
@@ -259,9 +261,10 @@ fn select_fingerprints(
     fingerprints: &[u128],
     suffixes: RangeInclusive<u64>,
 ) -> &[u128] {
-    let start = fingerprints.partition_point(|&it| tier.get_suffix(it) < *suffixes.start());
+    let start = fingerprints
+        .partition_point(|&fingerprint| tier.get_suffix(fingerprint) < *suffixes.start());
     let later = &fingerprints[start..];
-    &later[..later.partition_point(|&it| tier.get_suffix(it) <= *suffixes.end())]
+    &later[..later.partition_point(|&fingerprint| tier.get_suffix(fingerprint) <= *suffixes.end())]
 }
 
 impl ChunkSearch<'_> {
@@ -295,7 +298,8 @@ impl ChunkSearch<'_> {
             .ok_or_else(|| build_format_error(self.chunk.get_key()))?;
         let get_suffix = |index| layout.decode_first_columns::<1>(rows, index)[0];
         let mut start = 0;
-        for suffix in self.fingerprints.iter().map(|&it| self.tier.get_suffix(it)) {
+        for suffix in self.fingerprints.iter().map(|&fingerprint| self.tier.get_suffix(fingerprint))
+        {
             let mut end = layout.count_rows();
             while start < end {
                 let middle = start.midpoint(end);

@@ -108,7 +108,8 @@ impl<'a> IndexWriter<'a> {
         for spans in spans.chunk_by(|first, second| first.get_period() == second.get_period()) {
             let period = spans[0].get_period();
             split_spans(spans, &mut parts);
-            let width = selector.map_or(HashWidth::Narrow, |it| it.select_width(&parts));
+            let width =
+                selector.map_or(HashWidth::Narrow, |selector| selector.select_width(&parts));
             if width == HashWidth::Wide {
                 wide_times_ms.push(parts[0].id_time_ms..=parts[parts.len() - 1].id_time_ms);
             }
@@ -201,7 +202,8 @@ impl<'a> IndexWriter<'a> {
         } else if runs.len() < UNMERGED_RUN_COUNT {
             runs.len()
         } else {
-            let sizes: Vec<_> = runs.iter().map(|run| run.iter().map(|it| it.1).sum()).collect();
+            let sizes: Vec<_> =
+                runs.iter().map(|run| run.iter().map(|(_, index)| *index).sum()).collect();
             let new_size = TYPICAL_HEADER_SIZE + record_count * open_tier.typical_entry_size;
             select_first_merged_run(&sizes, new_size, MAX_MERGE_SIZE)
         };

@@ -38,7 +38,7 @@ pub(in crate::ledger) fn find_records(
         records.extend(old_records.into_iter().map(|record| (record, Default::default())));
     }
     let wide_times_ms = journal.wide_times_ms.as_ref();
-    wide_ids.retain(|&id| wide_times_ms.is_some_and(|it| it.contains(&get_id_time_ms(id))));
+    wide_ids.retain(|&id| wide_times_ms.is_some_and(|range| range.contains(&get_id_time_ms(id))));
     wide_ids.sort_unstable();
     wide_ids.dedup();
     let mut search = RecordSearch { source, cache, records: Vec::new() };
@@ -166,14 +166,14 @@ impl JournalView {
         let mut transfers = resolve_records(&records, &self.fields, &self.journal);
         self.complete_lookups(&mut transfers)?;
         let mut transfers: HashMap<_, _> =
-            transfers.into_iter().map(|it| (it.transfer.id, it)).collect();
+            transfers.into_iter().map(|transfer| (transfer.transfer.id, transfer)).collect();
         let is_discarded = |id: &u128| {
             get_id_time_ms(*id) < self.get_discarded_end_ms() && !transfers.contains_key(id)
         };
         let discarded_ids: Vec<_> = missing_ids.iter().copied().filter(is_discarded).collect();
         if !discarded_ids.is_empty() {
             let imported = self.find_imported_transfers(&discarded_ids)?;
-            transfers.extend(imported.into_iter().map(|it| (it.transfer.id, it)));
+            transfers.extend(imported.into_iter().map(|transfer| (transfer.transfer.id, transfer)));
         }
         let may_be_deleted = |id: &u128| {
             get_id_time_ms(*id) < self.get_discarded_end_ms().min(self.time.window_start_ms)

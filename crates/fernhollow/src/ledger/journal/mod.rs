@@ -179,7 +179,9 @@ impl JournalState {
         &self,
         width: HashWidth,
     ) -> impl Iterator<Item = RangeInclusive<u64>> {
-        self.residency.iter_released_times_ms().filter_map(move |it| self.restrict_times(it, width))
+        self.residency
+            .iter_released_times_ms()
+            .filter_map(move |range| self.restrict_times(range, width))
     }
 
     /// Yields ranges that together contain the time of each stored id with `width`. None is empty.
@@ -214,7 +216,7 @@ impl JournalState {
         let last_transfer_op = written.summaries.last().map_or(0, |summary| summary.last_op);
         if writer.get_format() >= FIFTH_FORMAT {
             let first_ops =
-                records.iter().flat_map(RecordRange::iter_records).map(|it| it.op).take(1);
+                records.iter().flat_map(RecordRange::iter_records).map(|record| record.op).take(1);
             let ops = first_ops.chain(written.summaries.iter().map(|summary| summary.last_op));
             self.sampled_ops.add_ops(ops, edits.get_first_stored_op());
         }

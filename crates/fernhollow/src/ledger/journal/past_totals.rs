@@ -56,7 +56,9 @@ pub(in crate::ledger) fn write_copy(
     statuses: &[AccountStatus],
 ) -> Result<(), CheckpointError> {
     let pending_run = encode_run(
-        statuses.iter().flat_map(|it| (2 * (it.row as usize % GROUP_ACCOUNTS)..).zip(it.pending)),
+        statuses
+            .iter()
+            .flat_map(|status| (2 * (status.row as usize % GROUP_ACCOUNTS)..).zip(status.pending)),
     );
     // Totals of zero are an empty run, which also needs its key.
     let chunks = (0..).zip(run.chunks(MAX_CHUNK_SIZE).chain(run.is_empty().then_some(run)));

@@ -47,7 +47,8 @@ fn iter_journal_chunks(
     ops: Range<u64>,
 ) -> impl Iterator<Item = Result<StoredChunk, CheckpointError>> {
     let chunks = source.iter_history_chunks(ChunkKind::Journal.get_keys_from_op(ops.start));
-    chunks.take_while(move |chunk| !chunk.as_ref().is_ok_and(|it| get_last_op(*it) >= ops.end))
+    chunks
+        .take_while(move |chunk| !chunk.as_ref().is_ok_and(|chunk| get_last_op(*chunk) >= ops.end))
 }
 
 fn get_last_op(chunk: StoredChunk) -> u64 {
@@ -94,13 +95,13 @@ impl Relocation {
         }
         for tier in Tier::iter_all_tiers().filter(|tier| tier.is_history) {
             for group in
-                BTreeSet::from_iter(periods.iter().map(|it| it * PERIOD_MS / tier.group_ms))
+                BTreeSet::from_iter(periods.iter().map(|period| period * PERIOD_MS / tier.group_ms))
             {
                 let index_chunks = tier.list_chunks(&source, group..=group)?;
                 chunks.extend(index_chunks.into_iter().map(|chunk| (chunk.get_key(), chunk)));
             }
         }
-        if !self.is_copy_allowed(&source, chunks.values().map(|it| it.get_size()).sum())? {
+        if !self.is_copy_allowed(&source, chunks.values().map(|chunk| chunk.get_size()).sum())? {
             return Ok(None);
         }
         for (key, chunk) in chunks {

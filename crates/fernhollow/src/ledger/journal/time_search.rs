@@ -1,12 +1,12 @@
 //! Relates ops to timestamps: the search by time, and the bounds of a deletion.
 //!
-//! Timestamps ascend only within a [`TimeStretch`], so each stretch is searched separately, in log order.
+//! Timestamps ascend only within a [`MonotonicRun`], so each run is searched separately, in log order.
 
 use std::ops::Range;
 
 use vsrlog::CheckpointError;
 
-use super::edits::TimeStretch;
+use super::edits::MonotonicRun;
 use super::transfer_chunks::visit_records;
 use super::{JournalView, StoredChunk, WriteTime, WriteTimes};
 use crate::ledger::checkpoint::{ChunkKind, split_op_key};
@@ -47,9 +47,9 @@ impl TimeSearch<'_> {
         });
         let first_stored_op = self.view.edits.get_first_stored_op();
         let (mut end_op, mut end_ns, mut earlier_op) = (first_retained_op, 0, 0);
-        for stretch in self.list_stretches(first_stored_op.max(1)..op) {
-            if let Some((stretch_end_op, stretch_end_ns)) = self.find_transfer_end(stretch.ops)? {
-                (end_op, end_ns) = (end_op.max(stretch_end_op), end_ns.max(stretch_end_ns));
+        for run in self.list_runs(first_stored_op.max(1)..op) {
+            if let Some((run_end_op, run_end_ns)) = self.find_transfer_end(run.ops)? {
+                (end_op, end_ns) = (end_op.max(run_end_op), end_ns.max(run_end_ns));
             }
         }
         let mut has_transfers = end_ns > 0;
@@ -59,7 +59,8 @@ impl TimeSearch<'_> {
             earlier_op = self.find_earlier_op(op, timestamp_ns)?.unwrap_or(0);
             // The ops between two transfers are kept if they can be after `timestamp_ns`.
             let first_kept = self.find_first_record(op..op + 1, 0)?;
-            if !has_transfers || first_kept.is_none_or(|it| it.timestamp_ns > timestamp_ns) {
+            if !has_transfers || first_kept.is_none_or(|record| record.timestamp_ns > timestamp_ns)
+            {
                 op = end_op;
             }
         }
@@ -83,8 +84,8 @@ impl TimeSearch<'_> {
             return Ok(Some(true));
         }
         let is_stored = ops.is_empty() || ops.start >= self.view.source.history.get_lowest_stamp();
-        for stretch in self.list_stretches(ops) {
-            if self.find_transfer_end(stretch.ops)?.is_some() {
+        for run in self.list_runs(ops) {
+            if self.find_transfer_end(run.ops)?.is_some() {
                 return Ok(Some(true));
             }
         }
@@ -139,20 +140,19 @@ impl TimeSearch<'_> {
     fn estimate_end_ns(&self, op: u64) -> Result<u64, CheckpointError> {
         let deleted = self.view.edits.get_deleted_times();
         let mut end_ns = deleted.planned_end_ns;
-        for TimeStretch { ops, timestamps_ns } in self.list_stretches(deleted.planned_op..u64::MAX)
-        {
+        for MonotonicRun { ops, timestamps_ns } in self.list_runs(deleted.planned_op..u64::MAX) {
             if ops.start >= op {
                 break;
             }
-            let stretch_end_ns = if op - 1 <= self.get_first_format_last_op() {
+            let run_end_ns = if op - 1 <= self.get_first_format_last_op() {
                 self.view.find_first_format_end_ns(ops.start..op)?
             } else if let Some(end_ns) = self.find_resident_end_ns(ops.start..op.min(ops.end))? {
                 end_ns
             } else {
                 let first_kept = self.find_first_record(op..ops.end, 0)?;
-                first_kept.map_or(timestamps_ns.end, |it| it.timestamp_ns.saturating_add(1))
+                first_kept.map_or(timestamps_ns.end, |record| record.timestamp_ns.saturating_add(1))
             };
-            end_ns = end_ns.max(stretch_end_ns);
+            end_ns = end_ns.max(run_end_ns);
         }
         Ok(end_ns.min(deleted.end_ns))
     }
@@ -168,8 +168,8 @@ impl TimeSearch<'_> {
         self.view.journal.get_first_format_last_op()
     }
 
-    fn list_stretches(&self, ops: Range<u64>) -> Vec<TimeStretch> {
-        self.view.edits.list_stretches(ops, self.view.time.timestamp_ns)
+    fn list_runs(&self, ops: Range<u64>) -> Vec<MonotonicRun> {
+        self.view.edits.list_runs(ops, self.view.time.timestamp_ns)
     }
 
     /// Returns the first retained op with a transfer from `timestamp_ns` on, or the op after the latest
@@ -181,9 +181,9 @@ impl TimeSearch<'_> {
         {
             return Ok(op.max(first_retained_op));
         }
-        for stretch in self.list_stretches(first_retained_op..u64::MAX) {
-            if timestamp_ns < stretch.timestamps_ns.end
-                && let Some(record) = self.find_first_record(stretch.ops, timestamp_ns)?
+        for run in self.list_runs(first_retained_op..u64::MAX) {
+            if timestamp_ns < run.timestamps_ns.end
+                && let Some(record) = self.find_first_record(run.ops, timestamp_ns)?
             {
                 return Ok(record.op);
             }
@@ -193,9 +193,9 @@ impl TimeSearch<'_> {
 
     /// Returns the first op with a transfer before `timestamp_ns` in the stretches after that of `op`.
     fn find_earlier_op(&self, op: u64, timestamp_ns: u64) -> Result<Option<u64>, CheckpointError> {
-        for stretch in self.list_stretches(op..u64::MAX).into_iter().skip(1) {
-            if stretch.timestamps_ns.start < timestamp_ns
-                && let Some(record) = self.find_first_record(stretch.ops, 0)?
+        for run in self.list_runs(op..u64::MAX).into_iter().skip(1) {
+            if run.timestamps_ns.start < timestamp_ns
+                && let Some(record) = self.find_first_record(run.ops, 0)?
                 && record.timestamp_ns < timestamp_ns
             {
                 return Ok(Some(record.op));
@@ -227,12 +227,13 @@ impl TimeSearch<'_> {
         let get_position = |record: TransferRecord| (record.op, record.timestamp_ns);
         let mut last = (self.unsaved_records.iter())
             .rfind(|range| range.page.get_record(range.indexes.start).op < ops.end)
-            .and_then(|range| range.iter_records().take_while(|it| it.op < ops.end).last())
+            .and_then(|range| range.iter_records().take_while(|record| record.op < ops.end).last())
             .map(get_position);
         if last.is_none() {
             let [earlier_chunk, chunk] = self.bisect_chunks(&ops, |op, _| op >= ops.end)?;
-            let records = chunk.map(|it| self.read_records(it)).transpose()?.unwrap_or_default();
-            last = (records.into_iter().rfind(|it| it.op < ops.end).map(get_position))
+            let records =
+                chunk.map(|chunk| self.read_records(chunk)).transpose()?.unwrap_or_default();
+            last = (records.into_iter().rfind(|record| record.op < ops.end).map(get_position))
                 .or(earlier_chunk.map(|chunk| split_op_key(chunk.get_key())));
         }
         match last {
@@ -282,7 +283,12 @@ impl TimeSearch<'_> {
 
     fn read_records(&self, chunk: StoredChunk) -> Result<Vec<TransferRecord>, CheckpointError> {
         let (bytes, mut records) = (self.view.source.read_chunks(&[chunk])?, Vec::new());
-        visit_records(chunk.get_key(), &bytes[0], |_: [u64; 2]| true, |it| records.push(it.0))?;
+        visit_records(
+            chunk.get_key(),
+            &bytes[0],
+            |_: [u64; 2]| true,
+            |(record, _)| records.push(record),
+        )?;
         Ok(records)
     }
 }

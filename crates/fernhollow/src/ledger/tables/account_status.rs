@@ -86,7 +86,11 @@ impl StatusTable {
             .iter()
             .take((rows.end as usize).div_ceil(SHARD_ROWS))
             .skip(rows.start as usize / SHARD_ROWS);
-        shards.flat_map(HashMap::values).filter(|it| rows.contains(&it.row)).copied().collect()
+        shards
+            .flat_map(HashMap::values)
+            .filter(|status| rows.contains(&status.row))
+            .copied()
+            .collect()
     }
 
     /// Replaces the status of `status.row`, and returns the previous one.

@@ -42,7 +42,8 @@ impl<R: StoredRow> ChangeLog<R> {
         whole_groups: &[usize],
         mut keep_rows: impl FnMut(usize, Vec<R>),
     ) -> Result<(), CheckpointError> {
-        let mut groups: BTreeMap<_, _> = whole_groups.iter().map(|&it| (it, Vec::new())).collect();
+        let mut groups: BTreeMap<_, _> =
+            whole_groups.iter().map(|&index| (index, Vec::new())).collect();
         for change in self.0.iter().flatten() {
             let row = change.0.get();
             groups.entry(row.get_group_index()).or_default().push((row.get_key(), change));

@@ -85,7 +85,8 @@ impl ReferenceTable {
     }
 
     fn get_entry(&self, number: u64) -> Entry {
-        let page = self.find_full_page(number / PAGE_ENTRIES).map_or(&*self.open_page, |it| it);
+        let page =
+            self.find_full_page(number / PAGE_ENTRIES).map_or(&*self.open_page, |bytes| bytes);
         let offset = (number % PAGE_ENTRIES) as usize * size_of::<Entry>();
         Entry::read_from_prefix(&page[offset..]).expect("the page has the entry").0
     }
@@ -124,8 +125,8 @@ impl ReferenceTable {
         let slots = self.shards.get(index)?.iter_hash(widen_hash(hash));
         let first_number = self.first_indexed_number;
         (slots.filter(|slot| slot.hash == hash))
-            .map(|it| {
-                first_number + u64::from(it.low_number_bits.wrapping_sub(first_number as u32))
+            .map(|slot| {
+                first_number + u64::from(slot.low_number_bits.wrapping_sub(first_number as u32))
             })
             .filter(|number| self.numbers.contains(number))
             .map(|number| self.get_entry(number))

@@ -166,10 +166,10 @@ impl<'a> Appender<'a> {
                 bytes = reads.recv() => bytes.transpose().context("cannot read standard input")?,
             };
             let Some(bytes) = bytes else { break };
-            let mut pieces = bytes.split(|&byte| byte == delimiter && !arguments.raw);
-            partial.extend_from_slice(pieces.next().unwrap_or_default());
-            for piece in pieces {
-                if let Some(record) = parse_record(std::mem::replace(&mut partial, piece.into()))? {
+            let mut parts = bytes.split(|&byte| byte == delimiter && !arguments.raw);
+            partial.extend_from_slice(parts.next().unwrap_or_default());
+            for part in parts {
+                if let Some(record) = parse_record(std::mem::replace(&mut partial, part.into()))? {
                     self.add_record(record).await?;
                 }
             }

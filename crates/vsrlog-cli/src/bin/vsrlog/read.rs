@@ -35,10 +35,13 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         while remaining_count > 0 {
             let records = log.read_records(position, page_count.min(remaining_count)).await?;
             ensure!(
-                count.is_some() || records.first().is_some_and(|it| it.position == position),
+                count.is_some()
+                    || records.first().is_some_and(|record| record.position == position),
                 "the log has no record at position {position}"
             );
-            let Some(max_size) = records.iter().map(|it| it.body.len()).max() else { break };
+            let Some(max_size) = records.iter().map(|record| record.body.len()).max() else {
+                break;
+            };
             for record in &records {
                 write_record(&mut output, record, &format, &mut has_warned)?;
                 position = record.position.to_next();

@@ -45,8 +45,8 @@ pub(crate) fn run_trim(arguments: TrimArguments) -> anyhow::Result<()> {
             "--before-op {first_op} is after the log, expected at most {end_op}"
         );
         log.trim(first_op).await?;
-        client.request_checkpoint().await.map_err(|it| convert_later_error(it, NOT_FREED))?;
-        log.get_bounds().await.map_err(|it| convert_later_error(it, BOUNDS_UNAVAILABLE))
+        client.request_checkpoint().await.map_err(|error| convert_later_error(error, NOT_FREED))?;
+        log.get_bounds().await.map_err(|error| convert_later_error(error, BOUNDS_UNAVAILABLE))
     })?)
 }
 
@@ -64,9 +64,12 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         } else {
             let max_bytes = max_mib.map(|mib| mib << 20);
             log.update_retention(Retention { max_bytes, max_age }).await?;
-            client.request_checkpoint().await.map_err(|it| convert_later_error(it, NOT_FREED))?;
+            client
+                .request_checkpoint()
+                .await
+                .map_err(|error| convert_later_error(error, NOT_FREED))?;
         }
-        log.get_bounds().await.map_err(|it| convert_later_error(it, BOUNDS_UNAVAILABLE))
+        log.get_bounds().await.map_err(|error| convert_later_error(error, BOUNDS_UNAVAILABLE))
     })?)
 }
 

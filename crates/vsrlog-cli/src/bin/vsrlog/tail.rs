@@ -148,8 +148,9 @@ async fn check_consumed_record(
 ) -> anyhow::Result<()> {
     let expected = (position, time.duration_since(UNIX_EPOCH)?.as_micros());
     let records = reader.read_batch().await?.unwrap_or_default();
-    let has_record =
-        records.iter().any(|it| (it.position, u128::from(it.timestamp.0 / 1_000)) == expected);
+    let has_record = records
+        .iter()
+        .any(|record| (record.position, u128::from(record.timestamp.0 / 1_000)) == expected);
     anyhow::ensure!(has_record, ClientError::RolledBack { position });
     Ok(())
 }

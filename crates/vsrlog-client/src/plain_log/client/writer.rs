@@ -10,7 +10,7 @@ use super::reads::decode_last_position;
 use super::{Append, LogClient, encode_records};
 use crate::client::{ClientError, CoalescedCall, Position};
 use crate::plain_log::format::{Request, WriterToken, encode_message, encode_size};
-use crate::random::draw_unique_number;
+use crate::random::generate_unique_number;
 
 /// The token, and the number and the size of a batch.
 const OVERHEAD_BYTES: usize = size_of::<WriterToken>() + size_of::<u64>() + size_of::<u32>();
@@ -40,7 +40,7 @@ impl LogClient {
     pub fn acquire_writer(
         &self,
     ) -> impl Future<Output = Result<LogWriter, ClientError>> + Send + use<> {
-        let (log, token) = (self.clone(), draw_unique_number().to_le_bytes());
+        let (log, token) = (self.clone(), generate_unique_number().to_le_bytes());
         let call =
             self.coalescer.submit(&encode_message(&Request::AcquireWriter(token), &[]), 0, &[]);
         async move {

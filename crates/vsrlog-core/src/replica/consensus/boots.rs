@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use zerocopy::IntoBytes;
 
-use crate::message::{BootRecord, Heartbeat, Message, Payload, Standing, StartView};
+use crate::message::{BootRecord, Heartbeat, Message, Payload, RecoveryState, StartView};
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::Replica;
 use crate::replica::action::{Action, FatalError};
@@ -75,7 +75,7 @@ impl Boots {
         let Payload::Heartbeat(heartbeat) = &message.payload else { return false };
         let (latest, claimed) =
             (self.get_record(message.sender), heartbeat.boots[message.sender.to_index()]);
-        matches!(heartbeat.standing, Standing::Verified | Standing::Empty)
+        matches!(heartbeat.recovery_state, RecoveryState::Verified | RecoveryState::Empty)
             && latest > claimed
             && ![claimed.boot_id, heartbeat.boot_id].contains(&latest.boot_id)
     }
@@ -109,7 +109,7 @@ impl Replica {
             return true;
         }
         if replica == self.id {
-            if self.standing == Standing::Verified && record.boot_id != self.boot_id {
+            if self.recovery_state == RecoveryState::Verified && record.boot_id != self.boot_id {
                 self.actions.push_back(Action::Stop(FatalError::Replaced));
                 return false;
             }
@@ -162,7 +162,7 @@ impl Replica {
         heartbeat: &Heartbeat,
     ) -> bool {
         (0..).zip(heartbeat.boots).all(|(id, record)| self.merge_boot_record(ReplicaId(id), record))
-            && (heartbeat.standing != Standing::Verified
+            && (heartbeat.recovery_state != RecoveryState::Verified
                 || heartbeat.boot_id == self.boots.get_record(sender).boot_id)
     }
 

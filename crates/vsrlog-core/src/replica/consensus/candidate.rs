@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use crate::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
 use crate::format::{CURRENT_FORMAT, ViewParameters};
 use crate::history::ViewHistory;
-use crate::message::{DoViewChange, Payload, Standing, StartView, VoteConfirmation};
+use crate::message::{DoViewChange, Payload, RecoveryState, StartView, VoteConfirmation};
 use crate::quorum::VoteSummary;
 use crate::replica::action::TraceEvent;
 use crate::replica::consensus::normal::Primary;
@@ -137,7 +137,7 @@ impl Replica {
             .votes
             .insert(self.id, Vote { fields: own_vote, history: self.log.get_history().clone() });
         self.collect_votes(&mut candidate);
-        self.exclude_unavailable_holders(&mut candidate);
+        self.exclude_unavailable_sources(&mut candidate);
         self.confirm_votes(&mut candidate);
         if let Stage::Fetching { votes, head, target } = &mut candidate.stage {
             self.queue_held_entries(target);
@@ -154,7 +154,7 @@ impl Replica {
     fn is_vote_quorum(&self, votes: &Votes) -> bool {
         let summarize_vote = |(&replica, Vote { fields, .. }): (&ReplicaId, &Vote)| VoteSummary {
             replica,
-            standing: fields.standing,
+            recovery_state: fields.recovery_state,
             conditions: fields.conditions,
             head_epoch: fields.head.epoch,
         };
@@ -170,7 +170,7 @@ impl Replica {
         }
         // A discarded tail may have been a synced write that was damaged later. Such a voter counts
         // as rolled back, so more votes add a margin when the others are merely slower.
-        if candidate.votes.len() < self.membership.get_electorate().count_replicas()
+        if candidate.votes.len() < self.membership.get_voting_set().count_replicas()
             && candidate.votes.values().any(|vote| vote.fields.has_discarded_tail)
         {
             let now = self.get_now();
@@ -195,7 +195,8 @@ impl Replica {
         confirmed.insert(self.id);
         let mut confirmed_votes = votes.clone();
         let first_round = candidate.first_round.unwrap_or(*confirmed);
-        confirmed_votes.retain(|&it, _| confirmed.contains(it) && first_round.contains(it));
+        confirmed_votes
+            .retain(|&replica, _| confirmed.contains(replica) && first_round.contains(replica));
         // A late vote restarts the confirmation, see below.
         if self.is_vote_quorum(&confirmed_votes)
             && !self.is_restarted_voter_awaited(confirmed_votes.keys().copied().collect())
@@ -266,24 +267,24 @@ impl Replica {
         (op <= head.op).then_some(op)
     }
 
-    /// Selects again, without the holders of an entry that cannot be fetched, if the other votes
+    /// Selects again, without the sources of an entry that cannot be fetched, if the other votes
     /// are a quorum. Such a quorum proves that the entry never committed. Without one, the entry may
     /// have committed, and the fetch continues.
-    fn exclude_unavailable_holders(&mut self, candidate: &mut Candidate) {
+    fn exclude_unavailable_sources(&mut self, candidate: &mut Candidate) {
         let Stage::Fetching { head, target, .. } = &candidate.stage else { return };
         let Some(op) = self.find_unavailable_op(target, head) else { return };
         if self.get_view_change_idle_time() < self.peers.get_timeout() || op <= self.known_commit {
             return;
         }
-        let holders = candidate.votes.iter().filter(|(_, vote)| {
+        let source_replicas = candidate.votes.iter().filter(|(_, vote)| {
             vote.history.find_last_common_op(vote.fields.head.op, target.get_history(), head.op)
                 >= Some(op)
         });
         let excluded =
-            holders.map(|(&replica, _)| replica).chain(candidate.excluded.iter()).collect();
+            source_replicas.map(|(&replica, _)| replica).chain(candidate.excluded.iter()).collect();
         let votes = candidate.copy_votes_except(excluded);
         if self.is_vote_quorum(&votes) {
-            self.trace_event(TraceEvent::ExcludedHolders);
+            self.trace_event(TraceEvent::ExcludedSources);
             candidate.excluded = excluded;
             candidate.begin_confirmation(votes);
         }
@@ -325,7 +326,7 @@ impl Replica {
         self.election.withdraw_complaint();
         self.is_heartbeat_due = true;
         self.trace_event(TraceEvent::StartedView);
-        if votes.values().any(|vote| vote.fields.standing != Standing::Verified) {
+        if votes.values().any(|vote| vote.fields.recovery_state != RecoveryState::Verified) {
             self.trace_event(TraceEvent::StartedViewWithUnverifiedVoter);
         }
     }

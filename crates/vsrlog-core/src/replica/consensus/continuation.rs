@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use crate::message::{EpochConfirmation, NoFields, Payload, Standing};
+use crate::message::{EpochConfirmation, NoFields, Payload, RecoveryState};
 use crate::replica::action::TraceEvent;
 use crate::replica::{Phase, Replica, ResendTimer};
 use crate::types::{Epoch, Instant, OpNumber, ReplicaId, ReplicaSet, View};
@@ -31,7 +31,7 @@ pub(in crate::replica) struct Continuation {
     confirmed: ReplicaSet,
     resend_timer: ResendTimer,
     /// The epoch and view of the primary's unanswered `ConfirmEpoch`.
-    question: Option<(Epoch, View)>,
+    poll_target: Option<(Epoch, View)>,
 }
 
 impl Replica {
@@ -60,9 +60,14 @@ impl Replica {
     }
 
     fn get_confirmation_timeout(&self) -> Duration {
-        let peers = self.peers.iter_linked().map(|(id, it)| (id, it.standing, it.is_disk_stalled));
-        let expected = (peers.chain([(self.id, self.standing, self.is_disk_stalled())]))
-            .filter(|&(_, standing, is_stalled)| standing == Standing::Verified && !is_stalled)
+        let peers = self
+            .peers
+            .iter_linked()
+            .map(|(id, heartbeat)| (id, heartbeat.recovery_state, heartbeat.is_disk_stalled));
+        let expected = (peers.chain([(self.id, self.recovery_state, self.is_disk_stalled())]))
+            .filter(|&(_, recovery_state, is_stalled)| {
+                recovery_state == RecoveryState::Verified && !is_stalled
+            })
             .map(|(replica, ..)| replica)
             .chain(self.continuation.confirmed.iter());
         let (expected_count, quorum) = self.membership.count_confirmations(expected.collect());
@@ -79,7 +84,7 @@ impl Replica {
     }
 
     pub(in crate::replica) fn handle_confirm_epoch(&mut self) {
-        self.continuation.question = Some((self.membership.get_epoch(), self.view));
+        self.continuation.poll_target = Some((self.membership.get_epoch(), self.view));
     }
 
     /// It needs no nonce: only one boot leads a view, and it asks only after it has entered the epoch.
@@ -89,13 +94,13 @@ impl Replica {
 
     /// An unverified replica may have forgotten a vote in a later view of the previous epoch.
     fn can_confirm_epoch(&self) -> bool {
-        self.standing == Standing::Verified && self.log.is_state_synced()
+        self.recovery_state == RecoveryState::Verified && self.log.is_state_synced()
     }
 
     pub(in crate::replica) fn advance_continuation(&mut self) {
         let position = (self.membership.get_epoch(), self.view);
-        if self.continuation.question == Some(position) && self.can_confirm_epoch() {
-            self.continuation.question = None;
+        if self.continuation.poll_target == Some(position) && self.can_confirm_epoch() {
+            self.continuation.poll_target = None;
             let confirmation = EpochConfirmation { boots_checksum: self.get_boots_checksum() };
             self.send_to_replica(self.get_primary(), Payload::ConfirmEpochOk(confirmation));
         }
@@ -118,8 +123,9 @@ impl Replica {
             }
         } else if self.continuation.resend_timer.poll_due(now, interval) {
             let (voters, confirmed) =
-                (self.membership.get_previous_electorate(), self.continuation.confirmed);
-            let is_awaited = |&it: &ReplicaId| voters.contains(it) && !confirmed.contains(it);
+                (self.membership.get_previous_voting_set(), self.continuation.confirmed);
+            let is_awaited =
+                |&replica: &ReplicaId| voters.contains(replica) && !confirmed.contains(replica);
             for replica in self.iter_other_replicas().filter(is_awaited) {
                 self.send_to_replica(replica, Payload::ConfirmEpoch(NoFields {}));
             }

@@ -97,8 +97,8 @@ impl Replica {
         }
     }
 
-    /// Handles the notice of an authenticated replica that `epoch` has no member with this replica's id.
-    pub fn handle_removal_notice(&mut self, epoch: Epoch) {
+    /// Handles the notification of an authenticated replica that `epoch` has no member with this replica's id.
+    pub fn handle_removal_notification(&mut self, epoch: Epoch) {
         if !self.epochs.is_joining && epoch > self.membership.get_epoch() {
             self.record_removal(epoch);
         }
@@ -158,11 +158,12 @@ impl Replica {
         }
         // Heartbeats would spread it too, a round trip later, and would not reach a removed replica.
         let own_id = self.id;
-        for replica in previous.iter_replicas().filter(|&it| it != own_id && !is_joining) {
+        for replica in previous.iter_replicas().filter(|&replica| replica != own_id && !is_joining)
+        {
             self.send_membership(replica);
         }
-        let notice = self.create_message(CLIENT, self.create_membership_notice());
-        self.actions.push_back(Action::SendToAllClients(notice));
+        let notification = self.create_message(CLIENT, self.create_membership_notification());
+        self.actions.push_back(Action::SendToAllClients(notification));
     }
 
     /// Stops the replica, and returns false, if its state machine is too old for `membership`.
@@ -180,13 +181,13 @@ impl Replica {
         self.send_to_replica(replica, Payload::Membership(NoFields {}, body));
     }
 
-    fn create_membership_notice(&self) -> Payload {
-        Payload::MembershipNotice(NoFields {}, Body::new(self.membership.encode()))
+    fn create_membership_notification(&self) -> Payload {
+        Payload::MembershipNotification(NoFields {}, Body::new(self.membership.encode()))
     }
 
-    pub(in crate::replica) fn send_membership_notice(&mut self, connection: ConnectionId) {
+    pub(in crate::replica) fn send_membership_notification(&mut self, connection: ConnectionId) {
         if !self.epochs.is_joining {
-            self.send_to_client(connection, self.create_membership_notice());
+            self.send_to_client(connection, self.create_membership_notification());
         }
     }
 }

@@ -6,7 +6,7 @@
 
 use crate::entry::EntryRange;
 use crate::history::ViewHistory;
-use crate::message::{Prepare, Standing, StartView};
+use crate::message::{Prepare, RecoveryState, StartView};
 use crate::replica::consensus::target::{TargetLog, find_authentic_prefix};
 use crate::replica::ingress::admission::Admission;
 use crate::replica::ingress::flow_control::FlowControl;
@@ -140,7 +140,7 @@ impl Replica {
     /// Only a verified voter counts, only for what it has synced, and only in its current view:
     /// entering a view is a promise to acknowledge nothing more in earlier ones.
     pub(in crate::replica) fn get_acknowledged_op(&self) -> OpNumber {
-        if self.standing != Standing::Verified || !self.has_weight() {
+        if self.recovery_state != RecoveryState::Verified || !self.has_weight() {
             return OpNumber(0);
         }
         self.log.get_durable_op().min(self.get_matched_op())

@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use crate::message::{Heartbeat, Standing};
+use crate::message::{Heartbeat, RecoveryState};
 use crate::operator::OperatorResult;
 use crate::operator::{ChangeRefusal, MembershipChange, OperatorError, OperatorReply};
 use crate::quorum::{
@@ -84,7 +84,7 @@ impl Replica {
 
     fn can_reconfigure(&self) -> bool {
         matches!(&self.phase, Phase::Primary(primary) if primary.admission.can_reconfigure())
-            && self.standing == Standing::Verified
+            && self.recovery_state == RecoveryState::Verified
             && !self.disk_space.is_log_full()
     }
 
@@ -98,7 +98,9 @@ impl Replica {
     pub(super) fn select_verified(&self, predicate: impl Fn(&Heartbeat) -> bool) -> ReplicaSet {
         let own_heartbeat = self.describe_self();
         (self.peers.iter_linked().chain([(self.id, &own_heartbeat)]))
-            .filter(|(_, it)| it.standing == Standing::Verified && predicate(it))
+            .filter(|(_, heartbeat)| {
+                heartbeat.recovery_state == RecoveryState::Verified && predicate(heartbeat)
+            })
             .map(|(replica, _)| replica)
             .collect()
     }
@@ -106,8 +108,9 @@ impl Replica {
     /// The rule for every promotion. A voter only acknowledges and votes, so it needs the log synced, and
     /// not applied.
     fn find_promotable_replicas(&self) -> ReplicaSet {
-        let replicas =
-            self.select_verified(|it| it.is_log_synced && it.has_space && !it.is_disk_slow);
+        let replicas = self.select_verified(|heartbeat| {
+            heartbeat.is_log_synced && heartbeat.has_space && !heartbeat.is_disk_slow
+        });
         // A replica in an earlier view has measured itself against another primary.
         let is_in_view =
             |id| id == self.id || self.peers.find_heartbeat_in_view(id, self.view).is_some();
@@ -137,7 +140,8 @@ impl Replica {
         let promotable = self.find_promotable_replicas();
         for member in next.get_members() {
             let replica = member.id;
-            let is_moved = |it: &Member| (it.zone, &it.address) != (member.zone, &member.address);
+            let is_moved =
+                |other: &Member| (other.zone, &other.address) != (member.zone, &member.address);
             if current.find_member(replica).is_some_and(is_moved) {
                 return Err(ChangeRefusal::MovedMember { replica });
             } else if next.is_voter(replica)
@@ -149,9 +153,12 @@ impl Replica {
         }
         // A full backup follows the log only while the primary refuses requests.
         let is_refusing = self.find_space_refusal().is_some();
-        let follows_log = |it: &Heartbeat| !it.is_disk_full() || is_refusing && it.is_log_synced;
+        let follows_log = |heartbeat: &Heartbeat| {
+            !heartbeat.is_disk_full() || is_refusing && heartbeat.is_log_synced
+        };
         let verified = self.select_verified(|_| true);
-        let writable = self.select_verified(|it| !it.is_disk_slow && follows_log(it));
+        let writable =
+            self.select_verified(|heartbeat| !heartbeat.is_disk_slow && follows_log(heartbeat));
         let ending_quorum = if next.is_voter(self.id) {
             current.get_confirmation_quorum()
         } else {
@@ -164,7 +171,8 @@ impl Replica {
         ];
         for (voters, replicas, required_count) in quorums {
             // A removed tie-breaker takes no part in the change.
-            let live_count = voters.compute_weight(replicas.iter().filter(|&it| next.contains(it)));
+            let live_count =
+                voters.compute_weight(replicas.iter().filter(|&replica| next.contains(replica)));
             if live_count < required_count {
                 let voters = voters.get_voters().iter().collect();
                 return Err(ChangeRefusal::NoLiveQuorum { voters, live_count, required_count });
@@ -177,10 +185,11 @@ impl Replica {
         let first_view = if next.is_voter(self.id) {
             FirstView::Continued { view: self.view, primary: self.id }
         } else {
-            let applied = self.select_verified(|it| !it.is_lagging && it.has_space);
+            let applied =
+                self.select_verified(|heartbeat| !heartbeat.is_lagging && heartbeat.has_space);
             let linked_to_quorums = self.peers.iter_linked().filter(|&(id, heartbeat)| {
-                let is_linked = |&it: &ReplicaId| {
-                    next.contains(it) && (it == id || heartbeat.linked.contains(it))
+                let is_linked = |&replica: &ReplicaId| {
+                    next.contains(replica) && (replica == id || heartbeat.linked.contains(replica))
                 };
                 quorums.iter().all(|&(voters, replicas, required_count)| {
                     voters.compute_weight(replicas.iter().filter(is_linked)) >= required_count
@@ -188,7 +197,7 @@ impl Replica {
             });
             let successor = (linked_to_quorums.map(|(id, _)| id))
                 .filter(|&id| writable.contains(id) && next.is_voter(id))
-                .min_by_key(|&it| (!applied.contains(it), !self.is_in_own_zone(it)));
+                .min_by_key(|&replica| (!applied.contains(replica), !self.is_in_own_zone(replica)));
             FirstView::LedBy(successor.ok_or(ChangeRefusal::NoLinkedSuccessor)?)
         };
         Ok(MembershipRecord { first_view, ..record }.try_into()?)
@@ -202,14 +211,22 @@ impl Replica {
         if !self.can_reconfigure() {
             return;
         }
-        let proposal = (self.propose_promotion().map(|it| (it, TraceEvent::PromotedVoter)))
-            .or_else(|| self.propose_demotion().map(|it| (it, TraceEvent::DemotedVoter)))
-            .or_else(|| self.propose_tie_breakers().map(|it| (it, TraceEvent::AddedTieBreakers)))
-            .or_else(|| self.propose_version().map(|it| (it, TraceEvent::ActivatedVersion)))
-            .or_else(|| {
-                self.propose_rollback_tolerance()
-                    .map(|it| (it, TraceEvent::StoredRollbackTolerance))
-            });
+        let proposal = (self
+            .propose_promotion()
+            .map(|membership| (membership, TraceEvent::PromotedVoter)))
+        .or_else(|| {
+            self.propose_demotion().map(|membership| (membership, TraceEvent::DemotedVoter))
+        })
+        .or_else(|| {
+            self.propose_tie_breakers().map(|membership| (membership, TraceEvent::AddedTieBreakers))
+        })
+        .or_else(|| {
+            self.propose_version().map(|membership| (membership, TraceEvent::ActivatedVersion))
+        })
+        .or_else(|| {
+            self.propose_rollback_tolerance()
+                .map(|membership| (membership, TraceEvent::StoredRollbackTolerance))
+        });
         if let Some((next, event)) = proposal {
             self.trace_event(event);
             self.queue_membership(next);
@@ -239,8 +256,8 @@ impl Replica {
         let mut replicas: Vec<ReplicaId> = replicas.collect();
         while !replicas.is_empty() {
             let mut members = self.membership.get_members().to_vec();
-            (members.iter_mut().filter(|it| replicas.contains(&it.id)))
-                .for_each(|it| it.role = role);
+            (members.iter_mut().filter(|member| replicas.contains(&member.id)))
+                .for_each(|member| member.role = role);
             // A promotion only returns to the voters that an operator chose.
             let (version, is_promotion) =
                 (self.membership.get_version(), role == MemberRole::Voter);
@@ -263,7 +280,8 @@ impl Replica {
         delay_ms: u64,
     ) -> impl Iterator<Item = ReplicaId> {
         let (now, delay) = (self.get_now(), Duration::from_millis(delay_ms));
-        let members = self.membership.get_members().iter().filter(move |it| it.role == role);
+        let members =
+            self.membership.get_members().iter().filter(move |member| member.role == role);
         let ages = members.map(move |member| (member.id, now - times[member.id.to_index()]));
         let is_due = ages.clone().any(|(_, age)| age >= delay);
         ages.filter(move |&(_, age)| is_due && age >= delay / 2).map(|(replica, _)| replica)
@@ -329,8 +347,12 @@ fn check_fault_tolerance(current: &Membership, next: &Membership) -> Result<(), 
 fn can_reach_zone_majority(membership: &Membership) -> bool {
     let members = membership.get_members().iter();
     members.clone().any(|&Member { zone, .. }| {
-        let inside = members.clone().filter(|it| it.zone == zone && it.role != MemberRole::Standby);
-        let outside = members.clone().filter(|it| it.zone != zone && it.role == MemberRole::Voter);
+        let inside = members
+            .clone()
+            .filter(|member| member.zone == zone && member.role != MemberRole::Standby);
+        let outside = members
+            .clone()
+            .filter(|member| member.zone != zone && member.role == MemberRole::Voter);
         inside.count() > outside.count()
     })
 }

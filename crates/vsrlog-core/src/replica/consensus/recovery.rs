@@ -10,7 +10,7 @@
 //! - *View change.* This boot is in the confirmed quorum of a view, or is its primary, and it syncs
 //!   the view's log up to `ViewStart`.
 
-use crate::message::{Payload, Recovery, RecoveryResponse, Standing};
+use crate::message::{Payload, Recovery, RecoveryResponse, RecoveryState};
 use crate::replica::action::TraceEvent;
 use crate::replica::{Phase, Replica, ResendTimer};
 use crate::types::{OpNumber, ReplicaId, ReplicaSet, View};
@@ -32,7 +32,10 @@ impl Replica {
         view: View,
         recovery: Recovery,
     ) {
-        if self.standing == Standing::Verified && self.has_weight() && !self.is_epoch_pending() {
+        if self.recovery_state == RecoveryState::Verified
+            && self.has_weight()
+            && !self.is_epoch_pending()
+        {
             self.merge_boot_record(sender, recovery.record);
             // A boot that has seen this view has no successor of which the primary is unaware.
             if view == self.view && matches!(self.phase, Phase::Primary(_)) {
@@ -74,7 +77,7 @@ impl Replica {
         self.boots.get_record(self.id).admits_boot(self.boot_id, self.view)
     }
 
-    pub(in crate::replica) fn count_recovery_answers(&self) -> usize {
+    pub(in crate::replica) fn count_recovery_responses(&self) -> usize {
         self.membership.compute_weight(self.recovery.responders.iter())
     }
 
@@ -86,7 +89,7 @@ impl Replica {
         {
             return Some((start.view_start_op, TraceEvent::VerifiedByViewChange));
         }
-        let has_quorum = self.count_recovery_answers() >= self.membership.get_recovery_quorum();
+        let has_quorum = self.count_recovery_responses() >= self.membership.get_recovery_quorum();
         self.recovery
             .primary_head_op
             .filter(|_| has_quorum)
@@ -94,7 +97,7 @@ impl Replica {
     }
 
     pub(in crate::replica) fn advance_recovery(&mut self) {
-        if self.standing == Standing::Verified {
+        if self.recovery_state == RecoveryState::Verified {
             return;
         }
         let is_id_synced = self.find_view_start().is_some() && self.sync_record_id();
@@ -114,8 +117,8 @@ impl Replica {
     }
 
     fn become_verified(&mut self) {
-        let was_empty = self.standing == Standing::Empty;
-        self.standing = Standing::Verified;
+        let was_empty = self.recovery_state == RecoveryState::Empty;
+        self.recovery_state = RecoveryState::Verified;
         self.has_discarded_tail = false;
         self.is_heartbeat_due = true;
         if was_empty {
@@ -128,12 +131,18 @@ impl Replica {
 
     /// Returns whether enough replicas that may be verified are linked to this one or to a relay.
     fn can_reach_recovery_quorum(&self) -> bool {
-        let reachable = self.peers.iter_linked().flat_map(|(id, it)| it.linked.iter().chain([id]));
-        let may_answer = |&id: &ReplicaId| {
+        let reachable = self
+            .peers
+            .iter_linked()
+            .flat_map(|(id, heartbeat)| heartbeat.linked.iter().chain([id]));
+        let may_respond = |&id: &ReplicaId| {
             id != self.id
-                && self.peers.find_heartbeat(id).is_none_or(|it| it.standing == Standing::Verified)
+                && self
+                    .peers
+                    .find_heartbeat(id)
+                    .is_none_or(|heartbeat| heartbeat.recovery_state == RecoveryState::Verified)
         };
-        self.membership.compute_weight(reachable.filter(may_answer))
+        self.membership.compute_weight(reachable.filter(may_respond))
             >= self.membership.get_recovery_quorum()
     }
 
@@ -141,7 +150,7 @@ impl Replica {
         let (now, interval) = (self.get_now(), self.peers.get_resend_interval());
         if matches!(self.phase, Phase::Backup(_))
             // An admission would end a resumption that waits for peers, and the next view may need that vote.
-            && (self.get_vote_standing() == self.standing || self.can_reach_recovery_quorum())
+            && (self.get_reported_recovery_state() == self.recovery_state || self.can_reach_recovery_quorum())
             && self.recovery.resend_timer.poll_due(now, interval)
         {
             for replica in self.iter_awaited_replicas(self.recovery.responders) {

@@ -17,7 +17,7 @@
 
 use std::time::Duration;
 
-use crate::message::{Heartbeat, Standing};
+use crate::message::{Heartbeat, RecoveryState};
 use crate::quorum::{VoteConditions, VoteSummary};
 use crate::replica::action::Action;
 use crate::replica::consensus::boots::Boots;
@@ -76,19 +76,19 @@ impl Resumption {
         }
     }
 
-    pub(in crate::replica) fn get_boot_standing(
+    pub(in crate::replica) fn get_boot_recovery_state(
         &self,
         stored: &StoredState,
         trust_disk: bool,
-    ) -> Standing {
+    ) -> RecoveryState {
         if stored.durable_state.is_empty {
-            Standing::Empty
+            RecoveryState::Empty
         } else if trust_disk {
-            Standing::Trusted
+            RecoveryState::Trusted
         } else if self.record.evidence.covers_boot(self.boot_id) {
-            Standing::Resumed
+            RecoveryState::Resumed
         } else {
-            Standing::Unverified
+            RecoveryState::Unverified
         }
     }
 
@@ -116,13 +116,15 @@ impl Resumption {
         sender: ReplicaId,
         heartbeat: &Heartbeat,
     ) {
-        if heartbeat.echo_boot_id == self.boot_id && heartbeat.standing != Standing::Empty {
+        if heartbeat.echo_boot_id == self.boot_id
+            && heartbeat.recovery_state != RecoveryState::Empty
+        {
             self.heard_replicas.insert(sender);
         }
     }
 
     /// Brings the record up to date, and returns whether it must be saved.
-    fn update_record(&mut self, standing: Standing, log: &Log, boots: &Boots) -> bool {
+    fn update_record(&mut self, recovery_state: RecoveryState, log: &Log, boots: &Boots) -> bool {
         let (previous, record) = (self.record, &mut self.record);
         (record.epoch, record.view) = (log.get_synced_epoch(), log.get_synced_view());
         record.checkpoint_op = log.get_checkpoint().head.op;
@@ -132,10 +134,12 @@ impl Resumption {
         if let Some(view) = log.get_history().find_view(synced_op) {
             (record.head_view, record.head_op) = (view, synced_op);
         }
-        record.evidence = match standing {
-            Standing::Verified => DiskEvidence::new(self.boot_id, log.get_head().epoch),
-            Standing::Resumed => record.evidence,
-            Standing::Unverified | Standing::Trusted | Standing::Empty => DiskEvidence::default(),
+        record.evidence = match recovery_state {
+            RecoveryState::Verified => DiskEvidence::new(self.boot_id, log.get_head().epoch),
+            RecoveryState::Resumed => record.evidence,
+            RecoveryState::Unverified | RecoveryState::Trusted | RecoveryState::Empty => {
+                DiskEvidence::default()
+            }
         };
         !std::mem::replace(&mut self.is_record_saved, true) || *record != previous
     }
@@ -179,24 +183,24 @@ impl Replica {
         Some(record)
     }
 
-    /// Returns the standing of this replica's votes and heartbeats.
+    /// Returns the recovery state of this replica's votes and heartbeats.
     ///
     /// The admission of this boot overwrites any that would refute its evidence, and the voters of the next epoch
     /// alone may not know that one. So it claims nothing there until it has heard replicas that would.
-    pub(in crate::replica) fn get_vote_standing(&self) -> Standing {
+    pub(in crate::replica) fn get_reported_recovery_state(&self) -> RecoveryState {
         let conditions = self.resumption.get_conditions();
-        let is_unchecked = self.standing == Standing::Resumed
+        let is_unchecked = self.recovery_state == RecoveryState::Resumed
             && conditions.epoch != self.membership.get_epoch()
             && !self.membership.are_conditions_met(conditions, self.resumption.heard_replicas);
-        if is_unchecked { Standing::Unverified } else { self.standing }
+        if is_unchecked { RecoveryState::Unverified } else { self.recovery_state }
     }
 
     /// Returns the conditions of this replica's votes and heartbeats.
     pub fn get_vote_conditions(&self) -> VoteConditions {
         let marker = self.resumption.shutdown_marker;
-        match self.standing {
-            Standing::Trusted if marker != DiskEvidence::default() => marker.conditions,
-            Standing::Trusted => {
+        match self.recovery_state {
+            RecoveryState::Trusted if marker != DiskEvidence::default() => marker.conditions,
+            RecoveryState::Trusted => {
                 VoteConditions { epoch: self.membership.get_epoch(), ..Default::default() }
             }
             _ => self.resumption.get_conditions(),
@@ -206,7 +210,7 @@ impl Replica {
     pub(in crate::replica) fn summarize_own_vote(&self) -> VoteSummary {
         VoteSummary {
             replica: self.id,
-            standing: self.get_vote_standing(),
+            recovery_state: self.get_reported_recovery_state(),
             conditions: self.get_vote_conditions(),
             head_epoch: self.log.get_head().epoch,
         }
@@ -214,10 +218,10 @@ impl Replica {
 
     /// Returns the wait for a peer that a replica within reach requires, if that peer is not linked.
     pub(in crate::replica) fn find_required_peer_wait(&self) -> Option<WaitReason> {
-        let peers = self.peers.iter_linked().map(|(id, it)| (id, it.conditions));
+        let peers = self.peers.iter_linked().map(|(id, heartbeat)| (id, heartbeat.conditions));
         let is_absent = |&id: &ReplicaId| id != self.id && !self.peers.get_linked().contains(id);
-        peers.chain([(self.id, self.get_vote_conditions())]).find_map(|(replica, it)| {
-            let peer = it.required_peers.iter().find(is_absent)?;
+        peers.chain([(self.id, self.get_vote_conditions())]).find_map(|(replica, conditions)| {
+            let peer = conditions.required_peers.iter().find(is_absent)?;
             Some(WaitReason::RequiredPeer { replica, peer })
         })
     }
@@ -233,16 +237,16 @@ impl Replica {
     /// Handles the admission of `boot_id` in place of another boot of this replica. Unless that boot ran on this
     /// disk, it may make promises that the disk lacks.
     pub(super) fn handle_own_admission(&mut self, boot_id: BootId) {
-        let is_from_this_disk = match self.get_vote_standing() {
-            Standing::Resumed => self.resumption.record.evidence.covers_boot(boot_id),
-            Standing::Trusted => {
+        let is_from_this_disk = match self.get_reported_recovery_state() {
+            RecoveryState::Resumed => self.resumption.record.evidence.covers_boot(boot_id),
+            RecoveryState::Trusted => {
                 [self.boot_id, self.resumption.previous_boot_id].contains(&boot_id)
             }
-            standing => return self.standing = standing,
+            recovery_state => return self.recovery_state = recovery_state,
         };
         if !is_from_this_disk {
-            (self.standing, self.is_heartbeat_due) = (Standing::Unverified, true);
-            // It must not confirm a vote that it sent with the previous standing.
+            (self.recovery_state, self.is_heartbeat_due) = (RecoveryState::Unverified, true);
+            // It must not confirm a vote that it sent with the previous recovery state.
             if matches!(self.phase, Phase::Voter(_)) {
                 self.phase = Phase::Observer;
             }
@@ -252,16 +256,16 @@ impl Replica {
     /// Ends a resumption whose evidence no quorum accepts any more.
     pub(in crate::replica) fn advance_resumption(&mut self) {
         let evidence_epoch = self.resumption.get_conditions().epoch;
-        if self.standing == Standing::Resumed
+        if self.recovery_state == RecoveryState::Resumed
             && self.membership.get_epoch().0.saturating_sub(evidence_epoch.0) > 1
         {
-            self.standing = Standing::Unverified;
+            self.recovery_state = RecoveryState::Unverified;
         }
     }
 
     /// Call it last in a step. It puts the record before every message of that step.
     pub(in crate::replica) fn update_restart_record(&mut self) {
-        if self.resumption.update_record(self.standing, &self.log, &self.boots) {
+        if self.resumption.update_record(self.recovery_state, &self.log, &self.boots) {
             self.actions.push_front(Action::SaveRestartRecord);
         }
     }

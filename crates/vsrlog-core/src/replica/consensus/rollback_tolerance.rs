@@ -1,6 +1,6 @@
 //! The number of disks that may be silently rolled back at the same time: 1 by default, or 0.
 //!
-//! The next primary judges the votes, so a value that only some replicas have protects nothing. The
+//! The next primary evaluates the votes, so a value that only some replicas have protects nothing. The
 //! membership therefore stores it. Until it does, each replica uses the highest configured value that it
 //! hears of, and the primary stores that value unless it is the default. It lowers a higher value of an earlier
 //! release, which the host accepts only with an operator's consent.
@@ -18,8 +18,10 @@ impl Replica {
 
     /// Returns the stored value, or else the known configured values, reduced with `combine`.
     fn combine_rollback_tolerances(&self, combine: fn(usize, usize) -> usize) -> usize {
-        let configured =
-            self.peers.iter_heard().map(|(_, it)| it.configured_rollback_tolerance.into());
+        let configured = self
+            .peers
+            .iter_heard()
+            .map(|(_, heartbeat)| heartbeat.configured_rollback_tolerance.into());
         let combine_all = || configured.fold(self.config.rollback_tolerance, combine);
         self.membership.find_rollback_tolerance().map_or_else(combine_all, usize::from)
     }
@@ -38,14 +40,18 @@ impl Replica {
     /// A value below the default is stored only if no voter, heard or not, can have a higher one.
     pub(super) fn propose_rollback_tolerance(&self) -> Option<Membership> {
         let tolerance = self.get_rollback_tolerance();
-        if self.membership.find_rollback_tolerance().is_some_and(|it| usize::from(it) > tolerance) {
+        if self
+            .membership
+            .find_rollback_tolerance()
+            .is_some_and(|current| usize::from(current) > tolerance)
+        {
             // This removes no protection, so it waits for no member.
             return self.check_tolerance_change(tolerance as u8).ok();
         }
-        let are_all_heard = self.membership.get_members().iter().all(|it| {
-            it.role == MemberRole::Standby
-                || it.id == self.id
-                || self.peers.get_heard().contains(it.id)
+        let are_all_heard = self.membership.get_members().iter().all(|member| {
+            member.role == MemberRole::Standby
+                || member.id == self.id
+                || self.peers.get_heard().contains(member.id)
         });
         let is_due = self.membership.find_rollback_tolerance().is_none()
             && tolerance != DEFAULT_ROLLBACK_TOLERANCE
@@ -56,7 +62,8 @@ impl Replica {
     fn create_membership_with_tolerance(&self, tolerance: u8) -> Result<Membership, ChangeRefusal> {
         Membership::check_tolerance_limit(tolerance.into())?;
         let next = self.check_tolerance_change(tolerance)?;
-        let writable = self.select_verified(|it| it.is_log_synced && !it.is_disk_stalled);
+        let writable =
+            self.select_verified(|heartbeat| heartbeat.is_log_synced && !heartbeat.is_disk_stalled);
         next.check_tolerance_copies(self.combine_rollback_tolerances(usize::min), writable)?;
         Ok(next)
     }
@@ -79,16 +86,16 @@ impl Membership {
         Ok(())
     }
 
-    /// Fails if the rollbacks that this membership tolerates can undo its tolerance although `holders` have
-    /// synced it. That happens if the rolled-back replicas and those outside `holders` are a view-change quorum
-    /// of any earlier epoch, under `previous_tolerance` or the default.
+    /// Fails if the rollbacks that this membership tolerates can undo its tolerance although `synced_replicas` have
+    /// synced it. That happens if the rolled-back replicas and those outside `synced_replicas` are a
+    /// view-change quorum of any earlier epoch, under `previous_tolerance` or the default.
     pub fn check_tolerance_copies(
         &self,
         previous_tolerance: usize,
-        holders: ReplicaSet,
+        synced_replicas: ReplicaSet,
     ) -> Result<(), ChangeRefusal> {
         let tolerance = self.find_rollback_tolerance().map_or(0, usize::from);
-        self.check_copies_in_epoch(self.get_epoch(), tolerance, previous_tolerance, holders)
+        self.check_copies_in_epoch(self.get_epoch(), tolerance, previous_tolerance, synced_replicas)
     }
 
     /// Like [`Self::check_tolerance_copies`] for the next epoch, if that only sets `tolerance`.
@@ -96,10 +103,10 @@ impl Membership {
         &self,
         tolerance: usize,
         previous_tolerance: usize,
-        holders: ReplicaSet,
+        synced_replicas: ReplicaSet,
     ) -> Result<(), ChangeRefusal> {
         let epoch = Epoch(self.get_epoch().0 + 1);
-        self.check_copies_in_epoch(epoch, tolerance, previous_tolerance, holders)
+        self.check_copies_in_epoch(epoch, tolerance, previous_tolerance, synced_replicas)
     }
 
     fn check_copies_in_epoch(
@@ -107,15 +114,16 @@ impl Membership {
         epoch: Epoch,
         tolerance: usize,
         previous_tolerance: usize,
-        holders: ReplicaSet,
+        synced_replicas: ReplicaSet,
     ) -> Result<(), ChangeRefusal> {
         // A higher previous value may never have had enough copies.
         let previous_tolerance = previous_tolerance.min(DEFAULT_ROLLBACK_TOLERANCE);
-        let replicas: Vec<_> = self.iter_replicas().filter(|&id| !holders.contains(id)).collect();
+        let replicas: Vec<_> =
+            self.iter_replicas().filter(|&id| !synced_replicas.contains(id)).collect();
         // The voters of all earlier epochs are known only if there is one such epoch. Otherwise any member
         // may have been a voter.
         let has_quorum = epoch == Epoch(1)
-            && self.compute_weight(holders.iter())
+            && self.compute_weight(synced_replicas.iter())
                 + self.get_vote_quorum(tolerance, previous_tolerance)
                 > self.get_total_weight() + tolerance;
         if tolerance <= previous_tolerance || replicas.is_empty() || has_quorum {

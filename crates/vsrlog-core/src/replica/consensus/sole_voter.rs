@@ -10,14 +10,15 @@
 //!
 //! A restored machine has an old configuration file too, which names no peer. So the replica also waits for
 //! `membership_check_ms`, in which any running peer that has it as a member connects and shows its later epoch.
-//! A peer that has removed it sends a removal notice instead, and the wait then lasts until the replica stops.
-//! The wait includes the first boot of a directory, which may be a snapshot from before the real first boot.
+//! A peer that has removed it sends a removal notification instead, and the wait then lasts until the replica
+//! stops. The wait includes the first boot of a directory, which may be a snapshot from before the real first
+//! boot.
 //!
 //! One of two voters waits likewise while both are unverified: a later epoch may tolerate the rollback of both disks.
 
 use std::time::Duration;
 
-use crate::message::{Message, Payload, Standing};
+use crate::message::{Message, Payload, RecoveryState};
 use crate::replica::{Replica, ReplicaOptions};
 use crate::storage::StoredState;
 use crate::types::{BootId, Instant, ReplicaId, ReplicaSet};
@@ -58,13 +59,14 @@ impl Replica {
     fn may_have_outdated_quorum(&self) -> bool {
         let has_current_disk = |voter| {
             let heartbeat = self.peers.find_heartbeat(voter);
-            heartbeat
-                .is_some_and(|it| matches!(it.standing, Standing::Verified | Standing::Trusted))
+            heartbeat.is_some_and(|heartbeat| {
+                matches!(heartbeat.recovery_state, RecoveryState::Verified | RecoveryState::Trusted)
+            })
         };
         self.is_voter()
-            && match (self.membership.get_voter_count(), self.standing) {
-                (1, Standing::Unverified | Standing::Resumed) => true,
-                (2, Standing::Unverified | Standing::Resumed) => {
+            && match (self.membership.get_voter_count(), self.recovery_state) {
+                (1, RecoveryState::Unverified | RecoveryState::Resumed) => true,
+                (2, RecoveryState::Unverified | RecoveryState::Resumed) => {
                     !self.membership.get_voters().iter().any(has_current_disk)
                 }
                 _ => false,
@@ -96,7 +98,7 @@ impl Replica {
             self.sole_voter_check.wait_started_at = self.get_now();
         }
         if let Payload::Heartbeat(heartbeat) = &message.payload
-            && (heartbeat.standing != Standing::Empty || heartbeat.is_disk_admitted)
+            && (heartbeat.recovery_state != RecoveryState::Empty || heartbeat.is_disk_admitted)
             && !self.is_membership_checked()
             && message.epoch <= self.membership.get_epoch()
         {

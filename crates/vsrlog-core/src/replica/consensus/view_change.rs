@@ -9,7 +9,7 @@ use std::collections::btree_map::{BTreeMap, Entry};
 use crate::entry::EntryRange;
 use crate::history::ViewHistory;
 use crate::message::{
-    DoViewChange, Heartbeat, Payload, Standing, StartView, ViewChangeReason, VoteConfirmation,
+    DoViewChange, Heartbeat, Payload, RecoveryState, StartView, ViewChangeReason, VoteConfirmation,
 };
 use crate::replica::action::{TraceEvent, stop_inconsistent};
 use crate::replica::consensus::candidate::Candidate;
@@ -43,21 +43,22 @@ impl Replica {
         self.record_view_reason(view, reason);
         self.view = view;
         self.save_state();
-        let is_in_electorate = self.membership.get_electorate().contains(self.id);
+        let is_in_voting_set = self.membership.get_voting_set().contains(self.id);
         // A continued view has started in the previous epoch.
         let has_started = Some(view) <= self.membership.find_continued_view();
-        self.phase = if self.standing == Standing::Empty || !is_in_electorate || has_started {
-            Phase::Observer
-        } else {
-            let candidate = (self.get_primary() == self.id).then(Box::default);
-            Phase::Voter(Voter {
-                confirmed_boot_id: None,
-                resend_timer: ResendTimer::default(),
-                held_ranges: BTreeMap::new(),
-                held_bytes: 0,
-                candidate,
-            })
-        };
+        self.phase =
+            if self.recovery_state == RecoveryState::Empty || !is_in_voting_set || has_started {
+                Phase::Observer
+            } else {
+                let candidate = (self.get_primary() == self.id).then(Box::default);
+                Phase::Voter(Voter {
+                    confirmed_boot_id: None,
+                    resend_timer: ResendTimer::default(),
+                    held_ranges: BTreeMap::new(),
+                    held_bytes: 0,
+                    candidate,
+                })
+            };
         self.acknowledgements = Acknowledgements::default();
         self.election.record_new_view(self.get_now());
         self.health.record_new_view();
@@ -85,9 +86,10 @@ impl Replica {
             head: self.log.get_head(),
             commit: self.log.get_commit(),
             conditions: self.get_vote_conditions(),
-            standing: self.get_vote_standing(),
+            recovery_state: self.get_reported_recovery_state(),
             // The evidence of a resumed replica shows that the discarded write was not acknowledged.
-            has_discarded_tail: self.has_discarded_tail && self.standing != Standing::Resumed,
+            has_discarded_tail: self.has_discarded_tail
+                && self.recovery_state != RecoveryState::Resumed,
             reserved: [0; 6],
         })
     }

@@ -3,7 +3,7 @@
 //!
 //! A new primary admits nothing until its `ViewStart` entry is applied. The executor's session
 //! table then describes the whole log, so the primary starts from a copy of it and keeps that copy
-//! current as it appends. A request is therefore judged against the uncommitted suffix too, and the
+//! current as it appends. A request is therefore evaluated against the uncommitted suffix too, and the
 //! log never contains it twice.
 //!
 //! The queue is served in order of arrival. The entry points keep it short, and fair among their clients.
@@ -122,8 +122,8 @@ pub(in crate::replica) struct Admission {
     batch_timer: BatchTimer,
     timer_schedule: TimerSchedule,
     /// The answers that wait for the commit of an op, in ascending order, and their entry points.
-    answers: VecDeque<(OpNumber, ReplicaId, Payload)>,
-    /// The entry points that have a fence in `queue` or `answers`.
+    responses: VecDeque<(OpNumber, ReplicaId, Payload)>,
+    /// The entry points that have a fence in `queue` or `responses`.
     has_fence: [bool; MAX_REPLICA_COUNT],
     /// The entries that are not yet both synced and applied here.
     pipeline: ByteWindow,
@@ -305,7 +305,7 @@ impl Replica {
             self.repeat_data_check(&mut admission);
             self.admit_submissions(&mut admission);
         }
-        self.send_committed_answers(&mut admission);
+        self.send_committed_responses(&mut admission);
         if let Phase::Primary(primary) = &mut self.phase {
             primary.admission = admission;
         }
@@ -319,16 +319,16 @@ impl Replica {
         }
     }
 
-    fn send_committed_answers(&mut self, admission: &mut Admission) {
+    fn send_committed_responses(&mut self, admission: &mut Admission) {
         let commit = self.log.get_commit();
-        while let Some((_, entry_point, answer)) =
-            admission.answers.pop_front_if(|(op, ..)| *op <= commit)
+        while let Some((_, entry_point, response)) =
+            admission.responses.pop_front_if(|(op, ..)| *op <= commit)
         {
-            if matches!(answer, Payload::FenceCommitted(_)) {
+            if matches!(response, Payload::FenceCommitted(_)) {
                 admission.has_fence[entry_point.to_index()] = false;
             }
             self.has_new_events |= !admission.queue.is_empty();
-            self.send_answer(entry_point, answer);
+            self.send_response(entry_point, response);
         }
     }
 
@@ -349,11 +349,11 @@ impl Replica {
         }
     }
 
-    fn send_answer(&mut self, entry_point: ReplicaId, answer: Payload) {
+    fn send_response(&mut self, entry_point: ReplicaId, response: Payload) {
         if entry_point == self.id {
-            self.handle_primary_answer(answer);
+            self.handle_primary_response(response);
         } else {
-            self.send_to_replica(entry_point, answer);
+            self.send_to_replica(entry_point, response);
         }
     }
 
@@ -365,7 +365,7 @@ impl Replica {
             queued_bytes,
             batch_timer,
             timer_schedule,
-            answers,
+            responses,
             pipeline,
             unapplied_state,
             checkpoint_schedule,
@@ -441,9 +441,9 @@ impl Replica {
         while !*is_reconfiguring
             && batch.head.op < last_allowed_op
             && held.items.len() < MAX_HELD_COUNT
-            && answers.len() < self.config.max_pipeline_ops
+            && responses.len() < self.config.max_pipeline_ops
             && pipeline.get_bytes() + batch.bytes < max_pipeline_bytes
-            && batch.bytes < self.get_send_room_bytes()
+            && batch.bytes < self.get_admissible_bytes()
             && self.can_admit_entry(checkpoint_schedule)
             && (queue.front().and_then(|(_, item)| item.find_body()))
                 .is_none_or(|request| peer_validation.find_verdict(request).is_some())
@@ -459,7 +459,7 @@ impl Replica {
                 let verdict = if held.blocks_item(&item) {
                     Verdict::Blocked
                 } else if let Some(body) = item.find_next_body(sessions) {
-                    validation.judge_body(self.request_validator, selector, body)
+                    validation.evaluate_body(self.request_validator, selector, body)
                 } else {
                     Verdict::Valid
                 };
@@ -478,10 +478,11 @@ impl Replica {
                 if let QueueItem::Submission(item) = &item {
                     queued_bytes[entry_point.to_index()] -= item.submission.get_size();
                 }
-                let (content, answer) = self.judge_item(sessions, entry_point, item, verdict, op);
+                let (content, response) =
+                    self.evaluate_item(sessions, entry_point, item, verdict, op);
                 let last_op = if content.is_some() { op } else { batch.head.op };
-                waiter = answer.is_none().then_some(entry_point);
-                answers.extend(answer.map(|answer| (last_op, entry_point, answer)));
+                waiter = response.is_none().then_some(entry_point);
+                responses.extend(response.map(|response| (last_op, entry_point, response)));
                 if verdict == Verdict::Valid { content } else { content.map(refuse_request) }
             } else if let Some(id) = sessions.idle_ids.pop() {
                 let content = sessions.expire_idle_session(id, self.get_now(), op);
@@ -554,7 +555,7 @@ impl Replica {
     }
 
     /// Returns the entry for `item` at `op`, and the answer that is due when the log up to it has committed.
-    fn judge_item(
+    fn evaluate_item(
         &mut self,
         sessions: &mut Sessions,
         entry_point: ReplicaId,
@@ -573,15 +574,15 @@ impl Replica {
         };
         let result = match submission {
             Submission::Register(register) => self
-                .judge_registration(sessions, identity, register, op)
+                .evaluate_registration(sessions, identity, register, op)
                 .map(|(content, session)| {
                     let registered = self.create_registered(sessions, register, session);
-                    let answer = ForwardedRegistration { token, registered };
-                    (content, Some(Payload::ForwardedRegistration(answer)))
+                    let response = ForwardedRegistration { token, registered };
+                    (content, Some(Payload::ForwardedRegistration(response)))
                 }),
             Submission::Request(request, body) => self
-                .judge_request(sessions, identity, request, body, verdict, op)
-                .map(|it| (it, None)),
+                .evaluate_request(sessions, identity, request, body, verdict, op)
+                .map(|content| (content, None)),
             Submission::Close(close) => {
                 let is_owner = sessions.find_owned(close.session, identity).is_some();
                 Ok((is_owner.then(|| sessions.remove_session(close.session, op)).flatten(), None))
@@ -589,7 +590,7 @@ impl Replica {
         };
         result.unwrap_or_else(|reason| {
             let rejection = ForwardedRejection { token, reason };
-            self.send_answer(entry_point, Payload::ForwardedRejection(rejection));
+            self.send_response(entry_point, Payload::ForwardedRejection(rejection));
             (None, None)
         })
     }
@@ -609,7 +610,7 @@ impl Replica {
         }
     }
 
-    fn judge_registration(
+    fn evaluate_registration(
         &mut self,
         sessions: &mut Sessions,
         identity: ClientIdentity,
@@ -646,7 +647,7 @@ impl Replica {
         Ok((Some(EntryContent { session: ended_id, ..content }), id))
     }
 
-    fn judge_request(
+    fn evaluate_request(
         &mut self,
         sessions: &mut Sessions,
         identity: ClientIdentity,

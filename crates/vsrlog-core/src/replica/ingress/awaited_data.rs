@@ -64,7 +64,7 @@ impl AwaitedData {
 
     /// Returns since when the oldest request has been awaited.
     pub(super) fn find_wait_start(&self) -> Option<Instant> {
-        self.requests.iter().map(|it| it.first_attempt_at).min()
+        self.requests.iter().map(|request| request.first_attempt_at).min()
     }
 
     /// Records an attempt to admit `body`. Returns whether the data of `failed_read` is lost, given the
@@ -78,14 +78,15 @@ impl AwaitedData {
     ) -> bool {
         let FailedRead { request, chunk, is_lost: is_segment_lost } = failed_read;
         let lacks_chunk =
-            |member| self.absence_deadlines.get(&(chunk, member)).is_some_and(|&it| now < it);
+            |member| self.absence_deadlines.get(&(chunk, member)).is_some_and(|&time| now < time);
         let index = self.find_index(request);
-        let is_persistent = self.last_refusal_at.is_some_and(|it| now - it < REFUSAL_RETENTION)
-            || index
-                .is_some_and(|it| now - self.requests[it].first_attempt_at >= MIN_FAILURE_DURATION);
+        let is_persistent = self.last_refusal_at.is_some_and(|time| now - time < REFUSAL_RETENTION)
+            || index.is_some_and(|index| {
+                now - self.requests[index].first_attempt_at >= MIN_FAILURE_DURATION
+            });
         // The archive has only segments.
         let is_lost = is_persistent
-            && (is_segment_lost || !chunk.is_piece())
+            && (is_segment_lost || !chunk.is_block_range())
             && other_members.iter().all(lacks_chunk);
         if is_lost {
             self.last_refusal_at = Some(now);
@@ -112,7 +113,7 @@ impl AwaitedData {
         if self.requests.is_empty() || now < self.next_check_at {
             return None;
         }
-        self.requests.retain(|it| now - it.retried_at < RETRY_TIMEOUT);
+        self.requests.retain(|request| now - request.retried_at < RETRY_TIMEOUT);
         self.absence_deadlines.retain(|_, deadline| now < *deadline);
         let body = self.requests.front()?.body.clone();
         self.requests.rotate_left(1);
@@ -136,7 +137,7 @@ impl AwaitedData {
     }
 
     fn find_index(&self, request: Checksum) -> Option<usize> {
-        self.requests.iter().position(|it| it.failed_read.request == request)
+        self.requests.iter().position(|other| other.failed_read.request == request)
     }
 }
 

@@ -9,7 +9,7 @@
 //! - A fence shows that the primary has lost or ignored it. The client is told to resend it.
 //!
 //! Apart from its `credit`, nothing is kept about a client that has no pending submission. Nothing here affects safety: the primary
-//! judges every submission, and the executor gives a reply only to the owner of its session.
+//! evaluates every submission, and the executor gives a reply only to the owner of its session.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -18,7 +18,7 @@ use crate::config::ProtocolConfig;
 use crate::entry::{EntryHeader, EntryKind, EntryRange};
 use crate::executor::{ExecutorCommand, Retry};
 use crate::message::{
-    CreditRequest, Forwarded, Payload, Registered, RejectionReason, Standing, Submission,
+    CreditRequest, Forwarded, Payload, RecoveryState, Registered, RejectionReason, Submission,
 };
 use crate::replica::Replica;
 use crate::replica::action::{Action, TraceEvent};
@@ -142,7 +142,7 @@ impl Replica {
             }
             Submission::Close(_) => credit.handle_session_end(client.connection),
         }
-        if !self.determinism.can_answer_requests() && !matches!(submission, Submission::Close(_)) {
+        if !self.determinism.can_serve_requests() && !matches!(submission, Submission::Close(_)) {
             return self.reject_subject(client.connection, key.0, RejectionReason::Diverged);
         }
         if let Submission::Request(request, _) = submission
@@ -160,7 +160,7 @@ impl Replica {
                 entry.into_mut().connection = client.connection;
                 self.trace_event(TraceEvent::AbsorbedRetry);
             }
-            Entry::Vacant(entry) if queue.has_room(client.connection, &self.config) => {
+            Entry::Vacant(entry) if queue.has_capacity(client.connection, &self.config) => {
                 *arrival_count += 1;
                 let (connection, arrival_index) = (client.connection, *arrival_count);
                 entry.insert(Pending { connection, arrival_index, token: None });
@@ -195,7 +195,7 @@ impl Replica {
     /// Without this lookup the retry is still forwarded, and a fence makes the client repeat it.
     fn queue_retry(&mut self, retry: Retry) {
         let EntryPoint { retries, retry_count, .. } = &mut self.entry_point;
-        if self.standing == Standing::Verified
+        if self.recovery_state == RecoveryState::Verified
             && self.replay_check.is_finished()
             && *retry_count < self.config.max_pipeline_ops
         {
@@ -234,7 +234,8 @@ impl Replica {
 
     /// Has the executor answer those of `entries` that are pending here. They go to it next.
     pub(in crate::replica) fn route_replies(&mut self, entries: &EntryRange) {
-        if self.standing != Standing::Verified || !self.determinism.can_answer_requests() {
+        if self.recovery_state != RecoveryState::Verified || !self.determinism.can_serve_requests()
+        {
             return;
         }
         if !self.replay_check.is_finished() {

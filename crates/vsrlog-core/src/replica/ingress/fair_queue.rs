@@ -76,12 +76,13 @@ impl<T> FairQueue<T> {
 
     /// Returns whether an item of `connection` may be pushed. A connection may defer only as many bytes
     /// as remain free, so `n` that flood leave room of `max_queue_bytes / (n + 1)` to the others.
-    pub(in crate::replica) fn has_room(
+    pub(in crate::replica) fn has_capacity(
         &self,
         connection: ConnectionId,
         config: &ProtocolConfig,
     ) -> bool {
-        let deferred_bytes = self.accounts.get(&connection).map_or(0, |it| it.deferred_bytes);
+        let deferred_bytes =
+            self.accounts.get(&connection).map_or(0, |account| account.deferred_bytes);
         self.total_bytes + deferred_bytes < config.max_queue_bytes
     }
 
@@ -191,7 +192,7 @@ mod tests {
         fn submit_items(&mut self, connection: u64, count: usize) -> usize {
             let id = ConnectionId(connection);
             for index in 0..count {
-                if !self.queue.has_room(id, &self.config) {
+                if !self.queue.has_capacity(id, &self.config) {
                     return index;
                 }
                 let item = ((connection, index), ITEM_SIZE);
@@ -230,9 +231,19 @@ mod tests {
         // One uncharged share, and one share of each flood.
         assert_eq!(applied.iter().rposition(|item| item.0 == 3), Some(6));
         for connection in [1, 2] {
-            assert!(applied.iter().filter(|it| it.0 == connection).map(|it| it.1).eq(0..30));
+            assert!(
+                applied
+                    .iter()
+                    .filter(|(id, _)| *id == connection)
+                    .map(|(_, index)| *index)
+                    .eq(0..30)
+            );
         }
-        assert!(applied[7..55].windows(3).all(|items| items.iter().any(|it| it.0 != items[0].0)));
+        assert!(
+            applied[7..55]
+                .windows(3)
+                .all(|items| items.iter().any(|(connection, _)| *connection != items[0].0))
+        );
     }
 
     #[test]

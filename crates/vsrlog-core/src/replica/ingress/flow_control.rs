@@ -61,11 +61,13 @@ impl Replica {
     /// Returns the last op that a replication quorum has received, if this replica is a primary whose link also
     /// carries the headers of other entry points' requests.
     pub(in crate::replica) fn find_quorum_op(&self) -> Option<OpNumber> {
-        self.find_flow_control().filter(|it| it.has_sent_headers).map(|it| it.quorum_op)
+        self.find_flow_control()
+            .filter(|flow_control| flow_control.has_sent_headers)
+            .map(|flow_control| flow_control.quorum_op)
     }
 
     /// Returns the bytes that the primary may admit. The last entry may exceed them.
-    pub(super) fn get_send_room_bytes(&self) -> usize {
+    pub(super) fn get_admissible_bytes(&self) -> usize {
         self.find_flow_control().map_or(0, |FlowControl { window, .. }| {
             window.get_limit_bytes().saturating_sub(window.get_unconfirmed_bytes())
         })
@@ -73,14 +75,16 @@ impl Replica {
 
     /// Returns whether this is a primary with enough entries in transit to lengthen its round trips.
     pub(in crate::replica) fn are_links_loaded(&self) -> bool {
-        self.find_flow_control().is_some_and(|it| it.window.get_unconfirmed_bytes() >= LOADED_BYTES)
+        self.find_flow_control()
+            .is_some_and(|flow_control| flow_control.window.get_unconfirmed_bytes() >= LOADED_BYTES)
     }
 
     /// Returns the backups to which the primary sends new entries.
     pub(in crate::replica) fn iter_streamed_backups(
         &self,
     ) -> impl Iterator<Item = ReplicaId> + use<> {
-        let skipped = self.find_flow_control().map(|it| it.skipped).unwrap_or_default();
+        let skipped =
+            self.find_flow_control().map(|flow_control| flow_control.skipped).unwrap_or_default();
         self.peers.get_heard().iter().filter(move |&backup| !skipped.contains(backup))
     }
 
@@ -102,8 +106,9 @@ impl Replica {
         if replica == self.id {
             return self.log.get_head().op;
         }
-        let heartbeat = self.peers.find_heartbeat(replica).filter(|it| it.head_view == self.view);
-        (heartbeat.map(|it| it.head_op).unwrap_or_default())
+        let heartbeat =
+            self.peers.find_heartbeat(replica).filter(|heartbeat| heartbeat.head_view == self.view);
+        (heartbeat.map(|heartbeat| heartbeat.head_op).unwrap_or_default())
             .max(self.acknowledgements.get_op(replica))
     }
 
@@ -155,11 +160,12 @@ impl Replica {
         let flow_control = &mut primary.flow_control;
         let get_streamed_op = |backup| {
             let heartbeat = self.peers.find_heartbeat_in_view(backup, self.view);
-            heartbeat.map(|it| it.streamed_op).unwrap_or_default()
+            heartbeat.map(|heartbeat| heartbeat.streamed_op).unwrap_or_default()
         };
         let skipped: ReplicaSet = (self.peers.get_heard().iter())
-            .filter(|&it| {
-                get_streamed_op(it).max(received_ops[it.to_index()]) < flow_control.horizon_op
+            .filter(|&replica| {
+                get_streamed_op(replica).max(received_ops[replica.to_index()])
+                    < flow_control.horizon_op
             })
             .collect();
         let previous = std::mem::replace(&mut flow_control.skipped, skipped);

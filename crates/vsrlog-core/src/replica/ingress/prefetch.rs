@@ -54,7 +54,7 @@ impl Prefetches {
 
     pub(super) fn can_start_query(&self) -> bool {
         self.queries.len() < MAX_QUERY_COUNT
-            && self.queries.values().map(|it| it.size_bytes).sum::<usize>() < MAX_TOTAL_BYTES
+            && self.queries.values().map(|query| query.size_bytes).sum::<usize>() < MAX_TOTAL_BYTES
     }
 
     /// Removes and returns those of `bodies` whose query has finished.
@@ -76,7 +76,10 @@ impl Prefetches {
             started_at: now,
             deadline: now + JOB_TIMEOUT,
             is_job_running: true,
-            awaited_backups: backups.iter().filter(|&it| !self.unresponsive.contains(it)).collect(),
+            awaited_backups: backups
+                .iter()
+                .filter(|&replica| !self.unresponsive.contains(replica))
+                .collect(),
         };
         self.queries.insert(query.get_checksum(), pending_query);
     }

@@ -1,4 +1,4 @@
-//! Which replicas clients should use as entry points, and the notices that tell them.
+//! Which replicas clients should use as entry points, and the notifications that tell them.
 //!
 //! The primary decides, because an entry point is of use only if the primary hears it. Its heartbeats carry
 //! the set, and every replica passes a change on to its clients. So a client learns of a failed entry point
@@ -11,7 +11,8 @@
 use std::time::Duration;
 
 use crate::message::{
-    CLIENT, EntryPoints, Heartbeat, Payload, ReplayStage, Standing, ViewChangeReason, ViewNotice,
+    CLIENT, EntryPoints, Heartbeat, Payload, RecoveryState, ReplayStage, ViewChangeReason,
+    ViewNotification,
 };
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::action::{Action, TraceEvent};
@@ -55,36 +56,43 @@ impl Replica {
                 let version = current.version.wrapping_add((replicas != current.replicas).into());
                 EntryPoints { replicas, version }
             }
-            Phase::Backup(_) => self.find_primary_heartbeat().map_or(current, |it| it.entry_points),
+            Phase::Backup(_) => {
+                self.find_primary_heartbeat().map_or(current, |heartbeat| heartbeat.entry_points)
+            }
             _ => current,
         };
         if next != current {
             self.adopt_entry_points(next);
-            let notice = self.create_message(CLIENT, self.create_view_notice(Instant(0)));
-            self.actions.push_back(Action::SendToAllClients(notice));
+            let notification =
+                self.create_message(CLIENT, self.create_view_notification(Instant(0)));
+            self.actions.push_back(Action::SendToAllClients(notification));
         }
     }
 
     /// A primary that is itself cut off would exclude the healthy replicas one after another.
     fn hears_quorum(&self) -> bool {
         let overdue = self.peers.find_overdue(self.get_now());
-        let peers = self.peers.get_linked().iter().filter(|&it| !overdue.contains(it));
+        let peers = self.peers.get_linked().iter().filter(|&replica| !overdue.contains(replica));
         self.count_voters_with_self(peers) >= self.membership.get_replication_quorum()
     }
 
     fn select_entry_points(&mut self) -> ReplicaSet {
         let (now, timeout) = (self.get_now(), self.peers.get_timeout());
         // A new primary is about to be verified.
-        let own_heartbeat = Heartbeat { standing: Standing::Verified, ..self.describe_self() };
+        let own_heartbeat =
+            Heartbeat { recovery_state: RecoveryState::Verified, ..self.describe_self() };
         let was_adopted = self.recommendation.view == self.view;
         let Recommendation { entry_points, records, .. } = &mut self.recommendation;
         let (mut working, mut slow) = (ReplicaSet::default(), ReplicaSet::default());
         let mut backlogged = ReplicaSet::default();
         let heartbeats = (self.peers.iter_linked().chain([(self.id, &own_heartbeat)]))
-            .filter(|(_, heartbeat)| heartbeat.standing == Standing::Verified);
-        let refusing = heartbeats.clone().filter(|(_, it)| self.determinism.is_sender_refusing(it));
+            .filter(|(_, heartbeat)| heartbeat.recovery_state == RecoveryState::Verified);
+        let refusing = heartbeats
+            .clone()
+            .filter(|(_, heartbeat)| self.determinism.is_sender_refusing(heartbeat));
         let refusing: ReplicaSet = refusing.map(|(replica, _)| replica).collect();
-        let mut ops: Vec<OpNumber> = heartbeats.clone().map(|(_, it)| it.processed_op).collect();
+        let mut ops: Vec<OpNumber> =
+            heartbeats.clone().map(|(_, heartbeat)| heartbeat.processed_op).collect();
         ops.sort_unstable();
         let median_op = ops[ops.len() / 2];
         // The primary measures the lag, because a replica that receives nothing does not know of its own.
@@ -112,8 +120,10 @@ impl Replica {
             !entry_points.replicas.contains(replica) && now - record.changed_at < record.hold_time
         };
         // Those that are excluded already count too, or one after another could be.
-        let impaired = working.iter().filter(|&it| {
-            slow.contains(it) || backlogged.contains(it) || !entry_points.replicas.contains(it)
+        let impaired = working.iter().filter(|&replica| {
+            slow.contains(replica)
+                || backlogged.contains(replica)
+                || !entry_points.replicas.contains(replica)
         });
         let may_exclude = 2 * impaired.count() < working.count_replicas();
         let mut selected = ReplicaSet::default();
@@ -150,14 +160,15 @@ impl Replica {
         }
     }
 
-    fn create_view_notice(&self, echo: Instant) -> Payload {
+    fn create_view_notification(&self, echo: Instant) -> Payload {
         let has_primary = match self.phase {
             Phase::Primary(_) => self.hears_quorum(),
-            Phase::Backup(_) => (self.find_primary_heartbeat())
-                .is_some_and(|it| it.complaint_reason != ViewChangeReason::PrimaryLostQuorum),
+            Phase::Backup(_) => (self.find_primary_heartbeat()).is_some_and(|heartbeat| {
+                heartbeat.complaint_reason != ViewChangeReason::PrimaryLostQuorum
+            }),
             Phase::Observer | Phase::Voter(_) => false,
         };
-        Payload::ViewNotice(ViewNotice {
+        Payload::ViewNotification(ViewNotification {
             echo,
             entry_points: if has_primary {
                 self.describe_entry_points()
@@ -172,7 +183,11 @@ impl Replica {
     }
 
     /// Answers a probe that was sent at `echo`, or greets a connection if that is zero.
-    pub(in crate::replica) fn send_view_notice(&mut self, connection: ConnectionId, echo: Instant) {
-        self.send_to_client(connection, self.create_view_notice(echo));
+    pub(in crate::replica) fn send_view_notification(
+        &mut self,
+        connection: ConnectionId,
+        echo: Instant,
+    ) {
+        self.send_to_client(connection, self.create_view_notification(echo));
     }
 }

@@ -206,10 +206,11 @@ impl Replica {
         // A client that waits for the log is not idle. If commits took longer than the timeout, each
         // session would otherwise expire before its registration is answered.
         let processed_op = self.get_processed_op();
-        let waiting_sessions = sessions.by_id.values_mut().filter(|it| it.last_op > processed_op);
+        let waiting_sessions =
+            sessions.by_id.values_mut().filter(|session| session.last_op > processed_op);
         waiting_sessions.for_each(|session| session.record_activity(now));
         let idle_sessions =
-            sessions.by_id.iter().filter(|(_, it)| it.get_idle_time(now) >= timeout);
+            sessions.by_id.iter().filter(|(_, session)| session.get_idle_time(now) >= timeout);
         sessions.idle_ids = idle_sessions.rev().map(|(&id, _)| id).collect();
     }
 
@@ -248,7 +249,7 @@ impl Replica {
         {
             return None;
         }
-        sessions.are_all_attached = sessions.by_id.values().all(|it| it.is_attached);
+        sessions.are_all_attached = sessions.by_id.values().all(|session| session.is_attached);
         (!sessions.are_all_attached).then_some(now - created_at)
     }
 }

@@ -86,7 +86,7 @@ impl Validation {
         self.prefetches.clear_finished();
     }
 
-    pub(super) fn judge_body(
+    pub(super) fn evaluate_body(
         &mut self,
         validator: Option<RequestValidator>,
         selector: Option<&RequestSelector>,
@@ -108,7 +108,7 @@ impl Validation {
                 false
             }
             None if self.prefetches.is_running(request) => return Verdict::Blocked,
-            None if selector.is_some_and(|it| it.selects_request(bytes)) => {
+            None if selector.is_some_and(|selector| selector.selects_request(bytes)) => {
                 return Verdict::NeedsRead;
             }
             None if validator.is_none() => true,
@@ -134,9 +134,9 @@ impl Validation {
         let mut total_bytes = 0;
         let bodies = queued_bodies.filter(|body| !self.prefetches.is_running(body.get_checksum()));
         let bodies = bodies.take_while(|body| {
-            let has_room = total_bytes < MAX_COMMAND_BYTES;
+            let has_capacity = total_bytes < MAX_COMMAND_BYTES;
             total_bytes += body.get_bytes().len();
-            has_room
+            has_capacity
         });
         let bodies: Vec<_> = bodies.cloned().collect();
         let prefetched = self.prefetches.take_finished(&bodies);
@@ -176,12 +176,12 @@ impl Validation {
         if let Some(PendingCommand::AwaitedRequest { request, started_at }) =
             self.pending_command.take()
         {
-            let failed_read = failed_reads.iter().copied().find(|it| it.request == request);
+            let failed_read = failed_reads.iter().copied().find(|read| read.request == request);
             return self.awaited_data.record_check(request, failed_read, started_at, now);
         }
         (self.checked_version, self.checked_timestamp) = (version, timestamp);
         self.results = (results.into_iter().map(|(request, is_valid)| (request, Ok(is_valid))))
-            .chain(failed_reads.iter().map(|&it| (it.request, Err(it))))
+            .chain(failed_reads.iter().map(|&read| (read.request, Err(read))))
             .collect();
     }
 }
@@ -190,9 +190,9 @@ impl Replica {
     /// Records that `sender` has refused to serve `chunk`.
     pub(in crate::replica) fn record_absent_chunk(&mut self, sender: ReplicaId, chunk: ChunkId) {
         // A replica with another checkpoint has the same data in other chunks.
-        let should_have_chunk = chunk.is_piece()
+        let should_have_chunk = chunk.is_block_range()
             || (self.peers.find_heartbeat(sender))
-                .is_some_and(|it| it.checkpoint == *self.log.get_checkpoint());
+                .is_some_and(|heartbeat| heartbeat.checkpoint == *self.log.get_checkpoint());
         let deadline = self.get_now() + self.peers.get_timeout() * STALL_TIMEOUTS;
         if let (true, Phase::Primary(primary)) = (should_have_chunk, &mut self.phase) {
             primary.admission.validation.awaited_data.record_absence(chunk, sender, deadline);
@@ -215,7 +215,7 @@ mod tests {
         {
             let min_timestamp = Timestamp(timestamp);
             validation.begin_step(StepContext { version: 1, min_timestamp, ..Default::default() });
-            assert_eq!(validation.judge_body(None, Some(&selector), &body), expected);
+            assert_eq!(validation.evaluate_body(None, Some(&selector), &body), expected);
         }
     }
 }

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use crate::message::{Heartbeat, Role, Standing, StartView, ViewChangeReason};
+use crate::message::{Heartbeat, RecoveryState, Role, StartView, ViewChangeReason};
 use crate::quorum::VoteSummary;
 use crate::replica::action::TraceEvent;
 use crate::replica::liveness::view_change_timer::{BaseTimeouts, ViewChangeTimer};
@@ -109,7 +109,7 @@ impl Replica {
             (self.get_now(), self.peers.get_timeout(), self.get_primary());
         let primary_heartbeat = self.peers.find_heartbeat_in_view(primary_id, self.view).copied();
         // Whoever hears that the primary resigns, or has restarted, agrees at once.
-        let resignation = primary_heartbeat.and_then(|heartbeat| match heartbeat.role {
+        let step_down = primary_heartbeat.and_then(|heartbeat| match heartbeat.role {
             Role::Observer => Some(ViewChangeReason::PrimaryRestarted),
             Role::Primary if heartbeat.is_complaining => Some(heartbeat.complaint_reason),
             _ => None,
@@ -137,20 +137,20 @@ impl Replica {
                     let boot_id = self.peers.compute_echo(primary_id, &self.clock).1;
                     self.election.suspicion = Some((primary_id, boot_id, backup.primary_heard_at));
                 }
-                resignation.or(is_silent.then_some(ViewChangeReason::PrimarySilent))
+                step_down.or(is_silent.then_some(ViewChangeReason::PrimarySilent))
             }
             _ if self.election.timer.is_boot_view() => Some(ViewChangeReason::Boot),
             Phase::Observer | Phase::Voter(_) => {
                 let is_silent =
                     primary_id != self.id && !self.peers.get_heard().contains(primary_id);
                 let has_failed = self.poll_view_change_expired() || is_silent;
-                resignation.or(has_failed.then_some(ViewChangeReason::ViewChangeFailed))
+                step_down.or(has_failed.then_some(ViewChangeReason::ViewChangeFailed))
             }
         };
         if complaint.is_some() && !self.election.is_complaining() {
             let is_primary = self.get_role() == Role::Primary;
             self.trace_event(if is_primary {
-                TraceEvent::OfferedResignation
+                TraceEvent::OfferedStepDown
             } else {
                 TraceEvent::Complained
             });
@@ -203,7 +203,7 @@ impl Replica {
         let is_complaining = |&replica: &ReplicaId| {
             self.peers
                 .find_heartbeat_in_view(replica, self.view)
-                .is_some_and(|it| it.is_complaining)
+                .is_some_and(|heartbeat| heartbeat.is_complaining)
         };
         let own_id = self.election.is_complaining().then_some(self.id);
         let peers = self.peers.get_heard().iter().filter(is_complaining);
@@ -213,7 +213,7 @@ impl Replica {
     /// Iterates over the linked replicas that acknowledge the view's entries, or will without recovery.
     fn iter_supporters(&self, start: &StartView) -> impl Iterator<Item = ReplicaId> {
         let supporters = self.peers.iter_linked().filter(|(replica, heartbeat)| {
-            heartbeat.standing == Standing::Verified
+            heartbeat.recovery_state == RecoveryState::Verified
                 || heartbeat.boot_id == start.voter_boot_ids[replica.to_index()]
         });
         supporters.map(|(replica, _)| replica)
@@ -229,7 +229,9 @@ impl Replica {
     fn has_support(&self, start: &StartView) -> bool {
         let can_recover = self.count_supporters(start) >= self.membership.get_recovery_quorum();
         let recovering = (self.peers.iter_linked())
-            .filter(|(_, heartbeat)| can_recover && heartbeat.standing == Standing::Empty)
+            .filter(|(_, heartbeat)| {
+                can_recover && heartbeat.recovery_state == RecoveryState::Empty
+            })
             .map(|(replica, _)| replica);
         self.count_voters_with_self(self.iter_supporters(start).chain(recovering))
             >= self.membership.get_replication_quorum()
@@ -239,18 +241,20 @@ impl Replica {
     /// primary or too many others cannot answer the probe of a restarted voter. A view change verifies that voter.
     /// `supporters` are the peers that support this replica's view.
     fn is_recovery_blocked_by_disk(&self, supporters: ReplicaSet) -> bool {
-        let has_restarted_voter = self.peers.iter_linked().any(|(id, it)| {
+        let has_restarted_voter = self.peers.iter_linked().any(|(id, heartbeat)| {
             self.membership.has_weight(id)
                 && !supporters.contains(id)
-                && it.standing != Standing::Empty
-                && !it.is_disk_slow
+                && heartbeat.recovery_state != RecoveryState::Empty
+                && !heartbeat.is_disk_slow
         });
         // A stalled disk may be merely slow. If a view change needs it too, the recovery needs fewer of its writes.
         let (vote_count, quorum) = self.count_reachable_votes();
         let is_excluded = |is_stalled: bool| is_stalled && vote_count >= quorum;
         let count_voters = |is_self_counted: bool, is_counted: fn(&Heartbeat) -> bool| {
-            let peers = (self.peers.iter_linked()).filter(|&(id, it)| {
-                supporters.contains(id) && !is_excluded(it.is_disk_stalled) && is_counted(it)
+            let peers = (self.peers.iter_linked()).filter(|&(id, heartbeat)| {
+                supporters.contains(id)
+                    && !is_excluded(heartbeat.is_disk_stalled)
+                    && is_counted(heartbeat)
             });
             let own_id = is_self_counted.then_some(self.id);
             self.membership.compute_weight(peers.map(|(id, _)| id).chain(own_id))
@@ -258,13 +262,13 @@ impl Replica {
         let can_sync = !is_excluded(self.is_vote_stalled());
         let can_append = can_sync && !self.disk_space.is_full();
         // An unverified primary that can append becomes verified by its next write.
-        let can_answer = can_append || can_sync && self.standing == Standing::Verified;
-        let can_recover = can_answer
-            && count_voters(true, |it| it.standing == Standing::Verified)
+        let can_respond = can_append || can_sync && self.recovery_state == RecoveryState::Verified;
+        let can_recover = can_respond
+            && count_voters(true, |heartbeat| heartbeat.recovery_state == RecoveryState::Verified)
                 >= self.membership.get_recovery_quorum();
         has_restarted_voter
             && !can_recover
-            && count_voters(can_append, |it| !it.is_disk_full())
+            && count_voters(can_append, |heartbeat| !heartbeat.is_disk_full())
                 < self.membership.get_replication_quorum()
     }
 
@@ -272,8 +276,9 @@ impl Replica {
     /// for a restarted voter that is not among them. Such a view commits nothing, so the wait doubles with the
     /// timeout of each view change.
     pub(in crate::replica) fn is_restarted_voter_awaited(&self, voters: ReplicaSet) -> bool {
-        let supporters = (self.peers.iter_linked())
-            .filter(|&(id, it)| it.standing == Standing::Verified || voters.contains(id));
+        let supporters = (self.peers.iter_linked()).filter(|&(id, heartbeat)| {
+            heartbeat.recovery_state == RecoveryState::Verified || voters.contains(id)
+        });
         self.election.timer.is_in_first_half(self.get_now(), self.get_base_timeouts())
             && self.is_recovery_blocked_by_disk(supporters.map(|(id, _)| id).collect())
     }
@@ -283,13 +288,13 @@ impl Replica {
     /// A vote needs a write. A view change that counted on a hung disk would end a view that may still
     /// commit, and start none.
     pub(in crate::replica) fn count_reachable_votes(&self) -> (usize, usize) {
-        self.count_linked_votes(!self.is_vote_stalled(), |it| !it.is_disk_stalled)
+        self.count_linked_votes(!self.is_vote_stalled(), |heartbeat| !heartbeat.is_disk_stalled)
     }
 
     /// Returns whether a view change needs no slow disk. Otherwise no primary hands over to this replica.
     pub(super) fn has_fast_vote_quorum(&self) -> bool {
         let (vote_count, quorum) =
-            self.count_linked_votes(!self.is_disk_slow(), |it| !it.is_disk_slow);
+            self.count_linked_votes(!self.is_disk_slow(), |heartbeat| !heartbeat.is_disk_slow);
         vote_count >= quorum
     }
 
@@ -298,10 +303,11 @@ impl Replica {
         has_own_vote: bool,
         can_vote: fn(&Heartbeat) -> bool,
     ) -> (usize, usize) {
-        let peers = self.peers.iter_linked().filter(|(_, it)| can_vote(it));
-        let votes = peers.map(|(replica, &Heartbeat { standing, conditions, head_epoch, .. })| {
-            VoteSummary { replica, standing, conditions, head_epoch }
-        });
+        let peers = self.peers.iter_linked().filter(|(_, heartbeat)| can_vote(heartbeat));
+        let votes =
+            peers.map(|(replica, &Heartbeat { recovery_state, conditions, head_epoch, .. })| {
+                VoteSummary { replica, recovery_state, conditions, head_epoch }
+            });
         let votes = votes.chain(has_own_vote.then(|| self.summarize_own_vote()));
         self.membership.count_votes(votes, self.get_rollback_tolerance())
     }
@@ -317,7 +323,7 @@ impl Replica {
     /// Returns whether this replica could start a view and commit in it.
     pub(super) fn can_lead(&self) -> bool {
         let (vote_count, quorum) = self.count_reachable_votes();
-        self.standing != Standing::Empty
+        self.recovery_state != RecoveryState::Empty
             && self.is_voter()
             && !self.epochs.is_joining
             && self.is_membership_checked()

@@ -100,7 +100,9 @@ impl Replica {
             ),
         }
         if self.is_shutting_down() {
-            if let Some(successor) = self.find_best_successor(|it| !it.replay.is_shutting_down) {
+            if let Some(successor) =
+                self.find_best_successor(|heartbeat| !heartbeat.replay.is_shutting_down)
+            {
                 self.offer_view(successor, ViewChangeReason::PrimaryShutdown);
             }
         } else if let Some((successor, reason)) = stall.or_else(|| self.find_better_primary()) {

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::executor::ExecutorCommand;
-use crate::message::{Heartbeat, Role, Standing};
+use crate::message::{Heartbeat, RecoveryState, Role};
 use crate::replica::action::Action;
 use crate::replica::{Phase, Replica};
 use crate::types::{Instant, OpNumber, ReplicaId};
@@ -83,7 +83,7 @@ impl Health {
         (self.sync_lag, self.apply_lag, self.quorum_at) = Default::default();
     }
 
-    pub(in crate::replica) fn record_probe_answer(&mut self) {
+    pub(in crate::replica) fn record_probe_response(&mut self) {
         self.is_executor_probed = false;
         self.answered_probe_count += 1;
     }
@@ -142,8 +142,9 @@ impl Replica {
         let target = if matches!(self.phase, Phase::Primary(_)) {
             Some((self.get_machine_now(), self.log.get_commit(), view_start_op))
         } else {
-            (self.find_primary_heartbeat())
-                .and_then(|it| Some((self.find_send_time(it)?, it.commit, it.processed_op)))
+            (self.find_primary_heartbeat()).and_then(|heartbeat| {
+                Some((self.find_send_time(heartbeat)?, heartbeat.commit, heartbeat.processed_op))
+            })
         };
         if let Some((time, commit, processed_op)) = target {
             self.health.sync_lag.add_target(time, commit.max(view_start_op), max_age);
@@ -162,8 +163,8 @@ impl Replica {
     /// is known.
     fn iter_acknowledger_times(&self) -> impl Iterator<Item = (ReplicaId, Option<Instant>)> {
         let peers = (self.peers.iter_linked())
-            .filter(|(_, it)| it.standing == Standing::Verified)
-            .filter(|(_, it)| it.has_space && !it.is_disk_stalled)
+            .filter(|(_, heartbeat)| heartbeat.recovery_state == RecoveryState::Verified)
+            .filter(|(_, heartbeat)| heartbeat.has_space && !heartbeat.is_disk_stalled)
             .map(|(replica, heartbeat)| (replica, self.find_send_time(heartbeat)));
         peers.chain((!self.is_disk_stalled()).then(|| (self.id, Some(self.get_machine_now()))))
     }
@@ -180,8 +181,9 @@ impl Replica {
     /// Returns the heartbeat of this backup's primary, if they are linked.
     pub(in crate::replica) fn find_primary_heartbeat(&self) -> Option<&Heartbeat> {
         let primary = self.get_primary();
-        (self.peers.find_heartbeat_in_view(primary, self.view))
-            .filter(|it| it.role == Role::Primary && self.peers.get_linked().contains(primary))
+        (self.peers.find_heartbeat_in_view(primary, self.view)).filter(|heartbeat| {
+            heartbeat.role == Role::Primary && self.peers.get_linked().contains(primary)
+        })
     }
 
     /// Returns a lower bound of the local machine time at which `heartbeat` was sent.

@@ -76,7 +76,7 @@ impl Replica {
             distance_us: self
                 .peers
                 .compute_distance_us(peer_count, RoundTrips::find_upper_estimate),
-            standing: self.get_vote_standing(),
+            recovery_state: self.get_reported_recovery_state(),
             role: self.get_role(),
             is_complaining: self.election.is_complaining(),
             can_lead: self.can_lead(),
@@ -122,18 +122,22 @@ impl Replica {
         self.memory_limits.update_peer_limits(&self.peers, &self.membership);
         let description = self.describe_self();
         self.compare_results(self.id, &description);
-        let announced_op = self.heartbeats.announced.as_ref().map(|(it, ..)| it.head_op);
+        let announced_op =
+            self.heartbeats.announced.as_ref().map(|(heartbeat, ..)| heartbeat.head_op);
         if description.role == Role::Primary && announced_op != Some(description.head_op) {
             self.heartbeats.active_until = period_end;
         }
         let announced = self.heartbeats.announced.as_ref();
         let has_news = description.is_urgent
             || now < self.heartbeats.active_until
-            || announced.is_none_or(|(it, view, _)| **it != description || *view != self.view);
+            || announced.is_none_or(|(heartbeat, view, _)| {
+                **heartbeat != description || *view != self.view
+            });
         // The last tick before the idle interval ends.
         let tick = Duration::from_millis(self.config.heartbeat_interval_ms);
         let max_age = self.peers.get_idle_interval().saturating_sub(tick * 9 / 10);
-        let recent_at = announced.map(|it| it.2).filter(|&time| !has_news && now - time < max_age);
+        let recent_at =
+            announced.map(|(_, _, time)| *time).filter(|&time| !has_news && now - time < max_age);
         let is_for_all = recent_at.is_none();
         if is_for_all {
             self.heartbeats.announced = Some((Box::new(description), self.view, now));
@@ -148,7 +152,9 @@ impl Replica {
         let receivers: ReplicaSet =
             self.iter_other_replicas().chain(self.iter_unchecked_replicas()).collect();
         for replica in receivers.iter() {
-            if is_for_all || self.peers.find_heartbeat(replica).is_some_and(|it| it.is_urgent) {
+            if is_for_all
+                || self.peers.find_heartbeat(replica).is_some_and(|heartbeat| heartbeat.is_urgent)
+            {
                 let (echo, echo_boot_id) = self.peers.compute_echo(replica, &self.clock);
                 let (wall_time, steady_time) = (machine_time.wall, self.describe_steady_time());
                 let heartbeat = Heartbeat {

@@ -229,7 +229,7 @@ impl Peers {
     /// Returns the round trips to this replica and the linked voters, in ascending order.
     fn list_round_trips(&self, estimate: impl Fn(&Peer) -> Option<Duration>) -> Vec<Duration> {
         let mut round_trips: Vec<Duration> =
-            (self.linked.iter().filter(|&it| self.voters.contains(it)))
+            (self.linked.iter().filter(|&replica| self.voters.contains(replica)))
                 .filter_map(|replica| estimate(self.find_peer(replica)?))
                 .chain([Duration::ZERO])
                 .collect();

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use crate::history_store::HistorySummary;
-use crate::message::{Heartbeat, Load, Role, Standing, ViewChangeReason};
+use crate::message::{Heartbeat, Load, RecoveryState, Role, ViewChangeReason};
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::liveness::lag_timer::LagTimer;
 use crate::replica::liveness::round_trips::RoundTrips;
@@ -60,7 +60,7 @@ pub(super) struct Impairments {
 impl Impairments {
     pub(super) fn new(heartbeat: &Heartbeat) -> Self {
         Self {
-            is_lagging: heartbeat.is_lagging || heartbeat.standing != Standing::Verified,
+            is_lagging: heartbeat.is_lagging || heartbeat.recovery_state != RecoveryState::Verified,
             lacks_space: !heartbeat.has_space,
         }
     }
@@ -212,8 +212,9 @@ impl Replica {
     pub(super) fn count_better_candidates(&self, attempt_count: u32) -> u32 {
         let (own_heartbeat, successor) = (self.describe_self(), self.find_named_successor());
         let iter_rivals = || self.iter_current_peers().filter(|(_, heartbeat)| heartbeat.can_lead);
-        let min_distance_us =
-            find_min_distance(iter_rivals().map(|(_, it)| it).chain([&own_heartbeat]));
+        let min_distance_us = find_min_distance(
+            iter_rivals().map(|(_, heartbeat)| heartbeat).chain([&own_heartbeat]),
+        );
         let compute_rank = |(replica, heartbeat): (ReplicaId, &Heartbeat)| {
             let penalty = Penalty::new(heartbeat, min_distance_us);
             let penalty = if attempt_count <= MAX_FULLY_RATED_ATTEMPTS {
@@ -242,7 +243,8 @@ impl Replica {
             heartbeat.has_fast_vote_quorum
                 && self.peers.get_linked().contains(replica)
                 && self.peers.find_heartbeat_in_view(replica, self.view).is_some()
-                && (heartbeat.role, heartbeat.standing) == (Role::Backup, Standing::Verified)
+                && (heartbeat.role, heartbeat.recovery_state)
+                    == (Role::Backup, RecoveryState::Verified)
                 && heartbeat.can_lead
         })
     }
@@ -252,8 +254,9 @@ impl Replica {
         &self,
         is_acceptable: impl Fn(&Heartbeat) -> bool,
     ) -> Option<ReplicaId> {
-        let iter_acceptable = || self.iter_successors().filter(|(_, it)| is_acceptable(it));
-        let min_distance_us = find_min_distance(iter_acceptable().map(|(_, it)| it));
+        let iter_acceptable =
+            || self.iter_successors().filter(|(_, heartbeat)| is_acceptable(heartbeat));
+        let min_distance_us = find_min_distance(iter_acceptable().map(|(_, heartbeat)| heartbeat));
         let best = iter_acceptable().min_by_key(|&(replica, heartbeat)| {
             let next_view = self.membership.find_next_view(self.view, replica);
             (Penalty::new(heartbeat, min_distance_us), next_view)
@@ -263,8 +266,8 @@ impl Replica {
 
     /// Returns a backup that is clearly more stable or nearer than this primary, and the reason.
     pub(super) fn find_better_primary(&self) -> Option<(ReplicaId, ViewChangeReason)> {
-        let is_flawless = |it: &Heartbeat| {
-            Penalty::new(it, u32::MAX) == Penalty::default() && it.load == Load::Light
+        let is_flawless = |heartbeat: &Heartbeat| {
+            Penalty::new(heartbeat, u32::MAX) == Penalty::default() && heartbeat.load == Load::Light
         };
         let (successor, reason) = if self.exceeds_score(FLAPPING_SCORE) {
             (self.find_best_successor(is_flawless), ViewChangeReason::PrimaryFlapping)
@@ -279,12 +282,13 @@ impl Replica {
             let load_us = if self.are_links_loaded() { LOAD_DISTANCE_US } else { 0 };
             let distance_us = distance_us.saturating_sub(load_us);
             // A replica with fewer links omits a peer from its distance.
-            let is_nearer = |it: &Heartbeat| {
-                is_clearly_nearer(it.distance_us, distance_us)
-                    && it.linked.count_replicas() >= self.peers.get_linked().count_replicas()
+            let is_nearer = |heartbeat: &Heartbeat| {
+                is_clearly_nearer(heartbeat.distance_us, distance_us)
+                    && heartbeat.linked.count_replicas() >= self.peers.get_linked().count_replicas()
             };
-            let is_better =
-                |it: &Heartbeat| is_flawless(it) && is_nearer(it) && !self.is_view_pinned();
+            let is_better = |heartbeat: &Heartbeat| {
+                is_flawless(heartbeat) && is_nearer(heartbeat) && !self.is_view_pinned()
+            };
             (self.find_best_successor(is_better), ViewChangeReason::NearerReplica)
         };
         Some((successor?, reason))

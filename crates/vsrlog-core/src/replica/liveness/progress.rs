@@ -20,7 +20,7 @@ const RESET_TIMEOUTS: u32 = 30;
 
 /// How a lack of progress shows.
 #[derive(Clone, Copy)]
-enum Symptom {
+enum StallKind {
     /// Peers have synced and applied ops that the primary has not, or have space that it lacks.
     Lag,
     /// Requests wait and none commits: at all, of one entry point, or of those that need a check.
@@ -81,38 +81,38 @@ impl Replica {
     pub(super) fn find_successor_for_stall(&self) -> Option<(ReplicaId, ViewChangeReason)> {
         let own_heartbeat = self.describe_self();
         let own_impairments = self.compute_own_impairments();
-        let symptom = if own_impairments != Impairments::default() {
-            Symptom::Lag
+        let stall_kind = if own_impairments != Impairments::default() {
+            StallKind::Lag
         } else if self.are_commits_stalled()
             || self.is_forwarding_stalled()
             || self.is_check_overdue()
         {
-            Symptom::NoCommits
+            StallKind::NoCommits
         } else if !has_history(&own_heartbeat) && self.is_data_overdue() {
-            Symptom::MissingHistory
+            StallKind::MissingHistory
         } else {
             return None;
         };
         // In an overloaded cluster the primary waits for its executor or its checkpoint, as its successor would.
-        let would_do_better = |peer: &Heartbeat| match symptom {
-            Symptom::Lag => {
+        let would_do_better = |peer: &Heartbeat| match stall_kind {
+            StallKind::Lag => {
                 peer.load == Load::Light || !self.has_space || !self.is_only_executor_behind()
             }
-            Symptom::NoCommits => {
+            StallKind::NoCommits => {
                 peer.load == Load::Light
                     && (!self.may_await_checkpoint()
                         || peer.checkpoint.head.op > own_heartbeat.checkpoint.head.op)
             }
-            Symptom::MissingHistory => has_history(peer),
+            StallKind::MissingHistory => has_history(peer),
         };
         let successor = self.find_best_successor(|peer| {
             let impairments = Impairments::new(peer);
             (impairments < own_impairments || impairments == Impairments::default())
                 && would_do_better(peer)
         });
-        let reason = match symptom {
-            Symptom::Lag | Symptom::MissingHistory => ViewChangeReason::PrimaryImpaired,
-            Symptom::NoCommits => ViewChangeReason::ReplicationStalled,
+        let reason = match stall_kind {
+            StallKind::Lag | StallKind::MissingHistory => ViewChangeReason::PrimaryImpaired,
+            StallKind::NoCommits => ViewChangeReason::ReplicationStalled,
         };
         Some((successor?, reason))
     }
@@ -184,8 +184,8 @@ impl Replica {
             })
         };
         self.iter_other_replicas().any(|peer| {
-            (self.peers.find_heartbeat_in_view(peer, self.view)).is_some_and(|it| {
-                it.stalled_entry_points.iter().any(|id| id != peer && is_silent(id))
+            (self.peers.find_heartbeat_in_view(peer, self.view)).is_some_and(|heartbeat| {
+                heartbeat.stalled_entry_points.iter().any(|id| id != peer && is_silent(id))
             })
         })
     }

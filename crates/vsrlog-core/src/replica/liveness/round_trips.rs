@@ -32,7 +32,10 @@ impl RoundTrips {
     /// samples were not delayed.
     pub(super) fn find_upper_estimate(&self) -> Option<Duration> {
         let [mut samples, previous_samples] = self.0;
-        previous_samples.into_iter().flatten().for_each(|it| insert_sample(&mut samples, it));
+        previous_samples
+            .into_iter()
+            .flatten()
+            .for_each(|duration| insert_sample(&mut samples, duration));
         samples.into_iter().flatten().last()
     }
 

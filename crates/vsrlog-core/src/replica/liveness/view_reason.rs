@@ -35,11 +35,12 @@ impl Replica {
     /// has just started knows it least.
     pub(super) fn explain_complaints(&self) -> ViewChangeReason {
         let find_heartbeat = |replica| self.peers.find_heartbeat_in_view(replica, self.view);
-        let primary = find_heartbeat(self.get_primary()).filter(|it| it.role == Role::Primary);
+        let primary =
+            find_heartbeat(self.get_primary()).filter(|heartbeat| heartbeat.role == Role::Primary);
         let peers = self.iter_other_replicas().filter_map(find_heartbeat);
-        let reason = (primary.map(|it| it.complaint_reason).into_iter())
+        let reason = (primary.map(|heartbeat| heartbeat.complaint_reason).into_iter())
             .chain(self.election.find_complaint())
-            .chain(peers.map(|it| it.complaint_reason))
+            .chain(peers.map(|heartbeat| heartbeat.complaint_reason))
             .filter(|&reason| reason != ViewChangeReason::Unknown)
             .min_by_key(|&reason| reason == ViewChangeReason::Boot);
         reason.unwrap_or_default()
@@ -65,7 +66,8 @@ impl Replica {
             self.view_reason.reason = reason;
             let report = self.view_reason.pending_report.take();
             self.actions.extend(
-                report.map(|it| Action::ReportViewChange(ViewChangeReport { reason, ..it })),
+                report
+                    .map(|report| Action::ReportViewChange(ViewChangeReport { reason, ..report })),
             );
         }
     }

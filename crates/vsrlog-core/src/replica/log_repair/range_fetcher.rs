@@ -21,8 +21,8 @@ use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
 /// The number of concurrent transfers to one replica. A transfer's slot is its id modulo this.
 pub(in crate::replica) const TRANSFER_SLOT_COUNT: usize = 3;
-/// A lane that delivers neither entries nor a fence for this many suspicion timeouts counts as blocked.
-pub(in crate::replica) const BLOCKED_LANE_TIMEOUTS: u32 = 8;
+/// A traffic class that delivers neither entries nor a fence for this many suspicion timeouts counts as blocked.
+pub(in crate::replica) const BLOCKED_TRAFFIC_CLASS_TIMEOUTS: u32 = 8;
 /// Each of a transfer's timeouts doubles at most this many times.
 const MAX_BACKOFF_EXPONENT: u32 = 4;
 
@@ -72,7 +72,7 @@ pub(in crate::replica) struct Fetch {
     suspended: Vec<Transfer>,
     /// The transfers that were given up since the last progress.
     failure_count: u32,
-    /// The transfers whose lane seemed blocked. Each doubles the silence that shows this, because the slow
+    /// The transfers whose traffic class seemed blocked. Each doubles the silence that shows this, because the slow
     /// link may be this replica's, to which each further source adds a window.
     blocked_count: u32,
     not_before: Instant,
@@ -104,7 +104,9 @@ impl Fetch {
     }
 
     fn find_transfer(&mut self, source: ReplicaId, id: u64) -> Option<&mut Transfer> {
-        self.transfer.as_mut().filter(|it| (it.source, it.request.transfer_id) == (source, id))
+        self.transfer
+            .as_mut()
+            .filter(|transfer| (transfer.source, transfer.request.transfer_id) == (source, id))
     }
 }
 
@@ -146,12 +148,15 @@ impl Replica {
         if fetch.transfer.is_some_and(|transfer| first_op > transfer.request.first_op) {
             fetch.failure_count = 0;
         }
-        let Some(transfer) = fetch.transfer.take().filter(|it| it.contains_op(first_op)) else {
+        let Some(transfer) =
+            fetch.transfer.take().filter(|transfer| transfer.contains_op(first_op))
+        else {
             return self.start_transfer(slot, &demand);
         };
         let Transfer { source, request, repeated_since, .. } = transfer;
         let silence = now - repeated_since.unwrap_or(now);
-        let timeout_count = BLOCKED_LANE_TIMEOUTS << fetch.blocked_count.min(MAX_BACKOFF_EXPONENT);
+        let timeout_count =
+            BLOCKED_TRAFFIC_CLASS_TIMEOUTS << fetch.blocked_count.min(MAX_BACKOFF_EXPONENT);
         let is_blocked = silence >= self.peers.get_timeout() * timeout_count;
         if is_disk_busy {
             // The window stays where it is until the disk has caught up.
@@ -160,7 +165,9 @@ impl Replica {
             let is_primary = |replica| replica == self.get_primary();
             if is_primary(source)
                 && first_op <= self.known_commit
-                && self.select_source(slot, &demand).is_some_and(|(it, _)| !is_primary(it))
+                && self
+                    .select_source(slot, &demand)
+                    .is_some_and(|(replica, _)| !is_primary(replica))
             {
                 self.start_transfer(slot, &demand);
             } else {
@@ -233,12 +240,12 @@ impl Replica {
             }
             return;
         };
-        let suspended = fetch.suspended.extract_if(.., |it| it.source == source).last();
+        let suspended = fetch.suspended.extract_if(.., |transfer| transfer.source == source).last();
         let request = match suspended.filter(|transfer| transfer.contains_op(first_op)) {
             Some(transfer) => RequestRange { first_op, ..transfer.request },
             None => {
                 let last_op = available_op.min(*demand.ops.end());
-                RequestRange { transfer_id: self.draw_transfer_id(slot), first_op, last_op }
+                RequestRange { transfer_id: self.sample_transfer_id(slot), first_op, last_op }
             }
         };
         self.continue_transfer(source, request);
@@ -259,7 +266,7 @@ impl Replica {
             Some(Transfer { source, request, deadline, repeated_since: None, is_lost: false });
     }
 
-    pub(super) fn draw_transfer_id(&mut self, slot: usize) -> u64 {
+    pub(super) fn sample_transfer_id(&mut self, slot: usize) -> u64 {
         let slot_count = TRANSFER_SLOT_COUNT as u64;
         self.repair.random.u64(1..u64::MAX / slot_count) * slot_count + slot as u64
     }

@@ -1,4 +1,4 @@
-//! Serves ranges of the log to peers (see `range_fetcher`). Every replica serves, whatever its standing
+//! Serves ranges of the log to peers (see `range_fetcher`). Every replica serves, whatever its recovery state
 //! and view, because the receiver decides which entries it accepts.
 //!
 //! A transfer sends each entry once. A request that reports no progress gets a fence instead.
@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use crate::entry::EntryRange;
-use crate::message::{Fence, Lane, Payload, Prepare, RangeUnavailable, RequestRange};
+use crate::message::{Fence, Payload, Prepare, RangeUnavailable, RequestRange, TrafficClass};
 use crate::replica::Replica;
 use crate::replica::log::{Load, Reader};
 use crate::replica::log_repair::range_fetcher::TRANSFER_SLOT_COUNT;
@@ -20,7 +20,7 @@ struct Transfer {
     awaited_op: OpNumber,
     next_op: OpNumber,
     last_op: OpNumber,
-    in_flight: ByteWindow<Lane>,
+    in_flight: ByteWindow<TrafficClass>,
 }
 
 /// The latest transfer of each peer and slot. A finished one stays, so that a late progress report
@@ -51,7 +51,7 @@ impl Replica {
         } else if first_op == transfer.awaited_op {
             let fence = Fence { transfer_id: id, op: first_op };
             let payload = match transfer.in_flight.find_first_range() {
-                Some((.., Lane::Bulk)) => Payload::BulkFence(fence),
+                Some((.., TrafficClass::Bulk)) => Payload::BulkFence(fence),
                 _ => Payload::ReplicationFence(fence),
             };
             self.send_to_replica(sender, payload);
@@ -107,7 +107,7 @@ impl Replica {
             let prepare = Prepare::new(self.log.get_commit(), transfer.id);
             let payload = Payload::Prepare(prepare, entries);
             transfer.next_op = last_op + 1;
-            transfer.in_flight.push_tagged_range(last_op, bytes, payload.get_lane());
+            transfer.in_flight.push_tagged_range(last_op, bytes, payload.get_traffic_class());
             self.send_to_replica(replica, payload);
         }
     }

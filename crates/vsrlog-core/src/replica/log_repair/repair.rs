@@ -8,7 +8,7 @@ use crate::entry::{EntryRange, LogHead};
 use crate::message::{Fence, RequestRange};
 use crate::replica::log::Reader;
 use crate::replica::log_repair::range_fetcher::{
-    BLOCKED_LANE_TIMEOUTS, Demand, Fetch, TRANSFER_SLOT_COUNT,
+    BLOCKED_TRAFFIC_CLASS_TIMEOUTS, Demand, Fetch, TRANSFER_SLOT_COUNT,
 };
 use crate::replica::{Phase, Replica, ResendTimer};
 use crate::types::{BootId, Instant, OpNumber, ReplicaId, View};
@@ -65,7 +65,7 @@ impl Repair {
         self.stream = Stream::default();
     }
 
-    pub(super) fn draw_op(&mut self, first_op: OpNumber, last_op: OpNumber) -> OpNumber {
+    pub(super) fn sample_op(&mut self, first_op: OpNumber, last_op: OpNumber) -> OpNumber {
         OpNumber(self.random.u64(first_op.0..=last_op.0))
     }
 }
@@ -117,7 +117,8 @@ impl Replica {
             && self.repair.overlap_timer.poll_due(self.get_now(), self.peers.get_timeout())
         {
             self.request_from_all(trimmed_op + 1);
-            if let Some(op) = self.phase.find_target().and_then(|it| it.find_unmatched_parent_op())
+            if let Some(op) =
+                self.phase.find_target().and_then(|log| log.find_unmatched_parent_op())
                 && !self.log.is_reading(Reader::Parent)
             {
                 self.log.start_read(Reader::Parent, op, op, &mut self.actions);
@@ -208,14 +209,14 @@ impl Replica {
         let known_op = iter_available_ops().map(|(.., op)| op).max().unwrap_or_default();
         let (stream, fetch) = (&mut self.repair.stream, &self.repair.fetches[EXTENSION_SLOT]);
         stream.awaited_since = (known_op > matched_op).then(|| stream.awaited_since.unwrap_or(now));
-        let max_silence = self.peers.get_timeout() * BLOCKED_LANE_TIMEOUTS;
+        let max_silence = self.peers.get_timeout() * BLOCKED_TRAFFIC_CLASS_TIMEOUTS;
         stream.is_blocked |= stream.awaited_since.is_some_and(|time| now - time >= max_silence);
 
         // A replica that joins a running view has missed its committed entries too.
         let is_joining = matched_op < required_op && stream.last_op == OpNumber(0);
         let passed_op = if is_joining { self.known_commit.min(known_op) } else { stream.last_op };
         // Heartbeats overtake entries, so those after `missing_op` may be queued at the primary. If its
-        // link or its lane fails, they are fetched from the others.
+        // link or its traffic class fails, they are fetched from the others.
         let missing_op = first_queued_op.map_or(required_op.max(passed_op), |op| op - 1);
         let last_op = if first_queued_op.is_some() {
             missing_op
@@ -240,7 +241,7 @@ impl Replica {
 
     /// Asks every linked replica for the entry at `op`, once.
     pub(super) fn request_from_all(&mut self, op: OpNumber) {
-        let transfer_id = self.draw_transfer_id(SALVAGE_SLOT);
+        let transfer_id = self.sample_transfer_id(SALVAGE_SLOT);
         for source in self.peers.get_linked().iter() {
             let request = RequestRange { transfer_id, first_op: op, last_op: op };
             self.send_range_request(source, request);

@@ -68,7 +68,7 @@ impl Replica {
             &mut self.local_reads;
         match outcome {
             ReadOutcome::Damaged(ops)
-                if preserved_ops.iter().any(|it| it.contains(ops.start())) =>
+                if preserved_ops.iter().any(|range| range.contains(ops.start())) =>
             {
                 *damaged_op = Some(*ops.start());
             }
@@ -103,8 +103,8 @@ impl Replica {
             return None;
         }
         (self.peers.iter_linked())
-            .filter(|(_, it)| it.checkpoint.head.op > self.log.get_head().op)
-            .map(|(_, it)| it.trimmed_op)
+            .filter(|(_, heartbeat)| heartbeat.checkpoint.head.op > self.log.get_head().op)
+            .map(|(_, heartbeat)| heartbeat.trimmed_op)
             .min()
     }
 
@@ -132,8 +132,8 @@ impl Replica {
     fn contains_required_op(&self, ops: &RangeInclusive<OpNumber>) -> bool {
         let heartbeats = self.peers.iter_linked().map(|(_, heartbeat)| heartbeat);
         // A later checkpoint never requires more ops than an earlier one.
-        let last_op = (heartbeats.filter(|it| it.checkpoint.head.op > *ops.end()))
-            .map(|it| it.last_required_op)
+        let last_op = (heartbeats.filter(|heartbeat| heartbeat.checkpoint.head.op > *ops.end()))
+            .map(|heartbeat| heartbeat.last_required_op)
             .fold(self.disk_space.last_required_op.min(*ops.end()), OpNumber::min);
         *ops.start() <= last_op
     }
@@ -141,7 +141,9 @@ impl Replica {
     /// Returns the first op after `op` at which a preserved log or the current one starts.
     pub(in crate::replica) fn find_next_log_start(&self, op: OpNumber) -> OpNumber {
         let first_ops = self.iter_preserved_ops().map(|ops| *ops.start());
-        first_ops.filter(|&it| it > op).fold(self.log.get_trimmed_op() + 1, OpNumber::min)
+        first_ops
+            .filter(|&first_op| first_op > op)
+            .fold(self.log.get_trimmed_op() + 1, OpNumber::min)
     }
 
     /// Returns the op before the first one that a subscriber can read here.

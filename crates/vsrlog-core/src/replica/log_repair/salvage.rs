@@ -37,7 +37,7 @@ impl Replica {
         let (first_op, last_op) = ops.into_inner();
         if !self.log.is_reading(Reader::Retry) {
             // A random start keeps permanent damage from hiding the readable entries after it.
-            let op = self.repair.draw_op(first_op, last_op);
+            let op = self.repair.sample_op(first_op, last_op);
             self.log.issue_read(Reader::Retry, op, last_op, &mut self.actions);
         }
         if self.log.get_history().find_view(first_op).is_none() {

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::entry::{Body, EntryRange};
-use crate::message::{CheckOp, LostHistory, StaleRead, Standing};
+use crate::message::{CheckOp, LostHistory, RecoveryState, StaleRead};
 use crate::message::{LogTrimmed, Payload, ReadReply, RejectionReason, RequestEntries};
 use crate::op_gaps::{OpGap, OpGaps};
 use crate::replica::Replica;
@@ -158,10 +158,10 @@ impl Replica {
             return Some(UNREACHABLE_OP);
         };
         let head_op = self.log.get_head().op.max(self.known_commit);
-        let Some(OpGap { restored_op, next_op }) = gaps.find_parting(op, head_op) else {
+        let Some(OpGap { restored_op, next_op }) = gaps.find_branch_point(op, head_op) else {
             return Some(gaps.to_stored_op(op));
         };
-        if self.standing != Standing::Verified {
+        if self.recovery_state != RecoveryState::Verified {
             return Some(UNREACHABLE_OP);
         }
         let refusal = LostHistory { read_id, op, restored_op, next_op };
@@ -169,12 +169,12 @@ impl Replica {
         None
     }
 
-    fn can_answer_polls(&self) -> bool {
-        self.standing == Standing::Verified && self.log.is_complete()
+    fn can_serve_polls(&self) -> bool {
+        self.recovery_state == RecoveryState::Verified && self.log.is_complete()
     }
 
     pub(in crate::replica) fn advance_local_reads(&mut self) {
-        if self.can_answer_polls() {
+        if self.can_serve_polls() {
             if self.replay_check.is_finished() {
                 self.execute_stale_reads();
             }
@@ -207,8 +207,9 @@ impl Replica {
         let commit = self.log.get_commit();
         self.local_reads.unanswered_op = None;
         for poll in std::mem::take(&mut self.local_reads.stored_entry_requests.polls) {
-            match entries.slice_ops(poll.op, commit).filter(|it| it.get_first_op() == poll.op) {
-                Some(entries) => self.answer_entry_request(&poll, entries),
+            match entries.slice_ops(poll.op, commit).filter(|range| range.get_first_op() == poll.op)
+            {
+                Some(entries) => self.respond_to_entry_request(&poll, entries),
                 None => self.local_reads.stored_entry_requests.push_poll(poll),
             }
         }
@@ -255,7 +256,7 @@ impl Replica {
             } else if let Some(entries) =
                 ranges.entry(poll.op).or_insert_with(|| self.log.find_cached_committed(poll.op))
             {
-                self.answer_entry_request(&poll, entries.clone());
+                self.respond_to_entry_request(&poll, entries.clone());
             } else {
                 poll.expiry_time = self.get_now() + POLL_TIMEOUT;
                 self.local_reads.stored_entry_requests.push_poll(poll);
@@ -296,11 +297,14 @@ impl Replica {
         }
     }
 
-    fn answer_entry_request(&mut self, poll: &Poll, entries: EntryRange) {
+    fn respond_to_entry_request(&mut self, poll: &Poll, entries: EntryRange) {
         let reply = ReadReply { read_id: poll.read_id, op: self.log.get_commit() };
         assert!(entries.get_last_op() <= reply.op);
-        let entries =
-            self.local_reads.op_gaps.iter().fold(entries, |it, gaps| gaps.to_original_entries(it));
+        let entries = self
+            .local_reads
+            .op_gaps
+            .iter()
+            .fold(entries, |range, gaps| gaps.to_original_entries(range));
         self.read_budget.release_read(Some(poll.connection), 0);
         self.send_to_client(poll.connection, Payload::Entries(reply, entries));
     }
@@ -324,7 +328,7 @@ impl Replica {
         self.read_budget.release_read(Some(poll.connection), poll.query.len());
         // A subscriber takes `OpNotReached` for an idle log, and then waits without a limit. A replica without
         // a quorum cannot know whether the others commit.
-        let is_idle = self.can_answer_polls()
+        let is_idle = self.can_serve_polls()
             && poll.op > self.log.get_commit().max(self.known_commit)
             && poll.op != UNREACHABLE_OP
             && self.find_quorum_wait().is_none();

@@ -33,14 +33,14 @@ impl ReadBudget {
     ) -> bool {
         let Usage { read_count, size_bytes } =
             self.usages.get(&connection).copied().unwrap_or_default();
-        let has_room =
+        let has_capacity =
             read_count < MAX_CONNECTION_READ_COUNT && self.total_bytes + size_bytes < max_bytes;
-        if has_room {
+        if has_capacity {
             let size_bytes = size_bytes + HEADER_SIZE + query_bytes;
             self.usages.insert(connection, Usage { read_count: read_count + 1, size_bytes });
             self.total_bytes += HEADER_SIZE + query_bytes;
         }
-        has_room
+        has_capacity
     }
 
     pub(in crate::replica) fn release_read(
@@ -70,7 +70,8 @@ mod tests {
             (0..).take_while(|_| budget.reserve_read(connection, query_bytes, 64 << 20)).count()
         };
 
-        let counts = [Some(1), Some(2), Some(3)].map(|it| flood_budget(it, 1 << 20));
+        let counts =
+            [Some(1), Some(2), Some(3)].map(|connection| flood_budget(connection, 1 << 20));
 
         assert_eq!(counts, [32, 16, 8]);
         for connection in [Some(4), None] {

@@ -14,7 +14,7 @@ use bytes::Bytes;
 
 use crate::entry::Body;
 use crate::message::{Payload, Read, ReadIndex, RejectionReason, RequestReadIndex};
-use crate::message::{Standing, ViewConfirmation};
+use crate::message::{RecoveryState, ViewConfirmation};
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::{Phase, Replica, ResendTimer};
 use crate::types::{ConnectionId, OpNumber, ReplicaId, ReplicaSet, SessionId};
@@ -59,7 +59,7 @@ impl Replica {
         let is_serving = match self.phase {
             // A new primary is about to be verified, so its reads wait.
             Phase::Primary(_) => true,
-            Phase::Backup(_) => self.standing == Standing::Verified,
+            Phase::Backup(_) => self.recovery_state == RecoveryState::Verified,
             Phase::Observer | Phase::Voter(_) => false,
         };
         is_serving
@@ -104,7 +104,7 @@ impl Replica {
         sender: ReplicaId,
         confirmation: ViewConfirmation,
     ) {
-        if self.standing == Standing::Verified && self.has_weight() {
+        if self.recovery_state == RecoveryState::Verified && self.has_weight() {
             let confirmation = ViewConfirmation { held_op: self.get_matched_op(), ..confirmation };
             self.send_to_replica(sender, Payload::ConfirmViewOk(confirmation));
         }
@@ -193,7 +193,7 @@ impl Replica {
     fn begin_round(&mut self) {
         if self.reads.round.is_none()
             && !self.reads.waiting.is_empty()
-            && self.standing == Standing::Verified
+            && self.recovery_state == RecoveryState::Verified
             && self.find_view_start().is_some()
             && !self.is_epoch_pending()
         {
@@ -227,8 +227,8 @@ impl Replica {
         if self.get_primary() == self.id {
             for replica in self.iter_awaited_replicas(confirmed) {
                 let boots_checksum = self.get_boots_checksum();
-                let question = ViewConfirmation { round, held_op: OpNumber(0), boots_checksum };
-                self.send_to_replica(replica, Payload::ConfirmView(question));
+                let poll_target = ViewConfirmation { round, held_op: OpNumber(0), boots_checksum };
+                self.send_to_replica(replica, Payload::ConfirmView(poll_target));
             }
         } else {
             let request = RequestReadIndex { boot_id: self.boot_id, round };

@@ -12,7 +12,7 @@
 use std::collections::VecDeque;
 
 use crate::entry::EntryRange;
-use crate::message::{Commit, Payload, Prepare, PrepareOk, Standing};
+use crate::message::{Commit, Payload, Prepare, PrepareOk, RecoveryState};
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::{Replica, ResendTimer};
 use crate::types::{OpNumber, ReplicaId, ReplicaSet};
@@ -34,7 +34,7 @@ impl Waiters {
     }
 
     fn take_through(&mut self, op: OpNumber) -> ReplicaSet {
-        let reached = std::iter::from_fn(|| self.0.pop_front_if(|(it, _)| *it <= op));
+        let reached = std::iter::from_fn(|| self.0.pop_front_if(|(sent_op, _)| *sent_op <= op));
         ReplicaSet(reached.fold(0, |mask, (_, replicas)| mask | replicas.0))
     }
 }
@@ -71,8 +71,8 @@ impl Replica {
             prepare.entry_points = self.membership.iter_replicas().collect();
             (prepare.entry_points)
                 .iter()
-                .filter(|&it| self.is_in_own_zone(it))
-                .for_each(|it| notified.insert(it));
+                .filter(|&replica| self.is_in_own_zone(replica))
+                .for_each(|replica| notified.insert(replica));
         }
         self.acknowledgements.commit_waiters.add_waiters(entries.get_last_op(), notified);
         prepare
@@ -109,9 +109,9 @@ impl Replica {
         }
         let waiters = self.acknowledgements.sync_waiters.take_through(op);
         let origins: ReplicaSet = (self.acknowledgements.origins.take_through(op).iter())
-            .filter(|&it| self.can_complete_quorum(it))
+            .filter(|&replica| self.can_complete_quorum(replica))
             .collect();
-        let others = self.iter_other_replicas().filter(|&it| !origins.contains(it));
+        let others = self.iter_other_replicas().filter(|&replica| !origins.contains(replica));
         for replica in origins.iter().chain(others) {
             if replica == primary
                 || origins.contains(replica)
@@ -126,7 +126,8 @@ impl Replica {
     /// Returns whether this replica's acknowledgement reaches `origin` after two crossings between zones. From
     /// a third zone it takes three.
     fn can_complete_quorum(&self, origin: ReplicaId) -> bool {
-        let (primary, find_zone) = (self.get_primary(), |it| self.membership.find_zone(it));
+        let (primary, find_zone) =
+            (self.get_primary(), |replica| self.membership.find_zone(replica));
         origin != self.id
             && self.peers.get_linked().contains(origin)
             && (self.is_in_own_zone(origin)
@@ -136,7 +137,8 @@ impl Replica {
 
     /// Returns whether `entry_point` needs this replica's acknowledgement to commit ahead of the primary.
     fn is_early_acknowledger(&self, entry_point: ReplicaId) -> bool {
-        let (primary, find_zone) = (self.get_primary(), |it| self.membership.find_zone(it));
+        let (primary, find_zone) =
+            (self.get_primary(), |replica| self.membership.find_zone(replica));
         if !self.peers.get_linked().contains(entry_point)
             || find_zone(entry_point) == find_zone(primary)
         {
@@ -144,10 +146,13 @@ impl Replica {
         }
         // The primary's zone stands in for what the entry point's zone lacks of a quorum.
         let count_zone_copies = || {
-            let peers =
-                self.peers.iter_linked().filter(|(_, it)| it.standing == Standing::Verified);
-            let zone =
-                peers.map(|(it, _)| it).filter(|&it| find_zone(it) == find_zone(entry_point));
+            let peers = self
+                .peers
+                .iter_linked()
+                .filter(|(_, heartbeat)| heartbeat.recovery_state == RecoveryState::Verified);
+            let zone = peers
+                .map(|(replica, _)| replica)
+                .filter(|&replica| find_zone(replica) == find_zone(entry_point));
             self.membership.count_voters(zone)
         };
         self.id == primary
@@ -165,7 +170,7 @@ impl Replica {
     pub(in crate::replica) fn send_commit(&mut self) {
         let op = self.log.get_commit();
         let waiters = self.acknowledgements.commit_waiters.take_through(op);
-        for replica in self.iter_other_replicas().filter(|&it| waiters.contains(it)) {
+        for replica in self.iter_other_replicas().filter(|&replica| waiters.contains(replica)) {
             // Under a high load the next `Prepare` is early enough for a fallback.
             if self.is_in_own_zone(replica) || !self.is_batching() {
                 self.send_to_replica(replica, Payload::Commit(Commit { op }));

@@ -39,7 +39,7 @@ struct StoredBody {
     body: Body,
     entry_point: ReplicaId,
     /// The replicas that have the body, or to which it is in transit.
-    holders: ReplicaSet,
+    recipients: ReplicaSet,
     received_at: Instant,
 }
 
@@ -54,21 +54,21 @@ impl BodyStore {
     fn insert_body(&mut self, request: Request, stored: StoredBody) {
         self.total_bytes += stored.body.get_bytes().len();
         let replaced = self.bodies.insert((request.session, request.number), stored);
-        self.total_bytes -= replaced.map_or(0, |it| it.body.get_bytes().len());
+        self.total_bytes -= replaced.map_or(0, |body| body.body.get_bytes().len());
     }
 
     /// Removes the body of the request with `header`. A clone of a client may have sent another one.
     fn take_body(&mut self, header: &EntryHeader) -> Option<StoredBody> {
         let key = (header.session, header.request_number);
-        let is_match = |it: &StoredBody| it.body.get_checksum() == header.body_checksum;
-        let stored = self.bodies.extract_if(key..=key, |_, it| is_match(it)).next()?.1;
+        let is_match = |body: &StoredBody| body.body.get_checksum() == header.body_checksum;
+        let stored = self.bodies.extract_if(key..=key, |_, body| is_match(body)).next()?.1;
         self.total_bytes -= stored.body.get_bytes().len();
         Some(stored)
     }
 
     fn remove_expired(&mut self, is_expired: impl Fn(Instant) -> bool) {
-        let expired = self.bodies.extract_if(.., |_, it| is_expired(it.received_at));
-        self.total_bytes -= expired.map(|(_, it)| it.body.get_bytes().len()).sum::<usize>();
+        let expired = self.bodies.extract_if(.., |_, body| is_expired(body.received_at));
+        self.total_bytes -= expired.map(|(_, body)| body.body.get_bytes().len()).sum::<usize>();
     }
 }
 
@@ -125,21 +125,21 @@ impl Replica {
         request: Request,
         body: Body,
     ) {
-        let holders: ReplicaSet = (self.peers.iter_linked())
+        let recipients: ReplicaSet = (self.peers.iter_linked())
             .filter(|(_, heartbeat)| heartbeat.body_sources.contains(self.id))
             .map(|(replica, _)| replica)
             .chain([self.id, self.get_primary()])
             .collect();
-        let fields = ForwardedRequest::new(token, identity, request, holders);
+        let fields = ForwardedRequest::new(token, identity, request, recipients);
         // The primary is first, because its copy has the longest path.
         let (own_id, primary) = (self.id, self.get_primary());
-        let payload = if request.copy_holders.contains(primary) {
+        let payload = if request.copy_recipients.contains(primary) {
             Payload::ForwardedChecksum(fields, Body::new(body.get_checksum().0.to_vec()))
         } else {
             Payload::ForwardedRequest(fields, body.clone())
         };
         self.send_to_replica(primary, payload);
-        for backup in holders.iter().filter(|&it| it != own_id && it != primary) {
+        for backup in recipients.iter().filter(|&replica| replica != own_id && replica != primary) {
             self.send_to_replica(backup, Payload::ForwardedRequest(fields, body.clone()));
         }
         self.store_body(self.id, &fields, body);
@@ -154,9 +154,9 @@ impl Replica {
         if self.bodies.store.total_bytes >= self.config.max_pipeline_bytes {
             return self.trace_event(TraceEvent::DroppedBody);
         }
-        let (holders, received_at) = (fields.holders, self.get_now());
+        let (recipients, received_at) = (fields.recipients, self.get_now());
         self.bodies.arrival_times[entry_point.to_index()] = received_at;
-        let stored = StoredBody { body, entry_point, holders, received_at };
+        let stored = StoredBody { body, entry_point, recipients, received_at };
         self.bodies.store.insert_body(fields.to_request(), stored);
     }
 
@@ -165,7 +165,7 @@ impl Replica {
         let Bodies { slow_entry_points, is_skipped, .. } = self.bodies;
         let is_streamed = matches!(self.phase, Phase::Backup(_)) && !is_skipped;
         self.iter_other_replicas()
-            .filter(|&it| is_streamed && !slow_entry_points.contains(it))
+            .filter(|&replica| is_streamed && !slow_entry_points.contains(replica))
             .collect()
     }
 
@@ -178,13 +178,16 @@ impl Replica {
         let mut backups: Vec<ReplicaId> = self.iter_streamed_backups().collect();
         if let Some(origin) = prepare.origins.iter().next() {
             // The quorum waits for another zone, and that of the origin has the shortest path back to it.
-            let find_zone = |it| self.membership.find_zone(it);
-            backups
-                .sort_by_key(|&it| (self.is_in_own_zone(it), find_zone(it) != find_zone(origin)));
+            let find_zone = |replica| self.membership.find_zone(replica);
+            backups.sort_by_key(|&replica| {
+                (self.is_in_own_zone(replica), find_zone(replica) != find_zone(origin))
+            });
         }
         for backup in backups {
             let mut next_op = entries.get_first_op();
-            for (header, stored) in distributed.iter().filter(|it| it.1.holders.contains(backup)) {
+            for (header, stored) in
+                distributed.iter().filter(|(_, stored)| stored.recipients.contains(backup))
+            {
                 if let Some(preceding) = entries.slice_ops(next_op, header.op - 1) {
                     self.send_to_replica(backup, Payload::Prepare(prepare, preceding));
                 }
@@ -210,7 +213,7 @@ impl Replica {
             }
             Payload::PrepareHeader(PrepareHeader { prepare, entry_point, .. }, body) => {
                 let header = EntryHeader::decode(body.get_bytes()).ok();
-                let Some(header) = header.filter(|it| it.kind == EntryKind::Request) else {
+                let Some(header) = header.filter(|header| header.kind == EntryKind::Request) else {
                     return;
                 };
                 let (received_at, is_lost) = (self.get_now(), false);
@@ -254,7 +257,7 @@ impl Replica {
                     if self.bodies.stalled_entry_points.contains(entry_point) {
                         self.bodies.stalled_entry_points.remove(entry_point);
                     }
-                    match stored.and_then(|it| Entry::from_parts(header, it.body).ok()) {
+                    match stored.and_then(|body| Entry::from_parts(header, body.body).ok()) {
                         Some(entry) => {
                             self.trace_event(TraceEvent::JoinedBody);
                             self.handle_prepare(sender, view, prepare, &entry.into())
@@ -308,10 +311,12 @@ impl Replica {
         let Bodies { store, stalled_entry_points, .. } = &self.bodies;
         let has_delivered_body = |&peer: &ReplicaId| {
             stalled_entry_points.contains(peer)
-                || store.bodies.values().any(|it| it.entry_point == peer)
+                || store.bodies.values().any(|body| body.entry_point == peer)
         };
         let peers = (self.peers.iter_linked())
-            .filter_map(|(peer, it)| it.stalled_entry_points.contains(peer).then_some(peer))
+            .filter_map(|(peer, heartbeat)| {
+                heartbeat.stalled_entry_points.contains(peer).then_some(peer)
+            })
             .filter(has_delivered_body);
         let max_delay =
             Duration::from_millis(self.config.suspicion_timeout_ms) * STALL_REPORT_TIMEOUTS;
@@ -324,13 +329,15 @@ impl Replica {
     fn request_body_fences(&mut self) {
         let (now, interval) = (self.get_now(), self.peers.get_resend_interval());
         let late_entry_points = self.bodies.held_items.iter().filter_map(|(.., item)| match item {
-            StreamItem::Header(it) if now - it.received_at >= interval => Some(it.entry_point),
+            StreamItem::Header(header) if now - header.received_at >= interval => {
+                Some(header.entry_point)
+            }
             _ => None,
         });
         let entry_points: Vec<ReplicaId> = (self.peers.get_linked().iter())
             .filter(|&peer| {
                 self.bodies.slow_entry_points.contains(peer)
-                    || late_entry_points.clone().any(|it| it == peer)
+                    || late_entry_points.clone().any(|replica| replica == peer)
             })
             .collect();
         if !entry_points.is_empty() && self.bodies.fence_timer.poll_due(now, interval) {
@@ -352,7 +359,8 @@ impl Replica {
         self.drop_lost_checksums(entry_point, fence.requested_at);
         if self.get_now() - fence.requested_at < self.peers.get_timeout() {
             let slow_entry_points = &mut self.bodies.slow_entry_points;
-            *slow_entry_points = slow_entry_points.iter().filter(|&it| it != entry_point).collect();
+            *slow_entry_points =
+                slow_entry_points.iter().filter(|&replica| replica != entry_point).collect();
         }
         for (.., item) in &mut self.bodies.held_items {
             if let StreamItem::Header(awaited) = item {

@@ -36,9 +36,10 @@ impl Replica {
 
     /// Returns the entry points for whose bodies this replica sends receipts.
     pub(in crate::replica) fn get_late_sources(&self) -> ReplicaSet {
-        let is_late =
-            |it: ReplicaId| self.body_receipts.periods[it.to_index()].is_active(self.get_now());
-        self.iter_other_replicas().filter(|&it| is_late(it)).collect()
+        let is_late = |replica: ReplicaId| {
+            self.body_receipts.periods[replica.to_index()].is_active(self.get_now())
+        };
+        self.iter_other_replicas().filter(|&replica| is_late(replica)).collect()
     }
 
     /// Handles a `ForwardedRequest`, or a checksum, a bundle or a fence from the same stream, in the current view.
@@ -62,7 +63,7 @@ impl Replica {
         let held_messages = &mut self.body_receipts.held_messages[message.sender.to_index()];
         if let Payload::ForwardedRequest(ForwardedRequest { token, .. }, body) = &message.payload {
             for (_, Message { payload, .. }) in
-                held_messages.iter_mut().filter(|it| it.1.view == message.view)
+                held_messages.iter_mut().filter(|(_, held)| held.view == message.view)
             {
                 if let Payload::ForwardedChecksum(fields, _) = *payload
                     && fields.token == *token
@@ -125,14 +126,14 @@ impl Replica {
             && let Some((arrived_at, message)) = self.body_receipts.held_messages[index].front()
         {
             let is_current = message.view == self.view;
-            let late_holders = match &message.payload {
+            let late_recipients = match &message.payload {
                 Payload::ForwardedRequest(fields, _) if is_current => {
-                    self.find_late_holders(entry_point, fields)
+                    self.find_late_recipients(entry_point, fields)
                 }
                 _ => None,
             };
             let max_wait = self.peers.get_timeout() * MAX_WAIT_TIMEOUTS;
-            if late_holders.is_some() && self.get_now() - *arrived_at < max_wait {
+            if late_recipients.is_some() && self.get_now() - *arrived_at < max_wait {
                 return;
             }
             let (_, message) =
@@ -140,10 +141,12 @@ impl Replica {
             match message.payload {
                 _ if !is_current => {}
                 Payload::ForwardedRequest(mut fields, body) => {
-                    if let Some(late_holders) = late_holders {
+                    if let Some(late_recipients) = late_recipients {
                         self.trace_event(TraceEvent::SentLateBody);
-                        let holders = fields.holders.iter();
-                        fields.holders = holders.filter(|&it| !late_holders.contains(it)).collect();
+                        let recipients = fields.recipients.iter();
+                        fields.recipients = recipients
+                            .filter(|&replica| !late_recipients.contains(replica))
+                            .collect();
                     }
                     self.handle_forwarded_request(entry_point, fields, body)
                 }
@@ -155,23 +158,26 @@ impl Replica {
     }
 
     /// Returns the backups whose receipt for a request is missing, if no quorum forms without them.
-    fn find_late_holders(
+    fn find_late_recipients(
         &self,
         entry_point: ReplicaId,
         fields: &ForwardedRequest,
     ) -> Option<ReplicaSet> {
         let tokens = &self.body_receipts.received_tokens[entry_point.to_index()];
-        let late_holders: ReplicaSet = (self.peers.iter_heard())
+        let late_recipients: ReplicaSet = (self.peers.iter_heard())
             .filter(|(backup, heartbeat)| {
                 heartbeat.late_sources.contains(entry_point)
-                    && fields.holders.contains(*backup)
+                    && fields.recipients.contains(*backup)
                     && tokens[backup.to_index()] < fields.token
             })
             .map(|(backup, _)| backup)
             .collect();
-        let others = self.peers.get_heard().iter().filter(|&it| !late_holders.contains(it));
-        let is_awaited = late_holders != ReplicaSet::default()
-            && !self.membership.find_replicated_value(others.chain([self.id]).map(|it| (it, true)));
-        is_awaited.then_some(late_holders)
+        let others =
+            self.peers.get_heard().iter().filter(|&replica| !late_recipients.contains(replica));
+        let is_awaited = late_recipients != ReplicaSet::default()
+            && !self
+                .membership
+                .find_replicated_value(others.chain([self.id]).map(|replica| (replica, true)));
+        is_awaited.then_some(late_recipients)
     }
 }

@@ -112,27 +112,28 @@ impl Replica {
         for Forwarded { token, identity, submission } in self.entry_point.stream.revoke_copies() {
             if let Submission::Request(request, body) = submission {
                 self.trace_event(TraceEvent::ReplacedClientCopy);
-                let holders = [self.id, primary].into_iter().collect();
-                let fields = ForwardedRequest::new(token, identity, request, holders);
+                let recipients = [self.id, primary].into_iter().collect();
+                let fields = ForwardedRequest::new(token, identity, request, recipients);
                 self.send_to_replica(primary, Payload::ForwardedRequest(fields, body));
             }
         }
         self.send_to_replica(primary, Payload::BodyFence(fence));
     }
 
-    /// Returns `request` without its `copy_holders` if this entry point declines copies, and then tells `client`.
-    pub(in crate::replica) fn review_copy_holders(
+    /// Returns `request` without its `copy_recipients` if this entry point declines copies, and then tells
+    /// `client`.
+    pub(in crate::replica) fn filter_copy_recipients(
         &mut self,
         client: ClientAddress,
         request: Request,
     ) -> Request {
-        if request.copy_holders != ReplicaSet::default()
+        if request.copy_recipients != ReplicaSet::default()
             && let Some(pause) = (self.client_copies.pause.find_remaining_time(self.get_now()))
                 .or_else(|| self.is_backlogged().then_some(BACKLOG_PAUSE))
         {
             let declined = CopyDeclined { pause_ms: pause.as_millis() as u64 + 1 };
             self.send_to_client(client.connection, Payload::CopyDeclined(declined));
-            return Request { copy_holders: ReplicaSet::default(), ..request };
+            return Request { copy_recipients: ReplicaSet::default(), ..request };
         }
         request
     }

@@ -1,6 +1,6 @@
 //! The stream of submissions from an entry point to the primary, which may be the same replica.
 //!
-//! Each submission is sent once per view, in order, and the primary judges them in that order. So an entry
+//! Each submission is sent once per view, in order, and the primary evaluates them in that order. So an entry
 //! that carries one of them confirms all earlier ones. What is sent and not confirmed stays within a window
 //! that follows the rate of confirmations, and the rest waits in the fair queue.
 //!
@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use crate::entry::EntryRange;
 use crate::message::{
-    BundleWriter, Forwarded, ForwardingFence, NoFields, Payload, Standing, Submission,
+    BundleWriter, Forwarded, ForwardingFence, NoFields, Payload, RecoveryState, Submission,
 };
 use crate::replica::action::TraceEvent;
 use crate::replica::ingress::drain_window::DrainWindow;
@@ -110,13 +110,13 @@ impl ForwardingStream {
         Some((item, charge))
     }
 
-    /// Clears the `copy_holders` of all requests, so that they are forwarded with their bodies from now on. Returns
-    /// those that had any, and are sent and unconfirmed.
+    /// Clears the `copy_recipients` of all requests, so that they are forwarded with their bodies from now
+    /// on. Returns those that had any, and are sent and unconfirmed.
     pub(super) fn revoke_copies(&mut self) -> Vec<Forwarded> {
         let mut unconfirmed_items = Vec::new();
         for Slot { item, .. } in self.slots.iter_mut().flatten() {
             if let Submission::Request(request, _) = &mut item.submission
-                && std::mem::take(&mut request.copy_holders) != ReplicaSet::default()
+                && std::mem::take(&mut request.copy_recipients) != ReplicaSet::default()
                 && (self.confirmed_token + 1..self.next_token).contains(&item.token)
             {
                 unconfirmed_items.push(item.clone());
@@ -166,12 +166,14 @@ impl Replica {
         }
     }
 
-    pub(in crate::replica) fn handle_primary_answer(&mut self, answer: Payload) {
-        match answer {
+    pub(in crate::replica) fn handle_primary_response(&mut self, response: Payload) {
+        match response {
             Payload::FenceCommitted(fence) => self.handle_fence_committed(fence),
-            Payload::ForwardedRejection(it) => self.handle_forwarded_rejection(it.token, it.reason),
-            Payload::ForwardedRegistration(it) => {
-                self.handle_forwarded_registration(it.token, it.registered)
+            Payload::ForwardedRejection(rejection) => {
+                self.handle_forwarded_rejection(rejection.token, rejection.reason)
+            }
+            Payload::ForwardedRegistration(registration) => {
+                self.handle_forwarded_registration(registration.token, registration.registered)
             }
             _ => {}
         }
@@ -188,7 +190,7 @@ impl Replica {
     }
 
     pub(in crate::replica) fn advance_forwarding(&mut self) {
-        if self.standing != Standing::Verified || self.find_view_start().is_none() {
+        if self.recovery_state != RecoveryState::Verified || self.find_view_start().is_none() {
             return;
         }
         let (position, sent_op) =
@@ -218,7 +220,7 @@ impl Replica {
             None => MIN_WINDOW_RANGE_COUNT * self.config.max_range_bytes,
         });
         let (now, stream) = (self.get_now(), &mut self.entry_point.stream);
-        stream.unreplicated.retain(|&(op, _)| quorum_op.is_some_and(|it| it < op));
+        stream.unreplicated.retain(|&(op, _)| quorum_op.is_some_and(|quorum_op| quorum_op < op));
         let token = stream.unreplicated.front().map_or(stream.confirmed_token, |&(_, token)| token);
         let token = OpNumber(token.max(stream.first_token - 1));
         stream.window.confirm_through(now, token, target_latency, min_bytes..=max_bytes);
@@ -240,19 +242,19 @@ impl Replica {
     fn forward_submissions(&mut self) {
         let (now, primary) = (self.get_now(), self.get_primary());
         let stream = &self.entry_point.stream;
-        let room_bytes =
+        let available_bytes =
             stream.window.get_limit_bytes().saturating_sub(stream.window.get_unconfirmed_bytes());
         let has_items =
             stream.next_token < stream.get_end_token() || self.entry_point.has_queued_submissions();
         // The primary batches its own submissions together with all others.
         if !has_items
-            || room_bytes == 0
+            || available_bytes == 0
             || primary != self.id && !self.poll_batch_due(stream.batch_timer)
         {
             return;
         }
         let (mut bundle, mut sent_bytes) = (BundleWriter::default(), 0);
-        while sent_bytes < room_bytes {
+        while sent_bytes < available_bytes {
             let Some(item) = self.entry_point.stream.take_unsent_item(now).cloned() else {
                 // A submission is charged with more bytes than its entry, and may wait in the primary's queue.
                 let outstanding_bytes = self.entry_point.get_outstanding_bytes();

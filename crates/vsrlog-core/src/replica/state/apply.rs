@@ -141,7 +141,7 @@ impl Replica {
                 self.read_budget.release_read(Some(connection), query_bytes)
             }
             ExecutorEvent::OpGapsLoaded(gaps) => self.local_reads.op_gaps = Some(gaps),
-            ExecutorEvent::ProbeAnswered => self.health.record_probe_answer(),
+            ExecutorEvent::ProbeAnswered => self.health.record_probe_response(),
             ExecutorEvent::RestoreBegan => self.apply_feed.unseen_restore_count -= 1,
             ExecutorEvent::MembershipApplied(membership) => {
                 self.handle_membership_applied(membership)

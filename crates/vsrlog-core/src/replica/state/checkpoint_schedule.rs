@@ -109,8 +109,11 @@ impl Replica {
     /// Returns whether the log of a peer is full although it has saved the latest checkpoint.
     fn is_checkpoint_needed_by_peer(&self) -> bool {
         let saved_op = self.log.get_checkpoint().head.op;
-        (self.peers.iter_linked())
-            .any(|(_, it)| !it.has_space && !it.is_disk_full() && it.checkpoint.head.op >= saved_op)
+        (self.peers.iter_linked()).any(|(_, heartbeat)| {
+            !heartbeat.has_space
+                && !heartbeat.is_disk_full()
+                && heartbeat.checkpoint.head.op >= saved_op
+        })
     }
 
     /// Returns the cost of a checkpoint that rewrites the state of the last one.
@@ -128,7 +131,8 @@ impl Replica {
     }
 
     fn is_checkpoint_awaited(&self) -> bool {
-        let peer_ops = self.peers.iter_linked().map(|(_, it)| it.replay.uncaptured_op);
+        let peer_ops =
+            self.peers.iter_linked().map(|(_, heartbeat)| heartbeat.replay.uncaptured_op);
         peer_ops.fold(self.get_own_uncaptured_op(), OpNumber::max)
             > self.apply_feed.get_last_checkpoint_op()
     }

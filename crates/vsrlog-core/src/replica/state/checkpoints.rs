@@ -12,7 +12,7 @@ use crate::checkpoint::{CheckpointDescriptor, CheckpointError, CheckpointerEvent
 use crate::checkpoint::{ChunkCommand, ChunkEvent, ChunkId, Manifest};
 use crate::executor::ExecutorCommand;
 use crate::history_store::HistoryRoot;
-use crate::message::Standing;
+use crate::message::RecoveryState;
 use crate::replica::action::{Action, FatalError, TraceEvent};
 use crate::replica::{Phase, Replica};
 use crate::types::Instant;
@@ -234,9 +234,9 @@ impl Replica {
         let is_completing_view_change = self.find_view_start().is_some_and(|(start, _)| {
             (self.known_commit..start.view_start_op).contains(&self.get_matched_op())
         });
-        let has_log_room = !self.disk_space.is_log_full()
+        let has_log_capacity = !self.disk_space.is_log_full()
             || self.can_capture() && self.apply_feed.get_sent_op() >= self.log.get_commit();
-        is_completing_view_change || has_log_room && self.has_disk_room()
+        is_completing_view_change || has_log_capacity && self.has_disk_capacity()
     }
 
     pub(super) fn begin_capture(&mut self) {
@@ -320,8 +320,10 @@ impl Replica {
             {
                 let digest = manifest.get_digest();
                 if self.poll_save_permission(descriptor.head.op, digest, written_at) {
-                    let has_copy =
-                        self.peers.iter_linked().any(|(_, it)| it.checkpoint == descriptor);
+                    let has_copy = self
+                        .peers
+                        .iter_linked()
+                        .any(|(_, heartbeat)| heartbeat.checkpoint == descriptor);
                     self.save_compared_checkpoint(has_copy);
                 }
             }
@@ -361,7 +363,7 @@ impl Replica {
         let (now, lease) = (self.get_now(), Duration::from_millis(self.config.checkpoint_lease_ms));
         // A backup that is still recovering may not have received the heartbeat of such a peer yet.
         let may_be_behind = matches!(self.phase, Phase::Backup(_))
-            && self.standing != Standing::Verified
+            && self.recovery_state != RecoveryState::Verified
             || (self.peers.iter_recent(now, lease))
                 .any(|heartbeat| !self.log.contains_entry(&heartbeat.checkpoint.head));
         may_be_behind

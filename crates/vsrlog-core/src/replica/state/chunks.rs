@@ -64,7 +64,7 @@ pub(in crate::replica) struct ChunkFetcher {
     progress_at: Instant,
     /// Whether a source has lacked a chunk, or a chunk could not be stored, since `progress_at`.
     is_refused: bool,
-    /// The sources that have said that they lack each missing piece of the history.
+    /// The sources that have said that they lack each missing block range of the history.
     refusals: BTreeMap<ChunkId, ReplicaSet>,
     /// Rises when a chunk arrives after its timeout. The link is then too slow for the window, and
     /// each repeated request would slow it further.
@@ -96,7 +96,7 @@ impl ChunkFetcher {
         self.missing.iter().copied()
     }
 
-    /// Iterates over the missing pieces that sources have refused. Yields the number of the segment, and
+    /// Iterates over the missing block ranges that sources have refused. Yields the number of the segment, and
     /// those sources.
     pub(super) fn iter_refusals(&self) -> impl Iterator<Item = (u64, ReplicaSet)> {
         self.refusals.iter().filter_map(|(id, &sources)| Some((id.find_segment_number()?, sources)))
@@ -332,7 +332,7 @@ impl Replica {
             {
                 request.fail_source(sender, now);
                 fetcher.is_refused = true;
-                if id.is_piece() {
+                if id.is_block_range() {
                     fetcher.refusals.entry(id).or_default().insert(sender);
                 }
             }

@@ -121,7 +121,7 @@ impl Replica {
         let own = [(self.id, self.disk_space.get_reported_interval_bytes())];
         let iter_intervals = || {
             let peers = self.peers.iter_linked();
-            peers.map(|(id, it)| (id, it.max_checkpoint_interval_bytes)).chain(own)
+            peers.map(|(id, heartbeat)| (id, heartbeat.max_checkpoint_interval_bytes)).chain(own)
         };
         let iter_available = || iter_intervals().filter(|&(_, bytes)| bytes > 0);
         let membership = &self.membership;
@@ -137,8 +137,8 @@ impl Replica {
 
         let floor = self.config.checkpoint_interval_bytes as u64 / MAX_INTERVAL_DIVISOR;
         let smallest = iter_available().map(|(_, bytes)| bytes.max(floor)).min();
-        let replicated =
-            Some(membership.find_replicated_value(iter_intervals())).filter(|&it| it > 0);
+        let replicated = Some(membership.find_replicated_value(iter_intervals()))
+            .filter(|&interval| interval > 0);
         let own_bytes = Some(self.disk_space.own.max_checkpoint_interval_bytes);
         self.disk_space = DiskSpace {
             is_any_full: full.count_replicas() > 0,
@@ -146,7 +146,7 @@ impl Replica {
             max_interval_bytes: [smallest, replicated, own_bytes].into_iter().flatten().min(),
             max_peer_in_flight_bytes: (self.peers.iter_linked())
                 .filter(|&(id, _)| membership.is_voter(id))
-                .map(|(_, it)| it.max_in_flight_bytes)
+                .map(|(_, heartbeat)| heartbeat.max_in_flight_bytes)
                 .min(),
             ..self.disk_space
         };
@@ -169,7 +169,7 @@ impl Replica {
 
     /// Returns whether the disk of this backup allows more entries. With an exhausted reserve it takes only those
     /// that cannot commit without it: an append that finds no space blocks the writes that free the log.
-    pub(super) fn has_disk_room(&self) -> bool {
+    pub(super) fn has_disk_capacity(&self) -> bool {
         match self.disk_space.own.disk {
             DiskState::Available => true,
             DiskState::Full => self.may_use_reserve(),
@@ -181,7 +181,7 @@ impl Replica {
 
     /// Returns whether this backup may spend its reserve to catch up, because no primary serves without it.
     pub(super) fn may_use_reserve(&self) -> bool {
-        !self.find_primary_heartbeat().is_some_and(|it| it.is_serving)
+        !self.find_primary_heartbeat().is_some_and(|heartbeat| heartbeat.is_serving)
     }
 
     /// Returns the size of the entries that the primary may have appended, and not both synced and committed.
@@ -197,8 +197,8 @@ impl Replica {
     /// Returns the size of the entries that a backup may have appended and not synced.
     pub(in crate::replica) fn get_max_unsynced_bytes(&self) -> usize {
         let own = self.disk_space.own;
-        let room_bytes = own.max_checkpoint_interval_bytes.min(own.max_in_flight_bytes);
-        let max_bytes = room_bytes.min(self.config.max_pipeline_bytes as u64) as usize;
+        let available_bytes = own.max_checkpoint_interval_bytes.min(own.max_in_flight_bytes);
+        let max_bytes = available_bytes.min(self.config.max_pipeline_bytes as u64) as usize;
         if self.can_extend_log() { max_bytes } else { 0 }
     }
 
@@ -224,14 +224,15 @@ impl Replica {
         let can_free_space =
             head_op > self.log.get_checkpoint().head.op || self.has_missed_deletion();
         // A reset would preserve a required log, and so free nothing.
-        (can_free_space && !self.has_disk_room() && !self.has_required_log()).then_some(head_op + 1)
+        (can_free_space && !self.has_disk_capacity() && !self.has_required_log())
+            .then_some(head_op + 1)
     }
 
     /// Returns whether the primary has deleted segments that this replica has not.
     fn has_missed_deletion(&self) -> bool {
         let own_end = HistorySummary::from(self.describe_self().history).deleted_end;
         self.find_primary_heartbeat()
-            .is_some_and(|it| HistorySummary::from(it.history).deleted_end > own_end)
+            .is_some_and(|heartbeat| HistorySummary::from(heartbeat.history).deleted_end > own_end)
     }
 
     /// Returns the highest `deleted_end` of a peer's history if full disks stop the cluster and this replica cannot
@@ -248,8 +249,8 @@ impl Replica {
         }
         let unsaved_ops = self.log.get_checkpoint().head.op + 1..=self.log.get_commit();
         (self.peers.iter_linked())
-            .filter(|(_, it)| unsaved_ops.contains(&it.checkpoint.head.op))
-            .map(|(_, it)| HistorySummary::from(it.history).deleted_end)
+            .filter(|(_, heartbeat)| unsaved_ops.contains(&heartbeat.checkpoint.head.op))
+            .map(|(_, heartbeat)| HistorySummary::from(heartbeat.history).deleted_end)
             .fold(0, u64::max)
     }
 }

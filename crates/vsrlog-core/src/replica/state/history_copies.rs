@@ -1,7 +1,7 @@
 //! Counts the proven copies of the history, for membership changes and for the status.
 //!
 //! Only a current report proves a copy, and only a report proves its absence. A replica that is silent, or
-//! has not read its holdings yet, counts as no copy and may have the last one.
+//! has not read its inventory yet, counts as no copy and may have the last one.
 
 use std::time::Duration;
 
@@ -33,24 +33,27 @@ impl Replica {
     ///
     /// For the removal of the member `removed`, a replica must also lack no lost block and no required op that
     /// this member may have. Its own report of a loss proves nothing, because its reads may succeed later.
-    pub(super) fn find_history_holders(&self, removed: Option<ReplicaId>) -> ReplicaSet {
+    pub(super) fn find_history_sources(&self, removed: Option<ReplicaId>) -> ReplicaSet {
         let own_heartbeat = self.describe_self();
         let reports = (self.peers.iter_linked().chain([(self.id, &own_heartbeat)]))
             .map(|(id, heartbeat)| (id, heartbeat, HistorySummary::from(heartbeat.history)));
-        let newest_op = (self.peers.iter_last_heartbeats().map(|(_, it)| it.checkpoint.head.op))
-            .fold(own_heartbeat.checkpoint.head.op, OpNumber::max);
+        let newest_op =
+            (self.peers.iter_last_heartbeats().map(|(_, heartbeat)| heartbeat.checkpoint.head.op))
+                .fold(own_heartbeat.checkpoint.head.op, OpNumber::max);
         let removed_summary = removed.map(|removed| {
             let heartbeat = self.peers.iter_last_heartbeats().find(|&(id, _)| id == removed);
             // The default summary reports no eviction, so it rules out no copy.
-            heartbeat.map(|(_, it)| HistorySummary::from(it.history)).unwrap_or_default()
+            heartbeat
+                .map(|(_, heartbeat)| HistorySummary::from(heartbeat.history))
+                .unwrap_or_default()
         });
         let required_op = removed.and_then(|removed| self.find_first_required_op(removed));
         // All replicas share the archive, so the damage that one has found applies to each, even if that one
         // is now silent.
         let damaged_object_end = (self.peers.iter_last_heartbeats())
-            .map(|(_, it)| HistorySummary::from(it.history).damaged_object_end)
+            .map(|(_, heartbeat)| HistorySummary::from(heartbeat.history).damaged_object_end)
             .fold(self.history.summary.damaged_object_end, u64::max);
-        let holders = reports.filter(|(_, heartbeat, summary)| {
+        let source_replicas = reports.filter(|(_, heartbeat, summary)| {
             summary.is_complete
                 && (heartbeat.checkpoint.head.op == newest_op
                     || summary.can_compute_segments && heartbeat.processed_op >= newest_op)
@@ -65,7 +68,7 @@ impl Replica {
                 })
                 && required_op.is_none_or(|op| heartbeat.trimmed_op < op)
         });
-        holders.map(|(id, ..)| id).collect()
+        source_replicas.map(|(id, ..)| id).collect()
     }
 
     /// Returns the first op that the state machine requires and that the log of `member` may have. Only ops up
@@ -73,8 +76,8 @@ impl Replica {
     fn find_first_required_op(&self, member: ReplicaId) -> Option<OpNumber> {
         let heartbeat = self.peers.iter_last_heartbeats().find(|&(id, _)| id == member);
         // A preserved log may start at any op.
-        let heartbeat = heartbeat.filter(|(_, it)| !it.has_preserved_log);
-        let trimmed_op = heartbeat.map(|(_, it)| it.trimmed_op).unwrap_or_default();
+        let heartbeat = heartbeat.filter(|(_, heartbeat)| !heartbeat.has_preserved_log);
+        let trimmed_op = heartbeat.map(|(_, heartbeat)| heartbeat.trimmed_op).unwrap_or_default();
         let last_op = self.disk_space.last_required_op.min(self.log.get_checkpoint().head.op);
         (trimmed_op < last_op).then(|| trimmed_op + 1)
     }
@@ -91,11 +94,11 @@ impl Replica {
         peers.map(|(id, _)| id).collect()
     }
 
-    /// Returns the number of `holders` that know of no lost segment.
-    pub(super) fn count_lossless_copies(&self, holders: ReplicaSet) -> usize {
-        let peers = self.peers.iter_linked().map(|(id, it)| (id, it.lacks_history));
+    /// Returns the number of `source_replicas` that know of no lost segment.
+    pub(super) fn count_lossless_copies(&self, source_replicas: ReplicaSet) -> usize {
+        let peers = self.peers.iter_linked().map(|(id, heartbeat)| (id, heartbeat.lacks_history));
         (peers.chain([(self.id, self.lacks_history())]))
-            .filter(|&(id, lacks_history)| holders.contains(id) && !lacks_history)
+            .filter(|&(id, lacks_history)| source_replicas.contains(id) && !lacks_history)
             .count()
     }
 
@@ -116,8 +119,9 @@ impl Replica {
         if !can_compute || !has_work {
             return false;
         }
-        let holders = self.find_history_holders(None);
-        let voter_count = self.membership.count_voters(holders.iter().filter(|&id| id != self.id));
+        let source_replicas = self.find_history_sources(None);
+        let voter_count =
+            self.membership.count_voters(source_replicas.iter().filter(|&id| id != self.id));
         let (now, progress) = (self.get_now(), [applied_op, self.log.get_checkpoint().head.op]);
         self.history.last_progress.take_if(|(previous, _)| *previous != progress);
         let (_, progress_at) = *self.history.last_progress.get_or_insert((progress, now));
@@ -125,15 +129,17 @@ impl Replica {
             && now - progress_at < COMPUTATION_TIMEOUT
             // Such a replay saves no checkpoint, however long the transfer waits.
             && self.replay_check.find_required_op().is_none()
-            || self.may_have_history() && self.count_lossless_copies(holders) == 0
+            || self.may_have_history() && self.count_lossless_copies(source_replicas) == 0
     }
 
     fn may_have_history(&self) -> bool {
-        let mut summaries =
-            self.peers.iter_last_heartbeats().map(|(_, it)| HistorySummary::from(it.history));
+        let mut summaries = self
+            .peers
+            .iter_last_heartbeats()
+            .map(|(_, heartbeat)| HistorySummary::from(heartbeat.history));
         self.is_history_unknown()
             || self.history.has_segments()
-            || summaries.any(|it| it.lineage.segment_count > 0)
+            || summaries.any(|summary| summary.lineage.segment_count > 0)
     }
 
     /// Refuses to remove a member until this replica has read the copies that remain, unless the loss is allowed.
@@ -162,7 +168,7 @@ impl Replica {
         }
         let required_count = next.get_replication_quorum();
         let find_shortage = |removed| {
-            let copy_count = next.count_voters(self.find_history_holders(removed).iter());
+            let copy_count = next.count_voters(self.find_history_sources(removed).iter());
             (copy_count < required_count).then_some(copy_count)
         };
         for replica in self.membership.iter_replicas().filter(|&id| !next.contains(id)) {

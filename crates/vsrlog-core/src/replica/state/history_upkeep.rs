@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::checkpoint::ChunkId;
-use crate::history_store::{CopyCheck, HistoryCommand, HistoryEvent, HistoryLane, HistoryRoot};
+use crate::history_store::{CopyCheck, HistoryCommand, HistoryEvent, HistoryRoot, HistoryWorkerId};
 use crate::history_store::{HistoryStatus, HistorySummary, Lineage, SegmentSources, StepOutcome};
 use crate::message::Role;
 use crate::operator::ChangeRefusal;
@@ -16,16 +16,16 @@ use crate::replica::state::chunks::ChunkFetcher;
 use crate::replica::state::removal_check::RemovalCheck;
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
-/// The pause of a lane without work, and after an error, in suspicion timeouts.
+/// The pause of a worker without work, and after an error, in suspicion timeouts.
 const IDLE_TIMEOUTS: u32 = 2;
 const ERROR_TIMEOUTS: u32 = 16;
-/// A lane uses this part of the transfer window, so that a read for a request waits behind little.
-const LANE_WINDOW_DIVISOR: usize = 4;
-/// The most chunks and pieces that are fetched for readers at a time.
+/// A worker uses this part of the transfer window, so that a read for a request waits behind little.
+const WORKER_WINDOW_DIVISOR: usize = 4;
+/// The most chunks and block ranges that are fetched for readers at a time.
 const MAX_DEMANDED_COUNT: usize = 256;
 
 #[derive(Clone, Debug, Default)]
-struct Lane {
+struct WorkerState {
     /// The root of the running step.
     running_root: Option<Arc<HistoryRoot>>,
     running_check: Option<CopyCheck>,
@@ -45,7 +45,7 @@ pub(in crate::replica) struct HistoryUpkeep {
     pub(super) last_progress: Option<([OpNumber; 2], Instant)>,
     /// Whether `status` describes a checkpoint from before the last restore.
     is_outdated: bool,
-    lanes: [Lane; HistoryLane::ALL.len()],
+    workers: [WorkerState; HistoryWorkerId::ALL.len()],
     /// What readers wait for. They give up, and what they ask for may have been freed everywhere.
     demanded: ChunkFetcher,
     pub(in crate::replica) summary: HistorySummary,
@@ -56,7 +56,7 @@ pub(in crate::replica) struct HistoryUpkeep {
 
 impl HistoryUpkeep {
     pub(super) fn iter_fetchers(&mut self) -> impl Iterator<Item = &mut ChunkFetcher> {
-        self.lanes.iter_mut().map(|lane| &mut lane.fetcher).chain([&mut self.demanded])
+        self.workers.iter_mut().map(|worker| &mut worker.fetcher).chain([&mut self.demanded])
     }
 
     pub(super) fn has_segments(&self) -> bool {
@@ -71,7 +71,7 @@ impl HistoryUpkeep {
         self.is_restoring = false;
         self.is_outdated &= root.count_segments() > 0;
         self.root = root;
-        self.lanes[HistoryLane::Local.to_index()].next_step_at = Instant(0);
+        self.workers[HistoryWorkerId::Local.to_index()].next_step_at = Instant(0);
     }
 }
 
@@ -81,11 +81,11 @@ impl Replica {
         self.has_new_events = true;
         let (now, timeout) = (self.get_now(), self.peers.get_timeout());
         let history = &mut self.history;
-        let lane = &mut history.lanes[event.lane.to_index()];
-        let root = lane.running_root.take().expect("each step has one event");
+        let worker = &mut history.workers[event.worker_id.to_index()];
+        let root = worker.running_root.take().expect("each step has one event");
         let is_current = Arc::ptr_eq(&root, &history.root);
         let mut has_archive_work =
-            event.lane != HistoryLane::Local && event.outcome == StepOutcome::Progressed;
+            event.worker_id != HistoryWorkerId::Local && event.outcome == StepOutcome::Progressed;
         if let Some(report) = event.report {
             has_archive_work |= report.0.lineage != history.summary.lineage;
             (history.summary, history.status) = report;
@@ -96,29 +96,30 @@ impl Replica {
         }
         match event.outcome {
             StepOutcome::Idle | StepOutcome::ArchiveFailed(_)
-                if matches!(event.lane, HistoryLane::Lookahead(_)) =>
+                if matches!(event.worker_id, HistoryWorkerId::Lookahead(_)) =>
             {
-                lane.next_step_at = Instant(u64::MAX);
+                worker.next_step_at = Instant(u64::MAX);
             }
-            StepOutcome::Idle if is_current => lane.next_step_at = now + timeout * IDLE_TIMEOUTS,
+            StepOutcome::Idle if is_current => worker.next_step_at = now + timeout * IDLE_TIMEOUTS,
             StepOutcome::Idle | StepOutcome::Progressed => {}
             StepOutcome::Scrubbed(bytes) => {
                 let rate = self.config.scrub_bytes_per_s as u64;
-                let pause_ms = bytes.map_or(self.config.scrub_interval_ms, |it| it * 1000 / rate);
-                lane.next_scrub_at = now + Duration::from_millis(pause_ms);
+                let pause_ms =
+                    bytes.map_or(self.config.scrub_interval_ms, |bytes| bytes * 1000 / rate);
+                worker.next_scrub_at = now + Duration::from_millis(pause_ms);
             }
             StepOutcome::Checked { copy, size_bytes } => {
-                let check = lane.running_check.expect("the step had a copy_check");
+                let check = worker.running_check.expect("the step had a copy_check");
                 if let Some(removal_check) = &mut history.removal_check {
                     removal_check.record_intact(check, copy, size_bytes);
                 }
             }
             StepOutcome::Missing(ids) => {
-                ids.into_iter().for_each(|id| _ = lane.fetcher.add_chunk(id, now));
+                ids.into_iter().for_each(|id| _ = worker.fetcher.add_chunk(id, now));
             }
-            StepOutcome::DiskFull => lane.next_step_at = now + timeout * ERROR_TIMEOUTS,
+            StepOutcome::DiskFull => worker.next_step_at = now + timeout * ERROR_TIMEOUTS,
             StepOutcome::ArchiveFailed(error) => {
-                lane.next_step_at = now + timeout * ERROR_TIMEOUTS;
+                worker.next_step_at = now + timeout * ERROR_TIMEOUTS;
                 history.archive_error = Some(error.message);
                 self.trace_event(TraceEvent::ArchiveFailed);
             }
@@ -127,12 +128,12 @@ impl Replica {
             }
         }
         if has_archive_work && self.history.archive_error.is_none() {
-            let lanes = &mut self.history.lanes[HistoryLane::Archive.to_index()..];
-            lanes.iter_mut().for_each(|lane| lane.next_step_at = Instant(0));
+            let workers = &mut self.history.workers[HistoryWorkerId::Archive.to_index()..];
+            workers.iter_mut().for_each(|worker| worker.next_step_at = Instant(0));
         }
     }
 
-    /// Fetches a chunk or a piece for a reader, which polls the store for it.
+    /// Fetches a chunk or a block range for a reader, which polls the store for it.
     pub(super) fn demand_chunk(&mut self, id: ChunkId) {
         if self.history.demanded.count_missing() < MAX_DEMANDED_COUNT {
             self.history.demanded.add_chunk(id, self.clock.get_running_time());
@@ -148,18 +149,19 @@ impl Replica {
         }
         if self.history.has_segments() {
             let has_archive = self.history.status.archived_bytes.is_some();
-            let lanes = if has_archive { &HistoryLane::ALL[..] } else { &[HistoryLane::Local] };
-            lanes.iter().for_each(|&lane| self.advance_lane(lane));
+            let worker_ids =
+                if has_archive { &HistoryWorkerId::ALL[..] } else { &[HistoryWorkerId::Local] };
+            worker_ids.iter().for_each(|&worker_id| self.advance_history_worker(worker_id));
         } else if self.find_copy_check().is_some() {
-            self.advance_lane(HistoryLane::Local);
+            self.advance_history_worker(HistoryWorkerId::Local);
         }
     }
 
-    /// Returns the next read for a requested removal, and its lane.
-    fn find_copy_check(&self) -> Option<(HistoryLane, CopyCheck)> {
+    /// Returns the next read for a requested removal, and its worker.
+    fn find_copy_check(&self) -> Option<(HistoryWorkerId, CopyCheck)> {
         let check = self.history.removal_check.as_ref();
-        let check =
-            check.filter(|it| !it.has_expired(self.get_now()) && !self.is_history_unknown())?;
+        let check = check
+            .filter(|check| !check.has_expired(self.get_now()) && !self.is_history_unknown())?;
         check.find_next_read(self.log.get_checkpoint().find_manifest(), &self.history.summary)
     }
 
@@ -169,11 +171,12 @@ impl Replica {
         members: ReplicaSet,
     ) -> Result<(), ChangeRefusal> {
         let (now, missing_bytes) = (self.get_now(), self.history.status.missing_bytes);
-        self.history.removal_check.take_if(|it| it.has_expired(now));
+        self.history.removal_check.take_if(|check| check.has_expired(now));
         if self.is_history_unknown() {
             return Err(ChangeRefusal::CopiesNotVerified { verified_bytes: 0, missing_bytes });
         }
-        let running = self.history.removal_check.as_ref().map(|it| (it.members, it.verified_bytes));
+        let running =
+            self.history.removal_check.as_ref().map(|check| (check.members, check.verified_bytes));
         let (checked, verified_bytes) = running.unwrap_or_default();
         if !members.iter().all(|member| checked.contains(member)) {
             // Concurrent removals share one check, and their clients must still see `verified_bytes` increase.
@@ -184,7 +187,7 @@ impl Replica {
                 numbers.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default();
             let check = self.history.removal_check.insert(RemovalCheck::new(members, numbers, now));
             check.verified_bytes = verified_bytes;
-            self.history.lanes[HistoryLane::Local.to_index()].next_step_at = Instant(0);
+            self.history.workers[HistoryWorkerId::Local.to_index()].next_step_at = Instant(0);
         }
         let HistoryUpkeep { removal_check, summary, .. } = &mut self.history;
         let check = removal_check.as_mut().expect("members is not empty");
@@ -202,9 +205,10 @@ impl Replica {
     /// taken to have evicted as much as this replica, because the archive can be too large to read.
     fn find_possible_segments(&self, member: ReplicaId) -> Range<u64> {
         let heartbeat = self.peers.iter_last_heartbeats().find(|&(id, _)| id == member);
-        let summary = heartbeat.map(|(_, it)| HistorySummary::from(it.history));
-        let summary =
-            summary.filter(|it| it.lineage.segment_count > 0).unwrap_or(self.history.summary);
+        let summary = heartbeat.map(|(_, heartbeat)| HistorySummary::from(heartbeat.history));
+        let summary = summary
+            .filter(|summary| summary.lineage.segment_count > 0)
+            .unwrap_or(self.history.summary);
         // A member that stopped long ago has none of the segments that were archived since.
         let end = match summary.lineage.segment_count {
             count if count < self.history.summary.evicted_end => count,
@@ -225,8 +229,8 @@ impl Replica {
         true
     }
 
-    /// Returns a segment of which the failed `fetcher` has shown a piece to be lost: every other member has
-    /// refused it, or R voters that count as its holders have.
+    /// Returns a segment of which the failed `fetcher` has shown a block range to be lost: every other member has
+    /// refused it, or R voters that count as its sources have.
     ///
     /// Otherwise an unreachable member may have the last copy, and replacing disks must wait for it.
     pub(super) fn find_lost_segment(&self, fetcher: &ChunkFetcher) -> Option<u64> {
@@ -240,73 +244,77 @@ impl Replica {
             refusers.insert(self.id);
             let ends = iter_histories().filter(|&(replica, _)| refusers.contains(replica));
             let ends = ends.map(|(replica, summary)| (replica, summary.complete_end));
-            let is_lost = self.membership.iter_replicas().all(|it| refusers.contains(it))
+            let is_lost = self.membership.iter_replicas().all(|replica| refusers.contains(replica))
                 || self.membership.find_replicated_value(ends) > number;
-            (is_lost && iter_histories().all(|(_, it)| it.deleted_end <= number)).then_some(number)
+            (is_lost && iter_histories().all(|(_, summary)| summary.deleted_end <= number))
+                .then_some(number)
         })
     }
 
-    fn advance_lane(&mut self, name: HistoryLane) {
+    fn advance_history_worker(&mut self, name: HistoryWorkerId) {
         let (now, index) = (self.get_now(), name.to_index());
-        if self.history.lanes[index].fetcher.count_missing() > 0 {
-            let mut fetcher = std::mem::take(&mut self.history.lanes[index].fetcher);
-            let window_bytes = self.config.transfer_window_bytes.div_ceil(LANE_WINDOW_DIVISOR);
+        if self.history.workers[index].fetcher.count_missing() > 0 {
+            let mut fetcher = std::mem::take(&mut self.history.workers[index].fetcher);
+            let window_bytes = self.config.transfer_window_bytes.div_ceil(WORKER_WINDOW_DIVISOR);
             if self.advance_fetcher(&mut fetcher, window_bytes) {
-                return self.history.lanes[index].fetcher = fetcher;
+                return self.history.workers[index].fetcher = fetcher;
             }
-            self.history.lanes[index].has_fetch_failed = true;
-            self.history.lanes[index].lost_number = self.find_lost_segment(&fetcher);
+            self.history.workers[index].has_fetch_failed = true;
+            self.history.workers[index].lost_number = self.find_lost_segment(&fetcher);
         }
-        let Lane { running_root: None, next_step_at, next_scrub_at, has_fetch_failed, .. } =
-            self.history.lanes[index]
+        let WorkerState {
+            running_root: None, next_step_at, next_scrub_at, has_fetch_failed, ..
+        } = self.history.workers[index]
         else {
             return;
         };
         if now < next_step_at {
             return;
         }
-        let lost_number = self.history.lanes[index].lost_number.take();
+        let lost_number = self.history.workers[index].lost_number.take();
         let root = Arc::clone(&self.history.root);
         let hints = self.iter_peer_histories().map(|(_, summary)| summary);
-        let hint = hints.filter(|it| it.archived_end <= root.count_segments());
+        let hint = hints.filter(|summary| summary.archived_end <= root.count_segments());
         let own_history = [(self.id, self.history.summary)];
         let deleted_ends = self.iter_peer_histories().chain(own_history);
         let command = HistoryCommand {
-            lane: name,
+            worker_id: name,
             budget_bytes: self.config.get_kept_history_bytes(),
             is_primary: self.get_role() == Role::Primary,
-            archive_hint: hint.max_by_key(|it| it.archived_end).unwrap_or_default(),
+            archive_hint: hint.max_by_key(|summary| summary.archived_end).unwrap_or_default(),
             is_archive_ahead: self
                 .iter_peer_histories()
-                .any(|(_, it)| it.archived_end > root.count_segments()),
+                .any(|(_, summary)| summary.archived_end > root.count_segments()),
             peer_damaged_object_end: (self.iter_peer_histories())
-                .map(|(_, it)| it.damaged_object_end)
+                .map(|(_, summary)| summary.damaged_object_end)
                 .fold(0, u64::max),
             deleted_end: (self.membership)
-                .find_replicated_value(deleted_ends.map(|(id, it)| (id, it.deleted_end))),
+                .find_replicated_value(deleted_ends.map(|(id, summary)| (id, summary.deleted_end))),
             unapplied_deleted_end: self.get_unapplied_deleted_end(),
             first_peer_number: (self.iter_peer_histories())
-                .filter(|(_, it)| it.complete_end > it.get_dropped_end())
-                .map(|(_, it)| it.get_dropped_end())
+                .filter(|(_, summary)| summary.complete_end > summary.get_dropped_end())
+                .map(|(_, summary)| summary.get_dropped_end())
                 .min(),
             peer_unverified_end: (self.iter_peer_histories())
-                .filter(|(_, it)| it.evicted_end > it.archived_end)
-                .filter(|(_, it)| !it.lineage.conflicts_with(self.history.summary.lineage))
-                .map(|(_, it)| it.evicted_end)
+                .filter(|(_, summary)| summary.evicted_end > summary.archived_end)
+                .filter(|(_, summary)| {
+                    !summary.lineage.conflicts_with(self.history.summary.lineage)
+                })
+                .map(|(_, summary)| summary.evicted_end)
                 .fold(0, u64::max),
             has_archive_error: self.history.archive_error.is_some(),
             is_disk_full: self.disk_space.is_full(),
             may_scrub: now >= next_scrub_at,
             copy_check: self
                 .find_copy_check()
-                .and_then(|(lane, check)| (lane == name).then_some(check)),
+                .and_then(|(worker_id, check)| (worker_id == name).then_some(check)),
             has_fetch_failed,
             lost_number,
             root: Arc::clone(&root),
         };
-        let lane = &mut self.history.lanes[index];
-        (lane.running_root, lane.has_fetch_failed) = (Some(root), false);
-        lane.running_check = command.copy_check;
+        let worker = &mut self.history.workers[index];
+        (worker.running_root, worker.has_fetch_failed) = (Some(root), false);
+        worker.running_check = command.copy_check;
         self.actions.push_back(Action::History(command));
     }
 
@@ -321,8 +329,11 @@ impl Replica {
         op: OpNumber,
         lineages: &mut BTreeMap<ReplicaId, Lineage>,
     ) {
-        let peers = self.peers.iter_linked().filter(|(_, it)| it.checkpoint.head.op <= op);
-        lineages.extend(peers.map(|(id, it)| (id, HistorySummary::from(it.history).lineage)));
+        let peers =
+            self.peers.iter_linked().filter(|(_, heartbeat)| heartbeat.checkpoint.head.op <= op);
+        lineages.extend(
+            peers.map(|(id, heartbeat)| (id, HistorySummary::from(heartbeat.history).lineage)),
+        );
     }
 
     pub(super) fn list_segment_sources(
@@ -341,7 +352,7 @@ impl Replica {
         }
     }
 
-    /// Returns whether the last report of the local lane may describe another state than the saved one.
+    /// Returns whether the last report of the local worker may describe another state than the saved one.
     pub(super) fn is_history_unknown(&self) -> bool {
         self.history.is_outdated
             || self.checkpoints.is_installing()
@@ -360,10 +371,11 @@ impl Replica {
     }
 
     pub(in crate::replica) fn get_history_status(&self) -> Option<HistoryStatus> {
-        let holders = self.history.has_segments().then(|| self.find_history_holders(None))?;
+        let source_replicas =
+            self.history.has_segments().then(|| self.find_history_sources(None))?;
         Some(HistoryStatus {
-            copy_count: self.count_lossless_copies(holders),
-            voter_copy_count: self.membership.count_voters(holders.iter()),
+            copy_count: self.count_lossless_copies(source_replicas),
+            voter_copy_count: self.membership.count_voters(source_replicas.iter()),
             archive_error: self.history.archive_error.clone(),
             ..self.history.status
         })

@@ -28,7 +28,7 @@ fn encode_limit(bytes: u64) -> u64 {
 }
 
 fn find_lowest_limit(encoded_limits: impl Iterator<Item = u64>) -> u64 {
-    encoded_limits.filter_map(NonZeroU64::new).min().map_or(u64::MAX, |it| it.get() - 1)
+    encoded_limits.filter_map(NonZeroU64::new).min().map_or(u64::MAX, |limit| limit.get() - 1)
 }
 
 impl MemoryLimits {
@@ -54,9 +54,10 @@ impl MemoryLimits {
     ) {
         let members = membership.iter_replicas().filter_map(|id| peers.find_last_heartbeat(id));
         self.max_peer_unsaved_bytes =
-            find_lowest_limit(members.map(|(it, _)| it.unsaved_memory_limit));
+            find_lowest_limit(members.map(|(heartbeat, _)| heartbeat.unsaved_memory_limit));
         let voters = peers.iter_linked().filter(|&(id, _)| membership.is_voter(id));
-        self.max_peer_state_bytes = find_lowest_limit(voters.map(|(_, it)| it.state_memory_limit));
+        self.max_peer_state_bytes =
+            find_lowest_limit(voters.map(|(_, heartbeat)| heartbeat.state_memory_limit));
     }
 
     /// Returns the largest sum of the checkpoint interval and its overrun. Two of those can be unsaved.

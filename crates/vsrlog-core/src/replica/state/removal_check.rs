@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::checkpoint::ChunkId;
-use crate::history_store::{CopyCheck, HistoryLane, HistorySummary, IntactCopy};
+use crate::history_store::{CopyCheck, HistorySummary, HistoryWorkerId, IntactCopy};
 use crate::types::{Instant, ReplicaSet};
 
 /// A client repeats its request for the removal. After this long without one, the check ends and its result is void.
@@ -35,19 +35,24 @@ impl RemovalCheck {
         now - self.requested_at >= REQUEST_TIMEOUT
     }
 
-    /// Returns the next read and its lane, given this replica's `manifest` and `summary`, or `None` after the last.
+    /// Returns the next read and its worker, given this replica's `manifest` and `summary`, or `None` after
+    /// the last.
     pub(super) fn find_next_read(
         &self,
         manifest: Option<ChunkId>,
         summary: &HistorySummary,
-    ) -> Option<(HistoryLane, CopyCheck)> {
+    ) -> Option<(HistoryWorkerId, CopyCheck)> {
         if let Some((manifest, previous)) = manifest.zip(self.previous_chunk) {
-            return Some((HistoryLane::Local, CopyCheck::Chunks { manifest, previous }));
+            return Some((HistoryWorkerId::Local, CopyCheck::Chunks { manifest, previous }));
         }
-        let number = self.numbers.clone().next_back().filter(|&it| it >= summary.deleted_end)?;
-        let lane =
-            if number < summary.evicted_end { HistoryLane::Archive } else { HistoryLane::Local };
-        Some((lane, CopyCheck::Segment(number)))
+        let number =
+            self.numbers.clone().next_back().filter(|&number| number >= summary.deleted_end)?;
+        let worker_id = if number < summary.evicted_end {
+            HistoryWorkerId::Archive
+        } else {
+            HistoryWorkerId::Local
+        };
+        Some((worker_id, CopyCheck::Segment(number)))
     }
 
     pub(super) fn record_intact(&mut self, check: CopyCheck, copy: IntactCopy, size_bytes: u64) {

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use crate::message::{ReplayReport, ReplyMark, Standing};
+use crate::message::{RecoveryState, ReplayReport, ReplyMark};
 use crate::replica::Replica;
 use crate::replica::action::{Action, FatalError, TraceEvent};
 use crate::replica::state::replay_check::{ReplayDecision, ReplayInputs};
@@ -50,10 +50,11 @@ impl ReplyMarks {
 
     /// Returns the latest mark, with a checksum that covers every reply after the checkpoint at `saved_op`.
     fn compute_replay_mark(&mut self, saved_op: OpNumber) -> ReplyMark {
-        self.resets.retain(|it| it.op > saved_op);
+        self.resets.retain(|mark| mark.op > saved_op);
         let [latest, _] = self.applied;
         // The executor reports a reset before the mark of its batch.
-        let checksums = self.resets.iter().filter(|it| it.op <= latest.op).map(|it| it.checksum);
+        let checksums =
+            self.resets.iter().filter(|mark| mark.op <= latest.op).map(|mark| mark.checksum);
         ReplyMark { checksum: checksums.fold(latest.checksum, u64::wrapping_add), ..latest }
     }
 }
@@ -123,7 +124,7 @@ impl Replica {
     fn find_quorum_checkpoint_op(&self, unknown_op: OpNumber) -> OpNumber {
         let peer_ops = self.iter_other_replicas().map(|id| {
             let heartbeat = self.peers.iter_last_heartbeats().find(|&(sender, _)| sender == id);
-            (id, heartbeat.map_or(unknown_op, |(_, it)| it.checkpoint.head.op))
+            (id, heartbeat.map_or(unknown_op, |(_, heartbeat)| heartbeat.checkpoint.head.op))
         });
         let own_op = self.log.get_checkpoint().head.op;
         self.membership.find_replicated_value(peer_ops.chain([(self.id, own_op)]))
@@ -132,12 +133,16 @@ impl Replica {
     fn decide_replay_step(&mut self) -> ReplayDecision {
         let (now, max_age) = (self.get_now(), self.get_witness_timeout());
         let has_quorum = self.is_view_start_committed() && self.find_quorum_wait().is_none();
-        let is_verified = has_quorum && self.standing == Standing::Verified;
+        let is_verified = has_quorum && self.recovery_state == RecoveryState::Verified;
         let inputs = ReplayInputs {
             now,
             config: &self.config,
             witness_timeout: max_age,
-            last_heartbeats: self.peers.iter_last_heartbeats().map(|(_, it)| it).collect(),
+            last_heartbeats: self
+                .peers
+                .iter_last_heartbeats()
+                .map(|(_, heartbeat)| heartbeat)
+                .collect(),
             recent_heartbeats: self.peers.iter_recent(now, max_age).collect(),
             peer_count: self.iter_other_replicas().count(),
             has_quorum,

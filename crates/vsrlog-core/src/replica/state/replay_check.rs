@@ -18,7 +18,9 @@ use std::time::Duration;
 
 use crate::checkpoint::CheckpointDescriptor;
 use crate::config::ProtocolConfig;
-use crate::message::{CheckpointOrigin, Heartbeat, ReplayReport, ReplayStage, ReplyMark, Standing};
+use crate::message::{
+    CheckpointOrigin, Heartbeat, RecoveryState, ReplayReport, ReplayStage, ReplyMark,
+};
 use crate::storage::{StoredReplyMark, StoredState};
 use crate::types::{Instant, OpNumber};
 
@@ -48,7 +50,7 @@ pub struct ReplayMismatch {
 /// Returns whether the sender of `heartbeat` has finished its replay, and can be expected to save the next checkpoint.
 pub(super) fn can_capture_state(heartbeat: &Heartbeat) -> bool {
     heartbeat.replay.stage == ReplayStage::Finished
-        && heartbeat.standing == Standing::Verified
+        && heartbeat.recovery_state == RecoveryState::Verified
         && heartbeat.has_space
         && !heartbeat.is_lagging
         && !heartbeat.is_disk_stalled
@@ -174,7 +176,9 @@ impl ReplayCheck {
 
     /// Returns the op at which a batch of the executor must end, so that it reports its checksum there.
     pub(super) fn find_mark_op(&self) -> Option<OpNumber> {
-        self.expected_mark.filter(|_| self.stage == ReplayStage::CheckingReplies).map(|it| it.op)
+        self.expected_mark
+            .filter(|_| self.stage == ReplayStage::CheckingReplies)
+            .map(|mark| mark.op)
     }
 
     /// Returns the lowest op of a peer's checkpoint that would replace the replay.
@@ -185,7 +189,8 @@ impl ReplayCheck {
     /// Records that the executor gets the requests at `descending_ops`.
     pub(super) fn record_requests(&mut self, mut descending_ops: impl Iterator<Item = OpNumber>) {
         if !self.is_finished()
-            && let Some(op) = descending_ops.find(|&op| self.joined_op.is_none_or(|it| op <= it))
+            && let Some(op) =
+                descending_ops.find(|&op| self.joined_op.is_none_or(|joined_op| op <= joined_op))
         {
             self.last_request_op = op;
         }
@@ -237,12 +242,13 @@ impl ReplayCheck {
         report: ReplayReport,
         receiver: Option<&Heartbeat>,
     ) -> ReplayReport {
-        let echo_op = receiver.map(|it| it.replay.compared_op).unwrap_or_default();
+        let echo_op = receiver.map(|heartbeat| heartbeat.replay.compared_op).unwrap_or_default();
         // The answer about a later op is still to come.
-        if echo_op == OpNumber(0) || self.records.front().is_none_or(|it| it.op < echo_op) {
+        if echo_op == OpNumber(0) || self.records.front().is_none_or(|record| record.op < echo_op) {
             return report;
         }
-        let record = self.records.iter().find(|it| it.op == echo_op).copied().unwrap_or_default();
+        let record =
+            self.records.iter().find(|record| record.op == echo_op).copied().unwrap_or_default();
         ReplayReport { echo_op, echo_hash: record.hash, echo_origin: record.origin, ..report }
     }
 
@@ -250,14 +256,17 @@ impl ReplayCheck {
         assert!(!self.is_finished());
         let mark_op = self.expected_mark.unwrap_or_default().op;
         self.joined_op = self.joined_op.or(inputs.verified_commit.map(|op| op.max(mark_op)));
-        let has_witness = inputs.recent_heartbeats.iter().any(|it| self.is_witness(it));
+        let has_witness =
+            inputs.recent_heartbeats.iter().any(|heartbeat| self.is_witness(heartbeat));
         if has_witness || self.witness_heard_at.is_some() && !inputs.has_quorum {
             self.witness_heard_at = Some(inputs.now);
         }
         let decision = match (self.stage, inputs.written) {
-            (ReplayStage::RepliesDiffer, _) => self.judge_other_replies(inputs),
-            (_, Some((checkpoint, digest))) => self.judge_checkpoint(&checkpoint, digest, inputs),
-            (ReplayStage::CheckingState, None) => self.judge_state(inputs),
+            (ReplayStage::RepliesDiffer, _) => self.evaluate_other_replies(inputs),
+            (_, Some((checkpoint, digest))) => {
+                self.evaluate_checkpoint(&checkpoint, digest, inputs)
+            }
+            (ReplayStage::CheckingState, None) => self.evaluate_state(inputs),
             _ => ReplayDecision::Wait,
         };
         self.required_op = if let ReplayDecision::Fetch(op) = decision { Some(op) } else { None };
@@ -282,8 +291,9 @@ impl ReplayCheck {
     /// Returns whether nothing more can be learned about this replay. A replica that has matched no checksum
     /// of its own depends on those of its peers, which probably run the same binary.
     fn lacks_evidence(&self, inputs: &ReplayInputs<'_>) -> bool {
-        let has_stage =
-            |heartbeats: &[&Heartbeat], stage| heartbeats.iter().any(|it| it.replay.stage == stage);
+        let has_stage = |heartbeats: &[&Heartbeat], stage| {
+            heartbeats.iter().any(|heartbeat| heartbeat.replay.stage == stage)
+        };
         let awaits_peer = has_stage(&inputs.recent_heartbeats, ReplayStage::CheckingReplies)
             && inputs.now - Instant(0) < inputs.config.get_health_timeout()
             || has_stage(&inputs.recent_heartbeats, ReplayStage::RepliesDiffer);
@@ -292,12 +302,15 @@ impl ReplayCheck {
             && (self.expected_mark.is_some() || !awaits_peer)
     }
 
-    fn judge_state(&self, inputs: &ReplayInputs<'_>) -> ReplayDecision {
+    fn evaluate_state(&self, inputs: &ReplayInputs<'_>) -> ReplayDecision {
         let Some(joined_op) = self.joined_op else { return ReplayDecision::Wait };
         if inputs.sent_op >= joined_op && self.last_request_op <= inputs.saved_op {
             ReplayDecision::Finish { is_confirmed: true }
         } else if self.lacks_evidence(inputs)
-            && inputs.recent_heartbeats.iter().all(|it| it.checkpoint.head.op <= inputs.saved_op)
+            && inputs
+                .recent_heartbeats
+                .iter()
+                .all(|heartbeat| heartbeat.checkpoint.head.op <= inputs.saved_op)
         {
             ReplayDecision::Finish { is_confirmed: false }
         } else {
@@ -305,14 +318,16 @@ impl ReplayCheck {
         }
     }
 
-    fn judge_other_replies(&self, inputs: &ReplayInputs<'_>) -> ReplayDecision {
+    fn evaluate_other_replies(&self, inputs: &ReplayInputs<'_>) -> ReplayDecision {
         let last_op = self.expected_mark.expect("the replies were compared with it").op;
         let heartbeats = &inputs.recent_heartbeats;
-        let has_executed = |it: &&Heartbeat| {
-            it.replay.stage == ReplayStage::Finished && it.replay.joined_op < last_op
+        let has_executed = |heartbeat: &&Heartbeat| {
+            heartbeat.replay.stage == ReplayStage::Finished && heartbeat.replay.joined_op < last_op
         };
         let is_running_elsewhere = heartbeats.iter().any(has_executed);
-        if !is_running_elsewhere && heartbeats.iter().any(|it| it.checkpoint.head.op >= last_op) {
+        if !is_running_elsewhere
+            && heartbeats.iter().any(|heartbeat| heartbeat.checkpoint.head.op >= last_op)
+        {
             return ReplayDecision::Fetch(last_op);
         }
         let delay = inputs.now - self.waiting_since.expect("the comparison has set it");
@@ -325,7 +340,7 @@ impl ReplayCheck {
         ReplayDecision::Stop(ReplayMismatch { first_op, last_op, has_other_replies: true })
     }
 
-    fn judge_checkpoint(
+    fn evaluate_checkpoint(
         &mut self,
         checkpoint: &CheckpointDescriptor,
         hash: u64,
@@ -333,36 +348,37 @@ impl ReplayCheck {
     ) -> ReplayDecision {
         let op = checkpoint.head.op;
         let records = (inputs.last_heartbeats.iter())
-            .filter_map(|it| CheckpointRecord::find_in(it, op))
-            .filter(|it| it.origin != CheckpointOrigin::Unknown);
+            .filter_map(|heartbeat| CheckpointRecord::find_in(heartbeat, op))
+            .filter(|record| record.origin != CheckpointOrigin::Unknown);
         let delay = inputs.now - *self.waiting_since.get_or_insert(inputs.now);
         // A full log waits for this checkpoint, so the wait for a peer's answer ends.
         let has_timed_out = delay >= Duration::from_millis(inputs.config.checkpoint_lease_ms);
         // A peer that is still restoring its checkpoint reports no digest.
-        let has_copy = inputs.last_heartbeats.iter().any(|it| it.checkpoint == *checkpoint);
-        if has_copy || records.clone().any(|it| it.hash == hash) {
+        let has_copy =
+            inputs.last_heartbeats.iter().any(|heartbeat| heartbeat.checkpoint == *checkpoint);
+        if has_copy || records.clone().any(|record| record.hash == hash) {
             self.waiting_since = None;
             return ReplayDecision::Save { is_confirmed: true };
         }
-        let captured = records.clone().filter(|it| it.origin == CheckpointOrigin::Captured);
-        let peer_hash = captured.clone().next().map(|it| it.hash);
+        let captured = records.clone().filter(|record| record.origin == CheckpointOrigin::Captured);
+        let peer_hash = captured.clone().next().map(|record| record.hash);
         // Snapshots that differ among the peers prove nothing about this one.
-        let do_peers_differ = captured.clone().any(|it| Some(it.hash) != peer_hash)
-            || inputs.recent_heartbeats.iter().any(|it| it.replay.has_divergence);
+        let do_peers_differ = captured.clone().any(|record| Some(record.hash) != peer_hash)
+            || inputs.recent_heartbeats.iter().any(|heartbeat| heartbeat.replay.has_divergence);
         let is_accepted = inputs.saved_op.0 < inputs.config.accepted_replay_op;
         if do_peers_differ && self.stage == ReplayStage::CheckingState || is_accepted {
             return ReplayDecision::Save { is_confirmed: false };
         }
-        let is_answer_pending = |it: &&Heartbeat| {
-            CheckpointRecord::find_in(it, op).is_none()
-                && (it.checkpoint.head.op > op || self.is_witness(it))
+        let is_response_pending = |heartbeat: &&Heartbeat| {
+            CheckpointRecord::find_in(heartbeat, op).is_none()
+                && (heartbeat.checkpoint.head.op > op || self.is_witness(heartbeat))
         };
-        if inputs.recent_heartbeats.iter().any(is_answer_pending) && !has_timed_out {
+        if inputs.recent_heartbeats.iter().any(is_response_pending) && !has_timed_out {
             return ReplayDecision::Wait;
         }
         let is_different = records.clone().count() > 0;
         let differs_from_minority =
-            records.clone().any(|it| it.hash != 0) && inputs.max_quorum_saved_op < op;
+            records.clone().any(|record| record.hash != 0) && inputs.max_quorum_saved_op < op;
         if (peer_hash.is_some() || differs_from_minority) && !do_peers_differ {
             let (first_op, last_op) = (inputs.saved_op + 1, op);
             return ReplayDecision::Stop(ReplayMismatch {
@@ -375,7 +391,8 @@ impl ReplayCheck {
         if is_different && inputs.min_quorum_saved_op < op {
             return ReplayDecision::Wait;
         }
-        let has_source = inputs.recent_heartbeats.iter().any(|it| it.checkpoint.head.op >= op);
+        let has_source =
+            inputs.recent_heartbeats.iter().any(|heartbeat| heartbeat.checkpoint.head.op >= op);
         if has_source && (is_different || inputs.is_transferring || !has_timed_out) {
             ReplayDecision::Fetch(op)
         } else if has_timed_out || !is_different && self.lacks_evidence(inputs) {

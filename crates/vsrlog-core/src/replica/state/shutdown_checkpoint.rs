@@ -58,7 +58,8 @@ impl Replica {
 
     /// Returns whether replicas are shutting down without which nothing commits.
     pub(super) fn is_shutdown_final(&self) -> bool {
-        let peers = self.peers.iter_linked().map(|(id, it)| (id, it.replay.is_shutting_down));
+        let peers =
+            self.peers.iter_linked().map(|(id, heartbeat)| (id, heartbeat.replay.is_shutting_down));
         let replicas = peers.chain([(self.id, self.shutdown_checkpoint.is_some())]);
         if !replicas.clone().any(|(_, is_leaving)| is_leaving) {
             return false;
@@ -99,9 +100,10 @@ impl Replica {
                 || feed.get_sent_op() < self.log.get_commit();
         }
         let heartbeats = self.peers.iter_linked().map(|(_, heartbeat)| heartbeat);
-        let mut remaining = heartbeats.clone().filter(|it| !it.replay.is_shutting_down).peekable();
+        let mut remaining =
+            heartbeats.clone().filter(|heartbeat| !heartbeat.replay.is_shutting_down).peekable();
         let is_last_witness = remaining.peek().is_some()
-            && remaining.all(|it| it.replay.stage != ReplayStage::Finished);
+            && remaining.all(|heartbeat| heartbeat.replay.stage != ReplayStage::Finished);
         if is_last_witness {
             return true;
         }
@@ -110,16 +112,19 @@ impl Replica {
         let is_recent = delay < self.get_witness_timeout();
         if self.is_shutdown_final() {
             // A peer takes the checkpoint only if it learns that the entry is committed.
-            let is_awaited = heartbeats.clone().any(|it| it.commit < saved_op);
-            let working =
-                self.peers.iter_linked().filter(|(_, it)| it.has_space && !it.is_disk_stalled);
+            let is_awaited = heartbeats.clone().any(|heartbeat| heartbeat.commit < saved_op);
+            let working = self
+                .peers
+                .iter_linked()
+                .filter(|(_, heartbeat)| heartbeat.has_space && !heartbeat.is_disk_stalled);
             let can_commit = self.count_voters_with_self(working.map(|(id, _)| id))
                 >= self.membership.get_replication_quorum();
             return !is_saved && can_commit || is_awaited && is_recent;
         }
         // Of two replicas that shut down at the same time, at least one learns of the other.
-        let has_echoed =
-            |it: &Heartbeat| it.echo_boot_id == self.boot_id && it.echo >= shutdown.announced_at;
+        let has_echoed = |heartbeat: &Heartbeat| {
+            heartbeat.echo_boot_id == self.boot_id && heartbeat.echo >= shutdown.announced_at
+        };
         !is_saved
             && is_recent
             && (saved_op < shutdown.optional_op || !heartbeats.clone().all(has_echoed))

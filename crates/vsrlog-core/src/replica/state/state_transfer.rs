@@ -218,7 +218,9 @@ impl Replica {
         let heartbeats = (self.peers.iter_linked().map(|(_, heartbeat)| heartbeat))
             .filter(|heartbeat| self.determinism.is_usable_source(heartbeat));
         let mut usable: Vec<_> = (heartbeats.clone())
-            .filter(|it| it.checkpoint.head.op != saved_op || !it.lacks_history)
+            .filter(|heartbeat| {
+                heartbeat.checkpoint.head.op != saved_op || !heartbeat.lacks_history
+            })
             .map(|heartbeat| heartbeat.checkpoint)
             .filter(|checkpoint| {
                 checkpoint.head.op >= required_op && checkpoint != self.log.get_checkpoint()
@@ -226,9 +228,10 @@ impl Replica {
             .collect();
         // Of several checkpoints at one op, that of a single replica is the likeliest to be wrong.
         let get_rank = |checkpoint: &CheckpointDescriptor| {
-            let holders = (heartbeats.clone())
-                .filter(|it| it.checkpoint == *checkpoint && it.verdict.find_verdict().is_none());
-            (checkpoint.head.op, holders.count(), checkpoint.manifest)
+            let source_replicas = (heartbeats.clone()).filter(|heartbeat| {
+                heartbeat.checkpoint == *checkpoint && heartbeat.verdict.find_verdict().is_none()
+            });
+            (checkpoint.head.op, source_replicas.count(), checkpoint.manifest)
         };
         usable.sort_by_key(get_rank);
         // After a failure, the checkpoints take turns until a newer one appears. A chunk of the

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::message::{Standing, SteadyState};
+use crate::message::{RecoveryState, SteadyState};
 use crate::operator::{OperatorError, OperatorReply, OperatorResult};
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::action::TraceEvent;
@@ -178,8 +178,8 @@ impl Replica {
         }
         let tolerance_ns = self.get_clock_tolerance_ns();
         // The log of any other replica may lack a reset.
-        let is_log_current =
-            self.standing == Standing::Verified || matches!(self.phase, Phase::Primary(_));
+        let is_log_current = self.recovery_state == RecoveryState::Verified
+            || matches!(self.phase, Phase::Primary(_));
         let head_ns = if is_log_current { self.log.get_head().timestamp.0 } else { 0 };
         let heard = self.peers.get_heard();
         let heard_count =
@@ -358,8 +358,10 @@ impl Replica {
     pub(in crate::replica) fn is_time_reset_due(&self) -> bool {
         matches!(self.find_reset(), Some(Reset::Announced)) && {
             let reset_count = self.get_time_reset_count();
-            let informed =
-                self.peers.iter_heard().filter(|it| it.1.time_reset_count == reset_count);
+            let informed = self
+                .peers
+                .iter_heard()
+                .filter(|(_, heartbeat)| heartbeat.time_reset_count == reset_count);
             self.count_voters_with_self(informed.map(|(id, _)| id)) >= self.get_active_majority()
         }
     }
@@ -400,15 +402,21 @@ impl Replica {
         let jump_delay = Duration::from_millis(self.config.clock_jump_delay_ms);
         let remaining = if jump_ns == 0 { Duration::ZERO } else { jump_delay - jump_duration };
         let wall_ns = sample.clamp_to_wall_clocks(head_ns);
-        let passed_ns = wall_ns.filter(|&it| head_ns.saturating_sub(it) > 2 * sample.tolerance_ns);
+        let passed_ns =
+            wall_ns.filter(|&wall_ns| head_ns.saturating_sub(wall_ns) > 2 * sample.tolerance_ns);
         ClockStatus {
-            offset_ms: cluster_ns.map(|it| compute_offset_ms(sample.own_wall_ns, it)),
-            is_offset_excessive: cluster_ns
-                .is_some_and(|it| it.abs_diff(sample.own_wall_ns) > sample.tolerance_ns),
+            offset_ms: cluster_ns
+                .map(|cluster_ns| compute_offset_ms(sample.own_wall_ns, cluster_ns)),
+            is_offset_excessive: cluster_ns.is_some_and(|cluster_ns| {
+                cluster_ns.abs_diff(sample.own_wall_ns) > sample.tolerance_ns
+            }),
             pending_jump_ms: (jump_ns / NANOSECONDS_PER_MS) as i64,
             remaining_jump_delay_ms: remaining.as_millis() as u64,
-            log_time_lead_ms: passed_ns.map_or(0, |it| compute_offset_ms(head_ns, it)),
-            log_time_ms: self.find_cluster_time().map(|it| it.max(head_ns) / 1_000_000),
+            log_time_lead_ms: passed_ns
+                .map_or(0, |passed_ns| compute_offset_ms(head_ns, passed_ns)),
+            log_time_ms: self
+                .find_cluster_time()
+                .map(|cluster_ns| cluster_ns.max(head_ns) / 1_000_000),
             is_resetting: self.find_reset().is_some_and(|reset| match reset {
                 Reset::Announced => true,
                 Reset::Appended(op) => self.log.get_commit() < op,

@@ -88,7 +88,7 @@ impl ClockSample {
     /// Returns the highest time that one of the two clocks of each of `majority` voters has reached, or of
     /// `quorum` voters if a single one could otherwise hold log time back. Either clock counts for the same reason.
     pub(super) fn find_quorum_time(&self) -> Option<u64> {
-        let times = self.iter_readings().map(|it| it.wall_ns.max(it.steady_ns));
+        let times = self.iter_readings().map(|reading| reading.wall_ns.max(reading.steady_ns));
         let count = self.count_readings().saturating_sub(1).min(self.majority).max(self.quorum);
         SortedTimes::new(times).find_reached_by(count)
     }
@@ -96,14 +96,14 @@ impl ClockSample {
     /// Returns the highest time that log time may reach: [`Self::find_quorum_time`], unless a majority
     /// of the wall clocks, or all that are heard, are behind it. Monotonic clocks alone never raise it.
     pub(super) fn find_supported_time(&self) -> Option<u64> {
-        let walls = SortedTimes::new(self.iter_readings().map(|it| it.wall_ns));
+        let walls = SortedTimes::new(self.iter_readings().map(|reading| reading.wall_ns));
         Some(self.find_quorum_time()?.min(walls.0[self.majority.min(walls.1) - 1]))
     }
 
     /// Returns the time nearest to `time_ns` that a majority of the wall clocks is neither ahead of
     /// nor behind. A clock is never left out for being implausible, or a wrong one could remain alone.
     pub(super) fn clamp_to_wall_clocks(&self, time_ns: u64) -> Option<u64> {
-        let walls = SortedTimes::new(self.iter_readings().map(|it| it.wall_ns));
+        let walls = SortedTimes::new(self.iter_readings().map(|reading| reading.wall_ns));
         walls.clamp_time(time_ns, self.majority)
     }
 
@@ -111,7 +111,8 @@ impl ClockSample {
     pub(super) fn find_agreed_wall_time(&self) -> Option<u64> {
         let time_ns = self.clamp_to_wall_clocks(0)?;
         let is_agreed = |&time_ns: &u64| {
-            let is_near = |it: &&ClockReading| it.wall_ns.abs_diff(time_ns) <= self.tolerance_ns;
+            let is_near =
+                |reading: &&ClockReading| reading.wall_ns.abs_diff(time_ns) <= self.tolerance_ns;
             self.iter_readings().filter(is_near).count() >= self.majority
         };
         [time_ns, self.clamp_to_wall_clocks(u64::MAX)?].into_iter().find(is_agreed)
@@ -119,8 +120,8 @@ impl ClockSample {
 
     /// Returns the best state of the peers' steady clocks.
     pub(super) fn get_peer_state(&self) -> SteadyState {
-        let peers = self.iter_readings().filter(|it| !it.is_own);
-        peers.map(|it| it.steady_state).max().unwrap_or_default()
+        let peers = self.iter_readings().filter(|reading| !reading.is_own);
+        peers.map(|reading| reading.steady_state).max().unwrap_or_default()
     }
 
     /// Returns the time to copy from the peers. A copy counts as this replica's vote, so it needs
@@ -128,8 +129,10 @@ impl ClockSample {
     /// A copy that falls short of the median for lack of that support is provisional.
     fn find_peer_time(&self) -> Option<(u64, SteadyState)> {
         let state = Some(self.get_peer_state()).filter(|&state| state != SteadyState::Unset)?;
-        let peers = self.iter_readings().filter(|it| !it.is_own && it.steady_state == state);
-        let median_ns = SortedTimes::new(peers.map(|it| it.steady_ns)).find_lower_median()?;
+        let peers =
+            self.iter_readings().filter(|reading| !reading.is_own && reading.steady_state == state);
+        let median_ns =
+            SortedTimes::new(peers.map(|reading| reading.steady_ns)).find_lower_median()?;
         let supported_ns = self.own_wall_ns.max(self.find_quorum_time().unwrap_or(0));
         let time_ns =
             if self.own_wall_ns < self.past_ns { median_ns } else { median_ns.min(supported_ns) };
@@ -145,14 +148,18 @@ impl ClockSample {
 
     fn clamp_to_start_times(&self, time_ns: u64) -> Option<u64> {
         // Voters that can start a view must be able to start a steady clock, but not to raise one.
-        let is_unset = self.iter_readings().all(|it| it.steady_state == SteadyState::Unset);
+        let is_unset =
+            self.iter_readings().all(|reading| reading.steady_state == SteadyState::Unset);
         let majority = if is_unset { self.heard_majority } else { self.majority };
-        SortedTimes::new(self.iter_readings().map(|it| it.start_ns)).clamp_time(time_ns, majority)
+        SortedTimes::new(self.iter_readings().map(|reading| reading.start_ns))
+            .clamp_time(time_ns, majority)
     }
 
     fn count_agreeing_wall_clocks(&self, time_ns: u64) -> usize {
-        let readings = self.iter_readings().filter(|it| !it.is_own || it.wall_ns >= self.past_ns);
-        readings.filter(|it| it.wall_ns.abs_diff(time_ns) <= self.tolerance_ns).count()
+        let readings = self
+            .iter_readings()
+            .filter(|reading| !reading.is_own || reading.wall_ns >= self.past_ns);
+        readings.filter(|reading| reading.wall_ns.abs_diff(time_ns) <= self.tolerance_ns).count()
     }
 }
 
@@ -264,9 +271,13 @@ impl SteadyClock {
         }
         let mut jump =
             PendingJump { min_offset_ns: offset_ns, offset_ns, duration: Duration::ZERO };
-        if let Some(previous) = previous.filter(|it| it.offset_ns.signum() == offset_ns.signum()) {
+        if let Some(previous) =
+            previous.filter(|jump| jump.offset_ns.signum() == offset_ns.signum())
+        {
             jump.min_offset_ns =
-                std::cmp::min_by_key(previous.min_offset_ns, offset_ns, |it| it.abs());
+                std::cmp::min_by_key(previous.min_offset_ns, offset_ns, |offset_ns| {
+                    offset_ns.abs()
+                });
             jump.duration = previous.duration + step;
         }
         self.pending_jump = Some(jump);

@@ -84,8 +84,8 @@ impl TimerSchedule {
 
 /// Returns whether a log whose last entry has `head_time` needs a `TimeMark` entry at `time`.
 fn is_mark_due(timer: PendingTimer, head_time: Timestamp, time: Timestamp) -> bool {
-    let [remaining_time, idle_time] =
-        [timer.due_time, time].map(|it| Duration::from_nanos(it.0.saturating_sub(head_time.0)));
+    let [remaining_time, idle_time] = [timer.due_time, time]
+        .map(|timestamp| Duration::from_nanos(timestamp.0.saturating_sub(head_time.0)));
     idle_time >= (remaining_time / MARK_DIVISOR).clamp(MIN_MARK_INTERVAL, MAX_MARK_INTERVAL)
 }
 

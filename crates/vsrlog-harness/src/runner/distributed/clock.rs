@@ -24,7 +24,7 @@ pub(super) struct ClockSamples(Vec<Sample>);
 impl ClockSamples {
     pub(super) fn add_sample(&mut self, sent_ns: u64, remote_ns: u64, received_ns: u64) {
         let [sent_ns, remote_ns, received_ns] =
-            [sent_ns, remote_ns, received_ns].map(|it| it as i64);
+            [sent_ns, remote_ns, received_ns].map(|time_ns| time_ns as i64);
         self.0.push(Sample { sent_ns, remote_ns, received_ns });
     }
 
@@ -37,7 +37,7 @@ impl ClockSamples {
         let (mut earliest_ns, mut latest_ns) = (0, i64::MAX);
         for sample in samples {
             let [min_elapsed_ns, max_elapsed_ns] =
-                [sample.received_ns, sample.sent_ns].map(|it| time_ns - it);
+                [sample.received_ns, sample.sent_ns].map(|local_ns| time_ns - local_ns);
             let drift_ns = min_elapsed_ns.abs().max(max_elapsed_ns.abs()) / ELAPSED_NS_PER_DRIFT_NS;
             earliest_ns = earliest_ns.max(sample.remote_ns + min_elapsed_ns - drift_ns);
             latest_ns = latest_ns.min(sample.remote_ns + max_elapsed_ns + drift_ns);

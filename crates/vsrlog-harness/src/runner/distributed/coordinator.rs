@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 use vsrlog::Config;
 
 use super::{
-    Admission, Greeting, MAX_CONTROL_MESSAGE_BYTES, PEER_TIMEOUT, PollReply, Stage, WorkerMessage,
+    Admission, Hello, MAX_CONTROL_MESSAGE_BYTES, PEER_TIMEOUT, PollReply, Stage, WorkerMessage,
     WorkerResults, receive_message, send_message,
 };
 use crate::load::{Recording, Share};
@@ -18,7 +18,7 @@ use crate::processors::ProcessorUsage;
 use crate::runner::progress::Progress;
 use crate::scenario::Scenario;
 
-const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
+const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Dropping it ends the workers, and with them their clients.
 pub(in crate::runner) struct Coordinator {
@@ -46,7 +46,7 @@ impl Coordinator {
         progress.print_line(&format!("waiting for {worker_count} more processes on {address}"));
         let stage = watch::Sender::new(Stage::LoadingAccounts);
         let (connected_sender, connected_workers) = mpsc::unbounded_channel();
-        let (greeting, deadline) = (Greeting::new(config, scenario), Instant::now() + PEER_TIMEOUT);
+        let (hello, deadline) = (Hello::new(config, scenario), Instant::now() + PEER_TIMEOUT);
         let mut workers = JoinSet::new();
         while workers.len() < worker_count {
             let Ok(result) = tokio::time::timeout_at(deadline.into(), listener.accept()).await
@@ -58,12 +58,12 @@ impl Coordinator {
             };
             let (mut stream, peer) = result?;
             let share = Share { index: workers.len() + 1, count: process_count };
-            if let Err(error) = admit_worker(&mut stream, &greeting, share).await {
+            if let Err(error) = admit_worker(&mut stream, &hello, share).await {
                 progress.print_line(&format!("refused {peer}: {error:#}"));
                 continue;
             }
             let worker = WorkerConnection { stream, peer, share, clock_origin };
-            workers.spawn(worker.answer_polls(stage.subscribe(), connected_sender.clone()));
+            workers.spawn(worker.respond_to_polls(stage.subscribe(), connected_sender.clone()));
         }
         Ok(Self { clock_origin, stage, connected_workers, workers, finished_streams: Vec::new() })
     }
@@ -109,16 +109,15 @@ impl Coordinator {
 
 async fn admit_worker(
     stream: &mut TcpStream,
-    expected: &Greeting,
+    expected: &Hello,
     share: Share,
 ) -> anyhow::Result<()> {
     stream.set_nodelay(true)?;
-    let receive = receive_message::<Greeting>(stream, MAX_CONTROL_MESSAGE_BYTES);
-    let greeting =
-        tokio::time::timeout(GREETING_TIMEOUT, receive).await.context("no greeting")??;
-    let admission: Admission = if greeting.cluster_id != expected.cluster_id {
+    let receive = receive_message::<Hello>(stream, MAX_CONTROL_MESSAGE_BYTES);
+    let hello = tokio::time::timeout(HELLO_TIMEOUT, receive).await.context("no greeting")??;
+    let admission: Admission = if hello.cluster_id != expected.cluster_id {
         Err("the processes have configuration files of different clusters".to_owned())
-    } else if greeting != *expected {
+    } else if hello != *expected {
         Err("the processes differ in their scenario, its --max-* options, or their version"
             .to_owned())
     } else {
@@ -136,7 +135,7 @@ struct WorkerConnection {
 }
 
 impl WorkerConnection {
-    async fn answer_polls(
+    async fn respond_to_polls(
         mut self,
         stage: watch::Receiver<Stage>,
         connected_sender: mpsc::UnboundedSender<()>,

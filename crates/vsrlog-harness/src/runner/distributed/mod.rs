@@ -32,12 +32,12 @@ const MAX_CONTROL_MESSAGE_BYTES: u64 = 1024;
 
 /// What a worker's first message has, and must be equal in all processes.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Greeting {
+struct Hello {
     cluster_id: String,
     scenario_digest: u64,
 }
 
-impl Greeting {
+impl Hello {
     fn new(config: &Config, scenario: &Scenario) -> Self {
         let text = format!("{} {scenario:?}", env!("CARGO_PKG_VERSION"));
         let scenario_digest = foldhash::quality::FixedState::default().hash_one(text);
@@ -45,7 +45,7 @@ impl Greeting {
     }
 }
 
-/// The answer to a greeting: the worker's share, or why it has none.
+/// The answer to a hello: the worker's share, or why it has none.
 type Admission = Result<Share, String>;
 
 #[derive(Serialize, Deserialize)]

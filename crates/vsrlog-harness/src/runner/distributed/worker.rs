@@ -14,7 +14,7 @@ use vsrlog::Client;
 
 use super::clock::ClockSamples;
 use super::{
-    Admission, Greeting, MAX_CONTROL_MESSAGE_BYTES, PEER_TIMEOUT, PollReply, Stage, WorkerMessage,
+    Admission, Hello, MAX_CONTROL_MESSAGE_BYTES, PEER_TIMEOUT, PollReply, Stage, WorkerMessage,
     WorkerResults, receive_message, send_message,
 };
 use crate::driver::Driver;
@@ -105,7 +105,7 @@ impl<D: Driver> Run<D> {
         self.progress.print_line(&format!("joining the coordinator at {address}"));
         let mut stream = connect_to_coordinator(address).await?;
         stream.set_nodelay(true)?;
-        send_message(&mut stream, &Greeting::new(&self.config, &self.scenario)).await?;
+        send_message(&mut stream, &Hello::new(&self.config, &self.scenario)).await?;
         let admission: Admission = receive_message(&mut stream, MAX_CONTROL_MESSAGE_BYTES).await?;
         self.share = admission.map_err(|reason| anyhow!("refused: {reason}"))?;
         anyhow::ensure!(

@@ -55,8 +55,9 @@ impl Tables {
     }
 
     pub(super) fn list_expired_holds(&self) -> Vec<Transfer> {
-        let mut holds =
-            Vec::from_iter(self.holds.values().filter(|it| it.deadline_ns <= self.running_time_ns));
+        let mut holds = Vec::from_iter(
+            self.holds.values().filter(|hold| hold.deadline_ns <= self.running_time_ns),
+        );
         holds.sort_by_key(|hold| (hold.deadline_ns, hold.transfer.id));
         holds.iter().take(MAX_EXPIRY_COUNT).map(|hold| hold.transfer).collect()
     }
@@ -200,8 +201,13 @@ impl Balances {
         let hold =
             *self.tables.holds.get(&transfer.pending_id).ok_or(TransferResult::PendingNotOpen)?;
         fail_if(hold.deadline_ns <= self.tables.running_time_ns, TransferResult::PendingNotOpen)?;
-        let list_fields = |it: &Transfer| {
-            [it.debit_account_id, it.credit_account_id, it.ledger.into(), it.code.into()]
+        let list_fields = |transfer: &Transfer| {
+            [
+                transfer.debit_account_id,
+                transfer.credit_account_id,
+                transfer.ledger.into(),
+                transfer.code.into(),
+            ]
         };
         let mut pairs = list_fields(transfer).into_iter().zip(list_fields(&hold.transfer));
         let has_amount = ![0, u64::MAX].contains(&transfer.amount);

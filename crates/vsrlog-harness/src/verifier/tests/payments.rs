@@ -86,21 +86,22 @@ fn verify_with_history(
 fn early_wrong_repeated_or_missing_expiry_is_rejected() {
     assert_eq!(verify_with_history(|_| {}), Ok(()));
     let edits: [fn(&mut ClientHistory<usize>); 3] = [
-        |it| it.expiries[0].timestamp_ns -= 1,
-        |it| it.expiries[0].amount -= 1,
-        |it| it.expiries.push(it.expiries[0]),
+        |history| history.expiries[0].timestamp_ns -= 1,
+        |history| history.expiries[0].amount -= 1,
+        |history| history.expiries.push(history.expiries[0]),
     ];
     for edit in edits {
         assert!(matches!(verify_with_history(edit), Err(VerificationError::InvalidExpiry { .. })));
     }
-    let result = verify_with_history(|it| (it.expiries, it.reads) = Default::default());
+    let result =
+        verify_with_history(|history| (history.expiries, history.reads) = Default::default());
     assert!(matches!(result, Err(VerificationError::LostHold { .. })));
 }
 
 #[test]
 fn second_payment_of_a_reference_is_rejected() {
     assert!(matches!(
-        verify_with_history(|it| it.result_codes[3] = 0),
+        verify_with_history(|history| history.result_codes[3] = 0),
         Err(VerificationError::ResultMismatch { .. })
     ));
 }
@@ -109,7 +110,7 @@ fn second_payment_of_a_reference_is_rejected() {
 fn answer_of_another_op_is_rejected() {
     for (index, op) in [(0, 3), (1, 2)] {
         assert!(matches!(
-            verify_with_history(|it| it.reads[index].op = op),
+            verify_with_history(|history| history.reads[index].op = op),
             Err(VerificationError::AnswerMismatch { .. })
         ));
     }

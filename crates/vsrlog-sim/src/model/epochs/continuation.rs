@@ -5,7 +5,7 @@
 
 use super::EpochModel;
 use super::options::EpochRule;
-use super::state::{Standing, State};
+use super::state::{RecoveryState, State};
 use super::step::Step;
 
 impl EpochModel {
@@ -29,9 +29,9 @@ impl EpochModel {
 
     fn can_confirm(&self, state: &State, index: usize, view: u8) -> bool {
         let (replica, epoch) = (&state.replicas[index], state.get_primary_epoch(view));
-        let is_verified = replica.standing == Standing::Verified;
+        let is_verified = replica.recovery_state == RecoveryState::Verified;
         (is_verified || !self.has_rule(EpochRule::VerifiedConfirmation))
-            && self.get_electorate(epoch - 1) >> index & 1 == 1
+            && self.get_voting_set(epoch - 1) >> index & 1 == 1
             && replica.view <= view
             && replica.epoch <= epoch
             && replica.confirmations[view] == 0
@@ -44,7 +44,7 @@ impl EpochModel {
             true => previous.get_confirmation_quorum(),
             false => previous.get_confirmation_quorum() - 1,
         };
-        self.compute_weight(epoch, state.select_replicas(|it| it.confirmations[view] != 0))
+        self.compute_weight(epoch, state.select_replicas(|state| state.confirmations[view] != 0))
             >= quorum
     }
 }

@@ -25,7 +25,7 @@ use vsrlog_core::quorum::{
 use vsrlog_core::types::{Epoch, ReplicaId, ReplicaSet};
 use zerocopy::IntoBytes;
 
-use self::state::{ReplicaState, Standing, State};
+use self::state::{RecoveryState, ReplicaState, State};
 use self::step::{Step, get_rank};
 use super::properties::{COMMITS_SURVIVE, READS_ARE_CURRENT, do_later_views_hold_commits};
 use super::search::{Report, search_states};
@@ -56,7 +56,9 @@ struct EpochModel {
 
 impl EpochModel {
     fn new(options: &EpochOptions) -> Self {
-        let masks = || options.voter_sets.iter().flat_map(|it| [it.voters, it.demoted]);
+        let masks = || {
+            options.voter_sets.iter().flat_map(|voter_set| [voter_set.voters, voter_set.demoted])
+        };
         let create_membership = |&VoterSet { voters, demoted }: &VoterSet| {
             let create_member = |index: usize| Member {
                 id: ReplicaId(index as u8),
@@ -89,8 +91,8 @@ impl EpochModel {
     }
 
     /// Returns the voters and tie-breakers of `epoch`.
-    fn get_electorate(&self, epoch: u8) -> ReplicaMask {
-        self.get_quorums(epoch).get_electorate().0 as ReplicaMask
+    fn get_voting_set(&self, epoch: u8) -> ReplicaMask {
+        self.get_quorums(epoch).get_voting_set().0 as ReplicaMask
     }
 
     /// Returns `replicas` with every tie-breaker of `epoch` if it has one and that is to suffice.
@@ -128,13 +130,14 @@ impl EpochModel {
 
     /// The joint quorum. One more vote never undoes it.
     fn is_vote_quorum(&self, state: &State, epoch: u8, votes: ReplicaMask) -> bool {
-        let unverified = state.select_replicas(|replica| replica.standing == Standing::RolledBack);
+        let unverified =
+            state.select_replicas(|replica| replica.recovery_state == RecoveryState::RolledBack);
         let is_quorum_of = |epoch: u8, rollback_tolerance: usize| {
             let summarize_vote = |replica: ReplicaId| VoteSummary {
                 replica,
-                standing: match unverified >> replica.0 & 1 {
-                    1 => message::Standing::Unverified,
-                    _ => message::Standing::Verified,
+                recovery_state: match unverified >> replica.0 & 1 {
+                    1 => message::RecoveryState::Unverified,
+                    _ => message::RecoveryState::Verified,
                 },
                 conditions: Default::default(),
                 head_epoch: Epoch(0),
@@ -148,7 +151,7 @@ impl EpochModel {
                     && membership.count_voters(voters.iter()) >= membership.get_view_change_quorum()
         };
         let has_head_in_epoch = match self.has_rule(EpochRule::HeadInEpoch) {
-            true => state.select_replicas(|it| state.get_epoch(it.log) == epoch) & votes != 0,
+            true => state.select_replicas(|other| state.get_epoch(other.log) == epoch) & votes != 0,
             false => state.get_started_epoch() == epoch,
         };
         if epoch == 0 || has_head_in_epoch || !self.has_rule(EpochRule::PreviousQuorum) {
@@ -176,7 +179,7 @@ impl EpochModel {
         epoch: u8,
         predicate: impl Fn(&ReplicaState) -> bool,
     ) -> bool {
-        let votes = state.select_replicas(|it| it.can_vote(epoch) && predicate(it));
+        let votes = state.select_replicas(|state| state.can_vote(epoch) && predicate(state));
         self.is_vote_quorum(state, epoch, votes)
     }
 
@@ -201,7 +204,9 @@ impl EpochModel {
         epochs.all(|epoch| {
             state.replicas.iter().all(|&ReplicaState { log, .. }| {
                 tree.iter_commits().all(|(_, entry)| tree.contains(log, entry))
-                    || !self.has_quorum_among(state, epoch, |it| get_rank(it.log) <= get_rank(log))
+                    || !self.has_quorum_among(state, epoch, |state| {
+                        get_rank(state.log) <= get_rank(log)
+                    })
             })
         })
     }

@@ -73,7 +73,8 @@ impl FromStr for VoterSet {
 
     fn from_str(names: &str) -> Result<Self, String> {
         let select_names = |first: u8| {
-            let indexes = names.bytes().map(|name| name.wrapping_sub(first)).filter(|&it| it < 9);
+            let indexes =
+                names.bytes().map(|name| name.wrapping_sub(first)).filter(|&index| index < 9);
             indexes.fold(0, |mask: ReplicaMask, index| mask | 1 << index)
         };
         let (voters, demoted) = (select_names(b'A'), select_names(b'a'));

@@ -11,7 +11,7 @@ use crate::model::tree::{LogTree, PerView, Viewstamp};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, IntoBytes, Immutable)]
 #[repr(u8)]
-pub(super) enum Standing {
+pub(super) enum RecoveryState {
     #[default]
     Verified,
     /// Unverified. A restart that keeps the disk only removes choices, and is not modelled.
@@ -26,7 +26,7 @@ pub(super) struct ReplicaState {
     pub(super) view: u8,
     pub(super) epoch: u8,
     pub(super) log: Viewstamp,
-    pub(super) standing: Standing,
+    pub(super) recovery_state: RecoveryState,
     /// The lowest log that makes this boot verified, if it is synced in the view of its head.
     pub(super) recovery_log: Viewstamp,
     /// 1 for each lower view that answers this boot if its pending epoch starts.
@@ -39,7 +39,7 @@ pub(super) struct ReplicaState {
 
 impl ReplicaState {
     pub(super) fn can_vote(&self, epoch: u8) -> bool {
-        self.standing != Standing::Empty && self.epoch <= epoch
+        self.recovery_state != RecoveryState::Empty && self.epoch <= epoch
     }
 }
 
@@ -99,21 +99,24 @@ impl State {
     }
 
     pub(super) fn count_continuations(&self) -> u8 {
-        self.epochs.0.iter().flat_map(|it| it.last_ops).filter(|&op| op != 0).count() as u8
+        self.epochs.0.iter().flat_map(|epochs| epochs.last_ops).filter(|&op| op != 0).count() as u8
     }
 
     /// Returns the number of entries other than `ViewStart` and `EpochStart`.
     pub(super) fn count_requests(&self) -> u8 {
-        let pending_views = self.tree.iter_started_views().filter(|&it| self.is_epoch_pending(it));
+        let pending_views =
+            self.tree.iter_started_views().filter(|&view| self.is_epoch_pending(view));
         self.tree.count_requests() + pending_views.count() as u8 - self.count_continuations()
     }
 
     /// Returns the replicas whose boots could still act as verified ones in `view` and `epoch`.
     pub(super) fn select_servers(&self, view: u8, epoch: u8) -> ReplicaMask {
-        self.select_replicas(|it| {
+        self.select_replicas(|state| {
             let can_recover =
-                it.recovery_log.view <= view && self.get_epoch(it.recovery_log) <= epoch;
-            it.view <= view && it.epoch <= epoch && (can_recover || it.awaited_epochs[view] != 0)
+                state.recovery_log.view <= view && self.get_epoch(state.recovery_log) <= epoch;
+            state.view <= view
+                && state.epoch <= epoch
+                && (can_recover || state.awaited_epochs[view] != 0)
         })
     }
 
@@ -129,13 +132,13 @@ impl fmt::Display for State {
         let mut replicas: Vec<_> =
             self.names.map(char::from).into_iter().zip(&self.replicas).collect();
         replicas.sort_by_key(|&(name, _)| name);
-        for (name, ReplicaState { view, epoch, log, standing, .. }) in replicas {
-            let standing = match standing {
-                Standing::Verified => 'V',
-                Standing::RolledBack => 'U',
-                Standing::Empty => 'E',
+        for (name, ReplicaState { view, epoch, log, recovery_state, .. }) in replicas {
+            let recovery_state = match recovery_state {
+                RecoveryState::Verified => 'V',
+                RecoveryState::RolledBack => 'U',
+                RecoveryState::Empty => 'E',
             };
-            write!(formatter, "{name}:e{epoch},v{view},{log},{standing} ")?;
+            write!(formatter, "{name}:e{epoch},v{view},{log},{recovery_state} ")?;
         }
         write!(formatter, "committed:")?;
         self.tree.iter_commits().try_for_each(|(_, entry)| write!(formatter, " {entry}"))

@@ -2,7 +2,7 @@
 
 use super::EpochModel;
 use super::options::EpochRule;
-use super::state::{ReplicaState, Standing, State};
+use super::state::{RecoveryState, ReplicaState, State};
 use crate::model::search::DescribeStep;
 use crate::model::state::{ReplicaMask, iter_mask};
 use crate::model::tree::{PerView, ViewLog, Viewstamp};
@@ -39,7 +39,7 @@ pub(super) enum Step {
     /// epoch, which covers every old copy.
     LoseDisk {
         index: usize,
-        standing: Standing,
+        recovery_state: RecoveryState,
     },
 }
 
@@ -60,7 +60,7 @@ impl DescribeStep for EpochModel {
             Step::SyncLog { index, view, log } => {
                 format!("{} syncs log {log} in view {view}", get_name(index))
             }
-            Step::LoseDisk { index, standing: Standing::Empty } => {
+            Step::LoseDisk { index, recovery_state: RecoveryState::Empty } => {
                 format!("{} is erased", get_name(index))
             }
             Step::LoseDisk { index, .. } => format!("{} is rolled back", get_name(index)),
@@ -80,9 +80,9 @@ impl EpochModel {
         }
         for index in 0..state.replicas.len() {
             list_syncs(state, index, steps);
-            steps.push(Step::LoseDisk { index, standing: Standing::Empty });
+            steps.push(Step::LoseDisk { index, recovery_state: RecoveryState::Empty });
             if self.can_roll_back(state, index) {
-                steps.push(Step::LoseDisk { index, standing: Standing::RolledBack });
+                steps.push(Step::LoseDisk { index, recovery_state: RecoveryState::RolledBack });
             }
         }
     }
@@ -94,10 +94,10 @@ impl EpochModel {
         }
         for epoch in state.get_started_epoch()..=self.find_last_epoch(state) {
             let available = state.select_replicas(|replica| replica.can_vote(epoch));
-            let electorate =
-                self.get_electorate(epoch) | self.get_electorate(epoch.saturating_sub(1));
-            let quorums = (1..=electorate).filter(|&voters| {
-                voters & !(available & electorate) == 0 && self.is_vote_quorum(state, epoch, voters)
+            let voting_set =
+                self.get_voting_set(epoch) | self.get_voting_set(epoch.saturating_sub(1));
+            let quorums = (1..=voting_set).filter(|&voters| {
+                voters & !(available & voting_set) == 0 && self.is_vote_quorum(state, epoch, voters)
             });
             steps.extend(quorums.map(|voters| Step::StartView { epoch, voters }));
         }
@@ -105,11 +105,12 @@ impl EpochModel {
 
     /// A replica that was ever the only voter has no other copy to catch up from.
     fn can_roll_back(&self, state: &State, index: usize) -> bool {
-        let others = state.select_replicas(|other| other.standing == Standing::RolledBack);
+        let others =
+            state.select_replicas(|other| other.recovery_state == RecoveryState::RolledBack);
         let max_count = 1 + u32::from(!self.has_rule(EpochRule::RollbackLimit));
         (others & !(1 << index)).count_ones() < max_count
             && (0..=self.find_last_epoch(state))
-                .all(|epoch| self.get_electorate(epoch) != 1 << index)
+                .all(|epoch| self.get_voting_set(epoch) != 1 << index)
     }
 
     pub(super) fn apply_step(&self, state: &State, step: Step) -> State {
@@ -130,7 +131,7 @@ impl EpochModel {
             Step::ConfirmEpoch { index, view } => state.confirm_epoch(index, view),
             Step::StartEpoch { view } => state.start_epoch(view),
             Step::SyncLog { index, view, log } => self.sync_log(&mut state, index, view, log),
-            Step::LoseDisk { index, standing } => {
+            Step::LoseDisk { index, recovery_state } => {
                 let (recovery_log, awaited_epochs) = self.find_recovery_log(&state, index);
                 let replica = &mut state.replicas[index];
                 let (view, epoch, log) = Default::default();
@@ -138,7 +139,7 @@ impl EpochModel {
                     view,
                     epoch,
                     log,
-                    standing,
+                    recovery_state,
                     recovery_log,
                     awaited_epochs,
                     ..*replica
@@ -180,18 +181,20 @@ impl EpochModel {
         let replica = &mut state.replicas[index];
         (replica.view, replica.epoch, replica.log) = (view, replica.epoch.max(epoch), log);
         if is_verified_by(replica, view, log) {
-            (replica.standing, replica.recovery_log, replica.awaited_epochs) = Default::default();
+            (replica.recovery_state, replica.recovery_log, replica.awaited_epochs) =
+                Default::default();
         }
         let is_counted = !self.has_rule(EpochRule::VotersAcknowledge)
-            || self.get_electorate(epoch) >> index & 1 == 1;
-        if replica.standing != Standing::Verified || log.view != view || !is_counted {
+            || self.get_voting_set(epoch) >> index & 1 == 1;
+        if replica.recovery_state != RecoveryState::Verified || log.view != view || !is_counted {
             return;
         }
         replica.acknowledged_ops[view] = replica.acknowledged_ops[view].max(log.op);
-        let holders = state.select_replicas(|replica| replica.acknowledged_ops[view] >= log.op);
+        let synced_replicas =
+            state.select_replicas(|replica| replica.acknowledged_ops[view] >= log.op);
         let quorum = self.get_quorums(epoch).get_replication_quorum();
         let commit_op = &mut state.tree[view].commit_op;
-        if self.compute_weight_by(EpochRule::VotersAcknowledge, epoch, holders) >= quorum {
+        if self.compute_weight_by(EpochRule::VotersAcknowledge, epoch, synced_replicas) >= quorum {
             *commit_op = log.op.max(*commit_op);
         }
         for replica in &mut state.replicas {
@@ -222,7 +225,8 @@ fn list_syncs(state: &State, index: usize, steps: &mut Vec<Step>) {
         for op in matched_op + u8::from(matched_op == replica.log.op)..=target.op {
             let log = tree.get_prefix(target, op);
             // The log of an empty replica has no effect until it completes the recovery.
-            if replica.standing != Standing::Empty || is_verified_by(replica, view, log) {
+            if replica.recovery_state != RecoveryState::Empty || is_verified_by(replica, view, log)
+            {
                 steps.push(Step::SyncLog { index, view, log });
             }
         }

@@ -13,7 +13,7 @@ use std::sync::Mutex;
 
 use stateright::{Model, Property};
 use vsrlog_core::entry::LogHead;
-use vsrlog_core::message::{Message, Payload, RangeUnavailable, Role, Standing};
+use vsrlog_core::message::{Message, Payload, RangeUnavailable, RecoveryState, Role};
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::types::{Checksum, OpNumber, ReplicaId, View};
 use vsrlog_core::{ProtocolConfig, ReplicaStatus};
@@ -161,7 +161,7 @@ impl RealModel {
                 .map(|message| self.intern_message(message))
                 .collect(),
             started_view: output.started_view,
-            is_verified: status.standing == Standing::Verified,
+            is_verified: status.standing == RecoveryState::Verified,
             committed: checksums[..status.commit.0 as usize].to_vec(),
         }
     }
@@ -169,7 +169,7 @@ impl RealModel {
     fn remove_obsolete_packets(&self, cluster: &mut Cluster) {
         let receivers: Vec<_> = (cluster.nodes.iter())
             .map(|&index| self.nodes.get_value(index))
-            .map(|it| (it.status.view, it.node.replica.get_boot_records()))
+            .map(|node| (node.status.view, node.node.replica.get_boot_records()))
             .collect();
         cluster.network.retain(|&(id, index)| {
             let (view, records) = &receivers[id.to_index()];
@@ -180,14 +180,19 @@ impl RealModel {
     /// Returns whether every log that a next view could select holds all committed entries.
     fn would_next_view_hold_commits(&self, cluster: &Cluster) -> bool {
         let nodes = cluster.nodes.iter().map(|&index| self.nodes.get_value(index));
-        let voters: Vec<_> = nodes.filter(|node| node.status.standing != Standing::Empty).collect();
+        let voters: Vec<_> =
+            nodes.filter(|node| node.status.standing != RecoveryState::Empty).collect();
         let tolerance = ProtocolConfig::default().rollback_tolerance;
-        voters.iter().filter(|node| !node.checksums.starts_with(&cluster.committed)).all(|holder| {
-            let outranked = (voters.iter().map(|voter| &voter.status))
-                .filter(|voter| voter.head.get_viewstamp() <= holder.status.head.get_viewstamp());
-            let unverified = outranked.clone().filter(|voter| voter.standing != Standing::Verified);
-            outranked.count() < self.membership.get_vote_quorum(unverified.count(), tolerance)
-        })
+        voters.iter().filter(|node| !node.checksums.starts_with(&cluster.committed)).all(
+            |source_replica| {
+                let outranked = (voters.iter().map(|voter| &voter.status)).filter(|voter| {
+                    voter.head.get_viewstamp() <= source_replica.status.head.get_viewstamp()
+                });
+                let unverified =
+                    outranked.clone().filter(|voter| voter.standing != RecoveryState::Verified);
+                outranked.count() < self.membership.get_vote_quorum(unverified.count(), tolerance)
+            },
+        )
     }
 }
 

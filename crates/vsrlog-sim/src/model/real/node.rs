@@ -6,7 +6,7 @@
 
 use vsrlog_core::entry::{Body, Entry, EntryRange};
 use vsrlog_core::message::{
-    BootRecord, CLIENT, Message, NoFields, Payload, Prepare, PrepareOk, Register, Standing,
+    BootRecord, CLIENT, Message, NoFields, Payload, Prepare, PrepareOk, RecoveryState, Register,
 };
 use vsrlog_core::quorum::{INITIAL_VERSION, MAX_REPLICA_COUNT, Membership};
 use vsrlog_core::storage::{StoredState, WriteOperation};
@@ -99,7 +99,7 @@ fn create_boots_heartbeat(
         unreachable!("the first message of a replica is a heartbeat")
     };
     (heartbeat.boots, heartbeat.boot_id) = (boots, BootId(u64::MAX));
-    heartbeat.standing = Standing::Verified;
+    heartbeat.recovery_state = RecoveryState::Verified;
     let view = boots.iter().map(|record| record.view).max().unwrap_or_default();
     create_message(membership, message.receiver, view, Payload::Heartbeat(heartbeat))
 }
@@ -204,8 +204,11 @@ impl Node {
         let is_for_primary = message.receiver == self.options.membership.get_primary(message.view);
         match &message.payload {
             // It repeats an acknowledgement, which an admission may have invalidated.
-            Payload::Heartbeat(it) if is_for_primary && it.acknowledged_op > OpNumber(0) => {
-                let (op, boots_checksum) = (it.acknowledged_op, self.replica.get_boots_checksum());
+            Payload::Heartbeat(heartbeat)
+                if is_for_primary && heartbeat.acknowledged_op > OpNumber(0) =>
+            {
+                let (op, boots_checksum) =
+                    (heartbeat.acknowledged_op, self.replica.get_boots_checksum());
                 message.payload = Payload::PrepareOk(PrepareOk { op, boots_checksum });
             }
             Payload::Heartbeat(_) | Payload::Prepare(..) => return None,

@@ -54,8 +54,12 @@ struct ResumptionModel {
 
 impl ResumptionModel {
     fn new(options: &ResumptionOptions) -> Self {
-        let replica_count =
-            options.voter_sets.iter().map(|it| it.count_replicas()).max().unwrap_or(0);
+        let replica_count = options
+            .voter_sets
+            .iter()
+            .map(|voter_set| voter_set.count_replicas())
+            .max()
+            .unwrap_or(0);
         let mut memberships: Vec<Membership> = Vec::new();
         for (epoch, voter_set) in (0..).map(Epoch).zip(&options.voter_sets) {
             let create_member = |id: ReplicaId| Member {
@@ -109,7 +113,7 @@ impl ResumptionModel {
                 && self.replica_count.is_multiple_of(2)
             {
                 state.replicas[self.restarting_count..self.replica_count]
-                    .sort_by_key(|it| it.disk.admissions);
+                    .sort_by_key(|state| state.disk.admissions);
             }
         }
         (0..self.restarting_count).for_each(|index| state.compress_counters(index));
@@ -138,9 +142,9 @@ impl Model for ResumptionModel {
         let mut next = self.apply_step(state, step);
         if next.restart_count == self.options.max_restart_count {
             // Only a restart reads these.
-            for it in &mut next.replicas {
-                (it.snapshot, it.records, it.is_rolled_back) = Default::default();
-                it.disk.shutdown_marker.take_if(|_| !it.is_trusted);
+            for replica in &mut next.replicas {
+                (replica.snapshot, replica.records, replica.is_rolled_back) = Default::default();
+                replica.disk.shutdown_marker.take_if(|_| !replica.is_trusted);
             }
         }
         self.normalize_state(&mut next);

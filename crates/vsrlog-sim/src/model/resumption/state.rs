@@ -109,14 +109,16 @@ impl State {
     pub(super) fn compress_counters(&mut self, index: usize) {
         let mut admissions = Vec::with_capacity(24);
         admissions.push(&mut self.primary_admissions[index]);
-        for (holder_index, replica) in self.replicas.iter_mut().enumerate() {
+        for (source_index, replica) in self.replicas.iter_mut().enumerate() {
             let ReplicaState { disk, snapshot, evidence, records, last_admission, .. } = replica;
             admissions.extend([&mut disk.admissions[index], &mut snapshot.admissions[index]]);
-            if holder_index == index {
+            if source_index == index {
                 let copies = [evidence, &mut disk.shutdown_marker, &mut snapshot.shutdown_marker];
-                admissions.extend(copies.into_iter().flatten().map(|it| &mut it.admission));
                 admissions
-                    .extend(records.iter_mut().flatten().map(|it| &mut it.evidence.admission));
+                    .extend(copies.into_iter().flatten().map(|evidence| &mut evidence.admission));
+                admissions.extend(
+                    records.iter_mut().flatten().map(|record| &mut record.evidence.admission),
+                );
                 admissions.push(last_admission);
             }
         }
@@ -124,7 +126,7 @@ impl State {
         let ReplicaState { disk, snapshot, records, promised_version, .. } =
             &mut self.replicas[index];
         let mut versions = vec![&mut disk.version, &mut snapshot.version, promised_version];
-        versions.extend(records.iter_mut().flatten().map(|it| &mut it.disk_version));
+        versions.extend(records.iter_mut().flatten().map(|record| &mut record.disk_version));
         replace_with_ranks(versions);
     }
 }

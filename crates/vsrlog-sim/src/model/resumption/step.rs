@@ -62,7 +62,7 @@ fn iter_subsets(set: ReplicaSet) -> impl Iterator<Item = ReplicaSet> {
 
 impl ResumptionModel {
     pub(super) fn list_steps(&self, state: &State, steps: &mut Vec<Step>) {
-        let verified = self.select_replicas(state, |it| it.phase == Phase::Verified);
+        let verified = self.select_replicas(state, |state| state.phase == Phase::Verified);
         let mut add_admissions = |quorum, admitted: ReplicaSet, peers: ReplicaSet| {
             steps.push(Step::Admit(quorum));
             for id in admitted.iter().filter(|_| !state.has_aborted_admission) {
@@ -72,10 +72,12 @@ impl ResumptionModel {
         let last_epoch = (state.epoch + 1).min(self.memberships.len() as u8 - 1);
         for epoch in 0..=last_epoch {
             let membership = self.get_membership(epoch);
-            let running = self.select_replicas(state, |it| {
-                it.phase != Phase::Stopped && !it.disk.is_empty && it.disk.head_epoch <= epoch
+            let running = self.select_replicas(state, |state| {
+                state.phase != Phase::Stopped
+                    && !state.disk.is_empty
+                    && state.disk.head_epoch <= epoch
             });
-            for voters in iter_subsets(ReplicaSet(running.0 & membership.get_electorate().0)) {
+            for voters in iter_subsets(ReplicaSet(running.0 & membership.get_voting_set().0)) {
                 if membership.compute_weight(voters.iter()) >= membership.get_view_change_quorum()
                     && self.is_vote_quorum(state, epoch, voters, ReplicaSet::default())
                 {
@@ -90,9 +92,10 @@ impl ResumptionModel {
         let membership = self.get_membership(state.epoch);
         let iter_verified_sets = |weight| {
             let replicas = verified.iter().filter(|&id| membership.has_weight(id)).collect();
-            iter_subsets(replicas).filter(move |it| membership.compute_weight(it.iter()) == weight)
+            iter_subsets(replicas)
+                .filter(move |replicas| membership.compute_weight(replicas.iter()) == weight)
         };
-        for id in self.select_replicas(state, |it| it.phase == Phase::Started).iter() {
+        for id in self.select_replicas(state, |state| state.phase == Phase::Started).iter() {
             for responders in iter_verified_sets(membership.get_recovery_quorum()) {
                 add_admissions(
                     Quorum::Recovery { id, responders },
@@ -138,7 +141,10 @@ impl ResumptionModel {
             }
         }
         let can_roll_back = !self.has_rule(Rule::RollbackLimit)
-            || self.select_replicas(state, |it| it.is_rolled_back).iter().all(|it| it == id);
+            || self
+                .select_replicas(state, |state| state.is_rolled_back)
+                .iter()
+                .all(|replica| replica == id);
         let can_trust =
             replica.is_disk_current() && !replica.is_rolled_back && !replica.disk.is_empty;
         for (disk, is_allowed) in [
@@ -201,7 +207,7 @@ impl ResumptionModel {
             LocalStep::ShutDown { required_peer } => {
                 let marker = self
                     .find_marker_evidence(replica, id)
-                    .map(|it| Evidence { required_peer, ..it });
+                    .map(|evidence| Evidence { required_peer, ..evidence });
                 (replica.phase, replica.evidence, replica.disk.shutdown_marker) =
                     (Phase::Stopped, marker, marker);
                 if self.has_rule(Rule::MarkerReplacesRecord) {
@@ -238,20 +244,20 @@ impl ResumptionModel {
             }
             DiskChoice::Erased => replica.disk = Disk { is_empty: true, ..Disk::default() },
         }
-        let record = replica.records[0].filter(|it| {
+        let record = replica.records[0].filter(|record| {
             !replica.disk.is_empty
-                && (it.disk_version <= replica.disk.version
+                && (record.disk_version <= replica.disk.version
                     || !self.has_rule(Rule::DiskHoldsRecord))
         });
         let mut candidates =
-            record.map(|it| it.evidence).into_iter().chain(replica.disk.shutdown_marker);
-        replica.evidence =
-            candidates.find(|it| it.admission >= replica.disk.admissions[id.to_index()]);
+            record.map(|record| record.evidence).into_iter().chain(replica.disk.shutdown_marker);
+        replica.evidence = candidates
+            .find(|evidence| evidence.admission >= replica.disk.admissions[id.to_index()]);
         (replica.phase, replica.is_trusted) = (Phase::Started, disk == DiskChoice::Trusted);
         replica.evidence.take_if(|_| replica.is_trusted);
         replica.save_record();
         if !self.has_rule(Rule::RecordKeepsRequiredPeer) {
-            replica.records[0].iter_mut().for_each(|it| it.evidence.required_peer = None);
+            replica.records[0].iter_mut().for_each(|record| record.evidence.required_peer = None);
         }
     }
 
@@ -276,14 +282,15 @@ impl ResumptionModel {
             }
         };
         let mut admissions = before.merge_admissions(replicas, known_admissions);
-        for id in replicas.iter().filter(|&id| abort.is_none_or(|it| it.0 == id)) {
+        for id in replicas.iter().filter(|&id| abort.is_none_or(|(replica, _)| replica == id)) {
             let (replica, admission) =
                 (&mut state.replicas[id.to_index()], &mut admissions[id.to_index()]);
             if replica.phase != Phase::Verified {
                 replica.last_admission += 1;
                 *admission = replica.last_admission;
                 let evidence = self.find_claimed_evidence(&before, id, epoch, replicas);
-                replica.evidence = evidence.map(|it| Evidence { admission: *admission, ..it });
+                replica.evidence =
+                    evidence.map(|evidence| Evidence { admission: *admission, ..evidence });
                 replica.save_record();
             }
         }

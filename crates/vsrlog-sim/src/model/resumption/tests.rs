@@ -25,7 +25,7 @@ fn assert_violation_only_without(rule: ResumptionRule, path: &[Step]) {
         let last_state = path.iter().try_fold(model.init_states()[0], |state, step| {
             let mut steps = Vec::new();
             model.list_steps(&state, &mut steps);
-            model.next_state(&state, *steps.iter().find(|it| *it == step)?)
+            model.next_state(&state, *steps.iter().find(|other| *other == step)?)
         });
         let is_violated = last_state.is_some_and(|state| state.has_counted_outdated_disk);
         assert_eq!(is_violated, removed_rule.is_some(), "removed_rule is {removed_rule:?}");

@@ -1,6 +1,6 @@
 //! Which evidence a set of voters accepts, and whether they are a quorum.
 
-use vsrlog_core::message::Standing;
+use vsrlog_core::message::RecoveryState;
 use vsrlog_core::quorum::{VoteConditions, VoteSummary};
 use vsrlog_core::types::{Epoch, ReplicaId, ReplicaSet};
 
@@ -28,9 +28,9 @@ impl ResumptionModel {
     ) -> Option<Evidence> {
         let evidence = state.replicas[id.to_index()].evidence?;
         // In the worst case it has heard every replica that does not refute the evidence.
-        let heard_replicas = self.select_replicas(state, |it| {
-            !it.disk.is_empty
-                && (it.disk.admissions[id.to_index()] <= evidence.admission
+        let heard_replicas = self.select_replicas(state, |state| {
+            !state.disk.is_empty
+                && (state.disk.admissions[id.to_index()] <= evidence.admission
                     || !self.has_rule(Rule::LatestAdmission))
         });
         let conditions = self.get_conditions(evidence, epoch);
@@ -51,11 +51,11 @@ impl ResumptionModel {
         let summarize_vote = |id: ReplicaId| {
             let replica = &state.replicas[id.to_index()];
             let evidence = self.find_claimed_evidence(state, id, epoch, voters);
-            let standing = match evidence {
-                _ if replica.phase == Phase::Verified => Standing::Verified,
-                _ if replica.is_trusted && !distrusted.contains(id) => Standing::Trusted,
-                Some(_) if !distrusted.contains(id) => Standing::Resumed,
-                _ => Standing::Unverified,
+            let recovery_state = match evidence {
+                _ if replica.phase == Phase::Verified => RecoveryState::Verified,
+                _ if replica.is_trusted && !distrusted.contains(id) => RecoveryState::Trusted,
+                Some(_) if !distrusted.contains(id) => RecoveryState::Resumed,
+                _ => RecoveryState::Unverified,
             };
             let marker = (replica.disk.shutdown_marker)
                 .filter(|_| replica.is_trusted && self.has_rule(Rule::TrustKeepsConditions));
@@ -63,7 +63,7 @@ impl ResumptionModel {
             let conditions = self.get_conditions(evidence, epoch);
             VoteSummary {
                 replica: id,
-                standing,
+                recovery_state,
                 conditions,
                 head_epoch: Epoch(replica.disk.head_epoch.into()),
             }
@@ -82,9 +82,9 @@ impl ResumptionModel {
         voters: ReplicaSet,
     ) -> ReplicaSet {
         let has_head_in_epoch =
-            self.select_replicas(state, |it| it.disk.head_epoch == epoch).0 & voters.0 != 0;
-        self.select_replicas(state, |it| {
-            !it.is_disk_current() && (it.promised_epoch >= epoch || !has_head_in_epoch)
+            self.select_replicas(state, |state| state.disk.head_epoch == epoch).0 & voters.0 != 0;
+        self.select_replicas(state, |state| {
+            !state.is_disk_current() && (state.promised_epoch >= epoch || !has_head_in_epoch)
         })
     }
 }

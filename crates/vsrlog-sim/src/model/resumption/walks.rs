@@ -35,7 +35,7 @@ impl ResumptionModel {
         Report { state_count, is_complete, counterexample, unreached_events: Vec::new() }
     }
 
-    /// Draws a kind of step and then a step of that kind, so that the many quorums do not dominate. Each walk has
+    /// Samples a kind of step and then a step of that kind, so that the many quorums do not dominate. Each walk has
     /// its own weights for the kinds.
     fn run_walk(&self, seed: u64, state_count: &mut usize) -> Option<Counterexample> {
         let mut random = fastrand::Rng::with_seed(seed);

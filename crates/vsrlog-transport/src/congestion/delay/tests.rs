@@ -110,10 +110,10 @@ fn run_flows(link: Link, configs: &[Option<DelayConfig>]) -> Outcome {
             flows.iter_mut().for_each(|flow| flow.delivered_bytes = 0);
         }
         if now >= stall_at && link.mean_stall_ms > 0.0 {
-            let mut draw =
+            let mut sample =
                 || Duration::from_secs_f64(-random.f64().ln() * link.mean_stall_ms / 1e3);
-            idle_at = idle_at.max(now) + draw();
-            stall_at = idle_at + draw();
+            idle_at = idle_at.max(now) + sample();
+            stall_at = idle_at + sample();
         }
         flows.iter_mut().for_each(|flow| flow.receive_acks(now));
         // A host sends at most 580 MB/s.

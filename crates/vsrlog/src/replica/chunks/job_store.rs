@@ -167,7 +167,7 @@ impl ChunkStore for JobStore {
     fn write_chunk(&self, id: ChunkId, bytes: &[u8]) -> Result<(), CheckpointError> {
         let mut writer = self.lock_writer();
         *writer = writer.take().or_else(|| WriterThread::start(self.job.clone()).ok());
-        let chunks = writer.as_ref().map(|it| it.chunks.clone());
+        let chunks = writer.as_ref().map(|thread| thread.chunks.clone());
         drop(writer);
         let Some(chunks) = chunks else {
             // The process is at its limit on threads.

@@ -181,8 +181,8 @@ impl ManagedStore {
                 }
                 lifecycle.sleep_while_running(REPAIR_POLL_INTERVAL);
                 self.check_active()?;
-                // The background copy can supply the blocks of a piece under other names.
-                if store.contains_chunk(id) || id.is_piece() && store.read_chunk(id).is_ok() {
+                // The background copy can supply the blocks of a block range under other names.
+                if store.contains_chunk(id) || id.is_block_range() && store.read_chunk(id).is_ok() {
                     break;
                 }
             }

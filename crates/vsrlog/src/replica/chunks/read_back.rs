@@ -11,7 +11,7 @@ use vsrlog_core::types::{ReplicaId, ReplicaSet};
 pub(super) fn is_assigned_reader(id: ChunkId, replica: ReplicaId, peers: ReplicaSet) -> bool {
     let compute_rank =
         |replica: ReplicaId| ChunkId::compute(&[&id.hash[..], &[replica.0]].concat());
-    peers.iter().chain([replica]).max_by_key(|&it| compute_rank(it)) == Some(replica)
+    peers.iter().chain([replica]).max_by_key(|&replica| compute_rank(replica)) == Some(replica)
 }
 
 /// Reads chunk or segment `id` from the local disk, and returns whether it is intact.
@@ -39,8 +39,9 @@ mod tests {
         let (replicas, mut counts) = (ReplicaSet::from_iter((0..6).map(ReplicaId)), [0; 6]);
         for index in 0..6_000_u32 {
             let id = ChunkId::compute(&index.to_le_bytes());
-            let readers =
-                Vec::from_iter(replicas.iter().filter(|&it| is_assigned_reader(id, it, replicas)));
+            let readers = Vec::from_iter(
+                replicas.iter().filter(|&replica| is_assigned_reader(id, replica, replicas)),
+            );
             assert_eq!(readers.len(), 1);
             counts[readers[0].to_index()] += 1;
         }

@@ -91,7 +91,8 @@ impl CommitTimer {
         now: Instant,
         histogram: &Histogram,
     ) {
-        let previous_view = std::mem::replace(&mut self.view, progress.map(|it| it.view));
+        let previous_view =
+            std::mem::replace(&mut self.view, progress.map(|progress| progress.view));
         let Some(LogProgress { view, head_op, commit_op }) = progress else { return };
         if previous_view != Some(view) {
             self.steps.clear();

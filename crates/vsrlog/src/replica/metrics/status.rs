@@ -90,7 +90,7 @@ pub(super) fn encode_status(
         encode_metric(encoder, name, help, ConstGauge::new(offset_s))?;
     }
     if let Some(time) =
-        status.certificate.and_then(|it| it.expiry_time.duration_since(UNIX_EPOCH).ok())
+        status.certificate.and_then(|expiry| expiry.expiry_time.duration_since(UNIX_EPOCH).ok())
     {
         let (name, help) = ("certificate_expiry_time_seconds", "When its certificate expires");
         encode_metric(encoder, name, help, ConstGauge::new(time.as_secs().cast_signed()))?;

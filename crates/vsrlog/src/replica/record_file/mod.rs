@@ -169,7 +169,9 @@ fn remove_obsolete_files(directory: &Path) -> io::Result<()> {
     let is_record =
         |entry: &DirEntry| entry.file_name().as_bytes().starts_with(FILE_NAME_PREFIX.as_bytes());
     let mut entries = Vec::from_iter(fs::read_dir(directory)?.flatten().filter(is_record));
-    entries.sort_by_cached_key(|entry| Reverse(entry.metadata().and_then(|it| it.modified()).ok()));
+    entries.sort_by_cached_key(|entry| {
+        Reverse(entry.metadata().and_then(|metadata| metadata.modified()).ok())
+    });
     for path in entries.iter().skip(RETAINED_FILE_COUNT).map(DirEntry::path) {
         // The lock comes last, so that it never keeps a starting replica from its file.
         if let Ok(file) = open_private_file(&path, OFlags::empty())
@@ -186,7 +188,8 @@ fn remove_obsolete_files(directory: &Path) -> io::Result<()> {
 fn is_obsolete(file: &File) -> bool {
     let mut content = Content::new_zeroed();
     if file.read_exact_at(content.as_mut_bytes(), 0).is_err() || content.binding == 0 {
-        let age = file.metadata().and_then(|it| it.modified()).map(|time| time.elapsed());
+        let age =
+            file.metadata().and_then(|metadata| metadata.modified()).map(|time| time.elapsed());
         return matches!(age, Ok(Ok(age)) if age > MAX_CREATION_TIME);
     }
     let path = content.path.split(|&byte| byte == 0).next().unwrap_or_default();

@@ -82,7 +82,7 @@ fn replaced_data_directory_gets_a_new_file_instead_of_the_old_one() {
     fs::rename(replacement.path(), fixture.data.path()).unwrap();
 
     assert_eq!(fixture.open_file().unwrap().load_record(), None);
-    assert!(fixture.list_files().iter().any(|it| *it != path));
+    assert!(fixture.list_files().iter().any(|other| *other != path));
 }
 
 #[test]

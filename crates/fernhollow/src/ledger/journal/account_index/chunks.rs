@@ -44,7 +44,7 @@ impl BlockHeader {
 
     /// Returns the bytes of the block in the chunk under `key`.
     pub(super) fn locate_block(self, key: u128) -> Range<usize> {
-        let [start, end] = { self.offsets }.map(|it| get_directory_size(key) + it as usize);
+        let [start, end] = { self.offsets }.map(|offset| get_directory_size(key) + offset as usize);
         start..end
     }
 
@@ -133,7 +133,7 @@ impl RunEncoder {
 
     fn finish_block(&mut self) {
         let (start, ops) =
-            (self.blocks.len(), [0, self.entries.len() - 1].map(|it| self.entries[it][1]));
+            (self.blocks.len(), [0, self.entries.len() - 1].map(|index| self.entries[index][1]));
         BlockLayout::pack_rows(self.entries.iter().copied(), &mut self.blocks);
         self.entries.clear();
         let offsets = [start as u32, self.blocks.len() as u32];

@@ -138,7 +138,7 @@ impl AccountScan {
                 chunk.get_key(),
                 &bytes,
                 |rows: [u64; 2]| rows.contains(&row),
-                |it| records.push(it),
+                |record| records.push(record),
             )?;
             if !self.take_records(&mut records) {
                 return Ok(false);
@@ -149,14 +149,17 @@ impl AccountScan {
 
     fn search_chunks(&mut self, view: &JournalView, ops: RangeInclusive<u64>) -> Coverage {
         let end_op = find_journal_chunk(view, *ops.end())?
-            .map_or(*ops.end(), |it| get_last_op(it.get_key()));
+            .map_or(*ops.end(), |chunk| get_last_op(chunk.get_key()));
         let keys = ChunkKind::Journal.compose_op_key(*ops.start(), 0)
             ..=ChunkKind::Journal.compose_op_key(end_op, u64::MAX);
         let chunks =
             iter_history_chunks(view, keys, self.is_descending).take(MAX_UNINDEXED_CHUNK_COUNT + 1);
         let chunks: Vec<_> = chunks.collect::<Result<_, _>>()?;
         let pages = Vec::from_iter(
-            chunks.iter().take(MAX_UNINDEXED_CHUNK_COUNT).map(|&it| (it, 0..it.get_size())),
+            chunks
+                .iter()
+                .take(MAX_UNINDEXED_CHUNK_COUNT)
+                .map(|&chunk| (chunk, 0..chunk.get_size())),
         );
         let chunk_ops = Vec::from_iter(chunks.iter().map(|chunk| get_last_op(chunk.get_key())));
         Ok(self
@@ -178,7 +181,7 @@ impl AccountScan {
         let run_ops = Vec::from_iter(runs.iter().map(|run| get_run_op(run[0].get_key())));
         runs.truncate(MAX_RUN_COUNT);
         let end_op = find_journal_chunk(view, *ops.end())?
-            .map_or(*ops.end(), |it| get_last_op(it.get_key()));
+            .map_or(*ops.end(), |chunk| get_last_op(chunk.get_key()));
         let entry_ops = *ops.start()..=end_op;
         for blocks in self.list_blocks(view, runs, row, &entry_ops)?.chunks(MAX_BLOCK_COUNT) {
             let ranges = Vec::from_iter(
@@ -194,8 +197,8 @@ impl AccountScan {
                 );
                 entries.extend(
                     block
-                        .take_while(|it| it.row <= row)
-                        .filter(|it| it.row == row && entry_ops.contains(&it.op)),
+                        .take_while(|entry| entry.row <= row)
+                        .filter(|entry| entry.row == row && entry_ops.contains(&entry.op)),
                 );
                 self.apply_order(&mut entries[start..]);
             }
@@ -205,8 +208,8 @@ impl AccountScan {
                     (self.min_count.saturating_sub(self.records.len()), Vec::new());
                 for entry in entries.by_ref().take((missing_count + 1).clamp(4, MAX_PAGE_COUNT)) {
                     let offset = usize::from(entry.page_index) * PAGE_SIZE;
-                    let chunk = find_journal_chunk(view, entry.op)?.filter(|it| {
-                        get_last_op(it.get_key()) == entry.op && offset < it.get_size()
+                    let chunk = find_journal_chunk(view, entry.op)?.filter(|chunk| {
+                        get_last_op(chunk.get_key()) == entry.op && offset < chunk.get_size()
                     });
                     let chunk = chunk.ok_or_else(|| {
                         build_format_error(ChunkKind::Journal.compose_op_key(entry.op, 0))
@@ -235,7 +238,8 @@ impl AccountScan {
             .next()
             .transpose()?;
         let last_chunk = last_chunk.or_else(|| list_open_chunks(later_ops).first().copied());
-        let run_ops = *ops.start()..=last_chunk.map_or(u64::MAX, |it| get_run_op(it.get_key()));
+        let run_ops =
+            *ops.start()..=last_chunk.map_or(u64::MAX, |chunk| get_run_op(chunk.get_key()));
         let mut open_chunks = list_open_chunks(run_ops.clone());
         self.apply_order(&mut open_chunks);
         let (first, last) =
@@ -285,7 +289,7 @@ impl AccountScan {
             blocks.extend(
                 headers
                     .iter()
-                    .filter(|it| it.may_have_entries(row, ops))
+                    .filter(|header| header.may_have_entries(row, ops))
                     .map(|&header| (chunk, header)),
             );
             self.apply_order(&mut blocks[start..]);

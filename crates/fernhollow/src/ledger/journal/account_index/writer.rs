@@ -187,7 +187,9 @@ fn merge_runs(runs: &[StoredRun]) -> Result<EncodedRun, CheckpointError> {
         cursors.push(blocks.into_iter().flatten().peekable());
     }
     let (mut encoder, mut entries) = (RunEncoder::default(), Vec::new());
-    while let Some(first_row) = cursors.iter_mut().filter_map(|it| Some(it.peek()?.row)).min() {
+    while let Some(first_row) =
+        cursors.iter_mut().filter_map(|iterator| Some(iterator.peek()?.row)).min()
+    {
         for cursor in &mut cursors {
             let is_merged = |entry: &Entry| ((entry.row - first_row) as usize) < MERGED_ROW_COUNT;
             entries.extend(std::iter::from_fn(|| cursor.next_if(is_merged)));

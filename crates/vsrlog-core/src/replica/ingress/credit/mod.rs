@@ -137,7 +137,7 @@ impl CreditIssuer {
         connection: ConnectionId,
         request: CreditRequest,
     ) {
-        let is_granted = self.grants.get(&connection).is_some_and(|it| it.id == request.id);
+        let is_granted = self.grants.get(&connection).is_some_and(|grant| grant.id == request.id);
         if request.min_bytes == 0 {
             if is_granted {
                 self.grants.remove(&connection);
@@ -199,17 +199,17 @@ impl CreditIssuer {
         self.grants.retain(|_, grant| now - grant.granted_at < GRANT_TIMEOUT);
         // A grant that takes longer is held up by its client's own link, which the others need not wait for.
         let max_age = 2 * self.get_target_latency();
-        let recent_grants = self.grants.values().filter(|it| now - it.granted_at < max_age);
+        let recent_grants = self.grants.values().filter(|grant| now - grant.granted_at < max_age);
         let mut recent_bytes: usize = recent_grants.map(|grant| grant.bytes).sum();
         let mut reserved_bytes: usize = self.grants.values().map(|grant| grant.bytes).sum();
         while let Some(&connection) = self.order.front() {
             let Waiter { request, repeated_at } = self.waiters[&connection];
             let Load { pending_bytes, queued_bytes, .. } = self.load;
             let is_due = pending_bytes + recent_bytes < limit_bytes || self.unpaid_bytes == 0;
-            let has_room = queued_bytes + reserved_bytes < 3 * self.limits.quarter_bytes
+            let has_capacity = queued_bytes + reserved_bytes < 3 * self.limits.quarter_bytes
                 || queued_bytes + recent_bytes == 0;
             let is_abandoned = now - repeated_at >= REQUEST_TIMEOUT;
-            if !(is_abandoned || is_due && has_room) {
+            if !(is_abandoned || is_due && has_capacity) {
                 return;
             }
             self.order.pop_front();
@@ -259,23 +259,23 @@ impl CreditIssuer {
         if self.is_congested(now) {
             return;
         }
-        let has_room = |issuer: &Self| {
+        let has_capacity = |issuer: &Self| {
             issuer.window_bytes - issuer.get_window_bytes(connection) + bytes
                 <= issuer.limits.quarter_bytes
         };
-        if !has_room(self) && now >= self.next_eviction_at {
+        if !has_capacity(self) && now >= self.next_eviction_at {
             self.next_eviction_at = now + EVICTION_INTERVAL;
             self.revoke_windows(|window| now - window.used_at >= min_idle_time);
         }
         let previous_bytes = self.get_window_bytes(connection);
-        if bytes > previous_bytes && has_room(self) {
+        if bytes > previous_bytes && has_capacity(self) {
             self.window_bytes += bytes - previous_bytes;
             self.windows.insert(connection, Window { bytes, used_at: now });
         }
     }
 
     fn revoke_windows(&mut self, is_revoked: impl Fn(&Window) -> bool) {
-        let revoked: Vec<_> = self.windows.extract_if(.., |_, it| is_revoked(it)).collect();
+        let revoked: Vec<_> = self.windows.extract_if(.., |_, window| is_revoked(window)).collect();
         for (connection, window) in revoked {
             self.window_bytes -= window.bytes;
             self.send_windows(connection);

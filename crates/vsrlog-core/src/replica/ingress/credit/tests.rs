@@ -35,7 +35,7 @@ impl Fixture {
         self.issuer.issue_credit(self.now, self.load);
         let messages: Vec<_> = std::iter::from_fn(|| self.issuer.poll_message()).collect();
         self.windows.extend(messages.iter().map(|(id, credit)| (id.0, credit.window_bytes)));
-        messages.iter().filter(|(_, it)| it.granted_bytes > 0).map(|(id, _)| id.0).collect()
+        messages.iter().filter(|(_, credit)| credit.granted_bytes > 0).map(|(id, _)| id.0).collect()
     }
 }
 

@@ -52,7 +52,7 @@ impl Replica {
         read_id: u64,
         query: Bytes,
     ) {
-        if self.determinism.can_answer_requests() {
+        if self.determinism.can_serve_requests() {
             let command = ExecutorCommand::Read { connection, read_id, query };
             self.actions.push_back(Action::Execute(command));
         } else {
@@ -70,7 +70,7 @@ impl Replica {
         } else if let Some(op) = self.determinism.find_check_op() {
             Some(WaitReason::Outvoted { op })
         } else {
-            (!self.determinism.can_answer_requests()).then_some(WaitReason::Diverged)
+            (!self.determinism.can_serve_requests()).then_some(WaitReason::Diverged)
         }
     }
 
@@ -95,9 +95,12 @@ impl Replica {
             };
         }
         // Peers that have the same choice would not adopt it again.
-        let min_op = (determinism.find_divergence().map(|it| it.get_last_op()).unwrap_or_default())
-            .max(determinism.latest_kept_op)
-            .max(determinism.kept_op + 1);
+        let min_op = (determinism
+            .find_divergence()
+            .map(|divergence| divergence.get_last_op())
+            .unwrap_or_default())
+        .max(determinism.latest_kept_op)
+        .max(determinism.kept_op + 1);
         if op < min_op
             || !determinism.own_manifests.contains(&saved.manifest)
             || !self.log.is_complete()

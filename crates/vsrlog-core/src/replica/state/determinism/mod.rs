@@ -1,15 +1,15 @@
 //! Detects a state machine that gives different results on different replicas.
 //!
 //! Heartbeats carry a running checksum of all replies, and the digest of the latest checkpoint. Each replica
-//! judges only its own state, and stores its [`Verdict`]:
+//! evaluates only its own state, and stores its [`Verdict`]:
 //!
 //! - It is *outvoted* if a majority has another result, and one of that majority has run through every
 //!   checkpoint that it has run through. It stops. If its checkpoint precedes the difference, a later boot
 //!   replays the log, and is cleared by reaching the majority's checksum.
 //! - Its state is *disputed* if results differ and it can neither be outvoted nor outvote the others. It
-//!   refuses requests and reads until a majority decides, the parties agree, or an operator keeps one state.
+//!   refuses requests and reads until a majority decides, the participants agree, or an operator keeps one state.
 //!
-//! One [rule] judges both kinds of result. Equal states have equal digests, because a snapshot
+//! One [rule] evaluates both kinds of result. Equal states have equal digests, because a snapshot
 //! [states](crate::checkpoint::StateComparison) what in its bytes may vary.
 //!
 //! An operator's choice is identified by the op of the kept checkpoint. A replica that hears of a later choice
@@ -25,7 +25,7 @@ mod unsaved_checkpoint;
 
 use std::collections::VecDeque;
 
-use self::reports::{MAX_COMPARED_OPS, Report, Reports, Source, Tally};
+use self::reports::{MAX_COMPARED_OPS, Report, ReportSet, Reports, Source};
 use self::rule::Agreement;
 use crate::checkpoint::{CheckpointDescriptor, ChunkId};
 use crate::message::{Heartbeat, ReplyMark, StateOrigin};
@@ -143,7 +143,8 @@ impl Determinism {
         if manifest != self.boot_manifest {
             (self.copied_op, self.computed_since_op) = (op, op);
             // The outvoted state of an earlier boot is replaced.
-            self.verdict.take_if(|it| matches!(it, Verdict::Outvoted { .. }) && !self.must_stop);
+            self.verdict
+                .take_if(|verdict| matches!(verdict, Verdict::Outvoted { .. }) && !self.must_stop);
         }
         if self.kept_manifest == Some(manifest) {
             self.adopt_kept_state(self.latest_kept_op);
@@ -261,7 +262,7 @@ impl Determinism {
         !self.is_usable_source(heartbeat) || heartbeat.verdict.find_verdict().is_some()
     }
 
-    pub(in crate::replica) fn can_answer_requests(&self) -> bool {
+    pub(in crate::replica) fn can_serve_requests(&self) -> bool {
         !self.is_outvoted() && !self.is_superseded() && self.iter_disputed().next().is_none()
     }
 
@@ -289,18 +290,19 @@ impl Determinism {
     /// state of a party, so it ignores a peer's dispute only if a majority has none.
     fn iter_disputed(&self) -> impl Iterator<Item = Divergence> {
         let of_peers = self.peer_verdicts.iter().filter_map(|verdict| match verdict {
-            Some(Verdict::Disputed(it)) if !self.is_undisputed(it.divergence) => {
-                Some(it.divergence)
+            Some(Verdict::Disputed(dispute)) if !self.is_undisputed(dispute.divergence) => {
+                Some(dispute.divergence)
             }
             _ => None,
         });
-        self.find_dispute().map(|it| it.divergence).into_iter().chain(of_peers)
+        self.find_dispute().map(|dispute| dispute.divergence).into_iter().chain(of_peers)
     }
 
     /// Forgets the disputes of the peers that are not among `heard`.
     fn expire_peer_disputes(&mut self, heard: ReplicaSet) {
         for (id, verdict) in (0..).map(ReplicaId).zip(&mut self.peer_verdicts) {
-            verdict.take_if(|it| matches!(it, Verdict::Disputed(_)) && !heard.contains(id));
+            verdict
+                .take_if(|verdict| matches!(verdict, Verdict::Disputed(_)) && !heard.contains(id));
         }
     }
 
@@ -337,8 +339,10 @@ impl Determinism {
             let source = describe_source(op);
             if !source.is_replayed && !self.is_outvoted() {
                 self.marks[index].insert_report(op, Report { value: checksum, source });
-                if let Some(tally) = self.marks[index].find_tally(op, self.own_id, membership) {
-                    self.judge_replies(&tally, membership);
+                if let Some(report_set) =
+                    self.marks[index].find_report_set(op, self.own_id, membership)
+                {
+                    self.evaluate_replies(&report_set, membership);
                 }
             }
         }
@@ -351,10 +355,10 @@ impl Determinism {
             source.computed_since_op = heartbeat.verdict.get_computed_since_op().min(op);
         }
         self.manifests.insert_report(op, Report { value, source });
-        if let Some(tally) = self.manifests.find_tally(op, self.own_id, membership)
+        if let Some(report_set) = self.manifests.find_report_set(op, self.own_id, membership)
             && !self.is_outvoted()
         {
-            self.judge_checkpoints(&tally, saved, membership);
+            self.evaluate_checkpoints(&report_set, saved, membership);
         }
     }
 
@@ -384,17 +388,18 @@ impl Determinism {
         is_usable && !self.is_superseded()
     }
 
-    fn judge_replies(&mut self, tally: &Tally<u64>, membership: &Membership) {
-        if tally.is_majority(tally.iter_equal()) && self.origin.matched_op == OpNumber(0) {
-            self.origin.matched_op = tally.op;
+    fn evaluate_replies(&mut self, report_set: &ReportSet<u64>, membership: &Membership) {
+        if report_set.is_majority(report_set.iter_equal()) && self.origin.matched_op == OpNumber(0)
+        {
+            self.origin.matched_op = report_set.op;
         }
-        self.replies.record_matches(tally);
+        self.replies.record_matches(report_set);
         // If no request follows the last reset, any two states have the checksum zero.
-        if tally.own.value != 0 {
-            let first_op = self.replies.get_first_unmatched_op(tally);
-            let divergence = Divergence::Replies { first_op, last_op: tally.op };
-            self.outvote_if_opposed(tally, divergence);
-            self.update_dispute(tally, divergence, membership);
+        if report_set.own.value != 0 {
+            let first_op = self.replies.get_first_unmatched_op(report_set);
+            let divergence = Divergence::Replies { first_op, last_op: report_set.op };
+            self.outvote_if_opposed(report_set, divergence);
+            self.update_dispute(report_set, divergence, membership);
         }
     }
 
@@ -402,26 +407,27 @@ impl Determinism {
         Divergence::Checkpoint { first_op: op.min(self.checkpoints.agreed_op + 1), last_op: op }
     }
 
-    fn judge_checkpoints(
+    fn evaluate_checkpoints(
         &mut self,
-        tally: &Tally<u64>,
+        report_set: &ReportSet<u64>,
         (saved_manifest, saved_digest): (ChunkId, u64),
         membership: &Membership,
     ) {
-        let divergence = self.describe_checkpoint_divergence(tally.op);
+        let divergence = self.describe_checkpoint_divergence(report_set.op);
         // A late report may concern a checkpoint that a correct one has replaced.
-        let is_saved = tally.own.value == saved_digest;
+        let is_saved = report_set.own.value == saved_digest;
         if is_saved {
-            self.outvote_if_opposed(tally, divergence);
+            self.outvote_if_opposed(report_set, divergence);
         }
-        self.checkpoints.record_matches(tally);
-        self.update_dispute(tally, divergence, membership);
-        let mut sources = tally.iter_differing().chain([&tally.own.source]);
-        if tally.has_difference() && sources.any(|it| !it.is_checkpoint_captured || it.is_replayed)
+        self.checkpoints.record_matches(report_set);
+        self.update_dispute(report_set, divergence, membership);
+        let mut sources = report_set.iter_differing().chain([&report_set.own.source]);
+        if report_set.has_difference()
+            && sources.any(|source| !source.is_checkpoint_captured || source.is_replayed)
         {
-            self.uncaptured_op = self.uncaptured_op.max(tally.op + 1);
+            self.uncaptured_op = self.uncaptured_op.max(report_set.op + 1);
         }
-        if let Some(unanimous_op) = tally.find_confirmation()
+        if let Some(unanimous_op) = report_set.find_confirmation()
             && !self.is_independent
             && is_saved
             && self.own_manifests.front() == Some(&saved_manifest)

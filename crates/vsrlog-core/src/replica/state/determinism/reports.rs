@@ -63,37 +63,38 @@ impl<T: Copy> Reports<T> {
 
     /// Returns the members' reports for `op`, if they include one of `own_id`. A standby applies the same log,
     /// so its results count like a voter's.
-    pub(super) fn find_tally(
+    pub(super) fn find_report_set(
         &self,
         op: OpNumber,
         own_id: ReplicaId,
         membership: &Membership,
-    ) -> Option<Tally<T>> {
+    ) -> Option<ReportSet<T>> {
         let own = self.by_op.get(&op)?[own_id.to_index()]?;
-        Some(self.create_tally(op, own, membership))
+        Some(self.create_report_set(op, own, membership))
     }
 
     /// Returns the members' reports for `op`, which need not include `own`.
-    pub(super) fn create_tally(
+    pub(super) fn create_report_set(
         &self,
         op: OpNumber,
         own: Report<T>,
         membership: &Membership,
-    ) -> Tally<T> {
+    ) -> ReportSet<T> {
         let by_replica = self.by_op.get(&op);
         let reports: Vec<_> =
             membership.iter_replicas().filter_map(|id| by_replica?[id.to_index()]).collect();
         let member_count = membership.get_members().len();
         // The voters may answer clients although most members, being standbys, are down.
-        let voter_count = membership.count_voters(reports.iter().map(|it| it.source.replica));
+        let voter_count =
+            membership.count_voters(reports.iter().map(|report| report.source.replica));
         let has_quorum =
             2 * reports.len() > member_count || voter_count >= membership.get_view_change_quorum();
-        Tally { op, own, has_quorum, reports, member_count }
+        ReportSet { op, own, has_quorum, reports, member_count }
     }
 }
 
 /// The reports for one op, from the perspective of one replica.
-pub(super) struct Tally<T> {
+pub(super) struct ReportSet<T> {
     pub(super) op: OpNumber,
     pub(super) own: Report<T>,
     /// Whether a majority of the members or a quorum of the voters has reported.
@@ -102,9 +103,9 @@ pub(super) struct Tally<T> {
     member_count: usize,
 }
 
-impl<T: Copy + Eq> Tally<T> {
+impl<T: Copy + Eq> ReportSet<T> {
     pub(super) fn iter_supporters(&self, value: T) -> impl Iterator<Item = &Source> + Clone {
-        self.reports.iter().filter(move |it| it.value == value).map(|it| &it.source)
+        self.reports.iter().filter(move |report| report.value == value).map(|report| &report.source)
     }
 
     pub(super) fn iter_equal(&self) -> impl Iterator<Item = &Source> + Clone {
@@ -112,7 +113,10 @@ impl<T: Copy + Eq> Tally<T> {
     }
 
     pub(super) fn iter_differing(&self) -> impl Iterator<Item = &Source> + Clone {
-        self.reports.iter().filter(|it| it.value != self.own.value).map(|it| &it.source)
+        self.reports
+            .iter()
+            .filter(|report| report.value != self.own.value)
+            .map(|report| &report.source)
     }
 
     pub(super) fn has_difference(&self) -> bool {
@@ -126,15 +130,15 @@ impl<T: Copy + Eq> Tally<T> {
     /// Returns whether a state with `value` was computed through every checkpoint after `op`. Otherwise
     /// `value` may result from something that a restore omits.
     pub(super) fn has_run_since(&self, value: T, op: OpNumber) -> bool {
-        self.iter_supporters(value).any(|it| it.restored_op <= op)
+        self.iter_supporters(value).any(|source| source.restored_op <= op)
     }
 
     /// If an independent majority or every member has the own value, returns the op after which that
     /// confirms the state.
     pub(super) fn find_confirmation(&self) -> Option<OpNumber> {
-        let independent = self.iter_equal().filter(|it| it.is_independent);
+        let independent = self.iter_equal().filter(|source| source.is_independent);
         if self.is_majority(independent.clone()) {
-            return independent.map(|it| it.unanimous_op).max();
+            return independent.map(|source| source.unanimous_op).max();
         }
         (self.iter_equal().count() == self.member_count).then_some(self.op)
     }
@@ -146,12 +150,12 @@ impl<T: Copy + Eq> Tally<T> {
         shared_op: OpNumber,
         own_manifests: &VecDeque<ChunkId>,
     ) -> Option<T> {
-        let is_counted = |it: &&Source| {
-            !it.is_replayed
-                && (it.is_independent && it.unanimous_op <= shared_op
-                    || own_manifests.contains(&it.restored_manifest))
+        let is_counted = |source: &&Source| {
+            !source.is_replayed
+                && (source.is_independent && source.unanimous_op <= shared_op
+                    || own_manifests.contains(&source.restored_manifest))
         };
-        (self.reports.iter().map(|it| it.value).filter(|&value| value != self.own.value))
+        (self.reports.iter().map(|report| report.value).filter(|&value| value != self.own.value))
             .find(|&value| self.is_majority(self.iter_supporters(value).filter(is_counted)))
     }
 }

@@ -15,11 +15,11 @@ use crate::types::{Instant, OpNumber};
 
 impl Determinism {
     /// Outvotes this replica if it would be outvoted for a saved checkpoint at `op` with `digest`.
-    fn judge_unsaved_checkpoint(&mut self, op: OpNumber, digest: u64, membership: &Membership) {
+    fn evaluate_unsaved_checkpoint(&mut self, op: OpNumber, digest: u64, membership: &Membership) {
         let source = Source { computed_since_op: self.origin.restored_op, ..Default::default() };
         let own = Report { value: digest, source };
-        let tally = self.manifests.create_tally(op, own, membership);
-        self.outvote_if_opposed(&tally, self.describe_checkpoint_divergence(op));
+        let report_set = self.manifests.create_report_set(op, own, membership);
+        self.outvote_if_opposed(&report_set, self.describe_checkpoint_divergence(op));
     }
 }
 
@@ -32,16 +32,18 @@ impl Replica {
             && self.determinism.origin.restored_op > OpNumber(0);
         let mut peers: Vec<_> =
             (self.peers.iter_recent(self.get_now(), self.get_witness_timeout()))
-                .filter(|it| can_capture_state(it))
-                .filter(|it| it.validator_id != own_id || is_first && it.is_checkpoint_captured)
+                .filter(|heartbeat| can_capture_state(heartbeat))
+                .filter(|heartbeat| {
+                    heartbeat.validator_id != own_id || is_first && heartbeat.is_checkpoint_captured
+                })
                 .collect();
-        peers.sort_by_key(|it| it.validator_id);
+        peers.sort_by_key(|heartbeat| heartbeat.validator_id);
         (peers.chunk_by(|first, second| first.validator_id == second.validator_id))
             .find(|group| 2 * group.len() > self.membership.get_members().len())
             .map(<[_]>::to_vec)
     }
 
-    /// Judges the checkpoint that was written at `written_at`, and returns whether it may be saved now.
+    /// Evaluates the checkpoint that was written at `written_at`, and returns whether it may be saved now.
     pub(in crate::replica) fn poll_save_permission(
         &mut self,
         op: OpNumber,
@@ -52,13 +54,13 @@ impl Replica {
         if self.config.checks_replay
             && let Some(peers) = self.find_reference_majority()
         {
-            let is_equal = |it: &&Heartbeat| it.checkpoint_digest == digest;
+            let is_equal = |heartbeat: &&Heartbeat| heartbeat.checkpoint_digest == digest;
             // A full log waits for this checkpoint, so every wait for a peer ends.
-            is_report_pending = peers.iter().any(|it| it.checkpoint.head.op < op)
+            is_report_pending = peers.iter().any(|heartbeat| heartbeat.checkpoint.head.op < op)
                 && !peers.iter().any(is_equal)
                 && self.get_now() - written_at
                     < Duration::from_millis(self.config.checkpoint_lease_ms);
-            self.determinism.judge_unsaved_checkpoint(op, digest, &self.membership);
+            self.determinism.evaluate_unsaved_checkpoint(op, digest, &self.membership);
         }
         !is_report_pending && !self.determinism.must_stop
     }

@@ -52,7 +52,7 @@ pub struct Survivor {
 /// The verified data directories of stopped replicas. They stay locked, and are never changed.
 pub struct Survivors {
     config: Config,
-    survivors: Vec<Survivor>,
+    source_directories: Vec<Survivor>,
     readers: Vec<LogReader>,
     log: MergedLog,
     /// The latest one that a directory has.
@@ -80,7 +80,7 @@ impl Survivors {
         data_directories: &[PathBuf],
         mut restore_state: impl FnMut(&Checkpoint) -> Result<(), CheckpointError>,
     ) -> Result<Self, BackupError> {
-        let (mut survivors, mut readers) = (Vec::<Survivor>::new(), Vec::new());
+        let (mut source_directories, mut readers) = (Vec::<Survivor>::new(), Vec::new());
         let mut memberships = Vec::new();
         for path in data_directories {
             let to_error = create_storage_error(path);
@@ -89,7 +89,7 @@ impl Survivors {
                 reader.get_identity().ok_or_else(|| to_error(StorageError::NotFormatted))?;
             check_cluster(path, identity.cluster, config.cluster_id)?;
             let (replica, membership) = (identity.replica, identity.membership.clone());
-            if let Some(other) = survivors.iter().find(|other| other.replica == replica) {
+            if let Some(other) = source_directories.iter().find(|other| other.replica == replica) {
                 return Err(BackupError::DuplicateReplica(
                     other.data_directory.clone(),
                     path.clone(),
@@ -106,7 +106,7 @@ impl Survivors {
             reader.attach_store(path, &mut restore_state);
             // Any directory can supply a segment, so the best log counts even if its history is incomplete.
             let verification = reader.verify_live_data(true)?;
-            survivors.push(Survivor {
+            source_directories.push(Survivor {
                 data_directory: path.clone(),
                 replica,
                 restorable_head: verification.restorable_head,
@@ -119,30 +119,32 @@ impl Survivors {
         let chunks = read_directories(readers.iter().map(|reader| &reader.metadata), None)?;
         let kept_op = readers.iter().map(|reader| reader.metadata.verdict.kept_op).max();
         let mut checkpoints = Vec::new();
-        for (survivor, reader) in survivors.iter().zip(&readers) {
+        for (source_directory, reader) in source_directories.iter().zip(&readers) {
             let checkpoint = reader.get_checkpoint();
-            let is_usable = survivor.restorable_head.is_some()
+            let is_usable = source_directory.restorable_head.is_some()
                 || verify_checkpoint(&*chunks, &checkpoint)?.1.is_empty();
             let is_superseded = Some(reader.metadata.verdict.kept_op) < kept_op;
             checkpoints.push((is_usable && !is_superseded).then_some(checkpoint));
         }
-        let mut sources = list_sources(&survivors, &mut readers);
+        let mut sources = list_sources(&source_directories, &mut readers);
         let mut proposed_memberships = Vec::new();
         let log = MergedLog::find_latest(&mut sources, &checkpoints, |entry| {
             proposed_memberships.extend(entry.find_membership());
         })?;
         let log = log.ok_or(BackupError::NoUsableSurvivor)?;
         // As in a view change, a log has every committed entry of a log with a lower viewstamp.
-        for (survivor, reader) in survivors.iter_mut().zip(&readers) {
-            survivor.is_complete &= reader.get_head().get_viewstamp() <= log.head.get_viewstamp();
+        for (source_directory, reader) in source_directories.iter_mut().zip(&readers) {
+            source_directory.is_complete &=
+                reader.get_head().get_viewstamp() <= log.head.get_viewstamp();
         }
-        let latest =
-            memberships.into_iter().max_by_key(|(it, is_empty)| (it.get_epoch(), !is_empty));
+        let latest = memberships
+            .into_iter()
+            .max_by_key(|(membership, is_empty)| (membership.get_epoch(), !is_empty));
         let (membership, _) = latest.expect("a directory was selected");
-        proposed_memberships.retain(|it| it.get_epoch() > membership.get_epoch());
+        proposed_memberships.retain(|other| other.get_epoch() > membership.get_epoch());
         Ok(Self {
             config: config.with_stored_values(&membership),
-            survivors,
+            source_directories,
             readers,
             log,
             membership,
@@ -173,7 +175,7 @@ impl Survivors {
 
     /// Returns what each directory holds.
     pub fn get_survivors(&self) -> &[Survivor] {
-        &self.survivors
+        &self.source_directories
     }
 
     /// Returns the locations of the old cluster's members. A new cluster at exactly these keeps their roles.
@@ -192,7 +194,7 @@ impl Survivors {
 
     /// Returns the last entry that a new cluster gets, and a directory that has it.
     pub fn get_selected(&self) -> (&Survivor, LogHead) {
-        (&self.survivors[self.log.head_source_index], self.log.head)
+        (&self.source_directories[self.log.head_source_index], self.log.head)
     }
 
     /// Returns the number of complete directories of voters that are certain to hold every acknowledged request
@@ -207,7 +209,11 @@ impl Survivors {
     /// Returns whether fewer directories than that are complete, or none has an entry of the last
     /// epoch, whose previous voters may then hold more.
     pub fn may_lose_requests(&self) -> bool {
-        let complete = self.survivors.iter().filter(|it| it.is_complete).map(|it| it.replica);
+        let complete = self
+            .source_directories
+            .iter()
+            .filter(|source| source.is_complete)
+            .map(|source| source.replica);
         self.membership.compute_weight(complete) < self.get_required_count()
             || self.get_selected().1.epoch < self.membership.get_epoch()
     }
@@ -240,8 +246,8 @@ impl Survivors {
     /// Returns the directories whose states `keep-state` has not discarded.
     fn iter_kept_directories(&self) -> impl Iterator<Item = &DirectoryMetadata> {
         let directories = self.readers.iter().map(|reader| &reader.metadata);
-        let kept_op = directories.clone().map(|it| it.verdict.kept_op).max();
-        directories.filter(move |it| Some(it.verdict.kept_op) == kept_op)
+        let kept_op = directories.clone().map(|metadata| metadata.verdict.kept_op).max();
+        directories.filter(move |metadata| Some(metadata.verdict.kept_op) == kept_op)
     }
 
     /// Uses the latest checkpoint for which `chunks` has the necessary segments.
@@ -255,15 +261,16 @@ impl Survivors {
         let common_op = if self.may_lose_requests() { self.log.commit } else { self.log.head.op };
         let mut names = self.readers.iter().map(|reader| reader.metadata.state_machine);
         let state_machine = names.find(|name| !name.is_empty()).unwrap_or_default();
-        let reply_marks = Vec::from_iter(self.iter_kept_directories().map(|it| it.reply_mark));
+        let reply_marks =
+            Vec::from_iter(self.iter_kept_directories().map(|metadata| metadata.reply_mark));
         let mut executables = Executables::default();
         for directory in self.iter_kept_directories() {
             executables.add_record(directory.executable, self.log.head.op);
         }
-        let mut sources = list_sources(&self.survivors, &mut self.readers);
+        let mut sources = list_sources(&self.source_directories, &mut self.readers);
         let roles = Layout::new(&self.config, Some(&self.membership)).select_roles(locations);
         let absent_member = (self.membership.iter_replicas())
-            .find(|&id| self.survivors.iter().all(|it| it.replica != id));
+            .find(|&id| self.source_directories.iter().all(|source| source.replica != id));
         let mut unconfirmed_ops = Vec::new();
         for SourceLog { path, entries } in &sources {
             unconfirmed_ops
@@ -361,8 +368,14 @@ impl Survivors {
     }
 }
 
-fn list_sources<'a>(survivors: &'a [Survivor], readers: &'a mut [LogReader]) -> Vec<SourceLog<'a>> {
-    let logs = survivors.iter().zip(readers);
-    logs.map(|(it, reader)| SourceLog { path: &it.data_directory, entries: &mut reader.entries })
-        .collect()
+fn list_sources<'a>(
+    source_directories: &'a [Survivor],
+    readers: &'a mut [LogReader],
+) -> Vec<SourceLog<'a>> {
+    let logs = source_directories.iter().zip(readers);
+    logs.map(|(source, reader)| SourceLog {
+        path: &source.data_directory,
+        entries: &mut reader.entries,
+    })
+    .collect()
 }

@@ -1,4 +1,4 @@
-//! Turns what a run recorded into the figures and rows of its report.
+//! Turns what a run recorded into the metrics and rows of its report.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -9,10 +9,10 @@ use crate::metrics::{
     compute_throughput, compute_timeline, count_checkpoints, count_transfers, count_view_changes,
     find_recovery_time, list_fetch_intervals, to_milliseconds,
 };
-use crate::report::{FaultRow, Figures, Report};
+use crate::report::{FaultRow, Metrics, Report};
 use crate::scenario::{FaultKind, Scenario};
 
-/// Sets the figures of `report` that derive from `timings`, `samples` and `faults`. Views and
+/// Sets the metrics of `report` that derive from `timings`, `samples` and `faults`. Views and
 /// checkpoints also count during the `extension` of the load.
 pub(super) fn fill_report(
     report: &mut Report,
@@ -27,46 +27,48 @@ pub(super) fn fill_report(
     let last_completed = timings.iter().map(|timing| timing.completed).fold(window.end, Ord::max);
     for timing in timings.iter_mut().filter(|timing| timing.op.is_none()) {
         timing.completed = last_completed;
-        report.figures.failed_requests += 1;
+        report.metrics.failed_requests += 1;
     }
     timings.sort_unstable_by_key(|timing| timing.completed);
     report.timeline = compute_timeline(&timings, window.start);
 
-    let figures = &mut report.figures;
+    let metrics = &mut report.metrics;
     let throughput = compute_throughput(&timings, &window);
     let acknowledged = throughput.acknowledged_transfers as f64;
-    figures.transfers_per_s = acknowledged / scenario.duration_s;
-    figures.throughput_ratio = (throughput.scheduled_transfers > 0)
+    metrics.transfers_per_s = acknowledged / scenario.duration_s;
+    metrics.throughput_ratio = (throughput.scheduled_transfers > 0)
         .then(|| acknowledged / throughput.scheduled_transfers as f64);
-    figures.latency =
+    metrics.latency =
         compute_latency(timings.iter().filter(|timing| timing.intended >= window.start));
     let measured_timings = timings.iter().filter(|timing| timing.intended >= window.start);
-    figures.encoding_p50_ms = compute_percentiles(measured_timings, |it| it.encoding_time).p50_ms;
+    metrics.encoding_p50_ms =
+        compute_percentiles(measured_timings, |timing| timing.encoding_time).p50_ms;
     // Samples from before the warm-up have the time zero.
     let sample_window = window.start.max(Duration::from_nanos(1))..window.end + extension;
-    figures.view_changes = count_view_changes(samples, &sample_window);
-    fill_checkpoint_figures(figures, samples, faults, sample_window);
+    metrics.view_changes = count_view_changes(samples, &sample_window);
+    fill_checkpoint_metrics(metrics, samples, faults, sample_window);
     let backlogs = faults.iter().filter_map(|fault| fault.backlog);
-    figures.uncommitted_ops_at_kill = backlogs.map(|backlog| backlog.uncommitted_ops).min();
-    figures.lag_ops_at_restart = faults.iter().filter_map(|fault| fault.lag_ops).min();
+    metrics.uncommitted_ops_at_kill = backlogs.map(|backlog| backlog.uncommitted_ops).min();
+    metrics.lag_ops_at_restart = faults.iter().filter_map(|fault| fault.lag_ops).min();
 
     let stalls = faults.iter().filter_map(|fault| Some(fault.backlog?.stall_start..fault.start));
     let mut gaps = CommitGaps::find(&timings, &stalls.collect::<Vec<_>>());
     for (start, backlog) in faults.iter().filter_map(|fault| Some((fault.start, fault.backlog?))) {
         gaps.add_gap_after_backlog(&timings, start, backlog.head.op.0);
     }
-    figures.commit_gap_ms = to_milliseconds(gaps.get_longest(window.start..Duration::MAX));
+    metrics.commit_gap_ms = to_milliseconds(gaps.get_longest(window.start..Duration::MAX));
     let intervals: Vec<_> = faults.iter().map(|fault| fault.start..fault.end).collect();
     let fault_gaps = gaps.get_longest_per_fault(&intervals);
     let mut sorted_gaps = fault_gaps.clone();
     sorted_gaps.sort();
-    figures.median_commit_gap_ms = sorted_gaps.get(faults.len() / 2).copied().map(to_milliseconds);
+    metrics.median_commit_gap_ms = sorted_gaps.get(faults.len() / 2).copied().map(to_milliseconds);
 
     let get_recovery_start =
         |fault: &FaultRecord| if fault.kind == FaultKind::Load { fault.end } else { fault.start };
     let recovery_starts: Vec<_> = faults.iter().map(get_recovery_start).collect();
-    let get_onset = |fault: &FaultRecord| fault.backlog.map_or(fault.start, |it| it.stall_start);
-    figures.recovery_s = (faults.iter().map(get_onset).min())
+    let get_onset =
+        |fault: &FaultRecord| fault.backlog.map_or(fault.start, |backlog| backlog.stall_start);
+    metrics.recovery_s = (faults.iter().map(get_onset).min())
         .and_then(|onset| {
             find_recovery_time(&timings, window.start..onset, &recovery_starts, window.end)
         })
@@ -89,19 +91,19 @@ pub(super) fn fill_report(
             commit_gap_ms: to_milliseconds(gap),
             catch_up_s: catch_up.map(|time| time.as_secs_f64()),
         });
-        // The figures of such a run are not those of the scenario, but its answers still count.
+        // The metrics of such a run are not those of the scenario, but its answers still count.
         if let Some(deviation) = fault.deviation.as_ref().filter(|_| !report.answers_only) {
             report
                 .failures
                 .push(format!("a {} fault did not run as specified: {deviation}", fault.kind));
         }
     }
-    figures.catch_up_s = report.faults.iter().filter_map(|row| row.catch_up_s).reduce(f64::max);
+    metrics.catch_up_s = report.faults.iter().filter_map(|row| row.catch_up_s).reduce(f64::max);
 }
 
-/// Sets the figures of the scheduled reads, which has a list of `timings` for each kind.
-pub(super) fn fill_read_figures(
-    figures: &mut Figures,
+/// Sets the metrics of the scheduled reads, which has a list of `timings` for each kind.
+pub(super) fn fill_read_metrics(
+    metrics: &mut Metrics,
     scenario: &Scenario,
     timings: &mut [Vec<RequestTiming>],
 ) {
@@ -110,20 +112,20 @@ pub(super) fn fill_read_figures(
         // A read that failed early must not improve the latency.
         timings
             .iter_mut()
-            .filter(|it| it.op.is_none())
-            .for_each(|it| it.completed = it.completed.max(window.end));
+            .filter(|timing| timing.op.is_none())
+            .for_each(|timing| timing.completed = timing.completed.max(window.end));
         let throughput = compute_throughput(timings, &window);
         let ratio =
             throughput.acknowledged_transfers as f64 / throughput.scheduled_transfers.max(1) as f64;
         let p99_ms =
             compute_latency(timings.iter().filter(|timing| timing.intended >= window.start)).p99_ms;
-        figures.read_ratio = Some(figures.read_ratio.map_or(ratio, |other| other.min(ratio)));
-        figures.read_p99_ms = Some(figures.read_p99_ms.map_or(p99_ms, |other| other.max(p99_ms)));
+        metrics.read_ratio = Some(metrics.read_ratio.map_or(ratio, |other| other.min(ratio)));
+        metrics.read_p99_ms = Some(metrics.read_p99_ms.map_or(p99_ms, |other| other.max(p99_ms)));
     }
 }
 
-fn fill_checkpoint_figures(
-    figures: &mut Figures,
+fn fill_checkpoint_metrics(
+    metrics: &mut Metrics,
     samples: &[Vec<StatusSample>],
     faults: &[FaultRecord],
     window: Range<Duration>,
@@ -132,7 +134,7 @@ fn fill_checkpoint_figures(
         let mut faults = faults.iter().filter(|fault| fault.replicas.contains(replica));
         faults.any(|fault| matches!(fault.kind, FaultKind::Kill | FaultKind::KillWithBacklog))
     };
-    let survivors = (0..samples.len()).filter(|replica| !was_killed(replica));
+    let unkilled_replicas = (0..samples.len()).filter(|replica| !was_killed(replica));
     let count_during_transfer = |replica: usize| {
         let others = (0..samples.len()).filter(|&other| other != replica);
         let intervals: Vec<_> = (others.flat_map(|other| list_fetch_intervals(&samples[other])))
@@ -140,12 +142,13 @@ fn fill_checkpoint_figures(
             .collect();
         count_checkpoints(&samples[replica], &intervals)
     };
-    figures.checkpoints_during_transfer = survivors.clone().map(count_during_transfer).min();
-    figures.checkpoint_transfers =
+    metrics.checkpoints_during_transfer =
+        unkilled_replicas.clone().map(count_during_transfer).min();
+    metrics.checkpoint_transfers =
         Some(samples.iter().map(|samples| count_transfers(samples, window.start)).sum());
     let intervals = [window];
-    figures.checkpoints =
-        survivors.map(|replica| count_checkpoints(&samples[replica], &intervals)).min();
+    metrics.checkpoints =
+        unkilled_replicas.map(|replica| count_checkpoints(&samples[replica], &intervals)).min();
 }
 
 #[cfg(test)]
@@ -181,7 +184,7 @@ mod tests {
 
         fill_report(&mut report, &scenario, timings, &[], &[kill], Duration::ZERO);
 
-        assert_eq!(report.figures.commit_gap_ms, 300.0);
+        assert_eq!(report.metrics.commit_gap_ms, 300.0);
         assert_eq!(report.faults[0].commit_gap_ms, 300.0);
     }
 }

@@ -22,18 +22,18 @@ struct Usage {
     total_bytes: usize,
 }
 
-pub(super) struct AnswerBudget {
+pub(super) struct ResponseBudget {
     usage: Mutex<Usage>,
     max_total_bytes: usize,
 }
 
-impl AnswerBudget {
+impl ResponseBudget {
     pub(super) fn new(limit_bytes: usize) -> Self {
         Self { usage: Mutex::default(), max_total_bytes: MAX_TOTAL_BYTES.min(limit_bytes) }
     }
 
     /// Returns whether a read of `connection` may start. Its limit shrinks with the free part of the total.
-    pub(super) fn can_answer(&self, connection: ConnectionId) -> bool {
+    pub(super) fn can_respond(&self, connection: ConnectionId) -> bool {
         let usage = self.lock_usage();
         let free_bytes = self.max_total_bytes.saturating_sub(usage.total_bytes);
         let limit = free_bytes / (self.max_total_bytes / MAX_CONNECTION_BYTES);
@@ -45,7 +45,7 @@ impl AnswerBudget {
         self: &Arc<Self>,
         connection: ConnectionId,
         size: usize,
-    ) -> Option<AnswerCharge> {
+    ) -> Option<ResponseCharge> {
         let mut usage = self.lock_usage();
         let own_bytes = usage.connection_bytes.get(&connection).unwrap_or(&0) + size;
         if own_bytes > GUARANTEED_CONNECTION_BYTES
@@ -55,7 +55,7 @@ impl AnswerBudget {
         }
         usage.connection_bytes.insert(connection, own_bytes);
         usage.total_bytes += size;
-        Some(AnswerCharge { budget: Arc::clone(self), connection, size })
+        Some(ResponseCharge { budget: Arc::clone(self), connection, size })
     }
 
     fn lock_usage(&self) -> MutexGuard<'_, Usage> {
@@ -64,13 +64,13 @@ impl AnswerBudget {
 }
 
 /// Counts one answer until it is dropped.
-pub(super) struct AnswerCharge {
-    budget: Arc<AnswerBudget>,
+pub(super) struct ResponseCharge {
+    budget: Arc<ResponseBudget>,
     connection: ConnectionId,
     size: usize,
 }
 
-impl Drop for AnswerCharge {
+impl Drop for ResponseCharge {
     fn drop(&mut self) {
         let mut usage = self.budget.lock_usage();
         usage.total_bytes -= self.size;
@@ -88,17 +88,17 @@ mod tests {
     #[test]
     fn large_answers_share_one_limit_and_small_ones_still_pass() {
         const SIZE: usize = 512 << 10;
-        let budget = Arc::new(AnswerBudget::new(usize::MAX));
+        let budget = Arc::new(ResponseBudget::new(usize::MAX));
         let charges: Vec<_> =
             (0..2000).filter_map(|id| budget.try_charge(ConnectionId(id), SIZE)).collect();
         assert_eq!(charges.len() * SIZE, MAX_TOTAL_BYTES);
 
         let (busy, idle) = (ConnectionId(0), ConnectionId(2000));
-        assert!(!budget.can_answer(busy) && budget.can_answer(idle));
+        assert!(!budget.can_respond(busy) && budget.can_respond(idle));
         assert!(budget.try_charge(idle, GUARANTEED_CONNECTION_BYTES).is_some());
         assert!(budget.try_charge(idle, SIZE).is_none());
 
         drop(charges);
-        assert!(budget.can_answer(busy) && budget.try_charge(idle, SIZE).is_some());
+        assert!(budget.can_respond(busy) && budget.try_charge(idle, SIZE).is_some());
     }
 }

@@ -1,7 +1,7 @@
-//! A *piece* is a run of blocks of a segment, with their checksums. It is what replicas fetch from each
+//! A *block range* is a run of blocks of a segment, with their checksums. It is what replicas fetch from each
 //! other, so a repair moves only the damaged blocks, and a receiver verifies them as a reader does.
 //!
-//! A peer sends a piece if it has any of its blocks. So a refusal concerns every block, and the intact
+//! A peer sends a block range if it has any of its blocks. So a refusal concerns every block, and the intact
 //! neighbors of a lost block are copied too.
 
 use std::collections::VecDeque;
@@ -13,21 +13,21 @@ use super::segment::SegmentId;
 use crate::checkpoint::ChunkId;
 use crate::checkpoint::block::{BLOCK_SIZE, decode_block};
 
-const PIECE_MARKER: [u8; 8] = *b"\xffapiece\xff";
-/// The most blocks in a piece, and in one read or write of a segment's file.
-const MAX_PIECE_BLOCK_COUNT: usize = 64;
+const BLOCK_RANGE_MARKER: [u8; 8] = *b"\xffapiece\xff";
+/// The most blocks in a block range, and in one read or write of a segment's file.
+const MAX_RANGE_BLOCK_COUNT: usize = 64;
 /// The cache holds a whole segment, which an upload without a local copy needs, and other reads beside it.
 const MAX_CACHED_BYTES: usize = 32 << 20;
-const MAX_CACHED_PIECE_COUNT: usize = 1024;
+const MAX_CACHED_RANGE_COUNT: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Piece {
+pub(super) struct BlockRange {
     /// Its `size` is zero, because the checksums of blocks do not depend on it.
     segment: SegmentId,
     pub(super) blocks: Range<usize>,
 }
 
-impl Piece {
+impl BlockRange {
     pub(super) fn new(segment: SegmentId, blocks: Range<usize>) -> Self {
         Self { segment: SegmentId { size: 0, ..segment }, blocks }
     }
@@ -44,33 +44,34 @@ impl Piece {
         self.blocks.len() * BLOCK_SIZE
     }
 
-    /// Returns the range of the piece in its segment's object.
+    /// Returns the range of the block range in its segment's object.
     pub(super) fn get_byte_range(&self) -> Range<usize> {
         self.blocks.start * BLOCK_SIZE..self.blocks.end * BLOCK_SIZE
     }
 
-    /// Divides the piece into ones that may be fetched.
+    /// Divides the block range into ones that may be fetched.
     pub(super) fn iter_parts(&self) -> impl Iterator<Item = Self> + use<> {
         let (segment, Range { start, end }) = (self.segment, self.blocks.clone());
-        let starts = (start..end).step_by(MAX_PIECE_BLOCK_COUNT);
-        starts.map(move |start| Self::new(segment, start..end.min(start + MAX_PIECE_BLOCK_COUNT)))
+        let starts = (start..end).step_by(MAX_RANGE_BLOCK_COUNT);
+        starts.map(move |start| Self::new(segment, start..end.min(start + MAX_RANGE_BLOCK_COUNT)))
     }
 
     pub(super) fn to_chunk_id(&self) -> ChunkId {
         let mut hash = self.segment.to_chunk_id().hash;
         hash[22..24].copy_from_slice(&(self.blocks.start as u16).to_le_bytes());
-        hash[24..].copy_from_slice(&PIECE_MARKER);
+        hash[24..].copy_from_slice(&BLOCK_RANGE_MARKER);
         ChunkId { hash, size: self.get_size() as u64 }
     }
 
     pub(super) fn from_chunk_id(id: ChunkId) -> Option<Self> {
         let start = usize::from(u16::from_le_bytes([id.hash[22], id.hash[23]]));
-        let block_count = (id.size / BLOCK_SIZE as u64).min(MAX_PIECE_BLOCK_COUNT as u64) as usize;
-        let piece = Self::new(SegmentId::parse_name(id), start..start + block_count);
-        (piece.to_chunk_id() == id).then_some(piece)
+        let block_count = (id.size / BLOCK_SIZE as u64).min(MAX_RANGE_BLOCK_COUNT as u64) as usize;
+        let block_range = Self::new(SegmentId::parse_name(id), start..start + block_count);
+        (block_range.to_chunk_id() == id).then_some(block_range)
     }
 
-    /// Returns the runs of blocks of `bytes`, which has the size of the piece, that are not the piece's.
+    /// Returns the runs of blocks of `bytes`, which has the size of the block range, that are not the block
+    /// range's.
     pub(super) fn find_invalid_parts(&self, bytes: &[u8]) -> Vec<Self> {
         self.find_parts(bytes, false)
     }
@@ -100,12 +101,12 @@ impl Piece {
         bytes.len() == self.get_size() && self.find_invalid_parts(bytes).is_empty()
     }
 
-    /// Returns the blocks of `part`, which is within this piece, from the `bytes` of this piece.
+    /// Returns the blocks of `part`, which is within this block range, from the `bytes` of this block range.
     pub(super) fn slice_part<'a>(&self, bytes: &'a [u8], part: &Self) -> &'a [u8] {
         &bytes[(part.blocks.start - self.blocks.start) * BLOCK_SIZE..][..part.get_size()]
     }
 
-    /// Copies the blocks that this piece shares with `target` from `bytes` to `target_bytes`.
+    /// Copies the blocks that this block range shares with `target` from `bytes` to `target_bytes`.
     pub(super) fn copy_into(&self, bytes: &[u8], target: &Self, target_bytes: &mut [u8]) {
         let (source_range, target_range) = (self.get_byte_range(), target.get_byte_range());
         let start = source_range.start.max(target_range.start);
@@ -119,56 +120,61 @@ impl Piece {
 
 impl ChunkId {
     /// Returns whether this names a run of blocks of a segment of the history. A read of a segment reports
-    /// such a piece as [unavailable](crate::checkpoint::CheckpointError::Unavailable).
-    pub fn is_piece(&self) -> bool {
-        Piece::from_chunk_id(*self).is_some()
+    /// such a block range as [unavailable](crate::checkpoint::CheckpointError::Unavailable).
+    pub fn is_block_range(&self) -> bool {
+        BlockRange::from_chunk_id(*self).is_some()
     }
 
-    /// Returns the number of the segment of which this names a piece.
+    /// Returns the number of the segment of which this names a block range.
     pub(crate) fn find_segment_number(&self) -> Option<u64> {
-        Piece::from_chunk_id(*self).map(|piece| piece.get_number())
+        BlockRange::from_chunk_id(*self).map(|block_range| block_range.get_number())
     }
 
     /// Returns whether `bytes`, which a peer has sent, are the chunk with this name, or have a block of
-    /// the piece with this name.
+    /// the block range with this name.
     pub(crate) fn matches_bytes(&self, bytes: &[u8]) -> bool {
-        match Piece::from_chunk_id(*self) {
-            Some(piece) => {
-                bytes.len() == piece.get_size() && !piece.find_valid_parts(bytes).is_empty()
+        match BlockRange::from_chunk_id(*self) {
+            Some(block_range) => {
+                bytes.len() == block_range.get_size()
+                    && !block_range.find_valid_parts(bytes).is_empty()
             }
             None => Self::compute(bytes) == *self,
         }
     }
 }
 
-/// The pieces that were last fetched from peers.
+/// The block ranges that were last fetched from peers.
 #[derive(Default)]
-pub(super) struct PieceCache {
-    pieces: VecDeque<(Piece, Bytes)>,
+pub(super) struct BlockRangeCache {
+    block_ranges: VecDeque<(BlockRange, Bytes)>,
     total_bytes: usize,
 }
 
-impl PieceCache {
-    pub(super) fn insert_piece(&mut self, piece: Piece, bytes: Bytes) {
+impl BlockRangeCache {
+    pub(super) fn insert_block_range(&mut self, block_range: BlockRange, bytes: Bytes) {
         self.total_bytes += bytes.len();
-        self.pieces.push_back((piece, bytes));
-        while self.total_bytes > MAX_CACHED_BYTES || self.pieces.len() > MAX_CACHED_PIECE_COUNT {
-            self.total_bytes -= self.pieces.pop_front().map_or(0, |(_, bytes)| bytes.len());
+        self.block_ranges.push_back((block_range, bytes));
+        while self.total_bytes > MAX_CACHED_BYTES
+            || self.block_ranges.len() > MAX_CACHED_RANGE_COUNT
+        {
+            self.total_bytes -= self.block_ranges.pop_front().map_or(0, |(_, bytes)| bytes.len());
         }
     }
 
-    pub(super) fn contains_piece(&self, piece: &Piece) -> bool {
-        self.pieces.iter().any(|(other, _)| other == piece)
+    pub(super) fn contains_block_range(&self, block_range: &BlockRange) -> bool {
+        self.block_ranges.iter().any(|(other, _)| other == block_range)
     }
 
     /// Copies the cached blocks of `target` into `bytes`.
-    pub(super) fn copy_into(&self, target: &Piece, bytes: &mut [u8]) {
-        self.pieces.iter().for_each(|(piece, cached)| piece.copy_into(cached, target, bytes));
+    pub(super) fn copy_into(&self, target: &BlockRange, bytes: &mut [u8]) {
+        self.block_ranges
+            .iter()
+            .for_each(|(block_range, cached)| block_range.copy_into(cached, target, bytes));
     }
 
     pub(super) fn remove_segment(&mut self, number: u64) {
-        self.pieces.retain(|(piece, _)| piece.get_number() != number);
-        self.total_bytes = self.pieces.iter().map(|(_, bytes)| bytes.len()).sum();
+        self.block_ranges.retain(|(block_range, _)| block_range.get_number() != number);
+        self.total_bytes = self.block_ranges.iter().map(|(_, bytes)| bytes.len()).sum();
     }
 }
 
@@ -177,10 +183,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn piece_is_within_the_parts_that_have_all_of_its_blocks() {
-        let create_piece = |blocks| Piece::new(SegmentId::default(), blocks);
-        let parts = [1..4, 6..7].map(create_piece);
-        let results = [1..4, 2..3, 6..7, 0..2, 3..7].map(|it| create_piece(it).is_within(&parts));
+    fn block_range_is_within_the_parts_that_have_all_of_its_blocks() {
+        let create_block_range = |blocks| BlockRange::new(SegmentId::default(), blocks);
+        let parts = [1..4, 6..7].map(create_block_range);
+        let results =
+            [1..4, 2..3, 6..7, 0..2, 3..7].map(|range| create_block_range(range).is_within(&parts));
         assert_eq!(results, [true, true, true, false, false]);
     }
 }

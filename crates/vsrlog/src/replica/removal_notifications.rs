@@ -2,7 +2,8 @@
 //!
 //! A machine that is restored to a time at which it was the sole voter, or one of two, knows no current member. It
 //! serves unless one reaches it within `membership_check_ms`. No membership records who once had such a quorum, so
-//! notices go to every replica that is no member, at its last address in a membership or else in the configuration.
+//! notifications go to every replica that is no member, at its last address in a membership or else in the
+//! configuration.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -14,26 +15,28 @@ use vsrlog_core::types::ReplicaId;
 use crate::config::Config;
 use crate::peer_addresses::Resolver;
 
-/// Every second interval ends soon after an unanswered notice has timed out.
-const NOTICE_INTERVAL: Duration = Duration::from_millis(550);
+/// Every second interval ends soon after an unanswered notification has timed out.
+const NOTIFICATION_INTERVAL: Duration = Duration::from_millis(550);
 
-pub(super) struct RemovalNotices {
+pub(super) struct RemovalNotifications {
     /// The last `host:port` of each id.
     names: BTreeMap<ReplicaId, String>,
     resolver: Resolver,
     due_at: Instant,
 }
 
-impl RemovalNotices {
+impl RemovalNotifications {
     pub(super) fn new(config: &Config) -> Self {
-        let names =
-            (0..=u8::MAX).map(ReplicaId).zip(config.replicas.iter().map(|it| it.address.clone()));
+        let names = (0..=u8::MAX)
+            .map(ReplicaId)
+            .zip(config.replicas.iter().map(|config| config.address.clone()));
         let names = names.filter(|(_, name)| !name.is_empty()).collect();
         Self { names, resolver: Resolver::default(), due_at: Instant::now() }
     }
 
-    /// Returns the replicas that are due for a notice that `membership` lacks them. The machine of such a replica
-    /// may have become a member with another id, and needs no notice while `has_linked_peer` is true for its address.
+    /// Returns the replicas that are due for a notification that `membership` lacks them. The machine of such
+    /// a replica may have become a member with another id, and needs no notification while `has_linked_peer`
+    /// is true for its address.
     pub(super) fn poll_receivers(
         &mut self,
         now: Instant,
@@ -45,7 +48,7 @@ impl RemovalNotices {
         if now < self.due_at {
             return Vec::new();
         }
-        self.due_at = now + NOTICE_INTERVAL;
+        self.due_at = now + NOTIFICATION_INTERVAL;
         (self.names.iter().filter(|&(&id, _)| !membership.contains(id)))
             .map(|(&id, name)| (id, self.resolver.poll_addresses(name)))
             .filter(|(_, addresses)| !addresses.iter().all(|&address| has_linked_peer(address)))
@@ -71,13 +74,13 @@ mod tests {
             },
         );
         let config = Config::new(1.into(), replicas.into(), "/".as_ref());
-        let (mut notices, start) = (RemovalNotices::new(&config), Instant::now());
+        let (mut notifications, start) = (RemovalNotifications::new(&config), Instant::now());
         let mut poll_ports = |interval_count, id, port: u16| {
             let address = Some(format!("127.0.0.1:{port}"));
             let member = Member { id: ReplicaId(id), zone: 0, role: MemberRole::Voter, address };
             let membership = Membership::from_members(Epoch(1), vec![member]).unwrap();
-            let receivers = notices.poll_receivers(
-                start + NOTICE_INTERVAL * interval_count,
+            let receivers = notifications.poll_receivers(
+                start + NOTIFICATION_INTERVAL * interval_count,
                 &membership,
                 |address| address.port() == port,
             );

@@ -27,7 +27,7 @@ pub(super) struct Position {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Holdings {
+pub(super) struct SegmentInventory {
     /// The last segment of the history to which the other fields refer.
     pub(super) last_segment: Option<SegmentId>,
     /// The first segment that a deletion up to `deleted_stamp` leaves.
@@ -42,11 +42,11 @@ pub(super) struct Holdings {
     /// No segment below this number has a file. In memory, retained files are an exception.
     pub(super) unlinked_end: u64,
     pub(super) scrub_cursor: ScrubCursor,
-    pub(super) archive: ArchiveHoldings,
+    pub(super) archive: ArchiveInventory,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct ArchiveHoldings {
+pub(super) struct ArchiveInventory {
     /// The hash of the archive's location, or zero without an archive.
     pub(super) fingerprint: u64,
     /// The hash of the archive's local address, or zero if the file predates this field.
@@ -67,7 +67,7 @@ pub(super) struct ArchiveHoldings {
     pub(super) scrub_cursor: ScrubCursor,
 }
 
-impl ArchiveHoldings {
+impl ArchiveInventory {
     /// Returns the number below which the segments were evicted, to this location or an earlier one.
     pub(super) fn get_freed_end(&self) -> u64 {
         self.evicted_end.number.max(self.unverified_end)
@@ -87,14 +87,16 @@ impl ScrubCursor {
         ranges: impl IntoIterator<Item = Range<u64>>,
     ) -> Option<u64> {
         let end = self.0.checked_sub(1).unwrap_or(u64::MAX);
-        let number =
-            ranges.into_iter().filter_map(|it| (it.start..it.end.min(end)).next_back()).max();
+        let number = ranges
+            .into_iter()
+            .filter_map(|range| (range.start..range.end.min(end)).next_back())
+            .max();
         self.0 = number.map_or(0, |number| number + 1);
         number
     }
 }
 
-impl Holdings {
+impl SegmentInventory {
     /// Returns the first position from which the replica is meant to hold segments itself.
     pub(super) fn get_kept_start(&self) -> Position {
         self.start.max(self.archive.evicted_end)
@@ -102,7 +104,9 @@ impl Holdings {
 
     /// Returns the first number, from `start` on, whose segment is not local.
     pub(super) fn find_local_end(&self, start: u64) -> u64 {
-        self.iter_local_numbers().find(|range| range.contains(&start)).map_or(start, |it| it.end)
+        self.iter_local_numbers()
+            .find(|range| range.contains(&start))
+            .map_or(start, |range| range.end)
     }
 
     /// Returns whether a segment is lost and not evicted.
@@ -153,7 +157,7 @@ impl Holdings {
     /// Returns the latest intact version in `file`, and its sequence number.
     pub(super) fn decode(file: &[u8]) -> (u64, Self) {
         let decode_version = |block| {
-            let (sequence, mut holdings, local, lost, suffix): (
+            let (sequence, mut inventory, local, lost, suffix): (
                 u64,
                 Self,
                 Vec<Range<Position>>,
@@ -161,10 +165,10 @@ impl Holdings {
                 _,
             ) = postcard::from_bytes(decode_block(FILE_ID, 0, block)?).ok()?;
             let suffix: (u64, bool, u64) = suffix;
-            let archive = &mut holdings.archive;
+            let archive = &mut inventory.archive;
             (archive.local_fingerprint, _, archive.unverified_end) = suffix;
             let (local, lost) = (local.into_iter().collect(), lost.into_iter().collect());
-            Some((sequence, Self { local, lost, ..holdings }))
+            Some((sequence, Self { local, lost, ..inventory }))
         };
         let versions = file.as_chunks().0.iter().filter_map(decode_version);
         versions.max_by_key(|&(sequence, _)| sequence).unwrap_or_default()

@@ -15,11 +15,11 @@ use crate::error::ConnectionError;
 use crate::link::{LinkOwner, ReplicaProcess};
 
 /// The part that every version and every role sends.
-const GREETING_SIZE: usize = 18;
+const HELLO_SIZE: usize = 18;
 
 const CLOSE_NORMAL: u32 = 0;
-/// The reason phrase is the closer's greeting.
-const CLOSE_GREETING_MISMATCH: u32 = 1;
+/// The reason phrase is the closer's hello.
+const CLOSE_HELLO_MISMATCH: u32 = 1;
 const CLOSE_ROLE_NOT_PERMITTED: u32 = 2;
 const CLOSE_TOO_MANY_CLIENTS: u32 = 3;
 const CLOSE_SLOW_READER: u32 = 4;
@@ -28,22 +28,19 @@ const CLOSE_DUPLICATE_REPLICA: u32 = 5;
 /// The QUIC error codes that carry a TLS alert.
 const TLS_ALERT_CODES: std::ops::Range<u64> = 0x100..0x200;
 
-fn get_greeting_stream() -> StreamId {
+fn get_hello_stream() -> StreamId {
     StreamId::new(Side::Client, Dir::Bi, 0)
 }
 
-fn encode_greeting(owner: &LinkOwner) -> Vec<u8> {
+fn encode_hello(owner: &LinkOwner) -> Vec<u8> {
     let process = owner.process.as_ref().map_or(&[][..], IntoBytes::as_bytes);
     [&PROTOCOL_VERSION.to_le_bytes()[..], &owner.cluster_id.0, process].concat()
 }
 
-/// Returns the sender's process, if `greeting` has all of it.
-fn check_greeting(
-    greeting: &[u8],
-    owner: &LinkOwner,
-) -> Result<Option<ReplicaProcess>, ConnectionError> {
+/// Returns the sender's process, if `hello` has all of it.
+fn check_hello(hello: &[u8], owner: &LinkOwner) -> Result<Option<ReplicaProcess>, ConnectionError> {
     let malformed = || ConnectionError::Protocol("malformed greeting".into());
-    let (&version, cluster_id) = greeting.split_first_chunk().ok_or_else(malformed)?;
+    let (&version, cluster_id) = hello.split_first_chunk().ok_or_else(malformed)?;
     let version = u16::from_le_bytes(version);
     if version != PROTOCOL_VERSION {
         return Err(ConnectionError::UnsupportedVersion(version));
@@ -62,26 +59,26 @@ fn check_greeting(
     }
 }
 
-/// If the peer's limits do not allow the greeting, the handshake times out.
-pub(super) fn send_greeting(quic: &mut quinn_proto::Connection, owner: &LinkOwner) {
+/// If the peer's limits do not allow the hello, the handshake times out.
+pub(super) fn send_hello(quic: &mut quinn_proto::Connection, owner: &LinkOwner) {
     if quic.side().is_client() {
         quic.streams().open(Dir::Bi);
     }
-    let _ = quic.send_stream(get_greeting_stream()).write(&encode_greeting(owner));
+    let _ = quic.send_stream(get_hello_stream()).write(&encode_hello(owner));
 }
 
-/// Appends to `received`, and returns whether it is now a complete, matching greeting. That of a
+/// Appends to `received`, and returns whether it is now a complete, matching hello. That of a
 /// replica sets `process`.
-pub(super) fn receive_greeting(
+pub(super) fn receive_hello(
     quic: &mut quinn_proto::Connection,
     received: &mut Vec<u8>,
     owner: &LinkOwner,
     is_replica: bool,
     process: &mut Option<ReplicaProcess>,
 ) -> Result<bool, ConnectionError> {
-    let size = GREETING_SIZE + if is_replica { size_of::<ReplicaProcess>() } else { 0 };
+    let size = HELLO_SIZE + if is_replica { size_of::<ReplicaProcess>() } else { 0 };
     quic.streams().accept(Dir::Bi);
-    if let Ok(mut chunks) = quic.recv_stream(get_greeting_stream()).read(true) {
+    if let Ok(mut chunks) = quic.recv_stream(get_hello_stream()).read(true) {
         while received.len() < size
             && let Ok(Some(chunk)) = chunks.next(size - received.len())
         {
@@ -89,8 +86,8 @@ pub(super) fn receive_greeting(
         }
         let _ = chunks.finalize();
     }
-    if received.len() >= GREETING_SIZE {
-        *process = check_greeting(received, owner)?;
+    if received.len() >= HELLO_SIZE {
+        *process = check_hello(received, owner)?;
     }
     Ok(received.len() == size)
 }
@@ -101,7 +98,7 @@ pub(super) fn encode_close(error: &ConnectionError, owner: &LinkOwner) -> (VarIn
         ConnectionError::WrongCluster { .. }
         | ConnectionError::WrongStateMachine { .. }
         | ConnectionError::UnsupportedVersion(_) => {
-            (CLOSE_GREETING_MISMATCH, encode_greeting(owner).into())
+            (CLOSE_HELLO_MISMATCH, encode_hello(owner).into())
         }
         ConnectionError::RoleNotPermitted => (CLOSE_ROLE_NOT_PERMITTED, Bytes::new()),
         ConnectionError::TooManyClients => (CLOSE_TOO_MANY_CLIENTS, Bytes::new()),
@@ -129,8 +126,8 @@ pub(super) fn decode_close(
             ConnectionError::CertificateRejected(String::from_utf8_lossy(&close.reason).into())
         }
         QuicError::ApplicationClosed(close) => match close.error_code.into_inner().try_into() {
-            Ok(CLOSE_GREETING_MISMATCH) => {
-                check_greeting(&close.reason, owner).err().unwrap_or(ConnectionError::Closed)
+            Ok(CLOSE_HELLO_MISMATCH) => {
+                check_hello(&close.reason, owner).err().unwrap_or(ConnectionError::Closed)
             }
             Ok(CLOSE_ROLE_NOT_PERMITTED) => ConnectionError::RoleNotPermitted,
             Ok(CLOSE_TOO_MANY_CLIENTS) => ConnectionError::TooManyClients,
