@@ -3,7 +3,7 @@
 That binary refuses a checkpoint with the new field, and then continues with an empty directory.
 
 An empty field stops no replica. A field with a value is changed logic, so a single upgraded replica stops,
-and an upgraded majority with other replies needs `keep-state`.
+and an upgraded majority with other replies or another state needs `keep-state`.
 CONTROL=1 upgrades to another executable with the same types. Needs added_fields.rs.
 """
 
@@ -13,12 +13,15 @@ import signal
 import subprocess
 import sys
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
 from support import IS_CONTROL, Cluster, ProductFault, join_path, processes, run_test, wait_until
 
 REPLICAS = range(3)
+# The environment of a call that is repeated, or that is expected to fail.
+SHORT_TIMEOUT = {"VSRLOG_TIMEOUT_MS": "5000"}
 
 
 class Upgrade:
@@ -62,7 +65,10 @@ class Upgrade:
         cluster = self.cluster
         log_size = len(cluster.read_log(replica))
         self.start_release(replica, "old")
-        wait_until(lambda: not cluster.is_running(replica) or cluster.read_from(replica), 20)
+        wait_until(
+            lambda: not cluster.is_running(replica) or cluster.read_from(replica, **SHORT_TIMEOUT),
+            20,
+        )
         is_refused = "the type has no field `fee`" in cluster.read_log(replica)[log_size:]
         if is_refused:
             cluster.stop_replicas([replica])
@@ -78,6 +84,23 @@ class Upgrade:
                 raise ProductFault(f"replica {replica}: {self.cluster.read_log(replica)[-700:]}")
         if status.returncode != 0:
             raise ProductFault(status.text)
+
+    def check_disputed(self) -> None:
+        """Check that every replica keeps running, reports the difference and refuses clients."""
+        cluster = self.cluster
+
+        def count_refusing_replicas() -> int:
+            statuses = cluster.list_statuses()
+            return sum(bool(it["divergence"]) and it["is_state_refused"] for it in statuses)
+
+        if not wait_until(lambda: count_refusing_replicas() == len(REPLICAS), 30):
+            cluster.print_status()
+            raise ProductFault("the upgraded majority ignores the results of the old replica")
+        with ThreadPoolExecutor() as pool:
+            answers = pool.map(partial(cluster.read_from, **SHORT_TIMEOUT), REPLICAS)
+            submission = cluster.run_command("submit", 0, 1, check=False, **SHORT_TIMEOUT)
+        if any(answers) or submission.returncode == 0 or "keep-state" not in submission.text:
+            raise ProductFault(f"a call is not refused during the dispute: {submission.text}")
 
     def take_checkpoint(self) -> None:
         self.cluster.take_checkpoint()
@@ -158,22 +181,12 @@ def check_upgraded_majority(release: str, upgrade: Upgrade) -> None:
         upgrade.check_ready()
     upgrade.submit_job()
     if not IS_CONTROL:
-        wait_until(lambda: any(it["divergence"] for it in cluster.list_statuses()), 30, "no report")
-    if not IS_CONTROL and release == "reply_value":
-        if not wait_until(lambda: all(it["divergence"] for it in cluster.list_statuses()), 30):
-            raise ProductFault("the upgraded majority ignores the replies of the old replica")
+        upgrade.check_disputed()
         cluster.stop_replicas([primary], signal.SIGTERM)
         cluster.run_command("keep-state", "--replica", (primary + 1) % len(REPLICAS))
         upgrade.start_release(primary, release)
-        upgrade.check_ready()
-        upgrade.check_record()
-        return
-    for _ in range(3):
-        upgrade.submit_job()
-        cluster.take_checkpoint()
-    if not all(map(cluster.is_running, REPLICAS)):
-        raise ProductFault("a replica has stopped")
-    cluster.stop_replicas(REPLICAS)
+    upgrade.check_ready()
+    upgrade.check_record()
 
 
 # The name of each case, whether it has a load, and its check.

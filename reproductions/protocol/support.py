@@ -85,7 +85,7 @@ class Cluster:
             file.write(f"\n{toml}\n{os.environ.get('EXTRA_TOML', '')}\n")
         return self
 
-    def run_command(self, *arguments, stdin="", check=True):
+    def run_command(self, *arguments, stdin="", check=True, **environment):
         result = subprocess.run(
             [self.program, *map(str, arguments)],
             input=stdin,
@@ -93,7 +93,7 @@ class Cluster:
             text=True,
             errors="replace",
             timeout=120,
-            env=self.environment,
+            env={**self.environment, **environment},
         )
         result.text = (result.stdout + result.stderr).strip().replace(work_directory + "/", "")
         if check and result.returncode != 0:
@@ -170,11 +170,12 @@ class Cluster:
             lambda: min(list_checkpoint_ops(), default=0) > previous_op, 60, "no new checkpoint"
         )
 
-    def read_from(self, replica, query="null"):
+    def read_from(self, replica, query="null", **environment):
         """Return the answer to a linearizable read of a typed service, or None if the read fails."""
         if not self.is_running(replica):
             return None
-        return self.run_command("read", query, replica, check=False).stdout.strip() or None
+        result = self.run_command("read", query, replica, check=False, **environment)
+        return result.stdout.strip() or None
 
     def try_append(self, record, timeout_s):
         """Return whether the plain log acknowledges record within timeout_s."""

@@ -74,7 +74,10 @@ fn is_zero(fee: &u64) -> bool {
 
 fn run_client(command: &str, arguments: &[String]) -> anyhow::Result<()> {
     let config = Config::load(format!("{}/cluster.toml", std::env::var("VSRLOG_CONFIG")?))?;
-    let client = Client::connect(&config.to_operator_config()).wait()?;
+    let mut client = Client::connect(&config.to_operator_config()).wait()?;
+    if let Ok(timeout_ms) = std::env::var("VSRLOG_TIMEOUT_MS") {
+        client = client.with_timeout(Duration::from_millis(timeout_ms.parse()?));
+    }
     let jobs = TypedClient::<old::Jobs>::new(client.clone());
     match command {
         "checkpoint" => client.request_checkpoint().wait()?,
