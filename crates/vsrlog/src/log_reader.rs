@@ -14,7 +14,7 @@ use vsrlog_core::op_gaps::OpGaps;
 use vsrlog_core::types::{OpNumber, StateMachineName, View};
 use vsrlog_storage::{DirectoryMetadata, FileDisk, LogIterator, ReplicaIdentity, StorageError};
 
-use crate::store::add_embedded_store;
+use crate::store::{OfflineChunks, add_embedded_store, catch_store_panic};
 
 /// Opens the log in `data_directory` without changing it. Fails while a replica runs there.
 pub fn read_log(data_directory: impl AsRef<Path>) -> Result<LogReader, StorageError> {
@@ -112,13 +112,14 @@ impl LogReader {
         data_directory: &Path,
         restore_state: impl FnOnce(&Checkpoint) -> Result<(), CheckpointError>,
     ) {
-        self.metadata.chunks = add_embedded_store(self.metadata.chunks.clone(), data_directory);
+        let disk = self.metadata.chunks.clone();
+        self.metadata.chunks = add_embedded_store(disk.clone(), data_directory);
         if let Some(checkpoint) = self.open_checkpoint()
             && checkpoint
                 .get_manifest()
                 .iter_external_chunks()
                 .any(|id| !self.metadata.chunks.contains_chunk(id))
-            && let Err(error) = restore_state(&checkpoint)
+            && let Err(error) = catch_store_panic(|| restore_state(&checkpoint))
         {
             // Its chunks then count as damaged.
             tracing::warn!(
@@ -126,6 +127,8 @@ impl LogReader {
                 data_directory.display()
             );
         }
+        let all_chunks = self.metadata.chunks.clone();
+        self.metadata.chunks = Arc::new(OfflineChunks { disk, all_chunks });
     }
 
     /// Returns the checkpoint, if there is one and its manifest is intact.

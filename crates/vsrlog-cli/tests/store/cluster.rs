@@ -172,9 +172,8 @@ fn erased_replica_and_deleted_store_get_the_state_from_peers() {
     fixture.check_replica(1);
 }
 
-#[test]
-fn damaged_value_stops_its_replica_and_the_next_start_repairs_it() {
-    let mut fixture = Fixture::start(3);
+/// Stops replica 2, and calls `damage_bytes` with its store file and some offsets of values in it.
+fn damage_store(fixture: &mut Fixture, damage_bytes: fn(&mut [u8], usize)) {
     // The values are no longer among the changes of the checkpoint.
     for _ in 0..2 {
         fixture.last_op = fixture
@@ -190,8 +189,39 @@ fn damaged_value_stops_its_replica_and_the_next_start_repairs_it() {
     let offsets = Vec::from_iter(
         (0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(TEXT.as_bytes())),
     );
-    offsets.into_iter().step_by(1000).for_each(|offset| bytes[offset] = b'X');
+    offsets.into_iter().step_by(1000).for_each(|offset| damage_bytes(&mut bytes, offset));
     fs::write(fixture.get_store_path(2), bytes).unwrap();
+}
+
+#[test]
+fn forced_cluster_reads_damaged_pages_from_another_directory() {
+    let change_value: fn(&mut [u8], usize) = |bytes, offset| bytes[offset] = b'X';
+    let zero_block = |bytes: &mut [u8], offset: usize| bytes[offset & !4095..][..4096].fill(0);
+    for damage_bytes in [change_value, zero_block] {
+        let mut fixture = Fixture::start(3);
+        damage_store(&mut fixture, damage_bytes);
+        fixture.cluster.stop_all_replicas().unwrap();
+        let directories =
+            [2, 0].map(|id| fixture.cluster.get_data_directory(ReplicaId(id)).to_owned());
+        let (config, mut state_machine) = (fixture.cluster.get_config(), Stored::<Map>::default());
+
+        let survivors = Survivors::read_directories_with_stores(config, &directories, |it| {
+            state_machine.restore(it)
+        })
+        .unwrap();
+
+        let is_intact = survivors.get_survivors().iter().map(|it| it.restorable_head.is_some());
+        assert_eq!(Vec::from_iter(is_intact), [false, true]);
+        fixture.check_new_cluster(|path, locations| {
+            survivors.create_cluster(path, locations).unwrap()
+        });
+    }
+}
+
+#[test]
+fn damaged_value_stops_its_replica_and_the_next_start_repairs_it() {
+    let mut fixture = Fixture::start(3);
+    damage_store(&mut fixture, |bytes, offset| bytes[offset] = b'X');
 
     fixture.cluster.start_replica(ReplicaId(2)).unwrap();
     let _read = fixture.client.read_at(Some(ReplicaId(2)), fixture.last_op, &(0, KEY_COUNT));

@@ -1,5 +1,6 @@
 //! State machines whose state is in an embedded key-value store. `docs/embedded-store.md` has an example.
 
+mod offline_chunks;
 mod page_socket;
 #[cfg(feature = "redb")]
 mod redb_store;
@@ -15,6 +16,7 @@ pub use vsrlog_core::store::{
     Transaction,
 };
 
+pub(crate) use self::offline_chunks::{OfflineChunks, catch_store_panic};
 pub(crate) use self::page_socket::PageClient;
 use self::page_socket::PageServer;
 #[cfg(feature = "redb")]
