@@ -5,4 +5,4 @@
 - **Cause:** a damaged page is a fatal error, so that a running replica stops. The offline commands try another directory only for an unavailable chunk.
 - **Fix:** for a stopped replica, `OfflineChunks` reports an error or a panic of the store as an unavailable chunk.
 - **Test:** `forced_cluster_reads_damaged_pages_from_another_directory`.
-- **Open:** the command writes to each store. A read of a damaged page removes the marker, so a second run can use no page of that store. A read-only open would solve both.
+- **Open:** the command writes to each store. It was not tried on a read-only directory.

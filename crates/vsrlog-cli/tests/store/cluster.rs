@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use vsrlog::backup::{
     BackupOptions, Repository, Survivors, create_backup, create_backup_with_store, restore_backup,
 };
-use vsrlog::store::Stored;
+use vsrlog::store::{KeyValueStore, RedbStore, Stored};
 use vsrlog::testing::{TestCluster, find_free_address};
 use vsrlog::{
     Config, OpNumber, Replica, ReplicaId, ReplicaLocation, ReplicaOptions, StateMachine,
@@ -172,9 +172,8 @@ fn erased_replica_and_deleted_store_get_the_state_from_peers() {
     fixture.check_replica(1);
 }
 
-/// Stops replica 2, and calls `damage_bytes` with its store file and some offsets of values in it.
-fn damage_store(fixture: &mut Fixture, damage_bytes: fn(&mut [u8], usize)) {
-    // The values are no longer among the changes of the checkpoint.
+/// Afterwards, the values are no longer among the changes of the checkpoint.
+fn flush_values(fixture: &mut Fixture) {
     for _ in 0..2 {
         fixture.last_op = fixture
             .client
@@ -184,6 +183,11 @@ fn damage_store(fixture: &mut Fixture, damage_bytes: fn(&mut [u8], usize)) {
             .op;
         fixture.wait_for_checkpoint();
     }
+}
+
+/// Stops replica 2, and calls `damage_bytes` with its store file and some offsets of values in it.
+fn damage_store(fixture: &mut Fixture, damage_bytes: fn(&mut [u8], usize)) {
+    flush_values(fixture);
     fixture.cluster.stop_replica(ReplicaId(2)).unwrap();
     let mut bytes = fs::read(fixture.get_store_path(2)).unwrap();
     let offsets = Vec::from_iter(
@@ -191,6 +195,29 @@ fn damage_store(fixture: &mut Fixture, damage_bytes: fn(&mut [u8], usize)) {
     );
     offsets.into_iter().step_by(1000).for_each(|offset| damage_bytes(&mut bytes, offset));
     fs::write(fixture.get_store_path(2), bytes).unwrap();
+}
+
+#[test]
+fn replicas_with_damage_in_different_pages_repair_each_other() {
+    let mut fixture = Fixture::start(3);
+    flush_values(&mut fixture);
+    fixture.cluster.stop_all_replicas().unwrap();
+    for replica in 0..3 {
+        // As after the detection of damage, the marker is absent.
+        let key = [0, 0, 0, 0, 20 + 70 * replica];
+        let store = RedbStore::open(fixture.get_store_path(replica).parent().unwrap()).unwrap();
+        assert!(store.open_snapshot().unwrap().find_value(&key).unwrap().is_some());
+        let changes = [(&key[..], Some(&b"damaged"[..])), (&[u8::MAX], None)];
+        store.write_batch(&mut changes.into_iter()).unwrap();
+    }
+
+    fixture.cluster.start_stopped_replicas().unwrap();
+
+    (0..3).for_each(|replica| fixture.check_replica(replica));
+    fixture.run_round();
+    fixture.cluster.stop_all_replicas().unwrap();
+    fixture.cluster.start_stopped_replicas().unwrap();
+    (0..3).for_each(|replica| fixture.check_replica(replica));
 }
 
 #[test]

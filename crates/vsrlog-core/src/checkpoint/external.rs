@@ -17,6 +17,9 @@ use crate::store::KeyValueStore;
 pub(crate) trait ChunkSource: Send + Sync {
     fn contains_chunk(&self, id: ChunkId) -> bool;
 
+    /// Returns whether it contains every external chunk of its checkpoint. That of a damaged store does not.
+    fn is_complete(&self) -> bool;
+
     /// Returns the verified content of a chunk that it contains.
     fn read_chunk(&self, id: ChunkId) -> Result<Bytes, CheckpointError>;
 }
@@ -83,15 +86,20 @@ impl ExternalChunkStore {
     }
 
     /// A restore of the checkpoint with the chunk `header` must be able to attach an equal source after a crash,
-    /// because stored copies of its chunks are now freed.
+    /// because stored copies of its chunks are now freed, if `source` is complete.
     pub(crate) fn attach_source(&self, header: ChunkId, source: Arc<dyn ChunkSource>) {
         self.sources.0.write().unwrap_or_else(PoisonError::into_inner).insert(header, source);
     }
 
-    /// Returns whether a source supplies the external chunks of `manifest`.
+    /// Returns whether the checkpoint with the chunk `header` has a source, complete or not.
+    pub(crate) fn contains_source(&self, header: ChunkId) -> bool {
+        self.sources.0.read().unwrap_or_else(PoisonError::into_inner).contains_key(&header)
+    }
+
+    /// Returns whether a source supplies all external chunks of `manifest`.
     pub fn has_source(&self, manifest: &Manifest) -> bool {
         let sources = self.sources.0.read().unwrap_or_else(PoisonError::into_inner);
-        manifest.iter_stored_chunks().any(|id| sources.contains_key(&id))
+        manifest.iter_stored_chunks().any(|id| sources.get(&id).is_some_and(|it| it.is_complete()))
     }
 
     /// Returns whether `id` can be read only through a source. The checkpoint of that source keeps it durable, and no other.

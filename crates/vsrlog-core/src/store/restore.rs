@@ -32,7 +32,14 @@ pub(super) fn restore_version(
     if !writer.has_marker(&header.digest)? {
         changes = read_entries(checkpoint, CHANGES_KEY)?;
         if !writer.has_marker(&header.previous_digest)? {
-            import_pages(&writer, &header.digest, &pages, &changes, checkpoint.get_store())?;
+            let chunks = checkpoint.get_store();
+            let result = import_pages(&writer, &header.digest, &pages, &changes, chunks);
+            if let Err(error @ CheckpointError::Unavailable(_)) = result {
+                let (snapshot, changes) = (writer.open_snapshot()?, Arc::default());
+                Version { store, header, pages, snapshot, changes }.attach_intact_pages(chunks)?;
+                return Err(error);
+            }
+            result?;
             changes.clear();
         }
     }

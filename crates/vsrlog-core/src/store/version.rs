@@ -19,7 +19,8 @@ use super::page::{Changes, MergedEntries, Page, compute_chunk_ids, decode_entrie
 use super::restore::import_pages;
 use super::shared::{Digest, MARKER_KEY, SharedStore, convert_error};
 use crate::checkpoint::{
-    CheckpointError, CheckpointWriter, ChunkId, ChunkSource, ChunkStore, MAX_CHUNK_SIZE,
+    CheckpointError, CheckpointWriter, ChunkId, ChunkSource, ChunkStore, ExternalChunkStore,
+    MAX_CHUNK_SIZE,
 };
 
 pub(super) const HEADER_KEY: u128 = 0;
@@ -173,29 +174,66 @@ impl Version {
         layers: &[&Changes],
         index: usize,
     ) -> Result<Bytes, CheckpointError> {
-        let (page, end_key) = (&self.pages[index], get_end_key(&self.pages, index));
-        let entries = MergedEntries::new(snapshot, layers, &page.first_key, &end_key);
-        match entries
-            .and_then(|entries| entries.encode_page(page.get_size()))
-            .map_err(convert_error)?
-        {
+        let page = &self.pages[index];
+        match self.encode_page(snapshot, layers, index)? {
             bytes if page.matches_bytes(&bytes) => Ok(bytes.into()),
             _ => Err(convert_error(self.store.report_damage(&page.first_key))),
         }
+    }
+
+    /// Like [`Self::read_page`], without the verification.
+    fn encode_page(
+        &self,
+        snapshot: &dyn StoreSnapshot,
+        layers: &[&Changes],
+        index: usize,
+    ) -> Result<Vec<u8>, CheckpointError> {
+        let (page, end_key) = (&self.pages[index], get_end_key(&self.pages, index));
+        let entries = MergedEntries::new(snapshot, layers, &page.first_key, &end_key);
+        entries.and_then(|it| it.encode_page(page.get_size())).map_err(convert_error)
     }
 
     /// Lets `chunks` read the pages, for as long as it keeps the header.
     pub(super) fn attach_to(self, chunks: &dyn ChunkStore) -> Arc<Self> {
         let version = Arc::new(self);
         if let Some(external) = chunks.find_external_store() {
-            let pages = version.pages.iter().enumerate();
-            let page_indexes =
-                pages.flat_map(|(index, page)| page.chunks.iter().map(move |&id| (id, index)));
-            let source =
-                PageSource { page_indexes: page_indexes.collect(), version: Arc::clone(&version) };
-            external.attach_source(ChunkId::compute(version.header.as_bytes()), Arc::new(source));
+            Arc::clone(&version).attach_pages(Vec::from_iter(0..version.pages.len()), external);
         }
         version
+    }
+
+    /// Lets `chunks` read the pages that match their hashes, so that replicas with damage in different pages can repair
+    /// each other. It reads the whole store, unless an earlier call has done so.
+    pub(super) fn attach_intact_pages(
+        self,
+        chunks: &dyn ChunkStore,
+    ) -> Result<(), CheckpointError> {
+        let header_id = ChunkId::compute(self.header.as_bytes());
+        let Some(external) =
+            chunks.find_external_store().filter(|it| !it.contains_source(header_id))
+        else {
+            return Ok(());
+        };
+        let mut indexes = Vec::new();
+        for index in 0..self.pages.len() {
+            chunks.check_active()?;
+            let bytes = self.encode_page(&*self.snapshot, &[&self.changes], index)?;
+            indexes.extend(self.pages[index].matches_bytes(&bytes).then_some(index));
+        }
+        Arc::new(self).attach_pages(indexes, external);
+        Ok(())
+    }
+
+    fn attach_pages(self: Arc<Self>, indexes: Vec<usize>, external: &ExternalChunkStore) {
+        let is_complete = indexes.len() == self.pages.len();
+        let page_indexes = (indexes.into_iter())
+            .flat_map(|index| self.pages[index].chunks.iter().map(move |&id| (id, index)))
+            .collect();
+        let header_id = ChunkId::compute(self.header.as_bytes());
+        external.attach_source(
+            header_id,
+            Arc::new(PageSource { version: self, page_indexes, is_complete }),
+        );
     }
 }
 
@@ -233,11 +271,16 @@ fn split_entries(
 struct PageSource {
     version: Arc<Version>,
     page_indexes: HashMap<ChunkId, usize>,
+    is_complete: bool,
 }
 
 impl ChunkSource for PageSource {
     fn contains_chunk(&self, id: ChunkId) -> bool {
         self.page_indexes.contains_key(&id)
+    }
+
+    fn is_complete(&self) -> bool {
+        self.is_complete
     }
 
     fn read_chunk(&self, id: ChunkId) -> Result<Bytes, CheckpointError> {
