@@ -1,4 +1,5 @@
-//! Measures the job queue in this process: its disk use and restart on one replica, and the cost of idle watches on three.
+//! Measures the job queue: the disk use and the restart of one replica's process, and the cost of idle watches on three
+//! replicas in this process.
 //!
 //! Usage: `measure_store restart JOB_COUNT JOB_BYTES`, or `measure_store watches WATCH_COUNT CLIENT_COUNT`
 
@@ -6,19 +7,35 @@
 #[path = "job_queue.rs"]
 mod job_queue;
 
-use std::process::Command;
+use std::process::Stdio;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
+use clap::Parser;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use job_queue::{JobQueue, Request};
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::process::Command;
+use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 use vsrlog::store::Stored;
-use vsrlog::testing::TestCluster;
-use vsrlog::{ReplicaId, TypedClient};
+use vsrlog::testing::{TestCluster, find_free_address};
+use vsrlog::{Config, TypedClient};
 
 type Queue = TypedClient<Stored<JobQueue>>;
 
 const TIMEOUT: Duration = Duration::from_secs(120);
+const JOBS_PER_RESTART: usize = 13_000;
+
+#[derive(Parser)]
+enum CommandLine {
+    /// Add jobs, and time restarts after SIGKILL and SIGTERM.
+    Restart { job_count: usize, job_bytes: usize },
+    /// Compare the rate of a writer without and with idle watches.
+    Watches { watch_count: usize, client_count: usize },
+    #[command(flatten)]
+    Operator(vsrlog_cli::OperatorCommand),
+}
 
 /// Returns the rate in jobs per second.
 async fn add_jobs(queue: &Queue, job_count: usize, job_bytes: usize) -> anyhow::Result<f64> {
@@ -30,33 +47,44 @@ async fn add_jobs(queue: &Queue, job_count: usize, job_bytes: usize) -> anyhow::
 }
 
 async fn measure_restart(job_count: usize, job_bytes: usize) -> anyhow::Result<()> {
-    let mut cluster = TestCluster::start(1, Stored::<JobQueue>::default)?;
-    let queue = Queue::new(cluster.connect_client().await?).with_timeout(TIMEOUT);
+    let (directory, program) = (tempfile::tempdir()?, std::env::current_exe()?);
+    let start_process = |arguments: &[&str]| {
+        let mut command = Command::new(&program);
+        command
+            .args(arguments)
+            .current_dir(&directory)
+            .env("VSRLOG_CONFIG", ".")
+            .stdout(Stdio::null())
+            .kill_on_drop(true)
+            .spawn()
+    };
+    let address = find_free_address()?.to_string();
+    start_process(&["init", ".", "--replica", &address])?.wait().await?;
+    let config = Config::load(directory.path().join("cluster.toml"))?;
+    let mut server = start_process(&["start", "--replica", "0"])?;
+    let mut queue = Queue::connect(&config).await?.with_timeout(TIMEOUT);
     println!("{:.0} jobs/s", add_jobs(&queue, job_count, job_bytes).await?);
-    let directory = cluster.get_data_directory(ReplicaId(0)).to_owned();
     Command::new("sh")
         .args(["-c", "du -m -c chunks* store reserve*; du -sm ."])
-        .current_dir(directory)
-        .status()?;
-    for is_crash in [true, true, true, false, false, false] {
-        add_jobs(&queue, 1000, job_bytes).await?;
-        if !is_crash {
-            cluster.get_replica(ReplicaId(0)).shutdown_async().await?;
-        }
-        cluster.stop_all_replicas()?;
+        .current_dir(directory.path().join("replica-0"))
+        .status()
+        .await?;
+    let mut expected_count = job_count as u64;
+    for signal in [[Signal::KILL; 10].as_slice(), &[Signal::TERM; 3]].concat() {
+        // The stops fall at different distances from the last checkpoint.
+        add_jobs(&queue, JOBS_PER_RESTART, job_bytes).await?;
+        expected_count += JOBS_PER_RESTART as u64;
+        let id = server.id().and_then(|id| Pid::from_raw(id as i32));
+        kill_process(id.context("the server has exited")?, signal)?;
+        server.wait().await?;
         let start_time = Instant::now();
-        cluster.start_stopped_replicas()?;
-        let count = Queue::new(cluster.connect_client().await?)
-            .with_timeout(TIMEOUT)
-            .read(&())
-            .await?
-            .value;
-        println!(
-            "crash: {is_crash}; a new client read {count} jobs after {:.2?}",
-            start_time.elapsed()
-        );
+        server = start_process(&["start", "--replica", "0"])?;
+        queue = Queue::connect(&config).await?.with_timeout(TIMEOUT);
+        let count = queue.read(&()).await?.value;
+        println!("{signal:?}: a new client read {count} jobs after {:.2?}", start_time.elapsed());
+        anyhow::ensure!(count == expected_count, "expected {expected_count} jobs");
     }
-    Ok(())
+    Ok(server.kill().await?)
 }
 
 async fn measure_watches(watch_count: usize, client_count: usize) -> anyhow::Result<()> {
@@ -66,31 +94,41 @@ async fn measure_watches(watch_count: usize, client_count: usize) -> anyhow::Res
     for _ in 0..client_count {
         clients.push(cluster.connect_client().await?);
     }
-    for watch_count in [0, watch_count].repeat(5) {
+    let mut rates = [Vec::new(), Vec::new()];
+    // The order cancels a trend, such as that of the growing state.
+    for watch_count in [0, watch_count, watch_count, 0].repeat(6) {
         let (op, mut tasks) = (queue.read(&()).await?.op, JoinSet::new());
         for index in 0..watch_count {
             let mut watch =
                 clients[index % client_count].watch_events(format!("idle/{index}"), op + 1);
             tasks.spawn(async move { watch.next_event().await });
         }
-        tokio::time::sleep(Duration::from_secs(2)).await;
-        println!("{watch_count} watches: {:.0} jobs/s", add_jobs(&queue, 65_000, 64).await?);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let rate = add_jobs(&queue, 65_000, 64).await?;
+        println!("{watch_count} watches: {rate:.0} jobs/s");
+        rates[usize::from(watch_count > 0)].push(rate);
         anyhow::ensure!(tasks.try_join_next().is_none(), "an idle watch has ended");
+        tasks.shutdown().await;
     }
+    let [base_rate, watched_rate] = rates.map(|mut rates| {
+        rates.sort_by(f64::total_cmp);
+        rates.get(rates.len() / 2).copied().unwrap_or(f64::NAN)
+    });
+    println!(
+        "median jobs/s: {base_rate:.0} without watches, {watched_rate:.0} with them; ratio {:.3}",
+        watched_rate / base_rate
+    );
     Ok(())
 }
 
-#[tokio::main]
-async fn main() -> anyhow::Result<()> {
-    match &Vec::from_iter(std::env::args().skip(1))[..] {
-        [mode, count, size] if mode == "restart" => {
-            measure_restart(count.parse()?, size.parse()?).await
+fn main() -> anyhow::Result<()> {
+    match CommandLine::parse() {
+        CommandLine::Restart { job_count, job_bytes } => {
+            Runtime::new()?.block_on(measure_restart(job_count, job_bytes))
         }
-        [mode, count, client_count] if mode == "watches" => {
-            measure_watches(count.parse()?, client_count.parse()?).await
+        CommandLine::Watches { watch_count, client_count } => {
+            Runtime::new()?.block_on(measure_watches(watch_count, client_count))
         }
-        _ => anyhow::bail!(
-            "expected `restart JOB_COUNT JOB_BYTES` or `watches WATCH_COUNT CLIENT_COUNT`"
-        ),
+        CommandLine::Operator(command) => command.run_command(|| Ok(Stored::<JobQueue>::default())),
     }
 }
