@@ -232,12 +232,14 @@ fn forced_cluster_reads_damaged_pages_from_another_directory() {
             [2, 0].map(|id| fixture.cluster.get_data_directory(ReplicaId(id)).to_owned());
         let (config, mut state_machine) = (fixture.cluster.get_config(), Stored::<Map>::default());
 
-        let survivors = Survivors::read_directories_with_stores(config, &directories, |it| {
-            state_machine.restore(it)
-        })
-        .unwrap();
+        let survivors =
+            Survivors::read_directories_with_stores(config, &directories, |checkpoint| {
+                state_machine.restore(checkpoint)
+            })
+            .unwrap();
 
-        let is_intact = survivors.get_survivors().iter().map(|it| it.restorable_head.is_some());
+        let is_intact =
+            survivors.get_survivors().iter().map(|survivor| survivor.restorable_head.is_some());
         assert_eq!(Vec::from_iter(is_intact), [false, true]);
         fixture.check_new_cluster(|path, locations| {
             survivors.create_cluster(path, locations).unwrap()

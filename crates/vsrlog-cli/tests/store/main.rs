@@ -1,6 +1,8 @@
 //! Tests of state machines in an embedded store.
 
 mod cluster;
+mod damage;
+mod events;
 #[expect(dead_code, reason = "the tests use only its state machine")]
 #[path = "../../examples/job_queue.rs"]
 mod job_queue;

@@ -99,7 +99,9 @@ impl ExternalChunkStore {
     /// Returns whether a source supplies all external chunks of `manifest`.
     pub fn has_source(&self, manifest: &Manifest) -> bool {
         let sources = self.sources.0.read().unwrap_or_else(PoisonError::into_inner);
-        manifest.iter_stored_chunks().any(|id| sources.get(&id).is_some_and(|it| it.is_complete()))
+        manifest
+            .iter_stored_chunks()
+            .any(|id| sources.get(&id).is_some_and(|source| source.is_complete()))
     }
 
     /// Returns whether `id` can be read only through a source. The checkpoint of that source keeps it durable, and no other.

@@ -9,6 +9,7 @@ use bytes::Bytes;
 /// An ordered map from bytes to bytes with atomic writes and snapshots, such as redb, RocksDB or LMDB.
 ///
 /// Only the library writes it, once for each checkpoint. Keys have at least one byte, and are compared as bytes.
+/// The library verifies what it reads. A write that fails because of damage should return [`io::ErrorKind::InvalidData`].
 pub trait KeyValueStore: Send + Sync {
     /// Returns a view of all finished writes, which later ones do not change. It must stay readable after `self` is dropped.
     fn open_snapshot(&self) -> io::Result<Arc<dyn StoreSnapshot>>;
@@ -18,6 +19,16 @@ pub trait KeyValueStore: Send + Sync {
         &self,
         changes: &mut dyn Iterator<Item = (&[u8], Option<&[u8]>)>,
     ) -> io::Result<()>;
+
+    /// Replaces the whole content with `entries`, as one durable and atomic step that does not rely on the old structure,
+    /// such as the rename of a new file. `entries` reads a snapshot of the old content, and its error cancels the call.
+    ///
+    /// The library calls this if damage remains after a repair with [`write_batch`](Self::write_batch), as with a key that
+    /// is out of order in a tree. Without it, an operator must then delete the store.
+    fn replace_entries(&self, entries: Entries<'_>) -> io::Result<()> {
+        drop(entries);
+        Err(io::ErrorKind::Unsupported.into())
+    }
 }
 
 /// Keys and their values, in ascending order.

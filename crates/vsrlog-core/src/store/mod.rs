@@ -5,13 +5,14 @@
 //!
 //! A checkpoint divides the keys into *pages*. It lists the hash of each page as an
 //! [external chunk](crate::checkpoint::ExternalChunkStore), and stores only the changes since the previous checkpoint.
-//! A page is read from the store when a peer or a backup asks for it.
+//! A page is read from the store when a peer or a backup asks for it. The hashes also verify each read of a request.
 //!
 //! The changes of a checkpoint enter the store as the first step of the next one, when it is known to be saved. So after
 //! any crash the store has the state of the saved checkpoint or of its predecessor, and a *marker* in it says which.
 //! `journal/embedded-store.md` has the alternatives.
 
 mod backend;
+mod block;
 mod events;
 mod key;
 mod page;

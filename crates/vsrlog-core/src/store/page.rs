@@ -6,9 +6,11 @@
 use std::collections::{BTreeMap, btree_map};
 use std::io;
 use std::iter::Peekable;
+use std::sync::{Arc, OnceLock};
 
 use bytes::{Buf, Bytes};
 
+use super::block::BlockIndex;
 use super::{Entries, StoreSnapshot};
 use crate::checkpoint::{ChunkId, MAX_CHUNK_SIZE};
 
@@ -23,15 +25,22 @@ pub(super) struct Page {
     pub(super) first_key: Bytes,
     /// Those of its encoding. An empty page has none, and only a large entry needs several.
     pub(super) chunks: Vec<ChunkId>,
+    /// Shared by the versions that have this page.
+    pub(super) block_index: Arc<OnceLock<BlockIndex>>,
 }
 
 impl Page {
-    pub(super) fn get_size(&self) -> usize {
-        self.chunks.iter().map(|id| id.size as usize).sum()
-    }
-
-    pub(super) fn matches_bytes(&self, bytes: &[u8]) -> bool {
-        self.chunks == compute_chunk_ids(bytes)
+    /// Returns its encoding, if `snapshot` with `layers` has exactly its entries before `end_key`.
+    pub(super) fn read_if_intact(
+        &self,
+        snapshot: &dyn StoreSnapshot,
+        layers: &[&Changes],
+        end_key: &Bytes,
+    ) -> io::Result<Option<Bytes>> {
+        let size = self.chunks.iter().map(|id| id.size as usize).sum();
+        let bytes =
+            MergedEntries::new(snapshot, layers, &self.first_key, end_key)?.encode_page(size)?;
+        Ok((self.chunks == compute_chunk_ids(&bytes)).then(|| bytes.into()))
     }
 }
 
@@ -62,6 +71,15 @@ pub(super) fn decode_entries(mut bytes: Bytes) -> io::Result<Changes> {
         entries.push((take_part(&mut bytes)?.unwrap_or_default(), take_part(&mut bytes)?));
     }
     Ok(Changes::from_iter(entries))
+}
+
+/// Iterates over the verified encoding of a page.
+pub(super) fn iter_page_entries(mut bytes: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+    let mut take_part = move || {
+        let size = bytes.try_get_u32_le().ok()?;
+        bytes.split_off(..size as usize)
+    };
+    std::iter::from_fn(move || take_part().zip(take_part()))
 }
 
 /// A range of a snapshot under layers of changes.
@@ -104,7 +122,7 @@ impl<'a> MergedEntries<'a> {
     }
 
     /// Returns the encoding of the present entries. It stops once that exceeds `max_size`.
-    pub(super) fn encode_page(mut self, max_size: usize) -> io::Result<Vec<u8>> {
+    fn encode_page(mut self, max_size: usize) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::with_capacity(max_size);
         while bytes.len() <= max_size
             && let Some((key, value)) = self.take_entry()?

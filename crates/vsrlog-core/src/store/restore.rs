@@ -1,15 +1,17 @@
 //! Makes the store match a checkpoint.
 //!
 //! After a restart its marker matches, and no page is read. After a state transfer, a restore of a backup or damage, each
-//! page is compared with its hash, and only those that differ are replaced.
+//! page is compared with its hash, and only those that differ are replaced. If the store's own structure is
+//! damaged, so that it does not return what was written, it is rebuilt.
 
+use std::io;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use zerocopy::FromBytes;
 
-use super::page::{Changes, MergedEntries, Page, decode_entries};
-use super::shared::{Digest, SharedStore, StoreWriter, convert_error};
+use super::page::{Changes, Page, decode_entries, iter_page_entries};
+use super::shared::{Digest, MARKER_KEY, SharedStore, StoreWriter, convert_error};
 use super::version::{CHANGES_KEY, HEADER_KEY, Header, INDEX_KEY, Version, get_end_key};
 use crate::checkpoint::{Checkpoint, CheckpointError, ChunkStore};
 
@@ -33,9 +35,14 @@ pub(super) fn restore_version(
         changes = read_entries(checkpoint, CHANGES_KEY)?;
         if !writer.has_marker(&header.previous_digest)? {
             let chunks = checkpoint.get_store();
-            let result = import_pages(&writer, &header.digest, &pages, &changes, chunks);
+            let result = match import_pages(&writer, &header.digest, &pages, &changes, chunks) {
+                Err(CheckpointError::Fatal(cause)) => {
+                    rebuild_store(&writer, &header.digest, &pages, &changes, chunks, &cause)
+                }
+                result => result,
+            };
             if let Err(error @ CheckpointError::Unavailable(_)) = result {
-                let (snapshot, changes) = (writer.open_snapshot()?, Arc::default());
+                let (snapshot, changes) = (writer.open_snapshot()?, Arc::new(changes));
                 Version { store, header, pages, snapshot, changes }.attach_intact_pages(chunks)?;
                 return Err(error);
             }
@@ -59,7 +66,7 @@ fn read_pages(checkpoint: &Checkpoint) -> Result<Option<Vec<Page>>, CheckpointEr
     let create_page = |(first_key, value): (Bytes, Option<Bytes>)| {
         let chunks =
             (0..value?.try_get_u32_le().ok()?).map(|_| ids.next()).collect::<Option<_>>()?;
-        Some(Page { first_key, chunks })
+        Some(Page { first_key, chunks, block_index: Arc::default() })
     };
     let pages: Option<Vec<_>> =
         read_entries(checkpoint, INDEX_KEY)?.into_iter().map(create_page).collect();
@@ -81,8 +88,55 @@ pub(super) fn import_pages(
     let result = (0..pages.len())
         .try_for_each(|index| batch.import_page(&pages[index], &get_end_key(pages, index), chunks));
     // The pages that were fetched are kept also after an error.
-    writer.write_changes(&batch.changes, result.is_ok().then_some(digest))?;
-    result
+    writer.write_changes(&batch.changes, None)?;
+    result?;
+    let snapshot = writer.open_snapshot()?;
+    let mismatch = || convert_error(io::Error::other("it does not return what was written"));
+    for (index, page) in pages.iter().enumerate() {
+        chunks.check_active()?;
+        let bytes = page.read_if_intact(&*snapshot, &[], &get_end_key(pages, index));
+        bytes.map_err(convert_error)?.ok_or_else(mismatch)?;
+    }
+    writer.write_changes(&Changes::new(), Some(digest))?;
+    writer.has_marker(digest)?.then_some(()).ok_or_else(mismatch)
+}
+
+/// Replaces a store whose import has failed with `cause`. The old one remains until the new one has every page.
+fn rebuild_store(
+    writer: &StoreWriter<'_>,
+    digest: &Digest,
+    pages: &[Page],
+    changes: &Changes,
+    chunks: &dyn ChunkStore,
+    cause: &str,
+) -> Result<(), CheckpointError> {
+    let snapshot = writer.open_snapshot()?;
+    let read_page = |index: usize| {
+        chunks.check_active()?;
+        match pages[index].read_if_intact(&*snapshot, &[changes], &get_end_key(pages, index)) {
+            Ok(Some(bytes)) => Ok(bytes),
+            _ => read_page_chunks(&pages[index], chunks),
+        }
+    };
+    let mut chunk_error = None;
+    let entries = (0..pages.len()).flat_map(|index| match read_page(index) {
+        Ok(page) => iter_page_entries(&page)
+            .map(|(key, value)| Ok((page.slice_ref(key), page.slice_ref(value))))
+            .collect(),
+        Err(error) => vec![Err(io::Error::other(chunk_error.insert(error).to_string()))],
+    });
+    let marker = (Bytes::from_static(MARKER_KEY), Bytes::copy_from_slice(digest));
+    let result = writer.replace_entries(Box::new(entries.chain([Ok(marker)])));
+    result.map_err(|error| {
+        chunk_error.unwrap_or_else(|| {
+            CheckpointError::Fatal(format!("{cause}; it cannot be rebuilt: {error}"))
+        })
+    })
+}
+
+fn read_page_chunks(page: &Page, chunks: &dyn ChunkStore) -> Result<Bytes, CheckpointError> {
+    let pieces = page.chunks.iter().map(|&id| chunks.read_chunk(id));
+    Ok(pieces.collect::<Result<Vec<_>, _>>()?.concat().into())
 }
 
 struct ImportBatch<'a> {
@@ -100,17 +154,10 @@ impl ImportBatch<'_> {
     ) -> Result<(), CheckpointError> {
         chunks.check_active()?;
         let snapshot = self.writer.open_snapshot()?;
-        let entries = MergedEntries::new(&*snapshot, &[], &page.first_key, end_key);
-        if page.matches_bytes(
-            &entries
-                .and_then(|entries| entries.encode_page(page.get_size()))
-                .map_err(convert_error)?,
-        ) {
+        if page.read_if_intact(&*snapshot, &[], end_key).map_err(convert_error)?.is_some() {
             return Ok(());
         }
-        let parts =
-            page.chunks.iter().map(|&id| chunks.read_chunk(id)).collect::<Result<Vec<_>, _>>()?;
-        let entries = decode_entries(parts.concat().into()).map_err(convert_error)?;
+        let entries = decode_entries(read_page_chunks(page, chunks)?).map_err(convert_error)?;
         for entry in snapshot.iter_entries(&page.first_key, end_key).map_err(convert_error)? {
             let (key, _) = entry.map_err(convert_error)?;
             if !entries.contains_key(&key) {

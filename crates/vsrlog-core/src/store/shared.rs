@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use bytes::Bytes;
 
 use super::page::Changes;
-use super::{KeyValueStore, MemoryStore, StoreSnapshot};
+use super::{Entries, KeyValueStore, MemoryStore, StoreSnapshot};
 use crate::checkpoint::{CheckpointError, ChunkStore, StoreOpener};
 
 /// It is above every other key. Its value is the [`Digest`] of those, and it is absent if they are not known.
@@ -85,20 +85,35 @@ impl SharedStore {
         (state.generation == self.generation).then_some(state).ok_or(CheckpointError::Cancelled)
     }
 
+    /// Returns the verified `result` of a read from `key` on. An error and `None` count as damage.
+    pub(super) fn require_intact<T>(
+        &self,
+        key: &[u8],
+        result: io::Result<Option<T>>,
+    ) -> io::Result<T> {
+        let cause = match result {
+            Ok(Some(value)) => return Ok(value),
+            Ok(None) => "checksum mismatch".to_owned(),
+            Err(error) => error.to_string(),
+        };
+        let key = Bytes::copy_from_slice(&key[..key.len().min(64)]);
+        Err(self.report_damage(&format!("at or after key {key:?} ({cause})")))
+    }
+
     /// Removes the marker, so that the next start compares every page. Returns the error that stops the replica.
-    pub(super) fn report_damage(&self, key: &[u8]) -> io::Error {
+    fn report_damage(&self, details: &str) -> io::Error {
         let mut state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
         let result = state
             .store
             .as_ref()
             .map(|store| store.write_batch(&mut [(MARKER_KEY, None)].into_iter()));
         let remedy = match result {
-            Some(Err(error)) => format!("it cannot be marked for a repair: {error}"),
+            Some(Err(error)) => {
+                format!("delete its directory, because it cannot be marked for a repair: {error}")
+            }
             _ => "the next start repairs it from the peers".to_owned(),
         };
-        let key = Bytes::copy_from_slice(&key[..key.len().min(64)]);
-        let message =
-            state.damage.insert(format!("it is damaged at or after key {key:?}; {remedy}"));
+        let message = state.damage.insert(format!("it is damaged {details}; {remedy}"));
         io::Error::new(io::ErrorKind::InvalidData, message.clone())
     }
 }
@@ -109,9 +124,11 @@ impl StoreWriter<'_> {
         self.store.open_snapshot().map_err(convert_error)
     }
 
+    /// A marker that cannot be read matches no digest, so that every page is compared.
     pub(super) fn has_marker(&self, digest: &Digest) -> Result<bool, CheckpointError> {
-        let marker = self.open_snapshot()?.find_value(MARKER_KEY).map_err(convert_error)?;
-        Ok(marker.is_some_and(|marker| *marker == *digest))
+        Ok(
+            matches!(self.open_snapshot()?.find_value(MARKER_KEY), Ok(Some(marker)) if *marker == *digest),
+        )
     }
 
     /// Writes `changes` and the marker in one atomic step.
@@ -122,7 +139,18 @@ impl StoreWriter<'_> {
     ) -> Result<(), CheckpointError> {
         let changes = changes.iter().map(|(key, value)| (&key[..], value.as_deref()));
         let marker = (MARKER_KEY, marker.map(Digest::as_slice));
-        let _state = self.handle.lock_state()?;
-        self.store.write_batch(&mut changes.chain([marker])).map_err(convert_error)
+        let state = self.handle.lock_state()?;
+        let result = self.store.write_batch(&mut changes.chain([marker]));
+        if result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidData) {
+            // The next start then compares every page. The caller gets the first error.
+            let _ = self.store.write_batch(&mut [(MARKER_KEY, None)].into_iter());
+        }
+        drop(state);
+        result.map_err(convert_error)
+    }
+
+    /// Only for a restore, which nothing supersedes. It holds no lock, because `entries` may report damage.
+    pub(super) fn replace_entries(&self, entries: Entries<'_>) -> io::Result<()> {
+        self.store.replace_entries(entries)
     }
 }

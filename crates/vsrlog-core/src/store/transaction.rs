@@ -1,4 +1,4 @@
-//! The current state: the store's snapshot under three layers of changes.
+//! The current state: that of the last checkpoint under two layers of changes.
 
 use std::cell::RefCell;
 use std::io;
@@ -7,9 +7,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rangemap::RangeSet;
 
+use super::StoreSnapshot;
 use super::page::{Changes, MergedEntries};
 use super::version::Version;
-use crate::types::Checksum;
 
 /// A scan that skips this many removed keys records their range, so that taking the first entry of a queue does not
 /// become slower with each removal.
@@ -23,11 +23,6 @@ pub struct Transaction {
     changes: Changes,
     /// A cache of ranges that have no entry.
     empty_ranges: RefCell<RangeSet<Bytes>>,
-}
-
-/// It follows each value, because stores need not verify what they read.
-fn compute_checksum(key: &[u8], value: &[u8]) -> [u8; 8] {
-    Checksum::compute_salted(Checksum::compute(key).to_u64(), value).to_u64().to_le_bytes()
 }
 
 fn compute_successor(key: &[u8]) -> Bytes {
@@ -51,12 +46,11 @@ impl Transaction {
         self.empty_ranges.take();
     }
 
-    pub(super) fn set_value(&mut self, key: Bytes, mut value: Vec<u8>) {
+    pub(super) fn set_value(&mut self, key: Bytes, value: Vec<u8>) {
         let empty_ranges = self.empty_ranges.get_mut();
         if empty_ranges.contains(&key) {
             empty_ranges.remove(key.clone()..compute_successor(&key));
         }
-        value.extend(compute_checksum(&key, &value));
         self.changes.insert(key, Some(value.into_boxed_slice().into()));
     }
 
@@ -65,11 +59,10 @@ impl Transaction {
     }
 
     pub(super) fn find_value(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
-        let value = match self.list_layers().into_iter().find_map(|layer| layer.get(key)) {
-            Some(value) => value.clone(),
-            None => self.version.snapshot.find_value(key)?,
-        };
-        value.map(|value| self.verify_value(key, value)).transpose()
+        match self.list_layers().into_iter().find_map(|layer| layer.get(key)) {
+            Some(value) => Ok(value.clone()),
+            None => self.version.find_value(key),
+        }
     }
 
     /// Iterates over the entries from `start` on and before `end`. It ends after an error.
@@ -104,10 +97,12 @@ impl Transaction {
             }
             let entries = match entries {
                 Some(entries) => entries,
-                None => {
-                    let (snapshot, layers) = (&*self.version.snapshot, self.list_layers());
-                    entries.insert(MergedEntries::new(snapshot, &layers, &position, end)?)
-                }
+                None => entries.insert(MergedEntries::new(
+                    &*self.version,
+                    &self.list_layers(),
+                    &position,
+                    end,
+                )?),
             };
             match entries.take_entry()? {
                 Some((key, Some(value))) => break Some((key, value)),
@@ -118,23 +113,11 @@ impl Transaction {
         if removal_count >= MIN_RECORDED_REMOVAL_COUNT {
             empty_ranges.insert(start..entry.as_ref().map_or(end, |(key, _)| key).clone());
         }
-        entry
-            .map(|(key, value)| self.verify_value(&key, value).map(|bytes| (key, bytes)))
-            .transpose()
+        Ok(entry)
     }
 
     /// The newest is first.
-    fn list_layers(&self) -> [&Changes; 3] {
-        [&self.changes, &self.captured_changes, &self.version.changes]
-    }
-
-    /// Returns `value` without its checksum.
-    fn verify_value(&self, key: &[u8], value: Bytes) -> io::Result<Bytes> {
-        match value.split_last_chunk() {
-            Some((body, checksum)) if *checksum == compute_checksum(key, body) => {
-                Ok(value.slice(..body.len()))
-            }
-            _ => Err(self.version.store.report_damage(key)),
-        }
+    fn list_layers(&self) -> [&Changes; 2] {
+        [&self.changes, &self.captured_changes]
     }
 }

@@ -8,6 +8,7 @@
 //! | External | The pages |
 
 use std::collections::{BTreeMap, HashMap};
+use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -15,7 +16,8 @@ use zerocopy::little_endian::U64;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::StoreSnapshot;
-use super::page::{Changes, MergedEntries, Page, compute_chunk_ids, decode_entries, encode_entry};
+use super::block::BlockIndex;
+use super::page::{Changes, Page, compute_chunk_ids, decode_entries, encode_entry};
 use super::restore::import_pages;
 use super::shared::{Digest, MARKER_KEY, SharedStore, convert_error};
 use crate::checkpoint::{
@@ -53,7 +55,7 @@ pub(super) struct Version {
 
 fn encode_index(pages: &[Page]) -> Vec<u8> {
     let mut bytes = Vec::new();
-    for Page { first_key, chunks } in pages {
+    for Page { first_key, chunks, .. } in pages {
         encode_entry(first_key, Some(&(chunks.len() as u32).to_le_bytes()), &mut bytes);
     }
     bytes
@@ -74,7 +76,11 @@ pub(super) fn get_end_key(pages: &[Page], index: usize) -> Bytes {
 impl Version {
     /// Returns the state before the first checkpoint. It ignores what the store holds.
     pub(super) fn create_initial(store: SharedStore) -> Self {
-        let pages = vec![Page { first_key: Bytes::from_static(&[0]), chunks: Vec::new() }];
+        let pages = vec![Page {
+            first_key: Bytes::from_static(&[0]),
+            chunks: Vec::new(),
+            block_index: Arc::default(),
+        }];
         let digest = compute_digest(&encode_index(&pages), &pages);
         let header = Header { number: 0.into(), digest, previous_digest: digest };
         Self { store, header, pages, snapshot: Arc::new(BTreeMap::new()), changes: Arc::default() }
@@ -150,7 +156,7 @@ impl Version {
             }
             chunks.check_active()?;
             // The verification keeps damage out of the checkpoint.
-            let bytes = self.read_page(snapshot, &[], index)?;
+            let bytes = self.read_page(snapshot, &[], index).map_err(convert_error)?;
             let mut entries = decode_entries(bytes).map_err(convert_error)?;
             entries.extend(page_changes.map(|(key, value)| (key.clone(), value.clone())));
             entries.retain(|_, value| value.is_some());
@@ -161,36 +167,21 @@ impl Version {
             if size < PAGE_BYTES / 4 && index + 1 < self.pages.len() {
                 remainder = Some((first_key, entries));
             } else if size > 0 || pages.is_empty() {
-                split_entries(first_key, &entries, size, chunks, &mut pages)?;
+                split_entries(first_key, &entries, size, changes, chunks, &mut pages)?;
             }
         }
         Ok(pages)
     }
 
     /// Returns the verified encoding of the page at `index`. `snapshot` with `layers` holds this state.
-    fn read_page(
+    pub(super) fn read_page(
         &self,
         snapshot: &dyn StoreSnapshot,
         layers: &[&Changes],
         index: usize,
-    ) -> Result<Bytes, CheckpointError> {
-        let page = &self.pages[index];
-        match self.encode_page(snapshot, layers, index)? {
-            bytes if page.matches_bytes(&bytes) => Ok(bytes.into()),
-            _ => Err(convert_error(self.store.report_damage(&page.first_key))),
-        }
-    }
-
-    /// Like [`Self::read_page`], without the verification.
-    fn encode_page(
-        &self,
-        snapshot: &dyn StoreSnapshot,
-        layers: &[&Changes],
-        index: usize,
-    ) -> Result<Vec<u8>, CheckpointError> {
+    ) -> io::Result<Bytes> {
         let (page, end_key) = (&self.pages[index], get_end_key(&self.pages, index));
-        let entries = MergedEntries::new(snapshot, layers, &page.first_key, &end_key);
-        entries.and_then(|it| it.encode_page(page.get_size())).map_err(convert_error)
+        self.store.require_intact(&page.first_key, page.read_if_intact(snapshot, layers, &end_key))
     }
 
     /// Lets `chunks` read the pages, for as long as it keeps the header.
@@ -210,15 +201,19 @@ impl Version {
     ) -> Result<(), CheckpointError> {
         let header_id = ChunkId::compute(self.header.as_bytes());
         let Some(external) =
-            chunks.find_external_store().filter(|it| !it.contains_source(header_id))
+            chunks.find_external_store().filter(|store| !store.contains_source(header_id))
         else {
             return Ok(());
         };
         let mut indexes = Vec::new();
-        for index in 0..self.pages.len() {
+        for (index, page) in self.pages.iter().enumerate() {
             chunks.check_active()?;
-            let bytes = self.encode_page(&*self.snapshot, &[&self.changes], index)?;
-            indexes.extend(self.pages[index].matches_bytes(&bytes).then_some(index));
+            let result = page.read_if_intact(
+                &*self.snapshot,
+                &[&self.changes],
+                &get_end_key(&self.pages, index),
+            );
+            indexes.extend(matches!(result, Ok(Some(_))).then_some(index));
         }
         Arc::new(self).attach_pages(indexes, external);
         Ok(())
@@ -246,6 +241,7 @@ fn split_entries(
     mut first_key: Bytes,
     entries: &Changes,
     size: usize,
+    changes: &Changes,
     chunks: &dyn ChunkStore,
     pages: &mut Vec<Page>,
 ) -> Result<(), CheckpointError> {
@@ -260,7 +256,8 @@ fn split_entries(
             (ids.iter().zip(bytes.chunks(MAX_CHUNK_SIZE)))
                 .try_for_each(|(&id, part)| chunks.write_chunk(id, part))?;
         }
-        pages.push(Page { first_key, chunks: ids });
+        let block_index = Arc::new(BlockIndex::new(&bytes, changes).into());
+        pages.push(Page { first_key, chunks: ids, block_index });
         let Some((key, _)) = entries.peek() else { return Ok(()) };
         // A slice would keep the whole previous page in memory.
         first_key = Bytes::copy_from_slice(key);
@@ -285,7 +282,9 @@ impl ChunkSource for PageSource {
 
     fn read_chunk(&self, id: ChunkId) -> Result<Bytes, CheckpointError> {
         let (version, index) = (&self.version, self.page_indexes[&id]);
-        let bytes = version.read_page(&*version.snapshot, &[&version.changes], index)?;
+        let bytes = version
+            .read_page(&*version.snapshot, &[&version.changes], index)
+            .map_err(convert_error)?;
         let earlier_chunks = version.pages[index].chunks.iter().take_while(|&&other| other != id);
         let offset = earlier_chunks.count() * MAX_CHUNK_SIZE;
         Ok(bytes.slice(offset..offset + id.size as usize))

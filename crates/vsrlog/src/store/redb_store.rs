@@ -1,8 +1,10 @@
 //! [`KeyValueStore`] on redb.
 
+use std::fs::{self, File};
 use std::io;
-use std::path::Path;
-use std::sync::Arc;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
 use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
@@ -12,64 +14,119 @@ use super::{Entries, KeyValueStore, StoreSnapshot};
 const TABLE: TableDefinition<'_, &[u8], &[u8]> = TableDefinition::new("vsrlog");
 /// The kernel caches the file too.
 const CACHE_BYTES: usize = 64 << 20;
+/// That of a file that is not yet complete.
+const NEW_FILE_EXTENSION: &str = "new";
+
+type WritableTable<'a> = redb::Table<'a, &'static [u8], &'static [u8]>;
 
 /// A [`KeyValueStore`] in a redb database.
-pub struct RedbStore(Arc<Database>);
+pub struct RedbStore {
+    database: Mutex<Arc<Database>>,
+    /// `None` if the application has opened the database.
+    path: Option<PathBuf>,
+}
+
+/// Converts the errors of `action`, and its panic, because redb panics on some damaged nodes.
+fn call_redb<T>(action: impl FnOnce() -> Result<T, redb::Error>) -> io::Result<T> {
+    let result = catch_unwind(AssertUnwindSafe(action))
+        .unwrap_or_else(|_| Err(redb::Error::Corrupted("redb panicked".to_owned())));
+    result.map_err(|error| match error {
+        redb::Error::Io(error) => error,
+        redb::Error::Corrupted(_) => io::Error::new(io::ErrorKind::InvalidData, error),
+        _ => io::Error::other(error),
+    })
+}
+
+fn open_file(path: &Path) -> io::Result<Database> {
+    call_redb(|| Ok(Database::builder().set_cache_size(CACHE_BYTES).create(path)?))
+}
+
+/// Creates or replaces the file at `path` atomically. redb refuses a file whose creation a crash has interrupted.
+fn create_file(path: &Path, entries: Entries<'_>) -> io::Result<Database> {
+    let new_path = path.with_extension(NEW_FILE_EXTENSION);
+    let write_file = || {
+        File::create(&new_path)?;
+        let database = open_file(&new_path)?;
+        write_table(&database, |table| {
+            for entry in entries {
+                let (key, value) = entry?;
+                table.insert(&*key, &*value)?;
+            }
+            Ok(())
+        })?;
+        fs::rename(&new_path, path)?;
+        File::open(path.with_file_name("."))?.sync_all()?;
+        Ok(database)
+    };
+    write_file().inspect_err(|_| drop(fs::remove_file(&new_path)))
+}
+
+fn write_table(
+    database: &Database,
+    change_table: impl FnOnce(&mut WritableTable<'_>) -> Result<(), redb::Error>,
+) -> io::Result<()> {
+    call_redb(|| {
+        let mut transaction = database.begin_write()?;
+        // Otherwise the start after a crash reads the whole file.
+        transaction.set_quick_repair(true);
+        change_table(&mut transaction.open_table(TABLE)?)?;
+        Ok(transaction.commit()?)
+    })
+}
 
 impl RedbStore {
     /// Opens or creates `state.redb` in `directory`, with a cache of 64 MiB.
     pub fn open(directory: &Path) -> io::Result<Self> {
         let path = directory.join("state.redb");
-        let open_file = |path: &Path| Database::builder().set_cache_size(CACHE_BYTES).create(path);
-        // redb refuses a file whose creation a crash has interrupted.
-        if !path.try_exists()? {
-            let new_path = path.with_extension("new");
-            std::fs::File::create(&new_path)?;
-            drop(open_file(&new_path).map_err(io::Error::other)?);
-            std::fs::rename(new_path, &path)?;
-        }
-        Self::from_database(open_file(&path).map_err(io::Error::other)?)
+        let database = if path.try_exists()? {
+            open_file(&path)?
+        } else {
+            create_file(&path, Box::new(std::iter::empty()))?
+        };
+        Ok(Self { path: Some(path), ..Self::from_database(database)? })
     }
 
-    /// Uses the table `vsrlog` of `database`, which you have opened with options of your own.
+    /// Uses the table `vsrlog` of `database`, which you have opened with options of your own. The result does not
+    /// support [`KeyValueStore::replace_entries`].
     pub fn from_database(database: Database) -> io::Result<Self> {
-        let store = Self(Arc::new(database));
-        if matches!(store.read_table(), Err(redb::Error::TableDoesNotExist(_))) {
-            store.write_batch(&mut std::iter::empty())?;
+        let result = call_redb(|| Ok(database.begin_read()?.open_table(TABLE).map(drop)))?;
+        if matches!(result, Err(redb::TableError::TableDoesNotExist(_))) {
+            write_table(&database, |_| Ok(()))?;
         }
-        Ok(store)
+        Ok(Self { database: Arc::new(database).into(), path: None })
     }
 
-    fn read_table(&self) -> Result<ReadOnlyTable<&'static [u8], &'static [u8]>, redb::Error> {
-        Ok(self.0.begin_read()?.open_table(TABLE)?)
+    fn get_database(&self) -> Arc<Database> {
+        Arc::clone(&self.database.lock().unwrap_or_else(PoisonError::into_inner))
     }
 }
 
 impl KeyValueStore for RedbStore {
     fn open_snapshot(&self) -> io::Result<Arc<dyn StoreSnapshot>> {
-        let table = self.read_table().map_err(io::Error::other)?;
-        Ok(Arc::new(RedbSnapshot { table, _database: Arc::clone(&self.0) }))
+        let database = self.get_database();
+        let table = call_redb(|| Ok(database.begin_read()?.open_table(TABLE)?))?;
+        Ok(Arc::new(RedbSnapshot { table, _database: database }))
     }
 
     fn write_batch(
         &self,
         changes: &mut dyn Iterator<Item = (&[u8], Option<&[u8]>)>,
     ) -> io::Result<()> {
-        let write_changes = || {
-            let mut transaction = self.0.begin_write()?;
-            // Otherwise the start after a crash reads the whole file.
-            transaction.set_quick_repair(true);
-            let mut table = transaction.open_table(TABLE)?;
+        write_table(&self.get_database(), |table| {
             for (key, value) in changes {
                 match value {
                     Some(value) => table.insert(key, value)?,
                     None => table.remove(key)?,
                 };
             }
-            drop(table);
-            Ok::<_, redb::Error>(transaction.commit()?)
-        };
-        write_changes().map_err(io::Error::other)
+            Ok(())
+        })
+    }
+
+    fn replace_entries(&self, entries: Entries<'_>) -> io::Result<()> {
+        let database = create_file(self.path.as_ref().ok_or(io::ErrorKind::Unsupported)?, entries)?;
+        *self.database.lock().unwrap_or_else(PoisonError::into_inner) = Arc::new(database);
+        Ok(())
     }
 }
 
@@ -81,15 +138,16 @@ struct RedbSnapshot {
 
 impl StoreSnapshot for RedbSnapshot {
     fn find_value(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
-        let value = self.table.get(key).map_err(io::Error::other)?;
-        Ok(value.map(|value| Bytes::copy_from_slice(value.value())))
+        call_redb(|| Ok(self.table.get(key)?.map(|value| Bytes::copy_from_slice(value.value()))))
     }
 
     fn iter_entries(&self, start: &[u8], end: &[u8]) -> io::Result<Entries<'_>> {
-        let entries = self.table.range(start..end).map_err(io::Error::other)?;
-        Ok(Box::new(entries.map(|entry| {
-            let (key, value) = entry.map_err(io::Error::other)?;
-            Ok((Bytes::copy_from_slice(key.value()), Bytes::copy_from_slice(value.value())))
-        })))
+        let mut entries = call_redb(|| Ok(self.table.range(start..end)?))?;
+        let mut take_entry = move || {
+            Ok(entries.next().transpose()?.map(|(key, value)| {
+                (Bytes::copy_from_slice(key.value()), Bytes::copy_from_slice(value.value()))
+            }))
+        };
+        Ok(Box::new(std::iter::from_fn(move || call_redb(&mut take_entry).transpose())))
     }
 }

@@ -1,0 +1,24 @@
+# Verifying the reads of an embedded store
+
+A checksum behind each value cannot prove that a key is absent, that a scan is complete, or that a value is not an old one from a freed node. A changed bit in a key therefore
+[gave a wrong answer](bugs/store-damaged-key-hides-entry.md). The checkpoint already has a hash for each page of 64 to 128 KiB, which proves all three.
+
+## Options
+
+| Design | Why not |
+|---|---|
+| Hash the page at each read | A page has up to thousands of entries. |
+| Hash a page once, and trust it afterwards | It misses later damage. |
+| Cache verified pages | Random reads of a state beyond memory hash a page each. |
+| Chain each entry to the key of its successor | It needs descending scans, each insertion rewrites a neighbour, and an old node still passes. |
+| A redb `StorageBackend` with a checksum per block | It covers no other store, and an old block still passes. |
+| Hash a page once, and keep the first key and a checksum of each block of up to 16 entries or 2 KiB in memory | Chosen. None of the others was built. |
+
+A checkpoint computes the blocks of the pages that it writes, so the apply thread hashes a page only at its first read after a start. A block takes 24 bytes and its first key.
+The checksum behind each value is gone. Blocks end between tables, so a read of an empty table, as in `find_earliest_deadline`, fetches little or nothing.
+
+## Repair
+
+Detection was not enough. A damaged key can be out of order in its node, so that a search does not find it and the repair cannot remove it. Such a replica would stop after each
+start. An import therefore reads every page back. If that fails, or redb fails or panics, `replace_entries` writes a new file from the intact pages and those of the peers, and
+renames it. Deleting the old file first would have been simpler, but its intact pages may be the only copies.
