@@ -136,3 +136,8 @@ had a gap of 5.1 s, and a test showed a lagging replica that took a state transf
 gets with its first range. That version was not timed.
 
 The three configured rates stay as upper limits. Without them the share would have to find the disk's limit by delaying log writes, and `mission` has only 19 of those per second to learn from.
+
+The first version also let the throttle slow the filling of spare segments below the log's rate, so that the log wrote to unfilled ones exactly when
+the disk was slow. Shortened runs of `million` on two machines then had a p99 of 31.7, 19.1, 32.4 and 10.1 ms, against 10.6, 10.8 and 10.0 ms without that exception, which is removed.
+The evidence is weak: the first and the third value were the first runs on their machines, whose virtual disks are slower at the first write to a block.
+Without any throttle, the p99 was 105, 67 and 16.6 ms.

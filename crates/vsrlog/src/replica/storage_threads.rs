@@ -206,7 +206,7 @@ pub(super) fn run_maintenance(
     mut scrubber: Scrubber,
     disk_load: &Arc<DiskLoad>,
 ) -> Result<(), StorageError> {
-    let mut pacer = Pacer::for_spare_segments(PREPARER_RATE_MIB_S, disk_load);
+    let mut pacer = Pacer::new(PREPARER_RATE_MIB_S, disk_load);
     let mut scrub_time = Instant::now() + SCRUBBER_STEP_INTERVAL;
     let (mut check_time, mut forecast) = (Instant::now(), DiskForecast::default());
     while !lifecycle.is_stopping() {

@@ -167,8 +167,6 @@ pub(in crate::replica) struct Pacer {
     base_bytes_per_s: u64,
     log_rate_multiple: u64,
     is_urgent: fn(&DiskLoad) -> bool,
-    /// Whether throttling must let the work overtake the log.
-    must_overtake_log: bool,
     load: Arc<DiskLoad>,
     next_start: Instant,
 }
@@ -180,7 +178,6 @@ impl Pacer {
             base_bytes_per_s,
             log_rate_multiple: LOG_RATE_MULTIPLE,
             is_urgent: |_| false,
-            must_overtake_log: true,
             load: Arc::clone(load),
             next_start,
         }
@@ -195,11 +192,6 @@ impl Pacer {
     /// catches up.
     pub(in crate::replica) fn for_restore(mib_s: u64, load: &Arc<DiskLoad>) -> Self {
         Self { log_rate_multiple: 0, ..Self::new(mib_s, load) }
-    }
-
-    /// Creates the pacer that fills spare segments, which the log can also use unfilled.
-    pub(in crate::replica) fn for_spare_segments(base_mib_s: u64, load: &Arc<DiskLoad>) -> Self {
-        Self { must_overtake_log: false, ..Self::new(base_mib_s, load) }
     }
 
     /// Creates the pacer of a checkpoint, which accelerates while the checkpoint is urgent.
@@ -240,10 +232,7 @@ impl Pacer {
         if (self.is_urgent)(&self.load) {
             return full_rate * URGENT_RATE_FACTOR;
         }
-        let min_rate = match self.must_overtake_log {
-            true => MIN_THROTTLED_BYTES_PER_S.max(LOG_RATE_MULTIPLE * log_rate).min(full_rate),
-            false => 0,
-        };
+        let min_rate = MIN_THROTTLED_BYTES_PER_S.max(LOG_RATE_MULTIPLE * log_rate).min(full_rate);
         min_rate.max((full_rate as f64 * self.load.get_bulk_share()) as u64)
     }
 
@@ -293,12 +282,12 @@ mod tests {
     }
 
     #[test]
-    fn throttling_spares_urgent_work_and_lets_required_work_overtake_the_log() {
+    fn throttling_spares_urgent_work_and_lets_all_work_overtake_the_log() {
         let load = Arc::new(DiskLoad::default());
         let pacers = [
             Pacer::for_checkpoint(32, &load),
             Pacer::for_restore(1024, &load),
-            Pacer::for_spare_segments(8, &load),
+            Pacer::new(8, &load),
         ];
         let compute_rates = |log_mib_s: u64| {
             load.set_log_rate(log_mib_s << 20);
@@ -307,10 +296,10 @@ mod tests {
         assert_eq!(compute_rates(4), [36, 1024, 16]);
         load.set_bulk_share(0.125);
         assert_eq!(compute_rates(0), [32, 1024, 8]);
-        assert_eq!(compute_rates(4), [16, 128, 2]);
-        assert_eq!(compute_rates(100), [132, 200, 26]);
+        assert_eq!(compute_rates(4), [16, 128, 16]);
+        assert_eq!(compute_rates(100), [132, 200, 200]);
         load.is_checkpoint_urgent.store(true, Ordering::Relaxed);
-        assert_eq!(compute_rates(4), [144, 128, 2]);
+        assert_eq!(compute_rates(4), [144, 128, 16]);
     }
 
     #[test]
