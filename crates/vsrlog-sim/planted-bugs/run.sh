@@ -15,7 +15,7 @@ max_seeds=${MAX_SEEDS:-50000}
 
 copy=$(mktemp -d)
 trap 'rm -rf "$copy"' EXIT
-cp -R "$checkout"/{Cargo.toml,Cargo.lock,crates} "$copy"
+cp -R "$checkout"/{Cargo.toml,Cargo.lock,README.md,crates,docs} "$copy"
 # Cargo also loads the workspace members outside crates/.
 for manifest in "$checkout"/*/Cargo.toml; do
     cp -R "${manifest%/*}" "$copy"
@@ -64,13 +64,17 @@ has_test_result() {
     [[ $output == *"test $name ... $2"* ]] || { echo "$output" >&2; return 1; }
 }
 
+# A test that fails without a patch proves nothing about the patch.
+sed -n 's/^Test: //p' "${patches[@]}" | while read -r test_name; do
+    has_test_result "$test_name" ok
+done
+
 failure_count=0
 needed_seed_count=1
 printf '%-48s %8s  %s\n' "planted bug" seeds violation
 for patch in "${patches[@]}"; do
     test_name=$(sed -n 's/^Test: //p' "$patch")
     if [[ -n $test_name ]]; then
-        has_test_result "$test_name" ok
         git apply "$patch"
         result="test"
         has_test_result "$test_name" FAILED || { result=SURVIVED; failure_count=$((failure_count + 1)); }
