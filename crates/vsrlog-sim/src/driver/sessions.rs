@@ -52,7 +52,9 @@ impl Driver {
                 return;
             }
             let mut log = self.cluster.get_committed_log().iter().rev();
-            if log.any(|header| header.kind == EntryKind::Expire && header.session == session) {
+            // A `Register` entry names the session that it evicts.
+            let end_kinds = [EntryKind::Expire, EntryKind::Register];
+            if log.any(|header| end_kinds.contains(&header.kind) && header.session == session) {
                 return self.record_mark("liveness: AbandonedSessionExpired");
             }
             if self.rng.bool() {
