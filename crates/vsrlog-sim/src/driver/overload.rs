@@ -436,6 +436,20 @@ mod tests {
         check_schedules(overload, 3_494, THREE_ZONES, 8);
     }
 
+    /// A grant counts against the entry point's limit for two target latencies, while its request is in transit.
+    #[test]
+    #[should_panic(expected = "overload: the goodput is")]
+    fn credit_saturates_the_narrow_links_of_many_clients() {
+        let overload = Overload {
+            topology: Topology::ClientEgress,
+            capacity: 386_554,
+            factor: 2,
+            request_bytes: 9_731,
+            client_count: 13,
+        };
+        check_schedules(overload, 4_781, THREE_ZONES, 20);
+    }
+
     /// A probe round of the client delays one sample of the final measurement.
     #[test]
     #[should_panic(expected = "overload: the latency is")]
