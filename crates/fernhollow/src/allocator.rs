@@ -25,7 +25,7 @@ fn retain_freed_memory() {
     // SAFETY: the option exists (see the test), and no other thread reads the options yet.
     unsafe { mi_option_set_default(PURGE_DELAY_OPTION, PURGE_DELAY_MS) };
     // SAFETY: any thread may call this at any time.
-    vsrlog::set_memory_release_hook(|| unsafe { mi_collect(true) });
+    vsrlog::resources::set_memory_release_hook(|| unsafe { mi_collect(true) });
 }
 
 /// Bounds the address space of glibc's allocator, which only C libraries use. By default it reserves

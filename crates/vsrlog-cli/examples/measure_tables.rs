@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::ensure;
+use vsrlog::chunks::ChunkStore;
 use vsrlog::store::{KeyValueStore, RedbStore, Stored, StoredStateMachine, Table, Transaction};
 use vsrlog::testing::Rng;
 use vsrlog::{
-    ApplyContext, Checkpoint, CheckpointWriter, ChunkStore, OpNumber, StateMachine, Timestamp,
-    encode_input,
+    ApplyContext, Checkpoint, CheckpointWriter, OpNumber, StateMachine, Timestamp, encode_input,
 };
 use vsrlog_core::checkpoint::{ExternalChunkStore, MemoryChunkStore};
 

@@ -7,7 +7,8 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use serde_json::json;
 use vsrlog::storage::StorageError;
-use vsrlog::{EntryHeader, LogReader, OpNumber, Verification, read_log};
+use vsrlog::storage::{EntryHeader, LogReader, Verification};
+use vsrlog::{OpNumber, read_log};
 
 use crate::arguments::ConfigArguments;
 use crate::output::{format_head, format_list, format_table, format_timestamp};

@@ -6,9 +6,10 @@ use std::io::Write;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
+use vsrlog::operator::OperatorError;
 use vsrlog::{
-    CallError, ChangeRefusal, Client, ClientError, Membership, OperatorError, ReplicaId,
-    ReplicaLocation, ReplicaStatus,
+    CallError, ChangeRefusal, Client, ClientError, Membership, ReplicaId, ReplicaLocation,
+    ReplicaStatus,
 };
 
 use crate::arguments::{ClientArguments, format_command};

@@ -2,7 +2,8 @@
 
 use std::time::{Duration, SystemTime};
 
-use vsrlog::{LogHead, Timestamp};
+use vsrlog::Timestamp;
+use vsrlog::storage::LogHead;
 
 /// Formats left-aligned columns, with one line per row.
 pub fn format_table(rows: &[Vec<String>]) -> String {

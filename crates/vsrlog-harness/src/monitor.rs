@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use tokio::task::JoinSet;
-use vsrlog::{Client, ReplicaId, ReplicaStatus, WaitReason};
+use vsrlog::status::WaitReason;
+use vsrlog::{Client, ReplicaId, ReplicaStatus};
 use vsrlog::{Role, Standing};
 
 use crate::metrics::{CheckpointCounters, StatusSample};

@@ -36,28 +36,22 @@ pub use prometheus_client;
 #[doc(inline)]
 pub use vsrlog_client::*;
 pub use vsrlog_core::checkpoint::{
-    Checkpoint, CheckpointDescriptor, CheckpointError, CheckpointWriter, ChunkId, ChunkStore,
-    MAX_CHUNK_SIZE, Manifest, MemoryChunkStore, Snapshot, StateComparison, capture_value,
+    Checkpoint, CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE, Snapshot, StateComparison,
+    capture_value,
 };
-pub use vsrlog_core::entry::{Entry, EntryHeader, EntryKind, LogHead};
+pub use vsrlog_core::entry::EntryKind;
 pub use vsrlog_core::events::Events;
-pub use vsrlog_core::history_store::{
-    History, HistoryChunk, HistoryStatus, HistoryVerification, SegmentId,
-};
-pub use vsrlog_core::memory::{MemoryBudget, RequestMemory};
+pub use vsrlog_core::history_store::History;
 pub use vsrlog_core::state_machine::{
     ApplyContext, PrefetchJob, Prepared, ReadJob, RequestSelector, RequestValidator, StateMachine,
     StoredData, UnsupportedVersion,
 };
 pub use vsrlog_core::timer::Deadline;
-pub use vsrlog_transport::{PoolOptions, ThreadClass, ThreadPool};
 
 pub use crate::create::{CreateError, create_cluster, create_cluster_with_archive, mark_archive};
-pub use crate::log_reader::{LogReader, Verification, read_log};
+pub use crate::log_reader::read_log;
 pub use crate::plain_log::PlainLog;
-pub use crate::replica::{
-    Replica, ReplicaError, ReplicaOptions, RoleState, RoleWatcher, set_memory_release_hook,
-};
+pub use crate::replica::{Replica, ReplicaError, ReplicaOptions, RoleState, RoleWatcher};
 
 /// Issuing and reading certificates, as the `certificate` commands of `vsrlog-cli` do.
 pub mod certificates {
@@ -66,9 +60,26 @@ pub mod certificates {
     };
 }
 
-/// The device interface, for applications that supply [`ReplicaOptions::disk`].
+/// The stored form of a [`Checkpoint`] and of its [`History`].
+pub mod chunks {
+    pub use vsrlog_core::checkpoint::{
+        CheckpointDescriptor, ChunkId, ChunkStore, Manifest, MemoryChunkStore,
+    };
+    pub use vsrlog_core::history_store::{HistoryChunk, SegmentId};
+}
+
+/// Memory accounting and thread pools, for a [`StateMachine`] that manages its own.
+pub mod resources {
+    pub use crate::replica::set_memory_release_hook;
+    pub use vsrlog_core::memory::{MemoryBudget, RequestMemory};
+    pub use vsrlog_transport::{PoolOptions, ThreadClass, ThreadPool};
+}
+
+/// What [`read_log`] returns, and the device interface for applications that supply [`ReplicaOptions::disk`].
 pub mod storage {
-    pub use crate::log_reader::read_state_machine_name;
+    pub use crate::log_reader::{LogReader, Verification, read_state_machine_name};
+    pub use vsrlog_core::entry::{Entry, EntryHeader, LogHead};
+    pub use vsrlog_core::history_store::HistoryVerification;
     pub use vsrlog_storage::{
         BLOCK_SIZE, Block, CHUNK_FILE_NAME, Disk, FileDisk, ReplicaIdentity, StorageError,
     };

@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use fastrand::Rng;
-use vsrlog::{Wait, WaitReason};
+use vsrlog::Wait;
+use vsrlog::status::WaitReason;
 use vsrlog_harness::SmallFileSystem;
 use vsrlog_harness::injector::data_directory::copy_files_to;
 use vsrlog_harness::launcher::get_disk_usage_bytes;

@@ -5,7 +5,8 @@
 
 use anyhow::{Context, Result};
 use fastrand::Rng;
-use vsrlog::{ClientError, MemberRole, Membership, ReplicaId, Wait};
+use vsrlog::operator::MemberRole;
+use vsrlog::{ClientError, Membership, ReplicaId, Wait};
 
 use super::{Fault, Scheduler, disk};
 use crate::print_event;

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tokio::task::JoinSet;
-use vsrlog::{Client, MemberRole, ReplicaId, ReplicaStatus, Standing};
+use vsrlog::operator::MemberRole;
+use vsrlog::{Client, ReplicaId, ReplicaStatus, Standing};
 
 use super::{Recorder, join_tasks, sleep_ms};
 use crate::evidence::record_event;

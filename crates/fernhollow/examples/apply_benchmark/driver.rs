@@ -6,10 +6,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use fernhollow::Ledger;
+use vsrlog::chunks::{ChunkId, ChunkStore, Manifest};
 use vsrlog::testing::apply_request;
 use vsrlog::{
-    ApplyContext, Checkpoint, CheckpointError, CheckpointWriter, ChunkId, ChunkStore, Manifest,
-    OpNumber, Snapshot, StateMachine, Timestamp,
+    ApplyContext, Checkpoint, CheckpointError, CheckpointWriter, OpNumber, Snapshot, StateMachine,
+    Timestamp,
 };
 
 use crate::store::BenchmarkStore;

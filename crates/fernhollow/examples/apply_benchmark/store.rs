@@ -6,7 +6,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use vsrlog::{Bytes, CheckpointError, ChunkId, ChunkStore, ClusterId, ReplicaId};
+use vsrlog::chunks::{ChunkId, ChunkStore};
+use vsrlog::{Bytes, CheckpointError, ClusterId, ReplicaId};
 use vsrlog_core::history_store::TieredStore;
 use vsrlog_core::quorum::Membership;
 use vsrlog_storage::{FileDisk, ReplicaIdentity, Storage, StorageOptions};

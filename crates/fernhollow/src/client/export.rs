@@ -6,7 +6,8 @@
 use std::collections::VecDeque;
 use std::fmt;
 
-use vsrlog::{CallError, ClientError, LongPoll, OpNumber, Position, RollbackCheck, Timestamp};
+use vsrlog::calls::LongPoll;
+use vsrlog::{CallError, ClientError, OpNumber, Position, RollbackCheck, Timestamp};
 
 use super::history::check_progress;
 use super::{LedgerClient, LedgerError};

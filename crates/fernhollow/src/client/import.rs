@@ -11,7 +11,8 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use foldhash::HashSet;
-use vsrlog::{CallError, ClientError, OpNumber, Record, RejectionReason, Role, WaitReason};
+use vsrlog::status::WaitReason;
+use vsrlog::{CallError, ClientError, OpNumber, Record, RejectionReason, Role};
 
 use super::old_log::{LogBatch, OldLogReader, sleep_for};
 #[cfg(feature = "server")]

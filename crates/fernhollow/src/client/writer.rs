@@ -16,7 +16,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use forkguard::Guard;
 use tokio::sync::oneshot;
-use vsrlog::{Call, CallError, Client, ClientError, CoalescedCall, Coalescer, Execution, OpNumber};
+use vsrlog::calls::CoalescedCall;
+use vsrlog::{Call, CallError, Client, ClientError, Coalescer, Execution, OpNumber};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::SubmittedItems;

@@ -9,7 +9,8 @@
 //!
 //! `journal/memory-limits.md` has the figures.
 
-use vsrlog::{CheckpointError, MemoryBudget, RequestMemory};
+use vsrlog::CheckpointError;
+use vsrlog::resources::{MemoryBudget, RequestMemory};
 
 use super::tables::Tables;
 use crate::records::{Account, Transfer};

@@ -35,9 +35,10 @@ use std::io;
 use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
+use vsrlog::resources::{MemoryBudget, RequestMemory};
 use vsrlog::{
-    ApplyContext, Bytes, Checkpoint, CheckpointError, Deadline, MemoryBudget, OpNumber,
-    PrefetchJob, Prepared, ReadJob, RequestMemory, RequestSelector, Snapshot, StateMachine,
+    ApplyContext, Bytes, Checkpoint, CheckpointError, Deadline, OpNumber, PrefetchJob, Prepared,
+    ReadJob, RequestSelector, Snapshot, StateMachine,
 };
 
 use self::accounts::AccountTable;

@@ -14,7 +14,8 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use crossbeam_channel::{Receiver, Sender, bounded};
-use vsrlog::{Bytes, PoolOptions, ThreadClass, ThreadPool};
+use vsrlog::Bytes;
+use vsrlog::resources::{PoolOptions, ThreadClass, ThreadPool};
 
 use super::accounts::{AccountDirectory, AccountTable};
 use super::batch::{FoundAccount, TransferBatch, find_accounts};

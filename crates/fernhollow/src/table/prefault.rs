@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use vsrlog::{PoolOptions, ThreadClass, ThreadPool};
+use vsrlog::resources::{PoolOptions, ThreadClass, ThreadPool};
 
 use super::mapping::{HUGE_PAGE_BYTES, Mapping};
 

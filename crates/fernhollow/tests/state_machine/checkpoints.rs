@@ -8,8 +8,9 @@ use proptest::sample::select;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use vsrlog::chunks::ChunkId;
 use vsrlog::testing::answer_query;
-use vsrlog::{CheckpointError, CheckpointWriter, ChunkId, OpNumber, Snapshot, StateMachine};
+use vsrlog::{CheckpointError, CheckpointWriter, OpNumber, Snapshot, StateMachine};
 
 use crate::fixture::{
     DAY_MS, PERIOD_MS, START_MS, TestLedger, build_account, build_state, build_transfer,

@@ -10,10 +10,11 @@ use fernhollow::{
     Account, AccountResult, AccountState, ExportedTransfer, Ledger, LedgerLimits, Transfer,
     TransferResult, TransferState, compose_transfer_id,
 };
+use vsrlog::chunks::ChunkId;
 use vsrlog::testing::answer_query;
 use vsrlog::{
-    ApplyContext, Checkpoint, CheckpointError, CheckpointWriter, ChunkId, OpNumber, Snapshot,
-    StateMachine, Timestamp,
+    ApplyContext, Checkpoint, CheckpointError, CheckpointWriter, OpNumber, Snapshot, StateMachine,
+    Timestamp,
 };
 
 use crate::store::TestStore;

@@ -14,7 +14,8 @@ use fernhollow::{
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use vsrlog::{ApplyContext, ChunkId, ClientIdentity, OpNumber, Snapshot, StateMachine, Timestamp};
+use vsrlog::chunks::ChunkId;
+use vsrlog::{ApplyContext, ClientIdentity, OpNumber, Snapshot, StateMachine, Timestamp};
 
 use crate::checkpoints::{create_numbered_accounts, generate_transfers};
 use crate::fixture::{DAY_MS, PERIOD_MS, START_MS, TestLedger, build_account, build_transfer};

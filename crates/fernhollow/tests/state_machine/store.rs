@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Mutex;
 
-use vsrlog::{Bytes, Checkpoint, CheckpointError, ChunkId, ChunkStore, History, MemoryChunkStore};
+use vsrlog::chunks::{ChunkId, ChunkStore, MemoryChunkStore};
+use vsrlog::{Bytes, Checkpoint, CheckpointError, History};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct StoreCounters {

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use vsrlog::{DiskStatus, ReplicaStatus};
+use vsrlog::ReplicaStatus;
+use vsrlog::status::DiskStatus;
 
 use crate::output::format_mib;
 

@@ -1,6 +1,7 @@
 //! What `status` says about the history and the archive.
 
-use vsrlog::{HistoryStatus, ReplicaStatus};
+use vsrlog::ReplicaStatus;
+use vsrlog::status::HistoryStatus;
 
 use crate::output::format_mib;
 

@@ -2,7 +2,7 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use vsrlog::{ClockStatus, ClockWarning};
+use vsrlog::status::{ClockStatus, ClockWarning};
 
 /// The ledger refuses the ids of a client whose clock is further ahead of log time.
 const MAX_OFFSET_MS: u64 = 60_000;

@@ -2,9 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use vsrlog::{
-    CallError, Client, ClientError, Config, Epoch, Membership, ReplicaId, ReplicaStatus, WaitReason,
-};
+use vsrlog::status::WaitReason;
+use vsrlog::{CallError, Client, ClientError, Config, Epoch, Membership, ReplicaId, ReplicaStatus};
 
 type StatusResults = BTreeMap<ReplicaId, Result<ReplicaStatus, ClientError>>;
 

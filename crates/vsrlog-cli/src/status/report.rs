@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use serde::Serialize;
-use vsrlog::{
-    Client, ClientError, Config, MemberRole, OpNumber, ReplicaId, ReplicaStatus, Role,
-    TransferProgress, WaitReason,
-};
+use vsrlog::operator::MemberRole;
+use vsrlog::status::{TransferProgress, WaitReason};
+use vsrlog::{Client, ClientError, Config, OpNumber, ReplicaId, ReplicaStatus, Role};
 
 use super::log_time::find_log_time_error;
 use super::queries::query_members;

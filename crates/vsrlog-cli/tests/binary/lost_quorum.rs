@@ -5,7 +5,8 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 
-use vsrlog::{Config, MemberRole, read_log};
+use vsrlog::operator::MemberRole;
+use vsrlog::{Config, read_log};
 use vsrlog_core::checkpoint::{ChunkStore, Manifest};
 use vsrlog_core::entry::EntryRange;
 use vsrlog_core::storage::{DurableState, WriteCommand, WriteOperation};

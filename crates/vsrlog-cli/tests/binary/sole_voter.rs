@@ -3,7 +3,8 @@
 use std::process::Command;
 use std::time::Duration;
 
-use vsrlog::{PlainLog, Replica, ReplicaId, WaitReason};
+use vsrlog::status::WaitReason;
+use vsrlog::{PlainLog, Replica, ReplicaId};
 
 use crate::fixture::{TestCluster, expect_success, wait_until};
 use crate::member::add_replica;

@@ -6,14 +6,15 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
 
+use vsrlog::chunks::{ChunkId, ChunkStore};
 use vsrlog::store::{
     Entries, KeyValueStore, MemoryStore, RedbStore, StoreSnapshot, Stored, StoredStateMachine,
     Table, Transaction,
 };
 use vsrlog::testing::Rng;
 use vsrlog::{
-    ApplyContext, Bytes, Checkpoint, CheckpointError, CheckpointWriter, ChunkId, ChunkStore,
-    OpNumber, StateMachine, Timestamp, decode_output, encode_input,
+    ApplyContext, Bytes, Checkpoint, CheckpointError, CheckpointWriter, OpNumber, StateMachine,
+    Timestamp, decode_output, encode_input,
 };
 use vsrlog_core::checkpoint::{ExternalChunkStore, MemoryChunkStore};
 

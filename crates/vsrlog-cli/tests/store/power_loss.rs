@@ -9,11 +9,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use redb::{BackendError, StorageBackend};
+use vsrlog::chunks::{ChunkId, ChunkStore};
 use vsrlog::store::{RedbStore, Stored};
 use vsrlog::testing::{Rng, Workload};
 use vsrlog::{
-    ApplyContext, Bytes, Checkpoint, CheckpointError, CheckpointWriter, ChunkId, ChunkStore,
-    OpNumber, Reply, StateMachine, Timestamp,
+    ApplyContext, Bytes, Checkpoint, CheckpointError, CheckpointWriter, OpNumber, Reply,
+    StateMachine, Timestamp,
 };
 use vsrlog_core::checkpoint::ExternalChunkStore;
 

@@ -125,7 +125,7 @@ impl Client {
     }
 
     /// Stores the number of disks that may be silently rolled back at the same time, which replaces
-    /// [`ProtocolConfig::rollback_tolerance`](crate::ProtocolConfig) on every replica. A higher value needs so many
+    /// [`ProtocolConfig::rollback_tolerance`](crate::tuning::ProtocolConfig) on every replica. A higher value needs so many
     /// members that `tolerance` rollbacks cannot undo it, and is not proposed until they answer this client.
     /// The maximum is 1.
     pub async fn set_rollback_tolerance(&self, tolerance: u8) -> Result<Membership, ClientError> {
@@ -134,7 +134,7 @@ impl Client {
         Membership::check_tolerance_limit(tolerance.into())
             .map_err(|refusal| ClientError::Operator(refusal.into()))?;
         let previous = match current.find_rollback_tolerance() {
-            None => crate::ProtocolConfig::default().rollback_tolerance,
+            None => crate::tuning::ProtocolConfig::default().rollback_tolerance,
             // An equal value may be from a change that too few members have synced.
             Some(stored) if stored == tolerance => tolerance.saturating_sub(1).into(),
             Some(stored) => stored.into(),

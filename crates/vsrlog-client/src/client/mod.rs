@@ -116,7 +116,7 @@ impl Client {
     /// most once, in the order of the calls to this method.
     ///
     /// The call fails with [`CallError::QueueFull`] while incomplete calls hold
-    /// [`max_pending_bytes`](crate::ClientConfig::max_pending_bytes). [`Client::enqueue`] waits.
+    /// [`max_pending_bytes`](crate::tuning::ClientConfig::max_pending_bytes). [`Client::enqueue`] waits.
     pub fn submit(&self, request: impl Into<Bytes>) -> Call {
         self.start_call(CallKind::Request, request.into())
     }

@@ -21,7 +21,7 @@ use rand::rngs::SmallRng;
 use tokio::sync::{Mutex, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, sleep_until};
-use vsrlog::LogHead;
+use vsrlog::storage::LogHead;
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::types::Epoch;
 

@@ -75,7 +75,7 @@ fn spawn_thread<T: Send + 'static>(
     run: impl FnOnce() -> T + Send + 'static,
 ) -> JoinHandle<T> {
     let run = || {
-        vsrlog::ThreadClass::Compute.assign_current_thread();
+        vsrlog::resources::ThreadClass::Compute.assign_current_thread();
         run()
     };
     std::thread::Builder::new().name(name.to_owned()).spawn(run).expect("cannot start a thread")

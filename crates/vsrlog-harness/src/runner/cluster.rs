@@ -12,9 +12,9 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Context, bail};
 use serde::de::DeserializeOwned;
 use vsrlog::backup::{Repository, restore_backup};
+use vsrlog::tuning::ProtocolConfig;
 use vsrlog::{
-    ArchiveConfig, Config, Epoch, Membership, ProtocolConfig, ReplicaLocation, StorageConfig,
-    create_cluster,
+    ArchiveConfig, Config, Epoch, Membership, ReplicaLocation, StorageConfig, create_cluster,
 };
 
 use super::estimate::estimate_resources;

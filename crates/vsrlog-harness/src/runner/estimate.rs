@@ -1,6 +1,7 @@
 //! What a run needs of the machine, so that it is refused at once and does not fail after minutes.
 
-use vsrlog::{ProtocolConfig, StorageConfig};
+use vsrlog::StorageConfig;
+use vsrlog::tuning::ProtocolConfig;
 
 use crate::scenario::{DiskChange, FaultKind, Phase, Scenario};
 

@@ -46,7 +46,7 @@ async fn check_export(
     let (sender, mut receiver) = mpsc::channel::<Vec<_>>(MAX_QUEUED_BATCH_COUNT);
     let expected_ops = ops.clone();
     let comparison = spawn_blocking(move || {
-        vsrlog::ThreadClass::Compute.assign_current_thread();
+        vsrlog::resources::ThreadClass::Compute.assign_current_thread();
         let mut checker = writes.create_checker(expected_ops);
         while let Some(rows) = receiver.blocking_recv() {
             checker.check_rows(&rows)?;
@@ -105,7 +105,7 @@ impl<D: Driver> Run<D> {
             };
             let export = async move {
                 // It decodes for milliseconds at a time, on cores that a real client would not share.
-                vsrlog::ThreadClass::Compute.assign_current_thread();
+                vsrlog::resources::ThreadClass::Compute.assign_current_thread();
                 loop {
                     check_export(
                         &driver,

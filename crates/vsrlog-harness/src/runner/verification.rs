@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use foldhash::HashSet;
-use vsrlog::{LogHead, OpNumber, ReplicaStatus};
+use vsrlog::storage::LogHead;
+use vsrlog::{OpNumber, ReplicaStatus};
 use vsrlog_core::history::ViewHistory;
 use vsrlog_storage::{FileDisk, LogIterator};
 

@@ -33,7 +33,8 @@ use super::sources::{read_directories, require_archive_marker};
 use super::{BackupError, check_cluster, create_storage_error};
 use crate::log_reader::{refuse_restore, verify_checkpoint};
 use crate::objects::SegmentObjects;
-use crate::{Config, LogReader, ReplicaLocation, read_log};
+use crate::storage::LogReader;
+use crate::{Config, ReplicaLocation, read_log};
 
 /// One surviving data directory.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -49,7 +49,7 @@ pub(super) fn log_ignored_tolerance(
     configured: usize,
 ) {
     if let Some(stored) = membership.find_rollback_tolerance()
-        && ![stored.into(), crate::ProtocolConfig::default().rollback_tolerance]
+        && ![stored.into(), crate::tuning::ProtocolConfig::default().rollback_tolerance]
             .contains(&configured)
     {
         let message = "protocol.rollback_tolerance is ignored; use `member set-rollback-tolerance`";

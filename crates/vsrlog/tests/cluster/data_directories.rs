@@ -407,7 +407,7 @@ async fn assert_wait_for_empty_replica(cluster: &TestCluster<RequestCounter>) {
     wait_until("replica 0 waits for replica 1", || {
         let status = cluster.get_replica(FIRST).get_status();
         assert!(!status.is_serving, "an empty replica confirmed the epoch");
-        let expected = vsrlog::WaitReason::MembershipCheck { replica: ReplicaId(1) };
+        let expected = vsrlog::status::WaitReason::MembershipCheck { replica: ReplicaId(1) };
         status.wait_reason == Some(expected)
             && waiting_since.get_or_insert_with(std::time::Instant::now).elapsed().as_secs() >= 1
     })

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use vsrlog::chunks::ChunkId;
 use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
-use vsrlog::{ApplyContext, Checkpoint, CheckpointError, ChunkId, ReadJob, Snapshot, StateMachine};
+use vsrlog::{ApplyContext, Checkpoint, CheckpointError, ReadJob, Snapshot, StateMachine};
 use vsrlog::{CallError, ClientError, RejectionReason, ReplicaError, ReplicaId};
 
 use crate::fixture::{

@@ -4,10 +4,11 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use vsrlog::backup::{BackupError, BackupOptions, Repository, Survivors, create_backup};
+use vsrlog::status::Divergence;
 use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
 use vsrlog::{
-    ApplyContext, Checkpoint, CheckpointError, CheckpointWriter, Client, Divergence, FatalError,
-    ReplicaError, ReplicaId, Snapshot, StateComparison, StateMachine,
+    ApplyContext, Checkpoint, CheckpointError, CheckpointWriter, Client, FatalError, ReplicaError,
+    ReplicaId, Snapshot, StateComparison, StateMachine,
 };
 
 use crate::fixture::{

@@ -175,8 +175,10 @@ async fn idle_replica_is_not_ready_while_its_disk_hangs() {
     *fault.lock().unwrap() = Some(Fault::Hang);
 
     let get_reason = || cluster.get_replica(ReplicaId(0)).get_status().wait_reason;
-    wait_until("the disk is reported", || get_reason() == Some(vsrlog::WaitReason::DiskStalled))
-        .await;
+    wait_until("the disk is reported", || {
+        get_reason() == Some(vsrlog::status::WaitReason::DiskStalled)
+    })
+    .await;
 
     *fault.lock().unwrap() = None;
     cluster.wait_until_ready().unwrap();

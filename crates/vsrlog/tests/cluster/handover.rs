@@ -2,8 +2,9 @@
 
 use std::time::Instant;
 
+use vsrlog::operator::OperatorError;
 use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
-use vsrlog::{Client, ClientError, Connector, OperatorError, ReplicaId};
+use vsrlog::{Client, ClientError, Connector, ReplicaId};
 
 use crate::fixture::{RequestCounter, assert_count, commit_requests, create_client_options};
 

@@ -5,9 +5,10 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Instant;
 
+use vsrlog::status::HistoryStatus;
 use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
 use vsrlog::{ApplyContext, Checkpoint, CheckpointError, CheckpointWriter, Client, History};
-use vsrlog::{CallError, ClientError, HistoryStatus, ReadJob, ReplicaId, Snapshot, StateMachine};
+use vsrlog::{CallError, ClientError, ReadJob, ReplicaId, Snapshot, StateMachine};
 use vsrlog_storage::format_history_file_name;
 
 use crate::fixture::wait_until;

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use tokio::task::JoinHandle;
+use vsrlog::operator::{InvalidMembership, OperatorError};
 use vsrlog::testing::TestCluster;
 use vsrlog::{
     ApplyContext, ChangeRefusal, Checkpoint, CheckpointError, Client, ClientError, Epoch,
-    FatalError, InvalidMembership, OperatorError, ReplicaError, ReplicaId, ReplicaOptions,
-    Snapshot, StateMachine,
+    FatalError, ReplicaError, ReplicaId, ReplicaOptions, Snapshot, StateMachine,
 };
 use vsrlog_core::quorum::{MemberRole, MembershipRecord};
 use vsrlog_storage::{FileDisk, format_directory};
@@ -287,7 +287,10 @@ async fn rollback_tolerance_of_one_configuration_file_binds_all_replicas_until_i
     restart_four_replicas(&mut cluster);
     wait_until("all replicas wait for five votes", || {
         cluster.iter_replicas().map(|(_, replica)| replica.get_status().wait_reason).all(|reason| {
-            matches!(reason, Some(vsrlog::WaitReason::VotesAfterRestart { required_count: 5, .. }))
+            matches!(
+                reason,
+                Some(vsrlog::status::WaitReason::VotesAfterRestart { required_count: 5, .. })
+            )
         })
     })
     .await;

@@ -2,10 +2,11 @@
 
 use std::sync::{Arc, Mutex};
 
+use vsrlog::status::WaitReason;
 use vsrlog::testing::TestCluster;
 use vsrlog::{
     ApplyContext, Checkpoint, CheckpointError, Client, ClientError, ReplicaId, Reply,
-    RequestValidator, Snapshot, StateMachine, WaitReason,
+    RequestValidator, Snapshot, StateMachine,
 };
 
 use crate::fixture::{RequestCounter, wait_until};

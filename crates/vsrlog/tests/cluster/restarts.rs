@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use vsrlog::status::WaitReason;
 use vsrlog::testing::TestCluster;
-use vsrlog::{Config, ReplicaId, WaitReason};
+use vsrlog::{Config, ReplicaId};
 
 use crate::fixture::*;
 use crate::survivors::FixedCounter;

@@ -2,11 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 use vsrlog::certificates::{CertificateAuthority, Identity};
+use vsrlog::operator::OperatorError;
 use vsrlog::testing::TestCluster;
 use vsrlog::{
     ApplyContext, CallError, Client, ClientError, ClientIdentity, ClientRole, Config, Execution,
-    LogClient, OpNumber, OperatorError, PlainLog, RejectionReason, Retention, TypedStateMachine,
-    decode_output, encode_input,
+    LogClient, OpNumber, PlainLog, RejectionReason, Retention, TypedStateMachine, decode_output,
+    encode_input,
 };
 use vsrlog_core::message::{Payload, Register};
 

@@ -4,10 +4,9 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use vsrlog::status::WaitReason;
 use vsrlog::testing::TestCluster;
-use vsrlog::{
-    ApplyContext, FatalError, ReplicaError, ReplicaId, TypedClient, TypedStateMachine, WaitReason,
-};
+use vsrlog::{ApplyContext, FatalError, ReplicaError, ReplicaId, TypedClient, TypedStateMachine};
 
 use crate::fixture::{wait_for_distinct_checkpoints, wait_for_error, wait_until};
 use crate::survivors::take_checkpoint;

@@ -70,11 +70,11 @@ impl StateMachine for NextVersion {
         self.0.get_excess_checkpoint_bytes()
     }
 
-    fn estimate_request_memory(request: &[u8]) -> vsrlog::RequestMemory {
+    fn estimate_request_memory(request: &[u8]) -> vsrlog::resources::RequestMemory {
         Ledger::estimate_request_memory(request)
     }
 
-    fn fit_memory(&mut self, limit_bytes: u64) -> vsrlog::MemoryBudget {
+    fn fit_memory(&mut self, limit_bytes: u64) -> vsrlog::resources::MemoryBudget {
         self.0.fit_memory(limit_bytes)
     }
 

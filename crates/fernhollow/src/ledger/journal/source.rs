@@ -2,7 +2,8 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use vsrlog::{Bytes, Checkpoint, CheckpointError, History, HistoryChunk};
+use vsrlog::chunks::HistoryChunk;
+use vsrlog::{Bytes, Checkpoint, CheckpointError, History};
 
 #[derive(Clone, Copy)]
 pub(in crate::ledger) enum StoredChunk {

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use vsrlog::chunks::{ChunkStore, Manifest};
 use vsrlog::{
-    ApplyContext, Checkpoint, CheckpointError, ChunkStore, Client, ClientOptions, Config,
-    Connector, Manifest, Replica, ReplicaId, ReplicaLocation, Snapshot, StateMachine,
+    ApplyContext, Checkpoint, CheckpointError, Client, ClientOptions, Config, Connector, Replica,
+    ReplicaId, ReplicaLocation, Snapshot, StateMachine,
 };
 use vsrlog_core::quorum::Membership;
 use vsrlog_core::types::Epoch;

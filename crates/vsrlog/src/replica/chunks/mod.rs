@@ -278,7 +278,7 @@ mod tests {
         let mut threads = ThreadGroup::new(&lifecycle);
         let disk = Arc::new(FileDisk::open(directory).unwrap());
         let storage = DirectoryMetadata::read_from(disk).unwrap();
-        let class = crate::ThreadClass::Interactive;
+        let class = crate::resources::ThreadClass::Interactive;
         let mut start_pool = || ReadPool::new(&lifecycle, &mut threads, class, 0).unwrap();
         let store = ManagedStore::new(&Arc::new(StoreContext {
             store: Arc::new(TieredStore::open(storage.chunks, storage.segments, archive).unwrap()),

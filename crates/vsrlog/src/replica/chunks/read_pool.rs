@@ -14,7 +14,7 @@ use vsrlog_core::checkpoint::{CheckpointError, ChunkId};
 
 use crate::replica::ReplicaError;
 use crate::replica::lifecycle::{Lifecycle, TaskPool, ThreadGroup};
-use crate::{PoolOptions, ThreadClass};
+use crate::resources::{PoolOptions, ThreadClass};
 
 /// The size of the reads that one call has in flight. Large reads reach the disk's bandwidth with
 /// few threads, and more would only queue in front of the log's writes.

@@ -8,7 +8,8 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::info::Info;
 
-use crate::{ReplicaStatus, Role, Standing, TransportStatistics};
+use crate::status::TransportStatistics;
+use crate::{ReplicaStatus, Role, Standing};
 
 fn encode_metric(
     encoder: &mut DescriptorEncoder<'_>,

@@ -2,7 +2,8 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use vsrlog::{CheckpointError, HistoryChunk};
+use vsrlog::CheckpointError;
+use vsrlog::chunks::HistoryChunk;
 
 use super::chunks::{
     BlockHeader, RunKeys, decode_directory, get_directory_size, get_last_row, get_run_op,
