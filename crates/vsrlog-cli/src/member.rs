@@ -83,7 +83,7 @@ pub struct IdArguments {
 pub struct CommonArguments {
     /// Continue although fewer than three voters remain, one zone gets a majority of them or a commit
     /// needs all of them, so that one failure would stop the cluster. It implies --allow-fewer-copies.
-    #[arg(long, alias = "allow-zone-majority")]
+    #[arg(long)]
     allow_single_point_of_failure: bool,
     /// Continue although a reply then proves fewer copies of a request, or copies in fewer zones.
     #[arg(long)]

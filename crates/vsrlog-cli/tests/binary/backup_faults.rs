@@ -263,8 +263,8 @@ fn backup_of_the_first_release_may_have_removed_keys() {
     let (path, url) =
         (directory.path().join("b/cluster.toml"), format!("{}/b", directory.path().display()));
     let text = fs::read_to_string(&path).unwrap();
-    fs::write(path, text + "[protocol]\nrelays_in_zones = true\nlight_load_ops_per_s = 1\n")
-        .unwrap();
+    let protocol = "[protocol]\nrelays_in_zones = true\nlight_load_ops_per_s = 1\n";
+    fs::write(path, text + protocol + "[network]\nudp_payload_bytes = 1350\n").unwrap();
     let report = expect_success(&mut build_url_command("backup verify", &url));
     assert!(report.contains("Not checked"), "{report}");
     assert_eq!(read_new_cluster(1, &mut build_url_command("restore", &url)).lines().count(), 4_010);

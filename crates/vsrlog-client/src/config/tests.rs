@@ -34,11 +34,6 @@ fn paths_are_relative_to_the_file_and_have_defaults() {
 }
 
 #[test]
-fn packet_size_of_an_older_file_is_accepted() {
-    load_bytes(format!("{VALID_FILE}[network]\nudp_payload_bytes = 1350")).unwrap();
-}
-
-#[test]
 fn host_names_and_ipv6_addresses_resolve() {
     let (config, _) = load_bytes(VALID_FILE).unwrap();
     let expected: [SocketAddr; 2] = ["127.0.0.1:7000", "[::1]:7001"].map(|a| a.parse().unwrap());

@@ -116,9 +116,6 @@ impl StorageConfig {
 #[serde(default, deny_unknown_fields)]
 #[non_exhaustive]
 pub struct NetworkConfig {
-    /// Accepted so that older files load, and ignored: each connection discovers its path's MTU.
-    #[serde(rename = "udp_payload_bytes", skip_serializing)]
-    _udp_payload_bytes: Option<u16>,
     /// The size that is requested for each socket's send buffer and receive buffer.
     pub socket_buffer_bytes: usize,
     /// The number of a replica's threads for client connections. The default depends on the cores.
@@ -135,7 +132,6 @@ impl Default for NetworkConfig {
     fn default() -> Self {
         let options = NetworkOptions::default();
         Self {
-            _udp_payload_bytes: None,
             socket_buffer_bytes: options.socket_buffer_size,
             client_thread_count: None,
             pins_event_loop: false,
