@@ -43,7 +43,9 @@ def run_command(*command):
 
 def run_failover_test(clusters, monkeypatch, *commands):
     """Run `commands`, which must kill the primary of each cluster."""
-    primaries = {name: it.processes[it.find_primary()] for name, it in clusters.items()}
+    primaries = {
+        name: cluster.processes[cluster.find_primary()] for name, cluster in clusters.items()
+    }
     for name, process in primaries.items():
         monkeypatch.setenv(f"{name}_PRIMARY_PID", str(process.pid))
     for command in commands:

@@ -156,7 +156,8 @@ def test_buffer_of_pointers_is_refused(log):
     objects = np.array([b"a", b"b"], object)
     structured = np.zeros(1, [("id", "u8"), ("name", "O")])
     pointers = [
-        (it * 1)() for it in (ctypes.c_char_p, ctypes.c_wchar_p, ctypes.POINTER(ctypes.c_int))
+        (item_type * 1)()
+        for item_type in (ctypes.c_char_p, ctypes.c_wchar_p, ctypes.POINTER(ctypes.c_int))
     ]
     for record in (objects, structured, *pointers):
         with pytest.raises(TypeError, match="pointers"):

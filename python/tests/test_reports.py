@@ -21,7 +21,8 @@ from vsrlog.ledger import (
 
 def pay(ledger, *amounts, accounts=(1, 2), currency=1, flags=0):
     transfers = [
-        Transfer(generate_transfer_id(), *accounts, it, currency, 0, flags) for it in amounts
+        Transfer(generate_transfer_id(), *accounts, amount, currency, 0, flags)
+        for amount in amounts
     ]
     return ledger.create_transfers(transfers)
 
@@ -90,11 +91,11 @@ def test_accounts_and_trial_balance_are_exact_at_a_past_op(ledger):
         LedgerTotals(392, 40_000, Totals(700, 700, 0, 0), 700, 700),
     ]
     batches = list(ledger.export_accounts(op))
-    states = np.concatenate([np.frombuffer(it.data, ACCOUNT_STATE_DTYPE) for it in batches])
+    states = np.concatenate([np.frombuffer(batch.data, ACCOUNT_STATE_DTYPE) for batch in batches])
     assert states["id_low"].tolist() == [1, 2, *range(10, 40_010), 3]
     assert batches[-1].results[-2].balance == 700
 
     async def count_accounts():
-        return sum([len(it.results) async for it in ledger.nonblocking.export_accounts(op)])
+        return sum([len(batch.results) async for batch in ledger.nonblocking.export_accounts(op)])
 
     assert asyncio.run(count_accounts()) == len(states)

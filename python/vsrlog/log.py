@@ -93,7 +93,9 @@ class AsyncLogClient(AsyncSession):
     def list_offsets(self) -> Call[dict[str, Position]]:
         """Return the offsets of all consumers."""
         operation = _native.list_offsets(self._session)
-        return self._create_call(operation, lambda rows: {name: Position(*it) for name, it in rows})
+        return self._create_call(
+            operation, lambda rows: {name: Position(*fields) for name, fields in rows}
+        )
 
     def subscribe(
         self,

@@ -91,7 +91,9 @@ class Upgrade:
 
         def count_refusing_replicas() -> int:
             statuses = cluster.list_statuses()
-            return sum(bool(it["divergence"]) and it["is_state_refused"] for it in statuses)
+            return sum(
+                bool(status["divergence"]) and status["is_state_refused"] for status in statuses
+            )
 
         if not wait_until(lambda: count_refusing_replicas() == len(REPLICAS), 30):
             cluster.print_status()
@@ -115,7 +117,7 @@ class Upgrade:
                 raise ProductFault("a request of the load has failed")
             self.load.kill()
             self.load.wait()
-        receipts = [map(int, it.split()) for it in self.record_path.read_text().splitlines()]
+        receipts = [map(int, line.split()) for line in self.record_path.read_text().splitlines()]
         expected = {(index, job_id) for job_id, index in receipts}
         for replica in REPLICAS:
             job_ids = json.loads(self.cluster.read_from(replica) or "[]")

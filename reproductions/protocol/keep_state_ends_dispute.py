@@ -41,8 +41,8 @@ def check_kept_state() -> None:
         cluster.run_command("checkpoint")
         wait_until(
             lambda: all(
-                it["checkpoint"]["head"]["op"] > it["divergence"]["last_op"]
-                for it in cluster.list_statuses()
+                status["checkpoint"]["head"]["op"] > status["divergence"]["last_op"]
+                for status in cluster.list_statuses()
             ),
             60,
             "no checkpoint follows the difference",

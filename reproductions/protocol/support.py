@@ -145,15 +145,15 @@ class Cluster:
         print(self.run_command("status", check=False).text, flush=True)
 
     def list_statuses(self):
-        return [it["status"] for it in self.get_status().get("replicas", []) if it["status"]]
+        return [row["status"] for row in self.get_status().get("replicas", []) if row["status"]]
 
     def find_primary(self):
         def list_primaries():
             replicas = self.get_status().get("replicas", [])
             return [
                 index
-                for index, it in enumerate(replicas)
-                if (it["status"] or {}).get("role") == "primary"
+                for index, row in enumerate(replicas)
+                if (row["status"] or {}).get("role") == "primary"
             ]
 
         return wait_until(list_primaries, 30, "no replica is the primary")[0]

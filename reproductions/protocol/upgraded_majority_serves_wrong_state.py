@@ -23,7 +23,7 @@ def check_repetition() -> None:
         cluster.stop_replicas([replica], signal.SIGTERM)
         cluster.start_replicas([replica]).wait_until_ready()
     cluster.run_command("submit", 42, check=False)
-    wait_until(lambda: all(it["divergence"] for it in cluster.list_statuses()), 10)
+    wait_until(lambda: all(status["divergence"] for status in cluster.list_statuses()), 10)
     paid_ids = [cluster.read_from(replica) for replica in range(3)]
     if "[42,42]" in paid_ids or not cluster.is_running(2):
         raise ProductFault(f"the paid ids by replica are {paid_ids}")

@@ -24,7 +24,7 @@ for _ in range(8):
             os._exit(0)
     process_ids.append(process_id)
 call.wait()
-print(sum(os.waitpid(it, 0)[1] == signal.SIGALRM for it in process_ids))
+print(sum(os.waitpid(process_id, 0)[1] == signal.SIGALRM for process_id in process_ids))
 """
 
 

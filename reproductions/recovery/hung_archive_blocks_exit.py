@@ -89,8 +89,8 @@ def test():
         process.terminate()
         if not wait_until(lambda: process.poll() is not None, 15):
             states = [
-                open(f"/proc/{process.pid}/task/{it}/stat").read().split()[1:3]
-                for it in os.listdir(f"/proc/{process.pid}/task")
+                open(f"/proc/{process.pid}/task/{thread_id}/stat").read().split()[1:3]
+                for thread_id in os.listdir(f"/proc/{process.pid}/task")
             ]
             faults.append(f"replica {replica} has not exited 15 s after SIGTERM: {states[:3]}")
         if replica == 2:

@@ -96,7 +96,9 @@ def test():
     cluster.stop_replicas([0], signal.SIGTERM)
     cluster.start_replicas([0])
     wait_until(
-        lambda: any(it["checkpoint"]["head"]["op"] >= ops[-1] for it in list_statuses(cluster)),
+        lambda: any(
+            status["checkpoint"]["head"]["op"] >= ops[-1] for status in list_statuses(cluster)
+        ),
         60,
         f"no checkpoint contains op {ops[-1]}",
     )

@@ -134,7 +134,8 @@ class Cluster:
 
     def stop_replicas(self, replicas=None, signal_number=signal.SIGKILL):
         stopped = [
-            self.replicas.pop(it) for it in (list(self.replicas) if replicas is None else replicas)
+            self.replicas.pop(replica)
+            for replica in (list(self.replicas) if replicas is None else replicas)
         ]
         for process in stopped:
             process.send_signal(signal_number)
@@ -159,7 +160,7 @@ class Cluster:
     def append_records(self, records, **options):
         """Returns the position of the last record."""
         return self.run_command(
-            "append", stdin="".join(it + "\n" for it in records), **options
+            "append", stdin="".join(record + "\n" for record in records), **options
         ).stdout.split()[-1]
 
     def read_records(self, *arguments):
@@ -221,7 +222,7 @@ def move_to_tmpfs(path, size_mib):
 
 
 def list_statuses(cluster):
-    return [it["status"] for it in cluster.get_status()["replicas"] if it["status"]]
+    return [row["status"] for row in cluster.get_status()["replicas"] if row["status"]]
 
 
 def complete_member_command(cluster, *arguments):
