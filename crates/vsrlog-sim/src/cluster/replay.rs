@@ -16,6 +16,11 @@ impl Cluster {
         self.hosts[replica.to_index()].changed_logic = change;
     }
 
+    /// Limits the memory for the changes without a checkpoint, from the next boot of `replica` on.
+    pub fn set_max_unsaved_bytes(&mut self, replica: ReplicaId, max_bytes: u64) {
+        self.hosts[replica.to_index()].memory_budget.max_unsaved_bytes = max_bytes;
+    }
+
     /// Returns the change for a boot from `stored`, and an op that was executed before that boot.
     pub(super) fn take_changed_logic(
         &mut self,

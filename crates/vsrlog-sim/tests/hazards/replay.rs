@@ -210,6 +210,32 @@ fn checkpoint_that_is_saved_during_a_replay_does_not_change_its_checksum() {
 }
 
 #[test]
+fn replay_that_lacks_memory_before_its_checksum_saves_its_checkpoint_without_a_timeout() {
+    for replicas in [&[A][..], &[A, B, C]] {
+        let (mut cluster, client) = start_with_options(create_options(replicas.len() as u8));
+        replicas.iter().for_each(|&replica| cluster.stall_stage(replica, Stage::Checkpoint));
+        // The stored checksum covers a request after the `Checkpoint` entry that no replica has saved.
+        for _ in 0..2 {
+            cluster.commit_request(client);
+            cluster.run_for(2 * SECOND);
+        }
+        assert_eq!(count_checkpoints(&cluster), 1);
+
+        for &replica in replicas {
+            cluster.kill_replica(replica);
+            cluster.resume_stage(replica, Stage::Checkpoint);
+            cluster.set_max_unsaved_bytes(replica, 256);
+        }
+        restart_replicas(&mut cluster, replicas, None);
+
+        let are_ready =
+            |cluster: &Cluster| replicas.iter().all(|&id| cluster.get_status(id).is_ready());
+        assert!(cluster.run_until(5 * SECOND, are_ready), "{cluster}");
+        assert_all_respond(&mut cluster, client);
+    }
+}
+
+#[test]
 fn checkpoint_of_a_minority_does_not_replace_the_replay_of_the_majority() {
     let (mut cluster, client) = start_with_options(create_options(3));
     cluster.run_for(2 * SECOND);

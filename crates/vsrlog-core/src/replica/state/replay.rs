@@ -153,6 +153,7 @@ impl Replica {
             max_quorum_saved_op: self.find_quorum_checkpoint_op(OpNumber(u64::MAX)),
             written: self.checkpoints.find_uncompared(),
             is_transferring: self.state_transfer.is_active(),
+            is_out_of_memory: self.is_apply_out_of_memory(),
         };
         self.replay_check.decide_step(&inputs)
     }

@@ -77,6 +77,8 @@ pub(super) struct ReplayInputs<'a> {
     /// The checkpoint that is written and not saved, and its digest.
     pub(super) written: Option<(CheckpointDescriptor, u64)>,
     pub(super) is_transferring: bool,
+    /// Whether the executor gets no entry after `sent_op` until a checkpoint has freed memory.
+    pub(super) is_out_of_memory: bool,
 }
 
 /// What the replica does next.
@@ -297,9 +299,15 @@ impl ReplayCheck {
         let awaits_peer = has_stage(&inputs.recent_heartbeats, ReplayStage::CheckingReplies)
             && inputs.now - Instant(0) < inputs.config.get_health_timeout()
             || has_stage(&inputs.recent_heartbeats, ReplayStage::RepliesDiffer);
-        self.stage == ReplayStage::CheckingState
-            && self.lacks_witness(inputs)
-            && (self.expected_mark.is_some() || !awaits_peer)
+        let are_checksums_exhausted = match self.find_mark_op() {
+            // The replay reaches `mark_op` only after its checkpoint is saved, and is compared then.
+            Some(mark_op) => inputs.is_out_of_memory && inputs.sent_op < mark_op && !awaits_peer,
+            None => {
+                self.stage == ReplayStage::CheckingState
+                    && (self.expected_mark.is_some() || !awaits_peer)
+            }
+        };
+        are_checksums_exhausted && self.lacks_witness(inputs)
     }
 
     fn evaluate_state(&self, inputs: &ReplayInputs<'_>) -> ReplayDecision {
