@@ -34,7 +34,7 @@ pub struct StoredEvent {
 }
 
 impl StoredEvent {
-    fn compute_size(&self) -> u64 {
+    pub(crate) fn compute_size(&self) -> u64 {
         EVENT_OVERHEAD_BYTES + (self.key.len() + self.value.len()) as u64
     }
 }

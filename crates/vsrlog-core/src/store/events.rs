@@ -1,5 +1,6 @@
 //! The [events](crate::events) of a state machine in an embedded store, which are in two tables of the library.
 
+use std::collections::VecDeque;
 use std::io;
 
 use super::table::FIRST_LIBRARY_ID;
@@ -9,9 +10,35 @@ use crate::state_machine::ApplyContext;
 
 /// All replicas must use the same value.
 const MAX_EVENT_BYTES: u64 = 64 << 20;
+const MAX_CACHED_EVENT_BYTES: u64 = 4 << 20;
 
 const SUMMARY: Table<(), EventSummary> = Table::with_any_id(FIRST_LIBRARY_ID);
 const EVENTS: Table<EventPosition, StoredEvent> = Table::with_any_id(FIRST_LIBRARY_ID + 1);
+
+/// A cache of the latest events. Without it, each client with an idle watch makes the replica decode every event.
+#[derive(Default)]
+pub(super) struct EventCache {
+    events: VecDeque<StoredEvent>,
+    size_bytes: u64,
+}
+
+impl EventCache {
+    fn add_event(&mut self, event: StoredEvent) {
+        self.size_bytes += event.compute_size();
+        self.events.push_back(event);
+        while let Some(event) =
+            self.events.pop_front_if(|_| self.size_bytes > MAX_CACHED_EVENT_BYTES)
+        {
+            self.size_bytes -= event.compute_size();
+        }
+    }
+
+    /// Returns the events at or after `from`, unless some may be missing.
+    fn find_events(&self, from: EventPosition) -> Option<impl Iterator<Item = &StoredEvent>> {
+        let index = self.events.partition_point(|event| event.position < from);
+        (self.events.front()?.position <= from).then(|| self.events.range(index..))
+    }
+}
 
 impl Transaction {
     /// Adds an event of the request or the timer with `context`, for clients that watch a prefix of `key`. The store
@@ -25,6 +52,7 @@ impl Transaction {
         let mut summary = SUMMARY.find_value(self, &())?.unwrap_or_default();
         let event = summary.add_event(context, key.as_ref(), value.as_ref());
         EVENTS.set_value(self, &event.position, &event)?;
+        self.event_cache.add_event(event);
         while summary.size_bytes > MAX_EVENT_BYTES
             && let Some((position, event)) = EVENTS.find_first(self)?
         {
@@ -35,8 +63,12 @@ impl Transaction {
     }
 
     pub(super) fn answer_event_query(&self, query: &EventQuery) -> io::Result<Vec<u8>> {
+        let summary = SUMMARY.find_value(self, &())?.unwrap_or_default();
+        if let Some(events) = self.event_cache.find_events(query.from) {
+            return summary.answer_query(query, events.map(Ok));
+        }
         let events =
             EVENTS.iter_entries(self, query.from..).map(|entry| entry.map(|(_, event)| event));
-        SUMMARY.find_value(self, &())?.unwrap_or_default().answer_query(query, events)
+        summary.answer_query(query, events)
     }
 }

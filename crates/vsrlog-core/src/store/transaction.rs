@@ -8,6 +8,7 @@ use bytes::Bytes;
 use rangemap::RangeSet;
 
 use super::StoreSnapshot;
+use super::events::EventCache;
 use super::page::{Changes, MergedEntries};
 use super::version::Version;
 
@@ -23,6 +24,7 @@ pub struct Transaction {
     changes: Changes,
     /// A cache of ranges that have no entry.
     empty_ranges: RefCell<RangeSet<Bytes>>,
+    pub(super) event_cache: EventCache,
 }
 
 fn compute_successor(key: &[u8]) -> Bytes {
@@ -31,8 +33,8 @@ fn compute_successor(key: &[u8]) -> Bytes {
 
 impl Transaction {
     pub(super) fn new(version: Arc<Version>) -> Self {
-        let (captured_changes, changes, empty_ranges) = Default::default();
-        Self { version, captured_changes, changes, empty_ranges }
+        let (captured_changes, changes, empty_ranges, event_cache) = Default::default();
+        Self { version, captured_changes, changes, empty_ranges, event_cache }
     }
 
     pub(super) fn capture_changes(&mut self) -> Arc<Changes> {
