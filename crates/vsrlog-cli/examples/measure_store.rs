@@ -1,5 +1,4 @@
-//! Measures the job queue: the disk use and the restart of one replica's process, and the cost of idle watches on three
-//! replicas in this process.
+//! Measures the job queue on three replicas: its disk use and restart as processes, and the cost of idle watches in this one.
 //!
 //! Usage: `measure_store restart JOB_COUNT JOB_BYTES`, or `measure_store watches WATCH_COUNT CLIENT_COUNT`
 
@@ -12,24 +11,25 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use clap::Parser;
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use job_queue::{JobQueue, Request};
 use rustix::process::{Pid, Signal, kill_process};
-use tokio::process::Command;
+use tokio::process::{Child, Command};
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 use vsrlog::store::Stored;
 use vsrlog::testing::{TestCluster, find_free_address};
-use vsrlog::{Config, TypedClient};
+use vsrlog::{Config, OpNumber, TypedClient, Watch};
 
 type Queue = TypedClient<Stored<JobQueue>>;
 
 const TIMEOUT: Duration = Duration::from_secs(120);
-const JOBS_PER_RESTART: usize = 13_000;
+const JOBS_PER_RESTART: usize = 7_000;
 
 #[derive(Parser)]
 enum CommandLine {
-    /// Add jobs, and time restarts after SIGKILL and SIGTERM.
+    /// Add jobs, and time restarts of all replicas after SIGKILL and SIGTERM.
     Restart { job_count: usize, job_bytes: usize },
     /// Compare the rate of a writer without and with idle watches.
     Watches { watch_count: usize, client_count: usize },
@@ -58,10 +58,15 @@ async fn measure_restart(job_count: usize, job_bytes: usize) -> anyhow::Result<(
             .kill_on_drop(true)
             .spawn()
     };
-    let address = find_free_address()?.to_string();
-    start_process(&["init", ".", "--replica", &address])?.wait().await?;
+    let [first, second, third] = [0, 1, 2]
+        .map(|zone| find_free_address().map(|address| format!("--replica={address},zone={zone}")));
+    start_process(&["init", ".", &first?, &second?, &third?])?.wait().await?;
+    let start_servers = || {
+        let servers = ["0", "1", "2"].map(|id| start_process(&["start", "--replica", id]));
+        servers.into_iter().collect::<Result<Vec<_>, _>>()
+    };
     let config = Config::load(directory.path().join("cluster.toml"))?;
-    let mut server = start_process(&["start", "--replica", "0"])?;
+    let mut servers = start_servers()?;
     let mut queue = Queue::connect(&config).await?.with_timeout(TIMEOUT);
     println!("{:.0} jobs/s", add_jobs(&queue, job_count, job_bytes).await?);
     Command::new("sh")
@@ -74,17 +79,28 @@ async fn measure_restart(job_count: usize, job_bytes: usize) -> anyhow::Result<(
         // The stops fall at different distances from the last checkpoint.
         add_jobs(&queue, JOBS_PER_RESTART, job_bytes).await?;
         expected_count += JOBS_PER_RESTART as u64;
-        let id = server.id().and_then(|id| Pid::from_raw(id as i32));
-        kill_process(id.context("the server has exited")?, signal)?;
-        server.wait().await?;
+        for server in &servers {
+            let id = server.id().and_then(|id| Pid::from_raw(id as i32));
+            kill_process(id.context("the server has exited")?, signal)?;
+        }
+        try_join_all(servers.iter_mut().map(Child::wait)).await?;
         let start_time = Instant::now();
-        server = start_process(&["start", "--replica", "0"])?;
+        servers = start_servers()?;
         queue = Queue::connect(&config).await?.with_timeout(TIMEOUT);
         let count = queue.read(&()).await?.value;
         println!("{signal:?}: a new client read {count} jobs after {:.2?}", start_time.elapsed());
         anyhow::ensure!(count == expected_count, "expected {expected_count} jobs");
     }
-    Ok(server.kill().await?)
+    try_join_all(servers.iter_mut().map(Child::kill)).await?;
+    Ok(())
+}
+
+async fn wait_until_idle(mut watch: Watch, op: OpNumber) -> anyhow::Result<Watch> {
+    while watch.get_position().op <= op {
+        let result = tokio::time::timeout(Duration::from_millis(100), watch.next_event()).await;
+        anyhow::ensure!(result.is_err(), "an idle watch has returned {result:?}");
+    }
+    Ok(watch)
 }
 
 async fn measure_watches(watch_count: usize, client_count: usize) -> anyhow::Result<()> {
@@ -98,9 +114,11 @@ async fn measure_watches(watch_count: usize, client_count: usize) -> anyhow::Res
     // The order cancels a trend, such as that of the growing state.
     for watch_count in [0, watch_count, watch_count, 0].repeat(6) {
         let (op, mut tasks) = (queue.read(&()).await?.op, JoinSet::new());
-        for index in 0..watch_count {
-            let mut watch =
-                clients[index % client_count].watch_events(format!("idle/{index}"), op + 1);
+        let watches = (0..watch_count).map(|index| {
+            let watch = clients[index % client_count].watch_events(format!("idle/{index}"), op);
+            wait_until_idle(watch, op)
+        });
+        for mut watch in try_join_all(watches).await? {
             tasks.spawn(async move { watch.next_event().await });
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
