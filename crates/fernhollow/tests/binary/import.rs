@@ -2,7 +2,7 @@
 
 use fernhollow::{Account, Transfer, TransferResult, generate_transfer_id, get_id_time_ms};
 
-use crate::fixture::{TestCluster, expect_success};
+use crate::fixture::{TestCluster, expect_error, expect_success};
 
 impl TestCluster {
     fn build_import(
@@ -104,6 +104,74 @@ fn unclosed_quote_and_unquoted_delimiter_are_refused() {
     let rows = "1,2,1,\"a \"\"b\"\"\r\nc\",\r\n\r\n1,2,2,5\" pipe,\r\n";
     cluster.import_file(arguments, format!("{header}{rows}"));
     assert_eq!(cluster.get_balance("2"), 300);
+}
+
+#[test]
+fn truncated_file_and_malformed_header_are_refused() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    cluster.import_file("accounts", "account\n1\n2\n");
+    let arguments = "transfers --name rent --decimals 2";
+    for (content, expected) in [
+        ("from,to,amount,memo\n1,2,1000,rent\n1,2,25", "it has 3 fields, and the header has 4"),
+        ("from,to,amount,\n1,2,5,\n1,2,1,234.56\n", "it has 4 fields, and the header has 3"),
+        ("from,to,amount,\n1,2,1,234.56,\n", "it has 5 fields, and the header has 3"),
+        ("from,to,amount,\"memo\n1,2,3,rent\n", "quote that is not closed"),
+    ] {
+        cluster.expect_import_error(arguments, content, expected);
+    }
+    cluster.import_file(arguments, "from,to,amount,memo,,\r\n1,2,1\r\n1,2,2,,,\r\n1,2,4,rent");
+    assert_eq!(cluster.get_balance("2"), 700);
+}
+
+#[test]
+fn exported_hold_declined_transfer_and_freeze_are_refused() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    cluster.run_client("transfer --from 1 --to 2 --amount 60 --pending");
+    expect_error(
+        &mut cluster.build_client_command("transfer --from 1 --to 9 --amount 7"),
+        "not_found",
+    );
+    let export = cluster.run_client("export --csv");
+    let lines = Vec::from_iter(export.lines());
+    let [plain, hold, declined] =
+        [1, 2, 3].map(|index| format!("{}\n{}\n", lines[0], lines[index]));
+    let arguments = "transfers --name copy";
+    cluster.expect_import_error(arguments, &hold, "invalid flags \"pending\"");
+    cluster.expect_import_error(arguments, &declined, "declined transfer");
+    cluster.import_file(arguments, plain);
+    assert_eq!(cluster.get_balance("2"), 200);
+
+    cluster.run_client("update-account 2 --debits-frozen true");
+    cluster.expect_import_error(
+        "accounts",
+        &cluster.run_client("export-accounts --csv"),
+        "invalid controls",
+    );
+}
+
+#[test]
+fn repetition_with_another_notation_pays_nothing_twice() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    cluster.import_file("accounts", "account\n1\n2\n");
+    let content = "from; to; amount; date; reference\n1; \"2\"; 1.200; 01/02/2027; \"INV 1\"\n";
+    let arguments = "transfers --name rent --decimals 2 --decimal-mark . --date-order mdy";
+    cluster.import_file(arguments, content);
+    for (value, other_value, expected) in [
+        ("2", "1", "had --decimals 2"),
+        (".", ",", "had --decimal-mark '.'"),
+        ("mdy", "dmy", "had --date-order mdy"),
+    ] {
+        cluster.expect_import_error(&arguments.replace(value, other_value), content, expected);
+    }
+    cluster.import_file(
+        "transfers --name rent --decimals 2",
+        "from,to,amount,date,reference\n1,2,1.2,2027-01-02,INV 1\n",
+    );
+    assert_eq!(cluster.get_balance("2"), 120);
 }
 
 /// The first attempt executes one row just before its ids leave the window.

@@ -31,6 +31,8 @@ const USER_DATA: Column = &["user_data"];
 const REFERENCE: Column = &["reference"];
 const UNIQUE_REFERENCE: Column = &["unique_reference"];
 const VALUE_DATE: Column = &["value_date", "date"];
+const RESULT: Column = &["result"];
+const CONTROLS: Column = &["controls"];
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -73,7 +75,7 @@ pub(crate) struct TransferArguments {
 }
 
 pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
-    let (lines, TransferArguments { file, name, .. }) = match command {
+    let (lines, TransferArguments { file, name, notation }) = match command {
         Command::Accounts(file) => {
             let lines = read_accounts(&file.file, file.ledger)?;
             let outcome = run_with_ledger(&file.client, async |client| {
@@ -87,7 +89,7 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Transfers(arguments) => (read_transfers(&arguments)?, arguments),
     };
     let outcome = run_with_ledger(&file.client, async |client| {
-        import_transfers(&client, &name, lines).await
+        import_transfers(&client, &name, notation, lines).await
     })?;
     report_outcome(&outcome, file.format)
 }
@@ -115,6 +117,19 @@ fn parse_integer<T: std::str::FromStr>(row: &Row<'_>, column: Column) -> anyhow:
     })
 }
 
+/// Fails with `reason` unless `column` is empty or `expected`. Ignoring such a column of an export would change the row's meaning.
+fn check_cell(
+    row: &Row<'_>,
+    column: Column,
+    expected: &str,
+    reason: &'static str,
+) -> anyhow::Result<()> {
+    row.parse_optional(column, |text| {
+        text.eq_ignore_ascii_case(expected).then_some(()).context(reason)
+    })
+    .map(drop)
+}
+
 fn parse_flags(text: &str) -> anyhow::Result<u16> {
     let bit = ACCOUNT_FLAG_NAMES.iter().position(|name| name.eq_ignore_ascii_case(text));
     bit.map(|bit| 1 << bit)
@@ -122,7 +137,13 @@ fn parse_flags(text: &str) -> anyhow::Result<u16> {
 }
 
 fn read_accounts(path: &Path, default_ledger: u32) -> anyhow::Result<Vec<Line<Account>>> {
-    read_rows(path, &[ACCOUNT], &[LEDGER, CODE, FLAGS, USER_DATA], |row| {
+    read_rows(path, &[ACCOUNT], &[LEDGER, CODE, FLAGS, USER_DATA, CONTROLS], |row| {
+        check_cell(
+            row,
+            CONTROLS,
+            "",
+            "an import sets no controls; remove the column, and set them with update-account",
+        )?;
         let account = Account {
             id: row.parse_required(ACCOUNT, parse_account_id)?,
             ledger: parse_integer(row, LEDGER)?.unwrap_or(default_ledger),
@@ -184,8 +205,16 @@ fn read_balances(
 /// The id of a row depends on its fields and on the number of equal rows before it, so other rows can be edited.
 fn read_transfers(arguments: &TransferArguments) -> anyhow::Result<Vec<Line<Transfer>>> {
     let mut counts_by_hash = HashMap::<[u64; 2], u32>::default();
-    let optional_columns = [LEDGER, CODE, USER_DATA, VALUE_DATE, REFERENCE, UNIQUE_REFERENCE];
+    let optional_columns =
+        [LEDGER, CODE, USER_DATA, VALUE_DATE, REFERENCE, UNIQUE_REFERENCE, RESULT, FLAGS];
     read_rows(&arguments.file.file, &[FROM, TO, AMOUNT], &optional_columns, |row| {
+        check_cell(
+            row,
+            RESULT,
+            "ok",
+            "an import would pay this declined transfer; remove the row",
+        )?;
+        check_cell(row, FLAGS, "", "an import executes only transfers without flags")?;
         let parse_amount = |text: &str| {
             u64::try_from(arguments.notation.parse_amount(text)?)
                 .ok()

@@ -15,7 +15,7 @@ use foldhash::{HashMap, HashSet};
 use indicatif::{ProgressBar, ProgressFinish};
 use zerocopy::IntoBytes;
 
-use super::values::compute_hash;
+use super::values::{Notation, compute_hash};
 
 /// The ledger of the accounts that store the times of attempts.
 const MARKER_LEDGER: u32 = u32::MAX;
@@ -91,15 +91,25 @@ pub(super) async fn import_accounts(
 }
 
 /// Returns the id time of the attempt with `marker_id`, and whether this call has begun it.
-async fn begin_attempt(client: &LedgerClient, marker_id: u128) -> anyhow::Result<(u64, bool)> {
+async fn begin_attempt(
+    client: &LedgerClient,
+    marker_id: u128,
+    notation: Notation,
+) -> anyhow::Result<(u64, bool)> {
     let time_ms = get_id_time_ms(generate_transfer_id());
-    let marker =
-        Account { id: marker_id, ledger: MARKER_LEDGER, user_data: time_ms, ..Account::default() };
+    let marker = Account {
+        id: marker_id,
+        ledger: MARKER_LEDGER,
+        code: notation.encode_options(),
+        user_data: time_ms,
+        ..Account::default()
+    };
     let result = client.create_accounts(&[marker]).await?.results[0];
     let stored = client.lookup_accounts(&[marker_id]).await?.results[0]
         .filter(|state| state.account.ledger == MARKER_LEDGER);
     let stored = stored
         .with_context(|| format!("cannot create the account that marks the import: {result}"))?;
+    notation.check_earlier_options(stored.account.code)?;
     Ok((stored.account.user_data, result == AccountResult::Ok))
 }
 
@@ -240,10 +250,12 @@ async fn remove_renumbered_successes(
 pub(super) async fn import_transfers(
     client: &LedgerClient,
     name: &str,
+    notation: Notation,
     mut lines: Vec<Line<Transfer>>,
 ) -> anyhow::Result<Outcome> {
     let mut outcome = Outcome::default();
     let markers = list_markers(client, name).await?;
+    markers.iter().try_for_each(|marker| notation.check_earlier_options(marker.code))?;
     let file_ids = HashSet::from_iter(lines.iter().map(|line| line.0.id));
     remove_later_successes(client, &markers, &mut lines, &mut outcome).await?;
     for attempt in 0.. {
@@ -252,7 +264,7 @@ pub(super) async fn import_transfers(
         }
         let marker_id = compute_marker_id(name, attempt);
         let ((time_ms, is_new), mut remaining_lines) =
-            (begin_attempt(client, marker_id).await?, Vec::new());
+            (begin_attempt(client, marker_id, notation).await?, Vec::new());
         let submit = |batch: &[Line<Transfer>]| {
             client.create_transfers(&Vec::from_iter(
                 batch.iter().map(|line| assign_id(line.0, marker_id, time_ms)),

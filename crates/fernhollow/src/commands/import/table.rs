@@ -28,8 +28,10 @@ impl Row<'_> {
     ) -> anyhow::Result<Option<T>> {
         let index = self.indexes.iter().find(|(name, _)| *name == column[0]);
         let text = index.and_then(|&(_, index)| self.record.get(index)).unwrap_or("");
-        // Banks write a formula to keep a long number as text.
-        let text = text.strip_prefix("=\"").and_then(|text| text.strip_suffix('"')).unwrap_or(text);
+        // The reader keeps quotes after a space, and those of the formula with which banks keep a long number as text.
+        let unquoted_text =
+            text.trim_start_matches('=').strip_prefix('"').and_then(|text| text.strip_suffix('"'));
+        let text = unquoted_text.filter(|value| !value.contains('"')).unwrap_or(text);
         (!text.is_empty())
             .then(|| parse(text).with_context(|| format!("invalid {} {text:?}", column[0])))
             .transpose()
@@ -81,17 +83,16 @@ pub(super) fn read_rows<T>(
     let text = encoding_rs::UTF_8.decode(&bytes).0;
     let find_header = |delimiter| {
         let mut reader = create_reader(&text, delimiter);
-        let has_columns = |names: &Vec<String>| {
-            required.iter().all(|column| names.iter().any(|name| column.contains(&&**name)))
+        let has_columns = |record: &StringRecord| {
+            required
+                .iter()
+                .all(|column| record.iter().any(|name| column.contains(&&*normalize_name(name))))
         };
-        let mut records = reader.records().take(MAX_HEADER_INDEX).map_while(Result::ok);
-        let names = records
-            .by_ref()
-            .map(|record| record.iter().map(normalize_name).collect())
-            .find(has_columns)?;
-        Some((reader, names, delimiter))
+        let header =
+            reader.records().take(MAX_HEADER_INDEX).map_while(Result::ok).find(has_columns)?;
+        Some((reader, header, delimiter))
     };
-    let (mut reader, names, delimiter) =
+    let (mut reader, header, delimiter) =
         DELIMITERS.into_iter().find_map(find_header).ok_or_else(|| {
             let names = Vec::from_iter(required.iter().map(|column| column[0])).join(", ");
             anyhow!(
@@ -99,6 +100,19 @@ pub(super) fn read_rows<T>(
                 path.display()
             )
         })?;
+    let get_offset =
+        |record: &StringRecord| record.position().map_or(0, |position| position.byte() as usize);
+    ensure!(
+        !has_unclosed_quote(
+            text[get_offset(&header)..reader.position().byte() as usize].trim_start(),
+            delimiter
+        ),
+        "the header of {} has a quote that is not closed at the end of a field",
+        path.display()
+    );
+    let mut names = Vec::from_iter(header.iter().map(normalize_name));
+    // Trailing delimiters of the header add no columns.
+    while names.pop_if(|name| name.is_empty()).is_some() {}
     let mut indexes = Vec::new();
     for (index, name) in names.iter().enumerate().filter(|(_, name)| !name.is_empty()) {
         let Some(column) = required.iter().chain(optional).find(|column| column.contains(&&**name))
@@ -122,8 +136,8 @@ pub(super) fn read_rows<T>(
     let mut first_row = None;
     while reader.read_record(&mut record)? {
         // The reader's own line is that of the empty lines before a record.
-        let start = record.position().map_or(0, |position| position.byte() as usize);
-        let start = text.len() - text[start..].trim_start_matches(['\r', '\n']).len();
+        let start = text.len() - text[get_offset(&record)..].trim_start_matches(['\r', '\n']).len();
+        let record_text = &text[start..reader.position().byte() as usize];
         let passed = &text[std::mem::replace(&mut counted_offset, start)..start];
         line += passed.matches('\n').count().max(passed.matches('\r').count()) as u64;
         if record.iter().all(str::is_empty) {
@@ -131,11 +145,11 @@ pub(super) fn read_rows<T>(
         }
         // Further fields come from a delimiter inside a value, and fewer from a file that was cut off.
         let is_complete = indexes.iter().all(|&(_, index)| index < record.len())
+            && (record.len() >= names.len() || record_text.ends_with(['\r', '\n']))
             && record.iter().skip(names.len()).all(str::is_empty);
-        let field_count = record.len().max(names.len());
+        let field_count = record.len().max(header.len());
         let (first_line, first_field_count) = *first_row.get_or_insert((line, field_count));
-        let item = if has_unclosed_quote(&text[start..reader.position().byte() as usize], delimiter)
-        {
+        let item = if has_unclosed_quote(record_text, delimiter) {
             Err(anyhow!("it has a quote that is not closed at the end of a field"))
         } else if !is_complete {
             Err(anyhow!("it has {} fields, and the header has {}", record.len(), names.len()))

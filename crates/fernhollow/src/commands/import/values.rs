@@ -1,6 +1,6 @@
 //! Parses amounts, dates and references as banks and spreadsheets write them. It refuses what has two readings.
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::commands::{parse_date, parse_id};
@@ -55,6 +55,36 @@ fn join_groups(text: &str) -> Option<String> {
 }
 
 impl Notation {
+    /// Returns `decimals` in the low byte, and above it two bits for each other option, which are zero if it is absent.
+    pub(super) fn encode_options(self) -> u16 {
+        let mark = self.decimal_mark.map_or(0, |mark| 1 + u16::from(mark == ','));
+        let order = self.date_order.map_or(0, |order| 1 + u16::from(order == DateOrder::Mdy));
+        u16::from(self.decimals) | mark << 8 | order << 10
+    }
+
+    /// Fails if a row can have other values than under `earlier_options`, which [`Notation::encode_options`] returned.
+    pub(super) fn check_earlier_options(self, earlier_options: u16) -> anyhow::Result<()> {
+        let build_error = |option: &str| {
+            anyhow!(
+                "nothing was imported: an earlier import with this --name had {option}, and another value could pay its rows again"
+            )
+        };
+        let decimals = earlier_options as u8;
+        ensure!(decimals == self.decimals, build_error(&format!("--decimals {decimals}")));
+        for (shift, options) in [
+            (8, ["--decimal-mark '.'", "--decimal-mark ','"]),
+            (10, ["--date-order dmy", "--date-order mdy"]),
+        ] {
+            let [earlier, current] =
+                [earlier_options, self.encode_options()].map(|bits| bits >> shift & 3);
+            ensure!(
+                earlier == 0 || current == 0 || earlier == current,
+                build_error(options[usize::from(earlier > 1)])
+            );
+        }
+        Ok(())
+    }
+
     /// Returns a signed amount in the smallest unit.
     pub(super) fn parse_amount(self, text: &str) -> anyhow::Result<i128> {
         let negative_text =
@@ -137,6 +167,7 @@ pub(super) fn parse_account_id(text: &str) -> anyhow::Result<u128> {
 }
 
 /// A reference that is no id, such as an EndToEndId, becomes the first 16 bytes of the BLAKE3 hash of its NFC, big-endian.
+/// A no-break space counts as a space.
 pub(super) fn parse_reference(text: &str) -> anyhow::Result<u128> {
     let is_rounded = text.contains(['E', 'e'])
         && text.contains('+')
@@ -146,7 +177,12 @@ pub(super) fn parse_reference(text: &str) -> anyhow::Result<u128> {
         !text.contains(char::REPLACEMENT_CHARACTER),
         "it is not valid UTF-8; save the file as UTF-8"
     );
-    Ok(parse_id(text).unwrap_or_else(|_| compute_hash(String::from_iter(text.nfc()).as_bytes())))
+    let normalize_text = || {
+        String::from_iter(
+            text.nfc().map(|character| if character == '\u{a0}' { ' ' } else { character }),
+        )
+    };
+    Ok(parse_id(text).unwrap_or_else(|_| compute_hash(normalize_text().as_bytes())))
 }
 
 pub(super) fn compute_hash(bytes: &[u8]) -> u128 {
@@ -159,8 +195,8 @@ mod tests {
 
     #[test]
     fn reference_is_independent_of_unicode_normalization() {
-        let expected = compute_hash("M\u{fc}ller".as_bytes());
-        for text in ["M\u{fc}ller", "Mu\u{308}ller"] {
+        let expected = compute_hash("M\u{fc}ller 1".as_bytes());
+        for text in ["M\u{fc}ller 1", "Mu\u{308}ller 1", "M\u{fc}ller\u{a0}1"] {
             assert_eq!(parse_reference(text).unwrap(), expected);
         }
     }
