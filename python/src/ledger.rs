@@ -220,6 +220,12 @@ pub(crate) fn get_summary(session: &Session, replica: Option<u8>) -> PyResult<Op
 }
 
 #[pyfunction]
+pub(crate) fn find_op_before_time(session: &Session, timestamp_ns: u64) -> PyResult<Operation> {
+    let ledger = get_reader(session, None)?;
+    Ok(Operation::new(async move { ledger.find_op_before_time(timestamp_ns).await }, |op, _| op.0))
+}
+
+#[pyfunction]
 pub(crate) fn find_op_at_time(session: &Session, timestamp_ns: u64) -> PyResult<Operation> {
     let ledger = get_reader(session, None)?;
     Ok(Operation::new(async move { ledger.find_op_at_time(timestamp_ns).await }, |op, _| op.0))

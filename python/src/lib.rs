@@ -23,9 +23,9 @@ mod _native {
     use crate::ids::{generate_transfer_id, generate_transfer_ids};
     #[pymodule_export]
     use crate::ledger::{
-        create_accounts, create_transfers, delete_history, find_op_at_time, get_summary,
-        get_table_usage, list_result_names, lookup_accounts, lookup_holds, lookup_references,
-        lookup_transfers, set_table_limits, update_accounts,
+        create_accounts, create_transfers, delete_history, find_op_at_time, find_op_before_time,
+        get_summary, get_table_usage, list_result_names, lookup_accounts, lookup_holds,
+        lookup_references, lookup_transfers, set_table_limits, update_accounts,
     };
     #[pymodule_export]
     use crate::log::{

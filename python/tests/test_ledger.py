@@ -151,6 +151,7 @@ def test_history_is_found_by_time_and_deleted_only_by_an_operator(ledger_cluster
     transfers = [create_transfer(1), create_transfer(2)]
     first, second = (ledger.create_transfers([transfer]) for transfer in transfers)
     assert ledger.find_op_at_time(first.timestamp_ns + 1) == second.op
+    assert ledger.find_op_before_time(first.timestamp_ns + 1) == second.op - 1
     with pytest.raises(NotPermittedError):
         ledger.delete_history(second.op)
     with ledger_cluster.connect_client(LedgerClient, operator=True) as operator:

@@ -197,6 +197,10 @@ class AsyncLedgerClient(AsyncSession):
         """Return the op from which an export has the transfers from `timestamp_ns` on."""
         return self._create_call(_native.find_op_at_time(self._session, timestamp_ns), int)
 
+    def find_op_before_time(self, timestamp_ns: int) -> Call[int]:
+        """Return the op after which the accounts had their totals of `timestamp_ns`."""
+        return self._create_call(_native.find_op_before_time(self._session, timestamp_ns), int)
+
     def delete_history(self, first_op: int) -> Call[bool]:
         """Permanently delete the transfers before `first_op`, and return whether there were any.
 
@@ -222,6 +226,7 @@ class LedgerClient(Session[AsyncLedgerClient]):
     set_table_limits = make_blocking(AsyncLedgerClient.set_table_limits)
     get_summary = make_blocking(AsyncLedgerClient.get_summary)
     find_op_at_time = make_blocking(AsyncLedgerClient.find_op_at_time)
+    find_op_before_time = make_blocking(AsyncLedgerClient.find_op_before_time)
     delete_history = make_blocking(AsyncLedgerClient.delete_history)
     get_statement = make_blocking(AsyncLedgerClient.get_statement)
     continue_statement = make_blocking(AsyncLedgerClient.continue_statement)

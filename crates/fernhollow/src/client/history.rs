@@ -231,19 +231,48 @@ impl LedgerClient {
         timestamp_ns: u64,
     ) -> impl Future<Output = Result<OpNumber, LedgerError>> + Send + use<> {
         let client = self.clone();
-        start_call(async move { client.read_op_at_time(timestamp_ns).await })
+        start_call(async move {
+            client.search_time(Operation::FindOpAtTime, timestamp_ns, |op| op).await.map(OpNumber)
+        })
     }
 
-    async fn read_op_at_time(&self, timestamp_ns: u64) -> Result<OpNumber, LedgerError> {
+    /// Returns the op after which the accounts had their totals of the log time `timestamp_ns`, and with which a statement
+    /// up to that time ends. All ops before a reset of log time to an earlier time count, whatever their timestamps are.
+    ///
+    /// For deleted transfers and future times, it behaves like [`LedgerClient::find_op_at_time`].
+    pub fn find_op_before_time(
+        &self,
+        timestamp_ns: u64,
+    ) -> impl Future<Output = Result<OpNumber, LedgerError>> + Send + use<> {
+        let client = self.clone();
+        start_call(async move {
+            match client
+                .search_time(Operation::FindTimeBoundary, timestamp_ns, |item: [u64; 2]| item[0])
+                .await?
+            {
+                [next_op, 0] => Ok(OpNumber(next_op.saturating_sub(1))),
+                [first_op, _] => {
+                    Err(LedgerError::FirstFormatHistory { first_op: OpNumber(first_op) })
+                }
+            }
+        })
+    }
+
+    /// Returns the item of the reply to `operation`, from which `get_op` takes the op that was found.
+    async fn search_time<T: ReplyItem>(
+        &self,
+        operation: Operation,
+        timestamp_ns: u64,
+        get_op: fn(T) -> u64,
+    ) -> Result<T, LedgerError> {
         self.try_import_log().await?;
         let local_time_ns = read_local_time_ns();
-        let query = encode_request(Operation::FindOpAtTime, &[timestamp_ns]);
-        let reply = self.start_read(query, None).await?;
-        let (time, ops) = decode_reply(&reply.body, 1, |op| Some(OpNumber(op)))?;
-        if ops[0].0 > time.write_op {
+        let reply = self.start_read(encode_request(operation, &[timestamp_ns]), None).await?;
+        let (time, items) = decode_reply(&reply.body, 1, Some::<T>)?;
+        if get_op(items[0]) > time.write_op {
             check_past_time(timestamp_ns, &time, local_time_ns)?;
         }
-        Ok(ops[0])
+        Ok(items[0])
     }
 
     /// Submits an operator's request whose reply has no items.

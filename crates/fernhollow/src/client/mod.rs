@@ -62,9 +62,10 @@ pub enum LedgerError {
         /// The first op of which no transfer is missing.
         first_op: OpNumber,
     },
-    /// A statement or an export of accounts needs transfers that release 0.1.0 stored.
+    /// A statement or an export of accounts needs transfers that release 0.1.0 stored, or
+    /// [`LedgerClient::find_op_before_time`] needs timestamps that it did not keep.
     #[error(
-        "release 0.1.0 stored the transfers before op {first_op}; statements and exports of accounts begin with that op"
+        "release 0.1.0 stored the transfers before op {first_op} without the index or the timestamps that this read needs"
     )]
     FirstFormatHistory {
         /// The first op that they can read.

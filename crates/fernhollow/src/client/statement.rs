@@ -112,11 +112,11 @@ impl LedgerClient {
         })
     }
 
-    /// Returns the first op with a transfer from `timestamp_ns` on, or an op that has not been written.
+    /// Returns the first op of a statement from `timestamp_ns` on, or an op that has not been written.
     async fn find_bound(&self, timestamp_ns: u64) -> Result<u64, LedgerError> {
-        match self.find_op_at_time(timestamp_ns).await {
+        match self.find_op_before_time(timestamp_ns).await {
             Err(LedgerError::FutureTime { .. }) => Ok(u64::MAX),
-            result => Ok(result?.0),
+            result => Ok(result?.0 + 1),
         }
     }
 
@@ -186,6 +186,8 @@ impl LedgerClient {
         let (mut rows, first_totals, mut skipped_count) =
             (Vec::new(), cursor.totals, cursor.skipped_count as usize);
         let last_op = OpNumber(cursor.ops.last_op);
+        // A later step can follow the deletion of rows that this page has.
+        let first_available_op = OpNumber(reply.available_ops.get_first_op());
         check_availability(reply.available_ops, cursor.ops.first_op)?;
         let has_more_rows = 'search: loop {
             let transfers = std::mem::take(&mut reply.transfers);
@@ -210,7 +212,7 @@ impl LedgerClient {
             rows,
             last_op,
             cursor: has_more_rows.then_some(cursor),
-            first_available_op: OpNumber(reply.available_ops.get_first_op()),
+            first_available_op,
         })
     }
 }

@@ -77,9 +77,7 @@ impl ReadArguments {
         run_with_ledger(&self.client, async |client| {
             let client = client.with_read_replica(self.replica.map(ReplicaId));
             let op = match self.at_time {
-                Some(timestamp_ns) => {
-                    Some(client.find_op_at_time(timestamp_ns).await?.0.saturating_sub(1))
-                }
+                Some(timestamp_ns) => Some(client.find_op_before_time(timestamp_ns).await?.0),
                 None => self.at_op,
             };
             action(client, op.map(OpNumber)).await

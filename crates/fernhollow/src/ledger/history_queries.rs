@@ -156,6 +156,15 @@ impl Ledger {
                     ))
                 })
             }
+            HistoryQuery::FindTimeBoundary { timestamp_ns } => {
+                self.defer_time_search(view, move |search| {
+                    let item = match search.find_time_boundary(timestamp_ns)? {
+                        Some(op) => [op, 0],
+                        None => [search.view.journal.get_first_format_last_op() + 1, 1],
+                    };
+                    Ok(encode_item(search.view.time, item.as_bytes()))
+                })
+            }
             HistoryQuery::PlanDeletion(bound) => self.defer_time_search(view, move |search| {
                 let plan = search.plan_deletion(bound)?;
                 Ok(encode_step(search.view.time, search.view.begin_progress(plan.op), &[plan]))

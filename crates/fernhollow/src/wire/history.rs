@@ -219,6 +219,7 @@ impl HistoryWrite {
 pub(crate) enum HistoryQuery<'a> {
     Export(ExportRange),
     FindOpAtTime { timestamp_ns: u64 },
+    FindTimeBoundary { timestamp_ns: u64 },
     LookupLaterTotals { op: u64, ids: &'a [Unalign<u128>] },
     SumTransfers { first_op: u64, accounts: &'a [Unalign<SummedAccount>] },
     GetImportStatus,
@@ -238,6 +239,8 @@ impl<'a> HistoryQuery<'a> {
             decode_single_item(header, items).map(Self::Export)
         } else if header.operation == Operation::FindOpAtTime as u8 {
             Ok(Self::FindOpAtTime { timestamp_ns: decode_single_item(header, items)? })
+        } else if header.operation == Operation::FindTimeBoundary as u8 {
+            Ok(Self::FindTimeBoundary { timestamp_ns: decode_single_item(header, items)? })
         } else if header.operation == Operation::LookupLaterTotals as u8 {
             let (op, items) = split_op()?;
             Ok(Self::LookupLaterTotals { op, ids: decode_batch(header, items)? })

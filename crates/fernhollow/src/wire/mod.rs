@@ -95,6 +95,9 @@ pub enum Operation {
     /// A read of a [`PostingPage`](accounts::PostingPage) from an op on. Its items are the index of the first account, and the
     /// last op that counts for each page of accounts.
     ListPostings = 27,
+    /// A read of the op at which a statement from the timestamp in its item begins. The reply has that op and 0. If
+    /// release 0.1.0 did not keep the timestamps that would tell, it has the first op after that release and 1.
+    FindTimeBoundary = 28,
 }
 
 define_records! {

@@ -49,6 +49,34 @@ fn wrong_clocks_at_boot_and_a_reset_execute_no_transfer_twice() {
 }
 
 #[test]
+fn statement_and_past_balance_include_the_transfers_after_a_reset() {
+    let (cluster, clock) = (TestCluster::create(1), OffsetClock::create());
+    let _processes = clock.start_replicas(&cluster, 1);
+    cluster.create_initial_balance();
+    for offset_s in [YEAR_S, 0] {
+        clock.set_offset(offset_s);
+        for arguments in ["reset-time", "transfer --from 1 --to 2 --amount 1"] {
+            expect_success(&mut clock.attach_to(cluster.build_client_command(arguments)));
+        }
+    }
+    for amount in [4, 8] {
+        cluster.run_client(&format!("transfer --from 1 --to 2 --amount {amount}"));
+    }
+    let read_column = |arguments: &str, column: &str| {
+        Vec::from_iter(cluster.run_client(&format!("{arguments} --json")).lines().map(|line| {
+            line.parse::<serde_json::Value>().unwrap()[column].as_str().unwrap().to_owned()
+        }))
+    };
+    let times = read_column("statement 2", "time");
+    let (start, end) = (&times[3], &times[4]);
+    assert_eq!(
+        read_column(&format!("statement 2 --from-time {start} --to-time {end}"), "balance"),
+        ["106"]
+    );
+    assert_eq!(read_column(&format!("trial-balance --at-time {end}"), "credits"), ["106"]);
+}
+
+#[test]
 fn deletion_after_log_time_is_refused_although_the_operator_clock_is_ahead() {
     let (cluster, clock) = (TestCluster::create(1), OffsetClock::create());
     let _processes = cluster.start_replicas();

@@ -171,6 +171,27 @@ fn whole_log_of_format_1_restores_transfers_that_had_left_the_window() {
     });
 }
 
+/// Only the log of "whole" has the timestamps of the first two rounds.
+#[test]
+fn balance_at_a_time_fails_if_it_depends_on_a_lost_timestamp() {
+    for name in ["whole", "recent"] {
+        let (cluster, expected) = open_history_fixture(name);
+        let _processes = cluster.start_replicas();
+        for (round, balance) in [100, 199, 298].into_iter().enumerate() {
+            let timestamp_ns = expected[round * ROUND_SIZE]["timestamp_ns"].as_u64().unwrap();
+            let arguments = format!("2 --at-time {}", timestamp_ns + 1);
+            if name == "recent" && round < 2 {
+                expect_error(
+                    &mut cluster.build_client_command(&format!("balance {arguments}")),
+                    "timestamps",
+                );
+            } else {
+                assert_eq!(cluster.get_balance(&arguments), balance);
+            }
+        }
+    }
+}
+
 #[test]
 fn replica_imports_the_log_of_format_1_without_a_command() {
     let (mut cluster, expected) = open_history_fixture("whole");

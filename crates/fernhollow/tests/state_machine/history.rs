@@ -428,6 +428,28 @@ fn time_search_omits_no_later_transfer_before_a_reset_of_log_time() {
     }
 }
 
+#[test]
+fn time_boundary_follows_the_ops_before_a_reset_of_log_time() {
+    let mut ledger = TestLedger::new();
+    // These are the ops 2 to 9.
+    for offset_ms in [0, 10, YEAR_MS, 30, 40, 50, YEAR_MS + 1, 70] {
+        ledger.now_ms = START_MS + offset_ms;
+        assert_eq!(ledger.create_transfer(build_transfer(ledger.now_ms, 0)), TransferResult::Ok);
+    }
+    let find_boundaries = |ledger: &mut TestLedger| {
+        [5, 20, 30, 35, 45, 60, 70, 71]
+            .map(|offset_ms| ledger.find_time_boundary(START_MS + offset_ms))
+    };
+    for _ in 0..2 {
+        assert_eq!(find_boundaries(&mut ledger), [3, 4, 5, 6, 7, 8, 9, 10]);
+        ledger.take_checkpoint();
+    }
+    ledger.delete_before_op(5);
+    assert_eq!(find_boundaries(&mut ledger)[..7], [1, 1, 5, 6, 7, 8, 9]);
+    ledger.delete_before_op(7);
+    assert_eq!(find_boundaries(&mut ledger)[..7], [1, 1, 1, 1, 1, 8, 9]);
+}
+
 /// The accounts are in several groups, whose copies of totals are at different ops.
 #[test]
 fn past_totals_of_many_accounts_need_at_most_one_round_of_copies() {

@@ -57,6 +57,12 @@ impl TestLedger {
         decode_reply(&reply, 1, Some).unwrap().1[0]
     }
 
+    pub(crate) fn find_time_boundary(&mut self, time_ms: u64) -> u64 {
+        let reply =
+            self.read_query(&encode_request(Operation::FindTimeBoundary, &[time_ms * 1_000_000]));
+        decode_reply(&reply, 1, Some::<[u64; 2]>).unwrap().1[0][0]
+    }
+
     /// Returns the op and the timestamp of the latest write up to `op`.
     pub(crate) fn find_write_time(&mut self, op: u64) -> [u64; 2] {
         let reply = self.read_query(&encode_request(Operation::FindWriteTime, &[op]));

@@ -152,6 +152,23 @@ impl JournalView {
         Ok(Some(first_op))
     }
 
+    /// Returns whether the first transfer from `op` on is known to have its timestamp.
+    pub(in crate::ledger) fn has_next_timestamp(&self, op: u64) -> Result<bool, CheckpointError> {
+        let last_op = self.journal.get_first_format_last_op();
+        if op > last_op {
+            return Ok(true);
+        }
+        let key = self.iter_import_keys(op).next();
+        let imported = key.map(|key| self.read_import(key)).transpose()?.unwrap_or_default();
+        let next_op = imported
+            .iter()
+            .map(|transfer| transfer.op.0)
+            .find(|&transfer| transfer >= op)
+            .unwrap_or(last_op);
+        Ok((self.edits.earlier_imported_ops.iter().chain([&self.edits.imported_ops]))
+            .any(|ops| ops.contains(&op) && ops.contains(&next_op)))
+    }
+
     /// Returns a time after each transfer of `ops` in the first format, or 0 if they are known to have none.
     pub(in crate::ledger) fn find_first_format_end_ns(
         &self,

@@ -36,6 +36,42 @@ impl TimeSearch<'_> {
         self.find_retained_op(timestamp_ns)
     }
 
+    /// Like [`TimeSearch::find_op_at_time`], but skips all ops before a reset of log time to `timestamp_ns` or less. Those
+    /// executed before `timestamp_ns`, whatever their timestamps are. It is `None` if it depends on a lost timestamp.
+    pub(in crate::ledger) fn find_time_boundary(
+        &self,
+        timestamp_ns: u64,
+    ) -> Result<Option<u64>, CheckpointError> {
+        if let Some(op) = self.find_boundary_after_reset(timestamp_ns)? {
+            return Ok(Some(op));
+        }
+        let op = self.find_op_at_time(timestamp_ns)?;
+        let is_known =
+            op < self.view.edits.first_retained_op || self.view.has_next_timestamp(op)?;
+        Ok(is_known.then_some(op))
+    }
+
+    /// Returns `None` if log time was not reset to `timestamp_ns` or less, or if the boundary may be deleted.
+    fn find_boundary_after_reset(&self, timestamp_ns: u64) -> Result<Option<u64>, CheckpointError> {
+        let edits = &self.view.edits;
+        let Some(reset) =
+            edits.time_resets.iter().rfind(|record| record.timestamp_ns <= timestamp_ns)
+        else {
+            return Ok(None);
+        };
+        let next_reset = edits.time_resets.iter().find(|record| record.op > reset.op);
+        let end_op = next_reset.map_or(self.view.time.write_op + 1, |reset| reset.op);
+        let ops = reset.op.max(edits.first_retained_op)..end_op;
+        if ops.start > reset.op
+            && self
+                .find_first_record(ops.clone(), 0)?
+                .is_none_or(|record| record.timestamp_ns >= timestamp_ns)
+        {
+            return Ok(None);
+        }
+        Ok(Some(self.find_first_record(ops, timestamp_ns)?.map_or(end_op, |record| record.op)))
+    }
+
     pub(in crate::ledger) fn plan_deletion(
         &self,
         bound: DeletionBound,
