@@ -126,6 +126,14 @@ impl<S> Workload<S> for WatchWorkload {
 
     fn create_query(&mut self, rng: &mut Rng) -> Vec<u8> {
         let key = rng.usize(..self.watches.len());
+        // A watch that resumes at a recent event reaches the boundary of the dropped ones.
+        let mut earlier_events =
+            self.positions.iter().rev().filter(|(number, _)| *number % KEY_COUNT == key as u64);
+        if rng.bool()
+            && let Some((&number, &position)) = earlier_events.nth(rng.usize(..12))
+        {
+            self.watches[key] = Watch { position, next_number: Some(number) };
+        }
         let from = self.watches[key].position;
         encode_message(&EventQuery { from, prefix: vec![key as u8], omits_values: false })
     }
