@@ -42,8 +42,14 @@ These come from `examples/measure_store.rs` in a release build without LTO, on 3
 | The same after a stop without a shutdown | 1.7 to 2.4 s | 2.3 to 2.4 s |
 | Added jobs per second | 6,000 | 6,500 |
 
-The goal of 1 s after a crash was missed. The likely cause is the replay of up to one checkpoint interval, in which each written value is also decoded once to verify its encoding.
-That was not profiled. The stop closes redb, so these runs omit its repair.
+Those stops closed redb, so the example now kills three replica processes with 930,000 jobs each. At a load average of 120, a new client read after 1.3 to 2.2 s in ten crashes,
+with up to 58,000 requests to replay, and after 0.3 to 1.4 s in three shutdowns. The goal of 1 s after a crash is therefore not shown. The chunk file had 128 MiB beside
+1,328 MiB of redb. A sole voter took 2.2 to 2.4 s after either stop, because it waits for `membership_check_ms`.
+
+After one shutdown, a replica lacked the last entry and its checkpoint, and began a transfer of the whole state although its peers had that entry. The cause was not examined.
 
 In five alternating pairs on three replicas, a writer added 6,700 to 11,500 jobs a second without watches, and 4,200 to 14,400 with 10,000 idle ones on ten clients. That noise hides
 a cost of 5%, so the goal is not shown. A test shows that 1,000 idle watches cause fewer than 500 reads during ten requests.
+
+Each client's poll made a replica decode every new event, so the latest 4 MiB now also stay in memory. The ratio of the writer's median rates, over twelve runs each with and without
+watches, was 0.78 to 0.86 in three measurements before that, and 0.62 to 0.98 in four afterwards. Single runs differed by a factor of three, so neither the gain nor the goal is shown.
