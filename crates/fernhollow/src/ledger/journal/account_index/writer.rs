@@ -1,18 +1,22 @@
-//! Adds the records of a checkpoint to the account index, on the snapshot's thread.
+//! Adds the records of a checkpoint to the account index, in the background.
 
-use vsrlog::{Bytes, CheckpointError, CheckpointWriter};
+use std::sync::Mutex;
+
+use vsrlog::{Bytes, Checkpoint, CheckpointError, CheckpointWriter};
 
 use super::chunks::{EncodedRun, Entry, RunEncoder, RunKeys, decode_directory, get_run_op};
 use crate::ledger::checkpoint::{GROUP_ACCOUNTS, build_format_error, select_first_merged_run};
 use crate::ledger::history::RecordRange;
 use crate::ledger::journal::transfer_chunks::WrittenChunks;
 use crate::results::TransferResult;
-use crate::table::prefetch;
+use crate::table::{prefetch, run_in_parallel};
 
 /// A query reads from each open run, so a group with this many merges some of them.
 const MAX_OPEN_RUN_COUNT: usize = 12;
 /// A group with more in its open runs moves them to the history out of turn. This bounds the memory of a merge.
 const MAX_OPEN_BYTES: usize = 12 << 20;
+/// The groups that are sorted and merged concurrently. Their runs are in memory until all of them are written.
+const PARALLEL_GROUP_COUNT: usize = 4;
 /// A merge sorts the entries of this many rows at a time, which then stay in the cache.
 const MERGED_ROW_COUNT: usize = 1 << 10;
 /// Fewer postings do not repay the counts of a radix sort, and more would need a large second buffer.
@@ -38,29 +42,42 @@ impl IndexChanges<'_> {
     pub(in crate::ledger) fn write_runs(
         &self,
         writer: &mut CheckpointWriter<'_>,
-        buffer: &mut [u64],
+        mut buffer: &mut [u64],
     ) -> Result<(), CheckpointError> {
-        let chunks = &self.written.summaries;
-        let Some(last_chunk) = chunks.last() else { return Ok(()) };
-        let (mut encoder, mut sort_buffer, mut start) = (RunEncoder::default(), Vec::new(), 0);
+        let Some(last_chunk) = self.written.summaries.last() else { return Ok(()) };
+        let (previous, op) = (writer.get_previous(), last_chunk.last_op);
+        let (mut groups, mut start) = (Vec::new(), 0);
         for (group, end) in self.group_postings(buffer).into_iter().enumerate() {
-            let postings = &mut buffer[std::mem::replace(&mut start, end)..end];
-            sort_postings(postings, &mut sort_buffer);
-            for equal_postings in postings.chunk_by(u64::eq) {
-                let posting = equal_postings[0];
-                let op = chunks[(posting >> 8) as u32 as usize].last_op;
-                encoder.append_entry(Entry {
-                    op,
-                    row: (posting >> ROW_SHIFT) as u32,
-                    page_index: posting as u8,
-                });
-            }
+            let posting_count = end - std::mem::replace(&mut start, end);
+            let postings = buffer.split_off_mut(..posting_count).expect("the buffer has the group");
             let is_closed = self.closed_groups.contains(&group);
             if !postings.is_empty() || is_closed {
-                add_run(writer, group, last_chunk.last_op, encoder.take_run(), is_closed)?;
+                groups.push((group, is_closed, Mutex::new(postings)));
             }
         }
+        for groups in groups.chunks(PARALLEL_GROUP_COUNT) {
+            let changes = run_in_parallel(groups.len(), |sort_buffer, index| {
+                let (group, is_closed, ref postings) = groups[index];
+                let postings = &mut **postings.lock().expect("only one thread takes a group");
+                sort_postings(postings, sort_buffer);
+                plan_change(previous, group, op, self.encode_postings(postings), is_closed)
+            })?;
+            changes.into_iter().try_for_each(|change| change.write_chunks(writer, op))?;
+        }
         Ok(())
+    }
+
+    fn encode_postings(&self, sorted_postings: &[u64]) -> EncodedRun {
+        let mut encoder = RunEncoder::default();
+        for equal_postings in sorted_postings.chunk_by(u64::eq) {
+            let posting = equal_postings[0];
+            encoder.append_entry(Entry {
+                op: self.written.summaries[(posting >> 8) as u32 as usize].last_op,
+                row: (posting >> ROW_SHIFT) as u32,
+                page_index: posting as u8,
+            });
+        }
+        encoder.take_run()
     }
 
     /// Fills `buffer` by a counting sort, and returns the end of each group in it.
@@ -123,15 +140,40 @@ fn sort_postings(postings: &mut [u64], buffer: &mut Vec<u64>) {
     sort_by_digit(buffer, postings, ROW_SHIFT + DIGIT_BITS);
 }
 
-/// Adds `new_run`, which ends with `op`, to `group`.
-fn add_run(
-    writer: &mut CheckpointWriter<'_>,
+/// The new run of a group, and the chunks that were merged into it.
+struct GroupChange {
+    keys: RunKeys,
+    run: EncodedRun,
+    merged_keys: Vec<u128>,
+}
+
+impl GroupChange {
+    fn write_chunks(
+        self,
+        writer: &mut CheckpointWriter<'_>,
+        op: u64,
+    ) -> Result<(), CheckpointError> {
+        self.merged_keys.into_iter().for_each(|key| writer.remove_chunk(key));
+        self.run.into_iter().try_for_each(|(suffix, bytes)| {
+            let key = self.keys.compose_key(op, suffix);
+            if self.keys.is_open {
+                writer.write_chunk(key, &bytes)
+            } else {
+                writer.write_history_chunk(key, op, &bytes)
+            }
+        })
+    }
+}
+
+/// Returns the change that adds `new_run`, which ends with `op`, to `group`.
+fn plan_change(
+    previous: &Checkpoint,
     group: usize,
     op: u64,
     mut new_run: EncodedRun,
     is_closed: bool,
-) -> Result<(), CheckpointError> {
-    let (previous, open_keys) = (writer.get_previous(), RunKeys { group, is_open: true });
+) -> Result<GroupChange, CheckpointError> {
+    let (mut merged_keys, open_keys) = (Vec::new(), RunKeys { group, is_open: true });
     let open_chunks = Vec::from_iter(previous.iter_chunks(open_keys.get_keys(0..=u64::MAX)));
     let open_runs = Vec::from_iter(
         open_chunks.chunk_by(|first, second| get_run_op(first.0) == get_run_op(second.0)),
@@ -151,7 +193,7 @@ fn add_run(
             let chunks = previous
                 .read_ranges(&Vec::from_iter(run.iter().map(|&(key, size)| (key, 0..size))))?;
             runs.push(run.iter().map(|chunk| chunk.0).zip(chunks).collect());
-            run.iter().for_each(|chunk| writer.remove_chunk(chunk.0));
+            merged_keys.extend(run.iter().map(|chunk| chunk.0));
         }
         runs.push(
             new_run
@@ -161,14 +203,7 @@ fn add_run(
         );
         new_run = merge_runs(&runs)?;
     }
-    new_run.into_iter().try_for_each(|(suffix, bytes)| {
-        let key = RunKeys { group, is_open: !is_closed }.compose_key(op, suffix);
-        if is_closed {
-            writer.write_history_chunk(key, op, &bytes)
-        } else {
-            writer.write_chunk(key, &bytes)
-        }
-    })
+    Ok(GroupChange { keys: RunKeys { group, is_open: !is_closed }, run: new_run, merged_keys })
 }
 
 /// Merges `runs`, which are in the order of their ops.
