@@ -3,3 +3,32 @@
 **Question.** On one machine, `peak` is limited by the disk that six replicas share, so that machine cannot show what one replica
 can do. With a disk and 8 cores for each replica, does the cluster sustain 5,000,000 transfers/s, does 3,000,000/s have a p99
 under 50 ms, and does an erased replica catch up at that rate in one state transfer?
+
+**Answer: no.** 3,000,000/s was not sustained, so 5,000,000/s and the erased replica were not tried.
+
+Six replicas and three client machines had 8 virtual cores each, on tunnels with an MTU of 9,000 and a round trip of 2 to 3 ms. Each row is one
+verified run of 60 s with 40 million accounts and the batches of `peak`, in a build without link-time optimization.
+
+| Machines | Build | Offered | Sustained | p50 / p99 | Longest gap | State transfers | View changes |
+|---|---|---|---|---|---|---|---|
+| First set | `c4f46dc2` | 3,000,000/s | 2,320,000/s | 0.8 s / 37 s | 1.8 s | 0 | 0 |
+| Second set | With the index built in parallel | 2,000,000/s | 1,650,000/s | 40 ms / 46 s | 4.7 s | 1 | 2 |
+| Second set | `da86d9a9` | 3,000,000/s | 2,990,000/s | 21 ms / 5.3 s | 17 ms | 3 | 0 |
+| Second set | With the index built in parallel | 3,000,000/s | 2,430,000/s | 1.2 s / 65 s | 5.4 s | 6 | 0 |
+
+The second set was contended. On four of its six replicas the steal time was 40 to 70% of the time that they ran, and those four were the ones that
+fell behind. So its rows do not compare well. Even so, the earlier release did better, and this code must be taken as slower at this load.
+
+## What the runs show
+
+- On the first set, the apply thread and the checkpoint thread each took 58 to 78 s for 195 million transfers. Either one limits such a machine to about 3,000,000/s.
+  5,000,000/s needs both in parallel.
+- The index of statements is about 40% of a checkpoint's processor time, by a profile. In `million` it raises a checkpoint from 178 to 213 MiB, and from 3.2 to 4.2 s.
+  It is now built four groups at a time. The checkpoint thread then took 65 to 80% of the apply thread's time instead of about 100%. The gain in throughput was not measured by itself.
+- A state transfer made no progress for 8 s at a time and then started again with a newer checkpoint, in both releases. Few packets were lost. The cause is not known. The
+  bulk connection yields at a queueing delay of 2 ms, and its threads have a low priority.
+- With a backlog, this code had seconds without any reply, and the earlier release had none, although its backlog was much shorter. A backlog makes every id late,
+  which costs more in apply and in the checkpoint. That is a guess.
+
+Building the index beside the totals on a second thread was considered. It needs a second buffer of postings and the whole index of a checkpoint in memory,
+about 25 more bytes for each unsaved transfer, so it was not built.
