@@ -69,3 +69,27 @@ A replica that has died counts toward the quorum until its status query times ou
 
 Two more runs followed once every replica had become the entry point of its clients. One had a gap of 1,330 ms with a new cause: the clients' entry point had a full disk. It
 kept forwarding, and the other replicas committed 400 ops, but it applied none and so sent no reply. The clients left it only 0.3 s after it was stopped. It did not recur in two runs after full disks got a reserve, but no change addresses it.
+
+## The run at commit `520f099`
+
+This run at commit `520f099` passed. It offered 160,000 transfers/s for 559 s to six replicas on
+[separate machines](../docs/audit.md#on-separate-machines), with the default limits and no archive.
+
+| Count | Value |
+|---|---|
+| Transfers checked | 92.8 million |
+| Transfers in the members' final exports | 531 million |
+| Linearizable reads checked | 132,037 |
+| Failed writes that had executed | 74,419 |
+| Power losses of all replicas, and of one | 3 and 7 |
+| Steps of one wall clock by a day | 7 |
+| Restarts, new primaries and state transfers observed | 140, 48 and 21 |
+| Empty and damaged replicas observed | 12 and 9 |
+| Longest gap between replies despite a quorum | 605 ms |
+
+Each replica had a virtual machine with 4 cores and 16 GiB, and at most 2.1% of steal time. The load had 8 cores. A power
+loss killed the processes and discarded the unsynced writes in the page cache. It kept writes made with direct I/O, and tore
+no block, so the run does not test the flush of a drive's cache.
+
+Thirteen local runs of 50 to 85 s, at 40,000 or 80,000 transfers/s, also drew link caps, MTU changes, late ids, wrong clocks and full disks, and passed. They had seven gaps of
+1.0 to 2.0 s. In one, the clients' entry point had a full disk, and forwarded their requests without replying. Each of the others followed a change of the primary while every replica could send only 40 Mbit/s, at which five copies of one batch of the backlog take half a second.
