@@ -335,4 +335,4 @@ The README also lists the bugs that were only found by reading.
 | yields-4 | hang | `compare_faults` | [Open, not attempted](bugs/yields-4-two-slow-disks-and-two-restarts.md) |
 | yields-5 | hang | `compare_faults` | [Partly fixed](bugs/yields-5-view-change-with-one-slow-disk.md) |
 
-[Benchmarks](../docs/benchmarks.md#the-cost-since-a31b98e) has the cost of the fixes in latency.
+[Another entry](cost-of-safety-fixes.md) has the cost of the fixes in latency.

@@ -3,7 +3,7 @@
 //! Random bytes never pass a checksum, so a target turns its input into a message, a data directory or
 //! a chunk, and then recomputes the checksums. It panics if the decoder panics, allocates beyond a
 //! bound, or returns something inconsistent. It returns whether the decoder accepted the bytes, which
-//! lets the tests show that both outcomes are reached. `docs/network.md` has the commands.
+//! lets the tests show that both outcomes are reached. `docs/testing.md` has the commands.
 
 mod executor;
 mod fragments;

@@ -1,4 +1,4 @@
-//! The checks by name, and the result of a run. `docs/audit.md` maps each promise to its checks.
+//! The checks by name, and the result of a run. `docs/audit.md` describes each check.
 
 use std::collections::BTreeMap;
 use std::fmt;
