@@ -1,0 +1,91 @@
+# A check of the promises against what clients see
+
+An independent tester (a model) wrote new clients and checkers from the brief and the manual. No checked record shows a lost write or a wrong answer, and no
+replica stopped by itself. The check found one outage, which is fixed, and two open problems.
+
+## Promises
+
+A number is a section of `docs/guarantees.md`.
+
+| Promise | Check |
+|---|---|
+| One order (1) | The final logs or exports of all replicas are equal. |
+| A reply is durable (2, 5, 11) | Every confirmed write is in that log once, unchanged, at the position in its reply. |
+| At most once, and in order (3) | A batch is atomic, a session's writes ascend, and nothing is stored that was not sent or was reported as `NotExecuted`. |
+| Linearizable reads on every replica (3, 5) | An answer equals the log at its op, and that op includes all that any client had seen before the call. |
+| The ledger's rules | A separate model decides each exported transfer again, with limits, chains and balancing. A repeated id gets its first outcome. |
+| Holds | Exactly one post, void or expiry ends a hold, with the right amounts. None expires early, and none with a timeout remains. |
+| Unique references | One transfer succeeds per reference, and a lookup names it. |
+| Statements, past balances, trial balances and live exports (11) | They equal the final export, with running totals and across pages. |
+| The fenced writer | The log has a prefix of its appends, directly after its previous position, with no other record between them and none that began after it was fenced. |
+| Appends on an expected position | The stored record directly follows that position. |
+| Consumer offsets | Each is a linearizable register. |
+| Subscriptions, `read_records` and watches | They have no gap and no duplicate. |
+| Timers | Each fires once, not early, and without a further request. |
+| Any one of three or two of six may fail (7) | Every client completes a new call within 20 s while the faults last. |
+| A process restart costs no vote (7) | The same holds while only a quorum runs and its processes restart. |
+| Recovery is unattended (5, 7), and members can be replaced | Every replica is ready within 20 s after the faults end. |
+| Damaged messages are not applied (6) | Datagrams are corrupted, duplicated and reordered during all of the above. `verify` passes on each final directory. |
+| The replay check stops no healthy replica (13) | No replica exits by itself. |
+
+These promises were not checked: the brief's rate and latency, 40 million accounts, 50,000 uncommitted ops and a lag of 20 million ops; wrong clocks (4);
+damaged disks (6); memory bounds and full disks (8); restores, archives and backups (9, 12); the time limits of readiness (10); changed binaries (13);
+and deletions, account controls, the expiry of references, roles and certificates.
+
+## Method
+
+Unchanged release binaries ran as three or six processes in three zones, 2 ms apart. Each had its own network namespace and its own tmpfs or ext4, and a router applied faults per link.
+Three client processes recorded each call with its times and outcome. They sent batches of up to 8,000 transfers, a quarter of them with repeated ids, or
+records of up to 1 MB. A small typed state machine on the public API served the timers and watches. Most runs had shorter checkpoint intervals and a memory limit, and all had a shorter log retention.
+
+Besides random overlapping faults, schedules aimed at the link that carries a client's copy of a body, at restarts during replays, and at overload with two kills of all replicas.
+Another committed on a bare quorum, erased or rolled back one of its disks, and stopped the others. A power loss deleted the restart record, and on ext4 also
+the unflushed journal. It dropped no completed direct write, so a missing sync could pass.
+
+To show that the checkers can fail, 43 errors were planted in passing records, such as a lost write, a stale read, an early expiry and an append of a fenced writer. All are detected.
+One was missed at first, because the timer checker did not call the check of session order. The ledger checker's only false alarm was to count expiries in the summary, which the manual excludes.
+
+## Counts
+
+| Commit | Runs | Records checked | Violations | Runs with a recovery above 20 s |
+|---|---|---|---|---|
+| `c4f46dc2` | 35 | 33 | 0 | 14 |
+| `a340cef5`, with the fix | 17 | 17 | 0 | 1 |
+| `334aa97a` | 10 | 9 | 0 | 1, and the run that lost a client |
+
+Two runs ended without a check because a replica was still behind after 90 s. In a third, SIGHUP killed a paused client, probably because the tester's shell ended. One repetition of that seed passed, and is not counted.
+
+| Subject | Counts |
+|---|---|
+| Processes | 616 kills of one replica, 231 of several, 435 during a start, 229 shutdowns, 108 power losses and 408 pauses; 2,990 views |
+| Disks and members | 69 rollbacks, 43 erasures, 97 hung or slow disks and 33 replacements |
+| Links and load | 1,221 link faults, 327 requested handovers and 179 bursts of overload |
+| Ledger, 39 runs | 326 million exported transfers, 34,813 confirmed full batches, 36 million repeated ids, 1.7 million holds, 860,000 expiries, 274,000 duplicate references and 233,000 reads, of which 6,124 were statements |
+| Plain log, 13 runs | 577,000 records, 497 writers with 5,714 confirmed appends, 4,103 appends on an expected position and 23,104 stored offsets |
+| Timers, 10 runs | 275,000 timers and 7.7 million watched events |
+
+| Wait | Count | Median | Longest |
+|---|---|---|---|
+| A new call of every client, under tolerated faults | 78 | 1.0 s | 8.9 s |
+| The same after restarts of a bare quorum | 129 | 1.1 s | 5.0 s |
+| The same and every replica ready, after the faults | 425 | 2.4 s | Over 90 s |
+
+Other work kept the 32 cores at a load average of 55 to 190, so these times are no measurements of the product.
+
+## Results
+
+1. **An outage of about a minute after a kill of all replicas.** [A replay and its checkpoint waited for each other](bugs/replay-waits-for-memory-and-checksum.md).
+   Three runs took 62, 65 and about 80 s, and two with the fix took 2.5 and 5.2 s. All of them lowered the memory limit at the restart. Nine runs with an unchanged limit did not show it, although the code allowed it.
+   So it is the probable cause of an earlier report of 70 s after two kills under overload, but not the proven one.
+2. **The checkpoint thread starves on oversubscribed processors.** Twenty-two direct repetitions of that report gave outages of up to 29 s. In one of 20 s, the thread ran for 0.9 s and
+   waited 14 s for a core. In alternating periods of 8 s, an overloaded cluster committed 482, 213 and 133 ops with its nice value of 10, and 736, 364 and 450 with 0. The value stays,
+   because its effect on the p99 of an idle machine was not measured. The threads also mostly waited for a core in the five slow recoveries that were inspected.
+3. **A false warning.** Replicas logged "found damaged chunks" 35 times without injected damage, each 2 to 64 s after a state transfer. The cause was not examined.
+
+A cut, lossy, slow, narrow or corrupting link from a client to the primary delayed its appends of 376 kB to at most 121 ms, against 89 ms without a fault.
+
+## Leads that were not followed
+
+- Once, a replica that was fetching a checkpoint became the primary for a second, although two current ones ran without a link fault.
+- Once, a series of short-lived clients completed no append for 24 s while the others did. Their own short timeouts and the fenced writers may explain that.
+- After a state transfer, one replica applied only about 30 ops in 5 s. Repeated ids may have needed history that it had not copied yet.
