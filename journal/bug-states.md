@@ -1,7 +1,7 @@
 # The state of each reproduced bug
 
-Independent testers (models) reproduced these on real processes. Each open one has a script in `known-issues/` or a test that is expected to fail.
-The README also lists the bugs that were only found by reading.
+Independent testers (models) reproduced these on real processes. Each open one has a script in `reproductions/` or a test that is expected to fail.
+`docs/known-issues.md` also lists the bugs that were only found by reading.
 
 | Id | Class | Reproduction | State |
 |---|---|---|---|

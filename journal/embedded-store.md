@@ -1,6 +1,6 @@
 # State in an embedded store
 
-A trial put a redb database behind `StateMachine`. It needed 183 lines of glue. One GB took 3.8 GB per replica, and 6.7 GB after random updates, because each checkpoint
+In a trial, a model put a redb database behind `StateMachine`. It needed 183 lines of glue. One GB took 3.8 GB per replica, and 6.7 GB after random updates, because each checkpoint
 was a copy of the database. A restart took 9 s, and one after 500,000 small requests took 106 s, because the replay committed each request.
 
 ## Options

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A payments team that evaluated the ledger had no way to call it from Go or Java. Java reached 62 transfers/s by spawning the command,
+A model that evaluated the ledger for use in payments had no way to call it from Go or Java. Java reached 62 transfers/s by spawning the command,
 and 11,700 through a Python proxy.
 
 ## Options

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A trial as a payments team found no wrong balance, but could not authorize a card payment, pay a UETR once or freeze an
+A model that tried the ledger on payment tasks found no wrong balance, but could not authorize a card payment, pay a UETR once or freeze an
 account. Of 846 rows in TigerBeetle's state machine tests, 520 could not be expressed, 234 of them for lack of holds.
 Emulating a hold with a suspense account per customer let an expiry release the money of another authorization. An id
 built from the arrival time and a hash of the reference paid a retry twice.

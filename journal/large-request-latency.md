@@ -60,7 +60,7 @@ What remained above 10 ms were disk writes of 10 to 70 ms on all six replicas at
 showed discards of 1.5 to 3 GB/s at those moments, from unrelated files being deleted. Checkpoint writes of
 550 MB/s in all added under 1 ms.
 
-## The second round
+## Scheduler traces
 
 A scheduler trace (`perf record -e sched:sched_switch -e sched:sched_waking`) attributed each wait above 0.7 ms to
 whatever ran on that core. Half of it was the ledger's prefault thread: the first touch of a huge page cannot be

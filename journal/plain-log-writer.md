@@ -1,6 +1,6 @@
 # The plain log as a write-ahead log or an event store
 
-A trial as a write-ahead log found three problems. After a stall of 4 s with a timeout of 2 s, records 142 to 523 of one session were absent and 524 to 1199 were
+A model that tried the plain log as a write-ahead log found three problems. After a stall of 4 s with a timeout of 2 s, records 142 to 523 of one session were absent and 524 to 1199 were
 acknowledged. A record that had timed out arrived after the takeover record of the next writer. And reading one record of 64 bytes transferred 660 KB, which allowed 205 to 484 reads a second.
 
 ## The writer

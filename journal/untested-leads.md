@@ -41,7 +41,7 @@ The README lists the OOM kills after 23 to 26 million late ids with 768 MiB, but
 
 ## Not tested
 
-| Area | Cases that the testers of 0.2.0 did not run |
+| Area | Cases that were not run on 0.2.0 |
 |---|---|
 | Restarts | Concurrent copies of one shutdown marker, and rollbacks together with erased disks or with `member add`, `replace` or `remove`. |
 | Divergence | A wrong reply from the replica that restored earliest. The planted bugs `divergence-restored-minority-answers`, `replay-forgets-reset-checksum` and `replay-ignores-minority-checkpoint`. |

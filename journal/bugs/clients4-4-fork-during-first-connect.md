@@ -6,4 +6,4 @@
 - **Fix:** that lock is gone. In a debug build, 6 of 108 children hung instead of 66 of 96.
 - **Still open:** dependencies have such locks too, with shorter initializations. One was `x509_parser`'s `OID_REGISTRY`.
   A fork beside later connections hung 2 of 513 children on a C lock, probably that of `aws-lc`'s random generator (clients4-6).
-- **Test:** `known-issues/run.py clients4-4`. The race cannot be forced from outside, so the fixed part has no deterministic test.
+- **Test:** `reproductions/run.py clients4-4`. The race cannot be forced from outside, so the fixed part has no deterministic test.

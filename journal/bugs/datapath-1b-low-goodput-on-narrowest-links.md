@@ -23,4 +23,4 @@ three quarters of an unused window after each reduction for delay, and the clien
 
 The last row only just reaches the test's limit, and changes five rules that the scenarios with random loss and the detection of dead peers depend on.
 
-**Test.** `known-issues/datapath/subscription_collapses_on_narrow_link.py`.
+**Test.** `reproductions/datapath/subscription_collapses_on_narrow_link.py`.

@@ -19,4 +19,4 @@
 
   In all of them, the small appends of another client almost stopped.
 - **Left to try:** The last two rows on an idle machine, and against the scenarios with random loss. Receive windows that admit only a few large bodies at once.
-- **Test:** `known-issues/datapath/burst_of_large_requests_stops_cluster.py`, which is expected to fail.
+- **Test:** `reproductions/datapath/burst_of_large_requests_stops_cluster.py`, which is expected to fail.

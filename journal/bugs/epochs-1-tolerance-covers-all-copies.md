@@ -21,7 +21,7 @@ At first these only logged an error, and the cluster reported a stored value tha
   `restore` and `force-new-cluster` lower the value for the new voters. A change that keeps the confirmation quorum, such as a replacement, needs no check.
 - **Tests:** `tolerance_limit::`.
 - **Cost:** such a configuration file needs an edit at the upgrade, and a cluster can no longer start small with a configured 2 and grow into it.
-  A tester also found a configured 2 refused while 0.1.0 had demoted five to seven voters of one zone to four with two copies (operator4-8, admits-1). That value does not hold then,
+  A tester (a model) also found a configured 2 refused while 0.1.0 had demoted five to seven voters of one zone to four with two copies (operator4-8, admits-1). That value does not hold then,
   so the refusal stays. The error and the changelog give the steps.
 - **Not covered:** seven to nine voters keep a stored 3 or 4, because a lower value would shrink their vote quorums. They log that only 2 holds: more rollbacks can
   revive an earlier epoch with fewer voters. `seven_voters_report_only_a_guaranteed_tolerance` is expected to fail; it checks the reported value, and rolls nothing back.

@@ -29,4 +29,4 @@ No replica can skip that entry or answer it with an error. Before the restart, a
 transfers, and no disk records that. The filter has only fingerprints, so without the block a repetition cannot be told from a
 new id: to execute it may pay twice, and to refuse it may undo a confirmed payment. A fix needs the results of the primary's reads in the entry.
 
-`known-issues/ledger/lost_history_block_stops_replay.py` and `request_that_needs_a_lost_segment_gets_a_result` are expected to fail.
+`reproductions/ledger/lost_history_block_stops_replay.py` and `request_that_needs_a_lost_segment_gets_a_result` are expected to fail.

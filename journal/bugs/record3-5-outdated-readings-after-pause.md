@@ -7,5 +7,5 @@
   instead would have let three fast machines of six decide the time.
 - **Test:** `resumed_primary_does_not_use_the_readings_of_backups_that_are_still_paused`.
 - **Cost:** that wait.
-- **epochs-6:** a tester found that the first version ended the wait in machine time, while the readings expire in running time. A second stall of less than
+- **epochs-6:** a tester (a model) found that the first version ended the wait in machine time, while the readings expire in running time. A second stall of less than
   a second ended the wait and kept them. It now uses running time. Test: `primary_that_stalls_again_after_a_pause_does_not_use_outdated_readings`.

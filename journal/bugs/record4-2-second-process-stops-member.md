@@ -4,4 +4,4 @@
 - **Symptom:** an id was reused, and its former process started while the new member restarted. The member exited as a duplicate. No data was lost.
 - **Cause:** of two processes with one id, the transport keeps the one that is connected, without regard to the member's address.
 - **Fix:** none was attempted. Behind a NAT or a proxy, the address of a connection does not identify the member.
-- **Test:** `known-issues/run.py record4-2` is expected to fail.
+- **Test:** `reproductions/run.py record4-2` is expected to fail.

@@ -13,4 +13,4 @@ after its last thread.
 would have to move to a child process, also in programs that embed the library. That was not attempted. A probe from a child
 before each access would leave the hang for any call that is in progress.
 
-**Test.** `known-issues/recovery/hung_archive_blocks_exit.py` is expected to fail.
+**Test.** `reproductions/recovery/hung_archive_blocks_exit.py` is expected to fail.
