@@ -15,6 +15,9 @@ that. `vsrlog::testing` and `MemoryDisk` were always compiled. Beside that, each
 `testing` is a default feature of `vsrlog` for the same reason: the programs of the guide start a `TestCluster` in `main`.
 Off by default, it would have broken each of them to save `tempfile` and 700 lines. `memory-disk` is in no user's page, and is off.
 
+`cloud`, `redb` and `simulator` are off in `vsrlog`, because each compiles code that most programs never call. By `cargo tree -p vsrlog -e normal,build`,
+the default has 181 crates, to which they add 41, 1 and 37. `vsrlog-cli` turns `cloud` on, because an operator chooses the location at run time.
+
 A workspace build unifies features, so it cannot show that a client builds without them. `scripts/check-features.sh`
 checks each package alone. Its first run found two methods and an import that only `testing` uses.
 

@@ -104,11 +104,13 @@ pub struct ProtocolConfig {
     /// freed. It is set from the configuration of the archive.
     #[serde(skip)]
     pub history_budget_bytes: Option<u64>,
-    /// A replay of the ops up to this one may give other results than before. The error of such a replay
-    /// names the value.
+    /// A replay of the ops up to this one may give other results than before. It is off (0) because clients may
+    /// have seen the earlier results. Set it to the op in the error of such a replay, and only to accept the new
+    /// results (`journal/replay-check.md`).
     pub accepted_replay_op: u64,
     /// A restored or forced cluster may replay the ops up to this one with another executable than the one that
-    /// executed them. The error of such a start names the value.
+    /// executed them. It is off (0) because changed logic could alter the state unnoticed. Set it to the op in the
+    /// error of such a start, if the executable is known to give the same results (`journal/replay-check.md`).
     pub accepted_executable_op: u64,
     /// The checksum of the running executable, or zero. A replica sets it together with `checks_replay`.
     #[serde(skip)]

@@ -269,7 +269,8 @@ pub trait StateMachine {
     /// Returns whether every build gives the same results for the same log, as the library's plain log does.
     ///
     /// By default a replica compares its replay with the earlier results, and takes checkpoints at a shutdown
-    /// and when it is idle. An application whose code can change must keep that default.
+    /// and when it is idle. Returning true saves that work, and suits a wrapper of the plain log that changes
+    /// no result. An application whose code can change must keep the default (`journal/replay-check.md`).
     fn has_fixed_logic() -> bool
     where
         Self: Sized,

@@ -41,7 +41,7 @@ pub struct StorageConfig {
     _uses_restart_record: Option<bool>,
     /// Whether a replica starts although its cluster stores a rollback tolerance above 1, from an earlier release.
     /// The primary then lowers that to 1. It is off so that no guarantee is weakened without an operator's consent
-    /// (`journal/restart-evidence.md`).
+    /// (`journal/restart-evidence.md`). Turn it on for the upgrade of such a cluster, if a tolerance of 1 suffices.
     pub accepts_lower_rollback_tolerance: bool,
     /// A directory on tmpfs that outlives the process. A file in it lets a crashed process prove that
     /// its disk is current, so that its vote counts in full.

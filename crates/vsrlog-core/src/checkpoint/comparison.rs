@@ -14,6 +14,8 @@ pub enum StateComparison {
     #[default]
     UnorderedValue,
     /// Equal states have equal chunks, and values that differ at most in the order within a map or a set.
+    /// It also detects a wrong order in a list. It is not the default because a list that is made from a `HashMap`
+    /// would count as diverged. Select it if equal states give equal bytes.
     Exact,
     /// Equal states have this hash, and different states another one. It replaces the chunks and the value.
     Digest(u64),

@@ -60,7 +60,9 @@ pub trait TypedStateMachine:
     /// Declares that the state and `Request` are the types with which release `a31b98e` ran.
     ///
     /// Its encoding cannot show a change of a type that converts or reorders values, or has a flattened map.
-    /// A replica stops at such data unless this is true. Remove it after the next checkpoint.
+    /// A replica stops at such data unless this is true. It is off because a changed type would misread that data.
+    /// Turn it on if the error names it, and remove it after the next checkpoint
+    /// (`journal/bugs/type-change-over-second-format.md`).
     const HAS_UNCHANGED_TYPES: bool = false;
 
     /// Returns the version that introduced the variant of `request`. Clients get an error for it until

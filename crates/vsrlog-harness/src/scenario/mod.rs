@@ -71,7 +71,8 @@ pub struct Scenario {
     pub duration_s: f64,
     /// The number of replicas: one or two in each zone.
     pub replicas: usize,
-    /// Whether the exports, past balances and retries of every replica are checked after the load.
+    /// Whether the exports, past balances and retries of every replica are checked after the load. It is off because
+    /// every replica then exports all transfers. Turn it on to test the history (`journal/book-of-record-check.md`).
     pub verify_history: bool,
     /// The emulated network.
     pub network: Network,

@@ -42,7 +42,8 @@ pub struct ClusterOptions {
     pub history: Option<HistoryOptions>,
     /// The delay of the timer that each request starts, if it does. An `application` has its own timers instead.
     pub timer_delay: Option<Duration>,
-    /// Whether to print every event. The default is true if `VSRLOG_SIM_TRACE` is set.
+    /// Whether to print every event. The default is true if `VSRLOG_SIM_TRACE` is set. It is otherwise off because
+    /// the output is large. Turn it on to debug one seed (`journal/simulator-design.md`).
     pub is_tracing: bool,
     /// Whether the trace includes heartbeats. The default is true if `VSRLOG_SIM_TRACE` is `all`.
     pub is_tracing_heartbeats: bool,

@@ -52,7 +52,8 @@ pub struct BackupOptions {
     /// includes the whole log, and a restore gives new ops to the entries not recorded as committed.
     pub commit: Option<(View, OpNumber)>,
     /// Whether to also read the whole repository, and to replace what is missing or damaged. The call
-    /// then fails if any damage remains. Otherwise the cost follows only what is new.
+    /// then fails if any damage remains. It is off so that the cost of a backup follows only what is new. Turn it on
+    /// after a verification has found damage (`journal/bugs/backup-2-repair-skips-log.md`).
     pub repairs: bool,
     /// The `trimmed_op` of each member's status, or `None` if it did not answer. The call fails with
     /// [`BackupError::RequiredLogMissing`] if a member may have required ops that the backup lacks. If this is
