@@ -43,7 +43,7 @@ pub struct ClusterOptions {
     /// The delay of the timer that each request starts, if it does. An `application` has its own timers instead.
     pub timer_delay: Option<Duration>,
     /// Whether to print every event. The default is true if `VSRLOG_SIM_TRACE` is set. It is otherwise off because
-    /// the output is large. Turn it on to debug one seed (`journal/simulator-design.md`).
+    /// the output is large. Turn it on to debug one seed, as in `journal/simulator-findings.md`.
     pub is_tracing: bool,
     /// Whether the trace includes heartbeats. The default is true if `VSRLOG_SIM_TRACE` is `all`.
     pub is_tracing_heartbeats: bool,
