@@ -61,3 +61,38 @@ runs, on another machine of that size and with shorter loads, reached 125,000 to
 - More sessions were expected to help TigerBeetle at low rates. One session merges the waiting calls, and wins by ten times.
 - Deleting a killed server's files frees no space until the process has ended, so the next run refused to start. The
   cluster now waits for its processes.
+
+## The ledger beside TigerBeetle
+
+Six replicas, on an 8-vCPU AMD EPYC virtual machine with 32 GiB, which is small for both. `fernhollow` is at commit
+`2c16471a`. Small batches come from one session, and full ones from up to four. TigerBeetle was not run on the larger
+machine.
+
+| Load | System | Transfers/s | p50 (ms) | p99 (ms) |
+|---|---|---|---|---|
+| `closed:1` | `fernhollow` | 437, 521, 281 | 2.2, 1.8, 3.2 | 4.2, 3.4, 8.5 |
+| | TigerBeetle | 544, 413, 279 | 1.4, 1.6, 2.3 | 16, 28, 44 |
+| `open:100` | `fernhollow` | as offered | 2.5, 2.9, 4.3 | 4.8, 5.2, 9.3 |
+| | TigerBeetle | as offered | 2.5, 3.2, 3.5 | 42, 12, 11 |
+| `open:2000x100` | `fernhollow` | as offered | 3.7, 3.3, 4.9 | 10.9, 5.7, 10.3 |
+| | TigerBeetle | as offered | 4.2, 4.6, 6.4 | 8.0, 9.6, 21 |
+| `open:5000x100` | TigerBeetle | as offered | 5.0, 5.2, 7.1 | 45, 69, 43 |
+| `open:20000x100` | `fernhollow` | as offered | 3.6, 3.7, 4.4 | 7.8, 7.7, 11.5 |
+| | TigerBeetle | as offered | 12, 8.0, 11 | 206, 158, 175 |
+| `open:150000x100` | `fernhollow` | as offered | 3.5, 4.3, 4.4 | 7.3, 10.2, 11.5 |
+| `open:500000x100` | `fernhollow` | as offered | 4.9, 4.1, 6.1 | 12.9, 10.2, 15.5 |
+| `closed:1x8000` | `fernhollow` | 1.47M, 1.20M, 1.39M | 5.3, 6.4, 5.4 | 8.6, 12.8, 10.9 |
+| | TigerBeetle | 120k, 109k, 112k | 64, 70, 76 | 123, 144, 102 |
+| `closed:4x8000` | `fernhollow` | 2.55M, 2.02M, 2.30M | 12, 15, 13 | 27, 37, 28 |
+| | TigerBeetle | 128k, 125k, 125k | 200, 196, 195 | 463, 503, 574 |
+
+| | `fernhollow` | TigerBeetle |
+|---|---|---|
+| Highest offered rate with a median p99 under 10 ms | 20,000/s, but not 2,000/s | 2,000/s |
+| Gap after the primary is killed (ms) | 67, 65, 69 | 606, 272, 322 |
+
+`fernhollow` has 18 times the throughput, for less work per transfer. TigerBeetle answers a lone request sooner at the
+median. On this machine the p99 of `fernhollow` is near 10 ms at every rate, and the row for 2,000/s has only 70 requests
+per run. Six TigerBeetle replicas are meant to have six disks, so sharing one probably costs it more.
+
+TigerBeetle was commit `52ad553` in release mode, between 0.17.8 and 0.17.9, with the Rust client 0.17.9 and 2 GiB of grid cache.
