@@ -89,3 +89,5 @@ A cut, lossy, slow, narrow or corrupting link from a client to the primary delay
 - Once, a replica that was fetching a checkpoint became the primary for a second, although two current ones ran without a link fault.
 - Once, a series of short-lived clients completed no append for 24 s while the others did. Their own short timeouts and the fenced writers may explain that.
 - After a state transfer, one replica applied only about 30 ops in 5 s. Repeated ids may have needed history that it had not copied yet.
+- Once, a replica found its restart record still locked 60 ms after its killed predecessor had exited, and ran without one. The record's memory mapping also
+  holds the lock, and may have outlived the process.
