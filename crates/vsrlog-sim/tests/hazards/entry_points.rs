@@ -191,6 +191,27 @@ fn overload_leaves_a_majority_of_the_entry_points_and_moves_no_client_back_and_f
     assert!(run_overload(false) > 0);
 }
 
+#[test]
+fn third_slow_entry_point_of_six_is_not_excluded() {
+    for is_resumed in [false, true] {
+        let (mut cluster, client) = start_at(A);
+        let initial_count = cluster.count_event(TraceEvent::ExcludedEntryPoint);
+
+        let exclusion_counts = [C, D, E].map(|replica| {
+            cluster.stall_stage(replica, Stage::Apply);
+            run_load(&mut cluster, client, 2 * FAILOVER_BUDGET);
+            if is_resumed {
+                cluster.resume_stage(replica, Stage::Apply);
+            }
+            cluster.count_event(TraceEvent::ExcludedEntryPoint) - initial_count
+        });
+
+        // Every replica records each exclusion.
+        let expected = [1, 2, 2].map(|count| count * ALL.len() as u64);
+        assert_eq!(exclusion_counts, expected, "is_resumed = {is_resumed}");
+    }
+}
+
 /// Overloads the state machines, checks the recommendations and the clients' moves, and returns the number of
 /// exclusions. The requests exceed what an entry point admits only if `is_backlogged`.
 fn run_overload(is_backlogged: bool) -> u64 {
