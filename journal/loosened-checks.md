@@ -133,7 +133,6 @@ Testers and a reviewer (models) who did not write these changes judged them, by 
 | The other cluster tests of `b402c057`, and three of `a6f8553e` | Their assertions are unchanged, but they run without idle checkpoints, including those of disk faults, clones, backups and restores. |
 | `submit_requests` in `cluster/survivors.rs` (`0bdd4e8d`) | It also waits until each replica knows the commit, so its callers no longer stop a backup that has only synced those requests. |
 | `ids_of_a_clock_take_the_same_space_as_in_the_fifth_format` (`cb621ccd`) | It compares each chunk's key and size, which is stricter. But it omits the whole manifest and the value, where only the root's digests had to be excluded. |
-| `reply-value-majority` in `added_field_in_upgrade.py` (`dd9bd50a`) | It expects a dispute and `keep-state`, as the fix requires, but does not assert that clients are refused meanwhile. `protocol-3c` checks the reads. |
 | `earlier_type_drops_only_empty_fields` (`dd9bd50a`) | It lost the omitted field in another struct. That state is now refused, and the new unit test covers only an omitted field in the same struct. |
 | Two tests of `record_file` (`dac87f04`) | They require the removal of a stale record only beyond the newest 256. Justified: that is the fix. |
 | `recovery-2` (`29e52a84`, `e4836132`) | Its workload changed after a timeout whose cause is only inferred: replica 1 has the default rates, so the copy can end between the new check of `status` and `member replace`. It fails with `--allow-history-loss`, but no run with the original bug is recorded. |
@@ -143,3 +142,24 @@ other than the primary, or for a range of at least 32 KiB. The model has none of
 
 The five adapted scripts in `reproductions/protocol` differ from their originals only in formatting. Like its original, `protocol-3` accepts a double payment
 while the correct replica keeps running. `protocol-3c` does not.
+
+## Changes with admission by credit, and deleted checks
+
+A reviewer (a model) who wrote none of these changes judged them. "Reverted" and "removed" name runs; the other verdicts are from reading.
+
+| Change | Verdict |
+|---|---|
+| `fe3b7219`: `SETTLING_TIME` is 5.5 s instead of 6 s | Justified. A client's second probe round may start at 6 s, and the fixture asserts that none runs. Reverted, three tests fail in that assertion, and without it no bound on a failover or a return is missed. The constant is also the deadline of a return, which became stricter. |
+| `fe3b7219`: `lagging_replica_fetches_the_checkpoint_that_its_peers_have_restored` drains the network before the restart | Justified. The simulator can deliver a heartbeat of a stopped process to a later one, which a QUIC connection cannot. Reverted, the replica stops with `ReplayMismatch`, as guarantee 13 requires beside a running peer. |
+| `fe3b7219`: the overload script of the entry points was split | Restored. The original workload keeps its assertions, but now causes no exclusion. The new workload causes one only by chance: it has none with a settling time of 6 s, and passes with the rule that limits exclusions to a minority removed. `third_slow_entry_point_of_six_is_not_excluded` fails with that rule removed, and if excluded replicas do not count. |
+| `fe3b7219`: `large_requests_are_all_resent_only_after_a_confirmed_loss` expects two requests at once | Justified: a timeout no longer shrinks the window. The assertions that nothing is resent early are unchanged. |
+| `fe3b7219`: `overload_pauses_and_shrinks_the_window` has requests of 40 KiB instead of 1 byte | Justified: a refusal shrinks the window to 32 KiB, and no longer to the admitted bytes. The test fails with that reduction removed. |
+| `fe3b7219`: two unit tests of the window's rules on delay were deleted | Those rules are gone. `limit_follows_the_rate_of_answers` and `longer_commit_path_does_not_reduce_the_throughput` test what replaced them. |
+| `0ea83277`: three scripts hide the digests of checkpoints | Justified: they test the transfer of a state whose divergence is not yet known. New scripts test the dispute. |
+| `bdd524b5`: in `added_field_in_upgrade.py`, the old binary refuses a checkpoint with the new field | Justified: dropping the field [lost its value](bugs/downgrade-resets-empty-field.md). The rolling upgrades require the refusal for exactly those checkpoints, and the case `omitted` still downgrades in place. Two cases with a changed state accept either outcome and may erase the directory, so only `protocol-5` and `replay::` show that the old binary starts after a failed replay. |
+| `a263057b`: its case `state-value-majority` expects a dispute | The reviewer wrote this change, so it has no independent check. The case had required commits beside differing states, which `0ea83277` forbids. Both majority cases now assert refused requests and reads, and every acknowledged job after `keep-state`. |
+| `ee27043c`: five planted bugs of tokens and witnesses were deleted | Those mechanisms are gone. |
+| `ee27043c`: so was `resume-ignores-record-id` | A restart record is now matched by its admissions instead of its id. `resume-with-old-admissions` and `resume-ignores-stored-admission` replace it. |
+
+The reviewer also adapted two reproductions, which have no independent check. `deploy-3` now runs `deploy/vsrlog@.service`, and fails with the binary of `da86d9a9` and a start limit.
+`storage-11` now tolerates a repair that begins while it still deletes the directories, and fails with the binary of `a31b98e`.

@@ -23,4 +23,18 @@ three quarters of an unused window after each reduction for delay, and the clien
 
 The last row only just reaches the test's limit, and changes five rules that the scenarios with random loss and the detection of dead peers depend on.
 
+**0.2.0 is slower at 10 Mbit/s.** A temporary build had a switch for each suspect. Each row has six runs at a load average above 100.
+
+| Build | Printed in 40 s, of the 50 MB that the link carries |
+|---|---|
+| `da86d9a9` | 26 to 35 MB |
+| 0.2.0 | 16 to 23 MB |
+| Without the [check for a rollback](../positions-after-rollback.md#open-streams) | 26 to 33 MB |
+| Also without the [probes of offload](deploy-10-dropped-offload-batches.md) | 30 to 37 MB |
+
+On such a link each consumer uses three or four replicas, and the check costs up to two batches for each new connection. The first guesses were the
+probes, which explain a quarter, and fragments, which explain nothing. Keeping the discarded batch could save half of the check's cost. That was not built, because a
+second rollback between that batch and its check must not go unnoticed. At 3 Mbit/s both releases print at most 2.6 MB and a consumer sometimes times out;
+0.2.0 printed nothing in five of eight runs, and `da86d9a9` something in all seven.
+
 **Test.** `reproductions/datapath/subscription_collapses_on_narrow_link.py`.
