@@ -12,15 +12,16 @@ use rustix::io::Errno;
 
 /// The device, the inode and its creation time, which tells a reused inode number from its predecessor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct FileIdentity((u32, u32), u64, (i64, u32));
+pub struct FileIdentity((u32, u32), u64, (i64, u32));
 
 impl FileIdentity {
-    pub(crate) fn from_file(file: impl AsFd) -> io::Result<Self> {
+    /// Returns the identity of the open `file`.
+    pub fn from_file(file: impl AsFd) -> io::Result<Self> {
         Ok(Self::query(file, Path::new(""), AtFlags::EMPTY_PATH)?)
     }
 
     /// Fails unless `path` names this file. The error is fatal, also for a read.
-    pub(crate) fn check_path(self, path: &Path) -> io::Result<()> {
+    pub fn check_path(self, path: &Path) -> io::Result<()> {
         let change = match Self::query(CWD, path, AtFlags::empty()) {
             Ok(identity) if identity == self => return Ok(()),
             Ok(_) => "replaced",

@@ -73,6 +73,7 @@ pub use chunks::{CHUNK_FILE_NAME, CHUNK_INDEX_FILE_NAMES, DiskChunkStore};
 pub use disk::{BLOCK_SIZE, Block, Disk, DiskSpace};
 pub use error::StorageError;
 pub use file_disk::FileDisk;
+pub use file_identity::FileIdentity;
 pub use history_files::format_history_file_name;
 pub use inspection::DirectoryMetadata;
 pub use iterator::LogIterator;

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
 use vsrlog::backup::{
     BackupOptions, Repository, Survivors, create_backup, create_backup_with_store, restore_backup,
 };
@@ -170,6 +171,34 @@ fn erased_replica_and_deleted_store_get_the_state_from_peers() {
     fs::remove_file(fixture.get_store_path(1)).unwrap();
     fixture.cluster.start_stopped_replicas().unwrap();
     fixture.check_replica(1);
+}
+
+#[test]
+fn deleted_or_replaced_store_stops_its_replica_at_the_next_checkpoint() {
+    let mut fixture = Fixture::start(3);
+    for change in ["deleted", "replaced"] {
+        let path = fixture.get_store_path(2);
+        let bytes = fs::read(&path).unwrap();
+        fs::remove_file(&path).unwrap();
+        if change == "replaced" {
+            fs::write(&path, bytes).unwrap();
+        }
+
+        fixture.extend_values();
+        fixture.cluster.connect_operator().wait().unwrap().request_checkpoint().wait().unwrap();
+
+        let replica = fixture.cluster.get_replica(ReplicaId(2));
+        let mut watcher = replica.watch_role();
+        wait_until("the replica stops", || {
+            assert!(replica.get_status().checkpoint.head.op < fixture.last_op, "{change}");
+            matches!(watcher.next_state().now_or_never(), Some(None))
+        });
+        let error = fixture.cluster.stop_replica(ReplicaId(2)).unwrap_err().to_string();
+        assert!(error.contains(&format!("state.redb was {change}")), "{error}");
+        fixture.cluster.start_replica(ReplicaId(2)).unwrap();
+        fixture.run_round();
+        fixture.check_replica(2);
+    }
 }
 
 /// Afterwards, the values are no longer among the changes of the checkpoint.

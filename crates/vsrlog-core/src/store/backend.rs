@@ -12,6 +12,8 @@ use bytes::Bytes;
 /// The library verifies what it reads. A write that fails because of damage should return [`io::ErrorKind::InvalidData`].
 pub trait KeyValueStore: Send + Sync {
     /// Returns a view of all finished writes, which later ones do not change. It must stay readable after `self` is dropped.
+    ///
+    /// Each checkpoint calls this after its write. It should fail if a restart would not find the store's files.
     fn open_snapshot(&self) -> io::Result<Arc<dyn StoreSnapshot>>;
 
     /// Sets each key, or removes it for `None`. The changes are durable on return, and a crash keeps all or none.

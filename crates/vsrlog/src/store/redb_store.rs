@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
 use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
+use vsrlog_storage::FileIdentity;
 
 use super::{Entries, KeyValueStore, StoreSnapshot};
 
@@ -23,7 +24,12 @@ type WritableTable<'a> = redb::Table<'a, &'static [u8], &'static [u8]>;
 pub struct RedbStore {
     database: Mutex<Arc<Database>>,
     /// `None` if the application has opened the database.
-    path: Option<PathBuf>,
+    file: Option<DatabaseFile>,
+}
+
+struct DatabaseFile {
+    path: PathBuf,
+    identity: Mutex<FileIdentity>,
 }
 
 /// Converts the errors of `action`, and its panic, because redb panics on some damaged nodes.
@@ -77,23 +83,24 @@ fn write_table(
 impl RedbStore {
     /// Opens or creates `state.redb` in `directory`, with a cache of 64 MiB.
     pub fn open(directory: &Path) -> io::Result<Self> {
-        let path = directory.join("state.redb");
+        let path = std::path::absolute(directory.join("state.redb"))?;
         let database = if path.try_exists()? {
             open_file(&path)?
         } else {
             create_file(&path, Box::new(std::iter::empty()))?
         };
-        Ok(Self { path: Some(path), ..Self::from_database(database)? })
+        let identity = FileIdentity::from_file(File::open(&path)?)?.into();
+        Ok(Self { file: Some(DatabaseFile { path, identity }), ..Self::from_database(database)? })
     }
 
     /// Uses the table `vsrlog` of `database`, which you have opened with options of your own. The result does not
-    /// support [`KeyValueStore::replace_entries`].
+    /// support [`KeyValueStore::replace_entries`], and does not detect the deletion of its file.
     pub fn from_database(database: Database) -> io::Result<Self> {
         let result = call_redb(|| Ok(database.begin_read()?.open_table(TABLE).map(drop)))?;
         if matches!(result, Err(redb::TableError::TableDoesNotExist(_))) {
             write_table(&database, |_| Ok(()))?;
         }
-        Ok(Self { database: Arc::new(database).into(), path: None })
+        Ok(Self { database: Arc::new(database).into(), file: None })
     }
 
     fn get_database(&self) -> Arc<Database> {
@@ -103,6 +110,9 @@ impl RedbStore {
 
 impl KeyValueStore for RedbStore {
     fn open_snapshot(&self) -> io::Result<Arc<dyn StoreSnapshot>> {
+        if let Some(DatabaseFile { path, identity }) = &self.file {
+            identity.lock().unwrap_or_else(PoisonError::into_inner).check_path(path)?;
+        }
         let database = self.get_database();
         let table = call_redb(|| Ok(database.begin_read()?.open_table(TABLE)?))?;
         Ok(Arc::new(RedbSnapshot { table, _database: database }))
@@ -124,7 +134,11 @@ impl KeyValueStore for RedbStore {
     }
 
     fn replace_entries(&self, entries: Entries<'_>) -> io::Result<()> {
-        let database = create_file(self.path.as_ref().ok_or(io::ErrorKind::Unsupported)?, entries)?;
+        let DatabaseFile { path, identity } =
+            self.file.as_ref().ok_or(io::ErrorKind::Unsupported)?;
+        let database = create_file(path, entries)?;
+        *identity.lock().unwrap_or_else(PoisonError::into_inner) =
+            FileIdentity::from_file(File::open(path)?)?;
         *self.database.lock().unwrap_or_else(PoisonError::into_inner) = Arc::new(database);
         Ok(())
     }
