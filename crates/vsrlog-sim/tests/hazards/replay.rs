@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use vsrlog_core::entry::EntryKind;
+use vsrlog_core::operator::OperatorCommand;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_core::{FatalError, TraceEvent, WaitReason};
 use vsrlog_sim::{
@@ -102,6 +103,23 @@ fn replica_answers_nothing_and_acknowledges_until_its_state_is_compared() {
     cluster.restore_links();
     cluster.resume_stage(A, Stage::Checkpoint);
     wait_for_mismatch(&mut cluster, C, false);
+}
+
+/// A known issue: only the replica's own heartbeats ask the primary for the checkpoint of the comparison.
+#[test]
+#[should_panic(expected = "the read waits for a checkpoint")]
+fn restarted_replica_without_a_link_to_the_primary_serves_reads() {
+    let (mut cluster, client) = start_with_large_state(5);
+    cluster.cut_links(&[A], &[C]);
+    cluster.cut_links(&[C], &[A]);
+    restart_replicas(&mut cluster, &[C], None);
+
+    let read = cluster.start_read(client, C);
+    let is_served = cluster.run_until(10 * SECOND, |cluster| cluster.get_result(read).is_some());
+
+    cluster.send_operator_command(client, A, &OperatorCommand::TakeCheckpoint);
+    cluster.wait_for_reply(read);
+    assert!(is_served, "the read waits for a checkpoint");
 }
 
 #[test]
