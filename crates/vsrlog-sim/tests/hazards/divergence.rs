@@ -8,9 +8,9 @@ use vsrlog_core::{FatalError, TraceEvent, WaitReason};
 use vsrlog_sim::{
     A, B, C, CallOptions, ClientId, Cluster, ClusterOptions, HistoryOptions, Nondeterminism, Stage,
 };
-use vsrlog_storage::Disk;
+use vsrlog_storage::{Disk, format_history_file_name};
 
-use crate::history::{commit_checkpoints, create_options};
+use crate::history::{commit_checkpoints, create_options, get_history};
 use crate::script::*;
 
 #[test]
@@ -310,6 +310,31 @@ fn replica_that_was_down_or_erased_adopts_the_kept_state() {
     }
     restart_replicas(&mut cluster, &[A, B, C]);
     assert_serving(&mut cluster, client, &[A, B, C]);
+}
+
+#[test]
+fn kept_state_is_adopted_although_its_history_has_a_lost_segment() {
+    let mut options = ClusterOptions { zones: vec![0, 1], ..create_options(false) };
+    options.protocol.scrub_interval_ms = 100;
+    let (mut cluster, client) = start_with_options(options);
+    commit_checkpoints(&mut cluster, client, &[A, B], 3);
+    cluster.set_nondeterminism(B, Some(Nondeterminism::State));
+    take_checkpoint(&mut cluster, client, &[A, B]);
+    cluster.set_nondeterminism(B, None);
+    let file_name = format_history_file_name(cluster.list_segments(A)[0].number);
+    for replica in [A, B] {
+        cluster.get_disk(replica).flip_bit(&file_name, 100);
+    }
+    cluster.run_for_timeouts(128);
+    assert_eq!(get_history(&cluster, A).lost_segment_count, 1);
+    let kept = cluster.get_status(A).checkpoint;
+    assert_ne!(cluster.get_status(B).checkpoint, kept);
+
+    cluster.send_operator_command(client, A, &OperatorCommand::KeepState);
+    cluster.run_for_timeouts(256);
+
+    let status = cluster.get_status(B);
+    assert_eq!((status.checkpoint, status.is_state_refused), (kept, false), "{cluster}");
 }
 
 #[test]

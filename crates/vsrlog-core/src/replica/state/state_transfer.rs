@@ -214,12 +214,14 @@ impl Replica {
         let required_op = self.find_required_op()?.max(self.log.get_lowest_checkpoint_op());
         // Another checkpoint at the op of the saved one has diverged, and its segments overwrite the saved
         // ones. If the peer lacks one, it may be lost, while the saved state may still be repaired.
+        // That is no reason to keep a state that an operator has discarded.
         let saved_op = self.log.get_checkpoint().head.op;
+        let protected_op = (!self.determinism.is_superseded()).then_some(saved_op);
         let heartbeats = (self.peers.iter_linked().map(|(_, heartbeat)| heartbeat))
             .filter(|heartbeat| self.determinism.is_usable_source(heartbeat));
         let mut usable: Vec<_> = (heartbeats.clone())
             .filter(|heartbeat| {
-                heartbeat.checkpoint.head.op != saved_op || !heartbeat.lacks_history
+                Some(heartbeat.checkpoint.head.op) != protected_op || !heartbeat.lacks_history
             })
             .map(|heartbeat| heartbeat.checkpoint)
             .filter(|checkpoint| {
