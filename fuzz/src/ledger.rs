@@ -94,7 +94,11 @@ fn check_body(
 
     let write = Write::decode(body);
     if let Ok(Write::CreateTransfers(packed)) = &write {
-        decode_results(&reply, packed.unpack_transfers().len(), TransferResult::from_code).unwrap();
+        let results =
+            decode_results(&reply, packed.unpack_transfers().len(), TransferResult::from_code);
+        // Format 1 reserved the header's options.
+        let is_supported = context.format > 1 || body[2..4] == [0, 0];
+        assert_eq!(results.is_ok(), is_supported, "{:?}", results.err());
     }
     write.is_ok()
 }

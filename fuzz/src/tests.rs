@@ -50,6 +50,11 @@ fn wal_recovery_survives_random_inputs() {
 }
 
 #[test]
+fn scrubber_survives_a_marker_with_the_payload_size_of_several_blocks() {
+    assert!(!check_wal(&[0xc7, 0xc7, 0xc7, 0x5d, 0xc2, 0xc7, 0xc7, 0x61, 1, 4, 0, 0, 0, 0x13]));
+}
+
+#[test]
 fn superblock_decoder_survives_random_inputs() {
     run_seeds(check_superblock, 5000);
 }

@@ -130,7 +130,8 @@ impl Scrubber {
             // A wrong size must not allocate more than the segment holds.
             let name = format_segment_name(position.segment);
             let file_end = count_blocks(&*self.reader.disk, &name)? as usize;
-            let end = (header.get_end().block as usize).min(file_end.max(first_block + 1));
+            let end =
+                (first_block + header.count_blocks() as usize).min(file_end.max(first_block + 1));
             blocks = self.reader.read_blocks(position.segment, first_block..end)?;
         }
         let damaged_op = header.verify_entries(blocks).find_damaged_op(self.next_op..=last_op);
