@@ -40,7 +40,11 @@ async fn create_clusters(directory: &Path) {
 
 async fn read_total(config: &Config, fee: u8) -> u64 {
     let _replica = start_with_fee(config, fee);
-    get_count(&connect_client(config).await.read("").await.unwrap())
+    let client = connect_client(config).await;
+    let total = get_count(&client.read("").await.unwrap());
+    // The replica stops as in a crash. A commit waits for the earlier write that records the executable.
+    client.submit(vec![0]).await.unwrap();
+    total
 }
 
 fn start_expecting_refusal(config: &Config) -> OpNumber {
