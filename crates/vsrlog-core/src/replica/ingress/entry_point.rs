@@ -8,8 +8,9 @@
 //! - The primary has refused it, or has answered a registration.
 //! - A fence shows that the primary has lost or ignored it. The client is told to resend it.
 //!
-//! Apart from its `credit`, nothing is kept about a client that has no pending submission. Nothing here affects safety: the primary
-//! evaluates every submission, and the executor gives a reply only to the owner of its session.
+//! Apart from its `credit`, nothing is kept about a client that has no pending submission. The primary
+//! evaluates every submission, and the executor gives a reply only to the owner of its session. This module's
+//! part in safety is to withhold replies during a dispute, and until the replay is checked.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
