@@ -25,8 +25,8 @@ fell behind. So its rows do not compare well. Even so, the earlier release did b
   5,000,000/s needs both in parallel.
 - The index of statements is about 40% of a checkpoint's processor time, by a profile. In `million` it raises a checkpoint from 178 to 213 MiB, and from 3.2 to 4.2 s.
   It is now built four groups at a time. The checkpoint thread then took 65 to 80% of the apply thread's time instead of about 100%. The gain in throughput was not measured by itself.
-- A state transfer made no progress for 8 s at a time and then started again with a newer checkpoint, in both releases. Few packets were lost. The cause is not known. The
-  bulk connection yields at a queueing delay of 2 ms, and its threads have a low priority.
+- A state transfer made no progress for 8 s at a time and then started again with a newer checkpoint, in both releases. Few packets were lost. Chunks wait for the
+  log after the checkpoint, which arrived more slowly than it grew. Jitter reproduces that on one machine, and is [partly fixed](bugs/repair-under-jitter.md). The six machines were not run again.
 - With a backlog, this code had seconds without any reply, and the earlier release had none, although its backlog was much shorter. A backlog makes every id late,
   which costs more in apply and in the checkpoint. That is a guess.
 

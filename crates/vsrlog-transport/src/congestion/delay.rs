@@ -35,6 +35,9 @@ const MIN_GROWTH_BYTES_PER_S: f64 = 750e3;
 /// A standing queue is this many late ACKs, each at least [`MIN_ACK_SPACING`] after the previous.
 const STANDING_QUEUE_ACK_COUNT: u32 = 12;
 const MIN_ACK_SPACING: Duration = Duration::from_micros(500);
+/// A delay within the interactive target is a standing queue only after this long. Jitter would otherwise
+/// make repair slower than the live log on the same path. See `journal/bugs/repair-under-jitter.md`.
+const MIN_SHORT_QUEUE_DURATION: Duration = Duration::from_millis(100);
 /// A shorter delay after draining may be the queue of another connection with this controller, and
 /// two that took each other's queue for the base RTT would lengthen it in turn.
 const MIN_FOREIGN_DELAY: Duration = Duration::from_millis(10);
@@ -203,6 +206,12 @@ impl DelayController {
         if now >= period.last_counted_at + MIN_ACK_SPACING {
             period.last_counted_at = now;
             period.ack_count += 1;
+        }
+        // Only a controller with a lower target gets here with such a delay.
+        if rtt - self.base_rtt <= DelayConfig::INTERACTIVE.target_delay
+            && now < period.started_at + MIN_SHORT_QUEUE_DURATION
+        {
+            period.ack_count = 0;
         }
         if period.ack_count < STANDING_QUEUE_ACK_COUNT {
             return;

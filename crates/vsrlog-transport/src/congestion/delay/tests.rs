@@ -7,8 +7,10 @@ use super::*;
 const PACKET_SIZE: u64 = 1452;
 const BASE_RTT: Duration = Duration::from_millis(2);
 const STEP: Duration = Duration::from_micros(20);
+const JITTER_INTERVAL: Duration = Duration::from_millis(2);
 const RUN_TIME: Duration = Duration::from_secs(10);
-const NARROW: Link = Link { rate: 12.5e6, queue_ms: 200.0, loss: 0.0, mean_stall_ms: 0.0 };
+const NARROW: Link =
+    Link { rate: 12.5e6, queue_ms: 200.0, loss: 0.0, mean_stall_ms: 0.0, jitter_ms: 0.0 };
 const WIDE: Link = Link { rate: 300e6, ..NARROW };
 const INTERACTIVE: Option<DelayConfig> = Some(DelayConfig::INTERACTIVE);
 
@@ -21,6 +23,8 @@ struct Link {
     loss: f64,
     /// The link alternates between working and stalling, each for about this long, as a busy host does.
     mean_stall_ms: f64,
+    /// Each direction adds a delay of up to this much, which changes once per [`JITTER_INTERVAL`].
+    jitter_ms: f64,
 }
 
 enum Sender {
@@ -103,8 +107,13 @@ fn run_flows(link: Link, configs: &[Option<DelayConfig>]) -> Outcome {
     let mut flows: Vec<_> = configs.iter().map(create_flow).collect();
     let (mut now, mut idle_at, mut stall_at) = (start, start, start);
     let (mut sent_count, mut overflow_count, mut total_wait) = (0, 0, Duration::ZERO);
+    let (mut jitter, mut jitter_changes_at) = (Duration::ZERO, start);
     while now < start + RUN_TIME {
         now += STEP;
+        if now >= jitter_changes_at && link.jitter_ms > 0.0 {
+            jitter = Duration::from_secs_f64((random.f64() + random.f64()) * link.jitter_ms / 1e3);
+            jitter_changes_at = now + JITTER_INTERVAL;
+        }
         if now == start + RUN_TIME / 2 {
             (sent_count, overflow_count, total_wait) = Default::default();
             flows.iter_mut().for_each(|flow| flow.delivered_bytes = 0);
@@ -130,7 +139,7 @@ fn run_flows(link: Link, configs: &[Option<DelayConfig>]) -> Outcome {
                 flow.losses.push_back((now, now + (wait + BASE_RTT) * 3 / 2));
             } else {
                 idle_at = now + wait + Duration::from_secs_f64(PACKET_SIZE as f64 / link.rate);
-                flow.packets.push_back((now, now + wait + BASE_RTT));
+                flow.packets.push_back((now, now + wait + BASE_RTT + jitter));
             }
             sent_count += 1;
             overflow_count += u32::from(is_overflow);
@@ -184,6 +193,15 @@ fn neither_it_nor_a_loss_based_flow_starves_the_other() {
 fn bulk_flow_yields_to_an_interactive_one() {
     let outcome = run_flows(NARROW, &[INTERACTIVE, Some(DelayConfig::BULK)]);
     assert!(outcome.shares[0] > 2.0 * outcome.shares[1], "{outcome:?}");
+}
+
+#[test]
+fn jitter_leaves_a_bulk_flow_most_of_the_rate_of_an_interactive_one() {
+    for jitter_ms in [2.0, 3.0] {
+        let [interactive, bulk] = [INTERACTIVE, Some(DelayConfig::BULK)]
+            .map(|config| run_flows(Link { jitter_ms, ..WIDE }, &[config]).shares[0]);
+        assert!(bulk > 0.7 * interactive, "jitter of {jitter_ms} ms: {bulk} and {interactive}");
+    }
 }
 
 #[test]
