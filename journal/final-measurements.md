@@ -1,0 +1,88 @@
+# The measurements of the release
+
+**Question.** Does the release meet its scenarios' bounds, and is it faster than `da86d9a9` and the first version, `38787416`?
+
+**Method.** Each letter is a fresh 32-vCPU virtual machine that ran nothing else, on a host with other tenants. The rows are in the order of
+the runs, and all runs were verified. From machine C on, up to 50 GiB were written and deleted first, so the first rows of A and B are runs on a cold disk.
+*Write* is the mean latency of all writes of the block device during the load. The plan had every run at full length. It did not fit the time, so
+many runs are shortened and some scenarios did not run.
+
+`da86d9a9` cannot pin itself, so a script set its threads' affinities during the load. Those rows count steal on only eight cores. For `38787416`,
+steal covers the loading of the accounts too. Bold values miss a bound.
+
+| Machine | Commit | Scenario | Duration | Cores | Steal | p50 (ms) | p99 (ms) | Gap (ms) | Write (ms) | Other results |
+|---|---|---|---|---|---|---|---|---|---|---|
+| A | `c4f46dc2` | `mission` | 60 s | pinned | 0.03 | 6.37 | 9.89 | 14 | |  |
+| A | `c4f46dc2` | `million` | 40 s | pinned | 0.71 | 16.0 | **1,151** | 230 | |  |
+| A | `c4f46dc2` | `peak` | 30 s | pinned | 0.42 | 1,868 | **25,674** | 2,867 | | **84% of the rate** |
+| A | `c4f46dc2` | `payments_day` | 30 s | pinned | 0.35 | 55 | **507** | 62 | | **79% of the reads, with a p99 of 22 s** |
+| A | `c4f46dc2` | `zone_loss` | Full | pinned | 0.06 | 5.2 | **10.4** | 78 | | Catch-up in 11.8 s |
+| A | `c4f46dc2` | `million` | 40 s | pinned | 0.06 | 16.5 | **2,142** | 291 | |  |
+| B | `c4f46dc2` | `million` | 25 s | pinned | 0.04 | 6.2 | **32** | 23 | 0.29 | |
+| B | `da86d9a9` | `million` | 25 s | shared | 0.01 | 6.7 | **11.7** | 7 | 0.16 | |
+| B | `c4f46dc2` | `million` | 25 s | shared | 0.02 | 5.6 | **19.1** | 10 | 0.19 | |
+| B | `c4f46dc2` | `million` | 25 s | pinned | 0.07 | 6.0 | **105** | 93 | 0.27 | Throttle off |
+| B | `c4f46dc2` | `million` | 25 s | pinned, in memory | 0.02 | 4.8 | **11.7** | 10 | |  |
+| B | `c4f46dc2` | `million` | 25 s | pinned | 0.02 | 5.4 | **10.6** | 4 | 0.18 | Spare segments overtake the log |
+| B | `c4f46dc2` | `million` | 25 s | shared | 0.01 | 5.7 | **67** | 60 | 0.21 | Throttle off |
+| C | `011e5494` | `mission` | 45 s | pinned | 0.00 | 6.3 | **11.8** | 26 | 0.15 | |
+| C | `da86d9a9` | `mission` | 45 s | shared | 0.00 | 7.6 | **10.6** | 11 | 0.11 | |
+| C | `011e5494` | `mission` | 45 s | shared | 0.00 | 6.7 | **10.05** | 10 | 0.14 | |
+| C | `38787416` | `mission` | 15 s | shared | 0.25 | 12.3 | **16.6** | 16 | 0.20 | |
+| C | `da86d9a9` | `mission` | 20 s | pinned | 0.00 | 6.9 | 9.2 | 10 | 0.15 | |
+| C | `011e5494` | `mission` | 45 s | pinned | 0.35 | 6.3 | **43** | 72 | 0.16 | |
+| C | `da86d9a9` | `mission` | 45 s | shared | 6.24 | 30 | **102** | 100 | 0.55 | |
+| C | `011e5494` | `mission` | 45 s | shared | 3.34 | 15.3 | **95** | 75 | 0.46 | |
+| C | `38787416` | `mission` | 15 s | shared | 7.62 | 22.5 | **53** | 55 | 0.44 | |
+| C | `da86d9a9` | `mission` | 20 s | pinned | 1.35 | 16.7 | **77** | 66 | 0.38 | |
+| C | `011e5494` | `mission` | 45 s | pinned | 2.15 | 11.1 | **31** | 86 | 0.37 | |
+| C | `da86d9a9` | `mission` | 45 s | shared | 0.33 | 10.3 | **20** | 33 | 0.22 | |
+| C | `011e5494` | `mission` | 45 s | shared | 0.05 | 7.6 | **11.3** | 12 | 0.17 | |
+| C | `38787416` | `mission` | 15 s | shared | 2.75 | 14.8 | **25** | 26 | 0.32 | |
+| C | `da86d9a9` | `mission` | 20 s | pinned | 0.40 | 10.6 | **27** | 23 | 0.28 | |
+| C | `011e5494` | `mission` | Full | pinned | 0.33 | 7.4 | **14.3** | 25 | 0.23 | |
+| C | `011e5494` | `mission_mixed` | Full | pinned | 0.44 | 5.1 | 9.0 | 21 | 0.14 | |
+| C | `011e5494` | `backlog_view_change` | Full | pinned | 4.98 | 25 | 286 | 150 | 0.29 | |
+| C | `011e5494` | `restart_during_zone_loss` | Full | pinned | 0.42 | 6.2 | 369 | 595 | 0.15 | |
+| D | `334aa97a` | `million` | 25 s | pinned | 0.02 | 5.6 | **19.2** | 10 | 0.21 | |
+| D | `da86d9a9` | `million` | 25 s | shared | 0.01 | 6.7 | **13.0** | 43 | 0.16 | |
+| D | `334aa97a` | `million` | 25 s | shared | 0.02 | 5.6 | 9.9 | 5 | 0.16 | |
+| D | `334aa97a` | `million` | 25 s | pinned | 0.02 | 5.5 | **17.8** | 34 | 0.19 | |
+| D | `da86d9a9` | `million` | 25 s | shared | 0.03 | 7.2 | **12.4** | 7 | 0.18 | |
+| D | `334aa97a` | `million` | 25 s | shared | 0.01 | 5.5 | 9.3 | 4 | 0.16 | |
+| D | `334aa97a` | `million` | 25 s | pinned | 0.03 | 5.7 | **19.8** | 15 | 0.21 | |
+| D | `da86d9a9` | `million` | 25 s | shared | 0.02 | 7.1 | **12.9** | 27 | 0.18 | |
+| D | `334aa97a` | `million` | 25 s | shared | 0.04 | 5.7 | 9.9 | 5 | 0.17 | |
+| D | `334aa97a` | `million` | Full | pinned | 0.32 | 6.5 | **52** | 55 | 0.30 | **p99.9 of 326 ms** |
+| D | `334aa97a` | `peak` | 30 s | pinned, in memory | 0.35 | 6.3 | **26** | 10 | | The full rate |
+| D | `da86d9a9` | `peak` | 30 s | shared, in memory | 0.09 | 6.1 | **13.2** | 7 | | The full rate |
+| D | `334aa97a` | `overload` | 20 s | pinned | 0.04 | 1,312 | 4,837 | 38 | 0.33 | |
+| D | `da86d9a9` | `overload` | 20 s | shared | 0.03 | 1,536 | 5,153 | 26 | 0.18 | |
+| E | `334aa97a` | `loss_30_failover` | 30 s | pinned | 0.03 | 18.5 | 71 | 75 | 0.21 | Catch-up in 7.0 s |
+| E | `334aa97a` | `mission` | Full | pinned | 0.01 | 6.3 | 9.2 | 11 | 0.16 | |
+| E | `334aa97a` | `mission` | 45 s | shared | 0.00 | 7.4 | **20** | 137 | 0.38 | |
+| E | `334aa97a` | `million` | Full | shared | 0.20 | 12.7 | **2,447** | 230 | 0.69 | **p99.9 of 4,588 ms** |
+| E | `334aa97a` | `peak` | 30 s | pinned | 0.10 | 3,181 | **31,179** | 138 | 1.65 | **73% of the rate** |
+| E | `334aa97a` | `payments_day` | 20 s | shared | 0.46 | 55 | **1,011** | **932** | 3.30 | **53% of the reads, with a p99 of 28 s** |
+| E | `334aa97a` | `peak_failover` | 30 s | pinned | 0.04 | 521 | **16,769** | **395** | 1.03 | **70% of the rate, catch-up in 44 s** |
+
+[The manual](../docs/benchmarks.md) has a sweep from machine E, and [the comparison](../docs/comparison.md) ran on D. The figures that these replace,
+with those of restarts and of long histories, are in `git show 334aa97a:docs/benchmarks.md`.
+
+## The misses
+
+| Miss | Roofline | What remains |
+|---|---|---|
+| `mission`: the best p99 at full length is 9.2 ms, for a goal of 7 to 8.5 | About 3.2 ms for links and one sync; the median is 6.3 | With 19 batches a second, the p99 of 45 s is the ninth slowest batch, so one stall decides it. The median second's slowest batch takes about 7.6 ms when pinned. |
+| `million` | 470 MB/s of writes for six replicas, and 11 of 32 cores | Its tail follows the device's write latency. Fewer bytes for each transfer, or a disk for each replica. |
+| `peak`, `peak_failover` | They need about 900 MB/s, and the disk of E gave 590 to 650 | The same. In memory the rate holds, with 3.0 of each replica's 4 cores busy. |
+| `payments_day` | 23 to 25 of 32 cores are busy while reads fall behind | The reads were not profiled at this size. |
+| A lone append: 1.27 ms against 0.57 in `ultima_cluster` | One sync and two round trips on loopback | That system polls and does not encrypt. |
+
+## Wrong guesses and open causes
+
+- The first runs of `million` looked like a regression from the throttle of bulk I/O. Turning it off did not help, and the stalls vanished in memory.
+  One good run suggested letting spare segments overtake the log, which `011e5494` does. Its gain is not established.
+- A cold disk was the next explanation. It is not the whole cause: the sixth run on A stalled, and so did `million` on E after 50 GiB of writes.
+- Pinning was expected to help every load. On D it doubled the p99 of `million` three times out of three, always in seconds 16 and 17. A burst of background
+  work on the three cores beside the event loop is a guess.
