@@ -97,7 +97,8 @@ fn unclosed_quote_and_unquoted_delimiter_are_refused() {
         ("1,2,1,\"Bonus\n1,2,2,rent\n", "quote that is not closed"),
         ("1,2,1,\"Bonus\n1,2,2,\"rent\n1,2,4,rent\n", "quote that is not closed"),
         ("1,2,1,rent\n1,2,1,234.56,\n", "it has 5 fields, and line 2 has 4"),
-        ("1,2,1,234.56,\n1,2,1,rent\n", "it has 4 fields, and line 2 has 5"),
+        ("1,2,1,234.56,\n1,2,1,rent\n", "it has 5 fields, and the header has 4"),
+        ("1,2,1,Smith,\n1,2,1,rent\n", "it has 4 fields, and line 2 has 5"),
     ] {
         cluster.expect_import_error(arguments, &format!("{header}{rows}"), expected);
     }
@@ -116,6 +117,8 @@ fn truncated_file_and_malformed_header_are_refused() {
         ("from,to,amount,memo\n1,2,1000,rent\n1,2,25", "it has 3 fields, and the header has 4"),
         ("from,to,amount,\n1,2,5,\n1,2,1,234.56\n", "it has 4 fields, and the header has 3"),
         ("from,to,amount,\n1,2,1,234.56,\n", "it has 5 fields, and the header has 3"),
+        ("from,to,amount,memo\n1,2,12,50,\n", "it has 5 fields, and the header has 4"),
+        ("from,to,amount\n\"1\",\"2\",\"25", "quote that is not closed"),
         ("from,to,amount,\"memo\n1,2,3,rent\n", "quote that is not closed"),
     ] {
         cluster.expect_import_error(arguments, content, expected);
@@ -172,6 +175,38 @@ fn repetition_with_another_notation_pays_nothing_twice() {
         "from,to,amount,date,reference\n1,2,1.2,2027-01-02,INV 1\n",
     );
     assert_eq!(cluster.get_balance("2"), 120);
+}
+
+#[test]
+fn option_that_a_repetition_adds_cannot_change_later() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    cluster.import_file("accounts", "account\n1\n2\n");
+    cluster.import_file("transfers --name rent", "from;to;amount\n1;2;1\n");
+    for (row, option, other_option) in [
+        ("1;2;10;01/02/2027", "--date-order dmy", "--date-order mdy"),
+        ("1;2;2.000;", "--decimal-mark .", "--decimal-mark ,"),
+    ] {
+        let content = format!("from;to;amount;date\n{row}\n");
+        cluster.import_file(&format!("transfers --name rent {option}"), &content);
+        let arguments = format!("transfers --name rent {other_option}");
+        cluster.expect_import_error(&arguments, &content, "an earlier import with this --name had");
+    }
+    assert_eq!(cluster.get_balance("2"), 13);
+}
+
+#[test]
+fn spaces_before_quotes_do_not_change_a_file() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    cluster.import_file("accounts", "account\n1\n2\n");
+    let content = "from|to|\"amount\"|\"reference\"\n1|2|\"1,234.50\"|\"Smith, J\"\n1|2|1|\"a, \"\"b\"\" \"\n";
+    for (separator, expected) in [(", ", "Imported 2 rows"), (",", "Imported 0 rows; 2 were")] {
+        let content = content.replace('|', separator);
+        let output = cluster.import_file("transfers --name rent --decimals 2", content);
+        assert!(output.contains(expected), "{output}");
+    }
+    assert_eq!(cluster.get_balance("2"), 123_550);
 }
 
 /// The first attempt executes one row just before its ids leave the window.

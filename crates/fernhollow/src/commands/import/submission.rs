@@ -90,8 +90,8 @@ pub(super) async fn import_accounts(
     Ok(outcome)
 }
 
-/// Returns the id time of the attempt with `marker_id`, and whether this call has begun it.
-async fn begin_attempt(
+/// Returns the id time in the marker with `marker_id`, and whether this call has created that marker.
+async fn create_marker(
     client: &LedgerClient,
     marker_id: u128,
     notation: Notation,
@@ -113,8 +113,9 @@ async fn begin_attempt(
     Ok((stored.account.user_data, result == AccountResult::Ok))
 }
 
-fn compute_marker_id(name: &str, attempt: u64) -> u128 {
-    compute_hash(format!("fernhollow import {attempt} {name}").as_bytes())
+/// `key` is the number of an attempt or the name of an option.
+fn compute_marker_id(name: &str, key: impl std::fmt::Display) -> u128 {
+    compute_hash(format!("fernhollow import {key} {name}").as_bytes())
 }
 
 fn assign_id(row: Transfer, marker_id: u128, time_ms: u64) -> Transfer {
@@ -256,6 +257,15 @@ pub(super) async fn import_transfers(
     let mut outcome = Outcome::default();
     let markers = list_markers(client, name).await?;
     markers.iter().try_for_each(|marker| notation.check_earlier_options(marker.code))?;
+    // A repetition can be the first to pass an option, so each option has a marker of its own.
+    for (option, is_passed) in [
+        ("decimal-mark", notation.decimal_mark.is_some()),
+        ("date-order", notation.date_order.is_some()),
+    ] {
+        if is_passed {
+            create_marker(client, compute_marker_id(name, option), notation).await?;
+        }
+    }
     let file_ids = HashSet::from_iter(lines.iter().map(|line| line.0.id));
     remove_later_successes(client, &markers, &mut lines, &mut outcome).await?;
     for attempt in 0.. {
@@ -264,7 +274,7 @@ pub(super) async fn import_transfers(
         }
         let marker_id = compute_marker_id(name, attempt);
         let ((time_ms, is_new), mut remaining_lines) =
-            (begin_attempt(client, marker_id, notation).await?, Vec::new());
+            (create_marker(client, marker_id, notation).await?, Vec::new());
         let submit = |batch: &[Line<Transfer>]| {
             client.create_transfers(&Vec::from_iter(
                 batch.iter().map(|line| assign_id(line.0, marker_id, time_ms)),

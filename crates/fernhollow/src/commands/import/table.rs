@@ -28,9 +28,8 @@ impl Row<'_> {
     ) -> anyhow::Result<Option<T>> {
         let index = self.indexes.iter().find(|(name, _)| *name == column[0]);
         let text = index.and_then(|&(_, index)| self.record.get(index)).unwrap_or("");
-        // The reader keeps quotes after a space, and those of the formula with which banks keep a long number as text.
-        let unquoted_text =
-            text.trim_start_matches('=').strip_prefix('"').and_then(|text| text.strip_suffix('"'));
+        // Banks keep a long number as text with this formula.
+        let unquoted_text = text.strip_prefix("=\"").and_then(|text| text.strip_suffix('"'));
         let text = unquoted_text.filter(|value| !value.contains('"')).unwrap_or(text);
         (!text.is_empty())
             .then(|| parse(text).with_context(|| format!("invalid {} {text:?}", column[0])))
@@ -72,6 +71,36 @@ fn has_unclosed_quote(record_text: &str, delimiter: u8) -> bool {
         && (record_text.matches('"').count() % 2 == 1 || !unquoted_parts.all(is_field_end))
 }
 
+/// Removes the spaces before each opening quote, after which the CSV reader would take that quote for text. Also returns
+/// whether `text` ends inside a quoted field.
+fn remove_spaces_before_quotes(text: &str, delimiter: u8) -> (String, bool) {
+    let (mut output, mut is_quoted, mut has_just_closed) =
+        (String::with_capacity(text.len()), false, false);
+    for part in text.split_inclusive('"') {
+        let Some(prefix) = part.strip_suffix('"') else {
+            output.push_str(part);
+            break;
+        };
+        let trimmed_prefix = prefix.trim_end_matches(' ');
+        let is_opening = !is_quoted
+            && (trimmed_prefix.ends_with([delimiter.into(), '\r', '\n'])
+                || output.is_empty() && trimmed_prefix.is_empty());
+        let is_escaped = has_just_closed && prefix.is_empty();
+        (has_just_closed, is_quoted) = (is_quoted, is_opening || is_escaped);
+        output.extend([if is_opening { trimmed_prefix } else { prefix }, "\""]);
+    }
+    (output, is_quoted)
+}
+
+/// Reads up to the first row that has all `required` columns, and returns that row.
+fn read_header(reader: &mut csv::Reader<&[u8]>, required: &[Column]) -> Option<StringRecord> {
+    reader.records().take(MAX_HEADER_INDEX).map_while(Result::ok).find(|record| {
+        required
+            .iter()
+            .all(|column| record.iter().any(|name| column.contains(&&*normalize_name(name))))
+    })
+}
+
 /// Converts each row after the header that is not empty. The header is the first row with all `required` columns.
 pub(super) fn read_rows<T>(
     path: &Path,
@@ -82,17 +111,11 @@ pub(super) fn read_rows<T>(
     let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     let text = encoding_rs::UTF_8.decode(&bytes).0;
     let find_header = |delimiter| {
-        let mut reader = create_reader(&text, delimiter);
-        let has_columns = |record: &StringRecord| {
-            required
-                .iter()
-                .all(|column| record.iter().any(|name| column.contains(&&*normalize_name(name))))
-        };
-        let header =
-            reader.records().take(MAX_HEADER_INDEX).map_while(Result::ok).find(has_columns)?;
-        Some((reader, header, delimiter))
+        let (text, ends_inside_quotes) = remove_spaces_before_quotes(&text, delimiter);
+        read_header(&mut create_reader(&text, delimiter), required)?;
+        Some((text, ends_inside_quotes, delimiter))
     };
-    let (mut reader, header, delimiter) =
+    let (text, ends_inside_quotes, delimiter) =
         DELIMITERS.into_iter().find_map(find_header).ok_or_else(|| {
             let names = Vec::from_iter(required.iter().map(|column| column[0])).join(", ");
             anyhow!(
@@ -100,6 +123,8 @@ pub(super) fn read_rows<T>(
                 path.display()
             )
         })?;
+    let mut reader = create_reader(&text, delimiter);
+    let header = read_header(&mut reader, required).expect("the header was found above");
     let get_offset =
         |record: &StringRecord| record.position().map_or(0, |position| position.byte() as usize);
     ensure!(
@@ -131,8 +156,8 @@ pub(super) fn read_rows<T>(
     let (mut record, mut items, mut line, mut counted_offset) =
         (StringRecord::new(), Vec::new(), 1, 0);
     // A delimiter inside a value moves an empty last field beyond the header, where it resembles a trailing delimiter.
-    let is_last_column_required =
-        required.iter().any(|column| column.contains(&&*names[names.len() - 1]));
+    let is_required = |index: usize| required.iter().any(|column| column.contains(&&*names[index]));
+    let is_last_column_required = is_required(names.len() - 1);
     let mut first_row = None;
     while reader.read_record(&mut record)? {
         // The reader's own line is that of the empty lines before a record.
@@ -149,6 +174,12 @@ pub(super) fn read_rows<T>(
             && record.iter().skip(names.len()).all(str::is_empty);
         let field_count = record.len().max(header.len());
         let (first_line, first_field_count) = *first_row.get_or_insert((line, field_count));
+        let may_continue_number = |index: usize| {
+            is_required(index - 1)
+                && !is_required(index)
+                && record[index].starts_with(|character: char| character.is_ascii_digit())
+                && record[index].parse::<f64>().is_ok()
+        };
         let item = if has_unclosed_quote(record_text, delimiter) {
             Err(anyhow!("it has a quote that is not closed at the end of a field"))
         } else if !is_complete {
@@ -157,6 +188,16 @@ pub(super) fn read_rows<T>(
             Err(anyhow!(
                 "it has {} fields, and line {first_line} has {first_field_count}; quote each value that contains the delimiter",
                 record.len()
+            ))
+        } else if delimiter == b','
+            && record.len() > header.len()
+            && !is_last_column_required
+            && (1..names.len()).any(may_continue_number)
+        {
+            Err(anyhow!(
+                "it has {} fields, and the header has {}; quote each number that contains a comma, or end the header with a comma too",
+                record.len(),
+                header.len()
             ))
         } else {
             convert_row(&Row { line, record: &record, indexes: &indexes })
@@ -167,5 +208,10 @@ pub(super) fn read_rows<T>(
             })?,
         );
     }
+    ensure!(
+        !ends_inside_quotes,
+        "nothing was imported: line {line} of {} has a quote that is not closed",
+        path.display()
+    );
     Ok(items)
 }
