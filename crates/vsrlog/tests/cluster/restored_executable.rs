@@ -43,7 +43,7 @@ async fn read_total(config: &Config, fee: u8) -> u64 {
     let client = connect_client(config).await;
     let total = get_count(&client.read("").await.unwrap());
     // The replica stops as in a crash. A commit waits for the earlier write that records the executable.
-    client.submit(vec![0]).await.unwrap();
+    client.submit(vec![fee]).await.unwrap();
     total
 }
 
