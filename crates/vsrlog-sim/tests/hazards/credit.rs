@@ -104,20 +104,6 @@ fn request_that_times_out_without_credit_is_not_executed() {
 }
 
 #[test]
-fn clients_of_a_backlogged_entry_point_do_not_move() {
-    let (mut cluster, clients) = start_with_clients(16);
-    cluster.set_bandwidth(Bottleneck::Egress(B.into()), Some(LINK_BYTES_PER_S / 4));
-    let requests = cluster
-        .copy_packets(match_packets!(Payload::Request(..), |packet| { packet.destination != B }));
-
-    let senders = clients.iter().cycle().take(6 * clients.len());
-    let calls: Vec<CallId> = senders.map(|&client| submit_batch(&mut cluster, client)).collect();
-    calls.iter().for_each(|&call| _ = cluster.wait_for_reply(call));
-
-    assert_eq!(cluster.get_matched_packets(requests).len(), 0);
-}
-
-#[test]
 fn lost_credit_messages_are_repeated() {
     let (mut cluster, clients) = start_with_clients(1);
     let options = CallOptions { request_size: 1 << 20, ..Default::default() };

@@ -447,6 +447,30 @@ fn two_differing_states_refuse_clients_until_the_third_replica_decides() {
 }
 
 #[test]
+fn copy_of_a_disputed_state_does_not_decide_the_dispute() {
+    let options = ClusterOptions { zones: vec![0, 1, 2], ..Default::default() };
+    let (mut cluster, client) = start_with_options(options.with_checkpoints());
+    cluster.crash_replica(C);
+    while [A, B].iter().any(|&replica| cluster.get_status(replica).trimmed_op.0 == 0) {
+        cluster.commit_checkpoint(client, &[A, B]);
+    }
+    cluster.set_nondeterminism(B, Some(Nondeterminism::State));
+    take_checkpoint(&mut cluster, client, &[A, B]);
+    cluster.set_nondeterminism(B, None);
+    cluster.erase_disk(C);
+    restart_replicas(&mut cluster, &[C]);
+    assert_eq!(cluster.get_status(C).transfer_count, 1);
+    let copied_op = cluster.get_status(C).checkpoint.head.op;
+
+    let command = OperatorCommand::TakeCheckpoint;
+    cluster.send_operator_command(client, cluster.find_primary().unwrap(), &command);
+    cluster.run_for_timeouts(16);
+
+    assert!(cluster.get_status(C).checkpoint.head.op > copied_op);
+    assert_disputed(&mut cluster, client, &[A, B, C]);
+}
+
+#[test]
 fn restart_before_the_comparison_does_not_let_a_restored_majority_outvote_a_checkpoint() {
     let (mut cluster, client) = start_with_checkpoint();
     [A, B].into_iter().for_each(|replica| restart_replicas(&mut cluster, &[replica]));
