@@ -14,6 +14,9 @@ committed entry, but a run ends at its first violation. Any change of the schedu
 | `a2f0cc42` | 0 to 7,999 | None |
 | `99513d60` | 8,000 to 19,999 | 11549 |
 | `bc29c52c` | 20,000 to 39,999 | None |
+| `cd81937b` | 0 to 47,799 | 12, of which 9 are fixed |
+| `f81bcf89` | 47,800 to 158,099 | 7, of which 1 is fixed |
+| With the fix of seed 91567 | 158,100 to 279,299 | 14 |
 
 ## Fixed
 
@@ -33,6 +36,9 @@ committed entry, but a run ends at its first violation. Any change of the schedu
 | 168768, 553889, 693466, 791540 | [Files below the saved bound stayed](bugs/segment-files-below-saved-bound.md) | `file_below_the_deleted_segments_is_recorded`, in `vsrlog-core` |
 | 47699, 140799, 199799, 328449 | [Headers inflated the primary's window](bugs/seed-47699-headers-inflate-window.md) | `acknowledged_headers_do_not_let_the_primary_queue` |
 | 182799, 232349, 533649, 559249, 586949 | [The clients' first windows filled the links into their entry points](credit.md) | `first_windows_of_the_clients_do_not_lower_the_goodput` |
+| 288, 6856, 11133, 20833, 42797 | [A stale candidate was evicted](bugs/seed-288-stale-eviction-candidate.md) | `session_is_not_evicted_after_the_end_of_an_older_one` |
+| 9106, 17113, 33706, 38094 | The check waited for the `Expire` entry of a session that a `Register` entry had evicted | None |
+| 91567 | [A kept state with a lost segment was never adopted](bugs/seed-91567-kept-state-with-lost-segment.md) | `kept_state_is_adopted_although` |
 
 ## Open
 
@@ -42,6 +48,19 @@ The scripts are expected to fail, except that of 990265.
 |---|---|---|
 | 635179 | The disk lost the write that lowers `unlinked_end`, and no boot looks for a segment file below that bound. The file of a deleted segment stays. The script restores such a file instead of losing the write. | `file_of_a_deleted_segment_below_the_saved_bound_is_freed` |
 | 760199 | Inferred: an entry point keeps sending bodies to a backup that trails, and queues 1.15 s of them. | None. Its parameters pass with 100 other schedules. |
-| 11549 (inferred from its parameters), 50449, 303049, 575299, 598949 | The check: the queue for a slow backup includes the headers of small entries, and its bound does not. The excess is about 1%. | `queue_of_small_requests_for_a_slow_backup_is_within_its_bound` |
+| 11549 (inferred from its parameters), 50449, 303049, 575299, 598949, 71949, 272599 | The check: the queue for a slow backup includes the headers of small entries, and its bound does not. The excess is about 1%. | `queue_of_small_requests_for_a_slow_backup_is_within_its_bound` |
 | 310599 | The check: a client's survey shares its link of 21 KB/s with a sample of the latency. | `latency_on_the_narrow_link_of_a_client_returns_to_normal` |
-| 990265 | The check: the driver stops every replica with an intact copy of a chunk, and still requires answers. The others correctly wait. | `quorum_waits_for_a_chunk_whose_only_intact_copy_is_on_a_stopped_replica` |
+| 990265, 60229 | The check: the driver stops every replica with an intact copy of a chunk, and still requires answers. The others correctly wait. | `quorum_waits_for_a_chunk_whose_only_intact_copy_is_on_a_stopped_replica` |
+| 18999; inferred from their parameters: 29199, 100849, 208399, 228549, 247749, 251199 | A grant counts against the entry point's limit for two target latencies while its request is in transit. With 12 to 16 clients whose requests take about 0.3 s on their own links, and exceed two ranges, the goodput is 38% to 58% of those links' rate. | `credit_saturates_the_narrow_links_of_many_clients` |
+| 55739; inferred from their final states: 155162, 163868, 202913, 217916, 233600 | A restarted replica asks for the checkpoint that its replay is compared with only in its heartbeats, which nobody relays. Without a link to the primary, it refuses reads until the next regular checkpoint. | `restarted_replica_without_a_link_to_the_primary_serves_reads` |
+| 29300, 228814 | A sole voter beside demoted ones restarts with a clock that is ahead, and starts a view before it hears them. Log time follows that clock, although it is no majority of the configured voters. Guarantee 4 states this limit for a total outage. | `wrong_clocks_of_the_only_restarted_half_do_not_advance_log_time`, with three voters |
+| 218840 | A replay ends at the commit number that the replica knows when it is verified, which was one op behind the primary's. Changed logic then applied that op as a new request. The replica disputed its state 13 ms later and refused clients, but it saved the next checkpoint. | None |
+| 224680 | Inferred: a sole voter restarts in the epoch before that of its standby. It hears the standby, cannot send to it, and waits with `UnknownPeers` for as long as that link is cut. | None |
+| 247299 | With several entry points, the admitted bytes exceed the bound of the check by 0.8%. The cause is not established. | None |
+| 270622 | The highest log ends with an uncommitted entry whose only copy is damaged. Each candidate asks for that entry, and no view starts. It is not established whether the other votes suffice, as the check expects. | None |
+
+## Planted bugs
+
+Of 195 planted bugs, 191 ran at several commits from `89db5e66` on, with a limit of 2,000 seeds instead of 50,000, and 186 were caught. These five were not:
+`accept-answer-to-earlier-probe`, `entry-point-never-left`, `history-claims-uncopied-segments`, `overload-client-resends-queued-request` and
+`transfer-discards-acknowledged-entries`. The first of them once needed 10 seeds, so a later rule probably hides it.
