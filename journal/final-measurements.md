@@ -65,6 +65,17 @@ steal covers the loading of the accounts too. Bold values miss a bound.
 | E | `334aa97a` | `peak` | 30 s | pinned | 0.10 | 3,181 | **31,179** | 138 | 1.65 | **73% of the rate** |
 | E | `334aa97a` | `payments_day` | 20 s | shared | 0.46 | 55 | **1,011** | **932** | 3.30 | **53% of the reads, with a p99 of 28 s** |
 | E | `334aa97a` | `peak_failover` | 30 s | pinned | 0.04 | 521 | **16,769** | **395** | 1.03 | **70% of the rate, catch-up in 44 s** |
+| F | `334aa97a` | `mission` | 30 s | pinned | 0.04 | 7.0 | **27** | 28 | 0.59 | |
+| F | `da86d9a9` | `mission` | 30 s | shared | 0.05 | 9.8 | **39** | 37 | 0.88 | |
+| F | `334aa97a` | `mission` | 30 s | shared | 0.88 | 11.4 | **33** | 33 | 0.84 | |
+| F | `334aa97a` | `mission` | 30 s | pinned | 0.16 | 7.3 | **11.3** | 14 | 0.22 | |
+| F | `da86d9a9` | `mission` | 30 s | shared | 0.05 | 9.6 | **34** | 35 | 0.74 | |
+| F | `334aa97a` | `mission` | 30 s | shared | 0.03 | 8.0 | **31** | 32 | 0.64 | |
+| F | `334aa97a` | `million` | Full | shared | 3.81 | 17.5 | **1,478** | 151 | 0.97 | **p99.9 of 5,100 ms** |
+| F | `da86d9a9` | `million` | Full | shared | 0.53 | 11.0 | **85** | 68 | 0.46 | **p99.9 of 209 ms** |
+| F | `334aa97a` | `zone_after_zone` | Full | pinned | 0.04 | 6.2 | 13.0 | 79 | 0.16 | Catch-up in 12.3 s |
+| F | `334aa97a` | `late_ids_restart` | Full | pinned | 0.70 | 10.1 | 10,052 | **10,229** | 0.30 | **Recovery in 17 s** |
+| F | `334aa97a` | `zone_loss` | Full | pinned | 0.03 | 6.0 | **13.9** | 85 | 0.19 | Catch-up in 13.2 s |
 
 [The manual](../docs/benchmarks.md) has a sweep from machine E, and [the comparison](../docs/comparison.md) ran on D. The figures that these replace,
 with those of restarts and of long histories, are in `git show 334aa97a:docs/benchmarks.md`.
