@@ -91,3 +91,27 @@ A cut, lossy, slow, narrow or corrupting link from a client to the primary delay
 - After a state transfer, one replica applied only about 30 ops in 5 s. Repeated ids may have needed history that it had not copied yet.
 - Once, a replica found its restart record still locked 60 ms after its killed predecessor had exited, and ran without one. The record's memory mapping also
   holds the lock, and may have outlived the process.
+
+## The latest fixes
+
+A second independent tester (a model) tested the release binaries of `8b0664c9`.
+
+| Subject | Runs | Result |
+|---|---|---|
+| The parallel statement index | Two runs of 240 s on three replicas with 1.4 to 2.4 million accounts had 16 erased disks, 10 kills, 7 restores and 6 periods with a low limit on threads. | All 2,367 statements, 83 exports of accounts and 28 trial balances were right, and no replica diverged. |
+| Statements and totals by time | Three runs of 120 s had 47 periods with clocks that were ahead, and deletions. | All 6,599 answers matched the true times of the transfers. |
+| CSV imports | 21 cases | Quotes after a space, and a notation that only a repetition had introduced, could pay a row twice. An unquoted decimal comma in every row, or a truncated quoted amount, paid too little. `d6fc4b26` fixed these. |
+
+## Changed fault tests
+
+The same tester read the changes from `c4f46dc2` to `e07ad90e`, and ran none of these tests.
+
+| Commit | Verdict |
+|---|---|
+| `88090c67`, `296ef737`, `096ba884` | As strict. In the checkers, the driver and the reproductions, no operator or constant changed its meaning; only names and text changed. |
+| `89db5e66`, `f81bcf89` | They only add tests. The second one expects the failure of an open issue. |
+| `a263057b` | Justified, and stricter otherwise. The manual promises refusals until `keep-state`, and both cases now check those and every acknowledged job. |
+| `2849ee9b` | Justified. An evicted session cannot expire, and the entry must name that session. The coverage mark of expiries now counts evictions too. |
+| `3b15ca10` | As strict as the original script: the address is 8 s late, and the limit is 20 s. |
+| `9b8e3a6e` | As strict: it keeps the limit of 10 s, and requires the same files back instead of their count. It sets a checkpoint interval instead of a small disk. |
+| `e07ad90e` | Its assertions are unchanged. It no longer crashes between the first read and the write that records the executable, after which a replica asks for consent again. |
