@@ -10,3 +10,5 @@ Both appeared in a test of the command with files as people type them, and both 
 
 A later test found three more. A quote after `, ` was text to the reader, so a quoted header name lost its column and a quoted reference got another hash; those spaces are now
 removed first. A file that ended inside `"25` paid 25. And an option that only a repetition passed was stored nowhere, so another value later paid the row again; each option now has its own marker.
+
+Removing those spaces first let two ditto marks (`, "`) join their rows into one field. Such a quote must now close on its own line.

@@ -98,6 +98,7 @@ fn unclosed_quote_and_unquoted_delimiter_are_refused() {
         ("1,2,1,\"Bonus\n1,2,2,\"rent\n1,2,4,rent\n", "quote that is not closed"),
         ("1,2,1,rent\n1,2,1,234.56,\n", "it has 5 fields, and line 2 has 4"),
         ("1,2,1,234.56,\n1,2,1,rent\n", "it has 5 fields, and the header has 4"),
+        ("1, 2, 2, \"\n1, 2, 4, \"\n", "quote that is not closed"),
         ("1,2,1,Smith,\n1,2,1,rent\n", "it has 4 fields, and line 2 has 5"),
     ] {
         cluster.expect_import_error(arguments, &format!("{header}{rows}"), expected);

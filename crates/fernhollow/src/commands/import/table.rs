@@ -72,11 +72,16 @@ fn has_unclosed_quote(record_text: &str, delimiter: u8) -> bool {
 }
 
 /// Removes the spaces before each opening quote, after which the CSV reader would take that quote for text. Also returns
-/// whether `text` ends inside a quoted field.
+/// whether the result ends inside a quoted field. It ends early at a quote after a space that its line does not close,
+/// because that quote may be text, such as a ditto mark.
 fn remove_spaces_before_quotes(text: &str, delimiter: u8) -> (String, bool) {
     let (mut output, mut is_quoted, mut has_just_closed) =
         (String::with_capacity(text.len()), false, false);
+    let mut follows_space = false;
     for part in text.split_inclusive('"') {
+        if is_quoted && follows_space && part.contains(['\r', '\n']) {
+            break;
+        }
         let Some(prefix) = part.strip_suffix('"') else {
             output.push_str(part);
             break;
@@ -85,6 +90,9 @@ fn remove_spaces_before_quotes(text: &str, delimiter: u8) -> (String, bool) {
         let is_opening = !is_quoted
             && (trimmed_prefix.ends_with([delimiter.into(), '\r', '\n'])
                 || output.is_empty() && trimmed_prefix.is_empty());
+        if is_opening {
+            follows_space = trimmed_prefix.len() < prefix.len();
+        }
         let is_escaped = has_just_closed && prefix.is_empty();
         (has_just_closed, is_quoted) = (is_quoted, is_opening || is_escaped);
         output.extend([if is_opening { trimmed_prefix } else { prefix }, "\""]);
