@@ -76,6 +76,16 @@ steal covers the loading of the accounts too. Bold values miss a bound.
 | F | `334aa97a` | `zone_after_zone` | Full | pinned | 0.04 | 6.2 | 13.0 | 79 | 0.16 | Catch-up in 12.3 s |
 | F | `334aa97a` | `late_ids_restart` | Full | pinned | 0.70 | 10.1 | 10,052 | **10,229** | 0.30 | **Recovery in 17 s** |
 | F | `334aa97a` | `zone_loss` | Full | pinned | 0.03 | 6.0 | **13.9** | 85 | 0.19 | Catch-up in 13.2 s |
+| G | `334aa97a` | `million` | 25 s | pinned | 0.02 | 5.9 | **14.3** | 20 | 0.21 | |
+| G | `334aa97a` | `million` | 25 s | pinned, serial index | 0.02 | 5.6 | **10.6** | 7 | 0.18 | |
+| G | `334aa97a` | `million` | 25 s | pinned | 0.02 | 5.9 | **30** | 24 | 0.25 | |
+| G | `334aa97a` | `million` | 25 s | pinned, serial index | 0.02 | 5.7 | **17.1** | 34 | 0.20 | |
+| G | `334aa97a` | `million` | 25 s | pinned | 0.02 | 5.6 | **10.9** | 5 | 0.19 | |
+| G | `334aa97a` | `million` | 25 s | pinned, serial index | 0.02 | 5.8 | **21** | 23 | 0.22 | |
+| G | `334aa97a` | `primary_crash` | Full | pinned | 0.01 | 5.0 | 9.0 | 81 | 0.13 | A median gap of 78 ms in ten crashes |
+| G | `334aa97a` | `full_restart` | Full | pinned | 0.01 | 5.1 | 3,834 | 4,211 | 0.14 | |
+| G | `334aa97a` | `gray_primary` | 55 s | pinned | 0.02 | 5.3 | 11.0 | 77 | 0.13 | Four view changes |
+| G | `334aa97a` | `link_saturation` | Full | pinned | 0.01 | 497 | 10,142 | 141 | 0.12 | **Recovery in 17 s** |
 
 [The manual](../docs/benchmarks.md) has a sweep from machine E, and [the comparison](../docs/comparison.md) ran on D. The figures that these replace,
 with those of restarts and of long histories, are in `git show 334aa97a:docs/benchmarks.md`.
@@ -97,3 +107,13 @@ with those of restarts and of long histories, are in `git show 334aa97a:docs/ben
 - A cold disk was the next explanation. It is not the whole cause: the sixth run on A stalled, and so did `million` on E after 50 GiB of writes.
 - Pinning was expected to help every load. On D it doubled the p99 of `million` three times out of three, always in seconds 16 and 17. A burst of background
   work on the three cores beside the event loop is a guess.
+- Building the statement index in parallel was the next suspect. On G, a build with one group at a time [was no better](six-machines.md#the-parallel-index-on-one-machine).
+
+## Against the earlier versions
+
+On calm hosts and with shared cores, the median is lower than that of `da86d9a9`: by 0.9 and 1.6 ms in `mission`, and by 1.2 to 1.6 ms in short runs of `million`, whose p99 is 3 ms lower too.
+The p99 of `mission` shows no gain beyond the noise. The first version had a median of 12.3 ms where this one had 6.7.
+
+At full length, `million` may have regressed. Its three runs had a p99 of 52, 1,478 and 2,447 ms, and the one run of `da86d9a9` had 85 ms. The only pair on one machine
+differed too much in steal time to decide that. In memory, `peak` had twice the p99 of `da86d9a9`, in one pair of which only this version was pinned.
+`late_ids_restart` had a gap of 10.2 s, where an earlier commit had 5.7 s on another machine.

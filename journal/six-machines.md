@@ -32,3 +32,8 @@ fell behind. So its rows do not compare well. Even so, the earlier release did b
 
 Building the index beside the totals on a second thread was considered. It needs a second buffer of postings and the whole index of a checkpoint in memory,
 about 25 more bytes for each unsaved transfer, so it was not built.
+
+## The parallel index on one machine
+
+The p99 of `million` with pinned cores seemed to rise from 11 to 19 ms with the parallel index. Six alternating runs of 25 s, each with 0.02 cores of steal time, did not confirm that.
+Four groups at a time gave 14.3, 29.7 and 10.9 ms, and one group gave 10.6, 17.1 and 21.5 ms. Both stalled at times between seconds 15 and 22, so the stall has another cause.
