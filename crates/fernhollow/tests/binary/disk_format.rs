@@ -177,6 +177,7 @@ fn balance_at_a_time_fails_if_it_depends_on_a_lost_timestamp() {
     for name in ["whole", "recent"] {
         let (cluster, expected) = open_history_fixture(name);
         let _processes = cluster.start_replicas();
+        cluster.run_client("import-log");
         for (round, balance) in [100, 199, 298].into_iter().enumerate() {
             let timestamp_ns = expected[round * ROUND_SIZE]["timestamp_ns"].as_u64().unwrap();
             let arguments = format!("2 --at-time {}", timestamp_ns + 1);
