@@ -64,3 +64,4 @@ The scripts are expected to fail, except that of 990265.
 Of 195 planted bugs, 191 ran at several commits from `89db5e66` on, with a limit of 2,000 seeds instead of 50,000, and 186 were caught. These five were not:
 `accept-answer-to-earlier-probe`, `entry-point-never-left`, `history-claims-uncopied-segments`, `overload-client-resends-queued-request` and
 `transfer-discards-acknowledged-entries`. The first of them once needed 10 seeds, so a later rule probably hides it.
+With more seeds, the last three were caught after 2,489, 3,950 and 7,134. The first two have no result for a longer run.
