@@ -115,3 +115,20 @@ The same tester read the changes from `c4f46dc2` to `e07ad90e`, and ran none of 
 | `3b15ca10` | As strict as the original script: the address is 8 s late, and the limit is 20 s. |
 | `9b8e3a6e` | As strict: it keeps the limit of 10 s, and requires the same files back instead of their count. It sets a checkpoint interval instead of a small disk. |
 | `e07ad90e` | Its assertions are unchanged. It no longer crashes between the first read and the write that records the executable, after which a replica asks for consent again. |
+
+## The repetition after the last fixes
+
+A third independent tester (a model) ran the same checkers on `eccb2409`, with the new seeds 700 to 739: 24 ledgers, 8 plain logs and 8 timer services, half of each on six replicas.
+All 40 records were checked, and none shows a loss or a wrong answer. 36 runs passed wholly.
+
+The runs had 381 kills of one replica, 142 of several, 299 during a start, 76 power losses, 251 pauses, 49 rollbacks, 29 erasures, 28 replacements and 133 bursts of overload.
+The records have 200 million exported transfers, 423,000 log records and 227,000 timers. The median of 280 recoveries was 1.5 s.
+
+| Seeds | Failure |
+|---|---|
+| 712 | `verify` found three damaged segments of the history on one of six replicas, although no damage was injected. That replica had had power losses and a rollback. It had logged repairs, and its export equalled the others'. The cause is not known, and the run was not repeated. |
+| 705, 708, 720 | Four recoveries took over 20 s, and at most 37 s. Every client made progress, but backups were behind. Their threads mostly waited for a core, at a load average of up to about 170. |
+
+Two runs of `fernhollow bench --answers-only` tested `f14aa7cc` with six replicas, 3 ms of jitter, a million accounts, 100,000 transfers/s and directories in memory.
+Each erased a backup and then the primary, and both verified every answer and the whole history. The erased replicas caught up in 13 and 3 s. With 100 Mbit/s per replica,
+they took 36 and 13 s, the p99 was 4.2 s, and a backlog had formed before the first fault. `af86c2ce` and `66965c50` were only read, and showed no defect.
