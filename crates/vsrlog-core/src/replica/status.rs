@@ -255,10 +255,10 @@ pub struct LogProgress {
 impl Replica {
     /// Returns the progress of the log if this replica is the primary. It is cheap enough for every step.
     pub fn find_primary_progress(&self) -> Option<LogProgress> {
-        matches!(self.phase, Phase::Primary(_)).then(|| LogProgress {
-            view: self.view,
-            head_op: self.log.get_head().op,
-            commit_op: self.log.get_commit(),
+        self.consensus.is_primary().then(|| LogProgress {
+            view: self.consensus.get_view(),
+            head_op: self.consensus.get_head().op,
+            commit_op: self.consensus.get_commit(),
         })
     }
 
@@ -266,24 +266,24 @@ impl Replica {
     pub fn get_status(&self) -> ReplicaStatus {
         ReplicaStatus {
             id: self.id,
-            zone: self.membership.find_zone(self.id).unwrap_or_default(),
-            membership: self.membership.clone(),
+            zone: self.consensus.get_membership().find_zone(self.id).unwrap_or_default(),
+            membership: self.consensus.get_membership().clone(),
             supported_version: self.epochs.supported_version,
             boot_id: self.boot_id,
-            view: self.view,
-            primary: self.get_primary(),
-            role: self.get_role(),
-            standing: self.recovery_state,
-            head: self.log.get_head(),
-            synced_op: self.log.get_synced_op(),
-            commit: self.log.get_commit(),
+            view: self.consensus.get_view(),
+            primary: self.consensus.get_primary(),
+            role: self.consensus.get_role(),
+            standing: self.consensus.get_recovery_state(),
+            head: self.consensus.get_head(),
+            synced_op: self.consensus.get_log().get_synced_op(),
+            commit: self.consensus.get_commit(),
             applied_op: self.apply_feed.get_applied_op(),
-            damaged_op_count: self.log.count_damaged_ops(),
+            damaged_op_count: self.consensus.get_log().count_damaged_ops(),
             damaged_preserved_op: self.local_reads.damaged_preserved_op,
             unconfirmed_ops: self.list_unconfirmed_ops(),
             damaged_chunk_count: self.chunk_repair.count_missing(),
             trimmed_op: self.get_lowest_trimmed_op(),
-            checkpoint: *self.log.get_checkpoint(),
+            checkpoint: *self.consensus.get_log().get_checkpoint(),
             checkpoint_count: self.checkpoints.completed_count,
             is_waiting_for_checkpoint: self.is_waiting_for_checkpoint(),
             transfer: self.state_transfer.find_progress(self.get_now()),
@@ -333,7 +333,7 @@ impl Replica {
     /// Returns whether this replica is a primary that can commit and answer requests. That does not need
     /// its own disk, and the confirmation of an epoch only delays them.
     pub(super) fn is_serving(&self) -> bool {
-        matches!(self.phase, Phase::Primary(_))
+        self.consensus.is_primary()
             && self.find_space_refusal().is_none()
             && self.determinism.can_serve_requests()
             && !self.is_confirmation_overdue()
@@ -350,19 +350,19 @@ impl Replica {
 
     /// Returns why the primary of this started view does not commit.
     fn find_service_wait(&self) -> Option<WaitReason> {
-        let Phase::Primary(primary) = &self.phase else {
+        let Some(primary) = self.consensus.find_primary() else {
             let is_blocked =
                 self.find_primary_heartbeat().is_some_and(|heartbeat| !heartbeat.is_serving);
             return is_blocked
-                .then(|| WaitReason::PrimaryNotServing { primary: self.get_primary() });
+                .then(|| WaitReason::PrimaryNotServing { primary: self.consensus.get_primary() });
         };
         if self.disk_space.is_quorum_full() {
             Some(WaitReason::QuorumDisksFull)
         } else if let Some(replica_count) = self.find_acknowledger_shortage() {
-            let required_count = self.membership.get_replication_quorum();
+            let required_count = self.consensus.get_membership().get_replication_quorum();
             Some(WaitReason::ReplicationQuorum { replica_count, required_count })
         } else if self.are_commits_stalled() {
-            Some(WaitReason::CommitStalled { op: self.log.get_commit() })
+            Some(WaitReason::CommitStalled { op: self.consensus.get_commit() })
         } else {
             let op = primary.start.view_start_op;
             (self.apply_feed.get_applied_op() < op).then_some(WaitReason::ApplyBacklog { op })
@@ -374,77 +374,90 @@ impl Replica {
         if self.is_shutting_down() || self.shutdown_checkpoint.is_some() {
             Some(WaitReason::Stopped)
         } else if !self.is_current() {
-            let is_cut_off =
-                self.get_role() != Role::Primary && self.find_primary_heartbeat().is_none();
+            let is_cut_off = self.consensus.get_role() != Role::Primary
+                && self.find_primary_heartbeat().is_none();
             Some(if is_cut_off {
-                WaitReason::PrimaryLink { primary: self.get_primary() }
+                WaitReason::PrimaryLink { primary: self.consensus.get_primary() }
             } else {
                 let (synced_op, applied_op) =
-                    (self.log.get_synced_op(), self.apply_feed.get_applied_op());
-                WaitReason::Behind { synced_op, applied_op, commit: self.known_commit }
+                    (self.consensus.get_log().get_synced_op(), self.apply_feed.get_applied_op());
+                WaitReason::Behind {
+                    synced_op,
+                    applied_op,
+                    commit: self.consensus.get_known_commit(),
+                }
             })
         } else if !self.replay_check.is_finished() {
             Some(WaitReason::ReplayCheck)
         } else {
-            self.membership.is_demoted(self.id).then_some(WaitReason::Demoted)
+            self.consensus.get_membership().is_demoted(self.id).then_some(WaitReason::Demoted)
         }
     }
 
     pub(super) fn find_quorum_wait(&self) -> Option<WaitReason> {
         let has_working_primary =
-            self.find_view_start().is_some() && !self.election.is_complaining();
+            self.consensus.find_view_start().is_some() && !self.election.is_complaining();
         if has_working_primary {
             return None;
         }
         let (vote_count, required_count) = self.count_reachable_votes();
         if vote_count < required_count {
-            return Some(if vote_count >= self.membership.get_view_change_quorum() {
-                self.find_required_peer_wait()
-                    .unwrap_or(WaitReason::VotesAfterRestart { vote_count, required_count })
-            } else {
-                WaitReason::Votes { vote_count, required_count }
-            });
+            return Some(
+                if vote_count >= self.consensus.get_membership().get_view_change_quorum() {
+                    self.find_required_peer_wait()
+                        .unwrap_or(WaitReason::VotesAfterRestart { vote_count, required_count })
+                } else {
+                    WaitReason::Votes { vote_count, required_count }
+                },
+            );
         }
-        let replica_count = match &self.phase {
+        let replica_count = match self.consensus.get_phase() {
             Phase::Primary(primary) => self.count_supporters(&primary.start),
             _ => self.count_voters_with_self(self.peers.get_linked().iter()),
         };
-        let required_count = self.membership.get_replication_quorum();
+        let required_count = self.consensus.get_membership().get_replication_quorum();
         (replica_count < required_count)
             .then_some(WaitReason::ReplicationQuorum { replica_count, required_count })
     }
 
     fn find_local_wait(&self) -> Option<WaitReason> {
-        if self.state_transfer.is_active() || !self.log.is_complete() {
+        if self.state_transfer.is_active() || !self.consensus.get_log().is_complete() {
             return Some(WaitReason::StateTransfer);
         }
         if self.checkpoints.is_executor_blocked() {
             return Some(WaitReason::DamagedChunk);
         }
-        if let Some(op) = self.log.find_damage_after(self.log.get_checkpoint().head.op) {
+        if let Some(op) = self
+            .consensus
+            .get_log()
+            .find_damage_after(self.consensus.get_log().get_checkpoint().head.op)
+        {
             return Some(WaitReason::DamagedEntry { op });
         }
-        if let Phase::Voter(voter) = &self.phase
+        if let Some(voter) = self.consensus.find_voter()
             && let Some(op) =
                 voter.candidate.as_ref().and_then(|candidate| candidate.find_selected_op())
         {
             return Some(WaitReason::SelectedLog { op });
         }
-        if self.find_view_start().is_none() {
-            return Some(WaitReason::ViewChange { view: self.view, primary: self.get_primary() });
+        if self.consensus.find_view_start().is_none() {
+            return Some(WaitReason::ViewChange {
+                view: self.consensus.get_view(),
+                primary: self.consensus.get_primary(),
+            });
         }
         if self.is_epoch_pending() {
             let (confirmed_count, required_count) = self.count_epoch_confirmations();
             return Some(WaitReason::EpochConfirmations { confirmed_count, required_count });
         }
-        if self.recovery_state == RecoveryState::Verified {
+        if self.consensus.get_recovery_state() == RecoveryState::Verified {
             return (!self.has_space).then_some(WaitReason::LogSpace);
         }
         Some(match self.find_verification_op() {
             Some((op, _)) => WaitReason::CatchUp { op },
             None => WaitReason::RecoveryAnswers {
                 answer_count: self.count_recovery_responses(),
-                required_count: self.membership.get_recovery_quorum(),
+                required_count: self.consensus.get_membership().get_recovery_quorum(),
             },
         })
     }

@@ -109,7 +109,9 @@ impl Replica {
             return true;
         }
         if replica == self.id {
-            if self.recovery_state == RecoveryState::Verified && record.boot_id != self.boot_id {
+            if self.consensus.get_recovery_state() == RecoveryState::Verified
+                && record.boot_id != self.boot_id
+            {
                 self.actions.push_back(Action::Stop(FatalError::Replaced));
                 return false;
             }
@@ -117,10 +119,10 @@ impl Replica {
                 self.handle_own_admission(record.boot_id);
             }
             self.recovery = Default::default();
-        } else if record.boot_id != previous.boot_id && self.get_primary() != self.id {
+        } else if record.boot_id != previous.boot_id && self.consensus.get_primary() != self.id {
             // The new boot syncs what the primary had assigned at the admission, and this may be later.
             let op = &mut self.acknowledgements.ops[replica.to_index()];
-            *op = self.known_commit.min(*op);
+            *op = self.consensus.get_known_commit().min(*op);
         }
         self.boots.records[replica.to_index()] = record;
         self.boots.update_checksum();
@@ -168,7 +170,7 @@ impl Replica {
 
     /// Admits the voters of the current view. Returns false if one of them replaces this boot.
     pub(super) fn admit_voter_boots(&mut self, start: &StartView) -> bool {
-        let view = self.view;
+        let view = self.consensus.get_view();
         (0..).zip(start.voter_boot_ids).all(|(id, boot_id)| {
             boot_id == BootId(0)
                 || self.merge_boot_record(ReplicaId(id), BootRecord { view, number: 0, boot_id })
@@ -193,7 +195,7 @@ impl Replica {
         boot_id: BootId,
         known_record: BootRecord,
     ) {
-        let (latest, view) = (self.boots.get_record(replica), self.view);
+        let (latest, view) = (self.boots.get_record(replica), self.consensus.get_view());
         if known_record == latest && !latest.admits_boot(boot_id, view) {
             let number = latest.number.saturating_add(1);
             self.merge_boot_record(replica, BootRecord { view, number, boot_id });

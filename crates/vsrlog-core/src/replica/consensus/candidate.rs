@@ -14,9 +14,9 @@ use crate::message::{DoViewChange, Payload, RecoveryState, StartView, VoteConfir
 use crate::quorum::VoteSummary;
 use crate::replica::action::TraceEvent;
 use crate::replica::consensus::normal::Primary;
-use crate::replica::consensus::target::{TargetLog, check_selected_log};
+use crate::replica::consensus::state::target::{TargetLog, check_selected_log};
 use crate::replica::time::log_time::NextTimestamp;
-use crate::replica::{Phase, Replica, ResendTimer};
+use crate::replica::{Replica, ResendTimer};
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -80,10 +80,7 @@ impl Candidate {
 
 impl Replica {
     fn find_candidate(&mut self) -> Option<&mut Candidate> {
-        match &mut self.phase {
-            Phase::Voter(voter) => voter.candidate.as_deref_mut(),
-            _ => None,
-        }
+        self.consensus.find_voter_mut()?.candidate.as_deref_mut()
     }
 
     pub(in crate::replica) fn handle_do_view_change(
@@ -92,7 +89,7 @@ impl Replica {
         fields: DoViewChange,
         history: ViewHistory,
     ) {
-        self.learn_commit(fields.commit);
+        self.consensus.learn_commit(fields.commit);
         if let Some(candidate) = self.find_candidate() {
             candidate.votes.insert(sender, Vote { fields, history });
         }
@@ -133,20 +130,22 @@ impl Replica {
         mut candidate: Box<Candidate>,
         own_vote: DoViewChange,
     ) {
-        candidate
-            .votes
-            .insert(self.id, Vote { fields: own_vote, history: self.log.get_history().clone() });
+        candidate.votes.insert(
+            self.id,
+            Vote { fields: own_vote, history: self.consensus.get_log().get_history().clone() },
+        );
         self.collect_votes(&mut candidate);
         self.exclude_unavailable_sources(&mut candidate);
         self.confirm_votes(&mut candidate);
         if let Stage::Fetching { votes, head, target } = &mut candidate.stage {
             self.queue_held_entries(target);
-            self.log.advance_commit(self.known_commit.min(target.get_matched_op()));
+            self.consensus
+                .commit_through(self.consensus.get_known_commit().min(target.get_matched_op()));
             if self.find_unavailable_op(target, head).is_none() {
                 return self.start_view(votes, head);
             }
         }
-        if let Phase::Voter(voter) = &mut self.phase {
+        if let Some(voter) = self.consensus.find_voter_mut() {
             voter.candidate = Some(candidate);
         }
     }
@@ -160,7 +159,7 @@ impl Replica {
         };
         let votes = votes.iter().map(summarize_vote);
         let (vote_count, quorum) =
-            self.membership.count_votes(votes, self.get_rollback_tolerance());
+            self.consensus.get_membership().count_votes(votes, self.get_rollback_tolerance());
         vote_count >= quorum
     }
 
@@ -170,7 +169,7 @@ impl Replica {
         }
         // A discarded tail may have been a synced write that was damaged later. Such a voter counts
         // as rolled back, so more votes add a margin when the others are merely slower.
-        if candidate.votes.len() < self.membership.get_voting_set().count_replicas()
+        if candidate.votes.len() < self.consensus.get_membership().get_voting_set().count_replicas()
             && candidate.votes.values().any(|vote| vote.fields.has_discarded_tail)
         {
             let now = self.get_now();
@@ -247,23 +246,30 @@ impl Replica {
         let selected = votes.values().max_by_key(|vote| vote.fields.head.get_viewstamp());
         let Vote { fields: DoViewChange { head, .. }, history } =
             selected.expect("a quorum is not empty").clone();
-        if !check_selected_log(head.op, self.log.get_commit(), &mut self.actions) {
+        if !check_selected_log(head.op, self.consensus.get_commit(), &mut self.actions) {
             return Stage::Collecting;
         }
-        if head != self.log.get_head() {
+        if head != self.consensus.get_head() {
             self.trace_event(TraceEvent::SelectedOtherLog);
         }
         self.record_view_change_progress();
         self.repair.abandon_extension();
-        Stage::Fetching { votes, head, target: TargetLog::new(history, head.op, &self.log) }
+        Stage::Fetching {
+            votes,
+            head,
+            target: TargetLog::new(history, head.op, self.consensus.get_log()),
+        }
     }
 
     /// Returns the first op of the selected log that prevents the start of the view. A damaged entry
     /// that is committed does not: it has other copies, and is repaired in the background.
     fn find_unavailable_op(&self, target: &TargetLog, head: &LogHead) -> Option<OpNumber> {
         let next_op = target.get_matched_op() + 1;
-        let op =
-            self.log.find_damage_after(self.log.get_commit()).map_or(next_op, |op| op.min(next_op));
+        let op = self
+            .consensus
+            .get_log()
+            .find_damage_after(self.consensus.get_commit())
+            .map_or(next_op, |op| op.min(next_op));
         (op <= head.op).then_some(op)
     }
 
@@ -273,7 +279,9 @@ impl Replica {
     fn exclude_unavailable_sources(&mut self, candidate: &mut Candidate) {
         let Stage::Fetching { head, target, .. } = &candidate.stage else { return };
         let Some(op) = self.find_unavailable_op(target, head) else { return };
-        if self.get_view_change_idle_time() < self.peers.get_timeout() || op <= self.known_commit {
+        if self.get_view_change_idle_time() < self.peers.get_timeout()
+            || op <= self.consensus.get_known_commit()
+        {
             return;
         }
         let source_replicas = candidate.votes.iter().filter(|(_, vote)| {
@@ -304,9 +312,15 @@ impl Replica {
         let (NextTimestamp::Continuous(timestamp) | NextTimestamp::Step(timestamp)) =
             self.compute_timestamp(head.timestamp);
         self.record_timestamp_used();
-        let entry = Entry::new(head, self.membership.get_epoch(), self.view, timestamp, content);
+        let entry = Entry::new(
+            head,
+            self.consensus.get_membership().get_epoch(),
+            self.consensus.get_view(),
+            timestamp,
+            content,
+        );
         let entries = EntryRange::new(vec![entry]).expect("one entry is a chain");
-        if !self.log.append_entries(entries.clone(), self.known_commit, &mut self.actions) {
+        if !self.consensus.append_own_entries(entries.clone(), &mut self.actions) {
             return;
         }
         let mut start =
@@ -315,12 +329,12 @@ impl Replica {
             start.voter_boot_ids[replica.to_index()] = vote.fields.boot_id;
         }
         self.admit_voter_boots(&start);
-        self.phase = Phase::Primary(Box::new(Primary {
+        self.consensus.become_primary(Primary {
             start,
             started_at: self.get_now(),
             admission: Default::default(),
             flow_control: Default::default(),
-        }));
+        });
         self.iter_other_replicas().for_each(|replica| self.send_start_view(replica));
         self.send_prepare(&entries, ReplicaSet::default());
         self.election.withdraw_complaint();

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use crate::message::{EpochConfirmation, NoFields, Payload, RecoveryState};
 use crate::replica::action::TraceEvent;
-use crate::replica::{Phase, Replica, ResendTimer};
+use crate::replica::{Replica, ResendTimer};
 use crate::types::{Epoch, Instant, OpNumber, ReplicaId, ReplicaSet, View};
 
 /// The primary offers to resign if its epoch is not confirmed within this many suspicion timeouts.
@@ -37,21 +37,19 @@ pub(in crate::replica) struct Continuation {
 impl Replica {
     /// Stays in the current view, which the membership that was just adopted continues.
     pub(super) fn continue_view(&mut self) {
-        let is_primary = matches!(self.phase, Phase::Primary(_));
-        let reconfigure_op = if is_primary { self.log.get_head().op } else { OpNumber(0) };
+        let is_primary = self.consensus.is_primary();
+        let reconfigure_op = if is_primary { self.consensus.get_head().op } else { OpNumber(0) };
         let entered_at = self.get_now();
         self.continuation = Continuation { entered_at, reconfigure_op, ..Continuation::default() };
-        if matches!(self.phase, Phase::Voter(_)) {
-            self.phase = Phase::Observer;
-        }
+        self.consensus.withdraw_vote();
         self.save_state();
         self.discard_rounds();
     }
 
     /// Returns whether this replica is a primary whose epoch has no entry yet.
     pub(in crate::replica) fn is_epoch_pending(&self) -> bool {
-        matches!(self.phase, Phase::Primary(_))
-            && self.log.get_head().epoch < self.membership.get_epoch()
+        self.consensus.is_primary()
+            && self.consensus.get_head().epoch < self.consensus.get_membership().get_epoch()
     }
 
     pub(in crate::replica) fn is_confirmation_overdue(&self) -> bool {
@@ -64,13 +62,15 @@ impl Replica {
             .peers
             .iter_linked()
             .map(|(id, heartbeat)| (id, heartbeat.recovery_state, heartbeat.is_disk_stalled));
-        let expected = (peers.chain([(self.id, self.recovery_state, self.is_disk_stalled())]))
-            .filter(|&(_, recovery_state, is_stalled)| {
-                recovery_state == RecoveryState::Verified && !is_stalled
-            })
-            .map(|(replica, ..)| replica)
-            .chain(self.continuation.confirmed.iter());
-        let (expected_count, quorum) = self.membership.count_confirmations(expected.collect());
+        let expected =
+            (peers.chain([(self.id, self.consensus.get_recovery_state(), self.is_disk_stalled())]))
+                .filter(|&(_, recovery_state, is_stalled)| {
+                    recovery_state == RecoveryState::Verified && !is_stalled
+                })
+                .map(|(replica, ..)| replica)
+                .chain(self.continuation.confirmed.iter());
+        let (expected_count, quorum) =
+            self.consensus.get_membership().count_confirmations(expected.collect());
         if expected_count >= quorum {
             self.config.get_health_timeout() * CONFIRMATION_WRITE_COUNT
         } else {
@@ -80,11 +80,12 @@ impl Replica {
 
     /// Returns the number of previous voters that have confirmed the epoch, and the required one.
     pub(in crate::replica) fn count_epoch_confirmations(&self) -> (usize, usize) {
-        self.membership.count_confirmations(self.continuation.confirmed)
+        self.consensus.get_membership().count_confirmations(self.continuation.confirmed)
     }
 
     pub(in crate::replica) fn handle_confirm_epoch(&mut self) {
-        self.continuation.poll_target = Some((self.membership.get_epoch(), self.view));
+        self.continuation.poll_target =
+            Some((self.consensus.get_membership().get_epoch(), self.consensus.get_view()));
     }
 
     /// It needs no nonce: only one boot leads a view, and it asks only after it has entered the epoch.
@@ -94,15 +95,19 @@ impl Replica {
 
     /// An unverified replica may have forgotten a vote in a later view of the previous epoch.
     fn can_confirm_epoch(&self) -> bool {
-        self.recovery_state == RecoveryState::Verified && self.log.is_state_synced()
+        self.consensus.get_recovery_state() == RecoveryState::Verified
+            && self.consensus.get_log().is_state_synced()
     }
 
     pub(in crate::replica) fn advance_continuation(&mut self) {
-        let position = (self.membership.get_epoch(), self.view);
+        let position = (self.consensus.get_membership().get_epoch(), self.consensus.get_view());
         if self.continuation.poll_target == Some(position) && self.can_confirm_epoch() {
             self.continuation.poll_target = None;
             let confirmation = EpochConfirmation { boots_checksum: self.get_boots_checksum() };
-            self.send_to_replica(self.get_primary(), Payload::ConfirmEpochOk(confirmation));
+            self.send_to_replica(
+                self.consensus.get_primary(),
+                Payload::ConfirmEpochOk(confirmation),
+            );
         }
         if self.is_epoch_pending() {
             self.collect_confirmations();
@@ -116,14 +121,16 @@ impl Replica {
         let (confirmed_count, required_count) = self.count_epoch_confirmations();
         let (now, interval) = (self.get_now(), self.peers.get_resend_interval());
         if confirmed_count >= required_count {
-            if let Phase::Primary(primary) = &mut self.phase
+            if let Some(primary) = self.consensus.find_primary_mut()
                 && primary.admission.queue_epoch_start()
             {
                 self.trace_event(TraceEvent::ContinuedView);
             }
         } else if self.continuation.resend_timer.poll_due(now, interval) {
-            let (voters, confirmed) =
-                (self.membership.get_previous_voting_set(), self.continuation.confirmed);
+            let (voters, confirmed) = (
+                self.consensus.get_membership().get_previous_voting_set(),
+                self.continuation.confirmed,
+            );
             let is_awaited =
                 |&replica: &ReplicaId| voters.contains(replica) && !confirmed.contains(replica);
             for replica in self.iter_other_replicas().filter(is_awaited) {

@@ -60,7 +60,7 @@ impl Epochs {
 impl Replica {
     /// Handles a message that is about the membership, or that was sent under another one.
     pub(in crate::replica) fn handle_epoch_message(&mut self, message: Message) {
-        let is_sender_behind = message.epoch < self.membership.get_epoch();
+        let is_sender_behind = message.epoch < self.consensus.get_membership().get_epoch();
         match message.payload {
             Payload::Membership(_, body) => {
                 if let Some(membership) = Membership::decode(body.get_bytes()) {
@@ -99,7 +99,7 @@ impl Replica {
 
     /// Handles the notification of an authenticated replica that `epoch` has no member with this replica's id.
     pub fn handle_removal_notification(&mut self, epoch: Epoch) {
-        if !self.epochs.is_joining && epoch > self.membership.get_epoch() {
+        if !self.epochs.is_joining && epoch > self.consensus.get_membership().get_epoch() {
             self.record_removal(epoch);
         }
     }
@@ -112,10 +112,11 @@ impl Replica {
 
     /// Adopts `membership` if it is new. A replica has been seen in `view` of its epoch.
     fn learn_membership(&mut self, membership: Membership, view: View) {
-        let (epoch, own_epoch) = (membership.get_epoch(), self.membership.get_epoch());
+        let (epoch, own_epoch) =
+            (membership.get_epoch(), self.consensus.get_membership().get_epoch());
         let is_joining = self.epochs.is_joining;
         let is_new = if is_joining {
-            epoch >= own_epoch.max(self.log.get_head().epoch) && membership.contains(self.id)
+            epoch >= own_epoch.max(self.consensus.get_head().epoch) && membership.contains(self.id)
         } else {
             epoch > own_epoch
         };
@@ -131,29 +132,29 @@ impl Replica {
         if !self.require_version(&membership) {
             return;
         }
-        let previous = std::mem::replace(&mut self.membership, membership);
+        let previous = self.consensus.enter_epoch(membership);
         (self.epochs.is_joining, self.has_new_events) = (false, true);
-        self.peers.set_membership(&self.membership);
+        self.peers.set_membership(self.consensus.get_membership());
         // Within skipped epochs, a member may have been removed and added again.
         if epoch.0 > own_epoch.0 + 1
-            || self.membership.iter_replicas().any(|id| !previous.contains(id))
+            || self.consensus.get_membership().iter_replicas().any(|id| !previous.contains(id))
         {
             self.determinism.record_member_addition();
         }
         self.trace_event(if is_joining { TraceEvent::Joined } else { TraceEvent::EnteredEpoch });
-        self.log.stage_membership(self.membership.clone());
-        let continued_view = self.membership.find_continued_view();
+        let continued_view = self.consensus.get_membership().find_continued_view();
         let view = view.max(continued_view.unwrap_or_default());
-        if view > self.view {
+        if view > self.consensus.get_view() {
             self.enter_view(view, ViewChangeReason::Unknown);
         } else if is_joining {
             // It stays an observer, as after a restart in this view.
             self.save_state();
-        } else if continued_view == Some(self.view) {
+        } else if continued_view == Some(self.consensus.get_view()) {
             self.continue_view();
         } else {
             // Its own view number may have started in the old epoch.
-            let first_view = self.membership.find_first_view(self.view);
+            let first_view =
+                self.consensus.get_membership().find_first_view(self.consensus.get_view());
             self.enter_view(first_view, ViewChangeReason::MembershipChange);
         }
         // Heartbeats would spread it too, a round trip later, and would not reach a removed replica.
@@ -177,12 +178,15 @@ impl Replica {
     }
 
     fn send_membership(&mut self, replica: ReplicaId) {
-        let body = Body::new(self.membership.encode());
+        let body = Body::new(self.consensus.get_membership().encode());
         self.send_to_replica(replica, Payload::Membership(NoFields {}, body));
     }
 
     fn create_membership_notification(&self) -> Payload {
-        Payload::MembershipNotification(NoFields {}, Body::new(self.membership.encode()))
+        Payload::MembershipNotification(
+            NoFields {},
+            Body::new(self.consensus.get_membership().encode()),
+        )
     }
 
     pub(in crate::replica) fn send_membership_notification(&mut self, connection: ConnectionId) {

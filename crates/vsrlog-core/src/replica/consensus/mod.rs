@@ -8,5 +8,5 @@ pub(super) mod recovery;
 pub(super) mod resumption;
 pub(super) mod rollback_tolerance;
 pub(super) mod sole_voter;
-pub(super) mod target;
+pub(super) mod state;
 pub(super) mod view_change;

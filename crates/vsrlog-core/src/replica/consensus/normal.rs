@@ -5,12 +5,11 @@
 //! acknowledge cumulatively what they have synced.
 
 use crate::entry::EntryRange;
-use crate::history::ViewHistory;
-use crate::message::{Prepare, RecoveryState, StartView};
-use crate::replica::consensus::target::{TargetLog, find_authentic_prefix};
+use crate::message::{Prepare, StartView};
+use crate::replica::Replica;
+use crate::replica::consensus::state::target::{TargetLog, find_authentic_prefix};
 use crate::replica::ingress::admission::Admission;
 use crate::replica::ingress::flow_control::FlowControl;
-use crate::replica::{Phase, Replica};
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet, View};
 
 #[derive(Clone, Debug)]
@@ -29,27 +28,7 @@ pub(in crate::replica) struct Backup {
     pub(in crate::replica) primary_heard_at: Instant,
 }
 
-impl Phase {
-    /// Returns the log that the local log is being made equal to.
-    pub(in crate::replica) fn find_target(&mut self) -> Option<&mut TargetLog> {
-        match self {
-            Self::Backup(backup) => Some(&mut backup.target),
-            Self::Voter(voter) => voter.candidate.as_mut()?.find_target(),
-            Self::Observer | Self::Primary(_) => None,
-        }
-    }
-}
-
 impl Replica {
-    /// Returns the announcement of the current view and the viewstamps of its log, if it started.
-    pub(in crate::replica) fn find_view_start(&self) -> Option<(&StartView, &ViewHistory)> {
-        match &self.phase {
-            Phase::Primary(primary) => Some((&primary.start, self.log.get_history())),
-            Phase::Backup(backup) => Some((&backup.start, backup.target.get_history())),
-            Phase::Observer | Phase::Voter(_) => None,
-        }
-    }
-
     /// Sends the primary's new `entries`, for which the clients of `entry_points` wait, to the backups.
     pub(in crate::replica) fn send_prepare(
         &mut self,
@@ -69,24 +48,28 @@ impl Replica {
         prepare: Prepare,
         entries: &EntryRange,
     ) {
-        self.learn_commit(prepare.commit);
+        self.consensus.learn_commit(prepare.commit);
         if prepare.transfer_id != 0 {
             self.repair.received_range_count += 1;
-        } else if view == self.view {
+        } else if view == self.consensus.get_view() {
             self.record_stream_arrival(sender, entries.get_last_op());
             self.record_sync_waiters(entries, prepare);
         }
-        if self.log.find_missing_after(OpNumber(0)).is_some()
-            && let Some(entries) = entries.slice_ops(OpNumber(0), self.log.get_head().op)
+        if self.consensus.get_log().find_missing_after(OpNumber(0)).is_some()
+            && let Some(entries) = entries.slice_ops(OpNumber(0), self.consensus.get_head().op)
             && let Some(copies) = (self.salvage.is_expected(&entries).then(|| entries.clone()))
-                .or_else(|| find_authentic_prefix(&entries, self.log.get_history(), prepare.commit))
-            && self.log.repair_entries(&copies, &mut self.actions)
+                .or_else(|| {
+                    find_authentic_prefix(
+                        &entries,
+                        self.consensus.get_log().get_history(),
+                        prepare.commit,
+                    )
+                })
+            && self.consensus.get_log_mut().repair_entries(&copies, &mut self.actions)
         {
             self.record_view_change_progress();
         }
-        if let Some(target) = self.phase.find_target() {
-            target.match_local_prefix(entries, prepare.commit, &self.log);
-            target.queue_entries(entries, prepare.commit, &self.config, &mut self.actions);
+        if self.consensus.queue_entries(entries, prepare.commit, &self.config, &mut self.actions) {
             // Moving the entries on at once leaves the queue's space to those that are out of order.
             self.advance_log();
         } else if prepare.transfer_id == 0 {
@@ -94,14 +77,9 @@ impl Replica {
         }
     }
 
-    /// Records a commit number from a replica whose view is at most the current one.
-    pub(in crate::replica) fn learn_commit(&mut self, commit: OpNumber) {
-        self.known_commit = self.known_commit.max(commit);
-    }
-
     pub(in crate::replica) fn record_primary_heard(&mut self, sender: ReplicaId) {
-        let (now, is_primary) = (self.get_now(), sender == self.get_primary());
-        if is_primary && let Phase::Backup(backup) = &mut self.phase {
+        let (now, is_primary) = (self.get_now(), sender == self.consensus.get_primary());
+        if is_primary && let Some(backup) = self.consensus.find_backup_mut() {
             let silence = now - std::mem::replace(&mut backup.primary_heard_at, now);
             // A longer one was a suspicion, which only a heartbeat of the same boot shows to be false.
             if silence < self.peers.get_timeout() {
@@ -112,38 +90,9 @@ impl Replica {
 
     pub(in crate::replica) fn advance_log(&mut self) {
         let max_unsynced_bytes = self.get_max_unsynced_bytes();
-        if let Some(target) = self.phase.find_target() {
-            let matched_op = target.get_matched_op();
-            target.extend_log(
-                &mut self.log,
-                self.known_commit,
-                max_unsynced_bytes,
-                &mut self.actions,
-            );
-            if target.get_matched_op() > matched_op {
-                self.record_view_change_progress();
-            }
+        if self.consensus.extend_log(max_unsynced_bytes, &mut self.actions) {
+            self.record_view_change_progress();
         }
-    }
-
-    /// Returns the op up to which the local log is known to be the log of the current view.
-    pub(in crate::replica) fn get_matched_op(&self) -> OpNumber {
-        match &self.phase {
-            Phase::Primary(_) => self.log.get_head().op,
-            Phase::Backup(backup) => backup.target.get_matched_op(),
-            Phase::Observer | Phase::Voter(_) => OpNumber(0),
-        }
-    }
-
-    /// Returns the op up to which this replica counts as a copy of its view's log.
-    ///
-    /// Only a verified voter counts, only for what it has synced, and only in its current view:
-    /// entering a view is a promise to acknowledge nothing more in earlier ones.
-    pub(in crate::replica) fn get_acknowledged_op(&self) -> OpNumber {
-        if self.recovery_state != RecoveryState::Verified || !self.has_weight() {
-            return OpNumber(0);
-        }
-        self.log.get_durable_op().min(self.get_matched_op())
     }
 
     /// Records an acknowledgement that `sender` gave in the current view.
@@ -153,16 +102,19 @@ impl Replica {
     }
 
     pub(in crate::replica) fn advance_normal_operation(&mut self) {
-        let Some((&StartView { view_start_op, .. }, _)) = self.find_view_start() else { return };
+        let Some((&StartView { view_start_op, .. }, _)) = self.consensus.find_view_start() else {
+            return;
+        };
         self.send_acknowledgement();
         let ops = (0..).map(ReplicaId).zip(self.acknowledgements.ops);
-        let replicated_op = self.membership.find_replicated_value(ops);
+        let replicated_op = self.consensus.get_membership().find_replicated_value(ops);
         // R copies of an entry from an earlier view do not commit it: a log that ends in a view
         // between the two would still outrank them. It commits with `ViewStart`.
         if replicated_op >= view_start_op {
-            self.learn_commit(replicated_op);
+            self.consensus.learn_commit(replicated_op);
         }
-        self.log.advance_commit(self.known_commit.min(self.get_matched_op()));
+        self.consensus
+            .commit_through(self.consensus.get_known_commit().min(self.consensus.get_matched_op()));
         self.send_commit();
     }
 }

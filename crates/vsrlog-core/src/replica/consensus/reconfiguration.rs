@@ -53,7 +53,7 @@ impl Replica {
         change: MembershipChange,
     ) -> OperatorResult {
         self.check_can_change(change.epoch)?;
-        let version = self.membership.get_version();
+        let version = self.consensus.get_membership().get_version();
         let check = |is_waived| self.check_change(change.members.clone(), version, is_waived);
         let mut result = check(change.allows_single_point_of_failure);
         // `LowerDurability` comes last, so that `allows_fewer_copies` waives nothing else.
@@ -72,10 +72,13 @@ impl Replica {
 
     /// Fails unless this replica can end the `expected` epoch now.
     pub(super) fn check_can_change(&self, expected: Epoch) -> Result<(), OperatorError> {
-        if !matches!(self.phase, Phase::Primary(_)) {
-            return Err(OperatorError::NotPrimary { replica: self.id, view: self.view });
+        if !self.consensus.is_primary() {
+            return Err(OperatorError::NotPrimary {
+                replica: self.id,
+                view: self.consensus.get_view(),
+            });
         }
-        let actual = self.membership.get_epoch();
+        let actual = self.consensus.get_membership().get_epoch();
         if expected != actual {
             return Err(ChangeRefusal::WrongEpoch { expected, actual }.into());
         }
@@ -83,13 +86,13 @@ impl Replica {
     }
 
     fn can_reconfigure(&self) -> bool {
-        matches!(&self.phase, Phase::Primary(primary) if primary.admission.can_reconfigure())
-            && self.recovery_state == RecoveryState::Verified
+        matches!(self.consensus.get_phase(), Phase::Primary(primary) if primary.admission.can_reconfigure())
+            && self.consensus.get_recovery_state() == RecoveryState::Verified
             && !self.disk_space.is_log_full()
     }
 
     pub(in crate::replica) fn queue_membership(&mut self, next: Membership) {
-        if let Phase::Primary(primary) = &mut self.phase {
+        if let Some(primary) = self.consensus.find_primary_mut() {
             primary.admission.queue_membership(next);
         }
     }
@@ -112,8 +115,10 @@ impl Replica {
             heartbeat.is_log_synced && heartbeat.has_space && !heartbeat.is_disk_slow
         });
         // A replica in an earlier view has measured itself against another primary.
-        let is_in_view =
-            |id| id == self.id || self.peers.find_heartbeat_in_view(id, self.view).is_some();
+        let is_in_view = |id| {
+            id == self.id
+                || self.peers.find_heartbeat_in_view(id, self.consensus.get_view()).is_some()
+        };
         replicas.iter().filter(|&replica| is_in_view(replica)).collect()
     }
 
@@ -124,7 +129,7 @@ impl Replica {
         version: u32,
         allows_single_point_of_failure: bool,
     ) -> Result<Membership, ChangeRefusal> {
-        let current = &self.membership;
+        let current = self.consensus.get_membership();
         let (epoch, previous_voters) = (Epoch(current.get_epoch().0 + 1), current.get_voters());
         let record = MembershipRecord {
             epoch,
@@ -183,7 +188,7 @@ impl Replica {
             check_durability(current, &next)?;
         }
         let first_view = if next.is_voter(self.id) {
-            FirstView::Continued { view: self.view, primary: self.id }
+            FirstView::Continued { view: self.consensus.get_view(), primary: self.id }
         } else {
             let applied =
                 self.select_verified(|heartbeat| !heartbeat.is_lagging && heartbeat.has_space);
@@ -255,12 +260,12 @@ impl Replica {
     ) -> Option<Membership> {
         let mut replicas: Vec<ReplicaId> = replicas.collect();
         while !replicas.is_empty() {
-            let mut members = self.membership.get_members().to_vec();
+            let mut members = self.consensus.get_membership().get_members().to_vec();
             (members.iter_mut().filter(|member| replicas.contains(&member.id)))
                 .for_each(|member| member.role = role);
             // A promotion only returns to the voters that an operator chose.
             let (version, is_promotion) =
-                (self.membership.get_version(), role == MemberRole::Voter);
+                (self.consensus.get_membership().get_version(), role == MemberRole::Voter);
             if let Ok(next) = self.check_change(members, version, is_promotion)
                 && (is_promotion || next.is_demotion_beneficial())
             {
@@ -280,8 +285,12 @@ impl Replica {
         delay_ms: u64,
     ) -> impl Iterator<Item = ReplicaId> {
         let (now, delay) = (self.get_now(), Duration::from_millis(delay_ms));
-        let members =
-            self.membership.get_members().iter().filter(move |member| member.role == role);
+        let members = self
+            .consensus
+            .get_membership()
+            .get_members()
+            .iter()
+            .filter(move |member| member.role == role);
         let ages = members.map(move |member| (member.id, now - times[member.id.to_index()]));
         let is_due = ages.clone().any(|(_, age)| age >= delay);
         ages.filter(move |&(_, age)| is_due && age >= delay / 2).map(|(replica, _)| replica)
@@ -297,7 +306,11 @@ impl Replica {
 
     fn propose_demotion(&self) -> Option<Membership> {
         let (times, delay_ms) = (&self.member_health.heard_at, self.config.demotion_timeout_ms);
-        let max_count = self.membership.get_voter_count().saturating_sub(MIN_VOTERS_AFTER_DEMOTION);
+        let max_count = self
+            .consensus
+            .get_membership()
+            .get_voter_count()
+            .saturating_sub(MIN_VOTERS_AFTER_DEMOTION);
         let voters = self.select_overdue(MemberRole::Voter, times, delay_ms);
         self.assign_role(
             voters.take(if delay_ms == 0 { 0 } else { max_count }),
@@ -307,14 +320,17 @@ impl Replica {
 
     /// Completes a demotion by release 0.1.0, which gave the demoted voters no joint vote.
     fn propose_tie_breakers(&self) -> Option<Membership> {
-        let (members, version) = (self.membership.get_members(), self.membership.get_version());
-        (self.membership.get_tie_breakers() != select_tie_breakers(members))
+        let (members, version) = (
+            self.consensus.get_membership().get_members(),
+            self.consensus.get_membership().get_version(),
+        );
+        (self.consensus.get_membership().get_tie_breakers() != select_tie_breakers(members))
             .then(|| self.check_change(members.to_vec(), version, false).ok())?
     }
 
     /// A silent member holds the version back, because it may be running the old binary.
     fn propose_version(&self) -> Option<Membership> {
-        let members = self.membership.get_members();
+        let members = self.consensus.get_membership().get_members();
         let find_version = |member: &Member| match self.peers.find_heartbeat(member.id) {
             Some(heartbeat) => heartbeat.supported_version,
             None if member.id == self.id => u32::MAX,
@@ -322,7 +338,7 @@ impl Replica {
         };
         let version =
             members.iter().map(find_version).fold(self.epochs.supported_version, u32::min);
-        (version > self.membership.get_version())
+        (version > self.consensus.get_membership().get_version())
             .then(|| self.check_change(members.to_vec(), version, false).ok())?
     }
 }

@@ -12,7 +12,7 @@
 
 use crate::message::{Payload, Recovery, RecoveryResponse, RecoveryState};
 use crate::replica::action::TraceEvent;
-use crate::replica::{Phase, Replica, ResendTimer};
+use crate::replica::{Replica, ResendTimer};
 use crate::types::{OpNumber, ReplicaId, ReplicaSet, View};
 
 /// The answers of the current view. Answers from lower views do not count, and one from a higher
@@ -32,13 +32,13 @@ impl Replica {
         view: View,
         recovery: Recovery,
     ) {
-        if self.recovery_state == RecoveryState::Verified
+        if self.consensus.get_recovery_state() == RecoveryState::Verified
             && self.has_weight()
             && !self.is_epoch_pending()
         {
             self.merge_boot_record(sender, recovery.record);
             // A boot that has seen this view has no successor of which the primary is unaware.
-            if view == self.view && matches!(self.phase, Phase::Primary(_)) {
+            if view == self.consensus.get_view() && self.consensus.is_primary() {
                 self.admit_boot(sender, recovery.boot_id, recovery.record);
             }
             if !self.boots.is_synced() {
@@ -47,8 +47,8 @@ impl Replica {
             let (record, boots_checksum) =
                 (self.boots.get_record(sender), self.get_boots_checksum());
             // The head includes unsynced entries: the prober may have acknowledged them already.
-            let is_primary = matches!(self.phase, Phase::Primary(_));
-            let head_op = if is_primary { self.log.get_head().op } else { OpNumber(0) };
+            let is_primary = self.consensus.is_primary();
+            let head_op = if is_primary { self.consensus.get_head().op } else { OpNumber(0) };
             let response =
                 RecoveryResponse { boot_id: recovery.boot_id, record, boots_checksum, head_op };
             self.send_to_replica(sender, Payload::RecoveryResponse(response));
@@ -60,7 +60,7 @@ impl Replica {
         sender: ReplicaId,
         response: RecoveryResponse,
     ) {
-        let is_primary = sender == self.get_primary();
+        let is_primary = sender == self.consensus.get_primary();
         if response.boot_id != self.boot_id || is_primary && response.head_op == OpNumber(0) {
             return;
         }
@@ -74,22 +74,24 @@ impl Replica {
     }
 
     fn is_boot_admitted(&self) -> bool {
-        self.boots.get_record(self.id).admits_boot(self.boot_id, self.view)
+        self.boots.get_record(self.id).admits_boot(self.boot_id, self.consensus.get_view())
     }
 
     pub(in crate::replica) fn count_recovery_responses(&self) -> usize {
-        self.membership.compute_weight(self.recovery.responders.iter())
+        self.consensus.get_membership().compute_weight(self.recovery.responders.iter())
     }
 
     /// Returns the op up to which this replica must sync its view's log to become verified, and the
     /// reason, if it knows one yet.
     pub(in crate::replica) fn find_verification_op(&self) -> Option<(OpNumber, TraceEvent)> {
-        let (start, _) = self.find_view_start().filter(|_| self.is_boot_admitted())?;
-        if self.get_primary() == self.id || start.voter_boot_ids[self.id.to_index()] == self.boot_id
+        let (start, _) = self.consensus.find_view_start().filter(|_| self.is_boot_admitted())?;
+        if self.consensus.get_primary() == self.id
+            || start.voter_boot_ids[self.id.to_index()] == self.boot_id
         {
             return Some((start.view_start_op, TraceEvent::VerifiedByViewChange));
         }
-        let has_quorum = self.count_recovery_responses() >= self.membership.get_recovery_quorum();
+        let has_quorum = self.count_recovery_responses()
+            >= self.consensus.get_membership().get_recovery_quorum();
         self.recovery
             .primary_head_op
             .filter(|_| has_quorum)
@@ -97,16 +99,16 @@ impl Replica {
     }
 
     pub(in crate::replica) fn advance_recovery(&mut self) {
-        if self.recovery_state == RecoveryState::Verified {
+        if self.consensus.get_recovery_state() == RecoveryState::Verified {
             return;
         }
-        let is_id_synced = self.find_view_start().is_some() && self.sync_record_id();
+        let is_id_synced = self.consensus.find_view_start().is_some() && self.sync_record_id();
         match self.find_verification_op() {
             Some((op, event))
                 if is_id_synced
-                    && self.log.is_complete()
-                    && self.log.get_synced_op() >= op
-                    && self.get_matched_op() >= op =>
+                    && self.consensus.get_log().is_complete()
+                    && self.consensus.get_log().get_synced_op() >= op
+                    && self.consensus.get_matched_op() >= op =>
             {
                 self.trace_event(event);
                 self.become_verified();
@@ -117,8 +119,8 @@ impl Replica {
     }
 
     fn become_verified(&mut self) {
-        let was_empty = self.recovery_state == RecoveryState::Empty;
-        self.recovery_state = RecoveryState::Verified;
+        let was_empty = self.consensus.get_recovery_state() == RecoveryState::Empty;
+        self.consensus.set_recovery_state(RecoveryState::Verified);
         self.has_discarded_tail = false;
         self.is_heartbeat_due = true;
         if was_empty {
@@ -142,15 +144,15 @@ impl Replica {
                     .find_heartbeat(id)
                     .is_none_or(|heartbeat| heartbeat.recovery_state == RecoveryState::Verified)
         };
-        self.membership.compute_weight(reachable.filter(may_respond))
-            >= self.membership.get_recovery_quorum()
+        self.consensus.get_membership().compute_weight(reachable.filter(may_respond))
+            >= self.consensus.get_membership().get_recovery_quorum()
     }
 
     fn send_probes(&mut self) {
         let (now, interval) = (self.get_now(), self.peers.get_resend_interval());
-        if matches!(self.phase, Phase::Backup(_))
+        if self.consensus.is_backup()
             // An admission would end a resumption that waits for peers, and the next view may need that vote.
-            && (self.get_reported_recovery_state() == self.recovery_state || self.can_reach_recovery_quorum())
+            && (self.get_reported_recovery_state() == self.consensus.get_recovery_state() || self.can_reach_recovery_quorum())
             && self.recovery.resend_timer.poll_due(now, interval)
         {
             for replica in self.iter_awaited_replicas(self.recovery.responders) {

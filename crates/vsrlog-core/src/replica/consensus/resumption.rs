@@ -21,8 +21,8 @@ use crate::message::{Heartbeat, RecoveryState};
 use crate::quorum::{VoteConditions, VoteSummary};
 use crate::replica::action::Action;
 use crate::replica::consensus::boots::Boots;
-use crate::replica::log::Log;
-use crate::replica::{Phase, Replica, ReplicaOptions, WaitReason};
+use crate::replica::consensus::state::log::Log;
+use crate::replica::{Replica, ReplicaOptions, WaitReason};
 use crate::restart_record::{DiskEvidence, RestartRecord, get_admission_rank};
 use crate::storage::StoredState;
 use crate::types::{BootId, ReplicaId, ReplicaSet};
@@ -157,12 +157,12 @@ impl Replica {
         let running_replicas =
             self.member_health.iter_heard_within(self.get_now(), MIN_OUTAGE_DURATION);
         !self.needs_required_peer()
-            || self.membership.compute_weight(running_replicas)
-                <= self.membership.get_view_change_quorum()
+            || self.consensus.get_membership().compute_weight(running_replicas)
+                <= self.consensus.get_membership().get_view_change_quorum()
     }
 
     fn needs_required_peer(&self) -> bool {
-        !self.membership.get_total_weight().is_multiple_of(2)
+        !self.consensus.get_membership().get_total_weight().is_multiple_of(2)
             && self.resumption.get_conditions().required_peers == ReplicaSet::default()
     }
 
@@ -171,13 +171,17 @@ impl Replica {
     pub fn create_shutdown_record(&self) -> Option<RestartRecord> {
         let mut record = self.resumption.record;
         if !record.evidence.covers_boot(self.boot_id)
-            || record.evidence.conditions.epoch != self.membership.get_epoch()
+            || record.evidence.conditions.epoch != self.consensus.get_membership().get_epoch()
         {
             return None;
         }
         if self.needs_required_peer() {
-            let peers = self.peers.get_linked().iter().filter(|&id| self.membership.is_voter(id));
-            let peer = peers.min_by_key(|&id| id != self.get_primary())?;
+            let peers = self
+                .peers
+                .get_linked()
+                .iter()
+                .filter(|&id| self.consensus.get_membership().is_voter(id));
+            let peer = peers.min_by_key(|&id| id != self.consensus.get_primary())?;
             record.evidence.conditions.required_peers.insert(peer);
         }
         Some(record)
@@ -189,20 +193,24 @@ impl Replica {
     /// alone may not know that one. So it claims nothing there until it has heard replicas that would.
     pub(in crate::replica) fn get_reported_recovery_state(&self) -> RecoveryState {
         let conditions = self.resumption.get_conditions();
-        let is_unchecked = self.recovery_state == RecoveryState::Resumed
-            && conditions.epoch != self.membership.get_epoch()
-            && !self.membership.are_conditions_met(conditions, self.resumption.heard_replicas);
-        if is_unchecked { RecoveryState::Unverified } else { self.recovery_state }
+        let is_unchecked = self.consensus.get_recovery_state() == RecoveryState::Resumed
+            && conditions.epoch != self.consensus.get_membership().get_epoch()
+            && !self
+                .consensus
+                .get_membership()
+                .are_conditions_met(conditions, self.resumption.heard_replicas);
+        if is_unchecked { RecoveryState::Unverified } else { self.consensus.get_recovery_state() }
     }
 
     /// Returns the conditions of this replica's votes and heartbeats.
     pub fn get_vote_conditions(&self) -> VoteConditions {
         let marker = self.resumption.shutdown_marker;
-        match self.recovery_state {
+        match self.consensus.get_recovery_state() {
             RecoveryState::Trusted if marker != DiskEvidence::default() => marker.conditions,
-            RecoveryState::Trusted => {
-                VoteConditions { epoch: self.membership.get_epoch(), ..Default::default() }
-            }
+            RecoveryState::Trusted => VoteConditions {
+                epoch: self.consensus.get_membership().get_epoch(),
+                ..Default::default()
+            },
             _ => self.resumption.get_conditions(),
         }
     }
@@ -212,7 +220,7 @@ impl Replica {
             replica: self.id,
             recovery_state: self.get_reported_recovery_state(),
             conditions: self.get_vote_conditions(),
-            head_epoch: self.log.get_head().epoch,
+            head_epoch: self.consensus.get_head().epoch,
         }
     }
 
@@ -231,7 +239,7 @@ impl Replica {
         if !self.resumption.is_boot_id_saved {
             self.save_state();
         }
-        self.log.is_state_synced() && self.boots.is_synced()
+        self.consensus.get_log().is_state_synced() && self.boots.is_synced()
     }
 
     /// Handles the admission of `boot_id` in place of another boot of this replica. Unless that boot ran on this
@@ -242,30 +250,33 @@ impl Replica {
             RecoveryState::Trusted => {
                 [self.boot_id, self.resumption.previous_boot_id].contains(&boot_id)
             }
-            recovery_state => return self.recovery_state = recovery_state,
+            recovery_state => return self.consensus.set_recovery_state(recovery_state),
         };
         if !is_from_this_disk {
-            (self.recovery_state, self.is_heartbeat_due) = (RecoveryState::Unverified, true);
+            self.consensus.set_recovery_state(RecoveryState::Unverified);
+            self.is_heartbeat_due = true;
             // It must not confirm a vote that it sent with the previous recovery state.
-            if matches!(self.phase, Phase::Voter(_)) {
-                self.phase = Phase::Observer;
-            }
+            self.consensus.withdraw_vote();
         }
     }
 
     /// Ends a resumption whose evidence no quorum accepts any more.
     pub(in crate::replica) fn advance_resumption(&mut self) {
         let evidence_epoch = self.resumption.get_conditions().epoch;
-        if self.recovery_state == RecoveryState::Resumed
-            && self.membership.get_epoch().0.saturating_sub(evidence_epoch.0) > 1
+        if self.consensus.get_recovery_state() == RecoveryState::Resumed
+            && self.consensus.get_membership().get_epoch().0.saturating_sub(evidence_epoch.0) > 1
         {
-            self.recovery_state = RecoveryState::Unverified;
+            self.consensus.set_recovery_state(RecoveryState::Unverified);
         }
     }
 
     /// Call it last in a step. It puts the record before every message of that step.
     pub(in crate::replica) fn update_restart_record(&mut self) {
-        if self.resumption.update_record(self.recovery_state, &self.log, &self.boots) {
+        if self.resumption.update_record(
+            self.consensus.get_recovery_state(),
+            self.consensus.get_log(),
+            &self.boots,
+        ) {
             self.actions.push_front(Action::SaveRestartRecord);
         }
     }

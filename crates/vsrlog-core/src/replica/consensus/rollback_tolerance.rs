@@ -23,7 +23,10 @@ impl Replica {
             .iter_heard()
             .map(|(_, heartbeat)| heartbeat.configured_rollback_tolerance.into());
         let combine_all = || configured.fold(self.config.rollback_tolerance, combine);
-        self.membership.find_rollback_tolerance().map_or_else(combine_all, usize::from)
+        self.consensus
+            .get_membership()
+            .find_rollback_tolerance()
+            .map_or_else(combine_all, usize::from)
     }
 
     pub(in crate::replica) fn request_rollback_tolerance(
@@ -41,19 +44,20 @@ impl Replica {
     pub(super) fn propose_rollback_tolerance(&self) -> Option<Membership> {
         let tolerance = self.get_rollback_tolerance();
         if self
-            .membership
+            .consensus
+            .get_membership()
             .find_rollback_tolerance()
             .is_some_and(|current| usize::from(current) > tolerance)
         {
             // This removes no protection, so it waits for no member.
             return self.check_tolerance_change(tolerance as u8).ok();
         }
-        let are_all_heard = self.membership.get_members().iter().all(|member| {
+        let are_all_heard = self.consensus.get_membership().get_members().iter().all(|member| {
             member.role == MemberRole::Standby
                 || member.id == self.id
                 || self.peers.get_heard().contains(member.id)
         });
-        let is_due = self.membership.find_rollback_tolerance().is_none()
+        let is_due = self.consensus.get_membership().find_rollback_tolerance().is_none()
             && tolerance != DEFAULT_ROLLBACK_TOLERANCE
             && are_all_heard;
         is_due.then(|| self.create_membership_with_tolerance(tolerance as u8).ok())?
@@ -70,8 +74,9 @@ impl Replica {
 
     /// Returns the next membership with the same members and `tolerance`, unless the cluster could not enter it.
     fn check_tolerance_change(&self, tolerance: u8) -> Result<Membership, ChangeRefusal> {
-        let members = self.membership.get_members().to_vec();
-        let next = self.check_change(members, self.membership.get_version(), false)?;
+        let members = self.consensus.get_membership().get_members().to_vec();
+        let next =
+            self.check_change(members, self.consensus.get_membership().get_version(), false)?;
         Ok(MembershipRecord { rollback_tolerance: Some(tolerance), ..next.into() }.try_into()?)
     }
 }

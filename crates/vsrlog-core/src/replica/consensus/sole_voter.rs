@@ -51,7 +51,8 @@ impl Replica {
         &self,
     ) -> impl Iterator<Item = ReplicaId> + use<> {
         let SoleVoterCheck { configured_replicas, responders, .. } = self.sole_voter_check;
-        let unchecked = configured_replicas.0 & !responders.0 & !self.membership.get_voters().0;
+        let unchecked =
+            configured_replicas.0 & !responders.0 & !self.consensus.get_membership().get_voters().0;
         ReplicaSet(if self.may_have_outdated_quorum() { unchecked } else { 0 }).iter()
     }
 
@@ -64,10 +65,13 @@ impl Replica {
             })
         };
         self.is_voter()
-            && match (self.membership.get_voter_count(), self.recovery_state) {
+            && match (
+                self.consensus.get_membership().get_voter_count(),
+                self.consensus.get_recovery_state(),
+            ) {
                 (1, RecoveryState::Unverified | RecoveryState::Resumed) => true,
                 (2, RecoveryState::Unverified | RecoveryState::Resumed) => {
-                    !self.membership.get_voters().iter().any(has_current_disk)
+                    !self.consensus.get_membership().get_voters().iter().any(has_current_disk)
                 }
                 _ => false,
             }
@@ -94,13 +98,15 @@ impl Replica {
     /// Only heartbeats count, because a replica whose membership is a placeholder sends none.
     pub(in crate::replica) fn record_sender_epoch(&mut self, message: &Message) {
         // The sender's membership takes another round trip, in which the wait must not end.
-        if message.epoch > self.membership.get_epoch() && self.is_awaiting_unknown_peers() {
+        if message.epoch > self.consensus.get_membership().get_epoch()
+            && self.is_awaiting_unknown_peers()
+        {
             self.sole_voter_check.wait_started_at = self.get_now();
         }
         if let Payload::Heartbeat(heartbeat) = &message.payload
             && (heartbeat.recovery_state != RecoveryState::Empty || heartbeat.is_disk_admitted)
             && !self.is_membership_checked()
-            && message.epoch <= self.membership.get_epoch()
+            && message.epoch <= self.consensus.get_membership().get_epoch()
         {
             self.sole_voter_check.responders.insert(message.sender);
         }

@@ -15,9 +15,9 @@ use crate::replica::action::{TraceEvent, stop_inconsistent};
 use crate::replica::consensus::candidate::Candidate;
 use crate::replica::consensus::normal::Backup;
 use crate::replica::consensus::recovery::RecoveryProgress;
-use crate::replica::consensus::target::TargetLog;
+use crate::replica::consensus::state::target::TargetLog;
 use crate::replica::replication::acknowledgements::Acknowledgements;
-use crate::replica::{Phase, Replica, ResendTimer};
+use crate::replica::{Replica, ResendTimer};
 use crate::types::{BootId, OpNumber, ReplicaId, View};
 
 #[derive(Clone, Debug)]
@@ -37,28 +37,26 @@ impl Replica {
     /// Leaves the current view for good. Writes are ordered, so nothing that is stored in the new
     /// view can be on disk without the new view number.
     pub(in crate::replica) fn enter_view(&mut self, view: View, reason: ViewChangeReason) {
-        if view <= self.view {
+        if view <= self.consensus.get_view() {
             return stop_inconsistent(&mut self.actions, format!("no view follows view {view}"));
         }
         self.record_view_reason(view, reason);
-        self.view = view;
+        self.consensus.enter_view(view);
         self.save_state();
-        let is_in_voting_set = self.membership.get_voting_set().contains(self.id);
+        let is_in_voting_set = self.consensus.get_membership().get_voting_set().contains(self.id);
         // A continued view has started in the previous epoch.
-        let has_started = Some(view) <= self.membership.find_continued_view();
-        self.phase =
-            if self.recovery_state == RecoveryState::Empty || !is_in_voting_set || has_started {
-                Phase::Observer
-            } else {
-                let candidate = (self.get_primary() == self.id).then(Box::default);
-                Phase::Voter(Voter {
-                    confirmed_boot_id: None,
-                    resend_timer: ResendTimer::default(),
-                    held_ranges: BTreeMap::new(),
-                    held_bytes: 0,
-                    candidate,
-                })
-            };
+        let has_started = Some(view) <= self.consensus.get_membership().find_continued_view();
+        let is_empty = self.consensus.get_recovery_state() == RecoveryState::Empty;
+        if !is_empty && is_in_voting_set && !has_started {
+            let candidate = (self.consensus.get_primary() == self.id).then(Box::default);
+            self.consensus.become_voter(Voter {
+                confirmed_boot_id: None,
+                resend_timer: ResendTimer::default(),
+                held_ranges: BTreeMap::new(),
+                held_bytes: 0,
+                candidate,
+            });
+        }
         self.acknowledgements = Acknowledgements::default();
         self.election.record_new_view(self.get_now());
         self.health.record_new_view();
@@ -79,17 +77,17 @@ impl Replica {
         if !self.is_membership_checked() {
             return None;
         }
-        let has_promised =
-            matches!(self.phase, Phase::Voter(_)) && self.log.get_synced_view() == self.view;
+        let has_promised = self.consensus.is_voting()
+            && self.consensus.get_log().get_synced_view() == self.consensus.get_view();
         has_promised.then(|| DoViewChange {
             boot_id: self.boot_id,
-            head: self.log.get_head(),
-            commit: self.log.get_commit(),
+            head: self.consensus.get_head(),
+            commit: self.consensus.get_commit(),
             conditions: self.get_vote_conditions(),
             recovery_state: self.get_reported_recovery_state(),
             // The evidence of a resumed replica shows that the discarded write was not acknowledged.
             has_discarded_tail: self.has_discarded_tail
-                && self.recovery_state != RecoveryState::Resumed,
+                && self.consensus.get_recovery_state() != RecoveryState::Resumed,
             reserved: [0; 6],
         })
     }
@@ -97,13 +95,13 @@ impl Replica {
     pub(in crate::replica) fn advance_view_change(&mut self) {
         let Some(vote) = self.find_own_vote() else { return };
         let (now, interval) = (self.get_now(), self.peers.get_resend_interval());
-        let Phase::Voter(voter) = &mut self.phase else { return };
+        let Some(voter) = self.consensus.find_voter_mut() else { return };
         if let Some(candidate) = voter.candidate.take() {
             self.advance_candidate(candidate, vote);
         } else if voter.resend_timer.poll_due(now, interval) {
-            let history = self.log.get_history().clone();
+            let history = self.consensus.get_log().get_history().clone();
             self.send_to_replica(
-                self.get_primary(),
+                self.consensus.get_primary(),
                 Payload::DoViewChange(Box::new(vote), history),
             );
         }
@@ -118,13 +116,17 @@ impl Replica {
         confirmation: VoteConfirmation,
     ) {
         if !self.boots.is_synced() {
-            return self.defer_message(sender, self.view, Payload::ConfirmVote(confirmation));
+            return self.defer_message(
+                sender,
+                self.consensus.get_view(),
+                Payload::ConfirmVote(confirmation),
+            );
         }
         let is_own_vote =
             self.find_own_vote().is_some_and(|vote| vote.boot_id == confirmation.voter_boot_id);
         if is_own_vote
-            && sender == self.get_primary()
-            && let Phase::Voter(voter) = &mut self.phase
+            && sender == self.consensus.get_primary()
+            && let Some(voter) = self.consensus.find_voter_mut()
         {
             let boot_id = confirmation.primary_boot_id;
             if *voter.confirmed_boot_id.get_or_insert(boot_id) == boot_id {
@@ -138,7 +140,7 @@ impl Replica {
     /// Keeps `entries` until the log of this view is known, which saves the round trip of a fetch. They
     /// are what the previous primary sent before it heard of the view, or have overtaken `StartView`.
     pub(super) fn hold_until_target(&mut self, entries: &EntryRange, sender_commit: OpNumber) {
-        if let Phase::Voter(voter) = &mut self.phase
+        if let Some(voter) = self.consensus.find_voter_mut()
             && voter.held_bytes < self.config.max_queue_bytes
             && let Entry::Vacant(slot) =
                 voter.held_ranges.entry(entries[0].get_header().to_head().get_viewstamp())
@@ -149,7 +151,7 @@ impl Replica {
     }
 
     pub(super) fn queue_held_entries(&mut self, target: &mut TargetLog) {
-        let Phase::Voter(voter) = &mut self.phase else { return };
+        let Some(voter) = self.consensus.find_voter_mut() else { return };
         voter.held_bytes = 0;
         for (entries, commit) in std::mem::take(&mut voter.held_ranges).into_values() {
             target.queue_entries(&entries, commit, &self.config, &mut self.actions);
@@ -159,17 +161,24 @@ impl Replica {
     }
 
     pub(in crate::replica) fn handle_start_view(&mut self, start: StartView, history: ViewHistory) {
-        let describes_view = (history.get_runs().last())
-            .is_some_and(|run| run.view == self.view && run.first_op == start.view_start_op);
+        let describes_view = (history.get_runs().last()).is_some_and(|run| {
+            run.view == self.consensus.get_view() && run.first_op == start.view_start_op
+        });
         // A restarted primary has forgotten which ops it assigned, so it takes no part in its view.
-        if describes_view && self.find_view_start().is_none() && self.get_primary() != self.id {
+        if describes_view
+            && self.consensus.find_view_start().is_none()
+            && self.consensus.get_primary() != self.id
+        {
             if !self.admit_voter_boots(&start) {
                 return;
             }
-            let mut target = TargetLog::new(history, OpNumber(u64::MAX), &self.log);
+            let mut target = TargetLog::new(history, OpNumber(u64::MAX), self.consensus.get_log());
             self.queue_held_entries(&mut target);
-            self.phase =
-                Phase::Backup(Box::new(Backup { start, target, primary_heard_at: self.get_now() }));
+            self.consensus.become_backup(Backup {
+                start,
+                target,
+                primary_heard_at: self.get_now(),
+            });
             self.is_heartbeat_due = true;
         }
     }
@@ -181,14 +190,14 @@ impl Replica {
         replica: ReplicaId,
         heartbeat: &Heartbeat,
     ) {
-        let primary = self.get_primary();
+        let primary = self.consensus.get_primary();
         if primary == self.id || replica != primary && !heartbeat.linked.contains(primary) {
             self.send_start_view(replica);
         }
     }
 
     pub(super) fn send_start_view(&mut self, replica: ReplicaId) {
-        if let Some((start, history)) = self.find_view_start() {
+        if let Some((start, history)) = self.consensus.find_view_start() {
             self.send_to_replica(replica, Payload::StartView(Box::new(*start), history.clone()));
         }
     }

@@ -29,6 +29,7 @@ use crate::message::{
     ValidationQuery,
 };
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
+use crate::replica::Replica;
 use crate::replica::action::{Action, TraceEvent};
 use crate::replica::ingress::peer_validation::PeerValidation;
 use crate::replica::ingress::sessions::Sessions;
@@ -38,7 +39,6 @@ use crate::replica::state::checkpoint_schedule::CheckpointSchedule;
 use crate::replica::time::log_time::NextTimestamp;
 use crate::replica::time::timers::TimerSchedule;
 use crate::replica::window::ByteWindow;
-use crate::replica::{Phase, Replica};
 use crate::session::{Registration, SessionSummary};
 use crate::state_machine::is_deletion;
 use crate::types::{
@@ -245,7 +245,7 @@ impl Replica {
     /// Drops what exceeds the window of `entry_point`, which only copies and an earlier boot can cause.
     pub(in crate::replica) fn queue_forwarded(&mut self, entry_point: ReplicaId, item: Forwarded) {
         let max_bytes = self.get_max_window_bytes();
-        if let Phase::Primary(primary) = &mut self.phase
+        if let Some(primary) = self.consensus.find_primary_mut()
             && let Admission { queue, queued_bytes, arrival_times, batch_timer, .. } =
                 &mut primary.admission
             && queued_bytes[entry_point.to_index()] < max_bytes
@@ -258,7 +258,7 @@ impl Replica {
     }
 
     pub(in crate::replica) fn queue_fence(&mut self, entry_point: ReplicaId, token: u64) {
-        if let Phase::Primary(primary) = &mut self.phase
+        if let Some(primary) = self.consensus.find_primary_mut()
             && !std::mem::replace(&mut primary.admission.has_fence[entry_point.to_index()], true)
         {
             primary.admission.queue.push_back((entry_point, QueueItem::Fence { token }));
@@ -272,7 +272,8 @@ impl Replica {
         summaries: Vec<SessionSummary>,
     ) {
         let now = self.get_now();
-        if let (true, Phase::Primary(primary)) = (view == self.view, &mut self.phase)
+        if let (true, Some(primary)) =
+            (view == self.consensus.get_view(), self.consensus.find_primary_mut())
             && primary.admission.sessions.is_none()
         {
             let timeout = Duration::from_millis(self.config.session_timeout_ms);
@@ -282,14 +283,13 @@ impl Replica {
     }
 
     pub(in crate::replica) fn advance_admission(&mut self) {
-        let has_clock_quorum = self.has_clock_quorum();
-        let Phase::Primary(primary) = &mut self.phase else { return };
+        let (has_clock_quorum, view) = (self.has_clock_quorum(), self.consensus.get_view());
+        let Some(primary) = self.consensus.find_primary_mut() else { return };
         if !primary.admission.has_requested_sessions
             && self.apply_feed.get_sent_op() >= primary.start.view_start_op
         {
             primary.admission.has_requested_sessions = true;
-            self.actions
-                .push_back(Action::Execute(ExecutorCommand::LoadSessions { view: self.view }));
+            self.actions.push_back(Action::Execute(ExecutorCommand::LoadSessions { view }));
         }
         let mut admission = std::mem::take(&mut primary.admission);
         self.advance_peer_validation(&mut admission);
@@ -306,21 +306,21 @@ impl Replica {
             self.admit_submissions(&mut admission);
         }
         self.send_committed_responses(&mut admission);
-        if let Phase::Primary(primary) = &mut self.phase {
+        if let Some(primary) = self.consensus.find_primary_mut() {
             primary.admission = admission;
         }
     }
 
     fn repeat_data_check(&mut self, admission: &mut Admission) {
         if let Admission { sessions: Some(sessions), validation, .. } = admission {
-            let parameters = (sessions.active_version, self.log.get_head().timestamp);
+            let parameters = (sessions.active_version, self.consensus.get_head().timestamp);
             let command = validation.poll_repeated_check(parameters, self.get_now());
             self.actions.extend(command.map(Action::Execute));
         }
     }
 
     fn send_committed_responses(&mut self, admission: &mut Admission) {
-        let commit = self.log.get_commit();
+        let commit = self.consensus.get_commit();
         while let Some((_, entry_point, response)) =
             admission.responses.pop_front_if(|(op, ..)| *op <= commit)
         {
@@ -339,9 +339,12 @@ impl Replica {
         };
         let requests = held.items.iter().chain(&*queue).filter_map(|(_, item)| item.find_body());
         let peers = self.list_peer_validators();
-        if let Some((body, receivers)) =
-            peer_validation.poll_query(requests, &peers, &self.membership, self.get_now())
-        {
+        if let Some((body, receivers)) = peer_validation.poll_query(
+            requests,
+            &peers,
+            self.consensus.get_membership(),
+            self.get_now(),
+        ) {
             let query = ValidationQuery { version: sessions.active_version };
             for receiver in receivers.iter() {
                 self.send_to_replica(receiver, Payload::ValidationQuery(query, body.clone()));
@@ -394,8 +397,8 @@ impl Replica {
         {
             return;
         }
-        sessions.expiring.retain(|_, op| *op > self.log.get_commit());
-        let head = self.log.get_head();
+        sessions.expiring.retain(|_, op| *op > self.consensus.get_commit());
+        let head = self.consensus.get_head();
         let (timestamp, time_step) = match self.compute_timestamp(head.timestamp) {
             NextTimestamp::Continuous(timestamp) => (timestamp, None),
             NextTimestamp::Step(timestamp) => (head.timestamp, Some(timestamp)),
@@ -418,7 +421,8 @@ impl Replica {
         if std::mem::take(is_epoch_confirmed) {
             let content = EntryContent::new(EntryKind::EpochStart, Body::new(Vec::new()));
             self.push_entry(&mut batch, content, pipeline);
-            sessions.active_version = sessions.active_version.max(self.membership.get_version());
+            sessions.active_version =
+                sessions.active_version.max(self.consensus.get_membership().get_version());
             *is_reconfiguring = false;
         }
         if let Some(timestamp) = time_step.filter(|_| !*is_reconfiguring && self.has_space) {
@@ -427,7 +431,7 @@ impl Replica {
             self.record_time_step(batch.head.op);
         }
         let last_allowed_op = self.get_processed_op() + self.config.max_pipeline_ops as u64;
-        let stored_op = self.log.get_commit().min(self.log.get_synced_op());
+        let stored_op = self.consensus.get_commit().min(self.consensus.get_log().get_synced_op());
         let max_pipeline_bytes = (pipeline.count_bytes_through(stored_op))
             .saturating_add(self.get_max_in_flight_bytes())
             .min(self.config.max_pipeline_bytes);
@@ -529,8 +533,8 @@ impl Replica {
         }
         let entry = Entry::new(
             &batch.head,
-            self.membership.get_epoch(),
-            self.view,
+            self.consensus.get_membership().get_epoch(),
+            self.consensus.get_view(),
             batch.timestamp,
             content,
         );
@@ -549,7 +553,7 @@ impl Replica {
             let entries = EntryRange::new(std::mem::take(&mut batch.entries));
             let entries = entries.expect("each entry was created from its parent");
             self.record_timestamp_used();
-            self.log.append_entries(entries.clone(), self.known_commit, &mut self.actions);
+            self.consensus.append_own_entries(entries.clone(), &mut self.actions);
             self.send_prepare(&entries, entry_points);
         }
     }

@@ -196,7 +196,7 @@ impl Replica {
     /// Without this lookup the retry is still forwarded, and a fence makes the client repeat it.
     fn queue_retry(&mut self, retry: Retry) {
         let EntryPoint { retries, retry_count, .. } = &mut self.entry_point;
-        if self.recovery_state == RecoveryState::Verified
+        if self.consensus.get_recovery_state() == RecoveryState::Verified
             && self.replay_check.is_finished()
             && *retry_count < self.config.max_pipeline_ops
         {
@@ -235,7 +235,8 @@ impl Replica {
 
     /// Has the executor answer those of `entries` that are pending here. They go to it next.
     pub(in crate::replica) fn route_replies(&mut self, entries: &EntryRange) {
-        if self.recovery_state != RecoveryState::Verified || !self.determinism.can_serve_requests()
+        if self.consensus.get_recovery_state() != RecoveryState::Verified
+            || !self.determinism.can_serve_requests()
         {
             return;
         }

@@ -52,7 +52,7 @@ pub(in crate::replica) struct FlowControl {
 
 impl Replica {
     fn find_flow_control(&self) -> Option<&FlowControl> {
-        match &self.phase {
+        match self.consensus.get_phase() {
             Phase::Primary(primary) => Some(&primary.flow_control),
             _ => None,
         }
@@ -90,13 +90,13 @@ impl Replica {
 
     pub(in crate::replica) fn record_entries_sent(&mut self, entries: &EntryRange) {
         let now = self.get_now();
-        let Phase::Primary(primary) = &mut self.phase else { return };
+        let Some(primary) = self.consensus.find_primary_mut() else { return };
         let window = &mut primary.flow_control.window;
         window.record_sent(now, entries.get_last_op(), entries.compute_encoded_size());
     }
 
     pub(in crate::replica) fn record_header_sent(&mut self) {
-        if let Phase::Primary(primary) = &mut self.phase {
+        if let Some(primary) = self.consensus.find_primary_mut() {
             primary.flow_control.has_sent_headers = true;
         }
     }
@@ -104,10 +104,12 @@ impl Replica {
     /// Returns the op up to which `replica` is known to have received the entries of this view.
     fn get_received_op(&self, replica: ReplicaId) -> OpNumber {
         if replica == self.id {
-            return self.log.get_head().op;
+            return self.consensus.get_head().op;
         }
-        let heartbeat =
-            self.peers.find_heartbeat(replica).filter(|heartbeat| heartbeat.head_view == self.view);
+        let heartbeat = self
+            .peers
+            .find_heartbeat(replica)
+            .filter(|heartbeat| heartbeat.head_view == self.consensus.get_view());
         (heartbeat.map(|heartbeat| heartbeat.head_op).unwrap_or_default())
             .max(self.acknowledgements.get_op(replica))
     }
@@ -118,9 +120,9 @@ impl Replica {
         }
         let received_ops: [OpNumber; MAX_REPLICA_COUNT] =
             std::array::from_fn(|index| self.get_received_op(ReplicaId(index as u8)));
-        let quorum_op = (self.membership)
+        let quorum_op = (self.consensus.get_membership())
             .find_replicated_value((0..).map(ReplicaId).zip(received_ops))
-            .max(self.log.get_commit());
+            .max(self.consensus.get_commit());
         self.confirm_entries(quorum_op);
         self.update_skipped_backups(&received_ops);
         self.send_fences(received_ops);
@@ -128,7 +130,7 @@ impl Replica {
 
     fn confirm_entries(&mut self, quorum_op: OpNumber) {
         let (now, config) = (self.get_now(), &self.config);
-        let Phase::Primary(primary) = &mut self.phase else { return };
+        let Some(primary) = self.consensus.find_primary_mut() else { return };
         primary.flow_control.quorum_op = quorum_op;
         let FlowControl { window, recent, horizon_op, has_sent_headers, .. } =
             &mut primary.flow_control;
@@ -156,10 +158,11 @@ impl Replica {
     }
 
     fn update_skipped_backups(&mut self, received_ops: &[OpNumber]) {
-        let Phase::Primary(primary) = &mut self.phase else { return };
+        let view = self.consensus.get_view();
+        let Some(primary) = self.consensus.find_primary_mut() else { return };
         let flow_control = &mut primary.flow_control;
         let get_streamed_op = |backup| {
-            let heartbeat = self.peers.find_heartbeat_in_view(backup, self.view);
+            let heartbeat = self.peers.find_heartbeat_in_view(backup, view);
             heartbeat.map(|heartbeat| heartbeat.streamed_op).unwrap_or_default()
         };
         let skipped: ReplicaSet = (self.peers.get_heard().iter())
@@ -175,8 +178,8 @@ impl Replica {
     }
 
     fn send_fences(&mut self, received_ops: [OpNumber; MAX_REPLICA_COUNT]) {
-        let (now, head_op) = (self.get_now(), self.log.get_head().op);
-        let Phase::Primary(primary) = &mut self.phase else { return };
+        let (now, head_op) = (self.get_now(), self.consensus.get_head().op);
+        let Some(primary) = self.consensus.find_primary_mut() else { return };
         let flow_control = &mut primary.flow_control;
         if !flow_control.fence_timer.poll_due(now, self.peers.get_resend_interval()) {
             return;

@@ -12,8 +12,8 @@ use std::time::Duration;
 use crate::entry::Body;
 use crate::executor::ExecutorCommand;
 use crate::message::{MAX_BODY_SIZE, Payload, PrefetchQuery, PrefetchResult, split_requests};
+use crate::replica::Replica;
 use crate::replica::action::Action;
-use crate::replica::{Phase, Replica};
 use crate::types::{Checksum, Instant, ReplicaId, ReplicaSet};
 
 /// After this time the primary's executor reads the data itself, where a hung disk is detected.
@@ -125,7 +125,7 @@ impl Replica {
         let fits_message = query.get_bytes().len() <= MAX_BODY_SIZE;
         let backups = if fits_message { self.peers.get_linked() } else { ReplicaSet::default() };
         let now = self.get_now();
-        let Phase::Primary(primary) = &mut self.phase else { return };
+        let Some(primary) = self.consensus.find_primary_mut() else { return };
         primary.admission.validation.prefetches.start_query(query, backups, now);
         for backup in backups.iter() {
             self.send_to_replica(backup, Payload::PrefetchQuery(PrefetchQuery {}, query.clone()));
@@ -143,11 +143,11 @@ impl Replica {
     }
 
     pub(in crate::replica) fn handle_prefetch_end(&mut self, query_checksum: Checksum) {
-        let (now, primary_id) = (self.get_now(), self.get_primary());
+        let (now, primary_id) = (self.get_now(), self.consensus.get_primary());
         if self.prefetch_queries.0.remove(&query_checksum).is_some() && primary_id != self.id {
             let result = PrefetchResult { query_checksum };
             self.send_to_replica(primary_id, Payload::PrefetchResult(result));
-        } else if let Phase::Primary(primary) = &mut self.phase {
+        } else if let Some(primary) = self.consensus.find_primary_mut() {
             primary.admission.validation.prefetches.record_job_end(query_checksum, now);
         }
     }
@@ -157,7 +157,7 @@ impl Replica {
         sender: ReplicaId,
         result: PrefetchResult,
     ) {
-        if let Phase::Primary(primary) = &mut self.phase {
+        if let Some(primary) = self.consensus.find_primary_mut() {
             primary.admission.validation.prefetches.record_result(sender, result.query_checksum);
         }
     }

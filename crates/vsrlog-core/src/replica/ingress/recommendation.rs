@@ -45,12 +45,12 @@ impl Replica {
     /// Returns the set for this replica's heartbeats.
     pub(in crate::replica) fn describe_entry_points(&self) -> EntryPoints {
         let Recommendation { entry_points, view, .. } = self.recommendation;
-        if view == self.view { entry_points } else { EntryPoints::default() }
+        if view == self.consensus.get_view() { entry_points } else { EntryPoints::default() }
     }
 
     pub(in crate::replica) fn advance_recommendation(&mut self) {
         let current = self.describe_entry_points();
-        let next = match self.phase {
+        let next = match self.consensus.get_phase() {
             Phase::Primary(_) if self.is_heartbeat_due && self.hears_quorum() => {
                 let replicas = self.select_entry_points();
                 let version = current.version.wrapping_add((replicas != current.replicas).into());
@@ -73,7 +73,8 @@ impl Replica {
     fn hears_quorum(&self) -> bool {
         let overdue = self.peers.find_overdue(self.get_now());
         let peers = self.peers.get_linked().iter().filter(|&replica| !overdue.contains(replica));
-        self.count_voters_with_self(peers) >= self.membership.get_replication_quorum()
+        self.count_voters_with_self(peers)
+            >= self.consensus.get_membership().get_replication_quorum()
     }
 
     fn select_entry_points(&mut self) -> ReplicaSet {
@@ -81,7 +82,7 @@ impl Replica {
         // A new primary is about to be verified.
         let own_heartbeat =
             Heartbeat { recovery_state: RecoveryState::Verified, ..self.describe_self() };
-        let was_adopted = self.recommendation.view == self.view;
+        let was_adopted = self.recommendation.view == self.consensus.get_view();
         let Recommendation { entry_points, records, .. } = &mut self.recommendation;
         let (mut working, mut slow) = (ReplicaSet::default(), ReplicaSet::default());
         let mut backlogged = ReplicaSet::default();
@@ -127,7 +128,7 @@ impl Replica {
         });
         let may_exclude = 2 * impaired.count() < working.count_replicas();
         let mut selected = ReplicaSet::default();
-        for replica in self.membership.iter_replicas() {
+        for replica in self.consensus.get_membership().iter_replicas() {
             let record = &mut records[replica.to_index()];
             let is_slow =
                 slow.contains(replica) && (may_exclude || !entry_points.replicas.contains(replica));
@@ -144,7 +145,7 @@ impl Replica {
 
     fn adopt_entry_points(&mut self, next: EntryPoints) {
         let (now, interval) = (self.get_now(), self.get_handover_interval());
-        self.recommendation.view = self.view;
+        self.recommendation.view = self.consensus.get_view();
         let previous = std::mem::replace(&mut self.recommendation.entry_points, next).replicas;
         for replica in ReplicaSet(previous.0 ^ next.replicas.0).iter() {
             let Some(record) = self.recommendation.records.get_mut(replica.to_index()) else {
@@ -161,7 +162,7 @@ impl Replica {
     }
 
     fn create_view_notification(&self, echo: Instant) -> Payload {
-        let has_primary = match self.phase {
+        let has_primary = match self.consensus.get_phase() {
             Phase::Primary(_) => self.hears_quorum(),
             Phase::Backup(_) => (self.find_primary_heartbeat()).is_some_and(|heartbeat| {
                 heartbeat.complaint_reason != ViewChangeReason::PrimaryLostQuorum
@@ -175,7 +176,10 @@ impl Replica {
             } else {
                 Default::default()
             },
-            primary: self.find_view_start().map_or(CLIENT, |_| self.get_primary()),
+            primary: self
+                .consensus
+                .find_view_start()
+                .map_or(CLIENT, |_| self.consensus.get_primary()),
             is_backlogged: self.is_backlogged(),
             reserved: [0; 2],
             session_timeout_ms: self.config.session_timeout_ms.try_into().unwrap_or(0),

@@ -13,10 +13,10 @@ use std::collections::BTreeMap;
 use crate::checkpoint::ChunkId;
 use crate::entry::Body;
 use crate::executor::{ExecutorCommand, FailedRead};
+use crate::replica::Replica;
 use crate::replica::ingress::awaited_data::AwaitedData;
 use crate::replica::ingress::prefetch::Prefetches;
 use crate::replica::state::state_transfer::STALL_TIMEOUTS;
-use crate::replica::{Phase, Replica};
 use crate::state_machine::{RequestSelector, RequestValidator, validate_request};
 use crate::types::{Checksum, Instant, ReplicaId, ReplicaSet, Timestamp};
 
@@ -191,10 +191,11 @@ impl Replica {
     pub(in crate::replica) fn record_absent_chunk(&mut self, sender: ReplicaId, chunk: ChunkId) {
         // A replica with another checkpoint has the same data in other chunks.
         let should_have_chunk = chunk.is_block_range()
-            || (self.peers.find_heartbeat(sender))
-                .is_some_and(|heartbeat| heartbeat.checkpoint == *self.log.get_checkpoint());
+            || (self.peers.find_heartbeat(sender)).is_some_and(|heartbeat| {
+                heartbeat.checkpoint == *self.consensus.get_log().get_checkpoint()
+            });
         let deadline = self.get_now() + self.peers.get_timeout() * STALL_TIMEOUTS;
-        if let (true, Phase::Primary(primary)) = (should_have_chunk, &mut self.phase) {
+        if let (true, Some(primary)) = (should_have_chunk, self.consensus.find_primary_mut()) {
             primary.admission.validation.awaited_data.record_absence(chunk, sender, deadline);
         }
     }

@@ -5,8 +5,8 @@ use super::validation::MAX_INLINE_BYTES;
 use crate::entry::Body;
 use crate::executor::ExecutorCommand;
 use crate::message::{Payload, ValidationQuery, ValidationResult};
+use crate::replica::Replica;
 use crate::replica::action::Action;
-use crate::replica::{Phase, Replica};
 use crate::state_machine::{IdentifiedValidator, validate_requests};
 use crate::types::{Checksum, ReplicaId};
 
@@ -71,7 +71,8 @@ impl Replica {
         results: Body,
     ) {
         self.validation_service.is_command_pending = false;
-        let (primary, validator_id) = (self.get_primary(), self.validation_service.validator_id);
+        let (primary, validator_id) =
+            (self.consensus.get_primary(), self.validation_service.validator_id);
         if primary != self.id {
             let result = ValidationResult { query_checksum, validator_id };
             self.send_to_replica(primary, Payload::ValidationResult(result, results));
@@ -84,7 +85,7 @@ impl Replica {
         result: ValidationResult,
         body: &Body,
     ) {
-        if let Phase::Primary(primary) = &mut self.phase {
+        if let Some(primary) = self.consensus.find_primary_mut() {
             primary.admission.peer_validation.record_result(sender, result, body.get_bytes());
         }
     }

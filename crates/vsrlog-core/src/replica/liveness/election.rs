@@ -64,7 +64,9 @@ impl Replica {
             self.accept_offer();
             self.update_complaint();
         }
-        if self.count_complaints() < self.membership.get_view_change_quorum() || !self.can_lead() {
+        if self.count_complaints() < self.consensus.get_membership().get_view_change_quorum()
+            || !self.can_lead()
+        {
             self.election.evidence_since = None;
             return;
         }
@@ -72,7 +74,7 @@ impl Replica {
         // Right after a boot, heartbeats do not yet show every candidate, so all of them wait once more.
         let (now, is_boot_view) = (
             self.get_now(),
-            self.election.timer.is_boot_view() && self.find_view_start().is_none(),
+            self.election.timer.is_boot_view() && self.consensus.find_view_start().is_none(),
         );
         let better_count = self.count_better_candidates(self.election.timer.get_attempt_count());
         // The evidence must reach a distant candidate, and its proposal must return.
@@ -85,40 +87,44 @@ impl Replica {
 
     /// Enters the next view of which this replica is the primary.
     pub(super) fn propose_view(&mut self) {
-        let view = self.membership.find_next_view(self.view, self.id);
+        let view =
+            self.consensus.get_membership().find_next_view(self.consensus.get_view(), self.id);
         self.trace_event(TraceEvent::ProposedView);
-        if view > self.view + 1 {
+        if view > self.consensus.get_view() + 1 {
             self.trace_event(TraceEvent::SkippedViews);
         }
         self.enter_view(view, self.explain_complaints());
     }
 
     pub(in crate::replica) fn is_view_start_committed(&self) -> bool {
-        self.find_view_start().is_some_and(|(start, _)| self.known_commit >= start.view_start_op)
+        self.consensus
+            .find_view_start()
+            .is_some_and(|(start, _)| self.consensus.get_known_commit() >= start.view_start_op)
     }
 
     /// Returns the time until this backup suspects the primary, if that is still to come.
     pub(in crate::replica) fn find_time_to_suspicion(&self) -> Option<Duration> {
-        let Phase::Backup(backup) = &self.phase else { return None };
+        let backup = self.consensus.find_backup()?;
         let deadline = backup.primary_heard_at + self.peers.get_timeout();
         (deadline > self.get_now()).then(|| deadline - self.get_now())
     }
 
     fn update_complaint(&mut self) {
         let (now, timeout, primary_id) =
-            (self.get_now(), self.peers.get_timeout(), self.get_primary());
-        let primary_heartbeat = self.peers.find_heartbeat_in_view(primary_id, self.view).copied();
+            (self.get_now(), self.peers.get_timeout(), self.consensus.get_primary());
+        let primary_heartbeat =
+            self.peers.find_heartbeat_in_view(primary_id, self.consensus.get_view()).copied();
         // Whoever hears that the primary resigns, or has restarted, agrees at once.
         let step_down = primary_heartbeat.and_then(|heartbeat| match heartbeat.role {
             Role::Observer => Some(ViewChangeReason::PrimaryRestarted),
             Role::Primary if heartbeat.is_complaining => Some(heartbeat.complaint_reason),
             _ => None,
         });
-        let complaint = match &self.phase {
+        let complaint = match self.consensus.get_phase() {
             Phase::Primary(primary) => {
                 let (start, started_at) = (primary.start, primary.started_at);
-                if self.election.last_commit.0 != self.log.get_commit() {
-                    self.election.last_commit = (self.log.get_commit(), now);
+                if self.election.last_commit.0 != self.consensus.get_commit() {
+                    self.election.last_commit = (self.consensus.get_commit(), now);
                 }
                 // A commit proves the support, however late the heartbeats are.
                 let lacks_support = now - started_at.max(self.election.last_commit.1) >= timeout
@@ -148,7 +154,7 @@ impl Replica {
             }
         };
         if complaint.is_some() && !self.election.is_complaining() {
-            let is_primary = self.get_role() == Role::Primary;
+            let is_primary = self.consensus.get_role() == Role::Primary;
             self.trace_event(if is_primary {
                 TraceEvent::OfferedStepDown
             } else {
@@ -160,7 +166,9 @@ impl Replica {
 
     fn poll_view_change_expired(&mut self) -> bool {
         let (now, timeouts) = (self.get_now(), self.get_base_timeouts());
-        if self.log.get_synced_view() != self.view && !self.is_disk_stalled() {
+        if self.consensus.get_log().get_synced_view() != self.consensus.get_view()
+            && !self.is_disk_stalled()
+        {
             self.election.timer.record_view_sync(now);
         }
         let (vote_count, quorum) = self.count_linked_votes(true, |_| true);
@@ -202,12 +210,12 @@ impl Replica {
     fn count_complaints(&self) -> usize {
         let is_complaining = |&replica: &ReplicaId| {
             self.peers
-                .find_heartbeat_in_view(replica, self.view)
+                .find_heartbeat_in_view(replica, self.consensus.get_view())
                 .is_some_and(|heartbeat| heartbeat.is_complaining)
         };
         let own_id = self.election.is_complaining().then_some(self.id);
         let peers = self.peers.get_heard().iter().filter(is_complaining);
-        self.membership.compute_weight(peers.chain(own_id))
+        self.consensus.get_membership().compute_weight(peers.chain(own_id))
     }
 
     /// Iterates over the linked replicas that acknowledge the view's entries, or will without recovery.
@@ -227,14 +235,15 @@ impl Replica {
     /// Returns whether R voters are supporters, or are empty and can recover from the supporters. A view
     /// change verifies no empty replica, and would restart its recovery.
     fn has_support(&self, start: &StartView) -> bool {
-        let can_recover = self.count_supporters(start) >= self.membership.get_recovery_quorum();
+        let can_recover =
+            self.count_supporters(start) >= self.consensus.get_membership().get_recovery_quorum();
         let recovering = (self.peers.iter_linked())
             .filter(|(_, heartbeat)| {
                 can_recover && heartbeat.recovery_state == RecoveryState::Empty
             })
             .map(|(replica, _)| replica);
         self.count_voters_with_self(self.iter_supporters(start).chain(recovering))
-            >= self.membership.get_replication_quorum()
+            >= self.consensus.get_membership().get_replication_quorum()
     }
 
     /// Returns whether commits need a supporter with a full or stalled disk, which may never catch up, while the
@@ -242,7 +251,7 @@ impl Replica {
     /// `supporters` are the peers that support this replica's view.
     fn is_recovery_blocked_by_disk(&self, supporters: ReplicaSet) -> bool {
         let has_restarted_voter = self.peers.iter_linked().any(|(id, heartbeat)| {
-            self.membership.has_weight(id)
+            self.consensus.get_membership().has_weight(id)
                 && !supporters.contains(id)
                 && heartbeat.recovery_state != RecoveryState::Empty
                 && !heartbeat.is_disk_slow
@@ -257,19 +266,20 @@ impl Replica {
                     && is_counted(heartbeat)
             });
             let own_id = is_self_counted.then_some(self.id);
-            self.membership.compute_weight(peers.map(|(id, _)| id).chain(own_id))
+            self.consensus.get_membership().compute_weight(peers.map(|(id, _)| id).chain(own_id))
         };
         let can_sync = !is_excluded(self.is_vote_stalled());
         let can_append = can_sync && !self.disk_space.is_full();
         // An unverified primary that can append becomes verified by its next write.
-        let can_respond = can_append || can_sync && self.recovery_state == RecoveryState::Verified;
+        let can_respond = can_append
+            || can_sync && self.consensus.get_recovery_state() == RecoveryState::Verified;
         let can_recover = can_respond
             && count_voters(true, |heartbeat| heartbeat.recovery_state == RecoveryState::Verified)
-                >= self.membership.get_recovery_quorum();
+                >= self.consensus.get_membership().get_recovery_quorum();
         has_restarted_voter
             && !can_recover
             && count_voters(can_append, |heartbeat| !heartbeat.is_disk_full())
-                < self.membership.get_replication_quorum()
+                < self.consensus.get_membership().get_replication_quorum()
     }
 
     /// Returns whether this candidate defers its view although `voters` are a quorum, because it would resign
@@ -309,7 +319,7 @@ impl Replica {
                 VoteSummary { replica, recovery_state, conditions, head_epoch }
             });
         let votes = votes.chain(has_own_vote.then(|| self.summarize_own_vote()));
-        self.membership.count_votes(votes, self.get_rollback_tolerance())
+        self.consensus.get_membership().count_votes(votes, self.get_rollback_tolerance())
     }
 
     /// The tie-breakers count as one voter.
@@ -317,13 +327,13 @@ impl Replica {
         &self,
         peers: impl Iterator<Item = ReplicaId>,
     ) -> usize {
-        self.membership.compute_weight(peers.chain([self.id]))
+        self.consensus.get_membership().compute_weight(peers.chain([self.id]))
     }
 
     /// Returns whether this replica could start a view and commit in it.
     pub(super) fn can_lead(&self) -> bool {
         let (vote_count, quorum) = self.count_reachable_votes();
-        self.recovery_state != RecoveryState::Empty
+        self.consensus.get_recovery_state() != RecoveryState::Empty
             && self.is_voter()
             && !self.epochs.is_joining
             && self.is_membership_checked()
@@ -331,14 +341,14 @@ impl Replica {
             && !self.is_disk_stalled()
             && vote_count >= quorum
             && self.count_voters_with_self(self.peers.get_linked().iter())
-                >= self.membership.get_replication_quorum()
+                >= self.consensus.get_membership().get_replication_quorum()
     }
 
     /// Returns whether the primary should yield because an entry that has not committed is damaged,
     /// and may have no other copy.
     fn update_damage(&mut self, started_at: Instant) -> bool {
         let now = self.get_now();
-        let damage = self.log.find_damage_after(self.log.get_commit());
+        let damage = self.consensus.get_log().find_damage_after(self.consensus.get_commit());
         self.election.damaged_since = damage.map(|_| self.election.damaged_since.unwrap_or(now));
         self.election.damaged_since.is_some_and(|time| now - time >= self.peers.get_timeout() * 2)
             && now - started_at >= self.get_handover_interval()

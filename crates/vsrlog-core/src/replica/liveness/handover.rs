@@ -53,7 +53,7 @@ impl Replica {
     /// Returns whether the shutdown has begun, and waiting longer would not help the clients.
     pub fn is_ready_to_stop(&self) -> bool {
         let Some(deadline) = self.handover.shutdown_deadline else { return false };
-        let is_needed = match self.phase {
+        let is_needed = match self.consensus.get_phase() {
             Phase::Primary(_) => self.find_offer().is_some(),
             _ => self.handover.has_led_during_shutdown && !self.is_view_start_committed(),
         };
@@ -66,22 +66,24 @@ impl Replica {
 
     /// Returns whether an operator chose this primary, which then does not yield to a nearer one.
     pub(super) fn is_view_pinned(&self) -> bool {
-        self.handover.pinned_view == Some(self.view)
+        self.handover.pinned_view == Some(self.consensus.get_view())
     }
 
     pub(super) fn find_offer(&self) -> Option<Offer> {
-        (self.handover.offer)
-            .filter(|offer| offer.view == self.view && self.get_now() < offer.expires_at)
+        (self.handover.offer).filter(|offer| {
+            offer.view == self.consensus.get_view() && self.get_now() < offer.expires_at
+        })
     }
 
     fn offer_view(&mut self, successor: ReplicaId, reason: ViewChangeReason) {
         let expires_at = self.get_now() + self.peers.get_timeout() * OFFER_TIMEOUTS;
-        self.handover.offer = Some(Offer { successor, reason, view: self.view, expires_at });
+        self.handover.offer =
+            Some(Offer { successor, reason, view: self.consensus.get_view(), expires_at });
         self.is_heartbeat_due = true;
     }
 
     pub(super) fn update_offer(&mut self) {
-        let Phase::Primary(primary) = &self.phase else {
+        let Some(primary) = self.consensus.find_primary() else {
             return self.handover.outranked_since = None;
         };
         let (now, started_at) = (self.get_now(), primary.started_at);
@@ -120,7 +122,7 @@ impl Replica {
             let outranked_since = *self.handover.outranked_since.get_or_insert(now);
             if now - outranked_since >= delay && now - started_at >= interval {
                 if needs_backoff {
-                    self.stall_backoff.record_handover(self.view);
+                    self.stall_backoff.record_handover(self.consensus.get_view());
                 }
                 self.trace_event(event);
                 self.offer_view(successor, reason);
@@ -131,7 +133,9 @@ impl Replica {
     }
 
     fn find_offering_heartbeat(&self) -> Option<&Heartbeat> {
-        let heartbeat = self.peers.find_heartbeat_in_view(self.get_primary(), self.view);
+        let heartbeat = self
+            .peers
+            .find_heartbeat_in_view(self.consensus.get_primary(), self.consensus.get_view());
         heartbeat.filter(|heartbeat| heartbeat.role == Role::Primary)
     }
 
@@ -146,7 +150,7 @@ impl Replica {
             self.trace_event(TraceEvent::AcceptedHandover);
             self.propose_view();
             let is_requested = self.view_reason.get_reason() == ViewChangeReason::OperatorRequest;
-            self.handover.pinned_view = is_requested.then_some(self.view);
+            self.handover.pinned_view = is_requested.then_some(self.consensus.get_view());
         }
     }
 
@@ -179,7 +183,7 @@ impl Replica {
     }
 
     fn request_handover(&mut self, view: View, successor: Option<ReplicaId>) -> OperatorResult {
-        if view != self.view || !matches!(self.phase, Phase::Primary(_)) {
+        if view != self.consensus.get_view() || !self.consensus.is_primary() {
             return Err(OperatorError::NotPrimary { replica: self.id, view });
         }
         let is_current = |heartbeat: &Heartbeat| !heartbeat.is_lagging;

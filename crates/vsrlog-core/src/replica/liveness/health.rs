@@ -94,8 +94,11 @@ impl Replica {
         if self.is_heartbeat_due {
             self.update_stall_timers();
             self.update_lag_meters();
-            if matches!(self.phase, Phase::Primary(_)) {
-                let time = self.membership.find_replicated_value(self.iter_acknowledger_times());
+            if self.consensus.is_primary() {
+                let time = self
+                    .consensus
+                    .get_membership()
+                    .find_replicated_value(self.iter_acknowledger_times());
                 self.health.quorum_at = self.health.quorum_at.max(time);
             }
         }
@@ -103,7 +106,7 @@ impl Replica {
 
     fn update_stall_timers(&mut self) {
         let (now, probe_interval) = (self.get_now(), self.config.get_health_timeout() / 2);
-        let (commit, applied_op) = (self.log.get_commit(), self.apply_feed.get_applied_op());
+        let (commit, applied_op) = (self.consensus.get_commit(), self.apply_feed.get_applied_op());
         let has_requests = self.has_pending_requests();
         let health = &mut self.health;
         health.commits.record_progress(now, commit.0, has_requests);
@@ -116,7 +119,7 @@ impl Replica {
             self.actions.push_back(Action::Execute(ExecutorCommand::Probe));
         }
 
-        let (completed_count, pending_count) = self.log.count_writes();
+        let (completed_count, pending_count) = self.consensus.get_log().count_writes();
         health.writes.record_progress(now, completed_count, pending_count > 0);
         let is_idle = pending_count == 0 && now - health.writes.advanced_at >= probe_interval;
         if is_idle && !self.epochs.is_joining {
@@ -128,8 +131,8 @@ impl Replica {
     pub(super) fn compute_time_to_probe(&self) -> Duration {
         let Health { executions, writes, is_executor_probed, .. } = &self.health;
         let is_executing =
-            *is_executor_probed || self.apply_feed.get_applied_op() < self.log.get_commit();
-        if is_executing || self.log.count_writes().1 > 0 {
+            *is_executor_probed || self.apply_feed.get_applied_op() < self.consensus.get_commit();
+        if is_executing || self.consensus.get_log().count_writes().1 > 0 {
             return Duration::ZERO;
         }
         let advanced_at = executions.advanced_at.min(writes.advanced_at);
@@ -137,10 +140,10 @@ impl Replica {
     }
 
     fn update_lag_meters(&mut self) {
-        let Some((start, _)) = self.find_view_start() else { return };
+        let Some((start, _)) = self.consensus.find_view_start() else { return };
         let (view_start_op, max_age) = (start.view_start_op, self.config.get_health_timeout());
-        let target = if matches!(self.phase, Phase::Primary(_)) {
-            Some((self.get_machine_now(), self.log.get_commit(), view_start_op))
+        let target = if self.consensus.is_primary() {
+            Some((self.get_machine_now(), self.consensus.get_commit(), view_start_op))
         } else {
             (self.find_primary_heartbeat()).and_then(|heartbeat| {
                 Some((self.find_send_time(heartbeat)?, heartbeat.commit, heartbeat.processed_op))
@@ -156,7 +159,7 @@ impl Replica {
 
     /// Returns the op up to which this replica, voter or not, has synced the log of its view.
     fn get_stored_op(&self) -> OpNumber {
-        self.log.get_durable_op().min(self.get_matched_op())
+        self.consensus.get_log().get_durable_op().min(self.consensus.get_matched_op())
     }
 
     /// Iterates over the replicas that would acknowledge an entry, each with the time as of which that
@@ -175,15 +178,17 @@ impl Replica {
             .filter(|&(_, time)| self.is_within(time, self.get_max_delay()))
             .map(|(replica, _)| replica);
         (!self.is_within(self.health.quorum_at, self.get_max_delay()))
-            .then(|| self.membership.compute_weight(replicas))
+            .then(|| self.consensus.get_membership().compute_weight(replicas))
     }
 
     /// Returns the heartbeat of this backup's primary, if they are linked.
     pub(in crate::replica) fn find_primary_heartbeat(&self) -> Option<&Heartbeat> {
-        let primary = self.get_primary();
-        (self.peers.find_heartbeat_in_view(primary, self.view)).filter(|heartbeat| {
-            heartbeat.role == Role::Primary && self.peers.get_linked().contains(primary)
-        })
+        let primary = self.consensus.get_primary();
+        (self.peers.find_heartbeat_in_view(primary, self.consensus.get_view())).filter(
+            |heartbeat| {
+                heartbeat.role == Role::Primary && self.peers.get_linked().contains(primary)
+            },
+        )
     }
 
     /// Returns a lower bound of the local machine time at which `heartbeat` was sent.
@@ -227,8 +232,8 @@ impl Replica {
     }
 
     fn has_pending_requests(&self) -> bool {
-        matches!(&self.phase, Phase::Primary(primary)
-            if primary.admission.has_queued_submissions() || self.log.get_head().op > self.log.get_commit())
+        matches!(self.consensus.get_phase(), Phase::Primary(primary)
+            if primary.admission.has_queued_submissions() || self.consensus.get_head().op > self.consensus.get_commit())
     }
 
     /// Returns whether this replica has synced what the primary had committed `lag_timeout_ms` ago.

@@ -29,8 +29,8 @@ pub(in crate::replica) struct HeartbeatSchedule {
 impl Replica {
     /// Returns what this replica's heartbeat says now, without its times and the fields of a link.
     pub(in crate::replica) fn describe_self(&self) -> Heartbeat {
-        let head = self.log.get_head();
-        let peer_count = self.membership.get_replication_quorum() - 1;
+        let head = self.consensus.get_head();
+        let peer_count = self.consensus.get_membership().get_replication_quorum() - 1;
         let offer = self.find_offer();
         let pinned = self.state_transfer.get_pinned_checkpoint();
         Heartbeat {
@@ -46,14 +46,14 @@ impl Replica {
             steady_state: self.get_steady_state(),
             time_reset_count: self.get_time_reset_count(),
             head_op: head.op,
-            commit: self.log.get_commit(),
-            acknowledged_op: self.get_acknowledged_op(),
+            commit: self.consensus.get_commit(),
+            acknowledged_op: self.consensus.get_acknowledged_op(),
             streamed_op: self.get_streamed_op(),
             processed_op: self.get_processed_op(),
-            trimmed_op: self.log.get_trimmed_op(),
+            trimmed_op: self.consensus.get_log().get_trimmed_op(),
             last_required_op: self.disk_space.last_required_op,
             validator_id: self.validation_service.get_validator_id(),
-            checkpoint: *self.log.get_checkpoint(),
+            checkpoint: *self.consensus.get_log().get_checkpoint(),
             checkpoint_digest: self.get_checkpoint_digest(),
             pinned_manifest: pinned.manifest,
             pinned_head: pinned.head,
@@ -77,7 +77,7 @@ impl Replica {
                 .peers
                 .compute_distance_us(peer_count, RoundTrips::find_upper_estimate),
             recovery_state: self.get_reported_recovery_state(),
-            role: self.get_role(),
+            role: self.consensus.get_role(),
             is_complaining: self.election.is_complaining(),
             can_lead: self.can_lead(),
             has_space: self.has_space,
@@ -91,7 +91,7 @@ impl Replica {
             is_urgent: self.get_now() < self.heartbeats.urgent_until
                 || self.election.is_complaining()
                 || self.determinism.is_outvoted()
-                || self.find_view_start().is_none(),
+                || self.consensus.find_view_start().is_none(),
             complaint_reason: (offer.map(|offer| offer.reason))
                 .unwrap_or(self.election.find_complaint().unwrap_or_default()),
             view_reason: self.view_reason.get_reason(),
@@ -99,7 +99,8 @@ impl Replica {
             is_disk_stalled: self.is_vote_stalled(),
             is_log_synced: self.is_log_synced(),
             is_serving: self.is_serving(),
-            is_checkpoint_captured: self.checkpoints.captured == Some(*self.log.get_checkpoint()),
+            is_checkpoint_captured: self.checkpoints.captured
+                == Some(*self.consensus.get_log().get_checkpoint()),
             is_state_independent: self.determinism.is_independent(),
             configured_rollback_tolerance: self.config.rollback_tolerance as u8,
             is_backlogged: self.is_backlogged(),
@@ -119,7 +120,7 @@ impl Replica {
         if self.peers.find_overdue(now).count_replicas() > 0 {
             self.heartbeats.urgent_until = period_end;
         }
-        self.memory_limits.update_peer_limits(&self.peers, &self.membership);
+        self.memory_limits.update_peer_limits(&self.peers, self.consensus.get_membership());
         let description = self.describe_self();
         self.compare_results(self.id, &description);
         let announced_op =
@@ -131,7 +132,7 @@ impl Replica {
         let has_news = description.is_urgent
             || now < self.heartbeats.active_until
             || announced.is_none_or(|(heartbeat, view, _)| {
-                **heartbeat != description || *view != self.view
+                **heartbeat != description || *view != self.consensus.get_view()
             });
         // The last tick before the idle interval ends.
         let tick = Duration::from_millis(self.config.heartbeat_interval_ms);
@@ -140,7 +141,8 @@ impl Replica {
             announced.map(|(_, _, time)| *time).filter(|&time| !has_news && now - time < max_age);
         let is_for_all = recent_at.is_none();
         if is_for_all {
-            self.heartbeats.announced = Some((Box::new(description), self.view, now));
+            self.heartbeats.announced =
+                Some((Box::new(description), self.consensus.get_view(), now));
         }
         match has_news {
             true => self.require_ticks_until(period_end),
@@ -189,27 +191,29 @@ impl Replica {
         if heartbeat.is_urgent {
             self.require_ticks_until(self.get_now() + self.peers.get_idle_interval());
         }
-        self.learn_commit(heartbeat.commit);
+        self.consensus.learn_commit(heartbeat.commit);
         self.resumption.record_heartbeat(sender, heartbeat);
         self.record_time_reset_count(heartbeat.time_reset_count);
         // A resignation is acted on at once, and not at the next tick.
         self.is_heartbeat_due |= heartbeat.role == Role::Primary && heartbeat.is_complaining;
         self.compare_results(sender, heartbeat);
         self.detect_false_suspicion(sender, heartbeat.boot_id);
-        if view == self.view {
+        if view == self.consensus.get_view() {
             self.learn_view_reason(heartbeat.view_reason);
             self.handle_prepare_ok(sender, heartbeat.acknowledged_op);
             if heartbeat.role == Role::Primary {
                 self.record_primary_heard(sender);
                 self.stall_backoff.set_handover_count(heartbeat.stall_handover_count);
             }
-            if sender == self.get_primary()
+            if sender == self.consensus.get_primary()
                 && previous_head_op.is_some_and(|op| op != heartbeat.head_op)
             {
                 self.record_view_change_progress();
             }
         }
-        if view < self.view || matches!(heartbeat.role, Role::Voter | Role::Observer) {
+        if view < self.consensus.get_view()
+            || matches!(heartbeat.role, Role::Voter | Role::Observer)
+        {
             self.offer_start_view(sender, heartbeat);
         }
     }

@@ -10,9 +10,9 @@ use std::time::Duration;
 use crate::history_store::HistorySummary;
 use crate::message::{Heartbeat, Load, RecoveryState, Role, ViewChangeReason};
 use crate::quorum::MAX_REPLICA_COUNT;
+use crate::replica::Replica;
 use crate::replica::liveness::lag_timer::LagTimer;
 use crate::replica::liveness::round_trips::RoundTrips;
-use crate::replica::{Phase, Replica};
 use crate::types::{Instant, OpNumber, ReplicaId};
 
 /// After this many views without a commit, only lag and space count against a candidate. After the
@@ -106,7 +106,7 @@ impl Replica {
     pub(super) fn update_placement(&mut self) {
         self.update_lag();
         self.update_utilization();
-        let peer_count = self.membership.get_replication_quorum() - 1;
+        let peer_count = self.consensus.get_membership().get_replication_quorum() - 1;
         let silence = self.peers.compute_silence(self.get_now(), peer_count);
         let previous_silence = std::mem::replace(&mut self.placement.quorum_silence, silence);
         if silence < previous_silence {
@@ -165,14 +165,18 @@ impl Replica {
     /// Returns whether this replica has synced the ops by which it lags, and can apply them.
     pub(super) fn is_only_executor_behind(&self) -> bool {
         !self.is_blocked()
-            && self.placement.lag.find_awaited_op().is_some_and(|op| op <= self.log.get_synced_op())
+            && self
+                .placement
+                .lag
+                .find_awaited_op()
+                .is_some_and(|op| op <= self.consensus.get_log().get_synced_op())
     }
 
     /// Returns whether applying waits for an entry or a chunk.
     fn is_blocked(&self) -> bool {
-        !self.log.is_complete()
+        !self.consensus.get_log().is_complete()
             || self.checkpoints.is_executor_blocked()
-            || self.log.find_missing_after(self.apply_feed.get_sent_op()).is_some()
+            || self.consensus.get_log().find_missing_after(self.apply_feed.get_sent_op()).is_some()
     }
 
     /// Returns the op against which lag is measured. For a candidate it is that of the best peer, so
@@ -185,14 +189,14 @@ impl Replica {
             peer_count += 1;
         }
         ops.sort_unstable_by(|first, second| second.cmp(first));
-        ops[if matches!(self.phase, Phase::Primary(_)) { peer_count / 2 } else { 0 }]
+        ops[if self.consensus.is_primary() { peer_count / 2 } else { 0 }]
     }
 
     fn update_utilization(&mut self) {
         let (now, (utilization, updated_at)) = (self.get_now(), self.placement.utilization);
         let window = Duration::from_millis(self.config.lag_timeout_ms) * UTILIZATION_TIMEOUTS;
         let weight = (now - updated_at).div_duration_f64(window + (now - updated_at));
-        let sample = f64::from(self.apply_feed.get_applied_op() < self.log.get_commit());
+        let sample = f64::from(self.apply_feed.get_applied_op() < self.consensus.get_commit());
         self.placement.utilization = (utilization + (sample - utilization) * weight, now);
     }
 
@@ -200,7 +204,8 @@ impl Replica {
         let (now, own_op, reference_op) =
             (self.get_now(), self.get_processed_op(), self.find_reference_op());
         let is_checking = self.find_check_start().is_some() && !self.is_disk_slow();
-        let is_view_synced = self.log.get_synced_view() == self.view;
+        let is_view_synced =
+            self.consensus.get_log().get_synced_view() == self.consensus.get_view();
         let placement = &mut self.placement;
         placement.view_unsynced_since =
             (!is_view_synced).then(|| placement.view_unsynced_since.unwrap_or(now));
@@ -224,8 +229,14 @@ impl Replica {
             } else {
                 Penalty::default()
             };
-            let next_view = self.membership.find_next_view(self.view, replica);
-            (replica == self.get_primary(), Some(replica) != successor, penalty, next_view)
+            let next_view =
+                self.consensus.get_membership().find_next_view(self.consensus.get_view(), replica);
+            (
+                replica == self.consensus.get_primary(),
+                Some(replica) != successor,
+                penalty,
+                next_view,
+            )
         };
         let own_rank = compute_rank((self.id, &own_heartbeat));
         iter_rivals().filter(|&rival| compute_rank(rival) < own_rank).count() as u32
@@ -242,7 +253,7 @@ impl Replica {
         self.iter_current_peers().filter(move |&(replica, heartbeat)| {
             heartbeat.has_fast_vote_quorum
                 && self.peers.get_linked().contains(replica)
-                && self.peers.find_heartbeat_in_view(replica, self.view).is_some()
+                && self.peers.find_heartbeat_in_view(replica, self.consensus.get_view()).is_some()
                 && (heartbeat.role, heartbeat.recovery_state)
                     == (Role::Backup, RecoveryState::Verified)
                 && heartbeat.can_lead
@@ -258,7 +269,8 @@ impl Replica {
             || self.iter_successors().filter(|(_, heartbeat)| is_acceptable(heartbeat));
         let min_distance_us = find_min_distance(iter_acceptable().map(|(_, heartbeat)| heartbeat));
         let best = iter_acceptable().min_by_key(|&(replica, heartbeat)| {
-            let next_view = self.membership.find_next_view(self.view, replica);
+            let next_view =
+                self.consensus.get_membership().find_next_view(self.consensus.get_view(), replica);
             (Penalty::new(heartbeat, min_distance_us), next_view)
         });
         best.map(|(replica, _)| replica)
@@ -276,7 +288,7 @@ impl Replica {
             return None;
         } else {
             // Peers announce upper estimates, so noise in the samples never causes a handover.
-            let peer_count = self.membership.get_replication_quorum() - 1;
+            let peer_count = self.consensus.get_membership().get_replication_quorum() - 1;
             let distance_us =
                 self.peers.compute_distance_us(peer_count, RoundTrips::find_lower_estimate);
             let load_us = if self.are_links_loaded() { LOAD_DISTANCE_US } else { 0 };

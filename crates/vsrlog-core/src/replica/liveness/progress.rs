@@ -130,14 +130,15 @@ impl Replica {
         if self.is_stall_local() {
             return confirmation_time;
         }
-        let factor = self.stall_backoff.compute_factor(self.membership.get_voter_count());
+        let factor =
+            self.stall_backoff.compute_factor(self.consensus.get_membership().get_voter_count());
         (detection_time + confirmation_time).saturating_mul(factor) - detection_time
     }
 
     /// Returns whether a stall has a cause that no successor inherits. Its handover needs no backoff.
     /// Lag from the start of a view may have come with the role.
     pub(super) fn is_stall_local(&self) -> bool {
-        let Phase::Primary(primary) = &self.phase else { return false };
+        let Some(primary) = self.consensus.find_primary() else { return false };
         let began_at = self.handover.outranked_since.unwrap_or(self.get_now());
         let has_view_worked = began_at >= primary.started_at + self.config.get_health_timeout();
         self.is_disk_stalled()
@@ -151,7 +152,7 @@ impl Replica {
 
     /// If the executor of this primary is checking new requests, returns when it was asked to.
     pub(super) fn find_check_start(&self) -> Option<Instant> {
-        let Phase::Primary(primary) = &self.phase else { return None };
+        let primary = self.consensus.find_primary()?;
         primary.admission.find_check_start(self.apply_feed.get_applied_op())
     }
 
@@ -162,14 +163,14 @@ impl Replica {
 
     /// Returns whether requests wait in the queue during a checkpoint, although every entry has committed.
     fn may_await_checkpoint(&self) -> bool {
-        matches!(&self.phase, Phase::Primary(primary) if primary.admission.has_queued_submissions())
-            && self.log.get_head().op == self.log.get_commit()
+        matches!(self.consensus.get_phase(), Phase::Primary(primary) if primary.admission.has_queued_submissions())
+            && self.consensus.get_head().op == self.consensus.get_commit()
             && !self.can_capture()
     }
 
     /// Returns whether a request has waited for stored data for the health timeout.
     fn is_data_overdue(&self) -> bool {
-        let Phase::Primary(primary) = &self.phase else { return false };
+        let Some(primary) = self.consensus.find_primary() else { return false };
         (primary.admission.find_data_wait_start())
             .is_some_and(|time| self.get_now() - time >= self.config.get_health_timeout())
     }
@@ -177,16 +178,18 @@ impl Replica {
     /// Returns whether an entry point's request has reached a second backup, and none has reached this primary
     /// for the health timeout. So the slow link is not only that of the entry point.
     fn is_forwarding_stalled(&self) -> bool {
-        let Phase::Primary(primary) = &self.phase else { return false };
+        let Some(primary) = self.consensus.find_primary() else { return false };
         let is_silent = |entry_point| {
             primary.admission.find_last_arrival_time(entry_point).is_some_and(|time| {
                 self.get_now() - time.max(primary.started_at) >= self.config.get_health_timeout()
             })
         };
         self.iter_other_replicas().any(|peer| {
-            (self.peers.find_heartbeat_in_view(peer, self.view)).is_some_and(|heartbeat| {
-                heartbeat.stalled_entry_points.iter().any(|id| id != peer && is_silent(id))
-            })
+            (self.peers.find_heartbeat_in_view(peer, self.consensus.get_view())).is_some_and(
+                |heartbeat| {
+                    heartbeat.stalled_entry_points.iter().any(|id| id != peer && is_silent(id))
+                },
+            )
         })
     }
 }

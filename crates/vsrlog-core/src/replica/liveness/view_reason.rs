@@ -34,9 +34,10 @@ impl Replica {
     /// Returns why this replica would end its view. The primary knows that best, and a replica that
     /// has just started knows it least.
     pub(super) fn explain_complaints(&self) -> ViewChangeReason {
-        let find_heartbeat = |replica| self.peers.find_heartbeat_in_view(replica, self.view);
-        let primary =
-            find_heartbeat(self.get_primary()).filter(|heartbeat| heartbeat.role == Role::Primary);
+        let find_heartbeat =
+            |replica| self.peers.find_heartbeat_in_view(replica, self.consensus.get_view());
+        let primary = find_heartbeat(self.consensus.get_primary())
+            .filter(|heartbeat| heartbeat.role == Role::Primary);
         let peers = self.iter_other_replicas().filter_map(find_heartbeat);
         let reason = (primary.map(|heartbeat| heartbeat.complaint_reason).into_iter())
             .chain(self.election.find_complaint())
@@ -51,7 +52,7 @@ impl Replica {
         self.actions.extend(self.view_reason.pending_report.take().map(Action::ReportViewChange));
         let report = ViewChangeReport {
             view,
-            primary: self.membership.get_primary(view),
+            primary: self.consensus.get_membership().get_primary(view),
             reason: self.explain_complaints(),
         };
         self.view_reason =

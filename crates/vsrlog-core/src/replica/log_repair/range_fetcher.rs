@@ -142,7 +142,8 @@ impl Replica {
             return self.repair.fetches[slot].reset_transfer();
         };
         let (now, first_op) = (self.get_now(), *demand.ops.start());
-        let is_disk_busy = self.log.get_unsynced_bytes() > self.config.repair_window_bytes;
+        let is_disk_busy =
+            self.consensus.get_log().get_unsynced_bytes() > self.config.repair_window_bytes;
         self.update_wait(slot, &demand, is_disk_busy);
         let fetch = &mut self.repair.fetches[slot];
         if fetch.transfer.is_some_and(|transfer| first_op > transfer.request.first_op) {
@@ -162,9 +163,9 @@ impl Replica {
             // The window stays where it is until the disk has caught up.
             self.restart_timeout(source, request);
         } else if first_op > request.first_op {
-            let is_primary = |replica| replica == self.get_primary();
+            let is_primary = |replica| replica == self.consensus.get_primary();
             if is_primary(source)
-                && first_op <= self.known_commit
+                && first_op <= self.consensus.get_known_commit()
                 && self
                     .select_source(slot, &demand)
                     .is_some_and(|(replica, _)| !is_primary(replica))
@@ -217,10 +218,10 @@ impl Replica {
     fn select_source(&self, slot: usize, demand: &Demand) -> Option<(ReplicaId, OpNumber)> {
         let (first_op, failed_sources) =
             (*demand.ops.start(), self.repair.fetches[slot].failed_sources);
-        let is_committed = first_op <= self.known_commit;
+        let is_committed = first_op <= self.consensus.get_known_commit();
         let middle_op = first_op + demand.ops.end().count_since(first_op) / 2;
         let compute_rank = |&(replica, op): &(ReplicaId, OpNumber)| {
-            let is_primary = replica == self.get_primary();
+            let is_primary = replica == self.consensus.get_primary();
             (is_primary && is_committed, op < middle_op, is_primary, !self.is_in_own_zone(replica))
         };
         (demand.sources.iter().copied())

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use crate::entry::EntryRange;
 use crate::message::{Fence, Payload, Prepare, RangeUnavailable, RequestRange, TrafficClass};
 use crate::replica::Replica;
-use crate::replica::log::{Load, Reader};
+use crate::replica::consensus::state::log::{Load, Reader};
 use crate::replica::log_repair::range_fetcher::TRANSFER_SLOT_COUNT;
 use crate::replica::window::ByteWindow;
 use crate::types::{OpNumber, ReplicaId};
@@ -61,7 +61,7 @@ impl Replica {
     pub(in crate::replica) fn advance_range_server(&mut self) {
         // Committed entries are paced behind new ones. Uncommitted ones may be what the cluster is
         // waiting for, so they get a window that holds a backlog and leave in one round trip.
-        let (commit, paced_bytes) = (self.log.get_commit(), self.config.repair_window_bytes);
+        let (commit, paced_bytes) = (self.consensus.get_commit(), self.config.repair_window_bytes);
         let urgent_bytes = paced_bytes.max(self.config.max_queue_bytes);
         let is_ready = |transfer: &Transfer| {
             let max_bytes = if transfer.next_op > commit { urgent_bytes } else { paced_bytes };
@@ -79,7 +79,12 @@ impl Replica {
                 self.range_server.transfers.get_mut(&(replica, slot)).filter(|t| is_ready(t))
             {
                 let (reader, op) = (Reader::Peer { replica, slot }, transfer.next_op);
-                match self.log.load_entries(reader, op, transfer.last_op, &mut self.actions) {
+                match self.consensus.get_log_mut().load_entries(
+                    reader,
+                    op,
+                    transfer.last_op,
+                    &mut self.actions,
+                ) {
                     Load::Ready(entries) => self.send_range(replica, slot, &entries),
                     Load::Pending => break,
                     Load::Unavailable => {
@@ -104,7 +109,7 @@ impl Replica {
             && let Some(entries) = entries.slice_ops(transfer.next_op, transfer.last_op)
         {
             let (last_op, bytes) = (entries.get_last_op(), entries.compute_encoded_size());
-            let prepare = Prepare::new(self.log.get_commit(), transfer.id);
+            let prepare = Prepare::new(self.consensus.get_commit(), transfer.id);
             let payload = Payload::Prepare(prepare, entries);
             transfer.next_op = last_op + 1;
             transfer.in_flight.push_tagged_range(last_op, bytes, payload.get_traffic_class());

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use crate::entry::{EntryRange, LogHead};
 use crate::message::{Fence, RequestRange};
-use crate::replica::log::Reader;
+use crate::replica::consensus::state::log::Reader;
 use crate::replica::log_repair::range_fetcher::{
     BLOCKED_TRAFFIC_CLASS_TIMEOUTS, Demand, Fetch, TRANSFER_SLOT_COUNT,
 };
@@ -84,13 +84,15 @@ impl Replica {
     /// to be both in the local log and committed. A new primary accepts an entry that precedes its view
     /// history only from a replica that knows of the commit, and this one may have the only copy.
     fn commit_common_prefix(&mut self) {
-        if self.find_view_start().is_some() || self.phase.find_target().is_some() {
+        if self.consensus.find_view_start().is_some() || self.consensus.find_target().is_some() {
             return;
         }
-        let (history, head_op) = (self.log.get_history(), self.log.get_head().op);
+        let (history, head_op) =
+            (self.consensus.get_log().get_history(), self.consensus.get_head().op);
         let committed_ops = self.peers.iter_linked().flat_map(|(_, heartbeat)| {
             let common_op = history.find_last_op(heartbeat.head_view, head_op);
-            let find_op = |head: &LogHead| self.log.contains_entry(head).then_some(head.op);
+            let find_op =
+                |head: &LogHead| self.consensus.get_log().contains_entry(head).then_some(head.op);
             [
                 common_op.map(|op| op.min(heartbeat.commit)),
                 find_op(&heartbeat.checkpoint.head),
@@ -98,7 +100,7 @@ impl Replica {
             ]
         });
         if let Some(op) = committed_ops.flatten().max() {
-            self.log.advance_commit(op);
+            self.consensus.commit_through(op);
         }
     }
 
@@ -107,7 +109,7 @@ impl Replica {
     /// differs at that entry, its parent is read and compared.
     fn request_overlapping_entry(&mut self) {
         let Some(stalled_op) = self.repair.find_stalled_extension() else { return };
-        let unmatched_ops = stalled_op..=self.log.get_head().op;
+        let unmatched_ops = stalled_op..=self.consensus.get_head().op;
         let trimmed_op = (self.peers.iter_linked())
             .filter(|(_, heartbeat)| heartbeat.trimmed_op < heartbeat.head_op)
             .map(|(_, heartbeat)| heartbeat.trimmed_op)
@@ -118,16 +120,16 @@ impl Replica {
         {
             self.request_from_all(trimmed_op + 1);
             if let Some(op) =
-                self.phase.find_target().and_then(|log| log.find_unmatched_parent_op())
-                && !self.log.is_reading(Reader::Parent)
+                self.consensus.find_target().and_then(|log| log.find_unmatched_parent_op())
+                && !self.consensus.get_log().is_reading(Reader::Parent)
             {
-                self.log.start_read(Reader::Parent, op, op, &mut self.actions);
+                self.consensus.get_log_mut().start_read(Reader::Parent, op, op, &mut self.actions);
             }
         }
     }
 
     pub(in crate::replica) fn handle_parent_read(&mut self, entries: &EntryRange) {
-        if let Some(target) = self.phase.find_target() {
+        if let Some(target) = self.consensus.find_target() {
             target.match_parent(entries.get_head());
         }
     }
@@ -135,7 +137,7 @@ impl Replica {
     /// Returns whether entries are arriving that close a gap before the primary's new ones.
     pub(in crate::replica) fn is_filling_log_gap(&mut self) -> bool {
         self.repair.fetches[EXTENSION_SLOT].is_receiving()
-            && self.phase.find_target().is_some_and(|target| {
+            && self.consensus.find_target().is_some_and(|target| {
                 target.get_first_queued_op().is_some()
                     || target.get_matched_op() < self.repair.stream.last_op
             })
@@ -144,13 +146,15 @@ impl Replica {
     /// Returns the damaged ops to repair next. Those that the executor has yet to pass come first.
     /// The others matter only to peers and after a restart, and are repaired while a peer retains them.
     pub(super) fn find_next_missing_ops(&self) -> Option<RangeInclusive<OpNumber>> {
-        self.log.find_missing_after(self.apply_feed.get_sent_op()).or_else(|| {
-            self.log.find_missing_after(OpNumber(0))?;
+        self.consensus.get_log().find_missing_after(self.apply_feed.get_sent_op()).or_else(|| {
+            self.consensus.get_log().find_missing_after(OpNumber(0))?;
             let trimmed_ops = self.peers.iter_linked().map(|(_, heartbeat)| heartbeat.trimmed_op);
             let trimmed_op = trimmed_ops.min().unwrap_or_default();
             // Damage before the checkpoint may have no copy left, and must not delay the rest.
-            (self.log.find_missing_after(trimmed_op.max(self.log.get_checkpoint().head.op)))
-                .or_else(|| self.log.find_missing_after(trimmed_op))
+            (self.consensus.get_log().find_missing_after(
+                trimmed_op.max(self.consensus.get_log().get_checkpoint().head.op),
+            ))
+            .or_else(|| self.consensus.get_log().find_missing_after(trimmed_op))
         })
     }
 
@@ -167,7 +171,7 @@ impl Replica {
     pub(in crate::replica) fn handle_fence(&mut self, sender: ReplicaId, view: View, fence: Fence) {
         if fence.transfer_id != 0 {
             self.handle_transfer_fence(sender, fence);
-        } else if view == self.view && sender == self.get_primary() {
+        } else if view == self.consensus.get_view() && sender == self.consensus.get_primary() {
             self.record_stream_arrival(sender, fence.op);
         }
     }
@@ -181,7 +185,7 @@ impl Replica {
 
     /// See [`Heartbeat::streamed_op`](crate::message::Heartbeat::streamed_op).
     pub(in crate::replica) fn get_streamed_op(&self) -> OpNumber {
-        match &self.phase {
+        match self.consensus.get_phase() {
             Phase::Backup(backup)
                 if backup.target.get_queued_bytes() <= self.config.max_pipeline_bytes / 2 =>
             {
@@ -192,13 +196,14 @@ impl Replica {
     }
 
     fn find_extension_demand(&mut self) -> Option<Demand> {
-        let (now, primary) = (self.get_now(), self.get_primary());
-        let required_op = match &self.phase {
+        let (now, primary) = (self.get_now(), self.consensus.get_primary());
+        let required_op = match self.consensus.get_phase() {
             Phase::Backup(backup) => backup.start.view_start_op,
             Phase::Voter(voter) => voter.candidate.as_ref()?.find_selected_op()?,
             Phase::Observer | Phase::Primary(_) => return None,
         };
-        let target = self.phase.find_target()?;
+        let known_commit = self.consensus.get_known_commit();
+        let target = self.consensus.find_target()?;
         let (matched_op, first_queued_op) = (target.get_matched_op(), target.get_first_queued_op());
 
         let iter_available_ops = || {
@@ -214,7 +219,7 @@ impl Replica {
 
         // A replica that joins a running view has missed its committed entries too.
         let is_joining = matched_op < required_op && stream.last_op == OpNumber(0);
-        let passed_op = if is_joining { self.known_commit.min(known_op) } else { stream.last_op };
+        let passed_op = if is_joining { known_commit.min(known_op) } else { stream.last_op };
         // Heartbeats overtake entries, so those after `missing_op` may be queued at the primary. If its
         // link or its traffic class fails, they are fetched from the others.
         let missing_op = first_queued_op.map_or(required_op.max(passed_op), |op| op - 1);

@@ -41,7 +41,7 @@ impl Replica {
     }
 
     fn get_uncommitted_ops(&self) -> RangeInclusive<OpNumber> {
-        self.log.get_commit() + 1..=self.log.get_head().op
+        self.consensus.get_commit() + 1..=self.consensus.get_head().op
     }
 
     /// Returns the ranges that storage has preserved, and those that its incomplete resets may preserve.
@@ -90,7 +90,7 @@ impl Replica {
 
     /// Forgets the expected logs once storage has completed all resets, and so has reported what it preserves.
     pub(in crate::replica) fn resolve_pending_preservation(&mut self) {
-        if self.log.get_synced_op() >= self.log.get_trimmed_op() {
+        if self.consensus.get_log().get_synced_op() >= self.consensus.get_log().get_trimmed_op() {
             self.local_reads.pending_preserved_ops.clear();
             self.local_reads.pending_unconfirmed_ops.clear();
         }
@@ -99,17 +99,17 @@ impl Replica {
     /// If this log is required and cannot be continued, returns the op after which the first log of a peer starts.
     pub(in crate::replica) fn find_end_of_missed_ops(&self) -> Option<OpNumber> {
         let is_stalled = self.is_awaiting_reset() || self.repair.find_stalled_extension().is_some();
-        if !is_stalled || !self.log.is_complete() || !self.has_required_log() {
+        if !is_stalled || !self.consensus.get_log().is_complete() || !self.has_required_log() {
             return None;
         }
         (self.peers.iter_linked())
-            .filter(|(_, heartbeat)| heartbeat.checkpoint.head.op > self.log.get_head().op)
+            .filter(|(_, heartbeat)| heartbeat.checkpoint.head.op > self.consensus.get_head().op)
             .map(|(_, heartbeat)| heartbeat.trimmed_op)
             .min()
     }
 
     fn get_committed_ops(&self) -> RangeInclusive<OpNumber> {
-        self.log.get_trimmed_op() + 1..=self.log.get_commit()
+        self.consensus.get_log().get_trimmed_op() + 1..=self.consensus.get_commit()
     }
 
     /// Returns the first op of a preserved log that a checkpoint no longer requires. A peer's checkpoint counts,
@@ -143,7 +143,7 @@ impl Replica {
         let first_ops = self.iter_preserved_ops().map(|ops| *ops.start());
         first_ops
             .filter(|&first_op| first_op > op)
-            .fold(self.log.get_trimmed_op() + 1, OpNumber::min)
+            .fold(self.consensus.get_log().get_trimmed_op() + 1, OpNumber::min)
     }
 
     /// Returns the op before the first one that a subscriber can read here.

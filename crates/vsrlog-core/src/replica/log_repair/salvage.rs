@@ -7,7 +7,7 @@
 
 use crate::entry::EntryRange;
 use crate::replica::Replica;
-use crate::replica::log::Reader;
+use crate::replica::consensus::state::log::Reader;
 use crate::types::{Checksum, Instant};
 
 #[derive(Clone, Debug, Default)]
@@ -35,14 +35,19 @@ impl Replica {
         }
         self.salvage.next_attempt_at = Some(now + timeout);
         let (first_op, last_op) = ops.into_inner();
-        if !self.log.is_reading(Reader::Retry) {
+        if !self.consensus.get_log().is_reading(Reader::Retry) {
             // A random start keeps permanent damage from hiding the readable entries after it.
             let op = self.repair.sample_op(first_op, last_op);
-            self.log.issue_read(Reader::Retry, op, last_op, &mut self.actions);
+            self.consensus.get_log_mut().issue_read(Reader::Retry, op, last_op, &mut self.actions);
         }
-        if self.log.get_history().find_view(first_op).is_none() {
-            if !self.log.is_reading(Reader::Successor) {
-                self.log.start_read(Reader::Successor, last_op + 1, last_op + 1, &mut self.actions);
+        if self.consensus.get_log().get_history().find_view(first_op).is_none() {
+            if !self.consensus.get_log().is_reading(Reader::Successor) {
+                self.consensus.get_log_mut().start_read(
+                    Reader::Successor,
+                    last_op + 1,
+                    last_op + 1,
+                    &mut self.actions,
+                );
             }
             self.request_from_all(last_op);
         }
@@ -50,12 +55,12 @@ impl Replica {
 
     /// Writes `entries` again, because the blocks that they were read from have failed before.
     pub(in crate::replica) fn handle_retried_read(&mut self, entries: &EntryRange) {
-        self.log.repair_entries(entries, &mut self.actions);
+        self.consensus.get_log_mut().repair_entries(entries, &mut self.actions);
     }
 
     pub(in crate::replica) fn handle_successor_read(&mut self, entries: &EntryRange) {
         // An uncommitted entry could be truncated later, and its viewstamp identifies it anyway.
-        if entries.get_first_op() - 1 <= self.log.get_commit() {
+        if entries.get_first_op() - 1 <= self.consensus.get_commit() {
             self.salvage.expected_checksum = Some(entries[0].get_header().parent_checksum);
         }
     }

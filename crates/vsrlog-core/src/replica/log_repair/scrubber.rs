@@ -8,7 +8,7 @@ use crate::config::ProtocolConfig;
 use crate::entry::EntryRange;
 use crate::replica::Replica;
 use crate::replica::action::Action;
-use crate::replica::log::Reader;
+use crate::replica::consensus::state::log::Reader;
 use crate::types::{Instant, OpNumber};
 
 #[derive(Clone, Debug, Default)]
@@ -42,20 +42,27 @@ impl Replica {
         let now = self.get_now();
         if now < self.scrubber.next_read_at
             || self.scrubber.is_reading_chunk
-            || self.log.is_reading(Reader::Scrubber)
+            || self.consensus.get_log().is_reading(Reader::Scrubber)
         {
             return;
         }
-        let synced_op = self.log.get_synced_op();
+        let synced_op = self.consensus.get_log().get_synced_op();
         let last_op = synced_op.min(*self.scrubber.last_op.get_or_insert(synced_op));
-        let first_op =
-            self.log.skip_damage(self.scrubber.next_op.max(self.log.get_trimmed_op() + 1));
-        if self.log.start_read(Reader::Scrubber, first_op, last_op, &mut self.actions) {
+        let first_op = self
+            .consensus
+            .get_log()
+            .skip_damage(self.scrubber.next_op.max(self.consensus.get_log().get_trimmed_op() + 1));
+        if self.consensus.get_log_mut().start_read(
+            Reader::Scrubber,
+            first_op,
+            last_op,
+            &mut self.actions,
+        ) {
             // A successful read replaces this pause, which paces the repetitions of a failed one.
             self.scrubber.next_read_at = now + self.peers.get_resend_interval();
             return;
         }
-        if let Some(manifest) = self.log.get_checkpoint().find_manifest() {
+        if let Some(manifest) = self.consensus.get_log().get_checkpoint().find_manifest() {
             self.scrubber.is_reading_chunk = true;
             self.actions.push_back(Action::Chunk(ChunkCommand::Scrub {
                 manifest,
@@ -78,7 +85,7 @@ impl Replica {
         damaged: Option<ChunkId>,
     ) {
         self.scrubber.is_reading_chunk = false;
-        if manifest != self.log.get_checkpoint().manifest {
+        if manifest != self.consensus.get_log().get_checkpoint().manifest {
             return;
         }
         damaged.into_iter().for_each(|id| self.report_damaged_chunk(id));

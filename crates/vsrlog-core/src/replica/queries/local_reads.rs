@@ -17,7 +17,7 @@ use crate::message::{CheckOp, LostHistory, RecoveryState, StaleRead};
 use crate::message::{LogTrimmed, Payload, ReadReply, RejectionReason, RequestEntries};
 use crate::op_gaps::{OpGap, OpGaps};
 use crate::replica::Replica;
-use crate::replica::log::Reader;
+use crate::replica::consensus::state::log::Reader;
 use crate::types::{ConnectionId, Instant, OpNumber, SessionId};
 
 /// Below a client's default retry timeout, so that a waiting poll is not repeated.
@@ -106,7 +106,7 @@ impl Replica {
         // A replica that is replaying its log first catches up with its own commit number. After the
         // last gap, the op of the reply is an original one.
         let last_gap = self.local_reads.op_gaps.as_ref().and_then(OpGaps::find_last);
-        let op = min_op.max(self.log.get_commit()).max(last_gap.unwrap_or_default().next_op);
+        let op = min_op.max(self.consensus.get_commit()).max(last_gap.unwrap_or_default().next_op);
         if let Some(poll) = self.admit_poll(connection, read_id, op, query.get_bytes().clone()) {
             self.local_reads.stale_reads.push_poll(poll);
         }
@@ -135,7 +135,7 @@ impl Replica {
                 self.handle_request_entries(connection, request);
             }
             Some(_) => {
-                let reply = ReadReply { read_id, op: self.log.get_commit() };
+                let reply = ReadReply { read_id, op: self.consensus.get_commit() };
                 self.send_to_client(connection, Payload::ReadReply(reply, Body::new(Vec::new())));
             }
             None => {}
@@ -157,11 +157,11 @@ impl Replica {
         let Some(gaps) = op_gaps.as_ref().or(has_no_gaps.then_some(&no_gaps)) else {
             return Some(UNREACHABLE_OP);
         };
-        let head_op = self.log.get_head().op.max(self.known_commit);
+        let head_op = self.consensus.get_head().op.max(self.consensus.get_known_commit());
         let Some(OpGap { restored_op, next_op }) = gaps.find_branch_point(op, head_op) else {
             return Some(gaps.to_stored_op(op));
         };
-        if self.recovery_state != RecoveryState::Verified {
+        if self.consensus.get_recovery_state() != RecoveryState::Verified {
             return Some(UNREACHABLE_OP);
         }
         let refusal = LostHistory { read_id, op, restored_op, next_op };
@@ -170,7 +170,8 @@ impl Replica {
     }
 
     fn can_serve_polls(&self) -> bool {
-        self.recovery_state == RecoveryState::Verified && self.log.is_complete()
+        self.consensus.get_recovery_state() == RecoveryState::Verified
+            && self.consensus.get_log().is_complete()
     }
 
     pub(in crate::replica) fn advance_local_reads(&mut self) {
@@ -178,16 +179,16 @@ impl Replica {
             if self.replay_check.is_finished() {
                 self.execute_stale_reads();
             }
-            self.send_cached_entries(self.log.get_commit());
+            self.send_cached_entries(self.consensus.get_commit());
             self.start_subscriber_read();
         } else if self.has_preserved_log() {
             // The state transfer may need the space that only the end of the import frees.
-            self.send_cached_entries(self.log.get_trimmed_op());
+            self.send_cached_entries(self.consensus.get_log().get_trimmed_op());
             self.start_subscriber_read();
         }
         // The reset may wait for that space too.
         if let Some(last_missed_op) = self.find_end_of_missed_ops() {
-            self.send_cached_entries(self.log.get_commit());
+            self.send_cached_entries(self.consensus.get_commit());
             self.start_subscriber_read();
             for poll in self.local_reads.entry_requests.take_ready(last_missed_op) {
                 self.report_first_op(&poll, last_missed_op + 1);
@@ -204,7 +205,7 @@ impl Replica {
 
     /// Answers the requests that start within `entries`, which were read from disk.
     pub(in crate::replica) fn send_stored_entries(&mut self, entries: &EntryRange) {
-        let commit = self.log.get_commit();
+        let commit = self.consensus.get_commit();
         self.local_reads.unanswered_op = None;
         for poll in std::mem::take(&mut self.local_reads.stored_entry_requests.polls) {
             match entries.slice_ops(poll.op, commit).filter(|range| range.get_first_op() == poll.op)
@@ -249,12 +250,13 @@ impl Replica {
         // The subscribers at the tail ask for the same op.
         let mut ranges = BTreeMap::new();
         for mut poll in self.local_reads.entry_requests.take_ready(last_op) {
-            if poll.op <= self.log.get_trimmed_op()
+            if poll.op <= self.consensus.get_log().get_trimmed_op()
                 && self.find_last_preserved_op(poll.op).is_none()
             {
                 self.report_trimmed(&poll);
-            } else if let Some(entries) =
-                ranges.entry(poll.op).or_insert_with(|| self.log.find_cached_committed(poll.op))
+            } else if let Some(entries) = ranges
+                .entry(poll.op)
+                .or_insert_with(|| self.consensus.get_log().find_cached_committed(poll.op))
             {
                 self.respond_to_entry_request(&poll, entries.clone());
             } else {
@@ -268,7 +270,7 @@ impl Replica {
         while let LocalReads { stored_entry_requests: queue, last_reading_connection, .. } =
             &mut self.local_reads
             && !queue.polls.is_empty()
-            && !self.log.is_reading(Reader::Subscriber)
+            && !self.consensus.get_log().is_reading(Reader::Subscriber)
             && let Some(index) = queue.find_next_turn(*last_reading_connection)
         {
             let Poll { connection, op, .. } = queue.polls[index];
@@ -278,15 +280,25 @@ impl Replica {
                 && self.local_reads.unanswered_op.take() != Some(op)
             {
                 self.local_reads.unanswered_op = Some(op);
-                return self.log.issue_read(Reader::Subscriber, op, last_op, &mut self.actions);
+                return self.consensus.get_log_mut().issue_read(
+                    Reader::Subscriber,
+                    op,
+                    last_op,
+                    &mut self.actions,
+                );
             }
-            if self.log.start_read(Reader::Subscriber, op, self.log.get_commit(), &mut self.actions)
-            {
+            let commit = self.consensus.get_commit();
+            if self.consensus.get_log_mut().start_read(
+                Reader::Subscriber,
+                op,
+                commit,
+                &mut self.actions,
+            ) {
                 return;
             }
             let queue = &mut self.local_reads.stored_entry_requests;
             let poll = queue.polls.remove(index).expect("the index was just found");
-            if op <= self.log.get_trimmed_op() && last_preserved_op.is_none() {
+            if op <= self.consensus.get_log().get_trimmed_op() && last_preserved_op.is_none() {
                 self.report_trimmed(&poll);
             } else {
                 // The entry is damaged.
@@ -298,7 +310,7 @@ impl Replica {
     }
 
     fn respond_to_entry_request(&mut self, poll: &Poll, entries: EntryRange) {
-        let reply = ReadReply { read_id: poll.read_id, op: self.log.get_commit() };
+        let reply = ReadReply { read_id: poll.read_id, op: self.consensus.get_commit() };
         assert!(entries.get_last_op() <= reply.op);
         let entries = self
             .local_reads
@@ -329,7 +341,7 @@ impl Replica {
         // A subscriber takes `OpNotReached` for an idle log, and then waits without a limit. A replica without
         // a quorum cannot know whether the others commit.
         let is_idle = self.can_serve_polls()
-            && poll.op > self.log.get_commit().max(self.known_commit)
+            && poll.op > self.consensus.get_commit().max(self.consensus.get_known_commit())
             && poll.op != UNREACHABLE_OP
             && self.find_quorum_wait().is_none();
         let reason =

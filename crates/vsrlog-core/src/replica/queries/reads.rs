@@ -56,14 +56,14 @@ impl Reads {
 
 impl Replica {
     fn reserve_read(&mut self, connection: Option<ConnectionId>, query_bytes: usize) -> bool {
-        let is_serving = match self.phase {
+        let is_serving = match self.consensus.get_phase() {
             // A new primary is about to be verified, so its reads wait.
             Phase::Primary(_) => true,
-            Phase::Backup(_) => self.recovery_state == RecoveryState::Verified,
+            Phase::Backup(_) => self.consensus.get_recovery_state() == RecoveryState::Verified,
             Phase::Observer | Phase::Voter(_) => false,
         };
         is_serving
-            && self.log.is_complete()
+            && self.consensus.get_log().is_complete()
             && (connection.is_none() || self.replay_check.is_finished())
             && self.read_budget.reserve_read(connection, query_bytes, self.config.max_queue_bytes)
     }
@@ -94,7 +94,7 @@ impl Replica {
         replica: ReplicaId,
         request: RequestReadIndex,
     ) {
-        if matches!(self.phase, Phase::Primary(_)) && self.reserve_read(None, 0) {
+        if self.consensus.is_primary() && self.reserve_read(None, 0) {
             self.reads.waiting.push(PendingRead::Backup { replica, request });
         }
     }
@@ -104,8 +104,9 @@ impl Replica {
         sender: ReplicaId,
         confirmation: ViewConfirmation,
     ) {
-        if self.recovery_state == RecoveryState::Verified && self.has_weight() {
-            let confirmation = ViewConfirmation { held_op: self.get_matched_op(), ..confirmation };
+        if self.consensus.get_recovery_state() == RecoveryState::Verified && self.has_weight() {
+            let confirmation =
+                ViewConfirmation { held_op: self.consensus.get_matched_op(), ..confirmation };
             self.send_to_replica(sender, Payload::ConfirmViewOk(confirmation));
         }
     }
@@ -130,7 +131,7 @@ impl Replica {
         if index.request
             == (RequestReadIndex { boot_id: self.boot_id, round: self.reads.round_number })
         {
-            self.learn_commit(index.op);
+            self.consensus.learn_commit(index.op);
             self.reads.finish_round(index.op);
         }
     }
@@ -179,27 +180,27 @@ impl Replica {
     /// Returns the highest op that may have been committed when `round` began with `head_op`. R
     /// voters had acknowledged it, and each of them that has confirmed since holds it.
     fn lower_read_index(&self, round: u64, head_op: OpNumber) -> OpNumber {
-        let Phase::Primary(primary) = &self.phase else { return head_op };
-        let held_ops = self.membership.iter_replicas().map(|replica| {
+        let Some(primary) = self.consensus.find_primary() else { return head_op };
+        let held_ops = self.consensus.get_membership().iter_replicas().map(|replica| {
             let confirmation = self.reads.confirmations[replica.to_index()];
             let held_op = if confirmation.round >= round { confirmation.held_op } else { head_op };
             (replica, held_op.min(head_op))
         });
         // The present voters need not hold what earlier views and epochs have committed.
         let min_op = primary.start.view_start_op.max(self.continuation.reconfigure_op);
-        self.membership.find_replicated_value(held_ops).max(min_op)
+        self.consensus.get_membership().find_replicated_value(held_ops).max(min_op)
     }
 
     fn begin_round(&mut self) {
         if self.reads.round.is_none()
             && !self.reads.waiting.is_empty()
-            && self.recovery_state == RecoveryState::Verified
-            && self.find_view_start().is_some()
+            && self.consensus.get_recovery_state() == RecoveryState::Verified
+            && self.consensus.find_view_start().is_some()
             && !self.is_epoch_pending()
         {
             // An earlier primary, or a backup that counted acknowledgements, may have replied for ops
             // that this primary does not yet know to be committed. None of them is beyond its head.
-            let op = self.log.get_head().op;
+            let op = self.consensus.get_head().op;
             let reads = std::mem::take(&mut self.reads.waiting);
             let confirmed = [self.id].into_iter().collect();
             self.reads.round_number += 1;
@@ -209,9 +210,9 @@ impl Replica {
     }
 
     fn finish_confirmed_round(&mut self) {
-        if let (Phase::Primary(_), Some(round)) = (&self.phase, &self.reads.round)
-            && self.membership.compute_weight(round.confirmed.iter())
-                >= self.membership.get_replication_quorum()
+        if let (Phase::Primary(_), Some(round)) = (self.consensus.get_phase(), &self.reads.round)
+            && self.consensus.get_membership().compute_weight(round.confirmed.iter())
+                >= self.consensus.get_membership().get_replication_quorum()
         {
             self.reads.finish_round(round.op);
         }
@@ -224,7 +225,7 @@ impl Replica {
             return;
         }
         let (confirmed, round) = (*confirmed, self.reads.round_number);
-        if self.get_primary() == self.id {
+        if self.consensus.get_primary() == self.id {
             for replica in self.iter_awaited_replicas(confirmed) {
                 let boots_checksum = self.get_boots_checksum();
                 let poll_target = ViewConfirmation { round, held_op: OpNumber(0), boots_checksum };
@@ -232,7 +233,7 @@ impl Replica {
             }
         } else {
             let request = RequestReadIndex { boot_id: self.boot_id, round };
-            self.send_to_replica(self.get_primary(), Payload::RequestReadIndex(request));
+            self.send_to_replica(self.consensus.get_primary(), Payload::RequestReadIndex(request));
         }
     }
 

@@ -65,10 +65,10 @@ impl Replica {
         entry_points: ReplicaSet,
     ) -> Prepare {
         let mut notified = entry_points;
-        let mut prepare = Prepare { entry_points, ..Prepare::new(self.log.get_commit(), 0) };
+        let mut prepare = Prepare { entry_points, ..Prepare::new(self.consensus.get_commit(), 0) };
         if entries.compute_encoded_size() >= MIN_AWAITED_RANGE_BYTES {
             prepare.origins = entry_points;
-            prepare.entry_points = self.membership.iter_replicas().collect();
+            prepare.entry_points = self.consensus.get_membership().iter_replicas().collect();
             (prepare.entry_points)
                 .iter()
                 .filter(|&replica| self.is_in_own_zone(replica))
@@ -88,7 +88,7 @@ impl Replica {
         for (waiters, replicas) in
             [(sync_waiters, prepare.entry_points), (origins, prepare.origins)]
         {
-            waiters.take_through(self.known_commit);
+            waiters.take_through(self.consensus.get_known_commit());
             waiters.add_waiters(entries.get_last_op(), replicas);
         }
         if prepare.entry_points.contains(self.id) {
@@ -97,11 +97,12 @@ impl Replica {
     }
 
     pub(in crate::replica) fn send_acknowledgement(&mut self) {
-        let (op, now, primary) = (self.get_acknowledged_op(), self.get_now(), self.get_primary());
+        let (op, now, primary) =
+            (self.consensus.get_acknowledged_op(), self.get_now(), self.consensus.get_primary());
         let previous_op = self.acknowledgements.get_op(self.id);
         self.handle_prepare_ok(self.id, op);
         // Heartbeats repeat the acknowledgement, but they are not relayed.
-        let needs_resend = op > self.known_commit
+        let needs_resend = op > self.consensus.get_known_commit()
             && !self.peers.get_linked().contains(primary)
             && self.acknowledgements.resend_timer.poll_due(now, self.peers.get_resend_interval());
         if op <= previous_op && !needs_resend {
@@ -126,8 +127,9 @@ impl Replica {
     /// Returns whether this replica's acknowledgement reaches `origin` after two crossings between zones. From
     /// a third zone it takes three.
     fn can_complete_quorum(&self, origin: ReplicaId) -> bool {
-        let (primary, find_zone) =
-            (self.get_primary(), |replica| self.membership.find_zone(replica));
+        let (primary, find_zone) = (self.consensus.get_primary(), |replica| {
+            self.consensus.get_membership().find_zone(replica)
+        });
         origin != self.id
             && self.peers.get_linked().contains(origin)
             && (self.is_in_own_zone(origin)
@@ -137,8 +139,9 @@ impl Replica {
 
     /// Returns whether `entry_point` needs this replica's acknowledgement to commit ahead of the primary.
     fn is_early_acknowledger(&self, entry_point: ReplicaId) -> bool {
-        let (primary, find_zone) =
-            (self.get_primary(), |replica| self.membership.find_zone(replica));
+        let (primary, find_zone) = (self.consensus.get_primary(), |replica| {
+            self.consensus.get_membership().find_zone(replica)
+        });
         if !self.peers.get_linked().contains(entry_point)
             || find_zone(entry_point) == find_zone(primary)
         {
@@ -153,12 +156,13 @@ impl Replica {
             let zone = peers
                 .map(|(replica, _)| replica)
                 .filter(|&replica| find_zone(replica) == find_zone(entry_point));
-            self.membership.count_voters(zone)
+            self.consensus.get_membership().count_voters(zone)
         };
         self.id == primary
             || self.is_in_own_zone(entry_point)
             || self.is_in_own_zone(primary)
-                && count_zone_copies() + 1 < self.membership.get_replication_quorum()
+                && count_zone_copies() + 1
+                    < self.consensus.get_membership().get_replication_quorum()
     }
 
     /// Tells `entry_points` when `op` has committed.
@@ -168,7 +172,7 @@ impl Replica {
     }
 
     pub(in crate::replica) fn send_commit(&mut self) {
-        let op = self.log.get_commit();
+        let op = self.consensus.get_commit();
         let waiters = self.acknowledgements.commit_waiters.take_through(op);
         for replica in self.iter_other_replicas().filter(|&replica| waiters.contains(replica)) {
             // Under a high load the next `Prepare` is early enough for a fallback.

@@ -34,7 +34,7 @@ impl BatchTimer {
 
 impl Replica {
     pub(super) fn is_batching(&self) -> bool {
-        !self.log.get_load().is_light(self.config.batching_ops_per_s)
+        !self.consensus.get_log().get_load().is_light(self.config.batching_ops_per_s)
     }
 
     /// Returns whether the batch of `timer` is due. Otherwise a step runs when it is.

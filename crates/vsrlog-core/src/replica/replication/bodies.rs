@@ -21,7 +21,7 @@ use crate::message::{
 };
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::action::TraceEvent;
-use crate::replica::{Phase, Replica, ResendTimer};
+use crate::replica::{Replica, ResendTimer};
 use crate::types::{
     ClientIdentity, Instant, OpNumber, ReplicaId, ReplicaSet, RequestNumber, SessionId, View,
 };
@@ -128,11 +128,11 @@ impl Replica {
         let recipients: ReplicaSet = (self.peers.iter_linked())
             .filter(|(_, heartbeat)| heartbeat.body_sources.contains(self.id))
             .map(|(replica, _)| replica)
-            .chain([self.id, self.get_primary()])
+            .chain([self.id, self.consensus.get_primary()])
             .collect();
         let fields = ForwardedRequest::new(token, identity, request, recipients);
         // The primary is first, because its copy has the longest path.
-        let (own_id, primary) = (self.id, self.get_primary());
+        let (own_id, primary) = (self.id, self.consensus.get_primary());
         let payload = if request.copy_recipients.contains(primary) {
             Payload::ForwardedChecksum(fields, Body::new(body.get_checksum().0.to_vec()))
         } else {
@@ -163,7 +163,7 @@ impl Replica {
     /// Returns the entry points from which this replica wants bodies.
     pub(in crate::replica) fn get_body_sources(&self) -> ReplicaSet {
         let Bodies { slow_entry_points, is_skipped, .. } = self.bodies;
-        let is_streamed = matches!(self.phase, Phase::Backup(_)) && !is_skipped;
+        let is_streamed = self.consensus.is_backup() && !is_skipped;
         self.iter_other_replicas()
             .filter(|&replica| is_streamed && !slow_entry_points.contains(replica))
             .collect()
@@ -178,7 +178,7 @@ impl Replica {
         let mut backups: Vec<ReplicaId> = self.iter_streamed_backups().collect();
         if let Some(origin) = prepare.origins.iter().next() {
             // The quorum waits for another zone, and that of the origin has the shortest path back to it.
-            let find_zone = |replica| self.membership.find_zone(replica);
+            let find_zone = |replica| self.consensus.get_membership().find_zone(replica);
             backups.sort_by_key(|&replica| {
                 (self.is_in_own_zone(replica), find_zone(replica) != find_zone(origin))
             });
@@ -223,7 +223,7 @@ impl Replica {
             Payload::ReplicationFence(fence) => (fence.op, StreamItem::Fence(fence)),
             _ => return,
         };
-        if view == self.view {
+        if view == self.consensus.get_view() {
             self.record_primary_heard(sender);
         }
         if (view, last_op) > self.bodies.last_streamed {
@@ -276,7 +276,10 @@ impl Replica {
     fn poll_body_expected(&mut self, view: View, awaited: &AwaitedBody) -> bool {
         let &AwaitedBody { entry_point, received_at, is_lost, .. } = awaited;
         let is_in_transit = !is_lost && self.peers.get_linked().contains(entry_point);
-        if !is_in_transit || view != self.view || awaited.header.op <= self.get_matched_op() {
+        if !is_in_transit
+            || view != self.consensus.get_view()
+            || awaited.header.op <= self.consensus.get_matched_op()
+        {
             return false;
         }
         if self.get_now() - received_at >= self.peers.get_resend_interval() {

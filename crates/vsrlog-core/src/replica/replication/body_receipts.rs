@@ -11,10 +11,10 @@ use std::collections::VecDeque;
 
 use crate::message::{BodyReceipt, ForwardedRequest, Message, Payload};
 use crate::quorum::MAX_REPLICA_COUNT;
+use crate::replica::Replica;
 use crate::replica::action::TraceEvent;
 use crate::replica::replication::backoff_period::BackoffPeriod;
 use crate::replica::replication::bodies::MAX_WAIT_TIMEOUTS;
-use crate::replica::{Phase, Replica};
 use crate::types::{Instant, ReplicaId, ReplicaSet};
 
 #[derive(Clone, Debug, Default)]
@@ -45,13 +45,13 @@ impl Replica {
     /// Handles a `ForwardedRequest`, or a checksum, a bundle or a fence from the same stream, in the current view.
     pub(in crate::replica) fn handle_forwarded_message(&mut self, message: Message) {
         let entry_point = message.sender;
-        if matches!(self.phase, Phase::Primary(_)) {
+        if self.consensus.is_primary() {
             self.hold_forwarded_message(message);
             self.release_forwarded_messages(entry_point);
         } else if let Payload::ForwardedRequest(fields, body) = message.payload {
             if self.get_late_sources().contains(entry_point) {
                 let receipt = BodyReceipt { token: fields.token, entry_point, reserved: [0; 7] };
-                self.send_to_replica(self.get_primary(), Payload::BodyReceipt(receipt));
+                self.send_to_replica(self.consensus.get_primary(), Payload::BodyReceipt(receipt));
             }
             self.store_body(entry_point, &fields, body);
         }
@@ -91,7 +91,8 @@ impl Replica {
                 Payload::ForwardedRequest(fields, body);
             return false;
         }
-        let is_awaited = view == self.view && self.peers.get_linked().contains(entry_point);
+        let is_awaited =
+            view == self.consensus.get_view() && self.peers.get_linked().contains(entry_point);
         if is_awaited {
             self.request_late_bodies(entry_point, arrived_at);
         }
@@ -125,7 +126,7 @@ impl Replica {
         while !self.poll_copy_awaited(entry_point)
             && let Some((arrived_at, message)) = self.body_receipts.held_messages[index].front()
         {
-            let is_current = message.view == self.view;
+            let is_current = message.view == self.consensus.get_view();
             let late_recipients = match &message.payload {
                 Payload::ForwardedRequest(fields, _) if is_current => {
                     self.find_late_recipients(entry_point, fields)
@@ -176,7 +177,8 @@ impl Replica {
             self.peers.get_heard().iter().filter(|&replica| !late_recipients.contains(replica));
         let is_awaited = late_recipients != ReplicaSet::default()
             && !self
-                .membership
+                .consensus
+                .get_membership()
                 .find_replicated_value(others.chain([self.id]).map(|replica| (replica, true)));
         is_awaited.then_some(late_recipients)
     }

@@ -19,7 +19,7 @@ use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::action::TraceEvent;
 use crate::replica::replication::backoff_period::BackoffPeriod;
 use crate::replica::replication::bodies::MAX_WAIT_TIMEOUTS;
-use crate::replica::{Phase, Replica, ResendTimer};
+use crate::replica::{Replica, ResendTimer};
 use crate::types::{ClientAddress, ClientRole, Instant, ReplicaId, ReplicaSet};
 
 /// The limits of the copies that the primary holds for all clients.
@@ -53,9 +53,7 @@ impl Replica {
         fields: RequestCopy,
         body: Body,
     ) {
-        if client.identity.get_role() < ClientRole::Client
-            || !matches!(self.phase, Phase::Primary(_))
-        {
+        if client.identity.get_role() < ClientRole::Client || !self.consensus.is_primary() {
             return;
         }
         let (received_at, stored) = (self.get_now(), &mut self.client_copies.stored);
@@ -107,7 +105,7 @@ impl Replica {
     /// Sends the primary the bodies of the unconfirmed requests of which it has got only the checksums. `fence`
     /// follows them, and ends the primary's wait for any that is lost.
     pub(in crate::replica) fn handle_request_bodies(&mut self, fence: BodyFence) {
-        let (now, primary) = (self.get_now(), self.get_primary());
+        let (now, primary) = (self.get_now(), self.consensus.get_primary());
         self.client_copies.pause.start_period(now, self.peers.get_timeout());
         for Forwarded { token, identity, submission } in self.entry_point.stream.revoke_copies() {
             if let Submission::Request(request, body) = submission {

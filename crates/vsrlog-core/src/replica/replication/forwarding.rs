@@ -150,13 +150,13 @@ impl ForwardingStream {
 impl Replica {
     /// Returns the most that one entry point may have in the primary's queue.
     pub(in crate::replica) fn get_max_window_bytes(&self) -> usize {
-        self.config.max_queue_bytes.div_ceil(self.membership.get_members().len())
+        self.config.max_queue_bytes.div_ceil(self.consensus.get_membership().get_members().len())
     }
 
     /// Confirms the submissions up to the last one that the primary has put into `entries`.
     pub(super) fn confirm_submissions(&mut self, entries: &EntryRange) {
         if let Some(token) = self.entry_point.find_last_token(entries) {
-            let is_primary = self.get_primary() == self.id;
+            let is_primary = self.consensus.get_primary() == self.id;
             let stream = &mut self.entry_point.stream;
             stream
                 .unreplicated
@@ -185,16 +185,20 @@ impl Replica {
             // A later one would never be reached by an executor that stays behind.
             stream.committed_fence.get_or_insert(fence);
             self.has_new_events = true;
-            self.learn_commit(fence.op);
+            self.consensus.learn_commit(fence.op);
         }
     }
 
     pub(in crate::replica) fn advance_forwarding(&mut self) {
-        if self.recovery_state != RecoveryState::Verified || self.find_view_start().is_none() {
+        if self.consensus.get_recovery_state() != RecoveryState::Verified
+            || self.consensus.find_view_start().is_none()
+        {
             return;
         }
-        let (position, sent_op) =
-            ((self.membership.get_epoch(), self.view), self.apply_feed.get_sent_op());
+        let (position, sent_op) = (
+            (self.consensus.get_membership().get_epoch(), self.consensus.get_view()),
+            self.apply_feed.get_sent_op(),
+        );
         let stream = &mut self.entry_point.stream;
         if std::mem::replace(&mut stream.position, position) != position {
             (stream.window, stream.confirmed_token, stream.committed_fence) = Default::default();
@@ -240,7 +244,7 @@ impl Replica {
     }
 
     fn forward_submissions(&mut self) {
-        let (now, primary) = (self.get_now(), self.get_primary());
+        let (now, primary) = (self.get_now(), self.consensus.get_primary());
         let stream = &self.entry_point.stream;
         let available_bytes =
             stream.window.get_limit_bytes().saturating_sub(stream.window.get_unconfirmed_bytes());
@@ -291,7 +295,10 @@ impl Replica {
 
     fn send_bundle(&mut self, bundle: &mut BundleWriter) {
         if let Some(body) = bundle.take_body() {
-            self.send_to_replica(self.get_primary(), Payload::Submissions(NoFields {}, body));
+            self.send_to_replica(
+                self.consensus.get_primary(),
+                Payload::Submissions(NoFields {}, body),
+            );
         }
     }
 
@@ -304,7 +311,7 @@ impl Replica {
             && stream.committed_fence.is_none()
             && stream.fence_timer.poll_due(now, interval)
         {
-            let (token, primary) = (stream.next_token - 1, self.get_primary());
+            let (token, primary) = (stream.next_token - 1, self.consensus.get_primary());
             if primary == self.id {
                 self.queue_fence(primary, token);
             } else {

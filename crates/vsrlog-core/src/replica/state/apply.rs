@@ -5,10 +5,10 @@ use std::collections::VecDeque;
 use crate::checkpoint::CheckpointDescriptor;
 use crate::entry::{EntryKind, EntryRange};
 use crate::executor::{ExecutorCommand, ExecutorEvent};
+use crate::replica::Replica;
 use crate::replica::action::{Action, stop_inconsistent};
-use crate::replica::log::{Load, Reader};
+use crate::replica::consensus::state::log::{Load, Reader};
 use crate::replica::window::ByteWindow;
-use crate::replica::{Phase, Replica};
 use crate::state_machine::RequestSelector;
 use crate::timer::PendingTimer;
 use crate::types::{Instant, OpNumber};
@@ -109,7 +109,7 @@ impl Replica {
                 prefetch_query,
             } => {
                 let now = self.get_now();
-                if let Phase::Primary(primary) = &mut self.phase {
+                if let Some(primary) = self.consensus.find_primary_mut() {
                     primary.admission.record_validation(
                         (version, timestamp),
                         results,
@@ -168,7 +168,7 @@ impl Replica {
 
     /// Returns the highest op that is both synced and applied here.
     pub(in crate::replica) fn get_processed_op(&self) -> OpNumber {
-        self.apply_feed.applied_op.min(self.log.get_synced_op())
+        self.apply_feed.applied_op.min(self.consensus.get_log().get_synced_op())
     }
 
     /// Replaces the executor's state with `checkpoint`, and continues the feed after it.
@@ -181,7 +181,7 @@ impl Replica {
             request_selector: self.apply_feed.request_selector.take(),
             ..ApplyFeed::default()
         };
-        if let Phase::Primary(primary) = &mut self.phase {
+        if let Some(primary) = self.consensus.find_primary_mut() {
             primary.admission.forget_session_request();
         }
         self.determinism.record_restore(checkpoint);
@@ -192,11 +192,12 @@ impl Replica {
     }
 
     pub(in crate::replica) fn advance_apply_feed(&mut self) {
-        if let Some((start, _)) = self.find_view_start().filter(|_| self.is_view_start_committed())
+        if let Some((start, _)) =
+            self.consensus.find_view_start().filter(|_| self.is_view_start_committed())
         {
             self.determinism.record_joined_view(start.view_start_op);
         }
-        let commit = self.log.get_commit();
+        let commit = self.consensus.get_commit();
         let commit = self.determinism.find_check_op().map_or(commit, |op| op.min(commit));
         while self.apply_feed.sent_op < commit
             && self.apply_feed.window.get_bytes() < self.config.max_queue_bytes
@@ -204,12 +205,12 @@ impl Replica {
             && !self.is_apply_out_of_memory()
         {
             let next_op = self.apply_feed.sent_op + 1;
-            self.log.size_executor_read(
+            self.consensus.get_log_mut().size_executor_read(
                 self.config.max_queue_bytes - self.apply_feed.window.get_bytes(),
             );
             let entries = match self.apply_feed.held_entries.take() {
                 Some(entries) => entries,
-                None => match self.log.load_entries(
+                None => match self.consensus.get_log_mut().load_entries(
                     Reader::Executor,
                     next_op,
                     commit,
@@ -253,8 +254,10 @@ impl Replica {
         let ApplyFeed { sent_op, previewed_ops, .. } = &mut self.apply_feed;
         while previewed_ops.pop_front_if(|op| op <= sent_op).is_some() {}
         while previewed_ops.len() < MAX_PREPARED_COUNT
-            && let Some(entry) =
-                self.log.find_large_request_after(*previewed_ops.back().unwrap_or(sent_op))
+            && let Some(entry) = self
+                .consensus
+                .get_log()
+                .find_large_request_after(*previewed_ops.back().unwrap_or(sent_op))
         {
             previewed_ops.push_back(entry.get_header().op);
             self.actions.push_back(Action::Execute(ExecutorCommand::Prepare(entry.clone())));
@@ -269,7 +272,7 @@ impl Replica {
     }
 
     fn send_entries(&mut self, entries: EntryRange) {
-        assert!(entries.get_last_op() <= self.log.get_commit());
+        assert!(entries.get_last_op() <= self.consensus.get_commit());
         self.send_previews();
         let now = self.get_now();
         let (feed, bytes) = (&mut self.apply_feed, entries.compute_encoded_size());

@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use crate::message::RejectionReason;
 use crate::operator::{OperatorError, OperatorReply, OperatorResult};
+use crate::replica::Replica;
 use crate::replica::action::TraceEvent;
-use crate::replica::{Phase, Replica};
 use crate::types::{Instant, OpNumber};
 
 /// The share of `max_checkpoint_overrun_bytes` that is admitted without delay.
@@ -93,22 +93,25 @@ impl Replica {
     }
 
     pub(in crate::replica) fn request_checkpoint(&mut self) -> OperatorResult {
-        let Phase::Primary(primary) = &mut self.phase else {
-            return Err(OperatorError::NotPrimary { replica: self.id, view: self.view });
+        let Some(primary) = self.consensus.find_primary_mut() else {
+            return Err(OperatorError::NotPrimary {
+                replica: self.id,
+                view: self.consensus.get_view(),
+            });
         };
         primary.admission.checkpoint_schedule.is_requested = true;
         Ok(OperatorReply::TakeCheckpoint)
     }
 
     pub(super) fn record_inherited_deletion(&mut self) {
-        if let Phase::Primary(primary) = &mut self.phase {
+        if let Some(primary) = self.consensus.find_primary_mut() {
             primary.admission.checkpoint_schedule.has_inherited_deletion = true;
         }
     }
 
     /// Returns whether the log of a peer is full although it has saved the latest checkpoint.
     fn is_checkpoint_needed_by_peer(&self) -> bool {
-        let saved_op = self.log.get_checkpoint().head.op;
+        let saved_op = self.consensus.get_log().get_checkpoint().head.op;
         (self.peers.iter_linked()).any(|(_, heartbeat)| {
             !heartbeat.has_space
                 && !heartbeat.is_disk_full()

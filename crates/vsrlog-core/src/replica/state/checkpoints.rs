@@ -13,8 +13,8 @@ use crate::checkpoint::{ChunkCommand, ChunkEvent, ChunkId, Manifest};
 use crate::executor::ExecutorCommand;
 use crate::history_store::HistoryRoot;
 use crate::message::RecoveryState;
+use crate::replica::Replica;
 use crate::replica::action::{Action, FatalError, TraceEvent};
-use crate::replica::{Phase, Replica};
 use crate::types::Instant;
 
 /// A save that takes this many configured suspicion timeouts has stalled. The new chunks may have been
@@ -153,7 +153,7 @@ impl Replica {
         (self.checkpoints.captured, self.checkpoints.captured_digest) = (Some(descriptor), digest);
         self.determinism.record_capture(descriptor.manifest);
         self.replay_check.record_checkpoint(descriptor.head.op, digest, true);
-        self.log.save_checkpoint(descriptor, &mut self.actions);
+        self.consensus.get_log_mut().save_checkpoint(descriptor, &mut self.actions);
     }
 
     /// Ends the comparison. Its duration counts as a stall of the save, unless a peer `has_copy` of the chunks.
@@ -170,7 +170,7 @@ impl Replica {
 
     /// Returns the digest of the saved checkpoint, or zero if that is still being restored.
     pub(in crate::replica) fn get_checkpoint_digest(&self) -> u64 {
-        let (saved, checkpoints) = (self.log.get_checkpoint(), &self.checkpoints);
+        let (saved, checkpoints) = (self.consensus.get_log().get_checkpoint(), &self.checkpoints);
         match checkpoints.adopted_digest {
             _ if checkpoints.captured == Some(*saved) => checkpoints.captured_digest,
             (manifest, digest) if manifest == saved.manifest => digest,
@@ -198,7 +198,9 @@ impl Replica {
             ChunkEvent::Collected { damaged } => {
                 self.checkpoints.is_collecting = false;
                 // Peers free the chunks of a superseded checkpoint, so their repair would never end.
-                if self.checkpoints.collected_manifest == self.log.get_checkpoint().manifest {
+                if self.checkpoints.collected_manifest
+                    == self.consensus.get_log().get_checkpoint().manifest
+                {
                     damaged.into_iter().for_each(|id| self.report_damaged_chunk(id));
                 }
             }
@@ -214,9 +216,9 @@ impl Replica {
 
     /// Starts from the stored checkpoint, if the stored log continues it.
     pub(in crate::replica) fn restore_stored_checkpoint(&mut self) {
-        if !self.log.is_complete() {
+        if !self.consensus.get_log().is_complete() {
             self.checkpoints.await_transfer();
-        } else if self.log.get_checkpoint().find_manifest().is_some() {
+        } else if self.consensus.get_log().get_checkpoint().find_manifest().is_some() {
             self.checkpoints.stage = Stage::Installing;
         }
     }
@@ -231,11 +233,13 @@ impl Replica {
     /// The uncommitted entries up to `ViewStart` are exempt. They are at most one pipeline, and the
     /// view answers no read without them.
     pub(super) fn can_extend_log(&self) -> bool {
-        let is_completing_view_change = self.find_view_start().is_some_and(|(start, _)| {
-            (self.known_commit..start.view_start_op).contains(&self.get_matched_op())
-        });
+        let is_completing_view_change =
+            self.consensus.find_view_start().is_some_and(|(start, _)| {
+                (self.consensus.get_known_commit()..start.view_start_op)
+                    .contains(&self.consensus.get_matched_op())
+            });
         let has_log_capacity = !self.disk_space.is_log_full()
-            || self.can_capture() && self.apply_feed.get_sent_op() >= self.log.get_commit();
+            || self.can_capture() && self.apply_feed.get_sent_op() >= self.consensus.get_commit();
         is_completing_view_change || has_log_capacity && self.has_disk_capacity()
     }
 
@@ -250,7 +254,7 @@ impl Replica {
     /// Saves and restores a checkpoint whose chunks have been fetched and synced.
     pub(super) fn install_checkpoint(&mut self, descriptor: CheckpointDescriptor) {
         self.replay_check.record_transfer();
-        self.log.save_checkpoint(descriptor, &mut self.actions);
+        self.consensus.get_log_mut().save_checkpoint(descriptor, &mut self.actions);
         self.checkpoints.stage = Stage::Installing;
     }
 
@@ -266,7 +270,7 @@ impl Replica {
         self.checkpoints.executor_blocker = None;
         self.chunk_repair = Default::default();
         if matches!(self.checkpoints.stage, Stage::Adopting) {
-            let saved = *self.log.get_checkpoint();
+            let saved = *self.consensus.get_log().get_checkpoint();
             self.checkpoints.adopted_digest = (saved.manifest, digest);
             if self.checkpoints.captured != Some(saved) {
                 self.replay_check.record_checkpoint(saved.head.op, digest, false);
@@ -327,7 +331,9 @@ impl Replica {
                     self.save_compared_checkpoint(has_copy);
                 }
             }
-            Stage::Saving { manifest, started_at } if !self.log.is_saving_checkpoint() => {
+            Stage::Saving { manifest, started_at }
+                if !self.consensus.get_log().is_saving_checkpoint() =>
+            {
                 let timeout = Duration::from_millis(self.config.suspicion_timeout_ms);
                 let must_rewrite = self.get_now() - *started_at >= timeout * STALLED_SAVE_TIMEOUTS;
                 self.checkpoints.stage = Stage::Finishing { manifest: Arc::clone(manifest) };
@@ -335,12 +341,12 @@ impl Replica {
                 self.finish_checkpoint_job(must_rewrite);
                 self.is_heartbeat_due = true;
             }
-            Stage::Installing if !self.log.is_saving_checkpoint() => {
+            Stage::Installing if !self.consensus.get_log().is_saving_checkpoint() => {
                 self.finish_checkpoint_job(false);
                 self.checkpoints.executor_blocker = None;
                 self.chunk_repair = Default::default();
                 self.history.begin_restore();
-                self.restore_executor(*self.log.get_checkpoint());
+                self.restore_executor(*self.consensus.get_log().get_checkpoint());
                 self.checkpoints.stage = Stage::Adopting;
                 self.is_heartbeat_due = true;
             }
@@ -362,10 +368,11 @@ impl Replica {
     fn must_defer_collection(&self, adopted_at: Instant) -> bool {
         let (now, lease) = (self.get_now(), Duration::from_millis(self.config.checkpoint_lease_ms));
         // A backup that is still recovering may not have received the heartbeat of such a peer yet.
-        let may_be_behind = matches!(self.phase, Phase::Backup(_))
-            && self.recovery_state != RecoveryState::Verified
-            || (self.peers.iter_recent(now, lease))
-                .any(|heartbeat| !self.log.contains_entry(&heartbeat.checkpoint.head));
+        let may_be_behind = self.consensus.is_backup()
+            && self.consensus.get_recovery_state() != RecoveryState::Verified
+            || (self.peers.iter_recent(now, lease)).any(|heartbeat| {
+                !self.consensus.get_log().contains_entry(&heartbeat.checkpoint.head)
+            });
         may_be_behind
             && now - adopted_at < lease
             && self.has_space
@@ -391,7 +398,10 @@ impl Replica {
             self.checkpoints.stage,
             Stage::Idle | Stage::Uncollected { .. } | Stage::AwaitingTransfer
         );
-        if !is_stable || self.checkpoints.is_collecting || self.log.is_saving_checkpoint() {
+        if !is_stable
+            || self.checkpoints.is_collecting
+            || self.consensus.get_log().is_saving_checkpoint()
+        {
             return false;
         }
         let lease = Duration::from_millis(self.config.checkpoint_lease_ms);
@@ -399,10 +409,16 @@ impl Replica {
             .flat_map(|heartbeat| [heartbeat.pinned_manifest, heartbeat.checkpoint.manifest])
             .filter(|&manifest| manifest != ChunkId::default())
             .collect();
-        let required =
-            self.log.get_checkpoint().find_manifest().into_iter().chain(fetched).collect();
+        let required = self
+            .consensus
+            .get_log()
+            .get_checkpoint()
+            .find_manifest()
+            .into_iter()
+            .chain(fetched)
+            .collect();
         self.checkpoints.is_collecting = true;
-        self.checkpoints.collected_manifest = self.log.get_checkpoint().manifest;
+        self.checkpoints.collected_manifest = self.consensus.get_log().get_checkpoint().manifest;
         self.actions.push_back(Action::Chunk(ChunkCommand::Collect { required, optional }));
         true
     }

@@ -226,7 +226,7 @@ impl Replica {
             let mut fetcher = std::mem::take(&mut self.chunk_repair);
             self.request_chunks(
                 &mut fetcher,
-                self.log.get_checkpoint().head.op,
+                self.consensus.get_log().get_checkpoint().head.op,
                 self.config.transfer_window_bytes,
             );
             self.chunk_repair = fetcher;
@@ -292,7 +292,7 @@ impl Replica {
             let zone_penalty = if self.is_in_own_zone(replica) { 0 } else { OTHER_ZONE_PENALTY };
             (
                 heartbeat.checkpoint.head.op < op,
-                replica == self.get_primary(),
+                replica == self.consensus.get_primary(),
                 request_count + zone_penalty,
             )
         });

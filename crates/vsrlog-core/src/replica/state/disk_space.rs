@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::history_store::HistorySummary;
 use crate::message::{Heartbeat, RejectionReason};
-use crate::replica::{Phase, Replica};
+use crate::replica::Replica;
 use crate::storage::{DiskState, LogSpace};
 use crate::types::{Instant, OpNumber, ReplicaSet};
 
@@ -99,7 +99,7 @@ impl Replica {
         self.disk_space.full_since = self.disk_space.full_since.or(Some(now)).filter(|_| is_full);
         self.update_disk_space();
         if space.promised_write_id > previous.promised_write_id {
-            self.log.record_promised_write(space.promised_write_id);
+            self.consensus.get_log_mut().record_promised_write(space.promised_write_id);
             self.complete_boot_record_writes(space.promised_write_id);
         }
     }
@@ -107,7 +107,8 @@ impl Replica {
     /// Returns whether the disk syncs no view number. One can overtake a write without space, but no membership.
     pub(in crate::replica) fn is_vote_stalled(&self) -> bool {
         let can_overtake = self.disk_space.own.is_write_blocked
-            && self.log.get_synced_epoch() == self.membership.get_epoch();
+            && self.consensus.get_log().get_synced_epoch()
+                == self.consensus.get_membership().get_epoch();
         self.is_disk_stalled() && !can_overtake
     }
 
@@ -124,7 +125,7 @@ impl Replica {
             peers.map(|(id, heartbeat)| (id, heartbeat.max_checkpoint_interval_bytes)).chain(own)
         };
         let iter_available = || iter_intervals().filter(|&(_, bytes)| bytes > 0);
-        let membership = &self.membership;
+        let membership = self.consensus.get_membership();
         let weight = membership.compute_weight(iter_available().map(|(id, _)| id));
         let needs_full_replica = weight < membership.get_replication_quorum()
             && weight < membership.compute_weight(iter_intervals().map(|(id, _)| id));
@@ -174,7 +175,8 @@ impl Replica {
             DiskState::Available => true,
             DiskState::Full => self.may_use_reserve(),
             DiskState::Exhausted => {
-                self.may_use_reserve() && self.get_matched_op() >= self.known_commit
+                self.may_use_reserve()
+                    && self.consensus.get_matched_op() >= self.consensus.get_known_commit()
             }
         }
     }
@@ -211,9 +213,9 @@ impl Replica {
             DiskState::Exhausted => self.config.get_health_timeout(),
             _ => Duration::from_millis(self.config.checkpoint_lease_ms),
         };
-        let head_op = self.log.get_head().op;
+        let head_op = self.consensus.get_head().op;
         if self.disk_space.full_since.is_none_or(|time| self.get_now() - time < delay)
-            || !matches!(self.phase, Phase::Backup(_))
+            || !self.consensus.is_backup()
         {
             return None;
         }
@@ -221,8 +223,8 @@ impl Replica {
         if self.checkpoints.is_job_out_of_space() && self.apply_feed.is_waiting_for_checkpoint() {
             return Some(self.apply_feed.get_sent_op() + 1);
         }
-        let can_free_space =
-            head_op > self.log.get_checkpoint().head.op || self.has_missed_deletion();
+        let can_free_space = head_op > self.consensus.get_log().get_checkpoint().head.op
+            || self.has_missed_deletion();
         // A reset would preserve a required log, and so free nothing.
         (can_free_space && !self.has_disk_capacity() && !self.has_required_log())
             .then_some(head_op + 1)
@@ -247,7 +249,8 @@ impl Replica {
         if !is_blocked || self.determinism.find_divergence().is_some() {
             return 0;
         }
-        let unsaved_ops = self.log.get_checkpoint().head.op + 1..=self.log.get_commit();
+        let unsaved_ops =
+            self.consensus.get_log().get_checkpoint().head.op + 1..=self.consensus.get_commit();
         (self.peers.iter_linked())
             .filter(|(_, heartbeat)| unsaved_ops.contains(&heartbeat.checkpoint.head.op))
             .map(|(_, heartbeat)| HistorySummary::from(heartbeat.history).deleted_end)

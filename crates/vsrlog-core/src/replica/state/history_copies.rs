@@ -20,7 +20,10 @@ impl Replica {
         let summary = self.history.summary;
         // Unless the history is unknown, this boot has itself written the segments after `summary`.
         let is_complete = summary.is_complete || summary.lineage.segment_count == 0;
-        let damaged_op = self.log.find_damage_after(self.log.get_checkpoint().head.op);
+        let damaged_op = self
+            .consensus
+            .get_log()
+            .find_damage_after(self.consensus.get_log().get_checkpoint().head.op);
         HistorySummary {
             is_complete: is_complete && !self.is_history_unknown(),
             can_compute_segments: damaged_op.is_none() && !self.disk_space.is_full(),
@@ -78,15 +81,16 @@ impl Replica {
         // A preserved log may start at any op.
         let heartbeat = heartbeat.filter(|(_, heartbeat)| !heartbeat.has_preserved_log);
         let trimmed_op = heartbeat.map(|(_, heartbeat)| heartbeat.trimmed_op).unwrap_or_default();
-        let last_op = self.disk_space.last_required_op.min(self.log.get_checkpoint().head.op);
+        let last_op =
+            self.disk_space.last_required_op.min(self.consensus.get_log().get_checkpoint().head.op);
         (trimmed_op < last_op).then(|| trimmed_op + 1)
     }
 
     /// Returns the linked members that are expected to write the checkpoint that this replica captures now.
     pub fn find_checkpointing_peers(&self) -> ReplicaSet {
-        let checkpoint_op = self.log.get_checkpoint().head.op;
+        let checkpoint_op = self.consensus.get_log().get_checkpoint().head.op;
         let peers = self.peers.iter_linked().filter(|&(id, heartbeat)| {
-            self.membership.contains(id)
+            self.consensus.get_membership().contains(id)
                 && !heartbeat.lacks_history
                 && heartbeat.checkpoint.head.op >= checkpoint_op
                 && HistorySummary::from(heartbeat.history).can_compute_segments
@@ -109,23 +113,28 @@ impl Replica {
     /// transfer then resets the log before it has read their copies. In between, commits may be waiting for this
     /// replica, and the transfer fetches the segments first.
     pub(super) fn may_be_computing_last_copy(&mut self) -> bool {
-        let can_compute = self.log.is_complete()
+        let can_compute = self.consensus.get_log().is_complete()
             && !self.state_transfer.is_active()
             && self.describe_history().can_compute_segments
             && !self.checkpoints.is_executor_blocked()
             && !self.checkpoints.is_job_blocked();
-        let applied_op = self.apply_feed.get_applied_op().max(self.log.get_checkpoint().head.op);
-        let has_work = applied_op < self.log.get_commit() || self.checkpoints.is_job_advancing();
+        let applied_op =
+            self.apply_feed.get_applied_op().max(self.consensus.get_log().get_checkpoint().head.op);
+        let has_work =
+            applied_op < self.consensus.get_commit() || self.checkpoints.is_job_advancing();
         if !can_compute || !has_work {
             return false;
         }
         let source_replicas = self.find_history_sources(None);
-        let voter_count =
-            self.membership.count_voters(source_replicas.iter().filter(|&id| id != self.id));
-        let (now, progress) = (self.get_now(), [applied_op, self.log.get_checkpoint().head.op]);
+        let voter_count = self
+            .consensus
+            .get_membership()
+            .count_voters(source_replicas.iter().filter(|&id| id != self.id));
+        let (now, progress) =
+            (self.get_now(), [applied_op, self.consensus.get_log().get_checkpoint().head.op]);
         self.history.last_progress.take_if(|(previous, _)| *previous != progress);
         let (_, progress_at) = *self.history.last_progress.get_or_insert((progress, now));
-        voter_count >= self.membership.get_replication_quorum()
+        voter_count >= self.consensus.get_membership().get_replication_quorum()
             && now - progress_at < COMPUTATION_TIMEOUT
             // Such a replay saves no checkpoint, however long the transfer waits.
             && self.replay_check.find_required_op().is_none()
@@ -148,8 +157,9 @@ impl Replica {
         next: &Membership,
         change: &MembershipChange,
     ) -> Result<(), ChangeRefusal> {
-        let removed =
-            ReplicaSet::from_iter(self.membership.iter_replicas().filter(|&id| !next.contains(id)));
+        let removed = ReplicaSet::from_iter(
+            self.consensus.get_membership().iter_replicas().filter(|&id| !next.contains(id)),
+        );
         if change.allows_history_loss || removed.count_replicas() == 0 {
             return Ok(());
         }
@@ -171,7 +181,9 @@ impl Replica {
             let copy_count = next.count_voters(self.find_history_sources(removed).iter());
             (copy_count < required_count).then_some(copy_count)
         };
-        for replica in self.membership.iter_replicas().filter(|&id| !next.contains(id)) {
+        for replica in
+            self.consensus.get_membership().iter_replicas().filter(|&id| !next.contains(id))
+        {
             let Some(copy_count) = find_shortage(Some(replica)) else { continue };
             if self.find_first_required_op(replica).is_some() {
                 return Err(ChangeRefusal::LogNotImported { replica });
@@ -184,7 +196,7 @@ impl Replica {
             }
         }
         // This drops no copy, but requests would depend on the few replicas that have one.
-        if next.get_voters() != self.membership.get_voters()
+        if next.get_voters() != self.consensus.get_membership().get_voters()
             && self.may_have_history()
             && let Some(copy_count) = find_shortage(None)
         {

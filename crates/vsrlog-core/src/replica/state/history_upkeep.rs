@@ -162,7 +162,10 @@ impl Replica {
         let check = self.history.removal_check.as_ref();
         let check = check
             .filter(|check| !check.has_expired(self.get_now()) && !self.is_history_unknown())?;
-        check.find_next_read(self.log.get_checkpoint().find_manifest(), &self.history.summary)
+        check.find_next_read(
+            self.consensus.get_log().get_checkpoint().find_manifest(),
+            &self.history.summary,
+        )
     }
 
     /// Begins or continues the [`RemovalCheck`] for `members`, and fails until it has ended.
@@ -180,7 +183,8 @@ impl Replica {
         let (checked, verified_bytes) = running.unwrap_or_default();
         if !members.iter().all(|member| checked.contains(member)) {
             // Concurrent removals share one check, and their clients must still see `verified_bytes` increase.
-            let checked = checked.iter().filter(|&member| self.membership.contains(member));
+            let checked =
+                checked.iter().filter(|&member| self.consensus.get_membership().contains(member));
             let members = ReplicaSet::from_iter(checked.chain(members.iter()));
             let numbers = members.iter().map(|member| self.find_possible_segments(member));
             let numbers =
@@ -192,7 +196,9 @@ impl Replica {
         let HistoryUpkeep { removal_check, summary, .. } = &mut self.history;
         let check = removal_check.as_mut().expect("members is not empty");
         check.requested_at = now;
-        match check.find_next_read(self.log.get_checkpoint().find_manifest(), summary) {
+        match check
+            .find_next_read(self.consensus.get_log().get_checkpoint().find_manifest(), summary)
+        {
             Some(_) => Err(ChangeRefusal::CopiesNotVerified {
                 verified_bytes: check.verified_bytes,
                 missing_bytes,
@@ -225,7 +231,11 @@ impl Replica {
             self.trace_event(TraceEvent::AbandonedHistoryFetch);
             return false;
         }
-        self.request_chunks(fetcher, self.log.get_checkpoint().head.op, window_bytes);
+        self.request_chunks(
+            fetcher,
+            self.consensus.get_log().get_checkpoint().head.op,
+            window_bytes,
+        );
         true
     }
 
@@ -236,7 +246,7 @@ impl Replica {
     pub(super) fn find_lost_segment(&self, fetcher: &ChunkFetcher) -> Option<u64> {
         let own_history = [(self.id, self.history.summary)];
         let iter_histories = || self.iter_peer_histories().chain(own_history);
-        let is_alone = self.membership.get_members().len() == 1;
+        let is_alone = self.consensus.get_membership().get_members().len() == 1;
         let unrequested = fetcher.iter_missing().filter(|_| is_alone);
         let unrequested =
             unrequested.filter_map(|id| Some((id.find_segment_number()?, ReplicaSet::default())));
@@ -244,8 +254,12 @@ impl Replica {
             refusers.insert(self.id);
             let ends = iter_histories().filter(|&(replica, _)| refusers.contains(replica));
             let ends = ends.map(|(replica, summary)| (replica, summary.complete_end));
-            let is_lost = self.membership.iter_replicas().all(|replica| refusers.contains(replica))
-                || self.membership.find_replicated_value(ends) > number;
+            let is_lost = self
+                .consensus
+                .get_membership()
+                .iter_replicas()
+                .all(|replica| refusers.contains(replica))
+                || self.consensus.get_membership().find_replicated_value(ends) > number;
             (is_lost && iter_histories().all(|(_, summary)| summary.deleted_end <= number))
                 .then_some(number)
         })
@@ -280,7 +294,7 @@ impl Replica {
         let command = HistoryCommand {
             worker_id: name,
             budget_bytes: self.config.get_kept_history_bytes(),
-            is_primary: self.get_role() == Role::Primary,
+            is_primary: self.consensus.get_role() == Role::Primary,
             archive_hint: hint.max_by_key(|summary| summary.archived_end).unwrap_or_default(),
             is_archive_ahead: self
                 .iter_peer_histories()
@@ -288,7 +302,7 @@ impl Replica {
             peer_damaged_object_end: (self.iter_peer_histories())
                 .map(|(_, summary)| summary.damaged_object_end)
                 .fold(0, u64::max),
-            deleted_end: (self.membership)
+            deleted_end: (self.consensus.get_membership())
                 .find_replicated_value(deleted_ends.map(|(id, summary)| (id, summary.deleted_end))),
             unapplied_deleted_end: self.get_unapplied_deleted_end(),
             first_peer_number: (self.iter_peer_histories())
@@ -345,7 +359,7 @@ impl Replica {
             (replica, HistorySummary { lineage, ..summary })
         });
         SegmentSources {
-            membership: self.membership.clone(),
+            membership: self.consensus.get_membership().clone(),
             summaries: summaries.collect(),
             lost_number: self.state_transfer.lost_number,
             may_use_reserve: self.may_use_reserve(),
@@ -357,7 +371,7 @@ impl Replica {
         self.history.is_outdated
             || self.checkpoints.is_installing()
             || self.state_transfer.is_active()
-            || !self.log.is_complete()
+            || !self.consensus.get_log().is_complete()
     }
 
     /// Returns whether this replica may lack a segment that it has not left to the archive.
@@ -375,7 +389,7 @@ impl Replica {
             self.history.has_segments().then(|| self.find_history_sources(None))?;
         Some(HistoryStatus {
             copy_count: self.count_lossless_copies(source_replicas),
-            voter_copy_count: self.membership.count_voters(source_replicas.iter()),
+            voter_copy_count: self.consensus.get_membership().count_voters(source_replicas.iter()),
             archive_error: self.history.archive_error.clone(),
             ..self.history.status
         })

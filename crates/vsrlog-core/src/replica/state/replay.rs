@@ -126,14 +126,15 @@ impl Replica {
             let heartbeat = self.peers.iter_last_heartbeats().find(|&(sender, _)| sender == id);
             (id, heartbeat.map_or(unknown_op, |(_, heartbeat)| heartbeat.checkpoint.head.op))
         });
-        let own_op = self.log.get_checkpoint().head.op;
-        self.membership.find_replicated_value(peer_ops.chain([(self.id, own_op)]))
+        let own_op = self.consensus.get_log().get_checkpoint().head.op;
+        self.consensus.get_membership().find_replicated_value(peer_ops.chain([(self.id, own_op)]))
     }
 
     fn decide_replay_step(&mut self) -> ReplayDecision {
         let (now, max_age) = (self.get_now(), self.get_witness_timeout());
         let has_quorum = self.is_view_start_committed() && self.find_quorum_wait().is_none();
-        let is_verified = has_quorum && self.recovery_state == RecoveryState::Verified;
+        let is_verified =
+            has_quorum && self.consensus.get_recovery_state() == RecoveryState::Verified;
         let inputs = ReplayInputs {
             now,
             config: &self.config,
@@ -146,9 +147,9 @@ impl Replica {
             recent_heartbeats: self.peers.iter_recent(now, max_age).collect(),
             peer_count: self.iter_other_replicas().count(),
             has_quorum,
-            verified_commit: is_verified.then_some(self.known_commit),
+            verified_commit: is_verified.then_some(self.consensus.get_known_commit()),
             sent_op: self.apply_feed.get_sent_op(),
-            saved_op: self.log.get_checkpoint().head.op,
+            saved_op: self.consensus.get_log().get_checkpoint().head.op,
             min_quorum_saved_op: self.find_quorum_checkpoint_op(OpNumber(0)),
             max_quorum_saved_op: self.find_quorum_checkpoint_op(OpNumber(u64::MAX)),
             written: self.checkpoints.find_uncompared(),
@@ -166,7 +167,7 @@ impl Replica {
         } else if self.reply_marks.has_started_without_data {
             OpNumber(0)
         } else {
-            self.log.get_checkpoint().head.op
+            self.consensus.get_log().get_checkpoint().head.op
         };
         self.reply_marks.executable = ExecutableRecord { id, start_op, restored_op: OpNumber(0) };
         if self.reply_marks.executable != stored {
@@ -176,7 +177,7 @@ impl Replica {
 
     fn save_reply_mark(&mut self) {
         let now = self.get_now();
-        let (saved, stored) = (self.log.get_checkpoint(), self.reply_marks.stored);
+        let (saved, stored) = (self.consensus.get_log().get_checkpoint(), self.reply_marks.stored);
         let ReplyMark { op, checksum } = self.reply_marks.compute_replay_mark(saved.head.op);
         let manifest_hash = saved.manifest.get_hash_prefix();
         // A checksum of zero covers no reply.

@@ -65,10 +65,10 @@ impl Replica {
             return false;
         }
         let mut remaining = replicas.filter(|&(_, is_leaving)| !is_leaving).map(|(id, _)| id);
-        let weight = self.membership.compute_weight(remaining.clone());
-        weight < self.membership.get_replication_quorum()
-            || weight < self.membership.get_view_change_quorum()
-                && !remaining.any(|id| id == self.get_primary())
+        let weight = self.consensus.get_membership().compute_weight(remaining.clone());
+        weight < self.consensus.get_membership().get_replication_quorum()
+            || weight < self.consensus.get_membership().get_view_change_quorum()
+                && !remaining.any(|id| id == self.consensus.get_primary())
     }
 
     /// Returns the request after which this replica's shutdown needs a checkpoint.
@@ -81,7 +81,7 @@ impl Replica {
     fn can_save_checkpoint(&self) -> bool {
         self.replay_check.is_finished()
             && self.has_space
-            && self.log.is_complete()
+            && self.consensus.get_log().is_complete()
             && !self.is_disk_stalled()
             && !self.checkpoints.is_job_blocked()
             && !self.checkpoints.is_executor_blocked()
@@ -93,11 +93,12 @@ impl Replica {
         if delay >= MAX_DELAY || !self.can_save_checkpoint() {
             return false;
         }
-        let (feed, saved_op) = (&self.apply_feed, self.log.get_checkpoint().head.op);
+        let (feed, saved_op) =
+            (&self.apply_feed, self.consensus.get_log().get_checkpoint().head.op);
         if self.find_quorum_wait().is_some() {
             // No entry can follow, but a committed `Checkpoint` entry needs no peer.
             return feed.get_last_checkpoint_op() > saved_op
-                || feed.get_sent_op() < self.log.get_commit();
+                || feed.get_sent_op() < self.consensus.get_commit();
         }
         let heartbeats = self.peers.iter_linked().map(|(_, heartbeat)| heartbeat);
         let mut remaining =
@@ -107,8 +108,8 @@ impl Replica {
         if is_last_witness {
             return true;
         }
-        let is_saved =
-            feed.get_last_request_op() <= saved_op && feed.get_sent_op() == self.log.get_head().op;
+        let is_saved = feed.get_last_request_op() <= saved_op
+            && feed.get_sent_op() == self.consensus.get_head().op;
         let is_recent = delay < self.get_witness_timeout();
         if self.is_shutdown_final() {
             // A peer takes the checkpoint only if it learns that the entry is committed.
@@ -118,7 +119,7 @@ impl Replica {
                 .iter_linked()
                 .filter(|(_, heartbeat)| heartbeat.has_space && !heartbeat.is_disk_stalled);
             let can_commit = self.count_voters_with_self(working.map(|(id, _)| id))
-                >= self.membership.get_replication_quorum();
+                >= self.consensus.get_membership().get_replication_quorum();
             return !is_saved && can_commit || is_awaited && is_recent;
         }
         // Of two replicas that shut down at the same time, at least one learns of the other.

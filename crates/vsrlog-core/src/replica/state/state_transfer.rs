@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::checkpoint::{CheckpointDescriptor, ChunkCommand, ChunkId};
 use crate::history_store::Lineage;
 use crate::replica::action::{Action, TraceEvent};
-use crate::replica::consensus::target::check_selected_log;
+use crate::replica::consensus::state::target::check_selected_log;
 use crate::replica::state::chunks::ChunkFetcher;
 use crate::replica::{Replica, ResendTimer};
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
@@ -143,7 +143,9 @@ impl Replica {
             transfer.has_collected = self.collect_chunks(Some(manifest));
         }
         // A gap before the checkpoint may never close, so it must not postpone the stall timeout.
-        if self.log.contains_entry(&transfer.checkpoint.head) && self.is_filling_log_gap() {
+        if self.consensus.get_log().contains_entry(&transfer.checkpoint.head)
+            && self.is_filling_log_gap()
+        {
             // Peers trim their logs, but keep the pinned chunks.
             transfer.fetcher.restart_idle_time(now);
         } else if transfer.fetcher.count_missing() > 0 {
@@ -170,8 +172,10 @@ impl Replica {
             self.peers.iter_linked().map(|(id, heartbeat)| (id, heartbeat.processed_op));
         let is_old_log_needed =
             self.repair.find_stalled_extension().is_none() || transfer.fetcher.is_refused();
-        self.membership.find_replicated_value(processed_ops) > transfer.initial_commit
-            && (self.log.contains_entry(&transfer.checkpoint.head) || !is_old_log_needed)
+        self.consensus.get_membership().find_replicated_value(processed_ops)
+            > transfer.initial_commit
+            && (self.consensus.get_log().contains_entry(&transfer.checkpoint.head)
+                || !is_old_log_needed)
     }
 
     fn get_stall_timeout(&self) -> Duration {
@@ -180,8 +184,9 @@ impl Replica {
 
     /// Returns whether the checkpoint that is being transferred will replace the log.
     pub(in crate::replica) fn is_awaiting_reset(&self) -> bool {
-        (self.state_transfer.transfer.as_ref())
-            .is_some_and(|transfer| !self.log.contains_entry(&transfer.checkpoint.head))
+        (self.state_transfer.transfer.as_ref()).is_some_and(|transfer| {
+            !self.consensus.get_log().contains_entry(&transfer.checkpoint.head)
+        })
     }
 
     /// Returns the lowest op of a checkpoint that would get this replica past what it cannot fetch.
@@ -191,10 +196,10 @@ impl Replica {
         {
             return Some(op);
         }
-        if self.state_transfer.is_active() || self.log.is_saving_checkpoint() {
+        if self.state_transfer.is_active() || self.consensus.get_log().is_saving_checkpoint() {
             return None;
         }
-        if !self.log.is_complete()
+        if !self.consensus.get_log().is_complete()
             || self.determinism.is_superseded()
             || self.chunk_repair.get_idle_time(self.get_now()) >= self.get_stall_timeout()
         {
@@ -211,11 +216,12 @@ impl Replica {
     }
 
     fn choose_checkpoint(&self) -> Option<CheckpointDescriptor> {
-        let required_op = self.find_required_op()?.max(self.log.get_lowest_checkpoint_op());
+        let required_op =
+            self.find_required_op()?.max(self.consensus.get_log().get_lowest_checkpoint_op());
         // Another checkpoint at the op of the saved one has diverged, and its segments overwrite the saved
         // ones. If the peer lacks one, it may be lost, while the saved state may still be repaired.
         // That is no reason to keep a state that an operator has discarded.
-        let saved_op = self.log.get_checkpoint().head.op;
+        let saved_op = self.consensus.get_log().get_checkpoint().head.op;
         let protected_op = (!self.determinism.is_superseded()).then_some(saved_op);
         let heartbeats = (self.peers.iter_linked().map(|(_, heartbeat)| heartbeat))
             .filter(|heartbeat| self.determinism.is_usable_source(heartbeat));
@@ -225,7 +231,8 @@ impl Replica {
             })
             .map(|heartbeat| heartbeat.checkpoint)
             .filter(|checkpoint| {
-                checkpoint.head.op >= required_op && checkpoint != self.log.get_checkpoint()
+                checkpoint.head.op >= required_op
+                    && checkpoint != self.consensus.get_log().get_checkpoint()
             })
             .collect();
         // Of several checkpoints at one op, that of a single replica is the likeliest to be wrong.
@@ -250,27 +257,27 @@ impl Replica {
     /// it is part of any target log.
     fn extend_log_to(&mut self, checkpoint: CheckpointDescriptor) -> bool {
         let op = checkpoint.head.op;
-        if op <= self.log.get_commit() {
+        if op <= self.consensus.get_commit() {
             return true;
         }
-        if let Some(target) = self.phase.find_target()
+        if let Some(target) = self.consensus.find_target()
             && !check_selected_log(target.get_last_op(), op, &mut self.actions)
         {
             return false;
         }
-        if self.log.contains_entry(&checkpoint.head) {
-            self.log.advance_commit(op);
-        } else if self.phase.find_target().is_some() {
+        if self.consensus.get_log().contains_entry(&checkpoint.head) {
+            self.consensus.commit_through(op);
+        } else if self.consensus.find_target().is_some() {
             self.trace_event(TraceEvent::ResetLog);
             self.expect_preserved_log();
-            self.log.reset_to(checkpoint, &mut self.actions);
+            self.consensus.reset_log(checkpoint, &mut self.actions);
             self.checkpoints.await_transfer();
             self.reject_reads();
         } else {
             // A vote must not change while it is being confirmed.
             return false;
         }
-        if let Some(target) = self.phase.find_target() {
+        if let Some(target) = self.consensus.find_target() {
             target.skip_to(op);
         }
         self.repair.abandon_extension();
@@ -280,8 +287,8 @@ impl Replica {
 
     fn begin_transfer(&mut self, checkpoint: CheckpointDescriptor) {
         let op = checkpoint.head.op;
-        self.learn_commit(op);
-        if self.log.contains_entry(&checkpoint.head) {
+        self.consensus.learn_commit(op);
+        if self.consensus.get_log().contains_entry(&checkpoint.head) {
             self.extend_log_to(checkpoint);
         }
         self.trace_event(TraceEvent::BeganStateTransfer);
@@ -301,7 +308,7 @@ impl Replica {
             later_bytes: 0,
             listed,
             has_collected: false,
-            initial_commit: self.known_commit,
+            initial_commit: self.consensus.get_known_commit(),
             sampled_peers: ReplicaSet::default(),
             lineages: BTreeMap::new(),
         });
@@ -333,7 +340,7 @@ impl Replica {
             self.state_transfer.transfer = None;
             self.state_transfer.lost_number = None;
             // This replica may have finished a later checkpoint by itself meanwhile.
-            if checkpoint.head.op >= self.log.get_lowest_checkpoint_op() {
+            if checkpoint.head.op >= self.consensus.get_log().get_lowest_checkpoint_op() {
                 self.trace_event(TraceEvent::InstalledCheckpoint);
                 self.install_checkpoint(checkpoint);
             }

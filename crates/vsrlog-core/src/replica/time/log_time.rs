@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use crate::message::{RecoveryState, SteadyState};
 use crate::operator::{OperatorError, OperatorReply, OperatorResult};
 use crate::quorum::MAX_REPLICA_COUNT;
+use crate::replica::Replica;
 use crate::replica::action::TraceEvent;
 use crate::replica::time::steady_clock::{ClockReading, ClockSample, SteadyClock};
-use crate::replica::{Phase, Replica};
 use crate::types::{Instant, OpNumber, ReplicaId, Timestamp, View};
 
 const NANOSECONDS_PER_MS: i128 = 1_000_000;
@@ -178,9 +178,9 @@ impl Replica {
         }
         let tolerance_ns = self.get_clock_tolerance_ns();
         // The log of any other replica may lack a reset.
-        let is_log_current = self.recovery_state == RecoveryState::Verified
-            || matches!(self.phase, Phase::Primary(_));
-        let head_ns = if is_log_current { self.log.get_head().timestamp.0 } else { 0 };
+        let is_log_current = self.consensus.get_recovery_state() == RecoveryState::Verified
+            || self.consensus.is_primary();
+        let head_ns = if is_log_current { self.consensus.get_head().timestamp.0 } else { 0 };
         let heard = self.peers.get_heard();
         let heard_count =
             self.iter_clock_voters().filter(|&id| id == self.id || heard.contains(id)).count();
@@ -230,7 +230,7 @@ impl Replica {
 
     /// A demoted voter counts, so that a demotion does not let fewer wrong clocks move log time.
     fn iter_clock_voters(&self) -> impl Iterator<Item = ReplicaId> {
-        let membership = &self.membership;
+        let membership = self.consensus.get_membership();
         membership
             .iter_replicas()
             .filter(|&id| membership.is_voter(id) || membership.is_demoted(id))
@@ -242,12 +242,12 @@ impl Replica {
 
     /// Returns a majority of the voters that are not demoted.
     fn get_active_majority(&self) -> usize {
-        self.membership.get_voter_count() / 2 + 1
+        self.consensus.get_membership().get_voter_count() / 2 + 1
     }
 
     /// Log time must advance wherever requests commit, which half of an even number of voters can do.
     fn get_clock_quorum(&self) -> usize {
-        self.membership.get_replication_quorum().min(self.get_clock_majority())
+        self.consensus.get_membership().get_replication_quorum().min(self.get_clock_majority())
     }
 
     /// Without a quorum of clocks, log time stands still. Requests wait meanwhile, which costs nothing
@@ -291,7 +291,7 @@ impl Replica {
         // A peer with a better clock counts even if its heartbeats are too late to copy it yet.
         let state = self.get_steady_state();
         if state != SteadyState::Confirmed
-            && matches!(self.phase, Phase::Primary(_))
+            && self.consensus.is_primary()
             && self.sample_clocks(Duration::MAX).get_peer_state() <= state
         {
             self.log_time.steady_clock.start_from_wall_clocks(now, &sample);
@@ -344,13 +344,13 @@ impl Replica {
     pub(in crate::replica) fn record_time_step(&mut self, op: OpNumber) {
         self.trace_event(TraceEvent::SteppedLogTime);
         if self.is_time_reset_due() {
-            self.log_time.reset = Some((self.view, Reset::Appended(op)));
+            self.log_time.reset = Some((self.consensus.get_view(), Reset::Appended(op)));
         }
     }
 
     fn find_reset(&self) -> Option<Reset> {
         let (view, reset) = self.log_time.reset?;
-        (view == self.view && matches!(self.phase, Phase::Primary(_))).then_some(reset)
+        (view == self.consensus.get_view() && self.consensus.is_primary()).then_some(reset)
     }
 
     /// The entry of a reset waits until a majority has discarded its steady clocks. The primary of
@@ -371,8 +371,11 @@ impl Replica {
         &mut self,
         operator_time: Timestamp,
     ) -> OperatorResult {
-        if !matches!(self.phase, Phase::Primary(_)) {
-            return Err(OperatorError::NotPrimary { replica: self.id, view: self.view });
+        if !self.consensus.is_primary() {
+            return Err(OperatorError::NotPrimary {
+                replica: self.id,
+                view: self.consensus.get_view(),
+            });
         }
         // The operator's clock replaces those of demoted voters while no majority is heard.
         let sample = self.sample_precise_clocks();
@@ -387,13 +390,14 @@ impl Replica {
         self.record_time_reset_count(self.get_time_reset_count().saturating_add(1));
         let steady_clock = &mut self.log_time.steady_clock;
         steady_clock.set_time(self.clock.get_elapsed_time(), time_ns, SteadyState::Confirmed);
-        self.log_time.reset = Some((self.view, Reset::Announced));
+        self.log_time.reset = Some((self.consensus.get_view(), Reset::Announced));
         self.is_heartbeat_due = true;
-        Ok(OperatorReply::ResetTime { view: self.view })
+        Ok(OperatorReply::ResetTime { view: self.consensus.get_view() })
     }
 
     pub(in crate::replica) fn get_clock_status(&self) -> ClockStatus {
-        let (sample, head_ns) = (self.sample_precise_clocks(), self.log.get_head().timestamp.0);
+        let (sample, head_ns) =
+            (self.sample_precise_clocks(), self.consensus.get_head().timestamp.0);
         let steady_ns = self.find_steady_time();
         let cluster_ns = steady_ns
             .map(|steady_ns| steady_ns.min(sample.find_quorum_time().unwrap_or(steady_ns)));
@@ -419,7 +423,7 @@ impl Replica {
                 .map(|cluster_ns| cluster_ns.max(head_ns) / 1_000_000),
             is_resetting: self.find_reset().is_some_and(|reset| match reset {
                 Reset::Announced => true,
-                Reset::Appended(op) => self.log.get_commit() < op,
+                Reset::Appended(op) => self.consensus.get_commit() < op,
             }),
         }
     }

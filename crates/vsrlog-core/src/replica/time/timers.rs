@@ -104,7 +104,7 @@ impl Replica {
         {
             return None;
         }
-        let head_time = self.log.get_head().timestamp;
+        let head_time = self.consensus.get_head().timestamp;
         // The `TimeStep` entry that precedes the mark moves `due_time`.
         let NextTimestamp::Continuous(time) = self.compute_timestamp(head_time) else {
             return Some(TimerEntry::TimeMark);

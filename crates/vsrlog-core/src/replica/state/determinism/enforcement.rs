@@ -16,8 +16,14 @@ impl Replica {
         if sender == self.id {
             self.determinism.expire_peer_disputes(heartbeat.heard);
         }
-        let saved = (self.log.get_checkpoint().manifest, self.get_checkpoint_digest());
-        self.determinism.record_heartbeat(sender, heartbeat, saved, &self.membership);
+        let saved =
+            (self.consensus.get_log().get_checkpoint().manifest, self.get_checkpoint_digest());
+        self.determinism.record_heartbeat(
+            sender,
+            heartbeat,
+            saved,
+            self.consensus.get_membership(),
+        );
         self.advance_verdict();
     }
 
@@ -37,7 +43,7 @@ impl Replica {
         {
             let (now, timeout) = (self.get_now(), self.peers.get_timeout());
             if now >= *self.determinism.stop_at.get_or_insert(now + timeout)
-                && self.log.is_state_synced()
+                && self.consensus.get_log().is_state_synced()
             {
                 self.trace_event(TraceEvent::Diverged);
                 self.actions.push_back(Action::Stop(FatalError::Diverged(divergence)));
@@ -76,7 +82,8 @@ impl Replica {
 
     /// Makes this replica's state the one that all others adopt.
     pub(in crate::replica) fn keep_own_state(&mut self) -> OperatorResult {
-        let (replica, saved, determinism) = (self.id, self.log.get_checkpoint(), &self.determinism);
+        let (replica, saved, determinism) =
+            (self.id, self.consensus.get_log().get_checkpoint(), &self.determinism);
         let op = saved.head.op;
         if determinism.is_outvoted() {
             return Err(OperatorError::OutvotedState { replica });
@@ -103,7 +110,7 @@ impl Replica {
         .max(determinism.kept_op + 1);
         if op < min_op
             || !determinism.own_manifests.contains(&saved.manifest)
-            || !self.log.is_complete()
+            || !self.consensus.get_log().is_complete()
             || self.checkpoints.is_installing()
             || self.state_transfer.is_active()
         {

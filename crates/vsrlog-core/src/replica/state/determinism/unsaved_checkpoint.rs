@@ -39,7 +39,7 @@ impl Replica {
                 .collect();
         peers.sort_by_key(|heartbeat| heartbeat.validator_id);
         (peers.chunk_by(|first, second| first.validator_id == second.validator_id))
-            .find(|group| 2 * group.len() > self.membership.get_members().len())
+            .find(|group| 2 * group.len() > self.consensus.get_membership().get_members().len())
             .map(<[_]>::to_vec)
     }
 
@@ -60,7 +60,11 @@ impl Replica {
                 && !peers.iter().any(is_equal)
                 && self.get_now() - written_at
                     < Duration::from_millis(self.config.checkpoint_lease_ms);
-            self.determinism.evaluate_unsaved_checkpoint(op, digest, &self.membership);
+            self.determinism.evaluate_unsaved_checkpoint(
+                op,
+                digest,
+                self.consensus.get_membership(),
+            );
         }
         !is_report_pending && !self.determinism.must_stop
     }

@@ -15,7 +15,7 @@ use crate::history::ViewHistory;
 use crate::load::LoadMeter;
 use crate::quorum::Membership;
 use crate::replica::action::{Action, Actions, TraceEvent, stop_inconsistent};
-use crate::replica::cache::EntryCache;
+use crate::replica::consensus::state::cache::EntryCache;
 use crate::storage::{DurableState, ReadCommand, ReadOutcome, StoredState};
 use crate::storage::{WriteCommand, WriteOperation};
 use crate::types::{Epoch, OpNumber, ReplicaId, View};
@@ -35,7 +35,7 @@ enum PendingWrite {
 
 /// The user of a read. Each has at most one read in flight.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Reader {
+pub(in crate::replica) enum Reader {
     Executor,
     Scrubber,
     Retry,
@@ -52,7 +52,7 @@ struct PendingRead {
 }
 
 /// The immediate result of [`Log::load_entries`].
-pub(super) enum Load {
+pub(in crate::replica) enum Load {
     Ready(EntryRange),
     /// A read for this reader is in flight.
     Pending,
@@ -61,7 +61,7 @@ pub(super) enum Load {
 }
 
 #[derive(Clone, Debug)]
-pub(super) struct Log {
+pub(in crate::replica) struct Log {
     head: LogHead,
     history: ViewHistory,
     commit: OpNumber,
@@ -132,101 +132,104 @@ impl Log {
         }
     }
 
-    pub(super) fn get_head(&self) -> LogHead {
+    pub(in crate::replica) fn get_head(&self) -> LogHead {
         self.head
     }
 
-    pub(super) fn get_history(&self) -> &ViewHistory {
+    pub(in crate::replica) fn get_history(&self) -> &ViewHistory {
         &self.history
     }
 
     /// Returns the highest op that this log holds and that is known to be committed.
-    pub(super) fn get_commit(&self) -> OpNumber {
+    pub(in crate::replica) fn get_commit(&self) -> OpNumber {
         self.commit
     }
 
-    pub(super) fn get_trimmed_op(&self) -> OpNumber {
+    pub(in crate::replica) fn get_trimmed_op(&self) -> OpNumber {
         self.trimmed_op
     }
 
-    pub(super) fn get_checkpoint(&self) -> &CheckpointDescriptor {
+    pub(in crate::replica) fn get_checkpoint(&self) -> &CheckpointDescriptor {
         &self.checkpoint
     }
 
     /// Returns the lowest op of a checkpoint that may be saved.
-    pub(super) fn get_lowest_checkpoint_op(&self) -> OpNumber {
+    pub(in crate::replica) fn get_lowest_checkpoint_op(&self) -> OpNumber {
         self.last_checkpoint_op.max(self.trimmed_op)
     }
 
-    pub(super) fn is_saving_checkpoint(&self) -> bool {
+    pub(in crate::replica) fn is_saving_checkpoint(&self) -> bool {
         self.pending_checkpoint_count > 0
     }
 
     /// Returns whether the log continues the saved checkpoint, so that together they hold every op.
-    pub(super) fn is_complete(&self) -> bool {
+    pub(in crate::replica) fn is_complete(&self) -> bool {
         self.trimmed_op <= self.checkpoint.head.op
     }
 
     /// Returns whether the committed `entry` is part of this log.
-    pub(super) fn contains_entry(&self, entry: &LogHead) -> bool {
+    pub(in crate::replica) fn contains_entry(&self, entry: &LogHead) -> bool {
         entry.op <= self.commit
             || entry.op <= self.head.op && self.history.find_view(entry.op) == Some(entry.view)
     }
 
     /// Returns the first large request after `op` that is still in memory.
-    pub(super) fn find_large_request_after(&self, op: OpNumber) -> Option<&Entry> {
+    pub(in crate::replica) fn find_large_request_after(&self, op: OpNumber) -> Option<&Entry> {
         self.cache.find_large_request_after(op)
     }
 
-    pub(super) fn get_load(&self) -> &LoadMeter {
+    pub(in crate::replica) fn get_load(&self) -> &LoadMeter {
         &self.load
     }
 
-    pub(super) fn get_synced_op(&self) -> OpNumber {
+    pub(in crate::replica) fn get_synced_op(&self) -> OpNumber {
         self.synced_op
     }
 
-    pub(super) fn get_synced_view(&self) -> View {
+    pub(in crate::replica) fn get_synced_view(&self) -> View {
         self.synced_view
     }
 
-    pub(super) fn get_synced_epoch(&self) -> Epoch {
+    pub(in crate::replica) fn get_synced_epoch(&self) -> Epoch {
         self.synced_epoch
     }
 
-    pub(super) fn get_unsynced_bytes(&self) -> usize {
+    pub(in crate::replica) fn get_unsynced_bytes(&self) -> usize {
         self.unsynced_bytes
     }
 
     /// Returns the number of this boot's writes that are complete, and of those that are not.
-    pub(super) fn count_writes(&self) -> (u64, usize) {
+    pub(in crate::replica) fn count_writes(&self) -> (u64, usize) {
         (self.write_count - self.pending_writes.len() as u64, self.pending_writes.len())
     }
 
-    pub(super) fn count_damaged_ops(&self) -> u64 {
+    pub(in crate::replica) fn count_damaged_ops(&self) -> u64 {
         self.damaged_ops.iter().map(|ops| ops.end() - ops.start() + 1).sum()
     }
 
     /// Returns the first damaged op after `op`.
-    pub(super) fn find_damage_after(&self, op: OpNumber) -> Option<OpNumber> {
+    pub(in crate::replica) fn find_damage_after(&self, op: OpNumber) -> Option<OpNumber> {
         let ops = self.damaged_ops.iter().find(|ops| *ops.end() > op.0)?;
         Some(OpNumber(*ops.start()).max(op + 1))
     }
 
     /// Returns the first op from `op` on that is not known to be damaged.
-    pub(super) fn skip_damage(&self, op: OpNumber) -> OpNumber {
+    pub(in crate::replica) fn skip_damage(&self, op: OpNumber) -> OpNumber {
         self.damaged_ops.get(&op.0).map_or(op, |ops| OpNumber(ops.end() + 1))
     }
 
     /// Returns the first range of damaged ops after `op` that has to be fetched.
-    pub(super) fn find_missing_after(&self, op: OpNumber) -> Option<RangeInclusive<OpNumber>> {
+    pub(in crate::replica) fn find_missing_after(
+        &self,
+        op: OpNumber,
+    ) -> Option<RangeInclusive<OpNumber>> {
         let ops = self.missing_ops.iter().find(|ops| *ops.end() > op.0)?;
         Some(OpNumber(*ops.start()).max(op + 1)..=OpNumber(*ops.end()))
     }
 
     /// Returns the highest op that this replica may count as a synced copy. A damaged entry that
     /// has not committed is no copy, and acknowledgements are cumulative.
-    pub(super) fn get_durable_op(&self) -> OpNumber {
+    pub(in crate::replica) fn get_durable_op(&self) -> OpNumber {
         if !self.is_complete() {
             return OpNumber(0);
         }
@@ -240,7 +243,11 @@ impl Log {
     }
 
     /// Returns the id of the write.
-    pub(super) fn save_state(&mut self, state: DurableState, actions: &mut Actions) -> u64 {
+    pub(in crate::replica) fn save_state(
+        &mut self,
+        state: DurableState,
+        actions: &mut Actions,
+    ) -> u64 {
         let epoch = self.unsaved_membership.as_ref().map(Membership::get_epoch);
         let pending = PendingWrite::State { view: state.view, epoch };
         let operation = match self.unsaved_membership.take() {
@@ -252,7 +259,7 @@ impl Log {
     }
 
     /// Returns whether every [`Log::save_state`] so far is synced.
-    pub(super) fn is_state_synced(&self) -> bool {
+    pub(in crate::replica) fn is_state_synced(&self) -> bool {
         !self.pending_writes.iter().any(|(_, write)| matches!(write, PendingWrite::State { .. }))
     }
 
@@ -261,7 +268,7 @@ impl Log {
         self.unsaved_membership = Some(membership);
     }
 
-    pub(super) fn save_checkpoint(
+    pub(in crate::replica) fn save_checkpoint(
         &mut self,
         checkpoint: CheckpointDescriptor,
         actions: &mut Actions,
@@ -297,7 +304,7 @@ impl Log {
     }
 
     /// Records that storage no longer holds the ops up to `op`, and returns whether that is new.
-    pub(super) fn record_trimmed(&mut self, op: OpNumber) -> bool {
+    pub(in crate::replica) fn record_trimmed(&mut self, op: OpNumber) -> bool {
         self.damaged_ops.remove(0..=op.0);
         self.missing_ops.remove(0..=op.0);
         let is_new = op > self.trimmed_op;
@@ -357,7 +364,11 @@ impl Log {
 
     /// Writes those of `entries` that are copies of damaged entries of this log, and returns
     /// whether there were any. `entries` must belong to this log.
-    pub(super) fn repair_entries(&mut self, entries: &EntryRange, actions: &mut Actions) -> bool {
+    pub(in crate::replica) fn repair_entries(
+        &mut self,
+        entries: &EntryRange,
+        actions: &mut Actions,
+    ) -> bool {
         let offered_ops = entries.get_first_op().0..=entries.get_last_op().0;
         let copies: Vec<EntryRange> = (self.missing_ops.overlapping(&offered_ops))
             .filter_map(|ops| entries.slice_ops(OpNumber(*ops.start()), OpNumber(*ops.end())))
@@ -385,14 +396,14 @@ impl Log {
     }
 
     /// Records that the view of the incomplete [`Log::save_state`] with `write_id` is synced.
-    pub(super) fn record_promised_write(&mut self, write_id: u64) {
+    pub(in crate::replica) fn record_promised_write(&mut self, write_id: u64) {
         let write = self.pending_writes.iter().find(|(id, _)| *id == write_id);
         if let Some(&(_, PendingWrite::State { view, .. })) = write {
             self.synced_view = self.synced_view.max(view);
         }
     }
 
-    pub(super) fn complete_writes(&mut self, last_id: u64) {
+    pub(in crate::replica) fn complete_writes(&mut self, last_id: u64) {
         while let Some((_, write)) = self.pending_writes.pop_front_if(|(id, _)| *id <= last_id) {
             match write {
                 PendingWrite::State { view, epoch } => {
@@ -420,7 +431,7 @@ impl Log {
 
     /// Returns one message's worth of entries from `first_op` on if they are cached, and otherwise
     /// starts to read them.
-    pub(super) fn load_entries(
+    pub(in crate::replica) fn load_entries(
         &mut self,
         reader: Reader,
         first_op: OpNumber,
@@ -442,23 +453,26 @@ impl Log {
     }
 
     /// Returns one message's worth of committed entries from `first_op` on, if they are cached.
-    pub(super) fn find_cached_committed(&self, first_op: OpNumber) -> Option<EntryRange> {
+    pub(in crate::replica) fn find_cached_committed(
+        &self,
+        first_op: OpNumber,
+    ) -> Option<EntryRange> {
         assert!(first_op <= self.commit);
         self.cache.find_entries(first_op, self.commit, self.max_range_bytes)
     }
 
     /// Sizes the next read for the executor, whose queue has room for `free_bytes`.
-    pub(super) fn size_executor_read(&mut self, free_bytes: usize) {
+    pub(in crate::replica) fn size_executor_read(&mut self, free_bytes: usize) {
         let max_bytes = self.max_range_bytes.saturating_mul(EXECUTOR_READ_RANGE_COUNT);
         self.executor_read_bytes = free_bytes.clamp(self.max_range_bytes, max_bytes);
     }
 
-    pub(super) fn is_reading(&self, reader: Reader) -> bool {
+    pub(in crate::replica) fn is_reading(&self, reader: Reader) -> bool {
         self.pending_reads.values().any(|read| read.reader == reader)
     }
 
     /// Starts a disk read. Returns false if `first_op` is trimmed, damaged or not synced.
-    pub(super) fn start_read(
+    pub(in crate::replica) fn start_read(
         &mut self,
         reader: Reader,
         first_op: OpNumber,
@@ -475,7 +489,7 @@ impl Log {
     }
 
     /// Starts a disk read of synced ops, damaged or not.
-    pub(super) fn issue_read(
+    pub(in crate::replica) fn issue_read(
         &mut self,
         reader: Reader,
         first_op: OpNumber,
@@ -494,7 +508,7 @@ impl Log {
 
     /// Ends a read. Entries that are returned are entries of the log as it is now. Otherwise the
     /// reader tries again, and then finds any damage that was recorded.
-    pub(super) fn complete_read(
+    pub(in crate::replica) fn complete_read(
         &mut self,
         id: u64,
         outcome: ReadOutcome,
@@ -513,7 +527,11 @@ impl Log {
         None
     }
 
-    pub(super) fn record_damage(&mut self, ops: RangeInclusive<OpNumber>, actions: &mut Actions) {
+    pub(in crate::replica) fn record_damage(
+        &mut self,
+        ops: RangeInclusive<OpNumber>,
+        actions: &mut Actions,
+    ) {
         // Storage may still hold, above `synced_op`, a suffix whose truncation is in flight.
         let (first_op, last_op) =
             (*ops.start().max(&(self.trimmed_op + 1)), self.synced_op.min(*ops.end()));

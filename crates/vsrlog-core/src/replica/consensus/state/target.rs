@@ -12,14 +12,14 @@ use crate::entry::{EntryRange, LogHead};
 use crate::history::ViewHistory;
 use crate::message::Heartbeat;
 use crate::replica::action::{Action, Actions, TraceEvent, stop_inconsistent};
-use crate::replica::log::Log;
+use crate::replica::consensus::state::log::Log;
 use crate::types::{Checksum, OpNumber};
 
 /// Returns the prefix of `entries` that belongs to the log with viewstamps `history`.
 ///
 /// An entry belongs to it if it has the viewstamp that `history` gives its op, or if it precedes
 /// `history` and is at or below `sender_commit`. The hash chain extends that to all before it.
-pub(super) fn find_authentic_prefix(
+pub(in crate::replica) fn find_authentic_prefix(
     entries: &EntryRange,
     history: &ViewHistory,
     sender_commit: OpNumber,
@@ -147,7 +147,7 @@ impl TargetLog {
     }
 
     /// Queues those of `entries` that belong to the target and are not yet matched.
-    pub(super) fn queue_entries(
+    pub(in crate::replica) fn queue_entries(
         &mut self,
         entries: &EntryRange,
         sender_commit: OpNumber,
