@@ -28,6 +28,9 @@ Java uses JNI, because Java 17 has no final foreign function API, and JNA would 
 - Go's `LogWriter.Append` starts even with an ended context. Otherwise a later success would not confirm all earlier calls.
 - Java refuses negative amounts. Read as unsigned, -5 would move 2^64 - 5 out of an account without a limit.
 - Ids are generated in batches, with one system call for each batch.
+- The cursor of a statement crosses the interface as opaque bytes, so its layout is not part of the ABI.
+- Concurrent lookups are merged in the Rust client by the `Coalescer` that merges writes, so Python, Go and Java have no code for it.
+  Lookups of transfers are not merged: one id on disk or in a damaged block would delay or fail the other callers.
 
 ## Measurements
 

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"math"
 	"os"
+	"sync"
 	"testing"
 
 	. "vsrlog"
@@ -92,6 +93,62 @@ func TestHoldsReferencesAndControls(t *testing.T) {
 	assertEqual(t, controls, AccountControls{OverdraftLimit: 50, Version: 1, Flags: update.Flags})
 	payment := Transfer{ID: ids[5], DebitAccountID: bank, CreditAccountID: customer, Amount: 1, Ledger: 7}
 	assertEqual(t, unwrapResult(ledger.CreateTransfers(ctx, []Transfer{payment})).Results[0].Result.String(), "credits_frozen")
+}
+
+func TestStatementsHaveRunningTotals(t *testing.T) {
+	ledger := connectLedger(t)
+	bank, customer := createAccounts(t, ledger)
+	ids := GenerateTransferIDs(3)
+	for _, transfer := range []Transfer{
+		{ID: ids[0], DebitAccountID: bank, CreditAccountID: customer, Amount: 100, Ledger: 7},
+		{ID: ids[1], DebitAccountID: customer, CreditAccountID: bank, Amount: 30, Ledger: 7},
+		{ID: ids[2], DebitAccountID: customer, CreditAccountID: bank, Amount: 20, Ledger: 7, Flags: TransferPending},
+	} {
+		unwrapResult(ledger.CreateTransfers(ctx, []Transfer{transfer}))
+	}
+	states := unwrapResult(ledger.LookupTransfers(ctx, ids)).Results
+	rows := []StatementRow{
+		{State: states[0], Totals: AccountTotals{Credits: NewUint128(100)}},
+		{State: states[1], Totals: AccountTotals{Credits: NewUint128(100), Debits: NewUint128(30)}},
+		{State: states[2], Totals: AccountTotals{Credits: NewUint128(100), Debits: NewUint128(30), DebitsPending: NewUint128(20)}},
+	}
+
+	query := StatementQuery{AccountID: customer}
+	first := unwrapResult(ledger.GetStatement(ctx, query, 2))
+	assertEqual(t, []any{first.Account.ID, first.LastOp, first.Rows}, []any{customer, states[2].Position.Op, rows[:2]})
+	second := unwrapResult(connectLedger(t).ContinueStatement(ctx, first.Cursor, 2))
+	assertEqual(t, []any{second.OpeningTotals, second.Rows, second.Cursor == nil}, []any{rows[1].Totals, rows[2:], true})
+	query.Flags = StatementQueryNewestFirst
+	assertEqual(t, unwrapResult(ledger.GetStatement(ctx, query, 2)).Rows, []StatementRow{rows[2], rows[1]})
+	query.FromTimeNs, query.ToTimeNs = states[1].TimestampNs, states[2].TimestampNs
+	assertEqual(t, unwrapResult(ledger.GetStatement(ctx, query, 2)).Rows, rows[1:2])
+
+	assertRefusal(t, getError(ledger.GetStatement(ctx, query, -1)), ErrorKindInvalidRequest)
+	assertRefusal(t, getError(ledger.GetStatement(ctx, StatementQuery{AccountID: customer, Flags: 2}, 1)), ErrorKindInvalidRequest)
+	assertRefusal(t, getError(ledger.ContinueStatement(ctx, second.Cursor, 1)), ErrorKindInvalidRequest)
+	assertRefusal(t, getError(ledger.GetStatement(ctx, StatementQuery{AccountID: ids[0]}, 1)), ErrorKindAccountNotFound)
+}
+
+func TestConcurrentLookupsGetTheirOwnResults(t *testing.T) {
+	ledger := connectLedger(t)
+	var accounts []Account
+	for _, id := range GenerateTransferIDs(1000) {
+		accounts = append(accounts, Account{ID: id, Ledger: 7})
+	}
+	unwrapResult(ledger.CreateAccounts(ctx, accounts))
+	results := make([][]*AccountState, len(accounts))
+	var group sync.WaitGroup
+	group.Add(len(accounts))
+	for index, account := range accounts {
+		go func() {
+			defer group.Done()
+			results[index] = unwrapResult(ledger.LookupAccounts(ctx, []Uint128{account.ID})).Results
+		}()
+	}
+	group.Wait()
+	for index, account := range accounts {
+		assertEqual(t, results[index], []*AccountState{{Account: account}})
+	}
 }
 
 func TestInvalidLedgerCallsHaveNoEffect(t *testing.T) {

@@ -15,7 +15,7 @@ type arguments struct {
 	// A log time, in Unix nanoseconds.
 	TimestampNs uint64
 
-	// The maximum number of records.
+	// The maximum number of records or rows.
 	MaxCount uint64
 
 	// A ledger, that is, a currency.
@@ -214,6 +214,21 @@ type AccountState struct {
 	Controls AccountControls
 }
 
+// The totals of an account at one position in the log.
+type AccountTotals struct {
+	// The sum of the amounts that the account has paid.
+	Debits Uint128
+
+	// The sum of the amounts that the account has received.
+	Credits Uint128
+
+	// What open holds reserve for payments from the account.
+	DebitsPending Uint128
+
+	// What open holds reserve for payments to the account.
+	CreditsPending Uint128
+}
+
 // A movement of money between two accounts, or a change of a hold. A field that is zero is unset.
 type Transfer struct {
 	// A UUIDv7 or ULID. An id takes effect at most once.
@@ -395,6 +410,55 @@ type Summary struct {
 	BalanceDigest uint64
 }
 
+// Selects the rows of a statement.
+type StatementQuery struct {
+	// The id of the account.
+	AccountID Uint128
+
+	// Unless it is zero, the statement has only the transfers from this log time on, in Unix nanoseconds.
+	FromTimeNs uint64
+
+	// Unless it is zero, the statement has only the transfers before this log time.
+	ToTimeNs uint64
+
+	// A combination of the flags of this type.
+	Flags uint32
+
+	_ [4]byte
+}
+
+const (
+	// The statement begins with the latest transfer.
+	StatementQueryNewestFirst = 1
+)
+
+// The fields of a page of a statement. Its cursor and then its rows follow it.
+type statementHeader struct {
+	// The account as it was created.
+	Account Account
+
+	// The totals before the earliest row of the page, or at its position if it has no rows.
+	OpeningTotals AccountTotals
+
+	// Neither this page nor a later one has a transfer after this op.
+	LastOp uint64
+
+	// If this is above 1, a statement without a start time lacks the earlier ops.
+	FirstAvailableOp uint64
+
+	// The size of the cursor, which is zero on the last page.
+	CursorSizeBytes uint64
+}
+
+// A transfer in a statement.
+type StatementRow struct {
+	// The transfer, which has succeeded.
+	State TransferState
+
+	// The totals of the statement's account after the transfer.
+	Totals AccountTotals
+}
+
 // What a call does. Each description names the call's arguments and items, and then its result.
 type operation uint8
 
@@ -479,6 +543,12 @@ const (
 
 	// Creates the handle of an export from position with flags, which is usable at once.
 	operationExportTransfers operation = 74
+
+	// Takes a StatementQuery, and returns a StatementHeader, a cursor and up to max_count StatementRows.
+	operationGetStatement operation = 75
+
+	// Like GetStatement, but takes the cursor of the previous page.
+	operationContinueStatement operation = 76
 )
 
 // Whether a failed call took effect.
@@ -559,6 +629,9 @@ const (
 
 	// The last record is not the expected one. It has the position of the error.
 	ErrorKindPositionMismatch ErrorKind = 15
+
+	// The account of a statement does not exist.
+	ErrorKindAccountNotFound ErrorKind = 16
 )
 
 // String returns the name of the value in snake case.
@@ -596,6 +669,8 @@ func (value ErrorKind) String() string {
 		return "writer_stopped"
 	case ErrorKindPositionMismatch:
 		return "position_mismatch"
+	case ErrorKindAccountNotFound:
+		return "account_not_found"
 	}
 	return strconv.Itoa(int(value))
 }

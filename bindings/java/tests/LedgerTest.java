@@ -32,6 +32,8 @@ final class LedgerTest {
         try (LedgerClient ledger = LedgerClient.connect(LEDGER_CONFIG, OPTIONS)) {
             new LedgerTest(ledger).testTransfersExecuteOnceAndInOrderAcrossFailover();
             new LedgerTest(ledger).testHoldsReferencesAndControls();
+            new LedgerTest(ledger).testStatementsHaveRunningTotals();
+            new LedgerTest(ledger).testConcurrentLookupsGetTheirOwnResults();
             new LedgerTest(ledger).testInvalidCallsHaveNoEffect();
         }
         testUint128KeepsAllBits();
@@ -115,6 +117,45 @@ final class LedgerTest {
         assertEqual(ledger.updateAccounts(List.of(update)).join().results(), List.of(AccountResult.OK));
         assertEqual(lookupCustomer().controls(), new AccountControls(50, 1, update.flags()));
         assertEqual(submitTransfer(buildTransfer(bank, customer, 1).build()).result(), TransferResult.CREDITS_FROZEN);
+    }
+
+    private void testStatementsHaveRunningTotals() {
+        List<Transfer> transfers = List.of(
+                buildTransfer(bank, customer, 100).build(),
+                buildTransfer(customer, bank, 30).build(),
+                buildTransfer(customer, bank, 20).flags(Transfer.PENDING).build());
+        transfers.forEach(this::submitTransfer);
+        var states = ledger.lookupTransfers(transfers.stream().map(Transfer::id).toList()).join().results();
+        List<StatementRow> rows = List.of(
+                new StatementRow(states.get(0), new AccountTotals(Uint128.ZERO, Uint128.of(100), Uint128.ZERO, Uint128.ZERO)),
+                new StatementRow(states.get(1), new AccountTotals(Uint128.of(30), Uint128.of(100), Uint128.ZERO, Uint128.ZERO)),
+                new StatementRow(states.get(2), new AccountTotals(Uint128.of(30), Uint128.of(100), Uint128.of(20), Uint128.ZERO)));
+
+        StatementQuery.Builder query = StatementQuery.builder().accountId(customer);
+        StatementPage first = ledger.getStatement(query.build(), 2).join();
+        assertEqual(first.rows(), rows.subList(0, 2));
+        assertEqual(List.of(first.account().id(), first.lastOp()), List.of(customer, states.get(2).position().op()));
+        StatementPage second = ledger.continueStatement(first.cursor().orElseThrow(), 2).join();
+        assertEqual(
+                List.of(second.openingTotals(), second.rows(), second.cursor()),
+                List.of(rows.get(1).totals(), rows.subList(2, 3), Optional.empty()));
+        query.flags(StatementQuery.NEWEST_FIRST);
+        assertEqual(ledger.getStatement(query.build(), 2).join().rows(), List.of(rows.get(2), rows.get(1)));
+        query.fromTimeNs(states.get(1).timestampNs()).toTimeNs(states.get(2).timestampNs());
+        assertEqual(ledger.getStatement(query.build(), 2).join().rows(), rows.subList(1, 2));
+
+        assertRefusal(ErrorKind.INVALID_REQUEST, () -> ledger.getStatement(query.build(), 0).join());
+        assertRefusal(ErrorKind.INVALID_REQUEST, () -> ledger.continueStatement(new byte[3], 1).join());
+        assertRefusal(ErrorKind.ACCOUNT_NOT_FOUND, () -> ledger.getStatement(query.accountId(transfers.get(0).id()).build(), 1).join());
+        assertThrows(IllegalArgumentException.class, () -> ledger.getStatement(query.fromTimeNs(-1).build(), 1));
+    }
+
+    private void testConcurrentLookupsGetTheirOwnResults() {
+        List<Uint128> ids = LedgerClient.generateTransferIds(1000);
+        ledger.createAccounts(ids.stream().map(id -> Account.builder().id(id).ledger(7).build()).toList()).join();
+        var calls = ids.stream().map(id -> ledger.lookupAccounts(List.of(id))).toList();
+        var states = calls.stream().flatMap(call -> call.join().results().stream());
+        assertEqual(states.map(state -> state.orElseThrow().account().id()).toList(), ids);
     }
 
     private void testInvalidCallsHaveNoEffect() {

@@ -12,7 +12,10 @@ use fernhollow::{
 };
 use tokio::time::timeout;
 use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
-use vsrlog::{CallError, ClientError, Config, Execution, OpNumber, Position, Replica, ReplicaId};
+use vsrlog::{
+    CallError, ClientError, Config, Execution, OpNumber, Position, Replica, ReplicaId,
+    prometheus_client,
+};
 use vsrlog_harness::emulator::{Emulator, EmulatorConfig, Node, Rules};
 
 const HOUR_MS: u64 = 3_600_000;
@@ -80,6 +83,52 @@ async fn concurrent_calls_share_ops_and_keep_their_order_and_results() {
     assert_eq!(client.get_summary().await.unwrap().summary.batch_count, 2);
     let (ids, expected): (Vec<_>, Vec<_>) = positions.into_iter().unzip();
     assert_eq!(client.lookup_transfers(&ids).await.unwrap().results, expected);
+}
+
+fn count_answered_queries(cluster: &TestCluster<Ledger>) -> u64 {
+    let (mut registry, mut text) =
+        (prometheus_client::registry::Registry::default(), String::new());
+    cluster.iter_replicas().for_each(|(_, replica)| replica.register_metrics(&mut registry));
+    prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
+    let samples =
+        text.lines().filter(|line| line.starts_with("vsrlog_read_duration_seconds_count"));
+    samples.map(|sample| sample.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
+}
+
+/// The runtime has one thread, so no reply arrives while the calls are being made.
+#[tokio::test]
+async fn concurrent_lookups_share_queries_and_keep_their_results() {
+    let (cluster, client) = start_cluster(LedgerLimits::default()).await;
+    let flags = Transfer::PENDING | Transfer::UNIQUE_REFERENCE;
+    let hold = Transfer { flags, reference: 7, ..build_transfer([1, 2], 5) };
+    let op = client.create_transfers(&[hold]).await.unwrap().op;
+    let list_ids = |index: u128| Vec::from_iter(1 + index % 5..=5 + index % 2);
+    let account_calls =
+        Vec::from_iter((0..1000).map(|index| client.lookup_accounts(&list_ids(index))));
+    let hold_calls =
+        Vec::from_iter((0..1000).map(|index| client.lookup_holds(&[hold.id + index % 3])));
+    let reference_calls =
+        Vec::from_iter((0..1000).map(|index| client.lookup_references(0, &[index])));
+    for (index, call) in (0..).zip(account_calls) {
+        let reply = call.await.unwrap();
+        let states = reply
+            .results
+            .iter()
+            .map(|state| state.map(|state| (state.account.id, state.debits_pending)));
+        let expected = list_ids(index)
+            .into_iter()
+            .map(|id| (id <= 3).then_some((id, u128::from(id == 1) * 5)));
+        assert_eq!(Vec::from_iter(states), Vec::from_iter(expected));
+        assert!(reply.op >= op && reply.first_item_index == 0);
+    }
+    for (index, call) in (0..).zip(hold_calls) {
+        assert_eq!(call.await.unwrap().results[0].is_some(), index % 3 == 0);
+    }
+    for (index, call) in (0..).zip(reference_calls) {
+        assert_eq!(call.await.unwrap().results, [(index == 7).then_some(hold.id)]);
+    }
+    let query_count = count_answered_queries(&cluster);
+    assert!((1..300).contains(&query_count), "3,000 calls took {query_count} queries");
 }
 
 #[tokio::test]

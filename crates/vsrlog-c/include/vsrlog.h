@@ -130,6 +130,10 @@ enum VsrlogErrorKind
    * The last record is not the expected one. It has the position of the error.
    */
   VsrlogErrorKind_PositionMismatch = 15,
+  /**
+   * The account of a statement does not exist.
+   */
+  VsrlogErrorKind_AccountNotFound = 16,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -319,6 +323,14 @@ enum VsrlogOperation
    * Creates the handle of an export from `position` with `flags`, which is usable at once.
    */
   VsrlogOperation_ExportTransfers = 74,
+  /**
+   * Takes a `StatementQuery`, and returns a `StatementHeader`, a cursor and up to `max_count` `StatementRow`s.
+   */
+  VsrlogOperation_GetStatement = 75,
+  /**
+   * Like `GetStatement`, but takes the cursor of the previous page.
+   */
+  VsrlogOperation_ContinueStatement = 76,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -368,7 +380,7 @@ typedef struct VsrlogArguments {
    */
   uint64_t timestamp_ns;
   /**
-   * The maximum number of records.
+   * The maximum number of records or rows.
    */
   uint64_t max_count;
   /**
@@ -628,6 +640,28 @@ typedef struct VsrlogAccountState {
 } VsrlogAccountState;
 
 /**
+ * The totals of an account at one position in the log.
+ */
+typedef struct VsrlogAccountTotals {
+  /**
+   * The sum of the amounts that the account has paid.
+   */
+  struct VsrlogUint128 debits;
+  /**
+   * The sum of the amounts that the account has received.
+   */
+  struct VsrlogUint128 credits;
+  /**
+   * What open holds reserve for payments from the account.
+   */
+  struct VsrlogUint128 debits_pending;
+  /**
+   * What open holds reserve for payments to the account.
+   */
+  struct VsrlogUint128 credits_pending;
+} VsrlogAccountTotals;
+
+/**
  * A movement of money between two accounts, or a change of a hold. A field that is zero is unset.
  */
 typedef struct VsrlogTransfer {
@@ -883,6 +917,76 @@ typedef struct VsrlogSummary {
    */
   uint64_t balance_digest;
 } VsrlogSummary;
+
+/**
+ * Selects the rows of a statement.
+ */
+typedef struct VsrlogStatementQuery {
+  /**
+   * The id of the account.
+   */
+  struct VsrlogUint128 account_id;
+  /**
+   * Unless it is zero, the statement has only the transfers from this log time on, in Unix nanoseconds.
+   */
+  uint64_t from_time_ns;
+  /**
+   * Unless it is zero, the statement has only the transfers before this log time.
+   */
+  uint64_t to_time_ns;
+  /**
+   * A combination of the flags of this type.
+   */
+  uint32_t flags;
+  /**
+   * Zero.
+   */
+  uint8_t reserved[4];
+} VsrlogStatementQuery;
+/**
+ * The statement begins with the latest transfer.
+ */
+#define VsrlogStatementQuery_NEWEST_FIRST 1
+
+/**
+ * The fields of a page of a statement. Its cursor and then its rows follow it.
+ */
+typedef struct VsrlogStatementHeader {
+  /**
+   * The account as it was created.
+   */
+  struct VsrlogAccount account;
+  /**
+   * The totals before the earliest row of the page, or at its position if it has no rows.
+   */
+  struct VsrlogAccountTotals opening_totals;
+  /**
+   * Neither this page nor a later one has a transfer after this op.
+   */
+  uint64_t last_op;
+  /**
+   * If this is above 1, a statement without a start time lacks the earlier ops.
+   */
+  uint64_t first_available_op;
+  /**
+   * The size of the cursor, which is zero on the last page.
+   */
+  uint64_t cursor_size_bytes;
+} VsrlogStatementHeader;
+
+/**
+ * A transfer in a statement.
+ */
+typedef struct VsrlogStatementRow {
+  /**
+   * The transfer, which has succeeded.
+   */
+  struct VsrlogTransferState state;
+  /**
+   * The totals of the statement's account after the transfer.
+   */
+  struct VsrlogAccountTotals totals;
+} VsrlogStatementRow;
 
 #ifdef __cplusplus
 extern "C" {

@@ -49,12 +49,14 @@ fn classify_ledger_error(error: &LedgerError) -> ErrorClass {
     let kind = match error {
         LedgerError::Client(error) => return classify_client_error(error),
         LedgerError::OldIdLookup { cause, .. } => return classify_ledger_error(cause),
-        LedgerError::IncompleteHistory { first_op } => {
+        LedgerError::IncompleteHistory { first_op }
+        | LedgerError::FirstFormatHistory { first_op } => {
             return (ErrorKind::Trimmed, Position::from_op(*first_op), 0);
         }
         LedgerError::Reply(ReplyError::Refused(
             Refusal::DataDamaged | Refusal::MemoryLimitReached,
         )) => ErrorKind::Other,
+        LedgerError::AccountNotFound { .. } => ErrorKind::AccountNotFound,
         LedgerError::BatchSize { .. }
         | LedgerError::FutureTime { .. }
         | LedgerError::Reply(ReplyError::Refused(_)) => ErrorKind::InvalidRequest,

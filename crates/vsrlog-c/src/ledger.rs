@@ -32,7 +32,7 @@ fn convert_lookup<T: Copy + Default + IntoBytes + Immutable>(
     convert_reply(&reply, &items)
 }
 
-fn convert_transfer(item: ExportedTransfer) -> TransferState {
+pub(crate) fn convert_transfer(item: ExportedTransfer) -> TransferState {
     TransferState {
         transfer: transmute!(item.transfer),
         position: Position { op: item.op, index: item.item_index }.into(),

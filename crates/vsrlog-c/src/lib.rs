@@ -13,6 +13,7 @@ mod log;
 mod message;
 mod operation;
 mod session;
+mod statement;
 pub mod types;
 
 pub use client::Client;

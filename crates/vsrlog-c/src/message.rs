@@ -28,6 +28,15 @@ impl<'a> Request<'a> {
         Ok(self.items.chunks_exact(item_size).map(read_item).collect())
     }
 
+    pub(crate) fn read_item<T: FromBytes>(&self, name: &str) -> Result<T, Output> {
+        let (size, expected_size) = (self.items.len(), size_of::<T>());
+        T::read_from_bytes(self.items).map_err(|_| {
+            Output::from_invalid_request(format!(
+                "{name} has {size} bytes, expected {expected_size}"
+            ))
+        })
+    }
+
     pub(crate) fn read_text(&self, name: &str) -> Result<&'a str, Output> {
         str::from_utf8(self.items)
             .map_err(|error| Output::from_invalid_request(format!("{name} is not UTF-8: {error}")))

@@ -68,4 +68,8 @@ pub enum Operation {
     FindOpAtTime = 73,
     /// Creates the handle of an export from `position` with `flags`, which is usable at once.
     ExportTransfers = 74,
+    /// Takes a `StatementQuery`, and returns a `StatementHeader`, a cursor and up to `max_count` `StatementRow`s.
+    GetStatement = 75,
+    /// Like `GetStatement`, but takes the cursor of the previous page.
+    ContinueStatement = 76,
 }

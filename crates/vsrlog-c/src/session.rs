@@ -14,7 +14,7 @@ use zerocopy::FromBytes;
 use crate::message::{Output, PendingCall, Request, complete_call, convert_call};
 use crate::operation::Operation;
 use crate::types::call::{ConnectSettings, ErrorKind};
-use crate::{ledger, log};
+use crate::{ledger, log, statement};
 
 pub(crate) enum Stream {
     Records(Box<Subscription>),
@@ -76,6 +76,8 @@ pub(crate) fn start_call(
         Operation::GetSummary => ledger::get_summary,
         Operation::FindOpAtTime => ledger::find_op_at_time,
         Operation::ExportTransfers => ledger::export_transfers,
+        Operation::GetStatement => statement::get_statement,
+        Operation::ContinueStatement => statement::continue_statement,
     };
     start_operation(session, request)
 }

@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
  * @param handle A writer, a subscription or an export: the call_id of the call that created it.
  * @param position A position in the log.
  * @param timestampNs A log time, in Unix nanoseconds.
- * @param maxCount The maximum number of records.
+ * @param maxCount The maximum number of records or rows.
  * @param ledger A ledger, that is, a currency.
  * @param flags A combination of the flags of this type.
  */
@@ -85,7 +85,7 @@ record Arguments(
             return this;
         }
 
-        /** The maximum number of records. */
+        /** The maximum number of records or rows. */
         public Builder maxCount(long maxCount) {
             this.maxCount = maxCount;
             return this;

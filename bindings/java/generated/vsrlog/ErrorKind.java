@@ -37,7 +37,9 @@ public enum ErrorKind {
     /** An earlier append of this writer has failed. */
     WRITER_STOPPED(14),
     /** The last record is not the expected one. It has the position of the error. */
-    POSITION_MISMATCH(15);
+    POSITION_MISMATCH(15),
+    /** The account of a statement does not exist. */
+    ACCOUNT_NOT_FOUND(16);
 
     static final int BYTES = 1;
     private static final ErrorKind[] VALUES_BY_CODE = new ErrorKind[256];

@@ -59,7 +59,11 @@ enum Operation {
     /** Returns the position from which an export has the transfers since timestamp_ns. */
     FIND_OP_AT_TIME(73),
     /** Creates the handle of an export from position with flags, which is usable at once. */
-    EXPORT_TRANSFERS(74);
+    EXPORT_TRANSFERS(74),
+    /** Takes a StatementQuery, and returns a StatementHeader, a cursor and up to max_count StatementRows. */
+    GET_STATEMENT(75),
+    /** Like GetStatement, but takes the cursor of the previous page. */
+    CONTINUE_STATEMENT(76);
 
     static final int BYTES = 1;
     private static final Operation[] VALUES_BY_CODE = new Operation[256];

@@ -119,6 +119,24 @@ public final class LedgerClient implements AutoCloseable {
                 Operation.GET_SUMMARY, Codec.NO_ARGUMENTS, createDecoder(Summary.BYTES, Summary::readFrom));
     }
 
+    /**
+     * Reads the first rows of an account's successful transfers, each with the totals after it. The statement ends with
+     * the latest write before the call. {@code maxRowCount} is 1 to {@link #MAX_BATCH_SIZE}.
+     */
+    public CompletableFuture<StatementPage> getStatement(StatementQuery query, int maxRowCount) {
+        Codec.checkRange("fromTimeNs", query.fromTimeNs(), Long.MAX_VALUE);
+        Codec.checkRange("toTimeNs", query.toTimeNs(), Long.MAX_VALUE);
+        ByteBuffer request =
+                Codec.encodeItems(encodeRowCount(maxRowCount), List.of(query), StatementQuery.BYTES, StatementQuery::writeTo);
+        return session.startCall(Operation.GET_STATEMENT, request, StatementPage::decodeResult);
+    }
+
+    /** Reads the rows after those of the page with {@code cursor}. */
+    public CompletableFuture<StatementPage> continueStatement(byte[] cursor, int maxRowCount) {
+        ByteBuffer request = Codec.allocateRequest(encodeRowCount(maxRowCount), cursor.length).put(cursor);
+        return session.startCall(Operation.CONTINUE_STATEMENT, request, StatementPage::decodeResult);
+    }
+
     /** Yields the position from which an export has the transfers since a time in Unix nanoseconds. */
     public CompletableFuture<Position> findPositionAtTime(long timestampNs) {
         Arguments arguments = Arguments.builder().timestampNs(timestampNs).build();
@@ -161,6 +179,11 @@ public final class LedgerClient implements AutoCloseable {
             Codec.checkRange("amount", transfer.amount(), Long.MAX_VALUE);
         }
         Codec.checkRange("timeoutS", transfer.timeoutS(), Integer.MAX_VALUE);
+    }
+
+    private static Arguments encodeRowCount(int maxRowCount) {
+        Codec.checkRange("maxRowCount", maxRowCount, Integer.MAX_VALUE);
+        return Arguments.builder().maxCount(maxRowCount).build();
     }
 
     private static ByteBuffer encodeIds(Arguments arguments, List<Uint128> ids) {

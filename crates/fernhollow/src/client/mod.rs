@@ -4,6 +4,7 @@
 //! writes of one client execute in the order of the calls.
 
 mod account_export;
+mod coalesced_reads;
 mod deletion;
 mod export;
 mod history;
@@ -24,7 +25,9 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use vsrlog::{CallError, Client, ClientError, Config, Execution, OpNumber, ReplicaId, Reply};
+use vsrlog::{
+    CallError, Client, ClientError, Coalescer, Config, Execution, OpNumber, ReplicaId, Reply,
+};
 use zerocopy::{Immutable, IntoBytes};
 
 pub use self::account_export::{AccountExport, LedgerTotals};
@@ -302,6 +305,7 @@ impl WriteBatch<TransferResult> {
 pub struct LedgerClient {
     client: Client,
     writer: Writer,
+    read_coalescer: Coalescer,
     read_replica: Option<ReplicaId>,
 }
 
@@ -314,7 +318,8 @@ impl LedgerClient {
     /// Uses the session of `client`, for example one from a [`vsrlog::Connector`].
     pub fn new(client: Client) -> Self {
         let client = client.with_state_machine(crate::formats::NAME);
-        Self { writer: Writer::new(client.clone()), client, read_replica: None }
+        let read_coalescer = coalesced_reads::create_read_coalescer(&client);
+        Self { writer: Writer::new(client.clone()), client, read_coalescer, read_replica: None }
     }
 
     /// Returns the underlying client, which reports the replicas' status and closes the session.
@@ -326,7 +331,8 @@ impl LedgerClient {
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         let (client, writer) =
             (self.client.with_timeout(timeout), self.writer.with_timeout(timeout));
-        Self { client, writer, read_replica: self.read_replica }
+        let read_coalescer = self.read_coalescer.with_timeout(timeout);
+        Self { client, writer, read_coalescer, read_replica: self.read_replica }
     }
 
     /// Returns a clone whose reads only `replica` answers, or any replica for `None`. Reads are
@@ -382,14 +388,14 @@ impl LedgerClient {
     }
 
     /// Reads 1 to [`MAX_BATCH_SIZE`] accounts at one op. An unknown id yields `None`.
+    ///
+    /// Concurrent calls share a query, but an idle client adds no delay.
     pub fn lookup_accounts(
         &self,
         ids: &[u128],
     ) -> impl Future<Output = Result<BatchReply<Option<AccountState>>, LedgerError>> + Send + use<>
     {
-        let reply = check_batch_size(ids.len())
-            .map(|()| self.read_items(Operation::LookupAccounts, ids, None, convert_account_state));
-        async { reply?.await }
+        self.lookup_keys(Operation::LookupAccounts, ids, convert_account_state)
     }
 
     /// Reads the ledger's counters and its balance digest.

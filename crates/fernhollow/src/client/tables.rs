@@ -1,6 +1,6 @@
 //! The reads of open holds and unique references, and their limits.
 
-use super::{BatchReply, LedgerClient, LedgerError, check_batch_size, start_call};
+use super::{BatchReply, LedgerClient, LedgerError, start_call};
 use crate::records::{Hold, TableLimits, TableUsage};
 use crate::wire::{Operation, ReferenceKey, encode_request};
 
@@ -12,9 +12,7 @@ impl LedgerClient {
         ids: &[u128],
     ) -> impl Future<Output = Result<BatchReply<Option<Hold>>, LedgerError>> + Send + use<> {
         let convert_hold = |hold: Hold| Some((hold.debit_account_id != 0).then_some(hold));
-        let reply = check_batch_size(ids.len())
-            .map(|()| self.read_items(Operation::LookupHolds, ids, None, convert_hold));
-        async { reply?.await }
+        self.lookup_keys(Operation::LookupHolds, ids, convert_hold)
     }
 
     /// Reads, for each of 1 to [`MAX_BATCH_SIZE`](crate::MAX_BATCH_SIZE) `references`, the id of the transfer
@@ -27,9 +25,7 @@ impl LedgerClient {
         let build_key = |&reference| ReferenceKey { reference, ledger, reserved: [0; _] };
         let keys: Vec<_> = references.iter().map(build_key).collect();
         let convert_id = |id: u128| Some((id != 0).then_some(id));
-        let reply = check_batch_size(keys.len())
-            .map(|()| self.read_items(Operation::LookupReferences, &keys, None, convert_id));
-        async { reply?.await }
+        self.lookup_keys(Operation::LookupReferences, &keys, convert_id)
     }
 
     /// Reads the numbers of holds and unique references, and their limits.

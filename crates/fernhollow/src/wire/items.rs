@@ -50,10 +50,19 @@ pub(super) fn read_items<T: ReplyItem>(
     bytes: &[u8],
     item_count: usize,
 ) -> Option<impl Iterator<Item = T>> {
+    read_item_range(bytes, item_count, 0..item_count)
+}
+
+/// Like [`read_items`], for only the items at `indexes`.
+pub(super) fn read_item_range<T: ReplyItem>(
+    bytes: &[u8],
+    item_count: usize,
+    indexes: Range<usize>,
+) -> Option<impl Iterator<Item = T>> {
     let Range { start, end } = T::OPTIONAL_BYTES;
     let sizes = [size_of::<T>(), size_of::<T>() - (end - start)];
     let size = sizes.into_iter().find(|size| size * item_count == bytes.len())?;
-    Some(bytes.chunks_exact(size).map(move |bytes| {
+    Some(bytes[indexes.start * size..indexes.end * size].chunks_exact(size).map(move |bytes| {
         T::read_from_bytes(bytes).unwrap_or_else(|_| {
             let mut item = T::new_zeroed();
             item.as_mut_bytes()[..start].copy_from_slice(&bytes[..start]);

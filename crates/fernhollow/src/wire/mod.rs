@@ -167,6 +167,12 @@ pub fn encode_request<T: IntoBytes + Immutable>(operation: Operation, items: &[T
     [RequestHeader::new(operation, items.len()).as_bytes(), items.as_bytes()].concat()
 }
 
+/// Like [`encode_request`], for the concatenation of `key_count` keys.
+pub(crate) fn encode_lookup(operation_code: u8, key_count: usize, keys: &[u8]) -> Vec<u8> {
+    let header = RequestHeader::new(Operation::LookupAccounts, key_count);
+    [RequestHeader { operation: operation_code, ..header }.as_bytes(), keys].concat()
+}
+
 /// Encodes a [`Operation::CreateTransfers`] request. The ledger refuses it unless there are 1 to
 /// [`MAX_BATCH_SIZE`] `transfers`.
 pub fn encode_transfers(transfers: &[Transfer]) -> Vec<u8> {
@@ -394,8 +400,18 @@ pub fn decode_reply<T: ReplyItem, U>(
     item_count: usize,
     convert_item: impl Fn(T) -> Option<U>,
 ) -> Result<(LedgerTime, Vec<U>), ReplyError> {
+    decode_reply_range(body, item_count, 0..item_count, convert_item)
+}
+
+/// Like [`decode_reply`], for only the items at `item_indexes`, which end at `item_count` at most.
+pub(crate) fn decode_reply_range<T: ReplyItem, U>(
+    body: &[u8],
+    item_count: usize,
+    item_indexes: Range<usize>,
+    convert_item: impl Fn(T) -> Option<U>,
+) -> Result<(LedgerTime, Vec<U>), ReplyError> {
     decode_reply_items(body, item_count, |items| {
-        items::read_items(items, item_count)?.map(convert_item).collect()
+        items::read_item_range(items, item_count, item_indexes)?.map(convert_item).collect()
     })
 }
 

@@ -7,12 +7,17 @@ use heck::ToSnakeCase;
 use syn::{Attribute, Expr, ImplItem, Item, Lit, Meta, Type};
 use vsrlog_c::types::ledger::UNKNOWN_RESULT;
 
-const SOURCE_PATHS: [&str; 4] =
-    ["src/operation.rs", "src/types/call.rs", "src/types/log.rs", "src/types/ledger.rs"];
+const SOURCE_PATHS: [&str; 5] = [
+    "src/operation.rs",
+    "src/types/call.rs",
+    "src/types/log.rs",
+    "src/types/ledger.rs",
+    "src/types/statement.rs",
+];
 
 /// The types that a package uses, and does not export.
-const INTERNAL_TYPES: [&str; 5] =
-    ["Operation", "Arguments", "ConnectSettings", "Completion", "RecordHeader"];
+const INTERNAL_TYPES: [&str; 6] =
+    ["Operation", "Arguments", "ConnectSettings", "Completion", "RecordHeader", "StatementHeader"];
 
 pub(crate) enum FieldType {
     Integer { size: usize },

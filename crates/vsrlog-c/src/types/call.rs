@@ -14,7 +14,7 @@ pub struct Arguments {
     pub position: Position,
     /// A log time, in Unix nanoseconds.
     pub timestamp_ns: u64,
-    /// The maximum number of records.
+    /// The maximum number of records or rows.
     pub max_count: u64,
     /// A ledger, that is, a currency.
     pub ledger: u32,
@@ -122,4 +122,6 @@ pub enum ErrorKind {
     WriterStopped = 14,
     /// The last record is not the expected one. It has the position of the error.
     PositionMismatch = 15,
+    /// The account of a statement does not exist.
+    AccountNotFound = 16,
 }

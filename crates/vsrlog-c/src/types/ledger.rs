@@ -105,6 +105,20 @@ pub struct AccountState {
     pub controls: AccountControls,
 }
 
+/// The totals of an account at one position in the log.
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct AccountTotals {
+    /// The sum of the amounts that the account has paid.
+    pub debits: Uint128,
+    /// The sum of the amounts that the account has received.
+    pub credits: Uint128,
+    /// What open holds reserve for payments from the account.
+    pub debits_pending: Uint128,
+    /// What open holds reserve for payments to the account.
+    pub credits_pending: Uint128,
+}
+
 /// A movement of money between two accounts, or a change of a hold. A field that is zero is unset.
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -286,6 +300,7 @@ assert_equal_layouts! {
     AccountControls { overdraft_limit version flags } [DEBITS_FROZEN CREDITS_FROZEN CLOSED]
     AccountUpdate { id overdraft_limit expected_version flags } []
     AccountState { account debits credits debits_pending credits_pending controls } []
+    AccountTotals { debits credits debits_pending credits_pending } []
     Transfer {
         id debit_account_id credit_account_id amount ledger code flags pending_id reference user_data timeout_s
         value_date

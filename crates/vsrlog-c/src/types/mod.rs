@@ -5,3 +5,4 @@
 pub mod call;
 pub mod ledger;
 pub mod log;
+pub mod statement;

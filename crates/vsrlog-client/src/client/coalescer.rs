@@ -67,6 +67,7 @@ struct Shared {
     max_request_bytes: usize,
     /// `None` sends the header and the items as they are.
     encode_request: Option<RequestEncoder>,
+    send_batch: fn(&Client, Bytes) -> Call,
     state: Mutex<State>,
 }
 
@@ -157,9 +158,26 @@ impl Coalescer {
         max_request_bytes: usize,
         encode_request: Option<RequestEncoder>,
     ) -> Self {
+        Self::start_task(client, max_item_count, max_request_bytes, encode_request, Client::submit)
+    }
+
+    /// Like [`Coalescer::with_encoder`], but sends queries with [`Client::read`] instead of requests. A query is sent
+    /// after each of its calls has started, so it is linearizable for all of them.
+    pub fn for_reads(client: Client, max_item_count: usize, encoder: RequestEncoder) -> Self {
+        Self::start_task(client, max_item_count, usize::MAX, Some(encoder), Client::read)
+    }
+
+    fn start_task(
+        client: Client,
+        max_item_count: usize,
+        max_request_bytes: usize,
+        encode_request: Option<RequestEncoder>,
+        send_batch: fn(&Client, Bytes) -> Call,
+    ) -> Self {
         let max_request_bytes = max_request_bytes.min(client.get_max_request_bytes());
         let state = Mutex::default();
-        let shared = Shared { client, max_item_count, max_request_bytes, encode_request, state };
+        let shared =
+            Shared { client, max_item_count, max_request_bytes, encode_request, send_batch, state };
         let (timeout, shared) = (shared.client.timeout, Arc::new(shared));
         if !shared.get_process().is_inherited() {
             let mut task = Task { shared: Arc::clone(&shared), batches: VecDeque::new() };
@@ -188,14 +206,14 @@ impl Coalescer {
     pub fn submit_alone(&self, request: impl Into<Bytes>) -> Call {
         let shared = &*self.owner.0;
         if shared.get_process().is_inherited() {
-            return shared.client.submit(request);
+            return (shared.send_batch)(&shared.client, request.into());
         }
         let mut state = lock_mutex(&shared.state);
         let waker = if state.open_batch.is_some() { state.task_waker.take() } else { None };
         shared.send_open_batch(&mut state);
         drop(state);
         waker.into_iter().for_each(Waker::wake);
-        shared.client.with_timeout(self.timeout).submit(request)
+        (shared.send_batch)(&shared.client.with_timeout(self.timeout), request.into())
     }
 
     /// Like [`Coalescer::submit`], for items that are the concatenation of `parts`.
@@ -275,7 +293,7 @@ impl Shared {
             }
             None => request.into(),
         };
-        let call = self.client.with_timeout(timeout).submit(request);
+        let call = (self.send_batch)(&self.client.with_timeout(timeout), request);
         state.sent_batches.push_back(SentBatch { call, item_count, completer });
         state.in_flight_count += 1;
     }
