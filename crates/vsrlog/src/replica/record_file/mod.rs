@@ -7,13 +7,13 @@
 
 use std::cmp::Reverse;
 use std::ffi::OsStr;
-use std::fs::{self, DirEntry, File};
+use std::fs::{self, DirEntry, File, TryLockError};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::atomic::{Ordering, compiler_fence, fence};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use memmap2::MmapMut;
 use rustix::fs::{FallocateFlags, FsWord, Mode, OFlags};
@@ -31,6 +31,8 @@ const MAX_PATH_SIZE: usize = 4096;
 const MAX_CREATION_TIME: Duration = Duration::from_secs(60);
 /// The number of most recently modified files that a start neither examines nor removes. They occupy 2 MiB.
 const RETAINED_FILE_COUNT: usize = 256;
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
@@ -86,7 +88,7 @@ impl RecordFile {
         let user = rustix::process::geteuid().as_raw();
         let name = format!("{FILE_NAME_PREFIX}{user}-{owner}-{binding:016x}");
         let file = open_private_file(&directory.join(name), OFlags::CREATE)?;
-        file.try_lock()?;
+        wait_for_lock(&file)?;
         // A page that tmpfs could not allocate later would raise SIGBUS.
         rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, size_of::<Content>() as u64)?;
         #[expect(unsafe_code, reason = "only a mapping is written without a system call")]
@@ -133,6 +135,20 @@ impl Drop for RecordFile {
     fn drop(&mut self) {
         // A child process may share the descriptor, and would keep the lock.
         let _ = self.file.unlock();
+    }
+}
+
+/// Locks `file`, or fails after [`LOCK_TIMEOUT`]. A killed process holds this lock until the kernel has freed
+/// its mapping, which can be later than the release of its lock on the data directory.
+fn wait_for_lock(file: &File) -> Result<(), TryLockError> {
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                std::thread::sleep(LOCK_RETRY_INTERVAL)
+            }
+            result => return result,
+        }
     }
 }
 

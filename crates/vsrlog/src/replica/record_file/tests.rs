@@ -53,6 +53,26 @@ fn last_record_outlives_its_process_and_an_unfinished_update() {
 }
 
 #[test]
+fn opening_waits_for_the_mapping_of_a_killed_process() {
+    let fixture = Fixture::new();
+    let file = File::open(fixture.create_file()).unwrap();
+    file.lock().unwrap();
+    #[expect(unsafe_code, reason = "the mapping must hold the lock")]
+    // SAFETY: the mapping is never read.
+    let mapping = unsafe { memmap2::Mmap::map(&file) }.unwrap();
+    drop(file);
+
+    let record_file = std::thread::scope(|scope| {
+        let opening = scope.spawn(|| fixture.open_file());
+        std::thread::sleep(50 * LOCK_RETRY_INTERVAL);
+        drop(mapping);
+        opening.join().unwrap()
+    });
+
+    assert_eq!(record_file.unwrap().load_record(), Some(create_record(1)));
+}
+
+#[test]
 fn damaged_record_is_not_replaced_by_the_one_before() {
     let fixture = Fixture::new();
     let mut file = fixture.open_file().unwrap();
