@@ -126,7 +126,7 @@ The records have 200 million exported transfers, 423,000 log records and 227,000
 
 | Seeds | Failure |
 |---|---|
-| 712 | `verify` found three damaged segments of the history on one of six replicas, although no damage was injected. That replica had had power losses and a rollback. It had logged repairs, and its export equalled the others'. The cause is not known, and the run was not repeated. |
+| 712 | `verify` found three damaged segments of the history on one of six replicas, although no damage was injected. That replica had had power losses and a rollback. It had logged repairs, and its export equalled the others'. The rollback had left [its history unsynced](bugs/copied-directory-history-not-synced.md), which is fixed. |
 | 705, 708, 720 | Four recoveries took over 20 s, and at most 37 s. Every client made progress, but backups were behind. Their threads mostly waited for a core, at a load average of up to about 170. |
 
 Two runs of `fernhollow bench --answers-only` tested `f14aa7cc` with six replicas, 3 ms of jitter, a million accounts, 100,000 transfers/s and directories in memory.

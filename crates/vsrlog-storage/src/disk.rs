@@ -113,6 +113,19 @@ pub trait Disk: Send + Sync {
     /// Makes the names of all files durable.
     fn sync_directory(&self) -> io::Result<()>;
 
+    /// Makes the names and the content of all files durable, also those in subdirectories. It may wait
+    /// for unrelated writes to the same file system.
+    fn sync_all_files(&self) -> io::Result<()> {
+        self.list_files()?.iter().try_for_each(|name| self.sync_file(name))?;
+        self.sync_directory()
+    }
+
+    /// Returns a hash that distinguishes the file `name` from its copies. Writes do not change it.
+    fn get_file_fingerprint(&self, name: &str) -> io::Result<u32> {
+        let _ = name;
+        Ok(0)
+    }
+
     /// Returns the size of the file system, by default an unlimited one. The log is sized from it.
     fn measure_space(&self) -> io::Result<DiskSpace> {
         Ok(DiskSpace { total_bytes: u64::MAX, available_bytes: u64::MAX })

@@ -331,6 +331,14 @@ impl Disk for FileDisk {
         self.directory.sync_all().map_err(convert_sync_error)
     }
 
+    fn sync_all_files(&self) -> io::Result<()> {
+        rustix::fs::syncfs(&self.directory).map_err(|errno| convert_sync_error(errno.into()))
+    }
+
+    fn get_file_fingerprint(&self, name: &str) -> io::Result<u32> {
+        Ok(self.open_file(name, OFlags::empty())?.identity.compute_fingerprint())
+    }
+
     fn check_files(&self) -> io::Result<()> {
         FileIdentity::from_file(&self.directory)?.check_path(&self.path)?;
         // One file at a time, so that the writer never waits for the whole pass.

@@ -114,6 +114,8 @@ struct DiskState {
     power_loss_operation: Option<u64>,
     /// Keyed by the value of `write_count`.
     write_faults: BTreeMap<u64, WriteFault>,
+    /// The fingerprint of every file.
+    copy_count: u32,
 }
 
 impl DiskState {
@@ -190,6 +192,7 @@ impl MemoryDisk {
             write_count: 0,
             power_loss_operation: None,
             write_faults: BTreeMap::new(),
+            copy_count: 0,
         };
         Self { state: Mutex::new(state) }
     }
@@ -325,6 +328,17 @@ impl MemoryDisk {
     pub fn restore_file(&self, name: &str, source: &Self) {
         let file = source.change_file(name, |file| file.clone());
         self.lock_state().files.insert(name.to_owned(), file);
+    }
+
+    /// Returns a copy like that of `cp`: its files are new, and neither their names nor their blocks are durable.
+    pub fn copy_without_sync(&self) -> Self {
+        let mut state = self.lock_state().clone();
+        state.copy_count += 1;
+        for file in state.files.values_mut() {
+            file.unsynced_blocks = (0..file.blocks.len()).map(|index| (index, None)).collect();
+            file.durable_name = None;
+        }
+        Self { state: Mutex::new(state) }
     }
 
     /// Removes the file `name`, if it exists.
@@ -489,6 +503,10 @@ impl Disk for MemoryDisk {
             state.get_file(name)?.unsynced_blocks.clear();
             Ok(())
         })
+    }
+
+    fn get_file_fingerprint(&self, _name: &str) -> io::Result<u32> {
+        Ok(self.lock_state().copy_count)
     }
 
     fn sync_directory(&self) -> io::Result<()> {

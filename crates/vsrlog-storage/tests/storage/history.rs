@@ -80,6 +80,23 @@ fn finished_checkpoint_survives_a_power_loss_at_any_point_of_the_next_and_of_a_r
 }
 
 #[test]
+fn history_of_a_copied_directory_is_durable_after_opening() {
+    let original = Arc::new(MemoryDisk::new(1));
+    let first = write_checkpoint(&Checkpoint::new(open_store(&original)), 0).unwrap().0;
+    let root = write_checkpoint(&first, 1).unwrap().1;
+    for seed in 0..8 {
+        let disk = Arc::new(original.copy_without_sync());
+        disk.set_seed(seed);
+        open_store(&disk);
+
+        disk.cut_power();
+        disk.restore_power();
+
+        check_chunks(&open_store(&disk), root, 2).unwrap();
+    }
+}
+
+#[test]
 fn damage_to_any_block_is_detected_and_repaired_with_one_block_from_a_peer() {
     let peer_disk = Arc::new(MemoryDisk::new(1));
     let peer = open_store(&peer_disk);
@@ -117,6 +134,9 @@ fn opening_takes_as_many_disk_calls_after_many_segments_as_after_one() {
         for number in 0..checkpoint_count {
             checkpoint = write_checkpoint(&checkpoint, number).unwrap().0;
         }
+        // Only the first opening of a copy syncs its history.
+        let disk = Arc::new(disk.copy_without_sync());
+        open_store(&disk);
         let first_count = disk.get_operation_count();
         open_store(&disk);
         disk.get_operation_count() - first_count
