@@ -29,7 +29,7 @@ metadata:
 spec:
   serviceName: vsrlog
   replicas: 3
-  # A replica alone never becomes ready.
+  # No replica becomes ready before `bootstrap`, which needs all of them.
   podManagementPolicy: Parallel
   minReadySeconds: 5
   selector:
@@ -54,18 +54,6 @@ spec:
             - topologyKey: topology.kubernetes.io/zone
               labelSelector:
                 matchLabels: {app: vsrlog}
-      initContainers:
-        # Without its initial data directory a replica would start as a replacement, and replacements form no cluster.
-        - name: provision
-          image: vsrlog
-          imagePullPolicy: IfNotPresent
-          command: [sh, -c, "until [ -e /var/lib/vsrlog/provisioned ]; do sleep 1; done"]
-          securityContext: &container-security
-            allowPrivilegeEscalation: false
-            readOnlyRootFilesystem: true
-            capabilities: {drop: [ALL]}
-          volumeMounts:
-            - {name: data, mountPath: /var/lib/vsrlog}
       containers:
         - name: replica
           image: vsrlog
@@ -94,7 +82,10 @@ spec:
           resources:
             requests: {cpu: "2", memory: 4Gi}
             limits: {memory: 4Gi}
-          securityContext: *container-security
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: data, mountPath: /var/lib/vsrlog}
             - {name: config, mountPath: /var/lib/vsrlog/cluster.toml, subPath: cluster.toml}

@@ -77,7 +77,7 @@ async fn supervise_replicas(
     }
     tokio::select! {
         (id, log_line) = wait_for_exit(processes) => bail!("replica {id} did not start: {log_line}"),
-        result = wait_until_serving(config, output) => result?,
+        result = wait_until_serving(arguments, config.clone(), output) => result?,
     }
     output.push_line("Press Ctrl-C to stop the cluster.\n");
     loop {
@@ -92,7 +92,20 @@ async fn supervise_replicas(
     }
 }
 
-async fn wait_until_serving(config: &Config, output: &LineQueue) -> anyhow::Result<()> {
+async fn wait_until_serving(
+    arguments: &ConfigArguments,
+    mut config: Config,
+    output: &LineQueue,
+) -> anyhow::Result<()> {
+    if config.check_cluster_id().is_err() {
+        let command = format_command("bootstrap", &arguments.path);
+        output.push_line(format!("The configuration has no cluster id. Run: {command}\n"));
+    }
+    while config.check_cluster_id().is_err() {
+        sleep(POLL_INTERVAL).await;
+        config = arguments.load_config().unwrap_or(config);
+    }
+    let config = &config;
     let client = create_connector(config, STATUS_TIMEOUT)?.connect_in_background()?;
     loop {
         match wait_until_ready(&client, config, PROGRESS_INTERVAL).await {

@@ -4,6 +4,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use vsrlog::formation::create_configuration;
 use vsrlog::{
     ArchiveConfig, CONFIG_FILE_NAME, Config, ReplicaLocation, create_cluster_with_archive,
 };
@@ -15,6 +16,9 @@ pub struct Arguments {
     /// Where to write cluster.toml, certificates/ and replica-N/. Nothing is overwritten.
     #[arg(default_value_os_t = get_default_directory())]
     directory: PathBuf,
+    /// Write no cluster id and no replica-N/. The replicas start on empty directories, and wait for `bootstrap`.
+    #[arg(long)]
+    in_place: bool,
     #[command(flatten)]
     layout: LayoutArguments,
     #[command(flatten)]
@@ -73,7 +77,10 @@ pub(crate) struct LayoutArguments {
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let (locations, archive) =
         (arguments.layout.to_locations(None)?, arguments.archive.to_config()?);
-    let config = create_cluster_with_archive(&arguments.directory, &locations, archive)?;
+    let config = match arguments.in_place {
+        true => create_configuration(&arguments.directory, &locations, archive)?,
+        false => create_cluster_with_archive(&arguments.directory, &locations, archive)?,
+    };
     print_new_cluster(&arguments.directory, &config)
 }
 
@@ -97,13 +104,23 @@ impl LayoutArguments {
 pub(crate) fn print_new_cluster(directory: &Path, config: &Config) -> anyhow::Result<()> {
     let mut output = std::io::stdout().lock();
     let path = directory.join(CONFIG_FILE_NAME);
-    writeln!(output, "Created cluster {} in {}", config.cluster_id, path.display())?;
+    let is_formed = config.check_cluster_id().is_ok();
+    match is_formed {
+        true => writeln!(output, "Created cluster {} in {}", config.cluster_id, path.display())?,
+        false => writeln!(output, "Created {} and its certificates", path.display())?,
+    }
     for (id, replica) in config.replicas.iter().enumerate() {
         writeln!(output, "  replica {id}: {}, zone {}", replica.address, replica.zone)?;
     }
     if let Some(archive @ ArchiveConfig { local_budget_mib, .. }) = &config.archive {
         let url = archive.describe_url();
         writeln!(output, "  archive: {url}, above {local_budget_mib} MiB of local history")?;
+    }
+    if !is_formed {
+        let [start, bootstrap] =
+            ["start --replica N", "bootstrap"].map(|command| format_command(command, directory));
+        writeln!(output, "Start each replica on its machine with: {start}")?;
+        return Ok(writeln!(output, "Then form the cluster with: {bootstrap}")?);
     }
     writeln!(output, "Run all replicas here with: {}", format_command("cluster", directory))?;
     if !config.replicas.iter().all(|replica| replica.address.starts_with("127.")) {

@@ -39,6 +39,7 @@
 mod address_probe;
 mod arguments;
 mod backup;
+mod bootstrap;
 mod certificate;
 mod cluster;
 mod handover;
@@ -98,6 +99,8 @@ pub enum OperatorCommand {
     Init(init::Arguments),
     /// Run one replica until SIGTERM or Ctrl-C.
     Start(start::Arguments),
+    /// Form the cluster after `init --in-place`, if every replica is reachable and empty. It is safe to repeat.
+    Bootstrap(bootstrap::Arguments),
     /// Run all replicas on this machine until SIGTERM or Ctrl-C.
     Cluster(cluster::Arguments),
     /// Show the state of each replica. Fails, with the reason, if the cluster is not committing.
@@ -148,6 +151,7 @@ impl OperatorCommand {
         match self {
             Self::Init(arguments) => init::run_command(arguments),
             Self::Start(arguments) => start::run_command(arguments, create_state_machine),
+            Self::Bootstrap(arguments) => bootstrap::run_command(&arguments, S::get_name()),
             Self::Cluster(arguments) => cluster::run_command(arguments),
             Self::Status(arguments) => status::run_command(arguments),
             Self::Handover(arguments) => handover::run_command(&arguments),

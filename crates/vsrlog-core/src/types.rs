@@ -176,6 +176,12 @@ define_128_bit_value! {
     /// The random identifier that a cluster gets when it is created.
     ClusterId
 }
+
+impl ClusterId {
+    /// Stands for the id of a cluster that is not formed yet. No cluster has it.
+    pub const UNASSIGNED: Self = Self([0; 16]);
+}
+
 define_128_bit_value! {
     /// The authenticated owner of a client connection, derived from its certificate.
     ClientIdentity

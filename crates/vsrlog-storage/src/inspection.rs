@@ -53,6 +53,14 @@ pub struct DirectoryMetadata {
 }
 
 impl DirectoryMetadata {
+    /// Reads only [`Self::identity`]. Fails with [`StorageError::NotFormatted`] if `disk` has no file of a replica.
+    pub fn read_identity(disk: &dyn Disk) -> Result<Option<ReplicaIdentity>, StorageError> {
+        if list_storage_files(disk)?.is_empty() {
+            return Err(StorageError::NotFormatted);
+        }
+        Ok(read_superblock(disk)?.1.map(|superblock| superblock.identity))
+    }
+
     /// Reads the metadata on `disk`, whose replica may be running. It never writes.
     pub fn read_from(disk: Arc<dyn Disk>) -> Result<Self, StorageError> {
         // The index comes second, because a checkpoint's chunks are synced before it is saved.

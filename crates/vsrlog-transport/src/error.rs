@@ -41,6 +41,10 @@ pub enum ConnectionError {
     CertificateRejected(String),
     #[error("the peer belongs to cluster {actual}, expected cluster {expected}")]
     WrongCluster { expected: ClusterId, actual: ClusterId },
+    #[error(
+        "the replica is empty and has no cluster id; it waits for its peers or for `bootstrap`"
+    )]
+    NotFormed,
     #[error("{actual} listens at {address}, expected replica {expected}")]
     WrongReplica { address: SocketAddr, expected: ReplicaId, actual: Identity },
     #[error("the peer runs {actual}, and this replica runs {expected}")]
@@ -65,7 +69,7 @@ pub enum ConnectionError {
 
 impl ConnectionError {
     pub(crate) fn is_refusal(&self) -> bool {
-        self.is_permanent() || *self == Self::TooManyClients
+        self.is_permanent() || matches!(self, Self::TooManyClients | Self::NotFormed)
     }
 
     /// Returns whether a dial did not reach its replica, so that another address of it may work.

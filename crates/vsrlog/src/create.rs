@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use vsrlog_core::quorum::InvalidMembership;
 use vsrlog_core::storage::DurableState;
+use vsrlog_core::types::ClusterId;
 use vsrlog_storage::{FileDisk, ReplicaIdentity, StorageError, format_directory};
 use vsrlog_transport::{CertificateAuthority, CertificateError, Identity};
 
@@ -65,13 +66,32 @@ pub fn create_cluster_with_archive(
     create_cluster_with(directory.as_ref(), locations, locations.len(), |config| {
         config.archive = archive;
         let Some(archive) = &config.archive else { return Ok(()) };
-        if let Location::Directory(path) =
-            archive.parse_location().map_err(ConfigError::InvalidValue)?
-        {
-            create_private_directory(&path).map_err(|cause| CreateError::Io { path, cause })?;
-        }
+        create_archive_directory(archive)?;
         mark_archive(config)
     })
+}
+
+/// Like [`create_cluster_with_archive`], but creates neither a cluster id nor data directories. The replicas get both
+/// from [`form_cluster`](crate::formation::form_cluster), which also marks the archive. An archive's directory must
+/// exist on their machines by then.
+pub fn create_configuration(
+    directory: impl AsRef<Path>,
+    locations: &[ReplicaLocation],
+    archive: Option<ArchiveConfig>,
+) -> Result<Config, CreateError> {
+    create_files(ClusterId::UNASSIGNED, directory.as_ref(), locations, locations.len(), |config| {
+        config.archive = archive;
+        Ok(())
+    })
+}
+
+fn create_archive_directory(archive: &ArchiveConfig) -> Result<(), CreateError> {
+    if let Location::Directory(path) =
+        archive.parse_location().map_err(ConfigError::InvalidValue)?
+    {
+        create_private_directory(&path).map_err(|cause| CreateError::Io { path, cause })?;
+    }
+    Ok(())
 }
 
 /// Declares that the store at [`Config::archive`] is the archive of this cluster. Call it once after adding an archive
@@ -93,7 +113,19 @@ pub(crate) fn create_cluster_with<E: From<CreateError>>(
     voter_count: usize,
     prepare: impl FnOnce(&mut Config) -> Result<(), E>,
 ) -> Result<Config, E> {
-    let (mut config, mut created) = create_directories(directory, locations, voter_count)?;
+    let cluster_id = crate::random::generate_unique_number().into();
+    create_files(cluster_id, directory, locations, voter_count, prepare)
+}
+
+fn create_files<E: From<CreateError>>(
+    cluster_id: ClusterId,
+    directory: &Path,
+    locations: &[ReplicaLocation],
+    voter_count: usize,
+    prepare: impl FnOnce(&mut Config) -> Result<(), E>,
+) -> Result<Config, E> {
+    let (mut config, mut created) =
+        create_directories(cluster_id, directory, locations, voter_count)?;
     let reservation = reserve_config_space(directory)?;
     prepare(&mut config)?;
     drop(reservation);
@@ -116,13 +148,14 @@ fn reserve_config_space(directory: &Path) -> Result<std::fs::File, CreateError> 
 }
 
 fn create_directories(
+    cluster_id: ClusterId,
     directory: &Path,
     locations: &[ReplicaLocation],
     voter_count: usize,
 ) -> Result<(Config, CreatedPaths), CreateError> {
     let directory = std::path::absolute(directory).map_err(create_io_error(directory))?;
     let replicas = locations.iter().cloned().map(ReplicaConfig::from).collect();
-    let config = Config::new(crate::random::generate_unique_number().into(), replicas, &directory);
+    let config = Config::new(cluster_id, replicas, &directory);
     let membership = config.to_membership()?;
     if membership.get_voter_count() < voter_count {
         let error = InvalidMembership::VoterCount(voter_count);
@@ -138,6 +171,9 @@ fn create_directories(
     let certificate_directory = directory.join(CERTIFICATE_DIRECTORY);
     created.create_directory(&certificate_directory)?;
     write_certificates(&config, &certificate_directory)?;
+    if cluster_id == ClusterId::UNASSIGNED {
+        return Ok((config, created));
+    }
     for (replica, replica_config) in config.iter_replica_ids().zip(&config.replicas) {
         let path = &replica_config.data_directory;
         created.create_directory(path)?;

@@ -22,6 +22,7 @@ pub mod backup;
 #[expect(hidden_glob_reexports, reason = "the client's module is internal")]
 mod clock;
 mod create;
+pub mod formation;
 mod log_reader;
 mod objects;
 #[expect(hidden_glob_reexports, reason = "the client's module is internal")]

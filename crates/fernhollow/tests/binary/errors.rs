@@ -131,7 +131,7 @@ fn bad_configuration_file_is_reported_with_its_path_and_cause() {
     let path = cluster.get_directory().join("bad.toml");
     expect_error(&mut build_command_for(&path, "status"), "fernhollow init");
     for (text, expected) in [
-        (String::new(), "cluster_id"),
+        (String::new(), "missing field `replicas`"),
         (format!("[[replicas\n{valid}"), "line 1"),
         (valid.replace("zone =", "zoen ="), "zoen"),
         (valid.replace(&cluster.config.replicas[0].address, "127.0.0.1"), "replicas[0].address"),

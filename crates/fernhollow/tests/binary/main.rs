@@ -3,6 +3,7 @@
 mod address_space;
 mod backup;
 mod bench;
+mod bootstrap;
 #[path = "../../../vsrlog-cli/tests/binary/clock_fixture.rs"]
 mod clock_fixture;
 mod clocks;

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -47,6 +48,7 @@ pub(super) struct Endpoint {
 
 #[derive(Default)]
 struct State {
+    is_formed: AtomicBool,
     /// Empty while the log is being opened.
     replica: OnceLock<Arc<Replica>>,
 }
@@ -75,6 +77,10 @@ impl Endpoint {
             _ => None,
         };
         Ok(Self { state, address })
+    }
+
+    pub(super) fn mark_as_formed(&self) {
+        self.state.is_formed.store(true, Ordering::Relaxed);
     }
 
     /// The address is logged only here, because a port that is in use is usually explained by the error
@@ -127,6 +133,9 @@ async fn accept_connections(listener: TcpListener, state: Arc<State>) {
 
 impl State {
     fn check_readiness(&self) -> Result<(), String> {
+        if !self.is_formed.load(Ordering::Relaxed) {
+            return Err("the replica has no cluster id, and waits for `bootstrap`".to_owned());
+        }
         let status = self.replica.get().ok_or("the replica is opening its log")?.get_status();
         status.wait_reason.map_or(Ok(()), |reason| Err(reason.to_string()))
     }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::task::spawn_blocking;
+use vsrlog::formation::wait_for_formation;
 use vsrlog::{Config, Replica, ReplicaId, ReplicaOptions, StateMachine};
 
 use self::endpoint::{Endpoint, EndpointArguments};
@@ -71,11 +72,11 @@ pub fn run_replica(
     run_process(config, id, options, state_machine, &ProcessArguments::default())
 }
 
-fn run_process(
+fn run_process<S: StateMachine + Send + 'static>(
     config: Config,
     id: ReplicaId,
     options: ReplicaOptions,
-    state_machine: impl StateMachine + Send + 'static,
+    state_machine: S,
     arguments: &ProcessArguments,
 ) -> anyhow::Result<()> {
     let log = install_server_logger("info,quinn=error")?;
@@ -91,13 +92,20 @@ fn run_process(
         }
         // Opening a large log takes seconds, during which health checks must succeed.
         let endpoint = Endpoint::start_server(&arguments.endpoint, &config, id).await?;
+        let mut end_of_input = pin!(wait_for_end_of_input());
+        let config = tokio::select! {
+            config = wait_for_formation(&config, id, S::get_name()) => config?,
+            () = &mut stop_signal => return Ok(()),
+            () = &mut end_of_input, if arguments.stop_at_end_of_input => return Ok(()),
+        };
+        endpoint.mark_as_formed();
         let start = move || Replica::start(&config, id, options, state_machine);
         let replica = Arc::new(spawn_blocking(start).await??);
         endpoint.attach_replica(&replica);
         tokio::select! {
             result = replica.wait_async() => result?,
             () = stop_signal => replica.shutdown()?,
-            () = wait_for_end_of_input(), if arguments.stop_at_end_of_input => replica.shutdown()?,
+            () = end_of_input, if arguments.stop_at_end_of_input => replica.shutdown()?,
         }
         Ok(())
     });

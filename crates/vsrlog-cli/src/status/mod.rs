@@ -1,6 +1,7 @@
 //! `status` asks every replica for its state, which needs no quorum, and explains it.
 
 mod disk;
+mod formation;
 mod history;
 mod log_time;
 mod queries;
@@ -43,7 +44,10 @@ pub struct Arguments {
 
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     install_logger(CLIENT_LOG_FILTER);
-    let config = arguments.config.load_config()?;
+    let mut config = arguments.config.load_config()?;
+    if config.check_cluster_id().is_err() {
+        config.cluster_id = run_async(formation::find_cluster_id(&config, &arguments))?;
+    }
     let connector = create_connector(&config, Duration::from_millis(arguments.timeout_ms.into()))?;
     run_async(async {
         let client = connector.connect_in_background()?;

@@ -80,7 +80,13 @@ pub(crate) struct TestCluster {
 impl TestCluster {
     /// Creates a cluster in up to three zones, and starts nothing.
     pub(crate) fn create(replica_count: usize) -> Self {
-        let mut cluster = Self::create_with(replica_count, create_command().arg("init"));
+        Self::create_with_options(replica_count, &[])
+    }
+
+    /// Like [`Self::create`], with further `options` of `init`.
+    pub(crate) fn create_with_options(replica_count: usize, options: &[&str]) -> Self {
+        let mut cluster =
+            Self::create_with(replica_count, create_command().arg("init").args(options));
         cluster.edit_config(|config| {
             config.storage.segment_size_mib = 2;
             config.storage.spare_segment_count = 1;

@@ -9,6 +9,7 @@ mod backup_faults;
 mod backup_history;
 mod backup_store;
 mod blocked_output;
+mod bootstrap;
 mod certificates;
 mod clock_fixture;
 mod clocks;

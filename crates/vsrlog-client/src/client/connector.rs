@@ -85,6 +85,7 @@ pub struct Connector {
 impl Connector {
     /// Reads the client certificate and resolves the replicas' addresses. It may block on both.
     pub fn new(config: &Config, options: ClientOptions) -> Result<Self, ClientError> {
+        config.check_cluster_id()?;
         let membership = SharedMembership(Arc::new(Mutex::new(config.to_membership()?)));
         let Config { authority_certificate, client_certificate, client_key, .. } = config;
         let credentials = Credentials::load(authority_certificate, client_certificate, client_key)

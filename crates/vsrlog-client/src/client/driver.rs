@@ -436,7 +436,9 @@ impl Driver {
                 return self.update_state(|state, now| state.core.handle_silence(now, replica));
             }
             ClientEvent::Connected(replica) => (replica, Link::Up),
-            ClientEvent::Disconnected(replica, cause) if cause.is_permanent() => {
+            ClientEvent::Disconnected(replica, cause)
+                if cause.is_permanent() || cause == ConnectionError::NotFormed =>
+            {
                 (replica, Link::Incompatible(cause))
             }
             ClientEvent::Disconnected(replica, _) => (replica, Link::Down),
@@ -586,6 +588,7 @@ impl State {
             Some(Link::Incompatible(ConnectionError::WrongReplica { .. })) => {
                 !self.peers.has_host_name(replica)
             }
+            Some(Link::Incompatible(ConnectionError::NotFormed)) => false,
             link => matches!(link, Some(Link::Incompatible(_))),
         }
     }

@@ -42,8 +42,8 @@ pub const CERTIFICATE_DIRECTORY: &str = "certificates";
 #[serde(deny_unknown_fields)]
 #[non_exhaustive]
 pub struct Config {
-    /// The id that `create_cluster` drew.
-    #[serde(with = "syntax::hexadecimal")]
+    /// The id that `create_cluster` or a formation drew. It is [`ClusterId::UNASSIGNED`] if the file has none.
+    #[serde(default, skip_serializing_if = "is_default", with = "syntax::hexadecimal")]
     pub cluster_id: ClusterId,
     /// The certificate of the authority that signs all other certificates.
     #[serde(default, deserialize_with = "syntax::deserialize_path")]
@@ -177,6 +177,14 @@ impl Config {
     /// Checks every value, without reading files or resolving host names.
     pub fn validate(&self) -> Result<(), ConfigError> {
         self.check_values().map_err(ConfigError::InvalidValue)
+    }
+
+    /// Fails if the configuration has no cluster id.
+    pub fn check_cluster_id(&self) -> Result<(), ConfigError> {
+        let message = "cluster_id is missing; run `bootstrap`, which forms the cluster if necessary and adds its id";
+        (self.cluster_id != ClusterId::UNASSIGNED)
+            .then_some(())
+            .ok_or_else(|| ConfigError::InvalidValue(message.to_owned()))
     }
 
     /// Iterates over the replicas that are not removed.

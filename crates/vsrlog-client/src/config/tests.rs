@@ -126,7 +126,7 @@ fn errors_name_the_file_the_key_and_the_value() {
         (replace("data/first", ""), "the path is empty"),
         (replace("zone = 1", "zone =\u{a0}1"), r"line 10 (`zone =\u{a0}1`)"),
         (replace("zone = 1", "zone = '1'"), "`zone = '1'`): invalid type: string"),
-        (String::new(), "missing field `cluster_id`"),
+        (String::new(), "missing field `replicas`"),
     ];
     for (text, expected) in cases {
         let message = load_bytes(text).unwrap_err();

@@ -119,6 +119,8 @@ fn describe_branch_point(op: OpNumber, restored_op: OpNumber, next_op: OpNumber)
     if next_op == OpNumber(0) {
         "it is far beyond the log, like an op of a cluster that was restored from a backup"
             .to_owned()
+    } else if restored_op == OpNumber(0) {
+        format!("it is from another cluster, because the log of this one starts at op {next_op}")
     } else if op > restored_op + MAX_LEAD_OPS {
         format!(
             "it is from another restore, and the histories part after the op to which that one was \

@@ -5,6 +5,8 @@
 //! acceptor answers with its own, or closes the connection. TLS 1.3 lets a dialer finish before
 //! the acceptor has checked its certificate, so only that answer means "connected".
 
+use std::net::SocketAddr;
+
 use bytes::Bytes;
 use quinn_proto::{ConnectionError as QuicError, Dir, Side, StreamId, VarInt};
 use vsrlog_core::message::PROTOCOL_VERSION;
@@ -15,7 +17,7 @@ use crate::error::ConnectionError;
 use crate::link::{LinkOwner, ReplicaProcess};
 
 /// The part that every version and every role sends.
-const HELLO_SIZE: usize = 18;
+pub(crate) const HELLO_SIZE: usize = 18;
 
 const CLOSE_NORMAL: u32 = 0;
 /// The reason phrase is the closer's hello.
@@ -24,6 +26,7 @@ const CLOSE_ROLE_NOT_PERMITTED: u32 = 2;
 const CLOSE_TOO_MANY_CLIENTS: u32 = 3;
 const CLOSE_SLOW_READER: u32 = 4;
 const CLOSE_DUPLICATE_REPLICA: u32 = 5;
+const CLOSE_NOT_FORMED: u32 = 6;
 
 /// The QUIC error codes that carry a TLS alert.
 const TLS_ALERT_CODES: std::ops::Range<u64> = 0x100..0x200;
@@ -32,13 +35,16 @@ fn get_hello_stream() -> StreamId {
     StreamId::new(Side::Client, Dir::Bi, 0)
 }
 
-fn encode_hello(owner: &LinkOwner) -> Vec<u8> {
+pub(crate) fn encode_hello(owner: &LinkOwner) -> Vec<u8> {
     let process = owner.process.as_ref().map_or(&[][..], IntoBytes::as_bytes);
     [&PROTOCOL_VERSION.to_le_bytes()[..], &owner.cluster_id.0, process].concat()
 }
 
 /// Returns the sender's process, if `hello` has all of it.
-fn check_hello(hello: &[u8], owner: &LinkOwner) -> Result<Option<ReplicaProcess>, ConnectionError> {
+pub(crate) fn check_hello(
+    hello: &[u8],
+    owner: &LinkOwner,
+) -> Result<Option<ReplicaProcess>, ConnectionError> {
     let malformed = || ConnectionError::Protocol("malformed greeting".into());
     let (&version, cluster_id) = hello.split_first_chunk().ok_or_else(malformed)?;
     let version = u16::from_le_bytes(version);
@@ -93,7 +99,7 @@ pub(super) fn receive_hello(
 }
 
 /// Returns the close code and the reason phrase that tell the peer about `error`.
-pub(super) fn encode_close(error: &ConnectionError, owner: &LinkOwner) -> (VarInt, Bytes) {
+pub(crate) fn encode_close(error: &ConnectionError, owner: &LinkOwner) -> (VarInt, Bytes) {
     let (code, reason) = match error {
         ConnectionError::WrongCluster { .. }
         | ConnectionError::WrongStateMachine { .. }
@@ -104,18 +110,19 @@ pub(super) fn encode_close(error: &ConnectionError, owner: &LinkOwner) -> (VarIn
         ConnectionError::TooManyClients => (CLOSE_TOO_MANY_CLIENTS, Bytes::new()),
         ConnectionError::SlowReader => (CLOSE_SLOW_READER, Bytes::new()),
         ConnectionError::DuplicateReplica => (CLOSE_DUPLICATE_REPLICA, Bytes::new()),
+        ConnectionError::NotFormed => (CLOSE_NOT_FORMED, Bytes::new()),
         _ => (CLOSE_NORMAL, Bytes::new()),
     };
     (code.into(), reason)
 }
 
-pub(super) fn decode_close(
+pub(crate) fn decode_close(
     error: QuicError,
-    quic: &quinn_proto::Connection,
+    address: SocketAddr,
     owner: &LinkOwner,
 ) -> ConnectionError {
     match error {
-        QuicError::TimedOut => ConnectionError::NoResponse(quic.remote_address()),
+        QuicError::TimedOut => ConnectionError::NoResponse(address),
         QuicError::Reset => ConnectionError::Reset,
         QuicError::TransportError(error) if TLS_ALERT_CODES.contains(&error.code.into()) => {
             ConnectionError::UntrustedPeer(error.reason)
@@ -133,6 +140,7 @@ pub(super) fn decode_close(
             Ok(CLOSE_TOO_MANY_CLIENTS) => ConnectionError::TooManyClients,
             Ok(CLOSE_SLOW_READER) => ConnectionError::SlowReader,
             Ok(CLOSE_DUPLICATE_REPLICA) => ConnectionError::DuplicateReplica,
+            Ok(CLOSE_NOT_FORMED) => ConnectionError::NotFormed,
             _ => ConnectionError::Closed,
         },
         error => ConnectionError::Protocol(error.to_string()),

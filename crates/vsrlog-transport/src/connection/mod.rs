@@ -8,7 +8,7 @@ mod ack_delay;
 mod arrival;
 mod credit;
 mod framing;
-mod hello;
+pub(crate) mod hello;
 mod host_silence;
 mod overflow;
 mod prober;
@@ -34,7 +34,6 @@ use quinn_proto::{Event, StreamEvent};
 pub(crate) use receiver::Backlog;
 use receiver::Receiver;
 pub(crate) use responses::RESPONSE_BYTES_PER_TURN;
-use rustls::pki_types::CertificateDer;
 use vsrlog_core::message::{Message, Payload, TrafficClass};
 use vsrlog_core::types::ClientIdentity;
 
@@ -433,7 +432,11 @@ impl Connection {
             match event {
                 Event::Connected => self.handle_tls_completed(context)?,
                 Event::ConnectionLost { reason } => {
-                    return Err(hello::decode_close(reason, &self.quic, &self.owner));
+                    return Err(hello::decode_close(
+                        reason,
+                        self.quic.remote_address(),
+                        &self.owner,
+                    ));
                 }
                 Event::Stream(StreamEvent::Stopped { id, .. }) => {
                     for writer in &mut self.writers {
@@ -452,9 +455,7 @@ impl Connection {
 
     fn handle_tls_completed(&mut self, context: &Context) -> Result<(), ConnectionError> {
         let Phase::Opening { peer, .. } = &mut self.phase else { return Ok(()) };
-        let certificate = (self.quic.crypto_session().peer_identity())
-            .and_then(|chain| chain.downcast::<Vec<CertificateDer<'static>>>().ok())
-            .and_then(|chain| Certificate::parse(chain.into_iter().next()?).ok())
+        let certificate = Certificate::from_peer(self.quic.crypto_session().peer_identity())
             .ok_or(ConnectionError::RoleNotPermitted)?;
         let identity = certificate.identity.ok_or(ConnectionError::RoleNotPermitted)?;
         if context.profile == Profile::ClientAcceptor {

@@ -112,6 +112,7 @@ pub fn create_backup_with_store(
     options: &BackupOptions,
     restore_state: impl FnOnce(&Checkpoint) -> Result<(), CheckpointError>,
 ) -> Result<BackupSummary, BackupError> {
+    config.check_cluster_id()?;
     let (archive, data_directory) =
         (SegmentObjects::open_archive(config)?, data_directory.as_ref());
     let mut source = Source { config, data_directory, options, archive, stopped_chunks: None };

@@ -16,8 +16,8 @@ use vsrlog_core::executor::Rebase;
 use vsrlog_core::history_store::{SegmentId, TieredStore};
 use vsrlog_core::quorum::{MemberRole, Membership};
 use vsrlog_core::storage::{DurableState, StoredReplyMark, WriteCommand, WriteOperation};
-use vsrlog_core::types::{Epoch, OpNumber, StateMachineName};
-use vsrlog_storage::{FileDisk, ReplicaIdentity, Storage, StorageError};
+use vsrlog_core::types::{Epoch, OpNumber, ReplicaId, StateMachineName};
+use vsrlog_storage::{FileDisk, ReplicaIdentity, Storage, StorageError, format_directory};
 
 use super::executables::Executables;
 use super::parallel::run_in_parallel;
@@ -313,7 +313,8 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
             && compute_migration_space(&opened) > 0;
         let state_machine =
             if needs_migration { StateMachineName::default() } else { state_machine };
-        let mut targets = Targets::open(config, state_machine)?;
+        let paths = config.iter_replicas().map(|(id, replica)| (id, &*replica.data_directory));
+        let mut targets = Targets::open(config, paths, state_machine)?;
         let progress = Progress::new();
         targets.copy_checkpoint(
             &chunks,
@@ -355,16 +356,35 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
             rebased.head.op,
         );
         let state = DurableState { view: head.view, reply_mark, executable, ..Default::default() };
-        targets.perform_write(&WriteOperation::SaveMembership(membership, state))?;
-        targets.run_on_each(|storage, path| {
-            (storage.writer.preallocate_blocks(MIN_FREE_LOG_BLOCK_COUNT))
-                .map_err(create_storage_error(path))?;
-            // Until the log is sealed, damage to its last record would pass as a torn write.
-            while storage.writer.run_idle_step().map_err(create_storage_error(path))? {}
-            Ok(())
-        })?;
+        targets.finish_directories(membership, state)?;
         Ok(head)
     }
+}
+
+/// Writes the initial directory of `replica` at `path`, as a restore of an empty log. The first op depends only on the
+/// cluster id, so all replicas get the same checkpoint, and no position of another cluster is valid in it.
+pub(crate) fn write_initial_directory(
+    config: &Config,
+    replica: ReplicaId,
+    path: &Path,
+    state_machine: StateMachineName,
+) -> Result<(), BackupError> {
+    let identity = ReplicaIdentity {
+        cluster: config.cluster_id,
+        replica,
+        membership: config.to_membership()?,
+    };
+    FileDisk::open(path)
+        .and_then(|disk| format_directory(&disk, &identity, DurableState::default()))
+        .map_err(create_storage_error(path))?;
+    let mut targets = Targets::open(config, [(replica, path)], state_machine)?;
+    let chunks: Arc<dyn ChunkStore> = targets.0[0].0.chunks.clone();
+    let (empty, random) =
+        (CheckpointDescriptor::default(), u128::from_le_bytes(config.cluster_id.0) as u64);
+    let mut rebase = Rebase::new(Arc::clone(&chunks), empty, OpNumber(0), random)?;
+    targets.perform_write(&WriteOperation::ResetLog(rebase.start_log(None)))?;
+    targets.perform_write(&WriteOperation::SaveCheckpoint(rebase.write_checkpoint(chunks)?))?;
+    targets.finish_directories(create_membership(config, &[], Epoch(1))?, DurableState::default())
 }
 
 fn create_membership(
@@ -416,15 +436,19 @@ fn configure_archive(
 struct Targets<'a>(Vec<(Storage, &'a Path)>);
 
 impl<'a> Targets<'a> {
-    fn open(config: &'a Config, state_machine: StateMachineName) -> Result<Self, BackupError> {
+    fn open(
+        config: &Config,
+        paths: impl IntoIterator<Item = (ReplicaId, &'a Path)>,
+        state_machine: StateMachineName,
+    ) -> Result<Self, BackupError> {
         let (membership, mut options) = (
             config.to_membership()?,
             crate::storage_options::create_storage_options(&config.storage),
         );
         options.state_machine = Some(state_machine);
         let mut targets = Vec::new();
-        for (replica, replica_config) in config.iter_replica_ids().zip(&config.replicas) {
-            let (path, membership) = (&*replica_config.data_directory, membership.clone());
+        for (replica, path) in paths {
+            let membership = membership.clone();
             let identity = ReplicaIdentity { cluster: config.cluster_id, replica, membership };
             let storage = FileDisk::open(path)
                 .and_then(|disk| Storage::open(Arc::new(disk), &identity, &options));
@@ -515,6 +539,21 @@ impl<'a> Targets<'a> {
             self.perform_write(&WriteOperation::Append { entries, commit })?;
         }
         Ok(head)
+    }
+
+    fn finish_directories(
+        &mut self,
+        membership: Membership,
+        state: DurableState,
+    ) -> Result<(), BackupError> {
+        self.perform_write(&WriteOperation::SaveMembership(membership, state))?;
+        self.run_on_each(|storage, path| {
+            (storage.writer.preallocate_blocks(MIN_FREE_LOG_BLOCK_COUNT))
+                .map_err(create_storage_error(path))?;
+            // Until the log is sealed, damage to its last record would pass as a torn write.
+            while storage.writer.run_idle_step().map_err(create_storage_error(path))? {}
+            Ok(())
+        })
     }
 
     fn run_on_each(

@@ -81,6 +81,7 @@ impl Survivors {
         data_directories: &[PathBuf],
         mut restore_state: impl FnMut(&Checkpoint) -> Result<(), CheckpointError>,
     ) -> Result<Self, BackupError> {
+        config.check_cluster_id()?;
         let (mut source_directories, mut readers) = (Vec::<Survivor>::new(), Vec::new());
         let mut memberships = Vec::new();
         for path in data_directories {

@@ -46,6 +46,7 @@ impl SegmentObjects {
         configure_storage: fn(&mut ObjectStorage),
     ) -> Result<Option<Arc<Self>>, ConfigError> {
         let Some(archive) = &config.archive else { return Ok(None) };
+        config.check_cluster_id()?;
         let location = archive.parse_location().map_err(ConfigError::InvalidValue)?;
         let mut storage = ObjectStorage::open(&location)
             .map_err(|error| ConfigError::InvalidValue(format!("archive.url: {error}")))?;
