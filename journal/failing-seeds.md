@@ -39,6 +39,8 @@ committed entry, but a run ends at its first violation. Any change of the schedu
 | 288, 6856, 11133, 20833, 42797 | [A stale candidate was evicted](bugs/seed-288-stale-eviction-candidate.md) | `session_is_not_evicted_after_the_end_of_an_older_one` |
 | 9106, 17113, 33706, 38094 | The check waited for the `Expire` entry of a session that a `Register` entry had evicted | None |
 | 91567 | [A kept state with a lost segment was never adopted](bugs/seed-91567-kept-state-with-lost-segment.md) | `kept_state_is_adopted_although` |
+| 218840 | [A replay ended before a committed request](bugs/seed-218840-replay-ends-early.md) | `request_that_a_verified_replica_does_not_know` |
+| 55739; inferred from their final states: 155162, 163868, 202913, 217916, 233600 | [No peer relayed the need for a checkpoint](bugs/seed-55739-checkpoint-request-not-relayed.md) | `restarted_replica_without_a_link_to_the_primary` |
 
 ## Open
 
@@ -52,9 +54,7 @@ The scripts are expected to fail, except that of 990265.
 | 310599 | The check: a client's survey shares its link of 21 KB/s with a sample of the latency. | `latency_on_the_narrow_link_of_a_client_returns_to_normal` |
 | 990265, 60229 | The check: the driver stops every replica with an intact copy of a chunk, and still requires answers. The others correctly wait. | `quorum_waits_for_a_chunk_whose_only_intact_copy_is_on_a_stopped_replica` |
 | 18999; inferred from their parameters: 29199, 100849, 208399, 228549, 247749, 251199 | A grant counts against the entry point's limit for two target latencies while its request is in transit. With 12 to 16 clients whose requests take about 0.3 s on their own links, and exceed two ranges, the goodput is 38% to 58% of those links' rate. | `credit_saturates_the_narrow_links_of_many_clients` |
-| 55739; inferred from their final states: 155162, 163868, 202913, 217916, 233600 | A restarted replica asks for the checkpoint that its replay is compared with only in its heartbeats, which nobody relays. Without a link to the primary, it refuses reads until the next regular checkpoint. | `restarted_replica_without_a_link_to_the_primary_serves_reads` |
 | 29300, 228814 | A sole voter beside demoted ones restarts with a clock that is ahead, and starts a view before it hears them. Log time follows that clock, although it is no majority of the configured voters. Guarantee 4 states this limit for a total outage. | `wrong_clocks_of_the_only_restarted_half_do_not_advance_log_time`, with three voters |
-| 218840 | A replay ends at the commit number that the replica knows when it is verified, which was one op behind the primary's. Changed logic then applied that op as a new request. The replica disputed its state 13 ms later and refused clients, but it saved the next checkpoint. | None |
 | 224680 | Inferred: a sole voter restarts in the epoch before that of its standby. It hears the standby, cannot send to it, and waits with `UnknownPeers` for as long as that link is cut. | None |
 | 247299 | With several entry points, the admitted bytes exceed the bound of the check by 0.8%. The cause is not established. | None |
 | 270622 | The highest log ends with an uncommitted entry whose only copy is damaged. Each candidate asks for that entry, and no view starts. It is not established whether the other votes suffice, as the check expects. | None |

@@ -6,7 +6,8 @@
   superblock, but not the history, whose files it never lists. The copied inventory still said that the replica held them. A directory
   that an operator moves to another disk has the same window.
 - **Wrong guess:** The state transfer and the single sync of a new segment were suspected. Seed 721 had no transfer, and transferred
-  blocks are written with `O_DSYNC`.
+  blocks are written with `O_DSYNC`. `segments_that_count_as_held_survive_a_power_loss` cuts the power at each disk operation of a
+  transfer and its background copy, and found no fault.
 - **Fix:** The superblock stores a fingerprint of its own file. If that differs, opening calls `syncfs` before it stores the new one.
   A copy that overwrites the superblock in place keeps its fingerprint, and needs `sync`.
 - **Rejected:** `syncfs` at every start would make a restart wait for the dirty pages of other programs. A sync of each segment

@@ -108,8 +108,10 @@ pub struct ProtocolConfig {
     /// have seen the earlier results. Set it to the op in the error of such a replay, and only to accept the new
     /// results (`journal/replay-check.md`).
     pub accepted_replay_op: u64,
-    /// A restored or forced cluster may replay the ops up to this one with another executable than the one that
-    /// executed them. It is off (0) because changed logic could alter the state unnoticed. Set it to the op in the
+    /// A restored or forced cluster, or a replica that lacks the memory to check its replay, may replay the ops up
+    /// to this one with another executable than the one that executed them.
+    ///
+    /// It is off (0) because changed logic could alter the state unnoticed. Set it to the op in the
     /// error of such a start, if the executable is known to give the same results (`journal/replay-check.md`).
     pub accepted_executable_op: u64,
     /// The checksum of the running executable, or zero. A replica sets it together with `checks_replay`.

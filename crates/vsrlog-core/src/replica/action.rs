@@ -10,7 +10,7 @@ use crate::replica::liveness::view_reason::ViewChangeReport;
 use crate::replica::state::replay_check::ReplayMismatch;
 use crate::state_machine::UnsupportedVersion;
 use crate::storage::{ReadCommand, WriteCommand};
-use crate::types::{ConnectionId, Epoch, ReplicaId};
+use crate::types::{ConnectionId, Epoch, OpNumber, ReplicaId};
 use crate::verdict::Divergence;
 
 /// An effect. A message is yielded only when everything that it promises is already synced, so the
@@ -67,7 +67,17 @@ pub enum FatalError {
     Diverged(Divergence),
     /// This binary gives other results for committed requests than the one that first executed them.
     #[error(transparent)]
-    ReplayMismatch(ReplayMismatch),
+    ReplayMismatch(#[from] ReplayMismatch),
+    /// A changed binary would have to save a checkpoint before its replay can be compared.
+    #[error(
+        "the binary has changed, and the replay up to op {last_op} cannot be checked within the memory \
+         limit; the data directory is intact, so start the previous binary or raise the limit. \
+         protocol.accepted_executable_op = {last_op} lets this binary save its state unchecked"
+    )]
+    ReplayExceedsMemory {
+        /// The op of the stored checksum of the replies.
+        last_op: OpNumber,
+    },
     /// A checkpoint cannot be written or read, and no peer can help.
     #[error("checkpoint failed: {0}")]
     Checkpoint(String),

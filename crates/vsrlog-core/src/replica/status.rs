@@ -156,7 +156,7 @@ pub enum WaitReason {
     ReplicationQuorum { replica_count: usize, required_count: usize },
     #[error("op {op} is damaged here and no reachable replica has supplied an intact copy yet")]
     DamagedEntry { op: OpNumber },
-    #[error("a chunk of the checkpoint is damaged and no reachable replica has supplied it yet")]
+    #[error("a chunk is damaged or not copied, and no reachable replica has supplied it yet")]
     DamagedChunk,
     #[error("the replica needs a checkpoint from its peers, because their logs start too late")]
     StateTransfer,
@@ -281,7 +281,7 @@ impl Replica {
             damaged_op_count: self.consensus.get_log().count_damaged_ops(),
             damaged_preserved_op: self.local_reads.damaged_preserved_op,
             unconfirmed_ops: self.list_unconfirmed_ops(),
-            damaged_chunk_count: self.chunk_repair.count_missing(),
+            damaged_chunk_count: self.count_damaged_chunks(),
             trimmed_op: self.get_lowest_trimmed_op(),
             checkpoint: *self.consensus.get_log().get_checkpoint(),
             checkpoint_count: self.checkpoints.completed_count,

@@ -246,6 +246,7 @@ impl Cluster {
         let is_justified = match error {
             FatalError::Diverged(_) => self.protocol.has_deviated(replica),
             FatalError::ReplayMismatch(_) => self.may_fail_replay(replica),
+            FatalError::ReplayExceedsMemory { .. } => self.has_changed_logic(replica),
             FatalError::Removed { epoch } => {
                 self.coverage.record_mark("host: Removed");
                 !self.protocol.log.epochs.get_membership(epoch).contains(replica)

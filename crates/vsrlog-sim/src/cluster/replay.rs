@@ -31,6 +31,7 @@ impl Cluster {
         let commit =
             self.find_primary().map(|replica| self.get_status(replica).commit).unwrap_or_default();
         let op = commit.max(stored.commit).max(stored.durable_state.reply_mark.op);
+        let op = if let ChangedLogic::OneReply(reply_op) = change { op.max(reply_op) } else { op };
         self.trace(Node::from(replica), format_args!("has changed {change:?} through op {op}"));
         Some((change, op))
     }

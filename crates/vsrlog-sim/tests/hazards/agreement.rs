@@ -383,6 +383,35 @@ fn a12_empty_replica_does_not_recover_from_a_view_that_has_not_started() {
 }
 
 #[test]
+fn delayed_recovery_responses_do_not_verify_a_later_boot() {
+    let (mut cluster, client) = start_cluster();
+    let delayed = cluster.copy_packets(match_packets!(Payload::RecoveryResponse(_)));
+    cluster.restart_replica(C);
+    cluster.wait_for_convergence();
+    cluster.remove_rule(delayed);
+    let old_image = cluster.copy_disk(C);
+    let (answer, _) = cluster.commit_on(&[A, B, C], client);
+
+    cluster.restore_links();
+    let entries = cluster.drop_entries_to(&[C]);
+    cluster.restore_disk(C, &old_image);
+    cluster.restart_replica(C);
+    let boot_id = cluster.get_status(C).boot_id;
+    let current = cluster.drop_packets(match_packets!(Payload::RecoveryResponse(response), |p| {
+        p.destination == C && response.boot_id == boot_id
+    }));
+    cluster.wait_for_packet(current);
+    cluster.run_for_timeouts(2);
+    cluster.replay_packets(delayed);
+    cluster.run_for_timeouts(2);
+
+    assert_eq!(cluster.get_status(C).standing, RecoveryState::Unverified);
+    [entries, current].into_iter().for_each(|rule| cluster.remove_rule(rule));
+    cluster.recover_cluster();
+    cluster.assert_state(client, answer);
+}
+
+#[test]
 fn a13_delayed_start_view_does_not_verify_a_rolled_back_voter() {
     let (mut cluster, client) = start_cluster();
     let (old_image, old_boot_id) = (cluster.copy_disk(C), cluster.get_status(C).boot_id);

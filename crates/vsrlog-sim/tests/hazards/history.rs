@@ -84,6 +84,64 @@ fn replaced_replica_serves_before_it_copies_the_history_and_resumes_the_copy_aft
     assert_eq!(count_stored_segments(&cluster, F), segments.len());
 }
 
+fn reports_damage(cluster: &Cluster, replica: ReplicaId) -> bool {
+    cluster.get_status(replica).damaged_chunk_count > 0
+        || get_history(cluster, replica).damaged_segment_count > 0
+}
+
+#[test]
+fn uncopied_segment_that_a_request_reads_is_not_reported_as_damaged() {
+    let (mut cluster, client) = start_with_history(create_options(false));
+    cluster.stall_stage(F, Stage::History);
+    cluster.erase_disk(F);
+    let op = cluster.commit_request(client).op;
+
+    cluster.restart_replica(F);
+    cluster.wait_until(|cluster| {
+        assert!(!reports_damage(cluster, F), "{cluster}");
+        cluster.get_status(F).applied_op >= op
+    });
+
+    assert!(cluster.count_event(TraceEvent::ExecutorBlocked) > 0);
+}
+
+#[test]
+fn segments_that_count_as_held_survive_a_power_loss_at_any_point_of_a_transfer_and_its_copy() {
+    // With two voters the transfer fetches the segments, and with three the background copy does.
+    for zones in [vec![0, 1], vec![0, 1, 2]] {
+        let (mut cluster, client) =
+            start_with_options(ClusterOptions { zones, ..create_options(false) });
+        let replicas = Vec::from_iter(cluster.iter_replicas());
+        commit_checkpoints(&mut cluster, client, &replicas, 3);
+        let segments = cluster.list_segments(A);
+        let is_complete = |cluster: &Cluster| {
+            let history = get_history(cluster, B);
+            history.local_bytes > 0 && history.missing_bytes == 0
+        };
+        for operation_count in 0.. {
+            cluster.erase_disk(B);
+            cluster.restart_replica(B);
+            cluster.get_disk(B).get_memory().schedule_power_loss(operation_count);
+            cluster.wait_until(|cluster| !cluster.is_running(B) || is_complete(cluster));
+            let was_interrupted = !cluster.is_running(B);
+
+            for _ in 0..2 {
+                cluster.restart_replica(B);
+                cluster.wait_until(|cluster| {
+                    assert!(!reports_damage(cluster, B), "operation {operation_count}: {cluster}");
+                    is_complete(cluster)
+                });
+            }
+
+            assert_eq!(cluster.select_stored_segments(B, &segments), segments, "{operation_count}");
+            if !was_interrupted {
+                assert!(operation_count > 50, "the copy took only {operation_count} operations");
+                break;
+            }
+        }
+    }
+}
+
 #[test]
 fn erasing_every_disk_without_waiting_for_the_copy_leaves_a_quorum_of_copies() {
     let (mut cluster, client) = start_with_history(create_options(false));

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use vsrlog_core::entry::EntryKind;
+use vsrlog_core::message::{Payload, RecoveryState};
 use vsrlog_core::operator::OperatorCommand;
 use vsrlog_core::types::ReplicaId;
 use vsrlog_core::{FatalError, TraceEvent, WaitReason};
@@ -105,9 +106,7 @@ fn replica_answers_nothing_and_acknowledges_until_its_state_is_compared() {
     wait_for_mismatch(&mut cluster, C, false);
 }
 
-/// A known issue: only the replica's own heartbeats ask the primary for the checkpoint of the comparison.
 #[test]
-#[should_panic(expected = "the read waits for a checkpoint")]
 fn restarted_replica_without_a_link_to_the_primary_serves_reads() {
     let (mut cluster, client) = start_with_large_state(5);
     cluster.cut_links(&[A], &[C]);
@@ -227,23 +226,74 @@ fn checkpoint_that_is_saved_during_a_replay_does_not_change_its_checksum() {
     assert_eq!(cluster.count_event(TraceEvent::BeganStateTransfer), 0);
 }
 
+/// Returns a killed cluster of `replicas` whose replay exceeds the memory before it reaches the stored checksum.
+fn prepare_replay_without_memory(replicas: &[ReplicaId]) -> (Cluster, ClientId) {
+    let (mut cluster, client) = start_with_options(create_options(replicas.len() as u8));
+    replicas.iter().for_each(|&replica| cluster.stall_stage(replica, Stage::Checkpoint));
+    // The stored checksum covers a request after the `Checkpoint` entry that no replica has saved.
+    for _ in 0..2 {
+        cluster.commit_request(client);
+        cluster.run_for(2 * SECOND);
+    }
+    assert_eq!(count_checkpoints(&cluster), 1);
+
+    for &replica in replicas {
+        cluster.kill_replica(replica);
+        cluster.resume_stage(replica, Stage::Checkpoint);
+        cluster.set_max_unsaved_bytes(replica, 256);
+    }
+    (cluster, client)
+}
+
+#[test]
+fn changed_binary_that_lacks_memory_before_its_checksum_stops_without_a_checkpoint() {
+    for replicas in [&[A][..], &[A, B, C]] {
+        let (mut cluster, client) = prepare_replay_without_memory(replicas);
+        restart_replicas(&mut cluster, replicas, Some(ChangedLogic::Replies));
+
+        // The last replica has no quorum, and waits for its peers for one lease.
+        let lease = Duration::from_millis(cluster.get_options().protocol.checkpoint_lease_ms);
+        cluster.run_for(lease + 5 * SECOND);
+        for &replica in replicas {
+            let error = cluster.find_fatal_error(replica);
+            assert!(matches!(error, Some(FatalError::ReplayExceedsMemory { .. })), "{error:?}");
+        }
+
+        restart_replicas(&mut cluster, replicas, None);
+        assert_all_respond(&mut cluster, client);
+    }
+}
+
+#[test]
+fn request_that_a_verified_replica_does_not_know_as_committed_is_part_of_its_replay() {
+    let (mut cluster, client) = start_with_options(create_options(5));
+    cluster.run_for(2 * SECOND);
+    cluster.kill_replica(C);
+    // The primary learns of no commit, although a quorum has the request and an entry point could answer it.
+    let op = cluster.get_status(A).head.op + 1;
+    let acknowledgements = cluster.drop_packets(move |packet| match &packet.message.payload {
+        Payload::PrepareOk(_) => true,
+        Payload::Heartbeat(heartbeat) => packet.source != A && heartbeat.acknowledged_op >= op,
+        _ => false,
+    });
+    cluster.submit_request(client);
+    cluster.wait_until(|cluster| cluster.get_status(B).synced_op == op);
+
+    cluster.set_changed_logic(C, Some(ChangedLogic::OneReply(op)));
+    cluster.restart_process(C);
+    cluster.wait_until(|cluster| cluster.get_status(C).standing == RecoveryState::Verified);
+    assert!(cluster.get_status(C).commit < op, "{cluster}");
+    cluster.remove_rule(acknowledgements);
+
+    wait_for_mismatch(&mut cluster, C, false);
+    restart_replicas(&mut cluster, &[C], None);
+    assert_all_respond(&mut cluster, client);
+}
+
 #[test]
 fn replay_that_lacks_memory_before_its_checksum_saves_its_checkpoint_without_a_timeout() {
     for replicas in [&[A][..], &[A, B, C]] {
-        let (mut cluster, client) = start_with_options(create_options(replicas.len() as u8));
-        replicas.iter().for_each(|&replica| cluster.stall_stage(replica, Stage::Checkpoint));
-        // The stored checksum covers a request after the `Checkpoint` entry that no replica has saved.
-        for _ in 0..2 {
-            cluster.commit_request(client);
-            cluster.run_for(2 * SECOND);
-        }
-        assert_eq!(count_checkpoints(&cluster), 1);
-
-        for &replica in replicas {
-            cluster.kill_replica(replica);
-            cluster.resume_stage(replica, Stage::Checkpoint);
-            cluster.set_max_unsaved_bytes(replica, 256);
-        }
+        let (mut cluster, client) = prepare_replay_without_memory(replicas);
         restart_replicas(&mut cluster, replicas, None);
 
         let are_ready =

@@ -125,12 +125,24 @@ impl Replica {
     }
 
     /// Returns the op after which this replica's replay, shutdown or verdict needs a `Checkpoint` entry, or zero.
-    pub(super) fn get_own_uncaptured_op(&self) -> OpNumber {
+    fn get_own_uncaptured_op(&self) -> OpNumber {
         let replay_op = self.replay_check.find_uncaptured_op(self.apply_feed.get_sent_op());
         replay_op
             .max(self.find_shutdown_op())
             .unwrap_or_default()
             .max(self.determinism.get_uncaptured_op())
+    }
+
+    /// Returns the same for this replica's heartbeats. They relay the needs of the peers without a link to the primary.
+    pub(super) fn get_reported_uncaptured_op(&self) -> OpNumber {
+        let primary = self.consensus.get_primary();
+        let is_relay = self.peers.get_linked().contains(primary);
+        (self.peers.iter_linked())
+            .filter(|&(id, heartbeat)| {
+                is_relay && id != primary && !heartbeat.linked.contains(primary)
+            })
+            .map(|(_, heartbeat)| heartbeat.replay.uncaptured_op)
+            .fold(self.get_own_uncaptured_op(), OpNumber::max)
     }
 
     fn is_checkpoint_awaited(&self) -> bool {

@@ -221,6 +221,13 @@ impl Replica {
         }
     }
 
+    /// A missing block range counts only if no peer supplies it. Its segment may not be copied yet, and the
+    /// history's own status reports damage to the copied ones.
+    pub(in crate::replica) fn count_damaged_chunks(&self) -> usize {
+        let has_failed = self.chunk_repair.has_failed(self.get_now(), self.peers.get_timeout());
+        self.chunk_repair.iter_missing().filter(|id| has_failed || !id.is_block_range()).count()
+    }
+
     pub(in crate::replica) fn advance_chunk_repair(&mut self) {
         if self.chunk_repair.count_missing() > 0 {
             let mut fetcher = std::mem::take(&mut self.chunk_repair);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::message::{RecoveryState, ReplayReport, ReplyMark};
 use crate::replica::Replica;
-use crate::replica::action::{Action, FatalError, TraceEvent};
+use crate::replica::action::{Action, TraceEvent};
 use crate::replica::state::replay_check::{ReplayDecision, ReplayInputs};
 use crate::storage::{ExecutableRecord, StoredReplyMark, StoredState};
 use crate::types::{Instant, OpNumber};
@@ -99,9 +99,9 @@ impl Replica {
             }
             // A state transfer replaces the replayed state.
             ReplayDecision::Stop(_) if self.determinism.is_superseded() => {}
-            ReplayDecision::Stop(mismatch) => {
+            ReplayDecision::Stop(error) => {
                 self.trace_event(TraceEvent::RefusedReplay);
-                self.actions.push_back(Action::Stop(FatalError::ReplayMismatch(mismatch)));
+                self.actions.push_back(Action::Stop(error));
             }
         }
     }
@@ -135,6 +135,9 @@ impl Replica {
         let has_quorum = self.is_view_start_committed() && self.find_quorum_wait().is_none();
         let is_verified =
             has_quorum && self.consensus.get_recovery_state() == RecoveryState::Verified;
+        let commit = self.consensus.get_known_commit();
+        // Any op that the primary had assigned at the recovery may have been answered before this boot.
+        let is_commit_current = self.recovery.primary_head_op.is_none_or(|op| commit >= op);
         let inputs = ReplayInputs {
             now,
             config: &self.config,
@@ -147,7 +150,7 @@ impl Replica {
             recent_heartbeats: self.peers.iter_recent(now, max_age).collect(),
             peer_count: self.iter_other_replicas().count(),
             has_quorum,
-            verified_commit: is_verified.then_some(self.consensus.get_known_commit()),
+            verified_commit: (is_verified && is_commit_current).then_some(commit),
             sent_op: self.apply_feed.get_sent_op(),
             saved_op: self.consensus.get_log().get_checkpoint().head.op,
             min_quorum_saved_op: self.find_quorum_checkpoint_op(OpNumber(0)),
@@ -155,6 +158,7 @@ impl Replica {
             written: self.checkpoints.find_uncompared(),
             is_transferring: self.state_transfer.is_active(),
             is_out_of_memory: self.is_apply_out_of_memory(),
+            has_executable_changed: self.config.executable_id != self.reply_marks.executable.id,
         };
         self.replay_check.decide_step(&inputs)
     }
@@ -198,7 +202,7 @@ impl Replica {
 
     pub(in crate::replica) fn describe_replay(&self) -> ReplayReport {
         ReplayReport {
-            uncaptured_op: self.get_own_uncaptured_op(),
+            uncaptured_op: self.get_reported_uncaptured_op(),
             compared_op: self.checkpoints.find_uncompared().unwrap_or_default().0.head.op,
             has_divergence: self.determinism.find_divergence().is_some(),
             is_shutting_down: self.shutdown_checkpoint.is_some(),

@@ -21,6 +21,7 @@ use crate::config::ProtocolConfig;
 use crate::message::{
     CheckpointOrigin, Heartbeat, RecoveryState, ReplayReport, ReplayStage, ReplyMark,
 };
+use crate::replica::action::FatalError;
 use crate::storage::{StoredReplyMark, StoredState};
 use crate::types::{Instant, OpNumber};
 
@@ -67,7 +68,7 @@ pub(super) struct ReplayInputs<'a> {
     pub(super) peer_count: usize,
     /// Whether the replica is in a view that can commit.
     pub(super) has_quorum: bool,
-    /// The cluster's commit number, if the replica is verified in such a view.
+    /// The commit number in such a view, once it includes every op that committed before this boot.
     pub(super) verified_commit: Option<OpNumber>,
     pub(super) sent_op: OpNumber,
     pub(super) saved_op: OpNumber,
@@ -79,10 +80,12 @@ pub(super) struct ReplayInputs<'a> {
     pub(super) is_transferring: bool,
     /// Whether the executor gets no entry after `sent_op` until a checkpoint has freed memory.
     pub(super) is_out_of_memory: bool,
+    /// Whether another executable stored the checksum of the replies.
+    pub(super) has_executable_changed: bool,
 }
 
 /// What the replica does next.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum ReplayDecision {
     Wait,
     /// Save the written checkpoint.
@@ -95,7 +98,7 @@ pub(super) enum ReplayDecision {
     },
     /// Replace the state with a peer's checkpoint at this op or a later one.
     Fetch(OpNumber),
-    Stop(ReplayMismatch),
+    Stop(FatalError),
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -345,7 +348,7 @@ impl ReplayCheck {
             return ReplayDecision::Wait;
         }
         let first_op = inputs.saved_op + 1;
-        ReplayDecision::Stop(ReplayMismatch { first_op, last_op, has_other_replies: true })
+        ReplayDecision::Stop(ReplayMismatch { first_op, last_op, has_other_replies: true }.into())
     }
 
     fn evaluate_checkpoint(
@@ -389,11 +392,9 @@ impl ReplayCheck {
             records.clone().any(|record| record.hash != 0) && inputs.max_quorum_saved_op < op;
         if (peer_hash.is_some() || differs_from_minority) && !do_peers_differ {
             let (first_op, last_op) = (inputs.saved_op + 1, op);
-            return ReplayDecision::Stop(ReplayMismatch {
-                first_op,
-                last_op,
-                has_other_replies: false,
-            });
+            return ReplayDecision::Stop(
+                ReplayMismatch { first_op, last_op, has_other_replies: false }.into(),
+            );
         }
         // The silent peers may have stopped for this very difference. A full log still starts a transfer.
         if is_different && inputs.min_quorum_saved_op < op {
@@ -404,9 +405,24 @@ impl ReplayCheck {
         if has_source && (is_different || inputs.is_transferring || !has_timed_out) {
             ReplayDecision::Fetch(op)
         } else if has_timed_out || !is_different && self.lacks_evidence(inputs) {
-            ReplayDecision::Save { is_confirmed: false }
+            self.evaluate_uncompared_checkpoint(inputs)
         } else {
             ReplayDecision::Wait
+        }
+    }
+
+    /// If the replay reaches the stored checksum only after this save, a difference would show too late for the
+    /// previous executable to start again.
+    fn evaluate_uncompared_checkpoint(&self, inputs: &ReplayInputs<'_>) -> ReplayDecision {
+        match self.find_mark_op() {
+            Some(last_op)
+                if inputs.is_out_of_memory
+                    && inputs.has_executable_changed
+                    && last_op.0 > inputs.config.accepted_executable_op =>
+            {
+                ReplayDecision::Stop(FatalError::ReplayExceedsMemory { last_op })
+            }
+            _ => ReplayDecision::Save { is_confirmed: false },
         }
     }
 }
