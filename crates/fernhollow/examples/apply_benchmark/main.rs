@@ -23,6 +23,7 @@ use vsrlog::StateMachine;
 use crate::driver::{CheckpointCost, LedgerDriver, RequestCost};
 
 const HISTORY_SPAN_MS: u64 = 20 * 3_600_000;
+const MAX_ID_DELAY_MS: u64 = 30_000;
 const BATCH_SIZE: u64 = MAX_BATCH_SIZE as u64;
 const PREFETCH_SIZE: usize = 64;
 const MIB: f64 = 1_048_576.0;
@@ -72,6 +73,8 @@ enum Workload {
     PrefetchedRetries,
     /// New ids with random times in the last 20 hours.
     ScatteredNewIds,
+    /// New ids with random times in the last 30 s.
+    LateIds,
     /// New ids that all have one time.
     OneMillisecond,
 }
@@ -182,6 +185,7 @@ impl Benchmark {
                     return self.generate_history_transfer(index);
                 }
                 Workload::ScatteredNewIds => now_ms - self.random.random_range(0..HISTORY_SPAN_MS),
+                Workload::LateIds => now_ms - self.random.random_range(0..MAX_ID_DELAY_MS),
                 Workload::OneMillisecond => first_ms,
                 Workload::Uniform | Workload::Zipf | Workload::RecentRetries => now_ms,
             };
@@ -347,6 +351,7 @@ fn main() -> anyhow::Result<()> {
         ("scattered retries", Workload::ScatteredRetries, BATCH_SIZE, batch_count.div_ceil(50)),
         ("prefetched retries", Workload::PrefetchedRetries, BATCH_SIZE, batch_count.div_ceil(50)),
         ("scattered new ids", Workload::ScatteredNewIds, BATCH_SIZE, batch_count.div_ceil(50)),
+        ("late ids", Workload::LateIds, BATCH_SIZE, batch_count),
         ("one millisecond", Workload::OneMillisecond, BATCH_SIZE, batch_count.div_ceil(2)),
     ] {
         if benchmark.arguments.filter.iter().any(|text| name.contains(text)) {

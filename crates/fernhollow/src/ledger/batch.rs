@@ -70,6 +70,8 @@ pub(super) struct TransferBatch {
     pub(super) dependent_indexes: Vec<u16>,
     /// Whether an account that the batch names was not found.
     pub(super) lacks_accounts: bool,
+    /// The largest number of transfers that these buffers have held.
+    pub(super) max_transfer_count: usize,
     /// Set at `row % len` for each limited account that the batch debits.
     debit_filter: Vec<bool>,
     found_accounts: Vec<Option<FoundAccount>>,
@@ -87,6 +89,7 @@ impl TransferBatch {
     ) {
         transfers.unpack_account_ids(&mut self.account_ids);
         transfers.unpack_items(&mut self.items);
+        self.max_transfer_count = self.max_transfer_count.max(self.items.len());
         match transfers.is_extended() {
             true => transfers.unpack_optional_words(&mut self.optional_words),
             false => self.optional_words.clear(),

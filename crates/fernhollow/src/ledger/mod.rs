@@ -425,7 +425,8 @@ impl StateMachine for Ledger {
             self.queue_small_batch(&transfers);
             return None;
         }
-        Some(Box::new(self.preparer.begin_batch(request, &transfers, &self.accounts)))
+        let filter = self.history.get_filter();
+        Some(Box::new(self.preparer.begin_batch(request, &transfers, &self.accounts, filter)))
     }
 
     fn apply_prepared(
@@ -450,6 +451,12 @@ impl StateMachine for Ledger {
         request: &[u8],
         checkpoint: &Checkpoint,
     ) -> Result<(), CheckpointError> {
+        if let Some(search) = self.preparer.find_filter_search(request, self.history.get_filter()) {
+            let window_move = self.plan_window_move(context, search.transfer_count);
+            let Self { history, hasher, journal, .. } = self;
+            let ids = search.candidates.into_iter();
+            return history.fetch_records(ids, &window_move, hasher, journal, checkpoint);
+        }
         match Write::decode(request) {
             Ok(Write::CreateTransfers(transfers)) => {
                 let window_move = self.plan_window_move(context, transfers.count_transfers());

@@ -1,48 +1,69 @@
-//! Prepares batches while they wait for their commits, the large ones on worker threads.
+//! Prepares batches on worker threads, while they wait for their commits or for earlier batches.
 //!
-//! Most of that work is account lookups, whose page walks overlap further only across cores. They are
-//! divided into *shares*, which any thread claims. The first thread that takes up a job does the rest.
+//! Most of that work is account lookups, whose page walks overlap further only across cores. Those of a large batch
+//! are divided into *shares*, which any thread claims. The first thread that takes up a job does the rest. Smaller
+//! batches reach a worker in groups, because each would not repay a wake-up.
 //!
 //! A worker can be preempted at any point, so no result depends on one. Whoever needs an unfinished
 //! share repeats it, and the apply thread waits only briefly for a batch before it repeats that.
-//! `journal/account-pages.md` has the figures.
+//! `journal/account-pages.md` and `journal/apply-thread.md` have the figures.
 
 use std::num::NonZero;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use crossbeam_channel::{Receiver, Sender, bounded};
+use foldhash::HashMap;
 use vsrlog::Bytes;
 use vsrlog::resources::{PoolOptions, ThreadClass, ThreadPool};
 
 use super::accounts::{AccountDirectory, AccountTable};
 use super::batch::{FoundAccount, TransferBatch, find_accounts};
+use super::id_filter::IdFilter;
 use crate::table::IdHasher;
-use crate::wire::{PackedTransfers, Write};
+use crate::wire::{MAX_BATCH_SIZE, PackedTransfers, Write};
 
 /// The accounts that a thread claims at a time.
 const SHARE_SIZE: usize = 512;
-/// Fewer lookups are not worth waking one more thread.
+/// Fewer lookups are not worth waking one more thread for the same batch.
 const MIN_ACCOUNTS_PER_THREAD: usize = 2_000;
+/// The size of the requests that repay a wake-up. A replica prepares a request of this size before its commit.
+const MIN_GROUP_BYTES: usize = 16 << 10;
 const MAX_WORKER_COUNT: usize = 3;
-/// The jobs that wait for each worker.
-const MAX_QUEUED_JOB_COUNT: usize = 16;
-const CORES_PER_WORKER: usize = 4;
-/// About half of what the apply thread would need to prepare a batch from finished shares.
+/// The tasks that wait for each worker.
+const MAX_QUEUED_TASK_COUNT: usize = 64;
+const CORES_PER_WORKER: usize = 2;
+/// The timeout for a worker is about what the apply thread would need to repeat its work.
 const TIMEOUT_PER_TRANSFER: Duration = Duration::from_nanos(40);
+const TIMEOUT_PER_UNSHARED_ACCOUNT: Duration = Duration::from_nanos(50);
+/// With this many jobs, some must belong to discarded requests.
+const MAX_JOB_COUNT: usize = 256;
+const SIZE_CLASS_COUNT: usize = select_size_class(MAX_BATCH_SIZE) + 1;
+
+/// Batches reuse buffers only within a factor of 4 in size, or all buffers would grow to the maximum.
+const fn select_size_class(transfer_count: usize) -> usize {
+    (transfer_count | 1).ilog2().div_ceil(2) as usize
+}
 
 /// The preparation of one request.
 struct Job {
     request: Bytes,
+    transfer_count: usize,
     directory: AccountDirectory,
+    filter: Arc<IdFilter>,
     hasher: IdHasher,
+    /// How long the apply thread waits for a worker that has taken up the job.
+    timeout: Duration,
+    /// The ids of the request that `filter` lists.
+    candidates: OnceLock<Vec<u128>>,
+    /// Empty if one thread looks up all accounts.
     shares: Vec<OnceLock<Vec<Option<FoundAccount>>>>,
     claimed_share_count: AtomicUsize,
-    /// The buffers of the batch, until a thread takes up the job.
-    empty_batch: Mutex<Option<TransferBatch>>,
-    prepared_batch: (Sender<TransferBatch>, Receiver<TransferBatch>),
+    is_claimed: AtomicBool,
+    is_prepared: AtomicBool,
+    /// The thread that takes up the job holds this lock until `is_prepared`.
+    batch: Mutex<TransferBatch>,
 }
 
 impl Job {
@@ -78,7 +99,10 @@ impl Job {
     }
 
     fn prepare_batch(&self, transfers: &PackedTransfers<'_>, batch: &mut TransferBatch) {
-        batch.prepare_transfers(transfers, &self.hasher, |_, accounts| {
+        batch.prepare_transfers(transfers, &self.hasher, |ids, accounts| {
+            if self.shares.is_empty() {
+                return find_accounts(&self.directory, ids, accounts);
+            }
             self.resolve_unclaimed_shares(transfers);
             for index in 0..self.shares.len() {
                 accounts.extend(self.resolve_share(transfers, index));
@@ -86,42 +110,61 @@ impl Job {
         });
     }
 
-    /// Does the work that no other thread has begun.
-    fn advance_work(&self, transfers: &PackedTransfers<'_>) {
-        let batch = self.empty_batch.lock().expect("taking a batch does not panic").take();
-        let Some(mut batch) = batch else { return self.resolve_unclaimed_shares(transfers) };
-        self.prepare_batch(transfers, &mut batch);
-        self.prepared_batch.0.try_send(batch).expect("a job has one batch");
+    /// Does the work that no other thread has begun. The apply thread has searched the filter before, so only a
+    /// worker sets `searches_filter`.
+    fn advance_work(&self, searches_filter: bool) {
+        if !self.is_claimed.swap(true, Ordering::Relaxed) {
+            let transfers = self.decode_transfers();
+            if searches_filter {
+                self.search_filter(&transfers);
+            }
+            self.prepare_batch(&transfers, &mut self.batch.lock().expect("this is its first use"));
+            self.is_prepared.store(true, Ordering::Release);
+        } else if self.claimed_share_count.load(Ordering::Relaxed) < self.shares.len() {
+            self.resolve_unclaimed_shares(&self.decode_transfers());
+        }
     }
 
-    /// Spins, because on a busy machine a thread that sleeps waits much longer than `timeout` for a core.
-    fn wait_for_batch(&self, timeout: Duration) -> Option<TransferBatch> {
-        let deadline = Instant::now() + timeout;
-        while self.prepared_batch.1.is_empty() && Instant::now() < deadline {
+    fn search_filter(&self, transfers: &PackedTransfers<'_>) {
+        self.candidates.get_or_init(|| self.filter.list_candidates(transfers.iter_ids()));
+    }
+
+    /// Spins, because on a busy machine a thread that sleeps waits much longer than the timeout for a core.
+    fn wait_for_batch(&self) -> Option<TransferBatch> {
+        let mut deadline = None;
+        while !self.is_prepared.load(Ordering::Acquire) {
+            let now = Instant::now();
+            if now > *deadline.get_or_insert(now + self.timeout) {
+                return None;
+            }
             std::hint::spin_loop();
         }
-        self.prepared_batch.1.try_recv().ok()
+        Some(std::mem::take(&mut self.batch.lock().expect("the preparation has finished")))
     }
 }
 
 /// A batch whose preparation has begun.
 pub(super) struct PreparedBatch {
-    progress: Progress,
-    /// The table in which its accounts are looked up, and the number of accounts at the beginning.
-    directory: AccountDirectory,
+    job: Arc<Job>,
+    /// The number of accounts at the beginning.
     account_count: usize,
 }
 
-#[expect(clippy::large_enum_variant, reason = "the value is boxed as a whole")]
-enum Progress {
-    Finished(TransferBatch),
-    Running(Arc<Job>),
+/// The result of a worker's search for the ids of a request in the filter.
+pub(super) struct FilterSearch {
+    pub(super) transfer_count: usize,
+    pub(super) candidates: Vec<u128>,
 }
 
 /// The workers end when it is dropped.
 pub(super) struct Preparer {
-    /// Batches whose buffers the next jobs reuse.
-    spare_batches: Vec<TransferBatch>,
+    /// For each size class, batches whose buffers the next jobs reuse.
+    spare_batches: [Vec<TransferBatch>; SIZE_CLASS_COUNT],
+    /// The unfinished jobs, by the address of their request.
+    jobs: HashMap<usize, Weak<Job>>,
+    /// The jobs without shares that no worker has received, and the size of their requests.
+    group: Vec<Arc<Job>>,
+    group_bytes: usize,
     workers: ThreadPool,
     worker_count: usize,
     hasher: IdHasher,
@@ -135,7 +178,8 @@ impl Preparer {
         // A worker must not preempt the apply thread that wakes it.
         let options = PoolOptions::new("ledger-prepare", ThreadClass::Compute, worker_count);
         let workers = ThreadPool::new(options.mark_optional())?;
-        Ok(Self { spare_batches: Vec::new(), workers, worker_count, hasher })
+        let (spare_batches, jobs, group) = Default::default();
+        Ok(Self { spare_batches, jobs, group, group_bytes: 0, workers, worker_count, hasher })
     }
 
     /// Begins to prepare `request`, whose items are `transfers`.
@@ -144,55 +188,89 @@ impl Preparer {
         request: &Bytes,
         transfers: &PackedTransfers<'_>,
         table: &AccountTable,
+        filter: &Arc<IdFilter>,
     ) -> PreparedBatch {
-        let mut batch = self.spare_batches.pop().unwrap_or_default();
-        let (directory, account_count) = (table.get_directory().clone(), table.count_accounts());
-        let id_count = transfers.count_account_ids();
-        if id_count < MIN_ACCOUNTS_PER_THREAD {
-            self.prepare_batch(transfers, table, &mut batch);
-            return PreparedBatch { progress: Progress::Finished(batch), directory, account_count };
-        }
+        let (transfer_count, id_count) =
+            (transfers.count_transfers(), transfers.count_account_ids());
+        let thread_count = id_count / MIN_ACCOUNTS_PER_THREAD;
+        let shared_count = if thread_count == 0 { 0 } else { id_count };
+        let batch = self.spare_batches[select_size_class(transfer_count)].pop();
         let job = Arc::new(Job {
             request: request.clone(),
-            directory: directory.clone(),
+            transfer_count,
+            directory: table.get_directory().clone(),
+            filter: Arc::clone(filter),
             hasher: self.hasher.clone(),
-            shares: vec![OnceLock::new(); id_count.div_ceil(SHARE_SIZE)],
+            timeout: TIMEOUT_PER_TRANSFER * transfer_count as u32
+                + TIMEOUT_PER_UNSHARED_ACCOUNT * (id_count - shared_count) as u32,
+            candidates: OnceLock::new(),
+            shares: vec![OnceLock::new(); shared_count.div_ceil(SHARE_SIZE)],
             claimed_share_count: AtomicUsize::new(0),
-            empty_batch: Mutex::new(Some(batch)),
-            prepared_batch: bounded(1),
+            is_claimed: AtomicBool::new(false),
+            is_prepared: AtomicBool::new(false),
+            batch: Mutex::new(batch.unwrap_or_default()),
         });
-        for _ in 0..(id_count / MIN_ACCOUNTS_PER_THREAD).min(self.worker_count) {
-            // If the workers are that far behind, the apply thread does the job.
-            let (job, max_count) = (Arc::clone(&job), self.worker_count * MAX_QUEUED_JOB_COUNT);
-            self.workers.offer_task(max_count, move || job.advance_work(&job.decode_transfers()));
+        if self.jobs.len() >= MAX_JOB_COUNT {
+            self.jobs.retain(|_, job| job.strong_count() > 0);
         }
-        PreparedBatch { progress: Progress::Running(job), directory, account_count }
+        self.jobs.insert(request.as_ptr().addr(), Arc::downgrade(&job));
+        self.group.push(Arc::clone(&job));
+        self.group_bytes += request.len();
+        if self.group_bytes >= MIN_GROUP_BYTES || thread_count > 0 {
+            let group = std::mem::take(&mut self.group);
+            self.group_bytes = 0;
+            self.offer_jobs(&group);
+            for _ in 1..thread_count.min(self.worker_count) {
+                self.offer_jobs(std::slice::from_ref(&job));
+            }
+        }
+        PreparedBatch { job, account_count: table.count_accounts() }
+    }
+
+    /// If the workers are too far behind, the apply thread does the `jobs`, and the task retains none of their memory.
+    fn offer_jobs(&self, jobs: &[Arc<Job>]) {
+        let jobs: Vec<_> = jobs.iter().map(Arc::downgrade).collect();
+        self.workers.offer_task(self.worker_count * MAX_QUEUED_TASK_COUNT, move || {
+            jobs.iter().filter_map(Weak::upgrade).for_each(|job| job.advance_work(true));
+        });
+    }
+
+    /// Returns `None` unless a worker has searched `filter` for the ids of `request`.
+    pub(super) fn find_filter_search(
+        &self,
+        request: &[u8],
+        filter: &Arc<IdFilter>,
+    ) -> Option<FilterSearch> {
+        let job = self.jobs.get(&request.as_ptr().addr())?.upgrade()?;
+        // The job retains its immutable request, so the same address and length imply the same bytes.
+        let is_current = std::ptr::eq(&*job.request, request) && Arc::ptr_eq(&job.filter, filter);
+        let candidates = job.candidates.get().filter(|_| is_current)?.clone();
+        Some(FilterSearch { transfer_count: job.transfer_count, candidates })
     }
 
     /// Replaces `batch` with the `prepared` one. Returns false if that is outdated.
     pub(super) fn finish_batch(
         &mut self,
-        prepared: PreparedBatch,
+        PreparedBatch { job, account_count }: PreparedBatch,
         table: &AccountTable,
         batch: &mut TransferBatch,
     ) -> bool {
-        let finished_batch = match prepared.progress {
-            Progress::Finished(finished_batch) => Some(finished_batch),
-            Progress::Running(job) => {
-                let transfers = job.decode_transfers();
-                job.advance_work(&transfers);
-                let timeout = TIMEOUT_PER_TRANSFER * transfers.count_transfers() as u32;
-                job.wait_for_batch(timeout).or_else(|| {
-                    job.prepare_batch(&transfers, batch);
-                    None
-                })
-            }
-        };
-        self.spare_batches
-            .extend(finished_batch.map(|finished| std::mem::replace(batch, finished)));
+        self.jobs.remove(&job.request.as_ptr().addr());
+        if let Some(index) = self.group.iter().position(|other| Arc::ptr_eq(other, &job)) {
+            self.group_bytes -= self.group.remove(index).request.len();
+        }
+        job.advance_work(false);
+        let finished_batch = job.wait_for_batch().unwrap_or_else(|| {
+            let spare_batch = self.spare_batches[select_size_class(job.transfer_count)].pop();
+            let mut spare_batch = spare_batch.unwrap_or_default();
+            job.prepare_batch(&job.decode_transfers(), &mut spare_batch);
+            spare_batch
+        });
+        let spare_batch = std::mem::replace(batch, finished_batch);
+        self.spare_batches[select_size_class(spare_batch.max_transfer_count)].push(spare_batch);
         // A restore replaces the table, and an account that was not found may have been created since.
-        prepared.directory.is_same_table(table.get_directory())
-            && (!batch.lacks_accounts || prepared.account_count == table.count_accounts())
+        job.directory.is_same_table(table.get_directory())
+            && (!batch.lacks_accounts || account_count == table.count_accounts())
     }
 
     /// Replaces `batch` with `transfers`, on the calling thread.
@@ -215,8 +293,8 @@ mod tests {
     use crate::results::TransferResult;
     use crate::wire::encode_transfers;
 
-    #[test]
-    fn batch_is_prepared_although_a_worker_stopped_during_its_job() {
+    /// Returns 2,000 accounts, and a request whose transfer `i` is from account `i` to account `1,000 + i`.
+    fn create_request(transfer_count: u128) -> (AccountTable, Bytes) {
         let mut table = AccountTable::new().unwrap();
         (1..=2_000).for_each(|id| {
             table.begin_insertions().insert_account(&Account { id, ..Account::default() });
@@ -228,20 +306,50 @@ mod tests {
             amount: 1,
             ..Transfer::default()
         };
-        let request =
-            Bytes::from(encode_transfers(&(1..=1_000).map(build_transfer).collect::<Vec<_>>()));
-        let Ok(Write::CreateTransfers(transfers)) = Write::decode(&request) else {
+        let transfers: Vec<_> = (1..=transfer_count).map(build_transfer).collect();
+        (table, encode_transfers(&transfers).into())
+    }
+
+    /// Begins `request` in a preparer that has no workers.
+    fn begin_batch(
+        request: &Bytes,
+        table: &AccountTable,
+        filter: &Arc<IdFilter>,
+    ) -> (Preparer, PreparedBatch) {
+        let Ok(Write::CreateTransfers(transfers)) = Write::decode(request) else {
             panic!("the request is invalid")
         };
-
-        // This test is the only worker. It takes up the job, claims two shares, and finishes one.
         let mut preparer =
             Preparer { worker_count: 0, ..Preparer::start(IdHasher::new()).unwrap() };
-        let prepared = preparer.begin_batch(&request, &transfers, &table);
-        let Progress::Running(job) = &prepared.progress else { panic!("the batch has no job") };
-        job.empty_batch.lock().unwrap().take().unwrap();
+        let prepared = preparer.begin_batch(request, &transfers, table, filter);
+        (preparer, prepared)
+    }
+
+    #[test]
+    fn filter_search_applies_only_to_its_request_and_filter() {
+        let ((table, request), filter) = (create_request(100), Arc::default());
+        let (mut preparer, prepared) = begin_batch(&request, &table, &filter);
+        assert!(preparer.find_filter_search(&request, &filter).is_none());
+
+        prepared.job.advance_work(true);
+
+        assert_eq!(preparer.find_filter_search(&request, &filter).unwrap().transfer_count, 100);
+        assert!(preparer.find_filter_search(&request, &Arc::default()).is_none());
+        assert!(preparer.find_filter_search(&request[..request.len() - 1], &filter).is_none());
+        assert!(preparer.finish_batch(prepared, &table, &mut TransferBatch::default()));
+        assert_eq!((preparer.jobs.len(), preparer.group.len(), preparer.group_bytes), (0, 0, 0));
+    }
+
+    #[test]
+    fn batch_is_prepared_although_a_worker_stopped_during_its_job() {
+        let (table, request) = create_request(1_000);
+
+        // This test is the only worker. It takes up the job, claims two shares, and finishes one.
+        let (mut preparer, prepared) = begin_batch(&request, &table, &Arc::default());
+        let job = &prepared.job;
+        job.is_claimed.store(true, Ordering::Relaxed);
         job.claimed_share_count.store(2, Ordering::Relaxed);
-        job.resolve_share(&transfers, 0);
+        job.resolve_share(&job.decode_transfers(), 0);
 
         let mut batch = TransferBatch::default();
         assert!(preparer.finish_batch(prepared, &table, &mut batch));

@@ -133,14 +133,16 @@ impl TestLedger {
     }
 
     pub(crate) fn apply_request(&mut self, request: &[u8]) -> Vec<u8> {
-        let request = &convert_to_format(request, self.format)[..];
+        let request = vsrlog::Bytes::from(convert_to_format(request, self.format));
         self.op.0 += 1;
-        let early_value = self.prepared.iter().position(|(other, _)| other == request);
-        let prepared = match early_value {
-            Some(index) => self.prepared.remove(index).1,
-            None if self.op.0.is_multiple_of(3) => None,
-            None => self.ledger.prepare(&request.to_vec().into()),
+        let early_value = self.prepared.iter().position(|(other, _)| *other == request);
+        // As in a replica, all calls for one request receive the same buffer.
+        let (request, prepared) = match early_value {
+            Some(index) => self.prepared.remove(index),
+            None if self.op.0.is_multiple_of(3) => (request, None),
+            None => (request.clone(), self.ledger.prepare(&request)),
         };
+        let request = &request[..];
         let context = self.create_context();
         retry_until_available(|| self.ledger.prefetch_request(&context, request, &self.checkpoint));
         let reply = vsrlog::testing::apply_request(&mut self.ledger, &context, request, prepared);

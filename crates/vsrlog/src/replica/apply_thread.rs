@@ -294,6 +294,9 @@ pub(super) fn run_executor(
             replies.wake_threads();
             if is_apply {
                 lifecycle.latencies.apply.record_duration(start_time.elapsed());
+                queue.prepare_waiting_requests(|entry| {
+                    executor.handle_command(ExecutorCommand::Prepare(entry.clone()), &mut emit)
+                });
             } else if read_start_time.take().is_some() {
                 lifecycle.latencies.read.record_duration(start_time.elapsed());
             }

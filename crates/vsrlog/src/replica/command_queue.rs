@@ -8,8 +8,10 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use vsrlog_core::ExecutorCommand;
+use vsrlog_core::entry::Entry;
 use vsrlog_core::types::ConnectionId;
 
+use super::command_lookahead::CommandLookahead;
 use super::read_queue::ReadQueue;
 
 /// Reads may run ahead of other commands for the time of those, divided by this.
@@ -27,6 +29,7 @@ pub(super) struct Task {
 
 pub(super) struct CommandQueue<'a> {
     commands: &'a Receiver<ExecutorCommand>,
+    lookahead: CommandLookahead,
     /// The first command that is no read.
     next_command: Option<ExecutorCommand>,
     reads: ReadQueue<ExecutorCommand>,
@@ -37,8 +40,15 @@ pub(super) struct CommandQueue<'a> {
 
 impl<'a> CommandQueue<'a> {
     pub(super) fn new(commands: &'a Receiver<ExecutorCommand>) -> Self {
-        let reads = ReadQueue::default();
-        Self { commands, next_command: None, reads, read_credit_ns: 0, running_task: None }
+        let (lookahead, reads) = Default::default();
+        Self {
+            commands,
+            lookahead,
+            next_command: None,
+            reads,
+            read_credit_ns: 0,
+            running_task: None,
+        }
     }
 
     /// Ends the last task, and waits for the next. Returns `None` when the channel is closed.
@@ -66,9 +76,14 @@ impl<'a> CommandQueue<'a> {
         }
     }
 
+    /// Passes the large requests of waiting commands to `prepare_entry`, each at most once.
+    pub(super) fn prepare_waiting_requests(&mut self, prepare_entry: impl FnMut(&Entry)) {
+        self.lookahead.buffer_commands(self.commands, prepare_entry);
+    }
+
     fn receive_commands(&mut self, now: Instant) {
         while self.next_command.is_none()
-            && let Ok(command) = self.commands.try_recv()
+            && let Some(command) = self.lookahead.take_command(self.commands)
         {
             self.push_command(now, command);
         }
@@ -148,6 +163,7 @@ mod tests {
             let Task { command, is_expired, .. } = queue.start_task(now, |_| true)?;
             now += Duration::from_millis(1);
             queue.finish_task(now);
+            queue.prepare_waiting_requests(|_| panic!("no command has a request"));
             Some(match command {
                 _ if is_expired => 'x',
                 ExecutorCommand::Read { .. } => 'r',

@@ -30,6 +30,10 @@ pub(super) struct FetchedRecords {
     /// What the checkpoint holds of ids that no request has named since. An id cannot be decided
     /// without being named, so an entry is never out of date.
     warmed_records: HashMap<u128, Option<FullRecord>>,
+    /// The ids of the last `list_cold_ids`, which the primary calls twice for each request.
+    filtered_ids: Vec<u128>,
+    /// Those of `filtered_ids` that the filter lists.
+    candidates: Vec<u128>,
 }
 
 impl FetchedRecords {
@@ -47,6 +51,7 @@ impl FetchedRecords {
     /// removes only those warmed ids that the filter lists.
     pub(super) fn follow_checkpoint(&mut self, filter: &IdFilter) {
         self.reader.follow_checkpoint();
+        (self.filtered_ids, self.candidates) = Default::default();
         let warmed_records = std::mem::take(&mut self.warmed_records);
         let ids = filter.list_candidates(warmed_records.keys().copied());
         self.warmed_records.extend(ids.into_iter().map(|id| (id, warmed_records[&id])));
@@ -119,12 +124,18 @@ impl IdHistory {
 
     /// Returns those of `ids` that [`IdHistory::warm_records`] would load, in ascending order.
     pub(in crate::ledger) fn list_cold_ids(
-        &self,
+        &mut self,
         ids: impl Iterator<Item = u128>,
         window_move: &WindowMove,
         hasher: &IdHasher,
     ) -> Vec<u128> {
-        let ids = ids.filter(|&id| self.window.can_reach_time(get_id_time_ms(id), window_move));
+        let ids: Vec<_> = ids.collect();
+        if ids != self.fetched.filtered_ids {
+            self.fetched.candidates = self.filter.list_candidates(ids.iter().copied());
+            self.fetched.filtered_ids = ids;
+        }
+        let ids = (self.fetched.candidates.iter().copied())
+            .filter(|&id| self.window.can_reach_time(get_id_time_ms(id), window_move));
         let (mut missing_ids, _) = self.list_missing_ids(ids, 0..=u64::MAX, hasher);
         missing_ids.retain(|id| !self.fetched.warmed_records.contains_key(id));
         missing_ids

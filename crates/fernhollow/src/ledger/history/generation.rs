@@ -78,10 +78,6 @@ impl Generation {
         self.numbers.clone()
     }
 
-    pub(super) fn get_first_time_ms(&self) -> u64 {
-        self.times_ms[0]
-    }
-
     /// Returns whether it can have an id with one of `times_ms`.
     #[inline(always)]
     pub(super) fn overlaps_times(&self, times_ms: &RangeInclusive<u64>) -> bool {

@@ -37,11 +37,8 @@ use crate::table::{CACHE_LINE_BYTES, HashIndex, IdHash, prefetch};
 
 /// The ids that the filter holds unless ids are late, as a multiple of the size of the id cache.
 const FILTER_SIZE_MULTIPLE: usize = 10;
-/// The generations that index a full cache. Their memory is freed one at a time, and a late id searches
-/// each that has unsaved records.
-const CACHE_GENERATION_COUNT: usize = 3;
-/// Bounds the generations of a small cache between two checkpoints.
-const MIN_GENERATION_RECORDS: usize = 1 << 20;
+/// Bounds the generations of a full cache if checkpoints are frequent.
+const MAX_CACHE_GENERATION_COUNT: usize = 6;
 /// The ids whose cache lines are prefetched together.
 const BURST_SIZE: usize = 128;
 
@@ -294,34 +291,10 @@ impl IdHistory {
         let generation = self.generations.back_mut().expect("the last one is never evicted");
         generation.insert_hashes(&mut self.pool, &runs, &hashes);
         runs.drain(..).for_each(|run| self.window.add_records(run.id_time_ms, run.id_count as u64));
-        // Generations with the same id times would all be searched, so those end only at a capture.
-        if self.are_id_times_advancing() {
-            self.end_generation(self.get_generation_size().max(MIN_GENERATION_RECORDS));
-        }
         self.evict_records(self.get_limited_cache_size());
         self.pool.release_evicted_indexes(hashes.len());
         hashes.clear();
         self.insertion_buffers = (hashes, runs);
-    }
-
-    /// Returns whether the last generation begins at a later id time than the one before it.
-    fn are_id_times_advancing(&self) -> bool {
-        let mut times_ms = self.generations.iter().rev().map(Generation::get_first_time_ms);
-        let last_time_ms = times_ms.next();
-        last_time_ms > times_ms.next()
-    }
-
-    fn get_generation_size(&self) -> usize {
-        self.get_limited_cache_size() / CACHE_GENERATION_COUNT
-    }
-
-    /// Starts the next generation if the last one has more than `max_record_count` records.
-    #[inline]
-    fn end_generation(&mut self, max_record_count: usize) {
-        let Range { start, end } = self.generations[self.generations.len() - 1].get_numbers();
-        if end - start > max_record_count as u64 {
-            self.generations.push_back(Generation::new(&mut self.pool, end));
-        }
     }
 
     /// Evicts saved records until at most `cache_size` records are in memory.
@@ -339,7 +312,11 @@ impl IdHistory {
 
     /// Returns a copy of the window, and the records since the capture before.
     pub(super) fn capture_changes(&mut self) -> (Arc<Mutex<IdWindow>>, Vec<RecordRange>) {
-        self.end_generation(self.get_generation_size() / 2);
+        // A late id searches each generation with unsaved records, so one ends only at a capture.
+        let Range { start, end } = self.generations[self.generations.len() - 1].get_numbers();
+        if end - start > (self.get_limited_cache_size() / MAX_CACHE_GENERATION_COUNT) as u64 {
+            self.generations.push_back(Generation::new(&mut self.pool, end));
+        }
         let mut window = self.captured_window.lock().expect("the previous snapshot is written");
         window.copy_from(&self.window);
         (Arc::clone(&self.captured_window), self.records.capture_records())
