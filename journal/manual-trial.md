@@ -33,7 +33,7 @@ One further run stopped serving. It deleted two stores while the third replica w
 | Find | Evidence | Outcome |
 |---|---|---|
 | A replica does not detect the deletion of its store. | After a deletion on each running replica in turn, all were ready, and a restart found no state. | [Fixed](bugs/deleted-store-counts-as-a-copy.md) |
-| Small requests with large changes ignore the memory limit. | With `memory_limit_mib = 256`, 100 requests that each wrote 10 MB took 1 GB. | Open. A budget from `fit_memory` that follows the actual changes would reach the primary only after it has admitted a burst, so it was not built. |
+| Small requests with large changes ignore the memory limit. | With `memory_limit_mib = 256`, 100 requests that each wrote 10 MB took 1 GB. | [Fixed](bugs/store-changes-exceed-memory-limit.md) |
 | A replica that has missed two checkpoints begins a state transfer if its peers have restarted. | It did so in 3 of 3 attempts, and in none of 27 after one missed checkpoint. | Open. Peers keep the digests of earlier checkpoints only in memory, so `ReplayCheck::evaluate_checkpoint` has nothing to compare. This probably explains the transfer in `embedded-store.md`. |
 
 With 1.35 million keys and a load average near 180, a restarted replica took 60 s to become ready. The cause was not examined.

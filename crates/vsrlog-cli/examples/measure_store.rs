@@ -1,6 +1,6 @@
 //! Measures the job queue on three replicas: its disk use and restart as processes, and the cost of idle watches in this one.
 //!
-//! Usage: `measure_store restart JOB_COUNT JOB_BYTES`, or `measure_store watches WATCH_COUNT CLIENT_COUNT`
+//! Usage: `measure_store restart JOB_COUNT JOB_BYTES`, or `measure_store watches WATCH_COUNT CLIENT_COUNT ROUND_COUNT`
 
 #[expect(dead_code, reason = "only its state machine is used")]
 #[path = "job_queue.rs"]
@@ -32,7 +32,7 @@ enum CommandLine {
     /// Add jobs, and time restarts of all replicas after SIGKILL and SIGTERM.
     Restart { job_count: usize, job_bytes: usize },
     /// Compare the rate of a writer without and with idle watches.
-    Watches { watch_count: usize, client_count: usize },
+    Watches { watch_count: usize, client_count: usize, round_count: usize },
     #[command(flatten)]
     Operator(vsrlog_cli::OperatorCommand),
 }
@@ -103,7 +103,11 @@ async fn wait_until_idle(mut watch: Watch, op: OpNumber) -> anyhow::Result<Watch
     Ok(watch)
 }
 
-async fn measure_watches(watch_count: usize, client_count: usize) -> anyhow::Result<()> {
+async fn measure_watches(
+    watch_count: usize,
+    client_count: usize,
+    round_count: usize,
+) -> anyhow::Result<()> {
     let cluster = TestCluster::start(3, Stored::<JobQueue>::default)?;
     let queue = Queue::new(cluster.connect_client().await?).with_timeout(TIMEOUT);
     let mut clients = Vec::new();
@@ -112,7 +116,7 @@ async fn measure_watches(watch_count: usize, client_count: usize) -> anyhow::Res
     }
     let mut rates = [Vec::new(), Vec::new()];
     // The order cancels a trend, such as that of the growing state.
-    for watch_count in [0, watch_count, watch_count, 0].repeat(6) {
+    for watch_count in [0, watch_count, watch_count, 0].repeat(round_count) {
         let (op, mut tasks) = (queue.read(&()).await?.op, JoinSet::new());
         let watches = (0..watch_count).map(|index| {
             let watch = clients[index % client_count].watch_events(format!("idle/{index}"), op);
@@ -144,8 +148,8 @@ fn main() -> anyhow::Result<()> {
         CommandLine::Restart { job_count, job_bytes } => {
             Runtime::new()?.block_on(measure_restart(job_count, job_bytes))
         }
-        CommandLine::Watches { watch_count, client_count } => {
-            Runtime::new()?.block_on(measure_watches(watch_count, client_count))
+        CommandLine::Watches { watch_count, client_count, round_count } => {
+            Runtime::new()?.block_on(measure_watches(watch_count, client_count, round_count))
         }
         CommandLine::Operator(command) => command.run_command(|| Ok(Stored::<JobQueue>::default())),
     }

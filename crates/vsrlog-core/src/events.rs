@@ -67,9 +67,9 @@ impl EventSummary {
         event
     }
 
-    pub(crate) fn drop_event(&mut self, event: &StoredEvent) {
-        self.last_dropped_position = Some(event.position);
-        self.size_bytes -= event.compute_size();
+    pub(crate) fn drop_event(&mut self, position: EventPosition, size_bytes: u64) {
+        self.last_dropped_position = Some(position);
+        self.size_bytes -= size_bytes;
     }
 
     /// Returns the encoded answer to `query`. `events` are those from its position on.
@@ -163,7 +163,7 @@ impl Events {
         while let Some(event) =
             self.events.pop_front_if(|_| self.summary.size_bytes > self.max_bytes)
         {
-            self.summary.drop_event(&event);
+            self.summary.drop_event(event.position, event.compute_size());
         }
     }
 

@@ -24,6 +24,9 @@ pub struct MemoryBudget {
     /// The memory for requests that no finished checkpoint holds. The cluster checkpoints often enough for the lowest
     /// value of any member.
     pub max_unsaved_bytes: u64,
+    /// The measured counterpart of [`RequestMemory::unsaved_bytes`], for all requests and timers since the last `capture`.
+    /// If it exceeds the sum of their estimates, it counts toward the checkpoint interval instead. It may be zero.
+    pub uncaptured_bytes: u64,
     /// The memory that no checkpoint frees. It should be equal on replicas with the same state.
     pub state_bytes: u64,
     /// The primary refuses a request that would raise `state_bytes` above the lowest value of any linked voter.
@@ -32,8 +35,12 @@ pub struct MemoryBudget {
 
 impl MemoryBudget {
     /// The budget of a replica without a limit.
-    pub const UNLIMITED: Self =
-        Self { max_unsaved_bytes: u64::MAX, state_bytes: 0, max_state_bytes: u64::MAX };
+    pub const UNLIMITED: Self = Self {
+        max_unsaved_bytes: u64::MAX,
+        uncaptured_bytes: 0,
+        state_bytes: 0,
+        max_state_bytes: u64::MAX,
+    };
 }
 
 /// [`StateMachine::estimate_request_memory`](crate::state_machine::StateMachine::estimate_request_memory).

@@ -319,8 +319,8 @@ pub trait StateMachine {
     /// Sizes the caches so that the state machine takes at most `limit_bytes`, and returns what is left for requests. The
     /// limit differs between replicas and must not affect any reply or snapshot.
     ///
-    /// It is called before the first `restore` or `apply`, and after each `finish_request`, `finish_checkpoint` and
-    /// `restore`, so it must be fast.
+    /// It is called before the first `restore` or `apply`, and after each `finish_request`, `capture`, `finish_checkpoint`
+    /// and `restore`, so it must be fast.
     fn fit_memory(&mut self, limit_bytes: u64) -> MemoryBudget {
         MemoryBudget { max_unsaved_bytes: limit_bytes, ..MemoryBudget::UNLIMITED }
     }

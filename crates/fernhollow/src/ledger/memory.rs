@@ -133,8 +133,12 @@ impl MemoryUse {
         let min_working_bytes = (self.record_capacity as u64 * BYTES_PER_RECORD * 5 / 3)
             .max(MIN_WORKING_BYTES.min(limit_bytes / 2));
         let max_state_bytes = limit_bytes.saturating_sub(min_working_bytes);
-        let budget =
-            MemoryBudget { max_unsaved_bytes: working_bytes / 2, state_bytes, max_state_bytes };
+        let budget = MemoryBudget {
+            max_unsaved_bytes: working_bytes / 2,
+            uncaptured_bytes: 0,
+            state_bytes,
+            max_state_bytes,
+        };
         (budget, CacheLimits::new(working_bytes))
     }
 }

@@ -18,13 +18,13 @@ use vsrlog::{
 use crate::job_queue::{JobQueue, Reply, Request};
 use crate::map::{Change, Map};
 
-const TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(120);
 const KEY_COUNT: u32 = 200;
 const TEXT: &str = "content of a value ";
 const REPEAT_COUNT: u32 = 300;
 
 #[track_caller]
-fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+pub(crate) fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
     let start = Instant::now();
     while !condition() {
         assert!(start.elapsed() < TIMEOUT, "timeout while waiting until {description}");

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use vsrlog::store::{KeyValueStore, RedbStore, Stored, StoredStateMachine, Table, Transaction};
 use vsrlog::testing::{Rng, Workload, simulate_application};
 use vsrlog::{
-    ApplyContext, CallError, Events, OpNumber, Reply, StateMachine, TypedStateMachine,
+    ApplyContext, CallError, Events, OpNumber, Reply, StateMachine, Timestamp, TypedStateMachine,
     decode_output, encode_input,
 };
 use vsrlog_core::events::{EventAnswer, EventPosition, EventQuery, decode_message, encode_message};
@@ -207,4 +207,24 @@ fn simulated_watches_get_each_event_in_memory_or_an_error() {
         || MemoryEmitter { events: Events::with_max_bytes(2 << 10), event_count: 0 };
     let coverage = simulate_watches(create_emitter, 500);
     assert!(coverage.event_count > 100 && coverage.trimmed_count > 0, "{coverage:?}");
+}
+
+#[test]
+fn store_drops_the_same_events_as_a_state_in_memory() {
+    let mut stored = Stored::<StoredEmitter>::default();
+    let mut expected = MemoryEmitter { events: Events::with_max_bytes(64 << 20), event_count: 0 };
+    let (mut rng, mut first_op) = (Rng::with_seed(1), OpNumber(1));
+    for op in 1..2000 {
+        let context = ApplyContext::new(OpNumber(op), Timestamp(op));
+        let paddings = [(); 3].map(|()| rng.usize(..400 << 10) >> rng.u8(..16));
+        let request = encode_input(&paddings.to_vec()).unwrap();
+        assert_eq!(stored.apply(&context, &request), expected.apply(&context, &request));
+        let query = EventQuery { from: (first_op, 0), prefix: Vec::new(), omits_values: true };
+        let answer = stored.read(&encode_message(&query));
+        assert_eq!(answer, expected.read(&encode_message(&query)), "op {op}");
+        if let Some(EventAnswer::Trimmed { first_op: op }) = decode_message(&answer) {
+            first_op = op;
+        }
+    }
+    assert!(first_op > OpNumber(300), "{first_op}");
 }

@@ -8,6 +8,7 @@ mod events;
 mod job_queue;
 mod map;
 mod power_loss;
+mod spill;
 
 use std::time::Duration;
 

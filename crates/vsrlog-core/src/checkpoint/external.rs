@@ -11,7 +11,7 @@ use bytes::Bytes;
 
 use super::manifest::{Manifest, Section};
 use super::{Checkpoint, CheckpointError, CheckpointWriter, ChunkId, ChunkStore};
-use crate::store::KeyValueStore;
+use crate::store::{KeyValueStore, SpillFile, SpillFileFactory};
 
 /// Supplies the external chunks of one checkpoint.
 pub(crate) trait ChunkSource: Send + Sync {
@@ -57,6 +57,7 @@ pub struct ExternalChunkStore {
     provide_store: Box<StoreProvider>,
     store: OnceLock<Arc<dyn KeyValueStore>>,
     sources: ChunkSources,
+    pub(crate) create_spill_file: Option<SpillFileFactory>,
 }
 
 impl ExternalChunkStore {
@@ -73,7 +74,16 @@ impl ExternalChunkStore {
             provide_store: Box::new(provide_store),
             store: OnceLock::new(),
             sources: ChunkSources::default(),
+            create_spill_file: None,
         }
+    }
+
+    /// Sets the source of the files for changes beyond the memory limit. Without one, those stay in memory.
+    pub fn with_spill_files(
+        self,
+        create_file: impl Fn() -> io::Result<Box<dyn SpillFile>> + Send + Sync + 'static,
+    ) -> Self {
+        Self { create_spill_file: Some(Arc::new(create_file)), ..self }
     }
 
     pub(crate) fn open_store(&self, opener: StoreOpener) -> io::Result<Arc<dyn KeyValueStore>> {

@@ -9,7 +9,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::page::{Changes, MergedEntries, iter_page_entries};
+use super::changes::Changes;
+use super::page::{MergedEntries, iter_page_entries};
 use super::version::{Version, get_end_key};
 use super::{Entries, StoreSnapshot};
 use crate::types::Checksum;
@@ -45,15 +46,19 @@ fn extend_checksum(checksum: u64, key: &[u8], value: &[u8]) -> u64 {
 
 impl BlockIndex {
     /// `page` is a verified encoding, and `changes` are those of its version.
-    pub(super) fn new(page: &[u8], changes: &Changes) -> Self {
+    pub(super) fn new(page: &[u8], changes: &Changes) -> io::Result<Self> {
         let mut entries = iter_page_entries(page).peekable();
         let start = Bytes::copy_from_slice(entries.peek().map_or(&[], |(key, _)| key));
-        let mut changes = changes.range(start..).peekable();
+        let end =
+            Bytes::copy_from_slice(iter_page_entries(page).last().map_or(&[], |(key, _)| key));
+        let mut changes = changes.iter_range(&start, &end)?.peekable();
         let (mut keys, mut blocks) = (Vec::new(), Vec::<Block>::new());
         let (mut key_count, mut size) = (0, 0);
         for (key, value) in entries {
-            while let Some((_, change)) = changes.next_if(|(other, _)| other[..] < *key) {
-                key_count += usize::from(change.is_none());
+            while let Some(change) =
+                changes.next_if(|change| !matches!(change, Ok((other, _)) if other[..] >= *key))
+            {
+                key_count += usize::from(change?.1.is_none());
             }
             (key_count, size) = (key_count + 1, size + key.len() + value.len());
             let has_space = key_count <= MAX_BLOCK_KEY_COUNT && size <= MAX_BLOCK_BYTES;
@@ -78,7 +83,7 @@ impl BlockIndex {
                 }
             }
         }
-        Self { keys: keys.into_boxed_slice().into(), blocks: blocks.into() }
+        Ok(Self { keys: keys.into_boxed_slice().into(), blocks: blocks.into() })
     }
 
     /// Returns the indexes of the blocks that may have an entry from `start` on and before `end`.
@@ -101,7 +106,8 @@ impl Version {
             return Ok(index);
         }
         let bytes = self.read_page(&*self.snapshot, &[&self.changes], page_index)?;
-        Ok(cell.get_or_init(|| BlockIndex::new(&bytes, &self.changes)))
+        let index = BlockIndex::new(&bytes, &self.changes)?;
+        Ok(cell.get_or_init(|| index))
     }
 
     /// Returns the verified entries of a block.
@@ -133,8 +139,8 @@ impl Version {
 /// The verified state.
 impl StoreSnapshot for Version {
     fn find_value(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
-        if let Some(value) = self.changes.get(key) {
-            return Ok(value.clone());
+        if let Some(value) = self.changes.find_change(key)? {
+            return Ok(value);
         }
         let entry = self.iter_entries(key, &[key, &[0]].concat())?.next().transpose()?;
         Ok(entry.map(|(_, value)| value))

@@ -11,6 +11,8 @@ use crate::state_machine::ApplyContext;
 /// All replicas must use the same value.
 const MAX_EVENT_BYTES: u64 = 64 << 20;
 const MAX_CACHED_EVENT_BYTES: u64 = 4 << 20;
+/// A scan for each dropped event would verify a whole block each time, so one scan reads this size of events.
+const DROP_READAHEAD_BYTES: u64 = 32 << 10;
 
 const SUMMARY: Table<(), EventSummary> = Table::with_any_id(FIRST_LIBRARY_ID);
 const EVENTS: Table<EventPosition, StoredEvent> = Table::with_any_id(FIRST_LIBRARY_ID + 1);
@@ -20,6 +22,10 @@ const EVENTS: Table<EventPosition, StoredEvent> = Table::with_any_id(FIRST_LIBRA
 pub(super) struct EventCache {
     events: VecDeque<StoredEvent>,
     size_bytes: u64,
+    /// The value of `SUMMARY`, once an event has been emitted.
+    summary: Option<EventSummary>,
+    /// The positions and sizes of the first events of `EVENTS`.
+    oldest_events: VecDeque<(EventPosition, u64)>,
 }
 
 impl EventCache {
@@ -49,21 +55,46 @@ impl Transaction {
         key: impl AsRef<[u8]>,
         value: impl AsRef<[u8]>,
     ) -> io::Result<()> {
-        let mut summary = SUMMARY.find_value(self, &())?.unwrap_or_default();
+        let mut summary = self.load_event_summary()?;
         let event = summary.add_event(context, key.as_ref(), value.as_ref());
-        EVENTS.set_value(self, &event.position, &event)?;
+        EVENTS.set_unchecked_value(self, &event.position, &event)?;
         self.event_cache.add_event(event);
         while summary.size_bytes > MAX_EVENT_BYTES
-            && let Some((position, event)) = EVENTS.find_first(self)?
+            && let Some((position, size_bytes)) = self.take_oldest_event()?
         {
             EVENTS.remove_key(self, &position);
-            summary.drop_event(&event);
+            summary.drop_event(position, size_bytes);
         }
-        SUMMARY.set_value(self, &(), &summary)
+        self.event_cache.summary = Some(summary);
+        SUMMARY.set_unchecked_value(self, &(), &summary)
+    }
+
+    /// Returns the position and size of the first event, which the caller must remove.
+    fn take_oldest_event(&mut self) -> io::Result<Option<(EventPosition, u64)>> {
+        if self.event_cache.oldest_events.is_empty() {
+            let (mut oldest_events, mut total_bytes) = (VecDeque::new(), 0);
+            for entry in EVENTS.iter_entries(self, ..) {
+                let (position, event) = entry?;
+                oldest_events.push_back((position, event.compute_size()));
+                total_bytes += event.compute_size();
+                if total_bytes >= DROP_READAHEAD_BYTES {
+                    break;
+                }
+            }
+            self.event_cache.oldest_events = oldest_events;
+        }
+        Ok(self.event_cache.oldest_events.pop_front())
+    }
+
+    fn load_event_summary(&self) -> io::Result<EventSummary> {
+        match self.event_cache.summary {
+            Some(summary) => Ok(summary),
+            None => Ok(SUMMARY.find_value(self, &())?.unwrap_or_default()),
+        }
     }
 
     pub(super) fn answer_event_query(&self, query: &EventQuery) -> io::Result<Vec<u8>> {
-        let summary = SUMMARY.find_value(self, &())?.unwrap_or_default();
+        let summary = self.load_event_summary()?;
         if let Some(events) = self.event_cache.find_events(query.from) {
             return summary.answer_query(query, events.map(Ok));
         }

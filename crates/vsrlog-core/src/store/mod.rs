@@ -13,11 +13,13 @@
 
 mod backend;
 mod block;
+mod changes;
 mod events;
 mod key;
 mod page;
 mod restore;
 mod shared;
+mod spill;
 mod table;
 mod transaction;
 mod version;
@@ -31,14 +33,17 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::backend::{Entries, KeyValueStore, MemoryStore, StoreSnapshot};
+use self::changes::SpillPolicy;
 pub use self::key::Key;
 use self::shared::SharedStore;
+pub use self::spill::SpillFile;
+pub(crate) use self::spill::SpillFileFactory;
 pub use self::table::Table;
 pub use self::transaction::Transaction;
 use self::version::Version;
 use crate::checkpoint::{Checkpoint, CheckpointError, CheckpointWriter, Snapshot};
 use crate::events::decode_message;
-use crate::memory::RequestMemory;
+use crate::memory::{MemoryBudget, RequestMemory};
 use crate::quorum::INITIAL_VERSION;
 use crate::state_machine::{ApplyContext, RequestValidator, StateMachine};
 use crate::timer::Deadline;
@@ -49,9 +54,15 @@ use crate::typed::{
 use crate::value::compute_message_digest;
 
 /// The changes of three checkpoints are in memory at once, and so are the pages that the store rewrites. With these
-/// estimates, the default interval of 256 MiB holds up to 65,000 requests or 32 MiB, which bounds a replay.
-const UNSAVED_BYTES_PER_REQUEST: u64 = 8 << 10;
-const UNSAVED_BYTES_PER_REQUEST_BYTE: u64 = 16;
+/// estimates, the default interval of 256 MiB holds up to 32,000 requests or 16 MiB. A replay spans up to three intervals.
+const UNSAVED_BYTES_PER_REQUEST: u64 = 16 << 10;
+const UNSAVED_BYTES_PER_REQUEST_BYTE: u64 = 32;
+/// That interval also ends at 16 MiB of changes.
+const UNSAVED_BYTES_PER_CHANGED_BYTE: u64 = 32;
+/// The changes of one checkpoint spill above this fraction of the memory limit, which is four times what an interval permits.
+const SPILL_DIVISOR: u64 = 16;
+/// Each change of the budget is a message to the protocol thread.
+const BUDGET_GRANULARITY_BYTES: u64 = 1 << 20;
 
 /// A deterministic application whose whole state is in [`Table`]s. Run it as [`Stored<Self>`].
 ///
@@ -118,14 +129,22 @@ pub struct Stored<A> {
 impl<A: StoredStateMachine> Default for Stored<A> {
     fn default() -> Self {
         let store = SharedStore::new(|directory| Ok(Arc::new(A::open_store(directory)?)));
-        Self::from_version(Arc::new(Version::create_initial(store)))
+        Self::from_version(Arc::new(Version::create_initial(store)), SpillPolicy::default())
     }
 }
 
 impl<A> Stored<A> {
-    fn from_version(version: Arc<Version>) -> Self {
-        let transaction = Transaction::new(Arc::clone(&version));
+    fn from_version(version: Arc<Version>, spill_policy: SpillPolicy) -> Self {
+        let transaction = Transaction::new(Arc::clone(&version), spill_policy);
         Self { transaction, version, next_version: Arc::default(), application: PhantomData }
+    }
+
+    /// Makes changes spill to the data directory of `checkpoint`, if it has one.
+    fn select_spill_directory(&mut self, checkpoint: &Checkpoint) {
+        let external = checkpoint.get_store().find_external_store();
+        if let Some(create_file) = external.and_then(|store| store.create_spill_file.clone()) {
+            self.transaction.spill_policy.create_file = create_file;
+        }
     }
 
     /// Returns the current state, for the checks of a test.
@@ -175,6 +194,23 @@ impl<A: StoredStateMachine> StateMachine for Stored<A> {
         RequestMemory { unsaved_bytes, state_bytes: 0 }
     }
 
+    fn fit_memory(&mut self, limit_bytes: u64) -> MemoryBudget {
+        self.transaction.spill_policy.max_memory_bytes = (limit_bytes / SPILL_DIVISOR) as usize;
+        let bytes = self.transaction.get_uncaptured_bytes() as u64 * UNSAVED_BYTES_PER_CHANGED_BYTE;
+        let uncaptured_bytes = bytes - bytes % BUDGET_GRANULARITY_BYTES;
+        MemoryBudget { max_unsaved_bytes: limit_bytes, uncaptured_bytes, ..MemoryBudget::UNLIMITED }
+    }
+
+    fn prefetch_request(
+        &mut self,
+        _: &ApplyContext,
+        _: &[u8],
+        checkpoint: &Checkpoint,
+    ) -> Result<(), CheckpointError> {
+        self.select_spill_directory(checkpoint);
+        Ok(())
+    }
+
     fn apply(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
         let validator = self.get_replay_validator();
         process_request(context, validator, request, decode_input(request), |request| {
@@ -221,7 +257,10 @@ impl<A: StoredStateMachine> StateMachine for Stored<A> {
     }
 
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
-        *self = Self::from_version(restore::restore_version(&self.version.store, checkpoint)?);
+        self.select_spill_directory(checkpoint);
+        let spill_policy = self.transaction.spill_policy.clone();
+        let version = restore::restore_version(&self.version.store, checkpoint, &spill_policy)?;
+        *self = Self::from_version(version, spill_policy);
         Ok(())
     }
 }

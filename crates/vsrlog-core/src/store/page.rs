@@ -3,21 +3,26 @@
 //! Both are a sequence of entries in ascending order: the key's size (4), the key, the value's size (4) and the value. A
 //! removed key has the size `u32::MAX`.
 
-use std::collections::{BTreeMap, btree_map};
 use std::io;
-use std::iter::Peekable;
 use std::sync::{Arc, OnceLock};
 
 use bytes::{Buf, Bytes};
 
+use super::StoreSnapshot;
 use super::block::BlockIndex;
-use super::{Entries, StoreSnapshot};
+use super::changes::Changes;
 use crate::checkpoint::{ChunkId, MAX_CHUNK_SIZE};
 
 const REMOVAL_SIZE: u32 = u32::MAX;
 
-/// New values, and `None` for removed keys.
-pub(super) type Changes = BTreeMap<Bytes, Option<Bytes>>;
+/// A key and its new value, or `None` if it is removed.
+pub(super) type Change = (Bytes, Option<Bytes>);
+/// Changes in ascending order.
+pub(super) type ChangeIterator<'a> = Box<dyn Iterator<Item = io::Result<Change>> + 'a>;
+
+pub(super) fn compute_successor(key: &[u8]) -> Bytes {
+    [key, &[0]].concat().into()
+}
 
 /// The entries from `first_key` on, and before that of the next page.
 #[derive(Clone)]
@@ -59,18 +64,29 @@ pub(super) fn encode_entry(key: &[u8], value: Option<&[u8]>, bytes: &mut Vec<u8>
     bytes.extend_from_slice(value.unwrap_or_default());
 }
 
-/// The result shares the memory of `bytes`.
-pub(super) fn decode_entries(mut bytes: Bytes) -> io::Result<Changes> {
-    let take_part = |bytes: &mut Bytes| match bytes.try_get_u32_le() {
-        Ok(REMOVAL_SIZE) => Ok(None),
-        Ok(size) if size as usize <= bytes.len() => Ok(Some(bytes.split_to(size as usize))),
-        _ => Err(io::Error::new(io::ErrorKind::InvalidData, "a checkpoint ends within an entry")),
-    };
-    let mut entries = Vec::new();
-    while !bytes.is_empty() {
-        entries.push((take_part(&mut bytes)?.unwrap_or_default(), take_part(&mut bytes)?));
+/// Returns the size of the key, and of the value unless it is removed, if `bytes` starts with a complete entry.
+pub(super) fn find_entry_sizes(mut bytes: &[u8]) -> Option<(usize, Option<usize>)> {
+    let key_size = bytes.try_get_u32_le().ok()? as usize;
+    bytes = bytes.get(key_size..)?;
+    match bytes.try_get_u32_le().ok()? {
+        REMOVAL_SIZE => Some((key_size, None)),
+        size => (size as usize <= bytes.len()).then_some((key_size, Some(size as usize))),
     }
-    Ok(Changes::from_iter(entries))
+}
+
+/// Removes the first entry from `bytes`. The result shares their memory.
+pub(super) fn take_entry(bytes: &mut (impl Buf + AsRef<[u8]>)) -> io::Result<Change> {
+    let (key_size, value_size) = find_entry_sizes(bytes.as_ref()).ok_or_else(|| {
+        io::Error::new(io::ErrorKind::InvalidData, "a checkpoint ends within an entry")
+    })?;
+    bytes.advance(size_of::<u32>());
+    let key = bytes.copy_to_bytes(key_size);
+    bytes.advance(size_of::<u32>());
+    Ok((key, value_size.map(|size| bytes.copy_to_bytes(size))))
+}
+
+pub(super) fn decode_entries(mut bytes: Bytes) -> ChangeIterator<'static> {
+    Box::new(std::iter::from_fn(move || (!bytes.is_empty()).then(|| take_entry(&mut bytes))))
 }
 
 /// Iterates over the verified encoding of a page.
@@ -82,43 +98,68 @@ pub(super) fn iter_page_entries(mut bytes: &[u8]) -> impl Iterator<Item = (&[u8]
     std::iter::from_fn(move || take_part().zip(take_part()))
 }
 
-/// A range of a snapshot under layers of changes.
+/// The newest change of each key in several sorted sequences. It must not be used after an error.
 pub(super) struct MergedEntries<'a> {
-    stored: Entries<'a>,
-    next_stored: Option<(Bytes, Bytes)>,
-    layers: Vec<Peekable<btree_map::Range<'a, Bytes, Option<Bytes>>>>,
+    /// The next change and the remainder of each sequence that has not ended. The newest is first.
+    sources: Vec<(Change, ChangeIterator<'a>)>,
+}
+
+impl Iterator for MergedEntries<'_> {
+    type Item = io::Result<Change>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.take_entry().transpose()
+    }
 }
 
 impl<'a> MergedEntries<'a> {
-    /// The first of `layers` is the newest. `start` is below `end`.
+    /// Returns a range of `snapshot` under `layers`, of which the first is the newest. `start` is below `end`.
     pub(super) fn new(
         snapshot: &'a dyn StoreSnapshot,
         layers: &[&'a Changes],
         start: &Bytes,
         end: &Bytes,
     ) -> io::Result<Self> {
-        let mut stored = snapshot.iter_entries(start, end)?;
-        let layers =
-            layers.iter().map(|layer| layer.range::<Bytes, _>(start..end).peekable()).collect();
-        Ok(Self { next_stored: stored.next().transpose()?, stored, layers })
+        let stored = snapshot.iter_entries(start, end)?;
+        let stored: ChangeIterator<'a> =
+            Box::new(stored.map(|entry| entry.map(|(key, value)| (key, Some(value)))));
+        Self::from_sources(
+            layers.iter().flat_map(|layer| layer.iter_sources(start, end)).chain([stored]),
+        )
     }
 
-    /// Returns the next key, and its value unless a layer has removed it.
-    pub(super) fn take_entry(&mut self) -> io::Result<Option<(Bytes, Option<Bytes>)>> {
-        let changes = self.layers.iter_mut().filter_map(|layer| layer.peek().copied());
-        let change = changes.min_by_key(|&(key, _)| key);
-        let is_due = |(key, _): &mut (Bytes, Bytes)| change.is_none_or(|(other, _)| *key <= *other);
-        if let Some((key, value)) = self.next_stored.take_if(is_due) {
-            self.next_stored = self.stored.next().transpose()?;
-            if change.is_none_or(|(other, _)| key < *other) {
-                return Ok(Some((key, Some(value))));
+    /// The first of `iterators` is the newest.
+    pub(super) fn from_sources(
+        iterators: impl Iterator<Item = ChangeIterator<'a>>,
+    ) -> io::Result<Self> {
+        let mut sources = Vec::new();
+        for mut iterator in iterators {
+            sources.extend(iterator.next().transpose()?.map(|change| (change, iterator)));
+        }
+        Ok(Self { sources })
+    }
+
+    /// Returns the next key, and its value unless that is removed.
+    pub(super) fn take_entry(&mut self) -> io::Result<Option<Change>> {
+        let keys = self.sources.iter().map(|((key, _), _)| key);
+        // Among equal keys, this selects the first.
+        let Some((index, _)) = keys.enumerate().min_by_key(|&(_, key)| key) else {
+            return Ok(None);
+        };
+        for older_index in (index + 1..self.sources.len()).rev() {
+            if self.sources[older_index].0.0 == self.sources[index].0.0 {
+                self.advance_source(older_index)?;
             }
         }
-        let Some((key, value)) = change else { return Ok(None) };
-        for layer in &mut self.layers {
-            layer.next_if(|&(other, _)| other == key);
-        }
-        Ok(Some((key.clone(), value.clone())))
+        self.advance_source(index).map(Some)
+    }
+
+    fn advance_source(&mut self, index: usize) -> io::Result<Change> {
+        let (change, iterator) = &mut self.sources[index];
+        Ok(match iterator.next().transpose()? {
+            Some(next_change) => std::mem::replace(change, next_change),
+            None => self.sources.remove(index).0,
+        })
     }
 
     /// Returns the encoding of the present entries. It stops once that exceeds `max_size`.

@@ -4,25 +4,26 @@
 //! page is compared with its hash, and only those that differ are replaced. If the store's own structure is
 //! damaged, so that it does not return what was written, it is rebuilt.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, Bytes, BytesMut};
 use zerocopy::FromBytes;
 
-use super::page::{Changes, Page, decode_entries, iter_page_entries};
+use super::changes::{Changes, SpillPolicy};
+use super::page::{Change, Page, decode_entries, find_entry_sizes, iter_page_entries, take_entry};
 use super::shared::{Digest, MARKER_KEY, SharedStore, StoreWriter, convert_error};
 use super::version::{CHANGES_KEY, HEADER_KEY, Header, INDEX_KEY, Version, get_end_key};
 use crate::checkpoint::{Checkpoint, CheckpointError, ChunkStore};
 
 /// Bounds the memory of an import, and what a crash makes it repeat.
 const IMPORT_BATCH_BYTES: usize = 16 << 20;
-/// The memory of an entry in a batch, apart from its key and value.
-const ENTRY_OVERHEAD_BYTES: usize = 128;
 
 pub(super) fn restore_version(
     store: &SharedStore,
     checkpoint: &Checkpoint,
+    spill_policy: &SpillPolicy,
 ) -> Result<Arc<Version>, CheckpointError> {
     let store = store.supersede_writers(checkpoint.get_store());
     let header = Header::read_from_bytes(&checkpoint.read_chunk(HEADER_KEY)?).ok();
@@ -30,9 +31,12 @@ pub(super) fn restore_version(
         CheckpointError::from_cause("the checkpoint is not that of a StoredStateMachine")
     })?;
     let writer = store.open_writer(checkpoint.get_store())?;
-    let mut changes = Changes::new();
+    let mut changes = Changes::default();
     if !writer.has_marker(&header.digest)? {
-        changes = read_entries(checkpoint, CHANGES_KEY)?;
+        visit_entries(checkpoint, CHANGES_KEY, |change| {
+            changes.insert_change(change);
+            changes.spill_excess(spill_policy);
+        })?;
         if !writer.has_marker(&header.previous_digest)? {
             let chunks = checkpoint.get_store();
             let result = match import_pages(&writer, &header.digest, &pages, &changes, chunks) {
@@ -47,29 +51,45 @@ pub(super) fn restore_version(
                 return Err(error);
             }
             result?;
-            changes.clear();
+            changes = Changes::default();
         }
     }
     let (snapshot, changes) = (writer.open_snapshot()?, Arc::new(changes));
     Ok(Version { store, header, pages, snapshot, changes }.attach_to(checkpoint.get_store()))
 }
 
-fn read_entries(checkpoint: &Checkpoint, first_key: u128) -> Result<Changes, CheckpointError> {
-    let chunks = checkpoint.iter_chunks(first_key..=first_key + u128::from(u64::MAX));
-    let ranges = Vec::from_iter(chunks.map(|(key, size)| (key, 0..size)));
-    decode_entries(checkpoint.read_ranges(&ranges)?.concat().into()).map_err(convert_error)
+/// Passes the entries in the chunks from `first_key` on to `visit_entry`. It reads one chunk at a time.
+fn visit_entries(
+    checkpoint: &Checkpoint,
+    first_key: u128,
+    mut visit_entry: impl FnMut(Change),
+) -> Result<(), CheckpointError> {
+    let mut chunks = checkpoint.iter_chunks(first_key..=first_key + u128::from(u64::MAX));
+    let mut bytes = BytesMut::new();
+    loop {
+        while find_entry_sizes(&bytes).is_none()
+            && let Some((key, _)) = chunks.next()
+        {
+            bytes.extend_from_slice(&checkpoint.read_chunk(key)?);
+        }
+        if bytes.is_empty() {
+            return Ok(());
+        }
+        visit_entry(take_entry(&mut bytes).map_err(convert_error)?);
+    }
 }
 
 /// Returns `None` if the index does not match the manifest.
 fn read_pages(checkpoint: &Checkpoint) -> Result<Option<Vec<Page>>, CheckpointError> {
     let mut ids = checkpoint.get_manifest().iter_external_chunks();
-    let create_page = |(first_key, value): (Bytes, Option<Bytes>)| {
+    let mut create_page = |(first_key, value): Change| {
         let chunks =
             (0..value?.try_get_u32_le().ok()?).map(|_| ids.next()).collect::<Option<_>>()?;
         Some(Page { first_key, chunks, block_index: Arc::default() })
     };
-    let pages: Option<Vec<_>> =
-        read_entries(checkpoint, INDEX_KEY)?.into_iter().map(create_page).collect();
+    let mut pages = Vec::new();
+    visit_entries(checkpoint, INDEX_KEY, |entry| pages.push(create_page(entry)))?;
+    let pages: Option<Vec<_>> = pages.into_iter().collect();
     Ok(pages.filter(|pages| !pages.is_empty() && ids.next().is_none()))
 }
 
@@ -84,7 +104,7 @@ pub(super) fn import_pages(
     chunks: &dyn ChunkStore,
 ) -> Result<(), CheckpointError> {
     writer.write_changes(changes, None)?;
-    let mut batch = ImportBatch { writer, changes: Changes::new(), size: 0 };
+    let mut batch = ImportBatch { writer, changes: Changes::default() };
     let result = (0..pages.len())
         .try_for_each(|index| batch.import_page(&pages[index], &get_end_key(pages, index), chunks));
     // The pages that were fetched are kept also after an error.
@@ -97,7 +117,7 @@ pub(super) fn import_pages(
         let bytes = page.read_if_intact(&*snapshot, &[], &get_end_key(pages, index));
         bytes.map_err(convert_error)?.ok_or_else(mismatch)?;
     }
-    writer.write_changes(&Changes::new(), Some(digest))?;
+    writer.write_changes(&Changes::default(), Some(digest))?;
     writer.has_marker(digest)?.then_some(()).ok_or_else(mismatch)
 }
 
@@ -142,7 +162,6 @@ fn read_page_chunks(page: &Page, chunks: &dyn ChunkStore) -> Result<Bytes, Check
 struct ImportBatch<'a> {
     writer: &'a StoreWriter<'a>,
     changes: Changes,
-    size: usize,
 }
 
 impl ImportBatch<'_> {
@@ -157,7 +176,8 @@ impl ImportBatch<'_> {
         if page.read_if_intact(&*snapshot, &[], end_key).map_err(convert_error)?.is_some() {
             return Ok(());
         }
-        let entries = decode_entries(read_page_chunks(page, chunks)?).map_err(convert_error)?;
+        let entries = decode_entries(read_page_chunks(page, chunks)?);
+        let entries = entries.collect::<io::Result<BTreeMap<_, _>>>().map_err(convert_error)?;
         for entry in snapshot.iter_entries(&page.first_key, end_key).map_err(convert_error)? {
             let (key, _) = entry.map_err(convert_error)?;
             if !entries.contains_key(&key) {
@@ -168,10 +188,8 @@ impl ImportBatch<'_> {
     }
 
     fn add_change(&mut self, key: Bytes, value: Option<Bytes>) -> Result<(), CheckpointError> {
-        self.size += ENTRY_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len);
-        self.changes.insert(key, value);
-        if self.size >= IMPORT_BATCH_BYTES {
-            self.size = 0;
+        self.changes.insert_change((key, value));
+        if self.changes.get_total_bytes() >= IMPORT_BATCH_BYTES {
             self.writer.write_changes(&std::mem::take(&mut self.changes), None)?;
         }
         Ok(())

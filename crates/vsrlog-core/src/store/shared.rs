@@ -5,12 +5,16 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 
-use super::page::Changes;
+use super::changes::{Changes, estimate_change_memory};
+use super::page::Change;
 use super::{Entries, KeyValueStore, MemoryStore, StoreSnapshot};
 use crate::checkpoint::{CheckpointError, ChunkStore, StoreOpener};
 
 /// It is above every other key. Its value is the [`Digest`] of those, and it is absent if they are not known.
 pub(super) const MARKER_KEY: &[u8] = &[u8::MAX];
+
+/// Bounds the memory of a write of spilled changes.
+const SPILLED_BATCH_BYTES: usize = 4 << 20;
 
 /// The hash of the pages of a state.
 pub(super) type Digest = [u8; 32];
@@ -131,10 +135,29 @@ impl StoreWriter<'_> {
         )
     }
 
-    /// Writes `changes` and the marker in one atomic step.
+    /// Writes `changes` and the marker. That is one atomic step, unless they have spilled. The store has no marker
+    /// between several steps, so the start after a crash then compares every page.
     pub(super) fn write_changes(
         &self,
         changes: &Changes,
+        marker: Option<&Digest>,
+    ) -> Result<(), CheckpointError> {
+        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+        for change in changes.iter_all().map_err(convert_error)? {
+            if changes.has_spilled() && batch_bytes >= SPILLED_BATCH_BYTES {
+                self.write_batch(&std::mem::take(&mut batch), None)?;
+                batch_bytes = 0;
+            }
+            let (key, value) = change.map_err(convert_error)?;
+            batch_bytes += estimate_change_memory(&key, value.as_deref());
+            batch.push((key, value));
+        }
+        self.write_batch(&batch, marker)
+    }
+
+    fn write_batch(
+        &self,
+        changes: &[Change],
         marker: Option<&Digest>,
     ) -> Result<(), CheckpointError> {
         let changes = changes.iter().map(|(key, value)| (&key[..], value.as_deref()));

@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{Key, Transaction};
-use crate::value::{decode_value, encode_message};
+use crate::value::{SetEncoding, decode_value, encode_message, encode_with_sets};
 
 /// The ids from this one on are those of the library.
 pub(super) const FIRST_LIBRARY_ID: u8 = 250;
@@ -45,6 +45,19 @@ impl<K: Key, V: PartialEq + Serialize + DeserializeOwned> Table<K, V> {
     /// Adds or replaces the value of `key`. Fails if its encoding does not decode to an equal value.
     pub fn set_value(&self, transaction: &mut Transaction, key: &K, value: &V) -> io::Result<()> {
         let value = encode_message(value, Vec::new())
+            .map_err(|error| self.create_error::<V>("encode", error))?;
+        transaction.set_value(self.encode_key(key).into(), value);
+        Ok(())
+    }
+
+    /// Like [`Self::set_value`] without its check, for the library's own types, which are known to pass it.
+    pub(super) fn set_unchecked_value(
+        &self,
+        transaction: &mut Transaction,
+        key: &K,
+        value: &V,
+    ) -> io::Result<()> {
+        let value = encode_with_sets(value, Vec::new(), SetEncoding::Sorted)
             .map_err(|error| self.create_error::<V>("encode", error))?;
         transaction.set_value(self.encode_key(key).into(), value);
         Ok(())

@@ -8,8 +8,9 @@ use bytes::Bytes;
 use rangemap::RangeSet;
 
 use super::StoreSnapshot;
+use super::changes::{Changes, SpillPolicy};
 use super::events::EventCache;
-use super::page::{Changes, MergedEntries};
+use super::page::{MergedEntries, compute_successor};
 use super::version::Version;
 
 /// A scan that skips this many removed keys records their range, so that taking the first entry of a queue does not
@@ -25,16 +26,18 @@ pub struct Transaction {
     /// A cache of ranges that have no entry.
     empty_ranges: RefCell<RangeSet<Bytes>>,
     pub(super) event_cache: EventCache,
-}
-
-fn compute_successor(key: &[u8]) -> Bytes {
-    [key, &[0]].concat().into()
+    pub(super) spill_policy: SpillPolicy,
 }
 
 impl Transaction {
-    pub(super) fn new(version: Arc<Version>) -> Self {
+    pub(super) fn new(version: Arc<Version>, spill_policy: SpillPolicy) -> Self {
         let (captured_changes, changes, empty_ranges, event_cache) = Default::default();
-        Self { version, captured_changes, changes, empty_ranges, event_cache }
+        Self { version, captured_changes, changes, empty_ranges, event_cache, spill_policy }
+    }
+
+    /// Returns the size of the changes since the last capture.
+    pub(super) fn get_uncaptured_bytes(&self) -> usize {
+        self.changes.get_total_bytes()
     }
 
     pub(super) fn capture_changes(&mut self) -> Arc<Changes> {
@@ -53,18 +56,22 @@ impl Transaction {
         if empty_ranges.contains(&key) {
             empty_ranges.remove(key.clone()..compute_successor(&key));
         }
-        self.changes.insert(key, Some(value.into_boxed_slice().into()));
+        self.changes.insert_change((key, Some(value.into_boxed_slice().into())));
+        self.changes.spill_excess(&self.spill_policy);
     }
 
     pub(super) fn remove_key(&mut self, key: Bytes) {
-        self.changes.insert(key, None);
+        self.changes.insert_change((key, None));
+        self.changes.spill_excess(&self.spill_policy);
     }
 
     pub(super) fn find_value(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
-        match self.list_layers().into_iter().find_map(|layer| layer.get(key)) {
-            Some(value) => Ok(value.clone()),
-            None => self.version.find_value(key),
+        for layer in self.list_layers() {
+            if let Some(value) = layer.find_change(key)? {
+                return Ok(value);
+            }
         }
+        self.version.find_value(key)
     }
 
     /// Iterates over the entries from `start` on and before `end`. It ends after an error.
@@ -113,7 +120,9 @@ impl Transaction {
             }
         };
         if removal_count >= MIN_RECORDED_REMOVAL_COUNT {
-            empty_ranges.insert(start..entry.as_ref().map_or(end, |(key, _)| key).clone());
+            // A slice would keep a whole block of a spill file in memory.
+            let end = Bytes::copy_from_slice(entry.as_ref().map_or(end, |(key, _)| key));
+            empty_ranges.insert(start..end);
         }
         Ok(entry)
     }

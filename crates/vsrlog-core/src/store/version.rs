@@ -17,7 +17,10 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::StoreSnapshot;
 use super::block::BlockIndex;
-use super::page::{Changes, Page, compute_chunk_ids, decode_entries, encode_entry};
+use super::changes::Changes;
+use super::page::{
+    Change, MergedEntries, Page, compute_chunk_ids, decode_entries, encode_entry, iter_page_entries,
+};
 use super::restore::import_pages;
 use super::shared::{Digest, MARKER_KEY, SharedStore, convert_error};
 use crate::checkpoint::{
@@ -95,10 +98,7 @@ impl Version {
         let chunks = writer.get_previous().get_store();
         let snapshot = self.update_store(chunks)?;
         let pages = self.update_pages(&*snapshot, &changes, chunks)?;
-        let (index, mut encoded_changes) = (encode_index(&pages), Vec::new());
-        for (key, value) in changes.iter() {
-            encode_entry(key, value.as_deref(), &mut encoded_changes);
-        }
+        let index = encode_index(&pages);
         let header = Header {
             number: self.header.number + 1,
             digest: compute_digest(&index, &pages),
@@ -107,13 +107,12 @@ impl Version {
         for (key, _) in writer.get_previous().iter_chunks(0..=u128::MAX) {
             writer.remove_chunk(key);
         }
-        for (first_key, bytes) in
-            [(HEADER_KEY, header.as_bytes()), (INDEX_KEY, &index), (CHANGES_KEY, &encoded_changes)]
-        {
+        for (first_key, bytes) in [(HEADER_KEY, header.as_bytes()), (INDEX_KEY, &index)] {
             for (key, part) in (first_key..).zip(bytes.chunks(MAX_CHUNK_SIZE)) {
                 writer.write_chunk(key, part)?;
             }
         }
+        write_change_chunks(&changes, writer)?;
         writer.set_external_chunks(pages.iter().flat_map(|page| &page.chunks).copied());
         Ok(Self { store: self.store.clone(), header, pages, snapshot, changes }.attach_to(chunks))
     }
@@ -145,30 +144,41 @@ impl Version {
         chunks: &dyn ChunkStore,
     ) -> Result<Vec<Page>, CheckpointError> {
         let mut pages = Vec::with_capacity(self.pages.len());
-        // The entries of the previous pages that are too few for a page.
-        let mut remainder: Option<(Bytes, Changes)> = None;
+        // The first key and the encoding of the previous pages, if they are too small for a page.
+        let mut remainder: Option<(Bytes, Vec<u8>)> = None;
+        let mut next_change =
+            changes.iter_all().and_then(|mut all| all.take_entry()).map_err(convert_error)?;
         for (index, page) in self.pages.iter().enumerate() {
             let end_key = get_end_key(&self.pages, index);
-            let mut page_changes = changes.range::<Bytes, _>(&page.first_key..&end_key).peekable();
-            if remainder.is_none() && page_changes.peek().is_none() {
+            if remainder.is_none() && next_change.as_ref().is_none_or(|(key, _)| *key >= end_key) {
                 pages.push(page.clone());
                 continue;
             }
+            drop(next_change);
             chunks.check_active()?;
             // The verification keeps damage out of the checkpoint.
             let bytes = self.read_page(snapshot, &[], index).map_err(convert_error)?;
-            let mut entries = decode_entries(bytes).map_err(convert_error)?;
-            entries.extend(page_changes.map(|(key, value)| (key.clone(), value.clone())));
-            entries.retain(|_, value| value.is_some());
-            let (first_key, earlier_entries) =
-                remainder.take().unwrap_or((page.first_key.clone(), Changes::new()));
-            entries.extend(earlier_entries);
-            let size = entries.iter().map(compute_entry_size).sum();
+            let (first_key, bytes) = match remainder.take() {
+                Some((first_key, earlier)) => (first_key, [&earlier, &bytes[..]].concat().into()),
+                None => (page.first_key.clone(), bytes),
+            };
+            // The entries may exceed memory, so they are read once for their size, and then again.
+            let iter_entries = || {
+                let sources = changes.iter_sources(&page.first_key, &end_key);
+                MergedEntries::from_sources(sources.chain([decode_entries(bytes.clone())]))
+                    .map(|entries| entries.filter(|entry| !matches!(entry, Ok((_, None)))))
+                    .map_err(convert_error)
+            };
+            let sizes = iter_entries()?.map(|entry| entry.map(|entry| compute_entry_size(&entry)));
+            let size = sizes.sum::<io::Result<usize>>().map_err(convert_error)?;
             if size < PAGE_BYTES / 4 && index + 1 < self.pages.len() {
-                remainder = Some((first_key, entries));
+                remainder = Some((first_key, encode_next_page(&mut iter_entries()?, size)?));
             } else if size > 0 || pages.is_empty() {
-                split_entries(first_key, &entries, size, changes, chunks, &mut pages)?;
+                split_entries(first_key, iter_entries()?, size, changes, chunks, &mut pages)?;
             }
+            let later_changes = changes.iter_range(&end_key, &Bytes::from_static(MARKER_KEY));
+            next_change =
+                later_changes.and_then(|mut later| later.take_entry()).map_err(convert_error)?;
         }
         Ok(pages)
     }
@@ -232,36 +242,65 @@ impl Version {
     }
 }
 
-fn compute_entry_size((key, value): (&Bytes, &Option<Bytes>)) -> usize {
+/// Writes the encoding of `changes` in chunks of the maximum size.
+fn write_change_chunks(
+    changes: &Changes,
+    writer: &mut CheckpointWriter<'_>,
+) -> Result<(), CheckpointError> {
+    let (mut changes, mut bytes) = (changes.iter_all().map_err(convert_error)?, Vec::new());
+    let mut chunk_key = CHANGES_KEY;
+    while let Some((key, value)) = changes.take_entry().map_err(convert_error)? {
+        encode_entry(&key, value.as_deref(), &mut bytes);
+        for part in bytes.chunks_exact(MAX_CHUNK_SIZE) {
+            writer.write_chunk(chunk_key, part)?;
+            chunk_key += 1;
+        }
+        bytes.drain(..bytes.len() / MAX_CHUNK_SIZE * MAX_CHUNK_SIZE);
+    }
+    if bytes.is_empty() { Ok(()) } else { writer.write_chunk(chunk_key, &bytes) }
+}
+
+/// Encodes the next of `entries` until the result has `min_size` bytes.
+fn encode_next_page(
+    entries: &mut impl Iterator<Item = io::Result<Change>>,
+    min_size: usize,
+) -> Result<Vec<u8>, CheckpointError> {
+    let mut bytes = Vec::with_capacity(min_size);
+    while bytes.len() < min_size
+        && let Some((key, value)) = entries.next().transpose().map_err(convert_error)?
+    {
+        encode_entry(&key, value.as_deref(), &mut bytes);
+    }
+    Ok(bytes)
+}
+
+fn compute_entry_size((key, value): &Change) -> usize {
     2 * size_of::<u32>() + key.len() + value.as_ref().map_or(0, Bytes::len)
 }
 
 /// Adds `entries`, which have `size` bytes, to `pages`. Without external chunks, `chunks` gets their content.
 fn split_entries(
-    mut first_key: Bytes,
-    entries: &Changes,
+    first_key: Bytes,
+    mut entries: impl Iterator<Item = io::Result<Change>>,
     size: usize,
     changes: &Changes,
     chunks: &dyn ChunkStore,
     pages: &mut Vec<Page>,
 ) -> Result<(), CheckpointError> {
     let page_size = size.div_ceil((size / PAGE_BYTES).max(1));
-    let (mut entries, mut bytes) = (entries.iter().peekable(), Vec::with_capacity(page_size));
+    let mut first_key = Some(first_key);
     loop {
-        while let Some((key, value)) = entries.next_if(|_| bytes.len() < page_size) {
-            encode_entry(key, value.as_deref(), &mut bytes);
-        }
+        chunks.check_active()?;
+        let bytes = encode_next_page(&mut entries, page_size)?;
+        let copy_first_key = || Some(Bytes::copy_from_slice(iter_page_entries(&bytes).next()?.0));
+        let Some(first_key) = first_key.take().or_else(copy_first_key) else { return Ok(()) };
         let ids = compute_chunk_ids(&bytes);
         if chunks.find_external_store().is_none() {
             (ids.iter().zip(bytes.chunks(MAX_CHUNK_SIZE)))
                 .try_for_each(|(&id, part)| chunks.write_chunk(id, part))?;
         }
-        let block_index = Arc::new(BlockIndex::new(&bytes, changes).into());
+        let block_index = Arc::new(BlockIndex::new(&bytes, changes).map_err(convert_error)?.into());
         pages.push(Page { first_key, chunks: ids, block_index });
-        let Some((key, _)) = entries.peek() else { return Ok(()) };
-        // A slice would keep the whole previous page in memory.
-        first_key = Bytes::copy_from_slice(key);
-        bytes.clear();
     }
 }
 

@@ -105,7 +105,10 @@ impl<S: StateMachine> StateMachine for TrackedStateMachine<'_, S> {
     }
 
     fn capture(&mut self) -> Box<dyn Snapshot> {
-        self.tracker.track_call("StateMachine::capture", None, || self.inner.capture())
+        let snapshot =
+            self.tracker.track_call("StateMachine::capture", None, || self.inner.capture());
+        self.report_resource_use();
+        snapshot
     }
 
     fn restore(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {

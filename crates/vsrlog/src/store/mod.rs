@@ -4,6 +4,7 @@ mod offline_chunks;
 mod page_socket;
 #[cfg(feature = "redb")]
 mod redb_store;
+mod spill_file;
 
 use std::fs::{self, File};
 use std::io;
@@ -31,7 +32,7 @@ pub(crate) fn add_embedded_store(
 ) -> Arc<dyn ChunkStore> {
     let directory = data_directory.join(DIRECTORY_NAME);
     let page_server = OnceLock::new();
-    Arc::new(ExternalChunkStore::new(chunks, move |open_store, sources| {
+    let chunks = ExternalChunkStore::new(chunks, move |open_store, sources| {
         let open_directory = || {
             fs::create_dir_all(&directory)?;
             let store = open_store(&directory)?;
@@ -48,5 +49,7 @@ pub(crate) fn add_embedded_store(
         open_directory().map_err(|error| {
             io::Error::new(error.kind(), format!("cannot open {}: {error}", directory.display()))
         })
-    }))
+    });
+    let data_directory = data_directory.to_owned();
+    Arc::new(chunks.with_spill_files(move || spill_file::create_spill_file(&data_directory)))
 }

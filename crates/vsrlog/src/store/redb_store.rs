@@ -14,7 +14,7 @@ use super::{Entries, KeyValueStore, StoreSnapshot};
 
 const TABLE: TableDefinition<'_, &[u8], &[u8]> = TableDefinition::new("vsrlog");
 /// The kernel caches the file too.
-const CACHE_BYTES: usize = 64 << 20;
+const CACHE_BYTES: usize = 16 << 20;
 /// That of a file that is not yet complete.
 const NEW_FILE_EXTENSION: &str = "new";
 
@@ -81,7 +81,7 @@ fn write_table(
 }
 
 impl RedbStore {
-    /// Opens or creates `state.redb` in `directory`, with a cache of 64 MiB.
+    /// Opens or creates `state.redb` in `directory`, with a cache of 16 MiB.
     pub fn open(directory: &Path) -> io::Result<Self> {
         let path = std::path::absolute(directory.join("state.redb"))?;
         let database = if path.try_exists()? {

@@ -176,7 +176,7 @@ impl Replica {
         if is_previous_captured {
             // This includes the entries of earlier views.
             schedule.uncaptured_bytes =
-                schedule.uncaptured_bytes.max(self.apply_feed.get_bytes_since_checkpoint());
+                schedule.uncaptured_bytes.max(self.count_uncaptured_bytes());
         }
         let (interval_bytes, max_overrun_bytes) = self.get_checkpoint_limits();
         let is_urgent = self.is_checkpoint_awaited()
@@ -205,7 +205,7 @@ impl Replica {
         self.apply_feed.is_waiting_for_checkpoint()
             || self.checkpoints.is_job_advancing() && self.is_shutdown_final()
             || self.is_apply_out_of_memory()
-            || self.apply_feed.get_bytes_since_checkpoint() >= self.get_checkpoint_limits().0
+            || self.count_uncaptured_bytes() >= self.get_checkpoint_limits().0
                 && !self.can_capture()
     }
 }

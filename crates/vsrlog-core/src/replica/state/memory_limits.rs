@@ -94,6 +94,16 @@ impl MemoryLimits {
 }
 
 impl Replica {
+    /// Returns what the entries that were sent to the executor since the last capture count toward the checkpoint interval.
+    pub(super) fn count_uncaptured_bytes(&self) -> usize {
+        let feed = &self.apply_feed;
+        // Until a later op is applied, the budget may be that from before the capture.
+        let is_current = feed.get_applied_op() > feed.get_last_checkpoint_op();
+        let measured_bytes = if is_current { self.memory_limits.own.uncaptured_bytes } else { 0 };
+        feed.get_bytes_since_checkpoint()
+            .max((measured_bytes / UNSAVED_BYTES_PER_ENTRY_BYTE) as usize)
+    }
+
     /// Handles a change of the state machine's budget. Until the first call, it is unlimited.
     pub fn handle_memory_budget(&mut self, budget: MemoryBudget) {
         self.has_new_events = true;
