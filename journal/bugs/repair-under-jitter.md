@@ -51,4 +51,4 @@ With 400,000/s and either 3 ms of jitter or the stops, the cluster itself was of
 **Cost.** Repair takes more of a link that it shares with replication: 3.3 to 3.9 MB/s of 100 Mbit/s in `network_bench shared`, where an earlier run on a calmer machine
 had 2.5 to 2.7. The effect on the p99 of `far_behind` was not measured.
 
-**What remains.** Longer pauses of a host are not helped. Nothing slows admission for a replica whose repair is slower than the log, and the gap has one source at a time.
+**What remains.** Longer pauses of a host are not helped. [Catching up under load](../catch-up.md) removes the other causes.

@@ -168,7 +168,7 @@ fn create_samples() -> Vec<Message> {
             boots_checksum,
             head_op: op,
         }),
-        Payload::RequestRange(RequestRange { transfer_id: 2, first_op: op, last_op: op + 1 }),
+        Payload::RequestRange(RequestRange::new(2, op, op + 1)),
         Payload::RangeUnavailable(RangeUnavailable { transfer_id: 2, op }),
         Payload::ReplicationFence(Fence { transfer_id: 0, op }),
         Payload::BulkFence(Fence { transfer_id: 2, op }),

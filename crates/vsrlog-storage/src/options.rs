@@ -98,6 +98,12 @@ impl Default for StorageOptions {
 }
 
 impl StorageOptions {
+    /// Returns the size up to which `log_retention` is raised for a peer that is behind: eight times that, and at
+    /// most a quarter of `max_log_size`.
+    pub fn get_max_leased_retention(&self) -> u64 {
+        self.log_retention.saturating_mul(8).min(self.max_log_size / 4)
+    }
+
     /// Fails if an option is out of range.
     pub fn validate(&self) -> Result<(), StorageError> {
         let Self { segment_size, spare_segment_count, .. } = *self;

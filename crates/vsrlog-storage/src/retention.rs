@@ -37,6 +37,17 @@ pub(crate) struct LogStart {
 }
 
 impl LogStart {
+    /// Returns the retention that keeps `first_op` and the later ops in `segments`.
+    pub(crate) fn compute_retention(
+        &self,
+        segments: &VecDeque<FinishedSegment>,
+        first_op: OpNumber,
+    ) -> u64 {
+        let ops = first_op..=self.base.op;
+        let covered = segments.iter().filter(|segment| ops.contains(&segment.last_op));
+        covered.map(|segment| segment.size).sum()
+    }
+
     /// Trims as much as leaves `retention` bytes of whole `segments` before the base, and returns
     /// whether anything changed. Without retention, all ops up to the base are trimmed.
     pub(crate) fn trim_log(

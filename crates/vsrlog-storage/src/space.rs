@@ -208,6 +208,13 @@ impl SpaceBudget {
         self.options.log_retention.min(self.usable_size.load(Relaxed) / RETENTION_DIVISOR)
     }
 
+    /// Returns the largest retention for a peer that is behind. It never fills the log or the disk.
+    pub(crate) fn get_max_leased_retention(&self) -> u64 {
+        let share =
+            if self.is_tight() { 0 } else { self.usable_size.load(Relaxed) / RETENTION_DIVISOR };
+        self.options.get_max_leased_retention().min(share)
+    }
+
     /// Returns the size of the entries between two checkpoints that the disk has room for. It is a power of
     /// two, so that it rarely changes.
     pub(crate) fn get_max_checkpoint_interval(&self, tail: LogTail) -> u64 {

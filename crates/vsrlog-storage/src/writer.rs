@@ -43,6 +43,7 @@ pub struct LogWriter {
     rewrite_requests: RewriteRequests,
     max_log_size: u64,
     last_required_op: OpNumber,
+    leased_op: Option<OpNumber>,
     tail: LogTail,
     excess_checkpoint_bytes: u64,
     max_history_run_count: usize,
@@ -86,6 +87,7 @@ impl LogWriter {
             max_log_size: options.max_log_size,
             max_history_run_count: options.max_history_run_count,
             last_required_op: OpNumber(0),
+            leased_op: None,
             tail: LogTail::default(),
             excess_checkpoint_bytes: 0,
             saved_trimmed_op: superblock.sync_point.start.trimmed_op,
@@ -238,6 +240,19 @@ impl LogWriter {
     /// count against `max_log_size`. It is not stored, so call it before the first write of each boot.
     pub fn set_last_required_op(&mut self, op: OpNumber) {
         self.last_required_op = op;
+    }
+
+    /// Retains the entries from `op` on for a peer, unless that exceeds
+    /// [the limit](crate::StorageOptions::get_max_leased_retention) or space is short.
+    pub fn set_leased_op(&mut self, op: Option<OpNumber>) {
+        self.leased_op = op;
+    }
+
+    fn find_leased_retention(&self) -> Option<u64> {
+        let (op, start) = (self.leased_op?, &self.superblock.sync_point.start);
+        let size =
+            start.compute_retention(self.reader.index.lock_shared().get_finished_segments(), op);
+        Some(size.min(self.pool.space.get_max_leased_retention()))
     }
 
     fn has_required_ops(&self) -> bool {
@@ -443,7 +458,7 @@ impl LogWriter {
         let retention = if self.has_required_ops() {
             u64::MAX
         } else if self.has_space() {
-            self.pool.space.get_log_retention()
+            self.pool.space.get_log_retention().max(self.find_leased_retention().unwrap_or(0))
         } else {
             0
         };

@@ -123,7 +123,11 @@ impl Message {
             Payload::ForwardedRequest(fields, _) | Payload::ForwardedChecksum(fields, _) => {
                 is_zero(&fields.reserved)
             }
-            Payload::PrepareHeader(fields, _) => is_zero(&fields.reserved),
+            Payload::Prepare(prepare, _) => is_zero(&prepare.reserved),
+            Payload::PrepareHeader(fields, _) => {
+                is_zero(&fields.reserved) && is_zero(&fields.prepare.reserved)
+            }
+            Payload::RequestRange(request) => is_zero(&request.reserved),
             _ => true,
         };
         if !has_zero_reserved_bytes {

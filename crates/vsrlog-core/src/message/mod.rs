@@ -162,7 +162,9 @@ impl Payload {
         match self {
             Self::Heartbeat(_) => TrafficClass::Heartbeat,
             Self::Prepare(prepare, entries)
-                if prepare.transfer_id == 0 || entries.get_first_op() > prepare.commit =>
+                if prepare.transfer_id == 0
+                    || prepare.is_urgent
+                    || entries.get_first_op() > prepare.commit =>
             {
                 TrafficClass::Replication
             }

@@ -56,6 +56,21 @@ fn retention_keeps_whole_segments_before_the_checkpoint() {
 }
 
 #[test]
+fn lease_extends_the_retention_up_to_its_limit_and_until_it_ends() {
+    for (leased_op, expected_op) in [(1, 16), (24, 20), (25, 24), (55, 44)] {
+        let mut fixture = create_fixture(SEGMENT_SIZE);
+        append_records(&mut fixture, 60);
+        fixture.storage.writer.set_leased_op(Some(OpNumber(leased_op)));
+        fixture.save_checkpoint(50).unwrap();
+        assert_eq!(get_trimmed_op(&fixture), expected_op, "leased op {leased_op}");
+
+        fixture.storage.writer.set_leased_op(None);
+        fixture.storage.writer.run_idle_step().unwrap();
+        assert_eq!(get_trimmed_op(&fixture), 44);
+    }
+}
+
+#[test]
 fn recycling_bounds_the_disk_use_and_no_clean_restart_reports_a_torn_write() {
     let mut fixture = create_fixture(SEGMENT_SIZE);
     for round in 0..40 {

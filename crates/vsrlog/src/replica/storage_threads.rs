@@ -47,6 +47,7 @@ pub(super) fn run_writer(
     while !lifecycle.is_stopping() {
         disk_load.set_bulk_share(throttle.update_share(Instant::now()));
         writer.set_last_required_op(disk_load.get_last_required_op());
+        writer.set_leased_op(disk_load.find_leased_op());
         match writer.discard_preserved_log(disk_load.get_discardable_op()) {
             Err(error) if !error.is_retryable() => return Err(error),
             _ => {}

@@ -18,6 +18,7 @@ use crate::message::{Fence, Payload};
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::action::TraceEvent;
 use crate::replica::ingress::drain_window::DrainWindow;
+use crate::replica::ingress::lag_pacing::LagPacing;
 use crate::replica::window::ByteWindow;
 use crate::replica::{Phase, Replica, ResendTimer};
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
@@ -45,6 +46,7 @@ pub(in crate::replica) struct FlowControl {
     /// A backup is skipped until this op, or a fence after it, has reached it.
     horizon_op: OpNumber,
     skipped: ReplicaSet,
+    pub(super) lag_pacing: LagPacing,
     fence_timer: ResendTimer,
     /// The head, and the op that each backup had received, when `fence_timer` was last due.
     checked_ops: (OpNumber, [OpNumber; MAX_REPLICA_COUNT]),
@@ -68,8 +70,9 @@ impl Replica {
 
     /// Returns the bytes that the primary may admit. The last entry may exceed them.
     pub(super) fn get_admissible_bytes(&self) -> usize {
-        self.find_flow_control().map_or(0, |FlowControl { window, .. }| {
-            window.get_limit_bytes().saturating_sub(window.get_unconfirmed_bytes())
+        self.find_flow_control().map_or(0, |FlowControl { window, lag_pacing, .. }| {
+            (window.get_limit_bytes().saturating_sub(window.get_unconfirmed_bytes()))
+                .min(lag_pacing.get_admissible_bytes(self.get_now()))
         })
     }
 
@@ -91,8 +94,10 @@ impl Replica {
     pub(in crate::replica) fn record_entries_sent(&mut self, entries: &EntryRange) {
         let now = self.get_now();
         let Some(primary) = self.consensus.find_primary_mut() else { return };
-        let window = &mut primary.flow_control.window;
-        window.record_sent(now, entries.get_last_op(), entries.compute_encoded_size());
+        let FlowControl { window, lag_pacing, .. } = &mut primary.flow_control;
+        let (last_op, bytes) = (entries.get_last_op(), entries.compute_encoded_size());
+        window.record_sent(now, last_op, bytes);
+        lag_pacing.record_entries(last_op, bytes, self.config.checkpoint_interval_bytes);
     }
 
     pub(in crate::replica) fn record_header_sent(&mut self) {
@@ -124,6 +129,7 @@ impl Replica {
             .find_replicated_value((0..).map(ReplicaId).zip(received_ops))
             .max(self.consensus.get_commit());
         self.confirm_entries(quorum_op);
+        self.advance_lag_pacing();
         self.update_skipped_backups(&received_ops);
         self.send_fences(received_ops);
     }

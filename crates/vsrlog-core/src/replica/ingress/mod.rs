@@ -5,6 +5,7 @@ pub(super) mod drain_window;
 pub(super) mod entry_point;
 pub(super) mod fair_queue;
 pub(super) mod flow_control;
+mod lag_pacing;
 pub(super) mod peer_validation;
 pub(super) mod prefetch;
 pub(super) mod recommendation;

@@ -1,3 +1,4 @@
+mod catch_up;
 pub(super) mod range_fetcher;
 pub(super) mod range_server;
 pub(super) mod repair;

@@ -142,8 +142,8 @@ impl Replica {
             return self.repair.fetches[slot].reset_transfer();
         };
         let (now, first_op) = (self.get_now(), *demand.ops.start());
-        let is_disk_busy =
-            self.consensus.get_log().get_unsynced_bytes() > self.config.repair_window_bytes;
+        let window_bytes = self.get_repair_window_bytes(self.repair.catch_up.is_urgent());
+        let is_disk_busy = self.consensus.get_log().get_unsynced_bytes() > *window_bytes.end();
         self.update_wait(slot, &demand, is_disk_busy);
         let fetch = &mut self.repair.fetches[slot];
         if fetch.transfer.is_some_and(|transfer| first_op > transfer.request.first_op) {
@@ -246,7 +246,7 @@ impl Replica {
             Some(transfer) => RequestRange { first_op, ..transfer.request },
             None => {
                 let last_op = available_op.min(*demand.ops.end());
-                RequestRange { transfer_id: self.sample_transfer_id(slot), first_op, last_op }
+                RequestRange::new(self.sample_transfer_id(slot), first_op, last_op)
             }
         };
         self.continue_transfer(source, request);
@@ -274,6 +274,7 @@ impl Replica {
 
     pub(super) fn send_range_request(&mut self, source: ReplicaId, request: RequestRange) {
         self.repair.sent_request_count += 1;
+        let request = RequestRange { is_urgent: self.repair.catch_up.is_urgent(), ..request };
         self.send_to_replica(source, Payload::RequestRange(request));
     }
 }

@@ -4,14 +4,20 @@
 //! A transfer sends each entry once. A request that reports no progress gets a fence instead.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use crate::entry::EntryRange;
 use crate::message::{Fence, Payload, Prepare, RangeUnavailable, RequestRange, TrafficClass};
 use crate::replica::Replica;
 use crate::replica::consensus::state::log::{Load, Reader};
+use crate::replica::ingress::drain_window::DrainWindow;
 use crate::replica::log_repair::range_fetcher::TRANSFER_SLOT_COUNT;
 use crate::replica::window::ByteWindow;
 use crate::types::{OpNumber, ReplicaId};
+
+/// The time for which the entries of an urgent transfer may wait for the link, beyond the round trips.
+const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(40);
 
 #[derive(Clone, Debug, Default)]
 struct Transfer {
@@ -21,6 +27,9 @@ struct Transfer {
     next_op: OpNumber,
     last_op: OpNumber,
     in_flight: ByteWindow<TrafficClass>,
+    /// Limits the committed entries in flight.
+    window: DrainWindow,
+    is_urgent: bool,
 }
 
 /// The latest transfer of each peer and slot. A finished one stays, so that a late progress report
@@ -31,16 +40,25 @@ pub(in crate::replica) struct RangeServer {
 }
 
 impl Replica {
+    /// Returns the bounds of the window for committed entries.
+    pub(super) fn get_repair_window_bytes(&self, is_urgent: bool) -> RangeInclusive<usize> {
+        let bytes = self.config.repair_window_bytes;
+        let urgent_bytes = self.config.max_queue_bytes.min(self.config.max_pipeline_bytes) / 2;
+        bytes..=if is_urgent { bytes.max(urgent_bytes) } else { bytes }
+    }
+
     pub(in crate::replica) fn handle_request_range(
         &mut self,
         sender: ReplicaId,
         request: RequestRange,
     ) {
-        let RequestRange { transfer_id: id, first_op, last_op } = request;
+        let RequestRange { transfer_id: id, first_op, last_op, is_urgent, .. } = request;
         if id == 0 || first_op == OpNumber(0) {
             return;
         }
         let slot = id as usize % TRANSFER_SLOT_COUNT;
+        let (now, window_bytes) = (self.get_now(), self.get_repair_window_bytes(is_urgent));
+        let target_latency = 2 * self.peers.get_round_trip(sender) + TARGET_QUEUE_DELAY;
         let transfer = self.range_server.transfers.entry((sender, slot)).or_default();
         if transfer.id != id {
             *transfer = Transfer { id, last_op, ..Transfer::default() };
@@ -48,6 +66,8 @@ impl Replica {
         if first_op > transfer.awaited_op {
             (transfer.awaited_op, transfer.next_op) = (first_op, transfer.next_op.max(first_op));
             transfer.in_flight.release_through(first_op - 1);
+            transfer.window.confirm_through(now, first_op - 1, target_latency, window_bytes);
+            transfer.is_urgent = is_urgent;
         } else if first_op == transfer.awaited_op {
             let fence = Fence { transfer_id: id, op: first_op };
             let payload = match transfer.in_flight.find_first_range() {
@@ -61,10 +81,14 @@ impl Replica {
     pub(in crate::replica) fn advance_range_server(&mut self) {
         // Committed entries are paced behind new ones. Uncommitted ones may be what the cluster is
         // waiting for, so they get a window that holds a backlog and leave in one round trip.
-        let (commit, paced_bytes) = (self.consensus.get_commit(), self.config.repair_window_bytes);
-        let urgent_bytes = paced_bytes.max(self.config.max_queue_bytes);
+        let commit = self.consensus.get_commit();
+        let backlog_bytes = self.config.repair_window_bytes.max(self.config.max_queue_bytes);
         let is_ready = |transfer: &Transfer| {
-            let max_bytes = if transfer.next_op > commit { urgent_bytes } else { paced_bytes };
+            let max_bytes = if transfer.next_op > commit {
+                backlog_bytes
+            } else {
+                transfer.window.get_limit_bytes()
+            };
             transfer.next_op <= transfer.last_op && transfer.in_flight.get_bytes() < max_bytes
         };
         let ready_keys: Vec<(ReplicaId, usize)> = self
@@ -104,14 +128,19 @@ impl Replica {
         slot: usize,
         entries: &EntryRange,
     ) {
+        let now = self.get_now();
         if let Some(transfer) = self.range_server.transfers.get_mut(&(replica, slot))
             && entries.get_first_op() <= transfer.next_op
             && let Some(entries) = entries.slice_ops(transfer.next_op, transfer.last_op)
         {
             let (last_op, bytes) = (entries.get_last_op(), entries.compute_encoded_size());
-            let prepare = Prepare::new(self.consensus.get_commit(), transfer.id);
+            let prepare = Prepare {
+                is_urgent: transfer.is_urgent,
+                ..Prepare::new(self.consensus.get_commit(), transfer.id)
+            };
             let payload = Payload::Prepare(prepare, entries);
             transfer.next_op = last_op + 1;
+            transfer.window.record_sent(now, last_op, bytes);
             transfer.in_flight.push_tagged_range(last_op, bytes, payload.get_traffic_class());
             self.send_to_replica(replica, payload);
         }

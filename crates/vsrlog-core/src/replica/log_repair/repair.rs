@@ -3,10 +3,12 @@
 //! `range_fetcher` fetches them.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use crate::entry::{EntryRange, LogHead};
 use crate::message::{Fence, RequestRange};
 use crate::replica::consensus::state::log::Reader;
+use crate::replica::log_repair::catch_up::CatchUpMeter;
 use crate::replica::log_repair::range_fetcher::{
     BLOCKED_TRAFFIC_CLASS_TIMEOUTS, Demand, Fetch, TRANSFER_SLOT_COUNT,
 };
@@ -31,6 +33,7 @@ struct Stream {
 pub(in crate::replica) struct Repair {
     pub(in crate::replica) fetches: [Fetch; TRANSFER_SLOT_COUNT],
     stream: Stream,
+    pub(super) catch_up: CatchUpMeter,
     overlap_timer: ResendTimer,
     pub(in crate::replica) random: fastrand::Rng,
     pub(in crate::replica) sent_request_count: u64,
@@ -42,6 +45,7 @@ impl Repair {
         Self {
             fetches: Default::default(),
             stream: Stream::default(),
+            catch_up: CatchUpMeter::default(),
             overlap_timer: ResendTimer::default(),
             random: fastrand::Rng::with_seed(boot_id.0),
             sent_request_count: 0,
@@ -74,6 +78,11 @@ impl Replica {
     pub(in crate::replica) fn advance_repair(&mut self) {
         self.commit_common_prefix();
         let demand = self.find_extension_demand();
+        if let Some(demand) = &demand {
+            let (now, period) = (self.get_now(), Duration::from_millis(self.config.lag_timeout_ms));
+            let (matched_op, commit) = (*demand.ops.start() - 1, self.consensus.get_known_commit());
+            self.repair.catch_up.record_ops(now, period, matched_op, commit);
+        }
         self.advance_fetch(EXTENSION_SLOT, demand);
         let demand = self.find_damage_demand();
         self.advance_fetch(DAMAGE_SLOT, demand);
@@ -248,7 +257,7 @@ impl Replica {
     pub(super) fn request_from_all(&mut self, op: OpNumber) {
         let transfer_id = self.sample_transfer_id(SALVAGE_SLOT);
         for source in self.peers.get_linked().iter() {
-            let request = RequestRange { transfer_id, first_op: op, last_op: op };
+            let request = RequestRange::new(transfer_id, op, op);
             self.send_range_request(source, request);
         }
     }

@@ -107,10 +107,6 @@ impl ChunkFetcher {
         if self.missing.is_empty() { Duration::ZERO } else { now - self.progress_at }
     }
 
-    pub(super) fn restart_idle_time(&mut self, now: Instant) {
-        (self.progress_at, self.is_refused) = (now, false);
-    }
-
     /// Returns whether the missing chunks are unlikely to arrive, given the suspicion `timeout`.
     pub(in crate::replica) fn has_failed(&self, now: Instant, timeout: Duration) -> bool {
         let count = match self.is_refused {
@@ -178,7 +174,7 @@ impl ChunkFetcher {
             }
             self.missing_bytes -= id.size;
             self.refusals.remove(&id);
-            self.restart_idle_time(now);
+            (self.progress_at, self.is_refused) = (now, false);
         }
     }
 

@@ -142,18 +142,13 @@ impl Replica {
         if transfer.total_bytes > 0 && !transfer.has_collected {
             transfer.has_collected = self.collect_chunks(Some(manifest));
         }
-        // A gap before the checkpoint may never close, so it must not postpone the stall timeout.
-        if self.consensus.get_log().contains_entry(&transfer.checkpoint.head)
-            && self.is_filling_log_gap()
-        {
-            // Peers trim their logs, but keep the pinned chunks.
-            transfer.fetcher.restart_idle_time(now);
-        } else if transfer.fetcher.count_missing() > 0 {
-            self.request_chunks(
-                &mut transfer.fetcher,
-                transfer.checkpoint.head.op,
-                self.config.transfer_window_bytes,
-            );
+        if transfer.fetcher.count_missing() > 0 {
+            // The lease on the log has a limit, and that on the chunks has none. So the entries after the checkpoint
+            // have priority, and one chunk in flight is the transfer's guaranteed share.
+            let is_yielding = self.consensus.get_log().contains_entry(&transfer.checkpoint.head)
+                && self.is_filling_log_gap();
+            let window_bytes = if is_yielding { 1 } else { self.config.transfer_window_bytes };
+            self.request_chunks(&mut transfer.fetcher, transfer.checkpoint.head.op, window_bytes);
         }
         if transfer.fetcher.count_missing() == 0
             && !transfer.is_listing

@@ -44,6 +44,8 @@ pub(in crate::replica) struct DiskLoad {
     excess_checkpoint_bytes: AtomicU64,
     /// The first op of a preserved log that may be discarded, or 0.
     discardable_op: AtomicU64,
+    /// The first op that a peer has yet to fetch, or 0.
+    leased_op: AtomicU64,
     disk_status: Mutex<Option<DiskStatus>>,
     checkpointing_peers: AtomicU32,
 }
@@ -64,6 +66,14 @@ impl DiskLoad {
 
     pub(in crate::replica) fn set_discardable_op(&self, op: OpNumber) {
         self.discardable_op.store(op.0, Ordering::Relaxed);
+    }
+
+    pub(in crate::replica) fn find_leased_op(&self) -> Option<OpNumber> {
+        Some(OpNumber(self.leased_op.load(Ordering::Relaxed))).filter(|op| op.0 > 0)
+    }
+
+    pub(in crate::replica) fn set_leased_op(&self, op: Option<OpNumber>) {
+        self.leased_op.store(op.unwrap_or_default().0, Ordering::Relaxed);
     }
 
     pub(in crate::replica) fn set_last_required_op(&self, op: OpNumber) {
