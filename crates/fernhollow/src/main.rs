@@ -18,7 +18,7 @@ use self::commands::{bench, demo};
 
 /// A replicated payments ledger.
 #[derive(Parser)]
-#[command(version)]
+#[command(version = vsrlog_cli::get_version_text())]
 struct CommandLine {
     #[command(subcommand)]
     command: Command,

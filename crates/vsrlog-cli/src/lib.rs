@@ -60,6 +60,7 @@ mod start;
 mod status;
 
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use clap::Parser;
 use vsrlog::StateMachine;
@@ -81,13 +82,19 @@ pub fn run_server<S: StateMachine + Send + 'static>(
     /// A replicated service on vsrlog.
     #[derive(Parser)]
     #[command(name = process::get_program_name())]
-    #[command(version = concat!("(vsrlog ", env!("CARGO_PKG_VERSION"), ")"))]
+    #[command(version = &*format!("on vsrlog {}", get_version_text()).leak())]
     struct CommandLine {
         #[command(subcommand)]
         command: OperatorCommand,
     }
     let result = CommandLine::parse().command.run_command(|| Ok(create_state_machine()));
     result.map_or_else(|error| report_error(&error), |()| ExitCode::SUCCESS)
+}
+
+/// Returns the release of this library, its wire versions and its disk format, for `--version`.
+pub fn get_version_text() -> &'static str {
+    static TEXT: LazyLock<String> = LazyLock::new(|| vsrlog::get_library_versions().to_string());
+    &TEXT
 }
 
 /// The operator commands, as `clap` subcommands. Flatten them into the top level of the program's

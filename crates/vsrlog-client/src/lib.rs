@@ -69,8 +69,8 @@ pub mod status {
     pub use vsrlog_core::message::ViewChangeReason;
     pub use vsrlog_core::types::BootId;
     pub use vsrlog_core::{
-        CertificateExpiry, ClockStatus, ClockWarning, DiskStatus, Divergence, TransferProgress,
-        WaitReason,
+        CertificateExpiry, ClockStatus, ClockWarning, DiskStatus, Divergence, LibraryVersions,
+        TransferProgress, WaitReason,
     };
     pub use vsrlog_transport::TransportStatistics;
 }

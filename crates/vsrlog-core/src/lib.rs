@@ -44,9 +44,9 @@ pub use executor::{
     DeferredPrefetch, DeferredRead, Executor, ExecutorCommand, ExecutorEvent, ExecutorOutput,
 };
 pub use replica::{
-    Action, CertificateExpiry, ClockStatus, ClockWarning, DiskStatus, FatalError, LogProgress,
-    MAX_PREPARED_COUNT, Now, ReplayMismatch, Replica, ReplicaOptions, ReplicaStatus, TraceEvent,
-    TransferProgress, ViewChangeReport, WaitReason,
+    Action, CertificateExpiry, ClockStatus, ClockWarning, DiskStatus, FatalError, LibraryVersions,
+    LogProgress, MAX_PREPARED_COUNT, Now, ReplayMismatch, Replica, ReplicaOptions, ReplicaStatus,
+    TraceEvent, TransferProgress, ViewChangeReport, WaitReason,
 };
 pub use restart_record::{DiskEvidence, RestartRecord};
 pub use verdict::Divergence;

@@ -61,6 +61,14 @@ impl DirectoryMetadata {
         Ok(read_superblock(disk)?.1.map(|superblock| superblock.identity))
     }
 
+    /// Returns the owner of `disk` if it still has an earlier disk format.
+    pub fn read_unconverted_identity(
+        disk: &dyn Disk,
+    ) -> Result<Option<ReplicaIdentity>, StorageError> {
+        let (files, superblock) = read_superblock(disk)?;
+        Ok(superblock.filter(|_| !files.has_current_format).map(|superblock| superblock.identity))
+    }
+
     /// Reads the metadata on `disk`, whose replica may be running. It never writes.
     pub fn read_from(disk: Arc<dyn Disk>) -> Result<Self, StorageError> {
         // The index comes second, because a checkpoint's chunks are synced before it is saved.

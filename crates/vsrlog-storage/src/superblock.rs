@@ -272,6 +272,8 @@ impl Superblock {
 /// The state of the two files.
 #[derive(Default)]
 pub(crate) struct SuperblockFiles {
+    /// Whether `read_copies` found an intact copy of [`FORMAT_VERSION`], which earlier releases refuse.
+    pub(crate) has_current_format: bool,
     sequence: u64,
     block_counts: [usize; 2],
     /// The number of valid copies of `sequence` in each file.
@@ -298,6 +300,8 @@ impl SuperblockFiles {
                 else {
                     continue;
                 };
+                files.has_current_format |= Header::ref_from_prefix(blocks[first_block].as_bytes())
+                    .is_ok_and(|(header, _)| header.format_version == FORMAT_VERSION);
                 if sequence > files.sequence {
                     (files.sequence, files.current_copy_counts) = (sequence, [0; 2]);
                     current = Some(copy);

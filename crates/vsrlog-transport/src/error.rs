@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use vsrlog_core::message::PROTOCOL_VERSION;
+use vsrlog_core::message::PROTOCOL_VERSIONS;
 use vsrlog_core::types::{ClusterId, ReplicaId, StateMachineName};
 
 use crate::certificates::Identity;
@@ -45,13 +45,18 @@ pub enum ConnectionError {
         "the replica is empty and has no cluster id; it waits for its peers or for `bootstrap`"
     )]
     NotFormed,
+    #[error(
+        "the replica waits for a peer with a common wire version, and until then its data directory stays \
+         usable by the previous binary"
+    )]
+    NotConverted,
     #[error("{actual} listens at {address}, expected replica {expected}")]
     WrongReplica { address: SocketAddr, expected: ReplicaId, actual: Identity },
     #[error("the peer runs {actual}, and this replica runs {expected}")]
     WrongStateMachine { expected: StateMachineName, actual: StateMachineName },
     #[error("another process runs as the same replica")]
     DuplicateReplica,
-    #[error("the peer has protocol version {0}, expected {PROTOCOL_VERSION}")]
+    #[error("the peer has protocol version {0}, expected {lowest} to {highest}", lowest = PROTOCOL_VERSIONS.start(), highest = PROTOCOL_VERSIONS.end())]
     UnsupportedVersion(u16),
     #[error("the role of the certificate does not permit this connection")]
     RoleNotPermitted,
@@ -69,7 +74,7 @@ pub enum ConnectionError {
 
 impl ConnectionError {
     pub(crate) fn is_refusal(&self) -> bool {
-        self.is_permanent() || matches!(self, Self::TooManyClients | Self::NotFormed)
+        self.is_permanent() || self.is_waiting_to_start() || *self == Self::TooManyClients
     }
 
     /// Returns whether a dial did not reach its replica, so that another address of it may work.
@@ -82,6 +87,11 @@ impl ConnectionError {
                 | Self::WrongReplica { .. }
                 | Self::Protocol(_)
         )
+    }
+
+    /// Returns whether the replica's process runs, and starts by itself once its cluster allows that.
+    pub fn is_waiting_to_start(&self) -> bool {
+        matches!(self, Self::NotFormed | Self::NotConverted)
     }
 
     /// Returns whether the error persists until a configuration or a certificate is changed.

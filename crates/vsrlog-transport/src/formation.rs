@@ -1,7 +1,7 @@
-//! Requests to a replica that has no cluster id yet, on its usual port and with the usual certificates.
+//! Requests to a replica that has not started yet, on its usual port and with the usual certificates.
 //!
-//! A connection carries one request, after a hello with [`ClusterId::UNASSIGNED`], and one response. A replica that
-//! has a cluster id refuses that hello, and so tells the caller its id.
+//! A connection carries one request, after a hello with [`ClusterId::UNASSIGNED`], and one response. A running
+//! replica refuses that hello, and so tells the caller its cluster id.
 
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -27,6 +27,14 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(25);
 const MAX_MESSAGE_BYTES: usize = 64 << 10;
 
+/// What a [`FormationListener`] reports.
+pub enum FormationEvent {
+    /// A peer without a cluster id has sent this request.
+    Request(FormationRequest),
+    /// A replica with this cluster id and a common wire version has dialed, and was refused.
+    ReplicaDialed(ClusterId),
+}
+
 /// A request that a [`FormationListener`] has received.
 pub struct FormationRequest {
     /// The authenticated sender.
@@ -37,36 +45,42 @@ pub struct FormationRequest {
     pub response_sender: oneshot::Sender<Vec<u8>>,
 }
 
-/// The port of a replica without a cluster id. Peers that have one get [`ConnectionError::NotFormed`].
+/// The port of a replica that has not started yet.
 ///
 /// The port is certain to be free only after the tokio runtime has been dropped.
 pub struct FormationListener {
     endpoint: Endpoint,
-    requests: mpsc::Receiver<FormationRequest>,
+    events: mpsc::Receiver<FormationEvent>,
 }
 
 impl FormationListener {
-    /// Binds `address`. It must be called inside a tokio runtime.
-    pub fn bind(address: SocketAddr, credentials: &Credentials) -> Result<Self, TransportError> {
+    /// Binds `address`. Peers with a cluster id get `refusal`. It must be called inside a tokio runtime.
+    pub fn bind(
+        address: SocketAddr,
+        credentials: &Credentials,
+        refusal: ConnectionError,
+    ) -> Result<Self, TransportError> {
         let server_config = ServerConfig::with_crypto(credentials.acceptor_tls.clone());
         let endpoint = open_endpoint(address, Some(server_config))?;
-        let (sender, requests) = mpsc::channel(1);
+        let (sender, events) = mpsc::channel(1);
         let (acceptor, owner) = (endpoint.clone(), Arc::new(create_owner(credentials)));
         tokio::spawn(async move {
             while let Some(incoming) = acceptor.accept().await {
-                let (owner, sender) = (owner.clone(), sender.clone());
+                let (owner, sender, refusal) = (owner.clone(), sender.clone(), refusal.clone());
                 tokio::spawn(async move {
                     let connection = timeout(HANDSHAKE_TIMEOUT, incoming).await.ok()?.ok()?;
-                    timeout(REQUEST_TIMEOUT, serve_request(&connection, &owner, &sender)).await.ok()
+                    timeout(REQUEST_TIMEOUT, serve_request(&connection, &owner, &sender, refusal))
+                        .await
+                        .ok()
                 });
             }
         });
-        Ok(Self { endpoint, requests })
+        Ok(Self { endpoint, events })
     }
 
-    /// Waits for the next request. It is cancel safe.
-    pub async fn receive_request(&mut self) -> Option<FormationRequest> {
-        self.requests.recv().await
+    /// Waits for the next event. It is cancel safe.
+    pub async fn receive_event(&mut self) -> Option<FormationEvent> {
+        self.events.recv().await
     }
 
     /// Closes all connections, and waits briefly until the peers have been told.
@@ -79,22 +93,36 @@ impl FormationListener {
 async fn serve_request(
     connection: &Connection,
     owner: &LinkOwner,
-    requests: &mpsc::Sender<FormationRequest>,
+    events: &mpsc::Sender<FormationEvent>,
+    refusal: ConnectionError,
 ) -> Option<()> {
     let peer = Certificate::from_peer(connection.peer_identity())?.identity?;
     let (mut output, mut input) = connection.accept_bi().await.ok()?;
     let mut peer_hello = [0; hello::HELLO_SIZE];
-    input.read_exact(&mut peer_hello).await.ok()?;
-    if let Err(error) = hello::check_hello(&peer_hello, owner) {
-        let has_cluster_id = matches!(error, ConnectionError::WrongCluster { .. });
-        let error = if has_cluster_id { ConnectionError::NotFormed } else { error };
+    let (mut size, mut result) = (0, Ok(None));
+    while let Ok(None) = result {
+        size += input.read(&mut peer_hello[size..]).await.ok()??;
+        result = hello::check_hello(&peer_hello[..size], owner);
+    }
+    if let Err(error) = result {
+        let error = match (error, peer) {
+            (ConnectionError::WrongCluster { actual, .. }, Identity::Replica(_)) => {
+                events.send(FormationEvent::ReplicaDialed(actual)).await.ok()?;
+                refusal
+            }
+            (ConnectionError::WrongCluster { .. }, _) => refusal,
+            (error, _) => error,
+        };
         let (code, reason) = hello::encode_close(&error, owner);
         connection.close(code, &reason);
         return None;
     }
     let body = input.read_to_end(MAX_MESSAGE_BYTES).await.ok()?;
     let (response_sender, response) = oneshot::channel();
-    requests.send(FormationRequest { peer, body, response_sender }).await.ok()?;
+    events
+        .send(FormationEvent::Request(FormationRequest { peer, body, response_sender }))
+        .await
+        .ok()?;
     output.write_all(&response.await.ok()?).await.ok()?;
     output.finish().ok()?;
     connection.closed().await;

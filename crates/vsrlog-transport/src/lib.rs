@@ -48,7 +48,7 @@ pub use client::{ClientEvent, ClientSocketPool, ClientTransport, ClientTransport
 pub use congestion::CongestionControl;
 pub use connection::MessageBatch;
 pub use error::{ConnectionError, TransportError};
-pub use formation::{FormationListener, FormationRequest, send_formation_request};
+pub use formation::{FormationEvent, FormationListener, FormationRequest, send_formation_request};
 pub use mailbox::PendingSends;
 pub use peer_loop::PeerLoop;
 pub use process_limits::{read_memory_limit, read_resident_bytes};

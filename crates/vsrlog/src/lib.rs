@@ -54,6 +54,15 @@ pub use crate::log_reader::read_log;
 pub use crate::plain_log::PlainLog;
 pub use crate::replica::{Replica, ReplicaError, ReplicaOptions, RoleState, RoleWatcher};
 
+/// Returns the release of this library, with its wire versions and its disk format.
+pub fn get_library_versions() -> status::LibraryVersions {
+    status::LibraryVersions {
+        release: env!("CARGO_PKG_VERSION").to_owned(),
+        wire_versions: vsrlog_core::message::PROTOCOL_VERSIONS,
+        disk_format: vsrlog_storage::FORMAT_VERSION,
+    }
+}
+
 /// Issuing and reading certificates, as the `certificate` commands of `vsrlog-cli` do.
 pub mod certificates {
     pub use vsrlog_transport::{

@@ -7,8 +7,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -48,8 +47,8 @@ pub(super) struct Endpoint {
 
 #[derive(Default)]
 struct State {
-    is_formed: AtomicBool,
-    /// Empty while the log is being opened.
+    /// Why `replica` is empty.
+    wait_reason: Mutex<&'static str>,
     replica: OnceLock<Arc<Replica>>,
 }
 
@@ -79,8 +78,8 @@ impl Endpoint {
         Ok(Self { state, address })
     }
 
-    pub(super) fn mark_as_formed(&self) {
-        self.state.is_formed.store(true, Ordering::Relaxed);
+    pub(super) fn set_wait_reason(&self, reason: &'static str) {
+        *self.state.wait_reason.lock().unwrap_or_else(PoisonError::into_inner) = reason;
     }
 
     /// The address is logged only here, because a port that is in use is usually explained by the error
@@ -133,10 +132,8 @@ async fn accept_connections(listener: TcpListener, state: Arc<State>) {
 
 impl State {
     fn check_readiness(&self) -> Result<(), String> {
-        if !self.is_formed.load(Ordering::Relaxed) {
-            return Err("the replica has no cluster id, and waits for `bootstrap`".to_owned());
-        }
-        let status = self.replica.get().ok_or("the replica is opening its log")?.get_status();
+        let wait_reason = *self.wait_reason.lock().unwrap_or_else(PoisonError::into_inner);
+        let status = self.replica.get().ok_or(wait_reason)?.get_status();
         status.wait_reason.map_or(Ok(()), |reason| Err(reason.to_string()))
     }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::task::spawn_blocking;
-use vsrlog::formation::wait_for_formation;
+use vsrlog::formation::{wait_for_compatible_peer, wait_for_formation};
 use vsrlog::{Config, Replica, ReplicaId, ReplicaOptions, StateMachine};
 
 use self::endpoint::{Endpoint, EndpointArguments};
@@ -93,12 +93,18 @@ fn run_process<S: StateMachine + Send + 'static>(
         // Opening a large log takes seconds, during which health checks must succeed.
         let endpoint = Endpoint::start_server(&arguments.endpoint, &config, id).await?;
         let mut end_of_input = pin!(wait_for_end_of_input());
+        let wait_for_cluster = async {
+            endpoint.set_wait_reason("the replica has no cluster id, and waits for `bootstrap`");
+            let config = wait_for_formation(&config, id, S::get_name()).await?;
+            endpoint.set_wait_reason("the replica waits for a peer with a common wire version");
+            wait_for_compatible_peer(&config, id).await.map(|()| config)
+        };
         let config = tokio::select! {
-            config = wait_for_formation(&config, id, S::get_name()) => config?,
+            config = wait_for_cluster => config?,
             () = &mut stop_signal => return Ok(()),
             () = &mut end_of_input, if arguments.stop_at_end_of_input => return Ok(()),
         };
-        endpoint.mark_as_formed();
+        endpoint.set_wait_reason("the replica is opening its log");
         let start = move || Replica::start(&config, id, options, state_machine);
         let replica = Arc::new(spawn_blocking(start).await??);
         endpoint.attach_replica(&replica);

@@ -140,6 +140,7 @@ impl ClusterStatus {
         }
         notes +=
             &history::format_summary(&Vec::from_iter(self.iter_statuses()), self.replicas.len());
+        notes += &self.format_libraries();
         notes += &disk::format_summary(self.iter_statuses());
         if self.is_serving {
             notes += &match self.stoppable_voter_count {
@@ -149,6 +150,21 @@ impl ClusterStatus {
             };
         }
         format_table(&rows) + &notes
+    }
+
+    /// Formats one line for each release that the replicas run.
+    fn format_libraries(&self) -> String {
+        let mut groups = BTreeMap::<String, Vec<ReplicaId>>::new();
+        for status in self.iter_statuses() {
+            if let Some(library) = &status.library {
+                groups.entry(library.to_string()).or_default().push(status.id);
+            }
+        }
+        let format_line = |(library, ids): (&String, &Vec<_>)| match groups.len() {
+            1 => format!("release {library}\n"),
+            _ => format!("release {library} on these replicas: {}\n", format_list(ids)),
+        };
+        groups.iter().map(format_line).collect()
     }
 
     /// Lists what the table and the explanation do not say about `replica`.

@@ -4,8 +4,9 @@
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use vsrlog::{ApplyContext, Replica, TypedClient, TypedStateMachine, Wait};
+use vsrlog_harness::launcher::ReplicaProcesses;
 
-use crate::fixture::TestCluster;
+use crate::fixture::{TestCluster, compute_checksums, create_command, expect_success, wait_until};
 use crate::release_fixture::{Layout, extract_releases};
 
 fn parse_records(text: &str) -> Vec<Value> {
@@ -41,6 +42,40 @@ fn killed_plain_log_opens_with_its_archive_and_backup() {
 #[test]
 fn stopped_plain_log_opens_with_its_trim_and_backup() {
     check_plain_logs(Layout::Stopped);
+}
+
+#[test]
+fn directory_is_unchanged_until_a_compatible_peer_runs() {
+    for cluster in extract_releases("vsrlog", Layout::Killed) {
+        let directory = &cluster.config.replicas[0].data_directory;
+        let expected_checksums = compute_checksums(directory);
+        let build_command = |replica| cluster.build_command(&format!("start --replica {replica}"));
+        let processes =
+            ReplicaProcesses::start_all(vec![build_command(0)], cluster.get_directory()).unwrap();
+        wait_until("status shows the wait", || {
+            cluster.get_status().to_string().contains("a common wire version").then_some(())
+        });
+        processes.terminate_replica(0);
+        assert_eq!(compute_checksums(directory), expected_checksums);
+
+        processes.start_replica(0).unwrap();
+        for replica in [1, 2] {
+            processes.start_replica(processes.add_replica(build_command(replica))).unwrap();
+        }
+        cluster.wait_until_ready(&processes, 3);
+    }
+}
+
+#[test]
+fn version_and_status_show_the_wire_version_and_the_disk_format() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    let (wire, disk) = (vsrlog_core::message::PROTOCOL_VERSION, vsrlog_storage::FORMAT_VERSION);
+    for output in [expect_success(create_command().arg("--version")), cluster.run_client("status")]
+    {
+        assert!(output.contains(concat!(env!("CARGO_PKG_VERSION"), " (wire version")), "{output}");
+        assert!(output.contains(&format!(" {wire}, disk format {disk})")), "{output}");
+    }
 }
 
 /// The state machine of `examples/totals_service.rs`.

@@ -437,7 +437,7 @@ impl Driver {
             }
             ClientEvent::Connected(replica) => (replica, Link::Up),
             ClientEvent::Disconnected(replica, cause)
-                if cause.is_permanent() || cause == ConnectionError::NotFormed =>
+                if cause.is_permanent() || cause.is_waiting_to_start() =>
             {
                 (replica, Link::Incompatible(cause))
             }
@@ -588,7 +588,7 @@ impl State {
             Some(Link::Incompatible(ConnectionError::WrongReplica { .. })) => {
                 !self.peers.has_host_name(replica)
             }
-            Some(Link::Incompatible(ConnectionError::NotFormed)) => false,
+            Some(Link::Incompatible(cause)) if cause.is_waiting_to_start() => false,
             link => matches!(link, Some(Link::Incompatible(_))),
         }
     }

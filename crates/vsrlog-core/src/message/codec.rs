@@ -18,13 +18,25 @@ const MIN_SHARED_BODY_SIZE: usize = 4096;
 const PACKED_PREPARE_COMMAND: u8 = 26;
 
 /// The encoding of consecutive messages, as a list of buffers for a vectored write.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct EncodedMessages {
+    protocol_version: u16,
     chunks: Vec<Bytes>,
     tail: BytesMut,
 }
 
+impl Default for EncodedMessages {
+    fn default() -> Self {
+        Self::new(PROTOCOL_VERSION)
+    }
+}
+
 impl EncodedMessages {
+    /// Returns an empty encoding in `protocol_version`, which is one of [`PROTOCOL_VERSIONS`](super::PROTOCOL_VERSIONS).
+    pub fn new(protocol_version: u16) -> Self {
+        Self { protocol_version, chunks: Vec::new(), tail: BytesMut::new() }
+    }
+
     /// Appends the encoding of `message`.
     pub fn push_message(&mut self, message: &Message, cluster_id: ClusterId) {
         let (mut command, fields, mut body) = split_payload(&message.payload);
@@ -48,7 +60,7 @@ impl EncodedMessages {
             body_size: u32::try_from(body_size).expect("body size is below 4 GiB"),
             epoch: message.epoch,
             view: message.view,
-            protocol_version: PROTOCOL_VERSION,
+            protocol_version: self.protocol_version,
             command,
             sender: message.sender,
             receiver: message.receiver,
@@ -95,7 +107,12 @@ impl EncodedMessages {
 impl Message {
     /// Encodes the message into one buffer.
     pub fn encode(&self, cluster_id: ClusterId) -> Bytes {
-        let mut encoded = EncodedMessages::default();
+        self.encode_in_version(cluster_id, PROTOCOL_VERSION)
+    }
+
+    /// Like [`Self::encode`], for a connection that has negotiated `protocol_version`.
+    pub fn encode_in_version(&self, cluster_id: ClusterId, protocol_version: u16) -> Bytes {
+        let mut encoded = EncodedMessages::new(protocol_version);
         encoded.push_message(self, cluster_id);
         encoded.take_chunks().concat().into()
     }

@@ -1,13 +1,19 @@
 //! The fixed header of every message.
 
+use std::ops::RangeInclusive;
+
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use super::codec::is_header_only;
 use crate::entry::{ENTRY_HEADER_SIZE, MAX_PAYLOAD_SIZE};
 use crate::types::{Checksum, ClusterId, Epoch, ReplicaId, View};
 
-/// The version of the wire format and of the protocol.
+/// The newest version of the wire format and of the protocol.
 pub const PROTOCOL_VERSION: u16 = 5;
+
+/// The versions that the codec encodes and decodes. A connection uses the highest that both of its ends have. A release
+/// must keep the newest version of the previous release, so that it can be deployed by a rolling upgrade.
+pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 5..=PROTOCOL_VERSION;
 
 /// The size of an encoded [`Header`] in bytes.
 pub const HEADER_SIZE: usize = 128;
@@ -33,7 +39,7 @@ pub enum DecodeError {
     BrokenChain,
     #[error("the message has cluster id {actual}, expected {expected}")]
     WrongCluster { expected: ClusterId, actual: ClusterId },
-    #[error("the message has protocol version {0}, expected {PROTOCOL_VERSION}")]
+    #[error("the message has protocol version {0}, expected {PROTOCOL_VERSIONS:?}")]
     UnsupportedVersion(u16),
     #[error("command {0} is unknown")]
     UnknownCommand(u8),
@@ -75,7 +81,7 @@ impl Header {
         let header: Self = zerocopy::transmute!(*bytes);
         if header.header_checksum != header.compute_checksum() {
             Err(DecodeError::HeaderChecksum)
-        } else if header.protocol_version != PROTOCOL_VERSION {
+        } else if !PROTOCOL_VERSIONS.contains(&header.protocol_version) {
             Err(DecodeError::UnsupportedVersion(header.protocol_version))
         } else if header.cluster_id != cluster_id {
             Err(DecodeError::WrongCluster { expected: cluster_id, actual: header.cluster_id })

@@ -17,7 +17,9 @@ mod validation;
 pub use client::*;
 pub use codec::EncodedMessages;
 pub use forwarding::*;
-pub use header::{DecodeError, HEADER_SIZE, Header, MAX_BODY_SIZE, PROTOCOL_VERSION};
+pub use header::{
+    DecodeError, HEADER_SIZE, Header, MAX_BODY_SIZE, PROTOCOL_VERSION, PROTOCOL_VERSIONS,
+};
 pub use replay::*;
 pub use replica::*;
 pub use validation::*;

@@ -93,6 +93,30 @@ pub struct ReplicaStatus {
     pub disk: Option<DiskStatus>,
     /// The processor time that its process has used. The server sets it in its answer to a client.
     pub processor_time: Option<std::time::Duration>,
+    /// The versions of its library. The server sets them in its answer to a client.
+    pub library: Option<LibraryVersions>,
+}
+
+/// The release of vsrlog in a binary, and its formats.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LibraryVersions {
+    /// The version of the crates.
+    pub release: String,
+    /// The wire versions with which it can connect.
+    pub wire_versions: std::ops::RangeInclusive<u16>,
+    /// The disk format that it writes. It reads every earlier one.
+    pub disk_format: u32,
+}
+
+impl std::fmt::Display for LibraryVersions {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { release, wire_versions, disk_format } = self;
+        let wire = match (wire_versions.start(), wire_versions.end()) {
+            (lowest, highest) if lowest == highest => format!("version {highest}"),
+            (lowest, highest) => format!("versions {lowest} to {highest}"),
+        };
+        write!(formatter, "{release} (wire {wire}, disk format {disk_format})")
+    }
 }
 
 impl ReplicaStatus {
@@ -302,6 +326,7 @@ impl Replica {
             certificate: None,
             disk: None,
             processor_time: None,
+            library: None,
         }
     }
 

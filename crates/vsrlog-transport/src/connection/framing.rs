@@ -92,11 +92,11 @@ pub(super) struct StreamWriter {
 }
 
 impl StreamWriter {
-    pub(super) fn new(traffic_class: TrafficClass) -> Self {
+    pub(super) fn new(traffic_class: TrafficClass, protocol_version: u16) -> Self {
         Self {
             traffic_class,
             stream: None,
-            encoder: EncodedMessages::default(),
+            encoder: EncodedMessages::new(protocol_version),
             chunks: VecDeque::new(),
             encoder_bytes: 0,
             is_stalled: false,

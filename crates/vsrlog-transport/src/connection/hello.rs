@@ -1,15 +1,16 @@
 //! The exchange that follows the TLS handshake, and the close codes that explain a refusal.
 //!
-//! The dialer sends its protocol version and cluster id on the only bidirectional stream, and a
+//! The dialer sends its range of protocol versions and cluster id on the only bidirectional stream, and a
 //! replica adds its [`ReplicaProcess`]. The
 //! acceptor answers with its own, or closes the connection. TLS 1.3 lets a dialer finish before
 //! the acceptor has checked its certificate, so only that answer means "connected".
 
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use quinn_proto::{ConnectionError as QuicError, Dir, Side, StreamId, VarInt};
-use vsrlog_core::message::PROTOCOL_VERSION;
+use vsrlog_core::message::PROTOCOL_VERSIONS;
 use vsrlog_core::types::ClusterId;
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -17,7 +18,9 @@ use crate::error::ConnectionError;
 use crate::link::{LinkOwner, ReplicaProcess};
 
 /// The part that every version and every role sends.
-pub(crate) const HELLO_SIZE: usize = 18;
+pub(crate) const HELLO_SIZE: usize = 20;
+/// The hello of an earlier version has no highest version.
+const FIRST_NEGOTIATED_VERSION: u16 = 5;
 
 const CLOSE_NORMAL: u32 = 0;
 /// The reason phrase is the closer's hello.
@@ -27,6 +30,7 @@ const CLOSE_TOO_MANY_CLIENTS: u32 = 3;
 const CLOSE_SLOW_READER: u32 = 4;
 const CLOSE_DUPLICATE_REPLICA: u32 = 5;
 const CLOSE_NOT_FORMED: u32 = 6;
+const CLOSE_NOT_CONVERTED: u32 = 7;
 
 /// The QUIC error codes that carry a TLS alert.
 const TLS_ALERT_CODES: std::ops::Range<u64> = 0x100..0x200;
@@ -35,33 +39,53 @@ fn get_hello_stream() -> StreamId {
     StreamId::new(Side::Client, Dir::Bi, 0)
 }
 
-pub(crate) fn encode_hello(owner: &LinkOwner) -> Vec<u8> {
-    let process = owner.process.as_ref().map_or(&[][..], IntoBytes::as_bytes);
-    [&PROTOCOL_VERSION.to_le_bytes()[..], &owner.cluster_id.0, process].concat()
+/// What the hello of a compatible peer has shown.
+pub(crate) struct PeerHello {
+    /// The highest version that both ends have.
+    pub(super) protocol_version: u16,
+    pub(super) process: Option<ReplicaProcess>,
 }
 
-/// Returns the sender's process, if `hello` has all of it.
+pub(crate) fn encode_hello(owner: &LinkOwner) -> Vec<u8> {
+    let process = owner.process.as_ref().map_or(&[][..], IntoBytes::as_bytes);
+    let (lowest, highest) = PROTOCOL_VERSIONS.into_inner();
+    [&lowest.to_le_bytes()[..], &owner.cluster_id.0, &highest.to_le_bytes(), process].concat()
+}
+
+fn select_version(
+    own: RangeInclusive<u16>,
+    peer: RangeInclusive<u16>,
+) -> Result<u16, ConnectionError> {
+    let version = *own.end().min(peer.end());
+    match own.contains(&version) && peer.contains(&version) {
+        true => Ok(version),
+        false => Err(ConnectionError::UnsupportedVersion(version.max(*peer.start()))),
+    }
+}
+
+/// Returns `None` if `hello` is shorter than [`HELLO_SIZE`]. The result has a process if `hello` has all of it.
 pub(crate) fn check_hello(
     hello: &[u8],
     owner: &LinkOwner,
-) -> Result<Option<ReplicaProcess>, ConnectionError> {
-    let malformed = || ConnectionError::Protocol("malformed greeting".into());
-    let (&version, cluster_id) = hello.split_first_chunk().ok_or_else(malformed)?;
-    let version = u16::from_le_bytes(version);
-    if version != PROTOCOL_VERSION {
-        return Err(ConnectionError::UnsupportedVersion(version));
+) -> Result<Option<PeerHello>, ConnectionError> {
+    let Some((&lowest, rest)) = hello.split_first_chunk() else { return Ok(None) };
+    let lowest = u16::from_le_bytes(lowest);
+    if lowest < FIRST_NEGOTIATED_VERSION {
+        return Err(ConnectionError::UnsupportedVersion(lowest));
     }
-    let (&cluster_id, process) = cluster_id.split_first_chunk().ok_or_else(malformed)?;
+    let Some((&cluster_id, rest)) = rest.split_first_chunk() else { return Ok(None) };
+    let Some((&highest, process)) = rest.split_first_chunk() else { return Ok(None) };
+    let protocol_version = select_version(PROTOCOL_VERSIONS, lowest..=u16::from_le_bytes(highest))?;
     let (expected, actual) = (owner.cluster_id, ClusterId(cluster_id));
     if actual != expected {
         return Err(ConnectionError::WrongCluster { expected, actual });
     }
-    let process = ReplicaProcess::read_from_bytes(process).ok();
+    let process = ReplicaProcess::read_from_prefix(process).ok().map(|(process, _)| process);
     match owner.process.zip(process).map(|(own, peer)| (own.state_machine, peer.state_machine)) {
         Some((expected, actual)) if expected != actual => {
             Err(ConnectionError::WrongStateMachine { expected, actual })
         }
-        _ => Ok(process),
+        _ => Ok(Some(PeerHello { protocol_version, process })),
     }
 }
 
@@ -73,15 +97,13 @@ pub(super) fn send_hello(quic: &mut quinn_proto::Connection, owner: &LinkOwner) 
     let _ = quic.send_stream(get_hello_stream()).write(&encode_hello(owner));
 }
 
-/// Appends to `received`, and returns whether it is now a complete, matching hello. That of a
-/// replica sets `process`.
+/// Appends to `received`, and returns the hello once it is complete and matches.
 pub(super) fn receive_hello(
     quic: &mut quinn_proto::Connection,
     received: &mut Vec<u8>,
     owner: &LinkOwner,
     is_replica: bool,
-    process: &mut Option<ReplicaProcess>,
-) -> Result<bool, ConnectionError> {
+) -> Result<Option<PeerHello>, ConnectionError> {
     let size = HELLO_SIZE + if is_replica { size_of::<ReplicaProcess>() } else { 0 };
     quic.streams().accept(Dir::Bi);
     if let Ok(mut chunks) = quic.recv_stream(get_hello_stream()).read(true) {
@@ -92,10 +114,7 @@ pub(super) fn receive_hello(
         }
         let _ = chunks.finalize();
     }
-    if received.len() >= HELLO_SIZE {
-        *process = check_hello(received, owner)?;
-    }
-    Ok(received.len() == size)
+    Ok(check_hello(received, owner)?.filter(|_| received.len() == size))
 }
 
 /// Returns the close code and the reason phrase that tell the peer about `error`.
@@ -111,6 +130,7 @@ pub(crate) fn encode_close(error: &ConnectionError, owner: &LinkOwner) -> (VarIn
         ConnectionError::SlowReader => (CLOSE_SLOW_READER, Bytes::new()),
         ConnectionError::DuplicateReplica => (CLOSE_DUPLICATE_REPLICA, Bytes::new()),
         ConnectionError::NotFormed => (CLOSE_NOT_FORMED, Bytes::new()),
+        ConnectionError::NotConverted => (CLOSE_NOT_CONVERTED, Bytes::new()),
         _ => (CLOSE_NORMAL, Bytes::new()),
     };
     (code.into(), reason)
@@ -141,8 +161,24 @@ pub(crate) fn decode_close(
             Ok(CLOSE_SLOW_READER) => ConnectionError::SlowReader,
             Ok(CLOSE_DUPLICATE_REPLICA) => ConnectionError::DuplicateReplica,
             Ok(CLOSE_NOT_FORMED) => ConnectionError::NotFormed,
+            Ok(CLOSE_NOT_CONVERTED) => ConnectionError::NotConverted,
             _ => ConnectionError::Closed,
         },
         error => ConnectionError::Protocol(error.to_string()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn both_ends_select_the_highest_common_version() {
+        for (older, newer, expected) in [(5..=5, 5..=5, 5), (5..=5, 5..=6, 5), (5..=7, 6..=9, 7)] {
+            assert_eq!(select_version(older.clone(), newer.clone()), Ok(expected));
+            assert_eq!(select_version(newer, older), Ok(expected));
+        }
+        assert_eq!(select_version(5..=6, 7..=8), Err(ConnectionError::UnsupportedVersion(7)));
+        assert_eq!(select_version(7..=8, 5..=6), Err(ConnectionError::UnsupportedVersion(6)));
     }
 }

@@ -34,7 +34,7 @@ use quinn_proto::{Event, StreamEvent};
 pub(crate) use receiver::Backlog;
 use receiver::Receiver;
 pub(crate) use responses::RESPONSE_BYTES_PER_TURN;
-use vsrlog_core::message::{Message, Payload, TrafficClass};
+use vsrlog_core::message::{Message, PROTOCOL_VERSION, Payload, TrafficClass};
 use vsrlog_core::types::ClientIdentity;
 
 use crate::body_pool::BodyPool;
@@ -104,6 +104,8 @@ pub(crate) struct Connection {
     pub(crate) target: Option<DialTarget>,
     /// Present once a replica has sent its hello.
     pub(crate) peer_process: Option<ReplicaProcess>,
+    /// Negotiated by the hello.
+    protocol_version: u16,
     pub(crate) started_at: Instant,
     /// The arrival of the last packet.
     pub(crate) received_at: Instant,
@@ -151,6 +153,7 @@ impl Connection {
             owner,
             target,
             peer_process: None,
+            protocol_version: PROTOCOL_VERSION,
             started_at: now,
             received_at: now,
             phase: Phase::Opening { peer: None, hello: Vec::new(), ping_at },
@@ -230,14 +233,15 @@ impl Connection {
             (message.payload.get_traffic_class(), self.owner.cluster_id);
         if traffic_class == TrafficClass::Heartbeat {
             self.is_next_packet_urgent = true;
-            return self.quic.datagrams().send(message.encode(cluster_id), true).is_ok();
+            let datagram = message.encode_in_version(cluster_id, self.protocol_version);
+            return self.quic.datagrams().send(datagram, true).is_ok();
         }
         let index = self
             .writers
             .iter()
             .position(|writer| writer.traffic_class == traffic_class)
             .unwrap_or_else(|| {
-                self.writers.push(StreamWriter::new(traffic_class));
+                self.writers.push(StreamWriter::new(traffic_class, self.protocol_version));
                 self.writers.len() - 1
             });
         let is_queued = self.writers[index].push_message(message, cluster_id);
@@ -487,9 +491,16 @@ impl Connection {
             Phase::Opening { peer, hello, ping_at } => {
                 let was_complete = self.peer_process.is_some();
                 let is_replica = matches!(peer, Some(Identity::Replica(_)));
-                let (quic, process) = (&mut self.quic, &mut self.peer_process);
-                let is_complete = peer.is_some()
-                    && hello::receive_hello(quic, hello, &self.owner, is_replica, process)?;
+                let peer_hello = match peer {
+                    Some(_) => {
+                        hello::receive_hello(&mut self.quic, hello, &self.owner, is_replica)?
+                    }
+                    None => None,
+                };
+                let is_complete = peer_hello.is_some();
+                if let Some(hello::PeerHello { protocol_version, process }) = peer_hello {
+                    (self.protocol_version, self.peer_process) = (protocol_version, process);
+                }
                 let timeout = if is_peer_heard { HANDSHAKE_TIMEOUT } else { DIAL_TIMEOUT };
                 let is_late = now >= self.started_at + timeout;
                 if is_complete && !(is_late && was_complete) {

@@ -14,3 +14,4 @@ mod relay;
 mod removal;
 mod source_port;
 mod support;
+mod versions;

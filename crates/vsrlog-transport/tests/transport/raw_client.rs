@@ -33,6 +33,16 @@ pub(crate) struct RawClient {
 impl RawClient {
     /// Completes TLS with a client certificate and sends the hello.
     pub(crate) fn connect(cluster: &Cluster, address: SocketAddr, route: u8) -> Self {
+        let version = PROTOCOL_VERSION.to_le_bytes();
+        Self::connect_with_hello(cluster, address, route, &[&version, &cluster.id.0, &version])
+    }
+
+    pub(crate) fn connect_with_hello(
+        cluster: &Cluster,
+        address: SocketAddr,
+        route: u8,
+        hello: &[&[u8]],
+    ) -> Self {
         let issued = cluster.authority.issue_certificate(&Identity::Client("raw".into())).unwrap();
         let parse = |pem: &str| CertificateDer::from_pem_slice(pem.as_bytes()).unwrap();
         let mut roots = rustls::RootCertStore::empty();
@@ -58,7 +68,7 @@ impl RawClient {
 
         let mut client = Self { socket, endpoint, connection, offload: None };
         client.run_until(|event| matches!(event, Some(Event::Connected)));
-        client.send_stream(Dir::Bi, &[&PROTOCOL_VERSION.to_le_bytes(), &cluster.id.0]);
+        client.send_stream(Dir::Bi, hello);
         client
     }
 

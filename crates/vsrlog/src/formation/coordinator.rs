@@ -65,7 +65,7 @@ pub async fn form_cluster(
 pub async fn query_formation_states(
     config: &Config,
 ) -> Result<BTreeMap<ReplicaId, Result<FormationState, FormationError>>, FormationError> {
-    Ok(create_caller(config)?.query_states(None).await)
+    Ok(create_caller(config)?.query_states().await)
 }
 
 fn create_caller(config: &Config) -> Result<Caller<'_>, FormationError> {
@@ -86,7 +86,7 @@ struct Coordinator<'a> {
 impl Coordinator<'_> {
     /// Returns the cluster id once every replica has it.
     async fn run_attempt(&mut self) -> Result<ClusterId, FormationError> {
-        let results = self.caller.query_states(None).await;
+        let results = self.caller.query_states().await;
         let mut states: States =
             results.iter().filter_map(|(&id, result)| Some((id, *result.as_ref().ok()?))).collect();
         let reachability = results.into_values().try_for_each(|result| result.map(drop));

@@ -6,7 +6,7 @@ use std::fmt;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use vsrlog_core::types::{ClusterId, ReplicaId};
-use vsrlog_transport::{ConnectionError, Credentials, send_formation_request};
+use vsrlog_transport::{ConnectionError, Credentials, FormationRequest, send_formation_request};
 
 use super::FormationError;
 use crate::Config;
@@ -109,11 +109,24 @@ impl Caller<'_> {
         }
     }
 
-    /// Queries all replicas other than `own_id` concurrently.
-    pub(super) async fn query_states(&self, own_id: Option<ReplicaId>) -> StateResults {
-        let ids = self.config.iter_replica_ids().filter(|&id| Some(id) != own_id);
-        let queries =
-            ids.map(|id| async move { (id, self.send_request(id, &Request::GetState).await) });
+    pub(super) async fn query_state(
+        &self,
+        replica: ReplicaId,
+    ) -> Result<FormationState, FormationError> {
+        self.send_request(replica, &Request::GetState).await
+    }
+
+    /// Queries all replicas concurrently.
+    pub(super) async fn query_states(&self) -> StateResults {
+        let queries = self
+            .config
+            .iter_replica_ids()
+            .map(|id| async move { (id, self.query_state(id).await) });
         join_all(queries).await.into_iter().collect()
     }
+}
+
+pub(super) fn send_response(request: FormationRequest, response: &Response) {
+    let body = postcard::to_stdvec(response).expect("a response has no collection");
+    let _ = request.response_sender.send(body);
 }

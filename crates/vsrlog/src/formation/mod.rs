@@ -10,8 +10,10 @@
 
 mod coordinator;
 mod directory;
+mod listener;
 mod messages;
 mod participant;
+mod upgrade;
 
 use std::path::PathBuf;
 
@@ -21,6 +23,7 @@ use vsrlog_transport::{CertificateError, TransportError};
 pub use self::coordinator::{Formation, form_cluster, query_formation_states};
 pub use self::messages::FormationState;
 pub use self::participant::wait_for_formation;
+pub use self::upgrade::wait_for_compatible_peer;
 use crate::ConfigError;
 pub use crate::create::create_configuration;
 
@@ -61,6 +64,8 @@ pub enum FormationError {
     Incomplete { cluster_id: ClusterId, cause: Box<Self> },
     #[error("replica {replica} {state} after the timeout; repeat the command")]
     Timeout { replica: ReplicaId, state: FormationState },
+    #[error("the wait was cancelled")]
+    Cancelled,
 }
 
 /// Returns whether `member_count` replicas of one cluster make an empty one join it. Fewer may be old disks beside

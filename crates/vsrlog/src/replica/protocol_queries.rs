@@ -179,6 +179,7 @@ impl ProtocolHost {
             _ if self.is_repetition(&work) => return,
             Work::Query(_, Message { epoch, payload: Payload::RequestStatus(query), .. }, _) => {
                 let mut status = self.get_status();
+                status.library = Some(crate::get_library_versions());
                 status.processor_time = clock_gettime(ClockId::ProcessCPUTime).try_into().ok();
                 let json = serde_json::to_vec(&status).expect("a status has only string keys");
                 let payload = Payload::StatusReply(query, Body::new(json));

@@ -16,7 +16,7 @@ use vsrlog_cli::{OperatorCommand, report_error};
 
 /// A replicated, ordered, durable log.
 #[derive(Parser)]
-#[command(name = "vsrlog", version)]
+#[command(name = "vsrlog", version = vsrlog_cli::get_version_text())]
 struct CommandLine {
     #[command(subcommand)]
     command: Command,
