@@ -85,10 +85,7 @@ fn delete_other_contents(
         storage.delete_staged_files(&prefix, |_| true)?;
         let mut names = storage.list_children(&prefix)?;
         names.retain(|name| !retained.contains(name) && parse_generation(name) < generation);
-        if !names.is_empty() {
-            repository.confirm_lock()?;
-        }
-        Ok(storage.delete_objects(&names)?)
+        storage.delete_objects(&names, &|| repository.confirm_lock())
     })?;
     contents.segments.delete_before(first_segment_number, &|| repository.confirm_lock())?;
     Ok(())

@@ -195,7 +195,8 @@ impl Repository {
         storage.write_object(CONFIG_FILE_NAME, metadata.config.into())?;
         storage.write_object(STATE_MACHINE_OBJECT_NAME, metadata.state_machine.into())?;
         if needs_marker || has_name(UPDATE_MARKER_NAME) {
-            storage.delete_objects(&[UPDATE_MARKER_NAME.to_owned()])?;
+            storage
+                .delete_objects(&[UPDATE_MARKER_NAME.to_owned()], &|| repository.confirm_lock())?;
         }
         Ok(repository)
     }

@@ -49,6 +49,8 @@ pub(super) fn is_throttled(error: &(dyn std::error::Error + 'static)) -> bool {
     std::iter::successors(Some(error), |error| error.source())
         .filter_map(|error| error.downcast_ref::<object_store::RetryError>()?.status())
         .any(|status| matches!(status.as_u16(), 429 | 503))
+        // S3 answers a batch of deletions with 200 and a code for each object. The type of that error is private.
+        || error.to_string().contains("(code: SlowDown)")
 }
 
 #[cfg(not(feature = "cloud"))]

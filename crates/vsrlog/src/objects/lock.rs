@@ -69,7 +69,7 @@ impl Drop for WriterLock {
         }
         // A lease that cannot be deleted expires.
         if lease.renew().is_ok_and(|is_held| is_held) {
-            let _ = lease.storage.delete_objects(&[Self::NAME.to_owned()]);
+            let _ = lease.storage.delete_batch(&[Self::NAME.to_owned()]);
         }
     }
 }

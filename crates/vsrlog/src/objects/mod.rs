@@ -237,15 +237,23 @@ impl ObjectStorage {
         })
     }
 
-    /// Deletes those of `names` that exist. A throttled deletion is not repeated, so that it does not outlive
-    /// the [`WriterLock`] of its caller.
-    pub(crate) fn delete_objects(&self, names: &[String]) -> Result<(), ObjectError> {
+    /// Deletes those of `names` that exist. `confirm` is called before each attempt, so that the repetition of a
+    /// throttled deletion does not outlive the [`WriterLock`] of its caller.
+    pub(crate) fn delete_objects<E: From<ObjectError>>(
+        &self,
+        names: &[String],
+        confirm: &dyn Fn() -> Result<(), E>,
+    ) -> Result<(), E> {
         names.chunks(DELETE_BATCH_COUNT).try_for_each(|names| {
-            let paths: Vec<_> = names.iter().map(Path::parse).collect();
-            self.run_attempt("delete", &names[0], TIMEOUT, |store, _| async move {
-                let results = store.delete_stream(stream::iter(paths).err_into().boxed());
-                results.map(|result| allow_missing(result).map(drop)).try_collect().await
-            })
+            self.repeat_while_throttled(|_| confirm().map(|()| self.delete_batch(names)))
+        })
+    }
+
+    fn delete_batch(&self, names: &[String]) -> Result<(), ObjectError> {
+        let paths: Vec<_> = names.iter().map(Path::parse).collect();
+        self.run_attempt("delete", &names[0], TIMEOUT, |store, _| async move {
+            let results = store.delete_stream(stream::iter(paths).err_into().boxed());
+            results.map(|result| allow_missing(result).map(drop)).try_collect().await
         })
     }
 
@@ -266,21 +274,34 @@ impl ObjectStorage {
         &self,
         operation: &'static str,
         name: &str,
-        mut timeout: Duration,
+        timeout: Duration,
         call: impl FnOnce(Arc<dyn ObjectStore>, Path) -> F + Clone + Send + 'static,
     ) -> Result<T, ObjectError> {
+        self.repeat_while_throttled(|elapsed_time| {
+            let timeout = match elapsed_time.is_zero() {
+                true => timeout,
+                false => timeout.min(TIMEOUT.saturating_sub(elapsed_time)),
+            };
+            Ok(self.run_attempt(operation, name, timeout, call.clone()))
+        })
+    }
+
+    /// `attempt` gets the time since the start of the first one. Its outer error ends the repetitions.
+    fn repeat_while_throttled<T, E: From<ObjectError>>(
+        &self,
+        attempt: impl Fn(Duration) -> Result<Result<T, ObjectError>, E>,
+    ) -> Result<T, E> {
         let (start_time, mut backoff) = (Instant::now(), MIN_THROTTLE_BACKOFF);
-        loop {
-            match self.run_attempt(operation, name, timeout, call.clone()) {
-                Err(error)
-                    if error.is_throttled && start_time.elapsed() < self.throttle_timeout => {}
-                result => return result,
-            }
+        let mut result = attempt(Duration::ZERO)?;
+        while result.as_ref().is_err_and(|error| error.is_throttled)
+            && start_time.elapsed() < self.throttle_timeout
+        {
             // A cancellation ends the delay, and fails the next attempt.
             let _ = self.cancel_signal.recv_timeout(backoff);
             backoff = (backoff * 2).min(MAX_THROTTLE_BACKOFF);
-            timeout = timeout.min(TIMEOUT.saturating_sub(start_time.elapsed()));
+            result = attempt(start_time.elapsed())?;
         }
+        Ok(result?)
     }
 
     fn run_attempt<T: Send + 'static, F: Future<Output = object_store::Result<T>> + Send>(

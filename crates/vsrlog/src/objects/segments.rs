@@ -110,11 +110,8 @@ impl SegmentObjects {
                         .is_some_and(|object_number| object_number < number)
                 })?;
                 let objects = self.list_below(&second, "", 12, number)?;
-                if !objects.is_empty() {
-                    confirm()?;
-                }
                 let names: Vec<_> = objects.into_iter().map(|(name, _)| name).collect();
-                self.storage.delete_objects(&names)?;
+                self.storage.delete_objects(&names, confirm)?;
             }
         }
         Ok(())

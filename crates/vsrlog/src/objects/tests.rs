@@ -26,7 +26,9 @@ fn objects_are_written_read_listed_and_deleted() {
         assert_eq!(storage.read_range("x/1", range).unwrap(), None);
     }
     assert_eq!(storage.list_children("x").unwrap(), ["x/1", "x/y"]);
-    storage.delete_objects(&["x/0".to_owned(), "x/1".to_owned()]).unwrap();
+    storage
+        .delete_objects::<ObjectError>(&["x/0".to_owned(), "x/1".to_owned()], &|| Ok(()))
+        .unwrap();
     assert_eq!(storage.read_object("x/1").unwrap(), None);
     assert_eq!(storage.read_size("x/1").unwrap(), None);
     assert_eq!(storage.read_range("x/1", 0..1).unwrap(), None);
@@ -202,4 +204,62 @@ fn sync_of_a_segment_needs_its_intact_object_beside_the_marker() {
     assert!(segments.sync_segment(id).unwrap_err().to_string().contains("it differs"));
     segments.put_segment(id, object).unwrap();
     segments.sync_segment(id).unwrap();
+}
+
+/// Returns a bucket whose server sends `responses` in order, each with a status and the content of a `DeleteResult`.
+#[cfg(feature = "cloud")]
+fn open_scripted_bucket(responses: Vec<(u16, &'static str)>) -> ObjectStorage {
+    use std::io::{BufRead, BufReader, Write};
+
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let bucket = object_store::aws::AmazonS3Builder::new()
+        .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+        .with_allow_http(true)
+        .with_bucket_name("bucket")
+        .with_access_key_id("test-id")
+        .with_secret_access_key("test-key")
+        .with_retry(object_store::RetryConfig { max_retries: 0, ..Default::default() });
+    std::thread::spawn(move || {
+        for ((status, content), stream) in responses.into_iter().zip(listener.incoming()) {
+            let mut stream = BufReader::new(stream.unwrap());
+            let mut request = Vec::new();
+            while !request.ends_with(b"</Delete>") {
+                assert!(stream.read_until(b'>', &mut request).unwrap() > 0);
+            }
+            let body = format!("<DeleteResult>{content}</DeleteResult>");
+            let headers = format!("Content-Length: {}\r\nConnection: close", body.len());
+            write!(stream.get_mut(), "HTTP/1.1 {status} Status\r\n{headers}\r\n\r\n{body}")
+                .unwrap();
+        }
+    });
+    let mut storage = open_directory("unused");
+    storage.backend = Backend::Bucket(Arc::new(bucket.build().unwrap()));
+    storage
+}
+
+#[test]
+#[cfg(feature = "cloud")]
+fn throttled_deletion_is_repeated_only_while_the_lock_is_confirmed() {
+    let object_error =
+        "<Error><Key>a</Key><Code>SlowDown</Code><Message>Reduce the rate</Message></Error>";
+    let responses =
+        vec![(503, ""), (429, ""), (200, object_error), (200, "<Deleted><Key>a</Key></Deleted>")];
+    for (max_confirmation_count, is_success_expected) in [(4, true), (3, false)] {
+        let storage = open_scripted_bucket(responses.clone());
+        let confirmation_count = std::cell::Cell::new(0);
+        let confirm_lock = || {
+            confirmation_count.set(confirmation_count.get() + 1);
+            (confirmation_count.get() <= max_confirmation_count)
+                .then_some(())
+                .ok_or_else(|| storage.create_error("renew", "lock", "it has expired"))
+        };
+
+        let result = storage.delete_objects(&["a".to_owned()], &confirm_lock);
+
+        assert_eq!(
+            (result.is_ok(), confirmation_count.get()),
+            (is_success_expected, 4),
+            "{result:?}"
+        );
+    }
 }
