@@ -354,6 +354,7 @@ fn add_remedy(error: anyhow::Error) -> anyhow::Error {
         Some(ChangeRefusal::LowerDurability { .. }) => "pass --allow-fewer-copies to accept that",
         Some(
             ChangeRefusal::ZoneMajority
+            | ChangeRefusal::ZoneRequired { .. }
             | ChangeRefusal::TooFewVoters { .. }
             | ChangeRefusal::AllVotersRequired { .. },
         ) => "pass --allow-single-point-of-failure to accept that",

@@ -101,6 +101,11 @@ pub enum ChangeRefusal {
     )]
     AllVotersRequired { voter_count: usize },
     #[error(
+        "the loss of zone {zone} would stop the cluster, which now survives the loss of any zone: promote or \
+         demote replicas of several zones in one step"
+    )]
+    ZoneRequired { zone: u8 },
+    #[error(
         "none of the new voters is linked to quorums of the old and the new voters, so none could become \
          the primary: repair the links that `status` reports"
     )]

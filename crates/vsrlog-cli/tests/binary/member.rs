@@ -121,7 +121,9 @@ fn standby_is_added_promoted_and_removed_and_unsafe_changes_are_refused() {
     let (_standby, output) = add_replica(&mut cluster, "member add --standby --zone 0", 3);
     assert!(output.ends_with("Epoch 1: voters 0, 1, 2; standbys 3\n"), "{output}");
     assert!(expect_success(&mut cluster.build_command("status --wait-s 120")).contains("standby"));
-    assert!(cluster.run_client("member promote 3").ends_with("voters 0, 1, 2, 3; standbys none\n"));
+    expect_error(&mut cluster.build_client_command("member promote 3"), "the loss of zone 0");
+    let output = cluster.run_client("member promote 3 --allow-single-point-of-failure");
+    assert!(output.ends_with("voters 0, 1, 2, 3; standbys none\n"), "{output}");
     let refusal =
         "only 2 copies in two zones, instead of 3 copies in two zones; pass --allow-fewer-copies";
     expect_error(&mut cluster.build_client_command("member remove 0"), refusal);

@@ -586,7 +586,6 @@ fn primary_stays_a_voter_unless_a_successor_is_linked_to_both_quorums() {
 
 /// The change may be refused, or the new membership may tolerate the loss.
 #[test]
-#[should_panic(expected = "the loss of one zone stops commits")]
 fn second_voter_in_one_of_three_zones_keeps_the_tolerance_of_a_zone_loss() {
     let (zones, spare_zones) = (vec![0, 1, 2], vec![2]);
     let (mut cluster, client) =
@@ -603,4 +602,14 @@ fn second_voter_in_one_of_three_zones_keeps_the_tolerance_of_a_zone_loss() {
     [C, D].into_iter().for_each(|replica| cluster.crash_replica(replica));
 
     assert!(try_commit_request(&mut cluster, client), "the loss of one zone stops commits");
+}
+
+#[test]
+fn removal_of_one_of_three_zones_is_refused() {
+    let (mut cluster, client) = start_with_options(ClusterOptions::default());
+
+    let change = create_change_with_fewer_copies(&cluster, &[A, B, C, D], &[E, F]);
+
+    let expected = ChangeRefusal::ZoneRequired { zone: 0 };
+    assert_eq!(get_refusal(&mut cluster, client, change), expected.into());
 }

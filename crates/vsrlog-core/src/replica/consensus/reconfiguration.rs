@@ -59,6 +59,13 @@ impl Replica {
         // `LowerDurability` comes last, so that `allows_fewer_copies` waives nothing else.
         if matches!(result, Ok(_) | Err(ChangeRefusal::LowerDurability { .. })) {
             let next = check(true)?;
+            // An automatic demotion is exempt, because it follows the loss of the zone.
+            if !change.allows_single_point_of_failure
+                && find_required_zone(self.consensus.get_membership()).is_none()
+                && let Some(zone) = find_required_zone(&next)
+            {
+                return Err(ChangeRefusal::ZoneRequired { zone }.into());
+            }
             self.check_history_copies(&next, &change)?;
             if change.allows_fewer_copies {
                 result = Ok(next);
@@ -370,6 +377,16 @@ fn can_reach_zone_majority(membership: &Membership) -> bool {
             .clone()
             .filter(|member| member.zone != zone && member.role == MemberRole::Voter);
         inside.count() > outside.count()
+    })
+}
+
+/// Returns a zone without which the other voters cannot start a view or cannot commit.
+fn find_required_zone(membership: &Membership) -> Option<u8> {
+    let quorum = membership.get_replication_quorum().max(membership.get_view_change_quorum());
+    let members = membership.get_members().iter();
+    members.clone().map(|member| member.zone).find(|&zone| {
+        let others = members.clone().filter(|member| member.zone != zone);
+        membership.count_voters(others.map(|member| member.id)) < quorum
     })
 }
 
