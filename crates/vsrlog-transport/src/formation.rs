@@ -15,8 +15,8 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 use vsrlog_core::types::{ClusterId, ReplicaId};
 
-use crate::certificates::{ANY_REPLICA_NAME, Certificate, Credentials, Identity};
-use crate::connection::hello;
+use crate::certificates::{ANY_REPLICA_NAME, Credentials, Identity};
+use crate::connection::{PeerCertificate, hello};
 use crate::error::{ConnectionError, TransportError};
 use crate::link::LinkOwner;
 use crate::routing::{RoutedIdGenerator, allocate_client_route};
@@ -96,7 +96,7 @@ async fn serve_request(
     events: &mpsc::Sender<FormationEvent>,
     refusal: ConnectionError,
 ) -> Option<()> {
-    let peer = Certificate::from_peer(connection.peer_identity())?.identity?;
+    let peer = PeerCertificate::parse(connection.peer_identity(), 0)?.identity;
     let (mut output, mut input) = connection.accept_bi().await.ok()?;
     let mut peer_hello = [0; hello::HELLO_SIZE];
     let (mut size, mut result) = (0, Ok(None));
@@ -185,7 +185,7 @@ async fn dial_replica(
     let connection = (timeout(HANDSHAKE_TIMEOUT, connecting).await)
         .map_err(|_| ConnectionError::NoResponse(address))?
         .map_err(|reason| hello::decode_close(reason, address, &owner))?;
-    match Certificate::from_peer(connection.peer_identity()).and_then(|peer| peer.identity) {
+    match PeerCertificate::parse(connection.peer_identity(), 0).map(|peer| peer.identity) {
         Some(actual) if actual == Identity::Replica(replica) => Ok(connection),
         Some(actual) => Err(ConnectionError::WrongReplica { address, expected: replica, actual }),
         None => Err(ConnectionError::RoleNotPermitted),

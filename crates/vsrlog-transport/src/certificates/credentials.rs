@@ -3,10 +3,12 @@
 use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use aws_lc_rs::hmac;
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use rustls::client::Resumption;
+use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, ServerConfig};
 use vsrlog_core::CertificateExpiry;
@@ -54,6 +56,20 @@ impl Credentials {
     /// Returns when the current certificate expires.
     pub fn get_expiry(&self) -> CertificateExpiry {
         self.state.get_current().expiry
+    }
+
+    /// Returns a number that increases after each change of the authorities.
+    pub(crate) fn get_authority_generation(&self) -> u64 {
+        self.state.authority_generation.load(Ordering::Acquire)
+    }
+
+    /// Returns whether the current authorities accept `chain` as of `time`.
+    pub(crate) fn is_trusted(&self, chain: &[CertificateDer<'_>], time: UnixTime) -> bool {
+        // A replica also dials, so its certificate is valid for a TLS client too.
+        let verifier = &self.state.get_current().client_verifier;
+        (chain.split_first()).is_some_and(|(leaf, intermediates)| {
+            verifier.verify_client_cert(leaf, intermediates, time).is_ok()
+        })
     }
 
     pub(super) fn parse(files: &CredentialFiles) -> Result<Self, CertificateError> {

@@ -114,12 +114,6 @@ pub struct Certificate {
 }
 
 impl Certificate {
-    /// Parses the first certificate of the `peer_identity` of a QUIC connection.
-    pub(crate) fn from_peer(peer_identity: Option<Box<dyn std::any::Any>>) -> Option<Self> {
-        let chain = peer_identity?.downcast::<Vec<CertificateDer<'static>>>().ok()?;
-        Self::parse(chain.into_iter().next()?).ok()
-    }
-
     /// Reads the certificates of a PEM file, of which there is at least one.
     pub fn load_all(path: impl AsRef<Path>) -> Result<Vec<Self>, CertificateError> {
         PemFile::read(path.as_ref())?.parse_certificates()

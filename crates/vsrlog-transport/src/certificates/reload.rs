@@ -2,8 +2,9 @@
 //!
 //! The TLS configurations never change. They refer to one [`ReloadedState`], which answers each
 //! handshake from the latest valid files. A thread polls the files, so that no network thread waits for
-//! a file system. Established connections are not affected.
+//! a file system. An established connection verifies its peer again after a change of the authorities.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, PoisonError, RwLock, Weak};
 use std::time::{Duration, Instant, SystemTime};
@@ -27,13 +28,18 @@ const TOLERATED_FAILURE_COUNT: u32 = 10;
 #[derive(Debug)]
 pub(super) struct ReloadedState {
     current: RwLock<Arc<ValidatedFiles>>,
+    pub(super) authority_generation: AtomicU64,
     /// Never sent on. Dropping it ends the thread.
     _stop_sender: Option<Sender<()>>,
 }
 
 impl ReloadedState {
     pub(super) fn create_constant(validated: ValidatedFiles) -> Arc<Self> {
-        Arc::new(Self { current: Arc::new(validated).into(), _stop_sender: None })
+        Arc::new(Self {
+            current: Arc::new(validated).into(),
+            authority_generation: 0.into(),
+            _stop_sender: None,
+        })
     }
 
     /// Starts the thread that follows `files`, from which `validated` was made.
@@ -43,8 +49,11 @@ impl ReloadedState {
     ) -> Result<Arc<Self>, CertificateError> {
         warn_before_expiry(&files, &validated);
         let (sender, stop_receiver) = channel();
-        let state =
-            Arc::new(Self { current: Arc::new(validated).into(), _stop_sender: Some(sender) });
+        let state = Arc::new(Self {
+            current: Arc::new(validated).into(),
+            authority_generation: 0.into(),
+            _stop_sender: Some(sender),
+        });
         let weak_state = Arc::downgrade(&state);
         (std::thread::Builder::new().name("vsr-certificate".to_owned()))
             .spawn(move || poll_files(&weak_state, files, &stop_receiver))
@@ -68,6 +77,9 @@ impl ReloadedState {
         }
         let expiry_time = format_time(validated.expiry.expiry_time);
         *self.current.write().unwrap_or_else(PoisonError::into_inner) = Arc::new(validated);
+        if new_files.authority != files.authority {
+            self.authority_generation.fetch_add(1, Ordering::Release);
+        }
         *files = new_files;
         tracing::info!(%expiry_time, "reloaded the certificates of {expected}");
         Ok(())

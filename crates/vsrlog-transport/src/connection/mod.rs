@@ -11,6 +11,7 @@ mod framing;
 pub(crate) mod hello;
 mod host_silence;
 mod overflow;
+mod peer_certificate;
 mod prober;
 mod reassembly;
 mod receiver;
@@ -20,7 +21,7 @@ use std::cell::Cell;
 use std::mem;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use ack_delay::{AckDelay, MAX_BURST_DELAY};
 use arrival::ArrivalMonitor;
@@ -29,6 +30,7 @@ pub use credit::MessageBatch;
 use framing::StreamWriter;
 pub(crate) use host_silence::HostTable;
 use overflow::OverflowTimer;
+pub(crate) use peer_certificate::PeerCertificate;
 use prober::{ProbeAction, Prober};
 use quinn_proto::{Event, StreamEvent};
 pub(crate) use receiver::Backlog;
@@ -38,7 +40,7 @@ use vsrlog_core::message::{Message, PROTOCOL_VERSION, Payload, TrafficClass};
 use vsrlog_core::types::ClientIdentity;
 
 use crate::body_pool::BodyPool;
-use crate::certificates::{Certificate, Identity};
+use crate::certificates::Identity;
 use crate::congestion::{get_path_signals, has_open_window};
 use crate::dial_requests::REQUEST_PING_INTERVAL;
 use crate::error::ConnectionError;
@@ -132,8 +134,9 @@ pub(crate) struct Connection {
     /// Present while answers wait for the client's flow control.
     response_stall_deadline: Option<Instant>,
     overflow_timer: Option<OverflowTimer>,
-    /// The expiry of a client's certificate. It is monotonic, so a step of the wall clock ends no connection.
-    expiry_deadline: Option<Instant>,
+    /// The generation of the authorities before the handshake.
+    first_authority_generation: u64,
+    peer_certificate: Option<PeerCertificate>,
 }
 
 impl Connection {
@@ -149,6 +152,7 @@ impl Connection {
         Self {
             prober: Prober::new(get_path_signals(&quic), profile, now),
             packet_sizer: PacketSizer::new(config, &quic, now),
+            first_authority_generation: owner.credentials.get_authority_generation(),
             quic,
             owner,
             target,
@@ -171,7 +175,7 @@ impl Connection {
             ack_delay: AckDelay::default(),
             response_stall_deadline: None,
             overflow_timer: None,
-            expiry_deadline: None,
+            peer_certificate: None,
         }
     }
 
@@ -416,7 +420,11 @@ impl Connection {
             Phase::Opening { .. } => Some(self.started_at + HANDSHAKE_TIMEOUT),
             Phase::Established { .. } => {
                 let probe_deadline = self.prober.get_deadline(self.quic.rtt());
-                probe_deadline.into_iter().chain(self.expiry_deadline).min()
+                let expiry_deadline = self
+                    .peer_certificate
+                    .as_ref()
+                    .and_then(|certificate| certificate.expiry_deadline);
+                probe_deadline.into_iter().chain(expiry_deadline).min()
             }
             Phase::Closed => None,
         };
@@ -459,15 +467,15 @@ impl Connection {
 
     fn handle_tls_completed(&mut self, context: &Context) -> Result<(), ConnectionError> {
         let Phase::Opening { peer, .. } = &mut self.phase else { return Ok(()) };
-        let certificate = Certificate::from_peer(self.quic.crypto_session().peer_identity())
-            .ok_or(ConnectionError::RoleNotPermitted)?;
-        let identity = certificate.identity.ok_or(ConnectionError::RoleNotPermitted)?;
-        if context.profile == Profile::ClientAcceptor {
-            // X.509 includes the whole last second in the validity.
-            let end_time = certificate.expiry_time + Duration::from_secs(1);
-            let validity = end_time.duration_since(SystemTime::now()).unwrap_or_default();
-            self.expiry_deadline = Instant::now().checked_add(validity);
+        let peer_identity = self.quic.crypto_session().peer_identity();
+        let mut certificate =
+            PeerCertificate::parse(peer_identity, self.first_authority_generation)
+                .ok_or(ConnectionError::RoleNotPermitted)?;
+        // All clients of a replica would otherwise reconnect at the same instant.
+        if context.profile == Profile::ClientDialer {
+            certificate.expiry_deadline = None;
         }
+        let identity = self.peer_certificate.insert(certificate).identity.clone();
         if let Some(DialTarget { replica, .. }) = self.target {
             if identity != Identity::Replica(replica) {
                 let (address, expected, actual) = (self.get_peer_address(), replica, identity);
@@ -522,8 +530,9 @@ impl Connection {
                 }
             }
             &mut Phase::Established { link, .. } => {
-                // The client dials again, and that handshake checks its current certificate.
-                if self.expiry_deadline.is_some_and(|deadline| deadline <= now) {
+                if let Some(certificate) = &mut self.peer_certificate
+                    && !certificate.poll_validity(now, &self.owner.credentials)
+                {
                     return Err(ConnectionError::Closed);
                 }
                 if self.response_stall_deadline.is_some_and(|deadline| deadline <= now)

@@ -1,0 +1,53 @@
+//! Ends a connection when the certificate that its peer presented is no longer valid.
+//!
+//! The dialer then connects again, and that handshake checks the current certificates.
+
+use std::any::Any;
+use std::time::{Duration, Instant, SystemTime};
+
+use rustls::pki_types::{CertificateDer, UnixTime};
+
+use crate::certificates::{Certificate, Credentials, Identity};
+
+pub(crate) struct PeerCertificate {
+    pub(crate) identity: Identity,
+    /// It is monotonic, so a step of the wall clock ends no connection.
+    pub(super) expiry_deadline: Option<Instant>,
+    chain: Vec<CertificateDer<'static>>,
+    handshake_time: UnixTime,
+    /// The generation of the authorities that accepted `chain`.
+    authority_generation: u64,
+}
+
+impl PeerCertificate {
+    /// Parses the `peer_identity` of a handshake that began in `authority_generation`.
+    pub(crate) fn parse(
+        peer_identity: Option<Box<dyn Any>>,
+        authority_generation: u64,
+    ) -> Option<Self> {
+        let chain = *peer_identity?.downcast::<Vec<CertificateDer<'static>>>().ok()?;
+        let certificate = Certificate::parse(chain.first()?.clone()).ok()?;
+        // X.509 includes the whole last second in the validity.
+        let end_time = certificate.expiry_time + Duration::from_secs(1);
+        let validity = end_time.duration_since(SystemTime::now()).unwrap_or_default();
+        Some(Self {
+            identity: certificate.identity?,
+            expiry_deadline: Instant::now().checked_add(validity),
+            chain,
+            handshake_time: UnixTime::now(),
+            authority_generation,
+        })
+    }
+
+    /// Returns whether it has not expired, and an authority of `credentials` still accepts it.
+    pub(super) fn poll_validity(&mut self, now: Instant, credentials: &Credentials) -> bool {
+        let generation = credentials.get_authority_generation();
+        if generation != self.authority_generation
+            && credentials.is_trusted(&self.chain, self.handshake_time)
+        {
+            self.authority_generation = generation;
+        }
+        generation == self.authority_generation
+            && self.expiry_deadline.is_none_or(|deadline| now < deadline)
+    }
+}
