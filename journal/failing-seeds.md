@@ -17,6 +17,7 @@ committed entry, but a run ends at its first violation. Any change of the schedu
 | `cd81937b` | 0 to 47,799 | 12, of which 9 are fixed |
 | `f81bcf89` | 47,800 to 158,099 | 7, of which 1 is fixed |
 | With the fix of seed 91567 | 158,100 to 279,299 | 14 |
+| With the fix of seed 218840 | 0 to 11,999 | None |
 
 ## Fixed
 
@@ -41,6 +42,8 @@ committed entry, but a run ends at its first violation. Any change of the schedu
 | 91567 | [A kept state with a lost segment was never adopted](bugs/seed-91567-kept-state-with-lost-segment.md) | `kept_state_is_adopted_although` |
 | 218840 | [A replay ended before a committed request](bugs/seed-218840-replay-ends-early.md) | `request_that_a_verified_replica_does_not_know` |
 | 55739; inferred from their final states: 155162, 163868, 202913, 217916, 233600 | [No peer relayed the need for a checkpoint](bugs/seed-55739-checkpoint-request-not-relayed.md) | `restarted_replica_without_a_link_to_the_primary` |
+| 224680 | [A sole voter never received its membership](bugs/seed-224680-sole-voter-lacks-membership.md) | `restarted_sole_voter_learns_its_epoch` |
+| 270622 | [Giving up the log of a required peer voided a vote](bugs/seed-270622-required-peer-excluded.md) | `view_starts_without_the_damaged_entry_of_a_required_peer` |
 
 ## Open
 
@@ -55,13 +58,13 @@ The scripts are expected to fail, except that of 990265.
 | 990265, 60229 | The check: the driver stops every replica with an intact copy of a chunk, and still requires answers. The others correctly wait. | `quorum_waits_for_a_chunk_whose_only_intact_copy_is_on_a_stopped_replica` |
 | 18999; inferred from their parameters: 29199, 100849, 208399, 228549, 247749, 251199 | A grant counts against the entry point's limit for two target latencies while its request is in transit. With 12 to 16 clients whose requests take about 0.3 s on their own links, and exceed two ranges, the goodput is 38% to 58% of those links' rate. | `credit_saturates_the_narrow_links_of_many_clients` |
 | 29300, 228814 | A sole voter beside demoted ones restarts with a clock that is ahead, and starts a view before it hears them. Log time follows that clock, although it is no majority of the configured voters. Guarantee 4 states this limit for a total outage. | `wrong_clocks_of_the_only_restarted_half_do_not_advance_log_time`, with three voters |
-| 224680 | Inferred: a sole voter restarts in the epoch before that of its standby. It hears the standby, cannot send to it, and waits with `UnknownPeers` for as long as that link is cut. | None |
-| 247299 | With several entry points, the admitted bytes exceed the bound of the check by 0.8%. The cause is not established. | None |
-| 270622 | The highest log ends with an uncommitted entry whose only copy is damaged. Each candidate asks for that entry, and no view starts. It is not established whether the other votes suffice, as the check expects. | None |
+| 247299 | With several entry points, the admitted bytes exceed the bound of the check by 0.8%, which is one of 105 requests. Three entry points trail the primary by up to 31 ops, or 0.5 s, so their committed requests still count as admitted. That is inferred to be the cause. | None |
 
 ## Planted bugs
 
 Of 195 planted bugs, 191 ran at several commits from `89db5e66` on, with a limit of 2,000 seeds instead of 50,000, and 186 were caught. These five were not:
 `accept-answer-to-earlier-probe`, `entry-point-never-left`, `history-claims-uncopied-segments`, `overload-client-resends-queued-request` and
-`transfer-discards-acknowledged-entries`. The first of them once needed 10 seeds, so a later rule probably hides it.
-With more seeds, the last three were caught after 2,489, 3,950 and 7,134. The first two have no result for a longer run.
+`transfer-discards-acknowledged-entries`.
+With more seeds, the last three were caught after 2,489, 3,950 and 7,134.
+The first two now name a script. The first had become harmless, because the checksum of the boot records also refuses a response to an
+earlier boot, so its patch now removes that check too. The second only delays a client, and its script bounds that delay.

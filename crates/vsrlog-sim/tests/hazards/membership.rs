@@ -613,3 +613,23 @@ fn removal_of_one_of_three_zones_is_refused() {
     let expected = ChangeRefusal::ZoneRequired { zone: 0 };
     assert_eq!(get_refusal(&mut cluster, client, change), expected.into());
 }
+
+#[test]
+fn restarted_sole_voter_learns_its_epoch_from_a_standby_that_it_cannot_reach() {
+    let options = ClusterOptions { zones: vec![0], spare_zones: vec![1, 2], ..Default::default() };
+    let (mut cluster, client) = start_with_options(options);
+    cluster.commit_membership(&[A], &[B]);
+    cluster.wait_until(|cluster| cluster.has_converged(&[A, B]));
+    cluster.stall_stage(A, Stage::Apply);
+    cluster.commit_membership(&[A], &[B, C]);
+    cluster.wait_until(|cluster| cluster.get_status(B).membership.get_epoch() == Epoch(2));
+
+    cluster.kill_replica(A);
+    cluster.resume_stage(A, Stage::Apply);
+    cluster.cut_links(&[A], &[B, C]);
+    cluster.run_for_timeouts(1);
+    cluster.restart_process(A);
+    assert_eq!(cluster.get_status(A).membership.get_epoch(), Epoch(1));
+
+    cluster.commit_request(client);
+}

@@ -11,7 +11,7 @@ use crate::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
 use crate::format::{CURRENT_FORMAT, ViewParameters};
 use crate::history::ViewHistory;
 use crate::message::{DoViewChange, Payload, RecoveryState, StartView, VoteConfirmation};
-use crate::quorum::VoteSummary;
+use crate::quorum::{VoteConditions, VoteSummary};
 use crate::replica::action::TraceEvent;
 use crate::replica::consensus::normal::Primary;
 use crate::replica::consensus::state::target::{TargetLog, check_selected_log};
@@ -66,8 +66,15 @@ impl Candidate {
         }
     }
 
-    fn copy_votes_except(&self, excluded: ReplicaSet) -> Votes {
-        let votes = self.votes.iter().filter(|&(&replica, _)| !excluded.contains(replica));
+    /// Returns the votes to confirm. Those of `excluded` replicas stay only if they are required peers.
+    fn copy_needed_votes(&self, excluded: ReplicaSet) -> Votes {
+        let needed: ReplicaSet = (self.votes.iter())
+            .filter(|&(&replica, _)| !excluded.contains(replica))
+            .flat_map(|(&replica, vote)| {
+                vote.fields.conditions.required_peers.iter().chain([replica])
+            })
+            .collect();
+        let votes = self.votes.iter().filter(|&(&replica, _)| needed.contains(replica));
         votes.map(|(&replica, vote)| (replica, vote.clone())).collect()
     }
 
@@ -150,21 +157,37 @@ impl Replica {
         }
     }
 
-    fn is_vote_quorum(&self, votes: &Votes) -> bool {
+    /// Returns whether the `votes` of the replicas that are not `excluded` are a quorum. An excluded vote still
+    /// stands for a required peer, which is needed for its admissions and not for its log.
+    fn is_vote_quorum(&self, votes: &Votes, excluded: ReplicaSet) -> bool {
+        let membership = self.consensus.get_membership();
+        let is_excluded_voter = |peer: &ReplicaId| {
+            excluded.contains(*peer)
+                && membership.get_voting_set().contains(*peer)
+                && (votes.get(peer))
+                    .is_some_and(|vote| vote.fields.recovery_state != RecoveryState::Empty)
+        };
         let summarize_vote = |(&replica, Vote { fields, .. }): (&ReplicaId, &Vote)| VoteSummary {
             replica,
             recovery_state: fields.recovery_state,
-            conditions: fields.conditions,
+            conditions: VoteConditions {
+                required_peers: (fields.conditions.required_peers.iter())
+                    .filter(|peer| !is_excluded_voter(peer))
+                    .collect(),
+                ..fields.conditions
+            },
             head_epoch: fields.head.epoch,
         };
-        let votes = votes.iter().map(summarize_vote);
-        let (vote_count, quorum) =
-            self.consensus.get_membership().count_votes(votes, self.get_rollback_tolerance());
+        let votes =
+            votes.iter().filter(|&(&replica, _)| !excluded.contains(replica)).map(summarize_vote);
+        let (vote_count, quorum) = membership.count_votes(votes, self.get_rollback_tolerance());
         vote_count >= quorum
     }
 
     fn collect_votes(&mut self, candidate: &mut Candidate) {
-        if !matches!(candidate.stage, Stage::Collecting) || !self.is_vote_quorum(&candidate.votes) {
+        if !matches!(candidate.stage, Stage::Collecting)
+            || !self.is_vote_quorum(&candidate.votes, candidate.excluded)
+        {
             return;
         }
         // A discarded tail may have been a synced write that was damaged later. Such a voter counts
@@ -197,7 +220,7 @@ impl Replica {
         confirmed_votes
             .retain(|&replica, _| confirmed.contains(replica) && first_round.contains(replica));
         // A late vote restarts the confirmation, see below.
-        if self.is_vote_quorum(&confirmed_votes)
+        if self.is_vote_quorum(&confirmed_votes, candidate.excluded)
             && !self.is_restarted_voter_awaited(confirmed_votes.keys().copied().collect())
         {
             // The voters must know of a replaced boot before its successor counts, so they confirm again.
@@ -211,6 +234,7 @@ impl Replica {
                 candidate.first_round = Some(first_round);
                 return self.confirm_votes(candidate);
             }
+            confirmed_votes.retain(|&replica, _| !candidate.excluded.contains(replica));
             return candidate.stage = self.select_log(confirmed_votes);
         }
         let is_resend = resend_timer.due_at > Instant(0);
@@ -225,7 +249,7 @@ impl Replica {
         };
         if is_resend && !candidate.votes.iter().all(is_current) {
             self.trace_event(TraceEvent::RestartedConfirmation);
-            candidate.begin_confirmation(candidate.copy_votes_except(candidate.excluded));
+            candidate.begin_confirmation(candidate.copy_needed_votes(candidate.excluded));
             return self.confirm_votes(candidate);
         }
         for (&voter, vote) in votes.iter().filter(|&(&voter, _)| !confirmed.contains(voter)) {
@@ -290,8 +314,8 @@ impl Replica {
         });
         let excluded =
             source_replicas.map(|(&replica, _)| replica).chain(candidate.excluded.iter()).collect();
-        let votes = candidate.copy_votes_except(excluded);
-        if self.is_vote_quorum(&votes) {
+        let votes = candidate.copy_needed_votes(excluded);
+        if self.is_vote_quorum(&votes, excluded) {
             self.trace_event(TraceEvent::ExcludedSources);
             candidate.excluded = excluded;
             candidate.begin_confirmation(votes);

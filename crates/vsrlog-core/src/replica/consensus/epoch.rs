@@ -177,6 +177,19 @@ impl Replica {
         active <= supported
     }
 
+    /// Sends the membership to a silent `replica` that is one of at most two voters. If its epoch is lower, this
+    /// replica's heartbeats keep it from voting (see `sole_voter`), and its request for the membership may not arrive.
+    pub(in crate::replica) fn offer_membership(&mut self, replica: ReplicaId) {
+        let membership = self.consensus.get_membership();
+        if membership.get_epoch() > Epoch(0)
+            && membership.get_voter_count() <= 2
+            && membership.is_voter(replica)
+            && !self.peers.get_heard().contains(replica)
+        {
+            self.send_membership(replica);
+        }
+    }
+
     fn send_membership(&mut self, replica: ReplicaId) {
         let body = Body::new(self.consensus.get_membership().encode());
         self.send_to_replica(replica, Payload::Membership(NoFields {}, body));

@@ -171,6 +171,7 @@ impl Replica {
                     ..description
                 };
                 self.send_to_replica(replica, Payload::Heartbeat(Box::new(heartbeat)));
+                self.offer_membership(replica);
             }
         }
     }
