@@ -236,6 +236,7 @@ impl Log {
         self.find_damage_after(self.commit).map_or(self.synced_op, |op| self.synced_op.min(op - 1))
     }
 
+    /// Raises the commit number to `commit`. No other function changes it.
     pub(super) fn advance_commit(&mut self, commit: OpNumber) {
         assert!(commit <= self.head.op);
         self.commit = self.commit.max(commit);
@@ -293,8 +294,8 @@ impl Log {
         assert!(!self.contains_entry(&checkpoint.head));
         self.truncate_after(self.commit);
         self.cache.truncate_after(OpNumber(0));
-        (self.head, self.commit, self.history) =
-            (checkpoint.head, op, checkpoint.get_view_run().into());
+        (self.head, self.history) = (checkpoint.head, checkpoint.get_view_run().into());
+        self.advance_commit(op);
         self.record_trimmed(op);
         self.issue_write(
             WriteOperation::ResetLog(checkpoint),

@@ -1,6 +1,7 @@
 //! The state of a replica in figure 2 of the 2012 paper: configuration, view, status, log and commit number.
 //!
-//! The fields are private, and the transitions below are the only code that changes them.
+//! The fields are private, and the transitions below are the only code that changes them. `invariants` has the
+//! conditions that hold after every step.
 //!
 //! | Field | Transitions |
 //! |---|---|
@@ -11,6 +12,7 @@
 //! | Commit number | [`ConsensusState::learn_commit`], [`ConsensusState::commit_through`] |
 
 mod cache;
+mod invariants;
 pub(in crate::replica) mod log;
 pub(in crate::replica) mod target;
 
