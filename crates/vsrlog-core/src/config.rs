@@ -15,6 +15,8 @@ pub(crate) const DEFAULT_ROLLBACK_TOLERANCE: usize = 1;
 pub const MAX_ROLLBACK_TOLERANCE: usize = 1;
 
 /// The tunable values of a replica. Give every replica of a cluster the same ones.
+///
+/// A configuration file stores only the fields that `docs/configuration.md` lists. Tests and simulations vary the others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ProtocolConfig {
@@ -34,6 +36,7 @@ pub struct ProtocolConfig {
     /// lowers the number of copies of a reply (see `journal/automatic-demotion.md`).
     pub demotion_timeout_ms: u64,
     /// How long a demoted voter must stay linked, verified and synced before the primary promotes it.
+    #[serde(skip)]
     pub promotion_delay_ms: u64,
     /// The idle time after which a session expires.
     pub session_timeout_ms: u64,
@@ -51,8 +54,10 @@ pub struct ProtocolConfig {
     pub max_request_bytes: usize,
     /// The size from which a request is worth extra messages and work that shorten its latency: its entry
     /// point sends it to every replica, and each prepares it early.
+    #[serde(skip)]
     pub large_request_bytes: usize,
     /// The rate from which requests below 64 KiB wait for up to 1.5 ms, so that they share messages.
+    #[serde(skip)]
     pub batching_ops_per_s: u64,
     /// The largest number of sessions. Operators may register 16 more.
     pub max_sessions: usize,
@@ -61,9 +66,11 @@ pub struct ProtocolConfig {
     /// The total size of the replies that are retained for retries.
     pub max_retained_reply_bytes: usize,
     /// The largest number of ops that the primary has prepared and not yet synced and applied.
+    #[serde(skip)]
     pub max_pipeline_ops: usize,
     /// The same limit in bytes. It also bounds what a backup has not yet synced, and what it has
     /// received ahead of a gap.
+    #[serde(skip)]
     pub max_pipeline_bytes: usize,
     /// The share of the pipeline that one client connection gets beside others, and so the bytes by
     /// which it can delay them. A client that is alone gets eight shares.
@@ -74,6 +81,7 @@ pub struct ProtocolConfig {
     /// The size of the synced entries that are kept in memory.
     pub log_cache_bytes: usize,
     /// The size of a range of entries in one message or disk read, unless it is a single entry.
+    #[serde(skip)]
     pub max_range_bytes: usize,
     /// The size of the requested, committed entries that may be in flight to one replica. For
     /// uncommitted ones it is `max_queue_bytes`.
@@ -84,17 +92,22 @@ pub struct ProtocolConfig {
     pub checkpoint_interval_bytes: usize,
     /// The number of ops after which a checkpoint is due although `checkpoint_interval_bytes` is not reached.
     /// That happens at most once a minute.
+    #[serde(skip)]
     pub checkpoint_interval_ops: u64,
     /// The shortest time from one checkpoint to that of an idle cluster.
+    #[serde(skip)]
     pub idle_checkpoint_interval_ms: u64,
     /// The size by which `checkpoint_interval_bytes` may be exceeded while the previous checkpoint is being written.
     /// The primary admits these entries more and more slowly.
+    #[serde(skip)]
     pub max_checkpoint_overrun_bytes: usize,
     /// How long a sole voter, or both of two, wait after a start for a peer with a later membership before they vote.
     pub membership_check_ms: u64,
     /// How long a replica keeps a checkpoint for a peer that it no longer hears.
+    #[serde(skip)]
     pub checkpoint_lease_ms: u64,
     /// The number of committed views whose first op is remembered.
+    #[serde(skip)]
     pub max_history_views: usize,
     /// The rate at which the log and the checkpoint are read to find latent damage.
     pub scrub_bytes_per_s: usize,

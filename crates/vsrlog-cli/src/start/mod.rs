@@ -14,7 +14,9 @@ use vsrlog::{Config, Replica, ReplicaId, ReplicaOptions, StateMachine};
 use self::endpoint::{Endpoint, EndpointArguments};
 pub use self::metrics::register_metrics;
 use crate::arguments::ConfigArguments;
-use crate::process::{install_server_logger, run_async, watch_stop_signals};
+use crate::process::{install_logger, install_server_logger, run_async, watch_stop_signals};
+
+const SERVER_LOG_FILTER: &str = "info,quinn=error";
 
 const ADDRESS_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const ADDRESS_CHECKS_PER_WARNING: u64 = 60;
@@ -52,6 +54,8 @@ pub(crate) fn run_command<S: StateMachine + Send + 'static>(
     arguments: Arguments,
     create_state_machine: impl FnOnce() -> anyhow::Result<S>,
 ) -> anyhow::Result<()> {
+    // Loading the configuration warns of removed keys.
+    install_logger(SERVER_LOG_FILTER);
     let (config, id) = (arguments.config.load_config()?, ReplicaId(arguments.replica));
     let options = ReplicaOptions {
         trust_disk: arguments.trust_disk,
@@ -79,7 +83,7 @@ fn run_process<S: StateMachine + Send + 'static>(
     state_machine: S,
     arguments: &ProcessArguments,
 ) -> anyhow::Result<()> {
-    let log = install_server_logger("info,quinn=error")?;
+    let log = install_server_logger(SERVER_LOG_FILTER)?;
     let result = run_async(async {
         // A signal that arrives while the log is being opened takes effect afterwards.
         let mut stop_signal = pin!(watch_stop_signals()?);

@@ -7,6 +7,7 @@ mod address;
 mod archive;
 mod listen_address;
 mod new_replica;
+mod removed_keys;
 mod syntax;
 #[cfg(test)]
 mod tests;
@@ -27,6 +28,7 @@ use self::address::Address;
 pub(crate) use self::address::{check_address, resolve_addresses};
 pub use self::archive::ArchiveConfig;
 pub use self::new_replica::ReplicaLocation;
+use self::removed_keys::delete_removed_keys;
 pub use self::syntax::parse_toml;
 pub use self::tuning::{NetworkConfig, StorageConfig};
 use crate::files::replace_file;
@@ -245,7 +247,7 @@ impl Config {
     /// Parses and validates the content of a file in `directory`.
     #[doc(hidden)]
     pub fn parse(bytes: &[u8], directory: &Path) -> Result<Self, String> {
-        let mut config: Self = syntax::parse_toml(bytes)?;
+        let mut config: Self = syntax::parse_edited_toml(bytes, delete_removed_keys)?;
         config.complete_paths(directory);
         config.check_values()?;
         Ok(config)
@@ -321,7 +323,9 @@ impl Config {
     /// Returns the paths that are written as absolute in the file at `path`, if it is a configuration.
     fn read_absolute_paths(path: &Path) -> Vec<PathBuf> {
         let mut paths = Vec::new();
-        if let Ok(Ok(mut config)) = fs::read(path).map(|bytes| syntax::parse_toml::<Self>(&bytes)) {
+        if let Ok(Ok(mut config)) = fs::read(path)
+            .map(|bytes| syntax::parse_edited_toml::<Self>(&bytes, delete_removed_keys))
+        {
             config.visit_paths(|path, _| paths.extend(path.is_absolute().then(|| path.clone())));
         }
         paths

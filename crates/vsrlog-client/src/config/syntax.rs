@@ -8,13 +8,26 @@ use std::path::PathBuf;
 
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer};
+use toml::de::DeTable;
 
 const MAX_QUOTED_CHARACTER_COUNT: usize = 100;
 
 /// Parses the `bytes` of a TOML file. An error names the line, and quotes no secret.
 pub fn parse_toml<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
+    parse_edited_toml(bytes, |_| {})
+}
+
+/// Like [`parse_toml`], and passes the document to `edit_document` before it is converted to `T`.
+pub(super) fn parse_edited_toml<T: DeserializeOwned>(
+    bytes: &[u8],
+    edit_document: fn(&mut DeTable<'_>),
+) -> Result<T, String> {
     let text = decode_text(bytes)?;
-    toml::from_str(&text).map_err(|error| {
+    let result = DeTable::parse(&text).and_then(|mut document| {
+        edit_document(document.get_mut());
+        T::deserialize(toml::Deserializer::from(document))
+    });
+    result.map_err(|error| {
         let message = redact_message(error.message().trim()).replace('\n', "; ");
         // A missing key of the top level has an empty span at the start.
         let Some(span) = error.span().filter(|span| span.end > 0) else { return message };

@@ -34,6 +34,16 @@ fn paths_are_relative_to_the_file_and_have_defaults() {
 }
 
 #[test]
+fn removed_keys_are_ignored_and_errors_keep_their_line_number() {
+    let text = format!("{VALID_FILE}[protocol]\nmax_pipeline_ops = 0\nmax_sessions = 9\n");
+    let expected = ProtocolConfig { max_sessions: 9, ..Default::default() };
+    assert_eq!(load_bytes(&text).unwrap().0.protocol, expected);
+
+    let error = load_bytes(text + "[storage]\nmax_pipeline_ops = 1\n").unwrap_err();
+    assert!(error.contains("line 16") && error.contains("unknown field"), "{error}");
+}
+
+#[test]
 fn host_names_and_ipv6_addresses_resolve() {
     let (config, _) = load_bytes(VALID_FILE).unwrap();
     let expected: [SocketAddr; 2] = ["127.0.0.1:7000", "[::1]:7001"].map(|a| a.parse().unwrap());

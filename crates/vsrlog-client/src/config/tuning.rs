@@ -36,9 +36,6 @@ pub struct StorageConfig {
     pub chunk_read_thread_count: usize,
     /// The memory that a replica may use. The default is the limit of its control group, or else the machine's memory.
     pub memory_limit_mib: Option<u64>,
-    /// Accepted so that older files and backups load, and ignored: the restart record is always used.
-    #[serde(rename = "uses_restart_record", skip_serializing)]
-    _uses_restart_record: Option<bool>,
     /// Whether a replica starts although its cluster stores a rollback tolerance above 1, from an earlier release.
     /// The primary then lowers that to 1. It is off so that no guarantee is weakened without an operator's consent
     /// (`journal/restart-evidence.md`). Turn it on for the upgrade of such a cluster, if a tolerance of 1 suffices.
@@ -61,7 +58,6 @@ impl Default for StorageConfig {
             restore_rate_mib_s: 1024,
             chunk_read_thread_count: 16,
             memory_limit_mib: None,
-            _uses_restart_record: None,
             accepts_lower_rollback_tolerance: false,
             runtime_directory: "/dev/shm".into(),
         }

@@ -26,12 +26,6 @@ use crate::{CONFIG_FILE_NAME, Config, ConfigError, Membership, ReplicaLocation};
 pub(super) const STATE_MACHINE_OBJECT_NAME: &str = "state-machine";
 /// Exists while the two files of the metadata may be older than the catalog.
 pub(super) const UPDATE_MARKER_NAME: &str = "metadata-update";
-/// The sections and names of the keys that only the configurations of earlier releases have.
-const REMOVED_KEYS: [(&str, &str); 3] = [
-    ("protocol", "relays_in_zones"),
-    ("protocol", "light_load_ops_per_s"),
-    ("network", "udp_payload_bytes"),
-];
 
 /// The backups of one cluster.
 pub struct Repository {
@@ -335,20 +329,8 @@ fn read_config(
     };
     let parse_config = || {
         let bytes = bytes.ok_or_else(|| "it is missing".to_owned())?;
-        let bytes = delete_removed_keys(&bytes).map_or(bytes, Into::into);
         Config::parse(&bytes, &get_config_directory(storage))
     };
     let path = storage.get_location().join_name(CONFIG_FILE_NAME);
     parse_config().map_err(|message| ConfigError::InvalidFile { path, message }.into())
-}
-
-/// Returns the configuration `bytes` without [`REMOVED_KEYS`], if they are valid TOML.
-fn delete_removed_keys(bytes: &[u8]) -> Option<String> {
-    let mut table: toml::Table = toml::from_str(str::from_utf8(bytes).ok()?).ok()?;
-    for (section_name, key) in REMOVED_KEYS {
-        if let Some(toml::Value::Table(section)) = table.get_mut(section_name) {
-            section.remove(key);
-        }
-    }
-    toml::to_string(&table).ok()
 }

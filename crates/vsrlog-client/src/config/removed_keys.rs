@@ -1,0 +1,34 @@
+//! The keys that only the files and backups of earlier releases have.
+
+use toml::de::{DeTable, DeValue};
+
+/// The names of each key's table and of the key.
+const REMOVED_KEYS: &[(&str, &str)] = &[
+    ("network", "udp_payload_bytes"),
+    ("protocol", "batching_ops_per_s"),
+    ("protocol", "checkpoint_interval_ops"),
+    ("protocol", "checkpoint_lease_ms"),
+    ("protocol", "idle_checkpoint_interval_ms"),
+    ("protocol", "large_request_bytes"),
+    ("protocol", "light_load_ops_per_s"),
+    ("protocol", "max_checkpoint_overrun_bytes"),
+    ("protocol", "max_history_views"),
+    ("protocol", "max_pipeline_bytes"),
+    ("protocol", "max_pipeline_ops"),
+    ("protocol", "max_range_bytes"),
+    ("protocol", "promotion_delay_ms"),
+    ("protocol", "relays_in_zones"),
+    ("storage", "uses_restart_record"),
+];
+
+/// Deletes the [`REMOVED_KEYS`] from `document`, and logs a warning for each.
+pub(super) fn delete_removed_keys(document: &mut DeTable<'_>) {
+    for &(table_name, key) in REMOVED_KEYS {
+        if let Some(DeValue::Table(table)) =
+            document.get_mut(table_name).map(|value| value.get_mut())
+            && table.remove(key).is_some()
+        {
+            tracing::warn!("the configuration key {table_name}.{key} is ignored; delete it");
+        }
+    }
+}
