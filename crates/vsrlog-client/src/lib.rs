@@ -24,19 +24,8 @@ pub mod random;
 
 pub use bytes::Bytes;
 pub use vsrlog_core::client::{CallError, Execution, Reply};
-pub use vsrlog_core::message::{RecoveryState as Standing, RejectionReason, Role};
-pub use vsrlog_core::operator::ChangeRefusal;
-pub use vsrlog_core::quorum::{Durability, Membership};
-pub use vsrlog_core::typed::{
-    EncodingError, TypedInterface, TypedStateMachine, decode_input, decode_output,
-    decode_unchanged_input, encode_input,
-};
-pub use vsrlog_core::types::{
-    Checksum, ClientIdentity, ClientRole, ClusterId, Epoch, OpNumber, ReplicaId, SessionId,
-    StateMachineName, Timestamp, View,
-};
-pub use vsrlog_core::{FatalError, ReplicaStatus};
-pub use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
+pub use vsrlog_core::typed::{TypedInterface, TypedStateMachine};
+pub use vsrlog_core::types::{OpNumber, ReplicaId, Timestamp};
 
 #[doc(hidden)]
 pub use crate::client::RollbackCheck;
@@ -46,38 +35,77 @@ pub use crate::client::{
 };
 #[doc(hidden)]
 pub use crate::config::parse_toml;
-pub use crate::config::{
-    ArchiveConfig, CONFIG_FILE_NAME, Config, ConfigError, NetworkConfig, ReplicaConfig,
-    ReplicaLocation, StorageConfig,
-};
+pub use crate::config::{Config, ReplicaLocation};
 pub use crate::plain_log::{Append, LogBounds, LogClient, LogWriter, OffsetError, Retention};
+// Programs for earlier releases import these names from the root.
+#[doc(hidden)]
+pub use crate::{
+    encoding::{decode_input, decode_output, encode_input},
+    errors::{
+        CertificateError, ConfigError, ConnectionError, EncodingError, FatalError, RejectionReason,
+        TransportError, UnsupportedVersion,
+    },
+    identity::{ClientIdentity, ClientRole, ClusterId, SessionId, StateMachineName},
+    operator::{ChangeRefusal, Durability, Membership},
+    status::{Checksum, Epoch, ReplicaStatus, Role, Standing, View},
+    tuning::{ArchiveConfig, CONFIG_FILE_NAME, NetworkConfig, ReplicaConfig, StorageConfig},
+};
+
+/// The encoding of a [`TypedStateMachine`]'s calls, for code that handles them as bytes.
+pub mod encoding {
+    pub use vsrlog_core::typed::{
+        decode_input, decode_output, decode_unchanged_input, encode_input,
+    };
+}
+
+/// The causes within the errors of clients and replicas.
+pub mod errors {
+    pub use vsrlog_core::FatalError;
+    pub use vsrlog_core::message::RejectionReason;
+    pub use vsrlog_core::state_machine::UnsupportedVersion;
+    pub use vsrlog_core::typed::EncodingError;
+    pub use vsrlog_transport::{CertificateError, ConnectionError, TransportError};
+
+    pub use crate::config::ConfigError;
+}
+
+/// The identifiers of clusters, state machines, callers and sessions.
+pub mod identity {
+    pub use vsrlog_core::types::{
+        ClientIdentity, ClientRole, ClusterId, SessionId, StateMachineName,
+    };
+}
 
 /// The types with which a client library uses a [`Coalescer`] or a long poll.
 pub mod calls {
     pub use crate::client::{CoalescedCall, CoalescedReply, LongPoll, RequestEncoder};
 }
 
-/// The members of a [`Membership`], and the errors of an operator's calls.
+/// The membership of a cluster, and the errors of an operator's calls.
 pub mod operator {
-    pub use vsrlog_core::operator::OperatorError;
-    pub use vsrlog_core::quorum::{InvalidMembership, Member, MemberRole};
+    pub use vsrlog_core::operator::{ChangeRefusal, OperatorError};
+    pub use vsrlog_core::quorum::{Durability, InvalidMembership, Member, MemberRole, Membership};
 }
 
-/// The types of the fields of a [`ReplicaStatus`], and the counters of the transport.
+/// A replica's status with the types of its fields, and the counters of the transport.
 pub mod status {
     pub use vsrlog_core::history_store::HistoryStatus;
-    pub use vsrlog_core::message::ViewChangeReason;
-    pub use vsrlog_core::types::BootId;
+    pub use vsrlog_core::message::{RecoveryState as Standing, Role, ViewChangeReason};
+    pub use vsrlog_core::types::{BootId, Checksum, Epoch, View};
     pub use vsrlog_core::{
         CertificateExpiry, ClockStatus, ClockWarning, DiskStatus, Divergence, LibraryVersions,
-        TransferProgress, WaitReason,
+        ReplicaStatus, TransferProgress, WaitReason,
     };
     pub use vsrlog_transport::TransportStatistics;
 }
 
-/// The protocol's settings within a [`Config`] and [`ClientOptions`].
+/// The settings within a [`Config`] and [`ClientOptions`].
 pub mod tuning {
     pub use vsrlog_core::ProtocolConfig;
     pub use vsrlog_core::client::ClientConfig;
     pub use vsrlog_transport::CongestionControl;
+
+    pub use crate::config::{
+        ArchiveConfig, CONFIG_FILE_NAME, NetworkConfig, ReplicaConfig, StorageConfig,
+    };
 }

@@ -38,6 +38,7 @@ pub mod types;
 pub mod value;
 pub mod verdict;
 pub mod workload;
+pub mod wrapper;
 
 pub use config::ProtocolConfig;
 pub use executor::{

@@ -192,7 +192,8 @@ pub enum StoredData<'a> {
 /// A replica restores its latest checkpoint, or starts from the initial state if it has none, and
 /// applies the log from there. A state that fits in memory needs only the five required methods.
 /// The others let a state machine leave most of its state in the checkpoint's chunks, and move work
-/// off the path from commit to reply.
+/// off the path from commit to reply. A state machine around another one implements
+/// [`Wrapper`](crate::wrapper::Wrapper) instead.
 pub trait StateMachine {
     /// Returns a name of 1 to 32 bytes that none of your other programs has. Data directories, peers,
     /// clients and backups are bound to it, so it must stay the same in every release.

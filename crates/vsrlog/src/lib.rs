@@ -37,22 +37,38 @@ pub use prometheus_client;
 #[doc(inline)]
 pub use vsrlog_client::*;
 pub use vsrlog_core::checkpoint::{
-    Checkpoint, CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE, Snapshot, StateComparison,
-    capture_value,
+    Checkpoint, CheckpointError, CheckpointWriter, Snapshot, StateComparison, capture_value,
 };
-pub use vsrlog_core::entry::EntryKind;
 pub use vsrlog_core::events::Events;
-pub use vsrlog_core::history_store::History;
-pub use vsrlog_core::state_machine::{
-    ApplyContext, PrefetchJob, Prepared, ReadJob, RequestSelector, RequestValidator, StateMachine,
-    StoredData, UnsupportedVersion,
-};
+pub use vsrlog_core::state_machine::{ApplyContext, PrefetchJob, ReadJob, StateMachine};
 pub use vsrlog_core::timer::Deadline;
 
-pub use crate::create::{CreateError, create_cluster, create_cluster_with_archive, mark_archive};
+pub use crate::create::{create_cluster, mark_archive};
 pub use crate::log_reader::read_log;
 pub use crate::plain_log::PlainLog;
-pub use crate::replica::{Replica, ReplicaError, ReplicaOptions, RoleState, RoleWatcher};
+pub use crate::replica::{Replica, ReplicaError, ReplicaOptions};
+// Programs for earlier releases import these names from the root.
+#[doc(hidden)]
+pub use crate::{
+    chunks::{History, MAX_CHUNK_SIZE},
+    server::{CreateError, RoleState, RoleWatcher, create_cluster_with_archive},
+    state_machine::{Prepared, RequestSelector, RequestValidator, StoredData},
+    storage::EntryKind,
+};
+
+/// Further items for creating a cluster and running a [`Replica`].
+pub mod server {
+    pub use crate::create::{CreateError, create_cluster_with_archive};
+    pub use crate::replica::{RoleState, RoleWatcher};
+}
+
+/// Wrapping a [`StateMachine`], and the types of its optional methods.
+pub mod state_machine {
+    pub use vsrlog_core::state_machine::{
+        Prepared, RequestSelector, RequestValidator, StoredData, apply_request,
+    };
+    pub use vsrlog_core::wrapper::{Wrapped, Wrapper};
+}
 
 /// Returns the release of this library, with its wire versions and its disk format.
 pub fn get_library_versions() -> status::LibraryVersions {
@@ -73,9 +89,9 @@ pub mod certificates {
 /// The stored form of a [`Checkpoint`] and of its [`History`].
 pub mod chunks {
     pub use vsrlog_core::checkpoint::{
-        CheckpointDescriptor, ChunkId, ChunkStore, Manifest, MemoryChunkStore,
+        CheckpointDescriptor, ChunkId, ChunkStore, MAX_CHUNK_SIZE, Manifest, MemoryChunkStore,
     };
-    pub use vsrlog_core::history_store::{HistoryChunk, SegmentId};
+    pub use vsrlog_core::history_store::{History, HistoryChunk, SegmentId};
 }
 
 /// Memory accounting and thread pools, for a [`StateMachine`] that manages its own.
@@ -88,7 +104,7 @@ pub mod resources {
 /// What [`read_log`] returns, and the device interface for applications that supply [`ReplicaOptions::disk`].
 pub mod storage {
     pub use crate::log_reader::{LogReader, Verification, read_state_machine_name};
-    pub use vsrlog_core::entry::{Entry, EntryHeader, LogHead};
+    pub use vsrlog_core::entry::{Entry, EntryHeader, EntryKind, LogHead};
     pub use vsrlog_core::history_store::HistoryVerification;
     pub use vsrlog_storage::{
         BLOCK_SIZE, Block, CHUNK_FILE_NAME, Disk, FileDisk, ReplicaIdentity, StorageError,

@@ -62,7 +62,7 @@ fn check_unambiguous<T: Serialize + DeserializeOwned>(
             "{cause}, and data of release a31b98e does not show whether its type has changed; start a \
              binary with the types of that time and `const HAS_UNCHANGED_TYPES: bool = true`, take a \
              checkpoint, and remove that constant; outside a `TypedStateMachine`, call \
-             `read_unchanged_value` or `decode_unchanged_input`"
+             `read_unchanged_value` or `encoding::decode_unchanged_input`"
         ))
     })
 }

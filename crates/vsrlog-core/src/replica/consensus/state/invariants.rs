@@ -10,7 +10,7 @@ macro_rules! check_relation {
         let (left, right) = ($left, $right);
         let is_satisfied = left $operator right;
         if !is_satisfied {
-            let relation = stringify!($left $operator $right);
+            let relation = [stringify!($left), stringify!($operator), stringify!($right)].join(" ");
             return Err(format!("the invariant `{relation}` is false for {left:?} and {right:?}"));
         }
     };
