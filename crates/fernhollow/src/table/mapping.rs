@@ -113,7 +113,10 @@ unsafe fn move_pages(
     // SAFETY: see above. Both addresses are aligned, so huge pages move whole.
     #[cfg(target_os = "linux")]
     unsafe {
-        mm::mremap_fixed(source, source_size, target_size, mm::MremapFlags::MAYMOVE, target)?;
+        let flags = libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED;
+        if libc::mremap(source, source_size, target_size, flags, target) == libc::MAP_FAILED {
+            return Err(io::Error::last_os_error());
+        }
     }
     // SAFETY: see above.
     #[cfg(not(target_os = "linux"))]
