@@ -59,8 +59,11 @@ const UNSAVED_BYTES_PER_REQUEST: u64 = 16 << 10;
 const UNSAVED_BYTES_PER_REQUEST_BYTE: u64 = 32;
 /// That interval also ends at 16 MiB of changes.
 const UNSAVED_BYTES_PER_CHANGED_BYTE: u64 = 32;
-/// The changes of one checkpoint spill above this fraction of the memory limit, which is four times what an interval permits.
+/// The changes of one checkpoint spill above this fraction of the memory limit.
 const SPILL_DIVISOR: u64 = 16;
+/// The estimates also bound a replay, so they exceed the actual memory. With this multiple of the limit as the budget, an
+/// interval and its overrun end where their changes would spill.
+const BUDGET_FACTOR: u64 = 2 * UNSAVED_BYTES_PER_CHANGED_BYTE / SPILL_DIVISOR;
 /// Each change of the budget is a message to the protocol thread.
 const BUDGET_GRANULARITY_BYTES: u64 = 1 << 20;
 
@@ -198,7 +201,8 @@ impl<A: StoredStateMachine> StateMachine for Stored<A> {
         self.transaction.spill_policy.max_memory_bytes = (limit_bytes / SPILL_DIVISOR) as usize;
         let bytes = self.transaction.get_uncaptured_bytes() as u64 * UNSAVED_BYTES_PER_CHANGED_BYTE;
         let uncaptured_bytes = bytes - bytes % BUDGET_GRANULARITY_BYTES;
-        MemoryBudget { max_unsaved_bytes: limit_bytes, uncaptured_bytes, ..MemoryBudget::UNLIMITED }
+        let max_unsaved_bytes = limit_bytes.saturating_mul(BUDGET_FACTOR);
+        MemoryBudget { max_unsaved_bytes, uncaptured_bytes, ..MemoryBudget::UNLIMITED }
     }
 
     fn prefetch_request(
