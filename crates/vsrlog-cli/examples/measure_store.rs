@@ -26,6 +26,8 @@ type Queue = TypedClient<Stored<JobQueue>>;
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 const JOBS_PER_RESTART: usize = 7_000;
+/// It is about one checkpoint interval.
+const JOBS_PER_PHASE: usize = 25_000;
 
 #[derive(Parser)]
 enum CommandLine {
@@ -114,7 +116,9 @@ async fn measure_watches(
     for _ in 0..client_count {
         clients.push(cluster.connect_client().await?);
     }
-    let mut rates = [Vec::new(), Vec::new()];
+    // The first jobs are faster, because no checkpoint writes to the store yet.
+    add_jobs(&queue, 4 * JOBS_PER_PHASE, 64).await?;
+    let mut rates = Vec::new();
     // The order cancels a trend, such as that of the growing state.
     for watch_count in [0, watch_count, watch_count, 0].repeat(round_count) {
         let (op, mut tasks) = (queue.read(&()).await?.op, JoinSet::new());
@@ -125,20 +129,22 @@ async fn measure_watches(
         for mut watch in try_join_all(watches).await? {
             tasks.spawn(async move { watch.next_event().await });
         }
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        let rate = add_jobs(&queue, 65_000, 64).await?;
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        let rate = add_jobs(&queue, JOBS_PER_PHASE, 64).await?;
         println!("{watch_count} watches: {rate:.0} jobs/s");
-        rates[usize::from(watch_count > 0)].push(rate);
+        rates.push(rate);
         anyhow::ensure!(tasks.try_join_next().is_none(), "an idle watch has ended");
         tasks.shutdown().await;
     }
-    let [base_rate, watched_rate] = rates.map(|mut rates| {
-        rates.sort_by(f64::total_cmp);
-        rates.get(rates.len() / 2).copied().unwrap_or(f64::NAN)
-    });
+    let log_ratios =
+        rates.chunks(4).map(|round| (round[1] * round[2] / (round[0] * round[3])).ln() / 2.0);
+    let count = round_count as f64;
+    let mean = log_ratios.clone().sum::<f64>() / count;
+    let variance = log_ratios.map(|value| (value - mean).powi(2)).sum::<f64>() / (count - 1.0);
     println!(
-        "median jobs/s: {base_rate:.0} without watches, {watched_rate:.0} with them; ratio {:.3}",
-        watched_rate / base_rate
+        "rate with watches over that without: geometric mean {:.3}, standard error {:.3}",
+        mean.exp(),
+        (variance / count).sqrt()
     );
     Ok(())
 }
