@@ -94,7 +94,7 @@ No structure in memory can cover the window: a day is 13 billion ids. The questi
 The filter grows to four times its size while ids are that late, because reads cannot keep up with such a load at all. A period has a large
 and a small run, and merges them at every fourth checkpoint: under scattered ids every period changes, and a copy of all would double the memory.
 
-The records in memory have one index per generation of 2 million, in ranges of id time that end when they fill a page. That replaced the ring of
+The records in memory have one index per generation of 2 million (since `apply-thread.md`, per checkpoint), in ranges of id time that end when they fill a page. That replaced the ring of
 slices, the sealing of segments, and the rebuild after a reset of log time.
 
 `apply_benchmark --ids 8000 --batches 1600 --transfers-per-s 2000000`, the old and the new build at once on a busy machine, one run, with the smaller account rows of `restart.md`:

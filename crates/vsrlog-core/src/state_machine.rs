@@ -396,9 +396,9 @@ pub trait StateMachine {
     /// Does or starts the work for `request` that does not depend on the requests before it, such as
     /// decoding and lookups of immutable data. [`StateMachine::apply_prepared`] receives the result.
     ///
-    /// A large request is prepared while it waits for its commit or for earlier requests, and up to 64 consecutive ones before the
-    /// first of them is applied. This call may change only caches: other requests are applied in between,
-    /// the order differs between replicas, and a view change may discard the request.
+    /// A large request is prepared while it waits for its commit or for earlier requests, and up to 64 consecutive
+    /// ones before the first of them is applied. This call may change only caches: other requests are applied in
+    /// between, the order differs between replicas, and a view change may discard the request.
     fn prepare(&mut self, request: &Bytes) -> Option<Prepared> {
         let _ = request;
         None

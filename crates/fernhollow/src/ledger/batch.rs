@@ -6,16 +6,19 @@
 
 use super::accounts::{AccountDirectory, AccountRow};
 use super::digest::compute_transfer_term;
+use super::history::IdKeys;
 use super::totals::{CREDIT, DEBIT};
 use crate::records::{OptionalWords, Transfer, is_expiry_id};
 use crate::results::TransferResult;
-use crate::table::{IdHash, IdHasher};
+use crate::table::{IdHasher, prefetch, prefetch_slice};
 use crate::wire::{PackedTransfers, TransferItem};
 
 /// The filter of debited accounts has at least this many entries for each transfer.
 const FILTER_ENTRIES_PER_TRANSFER: usize = 4;
 /// The table that finds repeated ids has at least this many slots for each transfer.
 const SLOTS_PER_TRANSFER: usize = 4;
+/// The processor prefetches the later transfers of a batch by itself.
+const PREFETCHED_TRANSFER_COUNT: usize = 512;
 
 /// What a transfer needs of an account.
 #[derive(Clone, Copy)]
@@ -58,7 +61,7 @@ pub(super) struct TransferBatch {
     optional_words: Vec<OptionalWords>,
     /// Whether a transfer has an id of the form that expiries have.
     pub(super) has_expiry_id: bool,
-    pub(super) id_hashes: Vec<IdHash>,
+    pub(super) id_keys: IdKeys,
     pub(super) accounts: Vec<TransferAccounts>,
     /// At first, the results if no id were in the history and no balance were too low.
     pub(super) results: Vec<TransferResult>,
@@ -104,6 +107,27 @@ impl TransferBatch {
         self.lacks_accounts = self.found_accounts.iter().any(Option::is_none);
         self.check_transfers();
         self.list_dependent_transfers();
+    }
+
+    /// Starts loading what the decision reads. It is in the cache of the worker that prepared the batch.
+    pub(super) fn prefetch_for_decision(&self) {
+        let count = self.items.len().min(PREFETCHED_TRANSFER_COUNT);
+        prefetch_slice(&self.dependent_indexes);
+        prefetch_slice(&self.results);
+        prefetch_slice(&self.accounts[..count]);
+        prefetch_slice(&self.id_keys.hashes[..count]);
+        for &index in &self.dependent_indexes {
+            prefetch(&raw const self.items[usize::from(index)].amount);
+            prefetch(&raw const self.items[usize::from(index)].flags);
+            prefetch(&self.accounts[usize::from(index)]);
+        }
+    }
+
+    /// Does the same for the work after the reply.
+    pub(super) fn prefetch_for_recording(&self) {
+        let count = self.items.len().min(PREFETCHED_TRANSFER_COUNT);
+        prefetch_slice(&self.items[..count]);
+        prefetch_slice(&self.digest_terms[..count]);
     }
 
     pub(super) fn get_transfer(&self, item_index: usize) -> Transfer {
@@ -177,18 +201,13 @@ impl TransferBatch {
     }
 
     fn find_repeats(&mut self, hasher: &IdHasher) {
-        self.id_hashes.clear();
-        let mut has_expiry_id = false;
-        self.id_hashes.extend(self.items.iter().map(|item| {
-            has_expiry_id |= is_expiry_id(item.id);
-            hasher.hash_id(item.id)
-        }));
-        self.has_expiry_id = has_expiry_id;
+        self.id_keys.compute_keys(&self.items, hasher);
+        self.has_expiry_id = self.items.iter().any(|item| is_expiry_id(item.id));
         self.repeats.clear();
         let slot_mask = (SLOTS_PER_TRANSFER * self.items.len()).next_power_of_two() - 1;
         self.id_slots.clear();
         self.id_slots.resize(slot_mask + 1, 0);
-        for (item_index, hash) in self.id_hashes.iter().enumerate() {
+        for (item_index, hash) in self.id_keys.hashes.iter().enumerate() {
             let mut slot = hash.get_bits() as usize & slot_mask;
             loop {
                 let Some(first_index) = usize::from(self.id_slots[slot]).checked_sub(1) else {

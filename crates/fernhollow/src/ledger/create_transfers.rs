@@ -28,6 +28,7 @@ const MAX_SAFE_TOTAL_AMOUNT: u128 = u128::MAX - MAX_BATCH_SIZE as u128 * u64::MA
 impl Ledger {
     /// Decides the transfers in `self.batch`, which are those of `request`.
     pub(super) fn create_transfers(&mut self, context: &ApplyContext, request: &[u8]) -> Vec<u8> {
+        self.batch.prefetch_for_decision();
         self.size_estimate.add_request(request);
         let item_count = self.batch.items.len();
         let window_move = self.plan_window_move(context, item_count);
@@ -128,9 +129,9 @@ impl Ledger {
         results: &mut [TransferResult],
         first_amounts: &mut [u64],
     ) {
-        let TransferBatch { items, id_hashes, .. } = &self.batch;
-        let get_id = |index: usize| (items[index].id, id_hashes[index]);
-        self.history.find_decided_ids(items.len(), get_id, |index, record| {
+        let TransferBatch { items, id_keys, .. } = &self.batch;
+        let get_id = |index: usize| items[index].id;
+        self.history.find_decided_ids(id_keys, get_id, |index, record| {
             results[index] = record.map_or(TransferResult::IdOutOfWindow, |record| {
                 if let Some(amount) = first_amounts.get_mut(index) {
                     *amount = record.0.amount;
@@ -146,6 +147,7 @@ impl Ledger {
 
     /// Remembers the new ids of the batch that `op` decided, and completes its successful transfers.
     pub(super) fn record_transfers(&mut self, op: OpNumber) {
+        self.batch.prefetch_for_recording();
         if self.batch.is_extended() {
             let mut extended_count = 0;
             self.insert_records(op, |batch, effects, index| {
@@ -174,7 +176,7 @@ impl Ledger {
             size_estimate.add_record(&batch.items[index]);
             (
                 TransferRecord { op, timestamp_ns, ..build_record(batch, effects, index) },
-                batch.id_hashes[index],
+                batch.id_keys.hashes[index],
             )
         });
         let mut invalid_count = 0;

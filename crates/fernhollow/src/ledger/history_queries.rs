@@ -34,6 +34,8 @@ const STEP_ACCOUNT_RECORD_COUNT: usize = 10_000;
 struct LookupPlan {
     /// In the order of the ids.
     records: Vec<FullRecord>,
+    /// Further records of a lookup that is deferred for its size. Copies would take ten times the size of its query.
+    shared_records: Vec<RecordRange>,
     /// The ids that may have other records.
     missing_ids: Vec<u128>,
     /// Those of `missing_ids` whose records may have been deleted and freed.
@@ -84,8 +86,15 @@ impl Ledger {
         };
         for id in ids.iter().map(Unalign::get) {
             if let Some(number) = self.history.find_record_number(id, self.hasher.hash_id(id)) {
-                let (page, index) = self.history.get_records().locate_record(number);
-                plan.records.push(page.get_full_record(index));
+                let records = self.history.get_records();
+                if ids.len() > MAX_INLINE_LOOKUP_COUNT
+                    && let Some(range) = records.try_share_record(number)
+                {
+                    plan.shared_records.push(range);
+                } else {
+                    let (page, index) = records.locate_record(number);
+                    plan.records.push(page.get_full_record(index));
+                }
             } else if may_be_freed(get_id_time_ms(id)) {
                 plan.missing_ids.push(id);
                 plan.freed_ids.push(id);
@@ -117,7 +126,8 @@ impl Ledger {
         ids: &[Unalign<u128>],
         checkpoint: &Checkpoint,
     ) -> Option<ReadJob> {
-        let LookupPlan { records, mut missing_ids, mut freed_ids } = self.plan_lookup(ids);
+        let LookupPlan { mut records, shared_records, mut missing_ids, mut freed_ids } =
+            self.plan_lookup(ids);
         if ids.len() <= MAX_INLINE_LOOKUP_COUNT
             && missing_ids.is_empty()
             && records.iter().all(|(record, _)| record.op >= self.edits.first_retained_op)
@@ -128,6 +138,8 @@ impl Ledger {
         let needs_search = !freed_ids.is_empty() && self.edits.has_unplanned_deletion();
         let unsaved_records = needs_search.then(|| self.share_unsaved_records());
         Some(create_job(self.create_view(checkpoint), move |view| {
+            records.reserve_exact(shared_records.len());
+            shared_records.into_iter().for_each(|range| records.extend(range.iter_full_records()));
             missing_ids.sort_unstable();
             missing_ids.dedup();
             if let Some(unsaved_records) = &unsaved_records {

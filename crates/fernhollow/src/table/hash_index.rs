@@ -70,12 +70,18 @@ impl IdHash {
 /// Slots fill in order, so a bucket is full when its last slot is used.
 #[derive(Clone, Copy, FromZeros)]
 #[repr(C, align(64))]
-struct Bucket {
+pub(crate) struct Bucket {
     hashes: [u32; BUCKET_SLOTS],
     rows: [u32; BUCKET_SLOTS],
 }
 
 impl Bucket {
+    /// Returns whether a search for `hash` that begins at this bucket ends here without a match.
+    #[inline(always)]
+    pub(crate) fn excludes_hash(&self, hash: IdHash) -> bool {
+        (self.match_slots(hash.0) == 0) & !self.is_full()
+    }
+
     /// Returns a bit mask of the slots that hold `hash`.
     #[inline]
     fn match_slots(&self, hash: u32) -> u32 {
@@ -154,10 +160,10 @@ impl HashIndex {
         self.pages[index]
     }
 
-    /// Returns the address of the bucket at which a search for `hash` begins, for a prefetch.
+    /// Returns the bucket at which a search for `hash` begins, without loading it.
     #[inline]
-    pub(crate) fn locate_bucket(&self, pool: &IndexPool, hash: IdHash) -> *const u8 {
-        std::ptr::from_ref(&pool.0[self.get_page_id(hash)][hash.get_bucket_index()]).cast()
+    pub(crate) fn locate_bucket<'a>(&self, pool: &'a IndexPool, hash: IdHash) -> &'a Bucket {
+        &pool.0[self.get_page_id(hash)][hash.get_bucket_index()]
     }
 
     /// Returns the first row that was inserted under `hash` and satisfies `is_match`.

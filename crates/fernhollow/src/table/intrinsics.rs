@@ -20,6 +20,13 @@ pub(crate) fn prefetch<T>(address: *const T) {
     let _ = address;
 }
 
+/// Starts loading all cache lines of `values`.
+#[inline(always)]
+pub(crate) fn prefetch_slice<T>(values: &[T]) {
+    let offsets = (0..size_of_val(values)).step_by(CACHE_LINE_BYTES);
+    offsets.for_each(|offset| prefetch(values.as_ptr().wrapping_byte_add(offset)));
+}
+
 /// Returns a mask in which bit `i` is set if `values[i] == needle`, without branches.
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]

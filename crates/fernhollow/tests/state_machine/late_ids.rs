@@ -197,3 +197,23 @@ fn batch_of_scattered_old_ids_reads_no_more_than_one_prefetch_step() {
         "one request delays all others by {batch_size} bytes of reads"
     );
 }
+
+/// The buffers of one call exist together, so its ranges bound the memory of a lookup.
+#[test]
+fn scattered_stored_ids_are_read_in_bounded_calls() {
+    let rng = &mut SmallRng::seed_from_u64(1);
+    let mut ledger = TestLedger::new().with_id_cache_size(10_000);
+    let mut sample = Vec::new();
+    for _ in 0..20 {
+        let batch = generate_late_transfers(rng, ledger.now_ms, 20 * HOUR_MS, 8_000);
+        ledger.create_transfers(&batch);
+        sample.extend(batch.into_iter().step_by(20));
+    }
+    ledger.take_checkpoint();
+    ledger.store.take_counters();
+
+    assert_all_exist(&mut ledger, &sample);
+
+    let range_count = ledger.store.take_counters().max_range_count;
+    assert!((1..=520).contains(&range_count), "one call read {range_count} ranges");
+}

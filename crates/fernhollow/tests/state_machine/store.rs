@@ -11,6 +11,8 @@ use vsrlog::{Bytes, Checkpoint, CheckpointError, History};
 pub(crate) struct StoreCounters {
     pub(crate) read_call_count: usize,
     pub(crate) read_bytes: usize,
+    /// The largest number of ranges in one call.
+    pub(crate) max_range_count: usize,
     /// The ranges that were read from segments which may be only in an archive.
     pub(crate) released_read_count: usize,
     /// Counts only the chunks that the store did not have.
@@ -99,6 +101,7 @@ impl ChunkStore for TestStore {
         self.inject_failure(CheckpointError::Unavailable(ranges[0].0))?;
         let mut counters = self.counters.lock().unwrap();
         counters.read_call_count += 1;
+        counters.max_range_count = counters.max_range_count.max(ranges.len());
         if let Some((lost_id, offset)) = *self.lost_byte.lock().unwrap()
             && ranges.iter().any(|(id, range)| *id == lost_id && range.contains(&offset))
         {

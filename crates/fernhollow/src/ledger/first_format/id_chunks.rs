@@ -236,16 +236,18 @@ pub(in crate::ledger) fn find_records(
         .map(|search| (search.get_chunk(), 0..search.chunk_size.min(MAX_DIRECTORY_SIZE)))
         .collect();
     let (mut block_searches, mut block_ranges) = (Vec::new(), Vec::new());
-    for (search, prefix) in chunk_searches.iter().zip(cache.read_ranges(source, &directory_ranges)?)
-    {
-        for block_search in search.plan_block_searches(&prefix)? {
+    cache.visit_ranges(source, &directory_ranges, |index, prefix| {
+        let search = &chunk_searches[index];
+        for block_search in search.plan_block_searches(prefix)? {
             block_ranges.push((search.get_chunk(), block_search.range.clone()));
             block_searches.push(block_search);
         }
-    }
-    for (search, rows) in block_searches.iter().zip(cache.read_ranges(source, &block_ranges)?) {
-        search.collect_records(&rows, &mut records);
-    }
+        Ok(())
+    })?;
+    cache.visit_ranges(source, &block_ranges, |index, rows| {
+        block_searches[index].collect_records(rows, &mut records);
+        Ok(())
+    })?;
     Ok(records)
 }
 

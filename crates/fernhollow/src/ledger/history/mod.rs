@@ -10,9 +10,11 @@
 mod closed_ids;
 mod fetch;
 mod generation;
+mod id_keys;
 mod reader;
 mod recent;
 mod record;
+mod spans;
 mod window;
 
 use std::collections::VecDeque;
@@ -23,17 +25,18 @@ use std::sync::{Arc, Mutex};
 pub(super) use self::closed_ids::ClosedIds;
 use self::fetch::FetchedRecords;
 use self::generation::{Generation, GenerationPool, IdRun};
+pub(super) use self::id_keys::IdKeys;
 pub(super) use self::recent::RecentRecords;
 pub(super) use self::record::{
-    FullRecord, RawFields, RecordDetails, RecordExtras, RecordRange, Span, TransferRecord,
-    count_span_records, list_period_spans, split_spans,
+    FullRecord, RawFields, RecordDetails, RecordExtras, RecordRange, TransferRecord,
 };
+pub(super) use self::spans::{Span, count_span_records, list_period_spans, split_spans};
 pub(super) use self::window::{FutureRecords, IdWindow, PERIOD_MS, RING_SIZE, WindowMove};
 pub(crate) use self::window::{MAX_LEAD_MS, WINDOW_MS};
 use super::id_filter::IdFilter;
 use super::memory::CacheLimits;
 use crate::records::get_id_time_ms;
-use crate::table::{CACHE_LINE_BYTES, HashIndex, IdHash, prefetch};
+use crate::table::{HashIndex, IdHash, prefetch};
 
 /// The ids that the filter holds unless ids are late, as a multiple of the size of the id cache.
 const FILTER_SIZE_MULTIPLE: usize = 10;
@@ -176,11 +179,16 @@ impl IdHistory {
     }
 
     #[inline(always)]
-    fn search_index(&self, index: &HashIndex, id: u128, hash: IdHash) -> Option<u64> {
+    fn search_index(
+        &self,
+        index: &HashIndex,
+        get_id: impl Fn() -> u128,
+        hash: IdHash,
+    ) -> Option<u64> {
         let is_match = |low_bits| {
             self.records.expand_number(low_bits).is_some_and(|number| {
                 let (page, index) = self.records.locate_record(number);
-                page.get_id(index) == id
+                page.get_id(index) == get_id()
             })
         };
         self.records.expand_number(index.find_row(&self.pool.pages, hash, is_match)?)
@@ -192,7 +200,7 @@ impl IdHistory {
         (self
             .iter_generations(0)
             .filter(|generation| generation.overlaps_times(&(time_ms..=time_ms))))
-        .find_map(|generation| self.search_index(generation.find_index(time_ms), id, hash))
+        .find_map(|generation| self.search_index(generation.find_index(time_ms), || id, hash))
     }
 
     /// Starts loading the buckets that a new `id` needs.
@@ -204,13 +212,13 @@ impl IdHistory {
             .for_each(|generation| generation.prefetch_bucket(&self.pool, time_ms, hash));
     }
 
-    /// Calls `visit` with the index of each of `id_count` ids that is not new: with its record, and then
-    /// with `None` if it is outside the window. The ids are those of the latest `fetch_records`.
+    /// Calls `visit` with the index of each id of `keys` that is not new: with its record, and then with `None` if it
+    /// is outside the window. The ids are those of the latest `fetch_records`. Few current ids need `get_id`.
     #[inline(always)]
     pub(super) fn find_decided_ids(
         &self,
-        id_count: usize,
-        get_id: impl Fn(usize) -> (u128, IdHash),
+        keys: &IdKeys,
+        get_id: impl Fn(usize) -> u128,
         mut visit: impl FnMut(usize, Option<FullRecord>),
     ) {
         let first_number = match self.fetched.has_cached_records {
@@ -218,11 +226,9 @@ impl IdHistory {
             false => self.records.get_unsaved_numbers().start,
         };
         let window_times_ms = self.window.start_ms..=self.window.get_accepted_end_ms();
-        let get_time_ms = |item| get_id_time_ms(get_id(item).0);
-        for start in (0..id_count).step_by(BURST_SIZE) {
-            let items = start..id_count.min(start + BURST_SIZE);
-            let (first_ms, last_ms) = (items.clone().map(get_time_ms))
-                .fold((u64::MAX, 0), |(first, last), time| (time.min(first), time.max(last)));
+        let get_time_ms = |item| get_id_time_ms(get_id(item));
+        for (items, [first_ms, last_ms]) in keys.iter_bursts() {
+            let hashes = &keys.hashes[items.clone()];
             for generation in self.iter_generations(first_number) {
                 if !generation.overlaps_times(&(first_ms..=last_ms)) {
                     continue;
@@ -233,18 +239,29 @@ impl IdHistory {
                         *index = generation.find_index(get_time_ms(item));
                     }
                 }
-                // Page walks overlap only in a tight loop. A full bucket continues in the next one.
-                let mut buckets = [std::ptr::null(); BURST_SIZE];
-                for ((bucket, index), item) in buckets.iter_mut().zip(&indexes).zip(items.clone()) {
-                    *bucket = index.locate_bucket(&self.pool.pages, get_id(item).1);
+                // Page walks overlap only in a tight loop.
+                let mut buckets =
+                    [indexes[0].locate_bucket(&self.pool.pages, hashes[0]); BURST_SIZE];
+                for ((bucket, index), &hash) in buckets.iter_mut().zip(&indexes).zip(hashes) {
+                    *bucket = index.locate_bucket(&self.pool.pages, hash);
                 }
-                for &bucket in &buckets[..items.len()] {
-                    prefetch(bucket);
-                    prefetch(bucket.wrapping_add(CACHE_LINE_BYTES));
+                buckets[..items.len()].iter().for_each(|&bucket| prefetch(bucket));
+                // The home bucket excludes most ids. That is unpredictable, so every offset is written and some are kept.
+                let (mut offsets, mut offset_count) = ([0; BURST_SIZE], 0);
+                for (offset, (bucket, &hash)) in buckets.iter().zip(hashes).enumerate() {
+                    offsets[offset_count] = offset as u8;
+                    offset_count += usize::from(!bucket.excludes_hash(hash));
                 }
-                for (index, item) in indexes.iter().zip(items.clone()) {
-                    let (id, hash) = get_id(item);
-                    if let Some(number) = self.search_index(index, id, hash) {
+                let offsets = offsets[..offset_count].iter().map(|&offset| usize::from(offset));
+                // A full bucket continues in the next one.
+                (offsets.clone()).for_each(|offset| {
+                    prefetch(std::ptr::from_ref(buckets[offset]).wrapping_add(1))
+                });
+                for offset in offsets {
+                    let item = items.start + offset;
+                    if let Some(number) =
+                        self.search_index(indexes[offset], || get_id(item), hashes[offset])
+                    {
                         let (page, index) = self.records.locate_record(number);
                         visit(item, Some(page.get_full_record(index)));
                     }
@@ -252,7 +269,7 @@ impl IdHistory {
             }
             if self.fetched.has_records() {
                 for item in items.clone() {
-                    if let Some(record) = self.fetched.find_record(get_id(item).0) {
+                    if let Some(record) = self.fetched.find_record(get_id(item)) {
                         visit(item, Some(record));
                     }
                 }
@@ -290,7 +307,7 @@ impl IdHistory {
         end_run(id_time_ms, hashes.len());
         let generation = self.generations.back_mut().expect("the last one is never evicted");
         generation.insert_hashes(&mut self.pool, &runs, &hashes);
-        runs.drain(..).for_each(|run| self.window.add_records(run.id_time_ms, run.id_count as u64));
+        self.window.add_records(runs.drain(..));
         self.evict_records(self.get_limited_cache_size());
         self.pool.release_evicted_indexes(hashes.len());
         hashes.clear();

@@ -120,6 +120,12 @@ impl RecentRecords {
         (page, number as usize % PAGE_RECORDS)
     }
 
+    /// Shares a record that is not evicted, unless it is in the open page.
+    pub(in crate::ledger) fn try_share_record(&self, number: u64) -> Option<RecordRange> {
+        let (page, index) = (self.find_full_page(number)?, number as usize % PAGE_RECORDS);
+        Some(RecordRange { page: Arc::clone(page), indexes: index..index + 1 })
+    }
+
     /// Returns the number of the record in memory whose number ends with `low_bits`.
     #[inline(always)]
     pub(super) fn expand_number(&self, low_bits: u32) -> Option<u64> {

@@ -5,19 +5,14 @@ use std::sync::{Arc, OnceLock};
 
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
-use super::PERIOD_MS;
 use crate::ledger::accounts::AccountRow;
 use crate::ledger::digest::mix_bits;
-use crate::records::{Amounts, OptionalWords, Transfer, get_id_time_ms};
+use crate::records::{Amounts, OptionalWords, Transfer};
 use crate::results::TransferResult;
 use crate::table::{OwnedRow, prefetch};
 use crate::wire::MAX_BATCH_SIZE;
 
 pub(super) const PAGE_RECORDS: usize = 4_096;
-/// Records count as scattered once they have a span for one in this many.
-const SCATTERED_SPAN_DIVISOR: usize = 8;
-/// A span with several id times is scanned twice, so it saves memory only where spans would be short.
-const MAX_MIXED_SPAN_RECORDS: usize = 64;
 
 /// At most 0.5% of the other accounts match the filter of a page.
 const FILTER_WORDS: usize = PAGE_RECORDS / 2;
@@ -250,6 +245,13 @@ impl RecordPage {
         self.record_count = other.record_count;
     }
 
+    /// Starts loading the one or two cache lines of the record at `index`.
+    #[inline(always)]
+    pub(super) fn prefetch_record(&self, index: usize) {
+        prefetch(&self.records[index]);
+        prefetch(&raw const self.records[index].details);
+    }
+
     #[inline(always)]
     pub(in crate::ledger) fn get_id(&self, index: usize) -> u128 {
         self.records[index].id
@@ -329,84 +331,4 @@ impl RecordRange {
     pub(in crate::ledger) fn iter_full_records(&self) -> impl Iterator<Item = FullRecord> {
         self.indexes.clone().map(|index| self.page.get_full_record(index))
     }
-}
-
-/// Consecutive records of one page that have the same id time, or in [`list_period_spans`] the same period.
-#[derive(Clone)]
-pub(in crate::ledger) struct Span<'a> {
-    /// That of the first record.
-    pub(in crate::ledger) id_time_ms: u64,
-    pub(in crate::ledger) page: &'a RecordPage,
-    pub(in crate::ledger) indexes: Range<u16>,
-    /// The number of records that precede the span in its ranges.
-    pub(in crate::ledger) offset: u32,
-}
-
-impl Span<'_> {
-    #[inline(always)]
-    pub(in crate::ledger) fn get_period(&self) -> u64 {
-        self.id_time_ms / PERIOD_MS
-    }
-
-    /// Yields the parts that have one id time each.
-    #[inline(always)]
-    fn iter_parts(&self) -> impl Iterator<Item = Self> {
-        let get_time_ms = |record: &PackedRecord| get_id_time_ms(record.id);
-        let records = &self.page.records[self.indexes.start.into()..self.indexes.end.into()];
-        let parts =
-            records.chunk_by(move |first, second| get_time_ms(first) == get_time_ms(second));
-        let (page, mut start, mut offset) = (self.page, self.indexes.start, self.offset);
-        parts.map(move |records| {
-            let indexes = start..start + records.len() as u16;
-            let part = Self { id_time_ms: get_time_ms(&records[0]), page, indexes, offset };
-            (start, offset) = (part.indexes.end, offset + records.len() as u32);
-            part
-        })
-    }
-}
-
-/// Divides `ranges` into spans, and orders those by period. Only a short span has several id times.
-///
-/// Records that arrive almost in order have few spans. Scattered ones have one each, so the list is
-/// copied neither to grow nor to be sorted.
-pub(in crate::ledger) fn list_period_spans(ranges: &[RecordRange]) -> Vec<Span<'_>> {
-    let record_count: usize = ranges.iter().map(|range| range.indexes.len()).sum();
-    let (mut spans, mut offset) = (Vec::<Span<'_>>::new(), 0);
-    for RecordRange { page, indexes } in ranges {
-        if spans.len() > record_count / SCATTERED_SPAN_DIVISOR {
-            spans.reserve_exact(record_count - offset as usize);
-        }
-        let (first_index, indexes) = (spans.len(), indexes.start as u16..indexes.end as u16);
-        let whole = Span { id_time_ms: 0, page, indexes, offset };
-        for part in whole.iter_parts() {
-            match spans[first_index..].last_mut() {
-                Some(last)
-                    if last.get_period() == part.get_period()
-                        && last.indexes.len() + part.indexes.len() <= MAX_MIXED_SPAN_RECORDS =>
-                {
-                    last.indexes.end = part.indexes.end;
-                }
-                _ => spans.push(part),
-            }
-        }
-        offset += whole.indexes.len() as u32;
-    }
-    spans.sort_unstable_by_key(|span| (span.get_period(), span.offset));
-    spans
-}
-
-/// Replaces `spans` with the parts of `period_spans` that have one id time each, ordered by that time.
-pub(in crate::ledger) fn split_spans<'a>(period_spans: &[Span<'a>], spans: &mut Vec<Span<'a>>) {
-    spans.clear();
-    for span in period_spans {
-        match span.indexes.len() > MAX_MIXED_SPAN_RECORDS {
-            true => spans.push(span.clone()),
-            false => spans.extend(span.iter_parts()),
-        }
-    }
-    spans.sort_unstable_by_key(|span| (span.id_time_ms, span.offset));
-}
-
-pub(in crate::ledger) fn count_span_records(spans: &[Span<'_>]) -> usize {
-    spans.iter().map(|span| span.indexes.len()).sum()
 }

@@ -8,6 +8,7 @@ use std::ops::{Range, RangeInclusive};
 use serde::{Deserialize, Serialize};
 
 use super::ClosedIds;
+use super::generation::IdRun;
 pub(crate) use crate::ids::{MAX_LEAD_MS, WINDOW_MS};
 
 /// Ids that are further above the window come from a wrong clock. Their time may never come, so they
@@ -276,13 +277,21 @@ impl IdWindow {
         }
     }
 
-    /// Counts `record_count` new records of one period, the latest of which has `id_time_ms`.
-    pub(super) fn add_records(&mut self, id_time_ms: u64, record_count: u64) {
-        self.period_record_counts[get_ring_slot(id_time_ms / PERIOD_MS)] += record_count;
-        self.record_count += record_count;
-        self.last_id_time_ms = self.last_id_time_ms.max(id_time_ms);
-        if let Some(closed_ids) = &mut self.closed_ids {
-            closed_ids.add_decided_times(get_period_times_ms(id_time_ms / PERIOD_MS));
+    /// Counts the new records of one op.
+    pub(super) fn add_records(&mut self, runs: impl Iterator<Item = IdRun>) {
+        // Adding a period to `closed_ids` again changes nothing, and scattered ids have a run each.
+        let mut added_periods = [u64::MAX; 32];
+        for IdRun { id_time_ms, id_count } in runs {
+            let period = id_time_ms / PERIOD_MS;
+            self.period_record_counts[get_ring_slot(period)] += id_count as u64;
+            self.record_count += id_count as u64;
+            self.last_id_time_ms = self.last_id_time_ms.max(id_time_ms);
+            let slot = period as usize % added_periods.len();
+            if std::mem::replace(&mut added_periods[slot], period) != period
+                && let Some(closed_ids) = &mut self.closed_ids
+            {
+                closed_ids.add_decided_times(get_period_times_ms(period));
+            }
         }
     }
 }

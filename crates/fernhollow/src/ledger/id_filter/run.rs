@@ -35,6 +35,32 @@ pub(super) enum Precision {
     Fine,
 }
 
+impl Precision {
+    /// Returns the dropped bits and the bits of a bucket's index, in a run of `key_count` keys.
+    fn select_bit_counts(self, key_count: usize) -> (u32, u32) {
+        match self {
+            Self::Fine => (0, PERIOD_BITS),
+            Self::Coarse => {
+                let bits = (key_count / MIN_BUCKET_KEYS).max(1).ilog2();
+                (COARSE_SHIFT, bits.clamp(PERIOD_BITS - COARSE_SHIFT, PERIOD_BITS))
+            }
+        }
+    }
+}
+
+/// Fills `merged` with the ascending `first` and `second`, without an unpredictable branch.
+fn merge_values(first: &[u32], second: &[u32], merged: &mut [u32]) {
+    let (mut first_index, mut second_index) = (0, 0);
+    while let (Some(&left), Some(&right)) = (first.get(first_index), second.get(second_index)) {
+        merged[first_index + second_index] = left.min(right);
+        first_index += usize::from(left <= right);
+        second_index += usize::from(left > right);
+    }
+    let rest =
+        if first_index < first.len() { &first[first_index..] } else { &second[second_index..] };
+    merged[first_index + second_index..].copy_from_slice(rest);
+}
+
 pub(super) struct Run {
     /// A key is stored without this many low bits.
     dropped_bits: u32,
@@ -62,13 +88,7 @@ impl Run {
         key_count: usize,
         keys: impl Iterator<Item = Key>,
     ) -> Self {
-        let (dropped_bits, bucket_bits) = match precision {
-            Precision::Fine => (0, PERIOD_BITS),
-            Precision::Coarse => {
-                let bits = (key_count / MIN_BUCKET_KEYS).max(1).ilog2();
-                (COARSE_SHIFT, bits.clamp(PERIOD_BITS - COARSE_SHIFT, PERIOD_BITS))
-            }
-        };
+        let (dropped_bits, bucket_bits) = precision.select_bit_counts(key_count);
         let bucket_shift = PERIOD_BITS + u32::BITS - dropped_bits - bucket_bits;
         let mut offsets = vec![0; (1 << bucket_bits) + 1];
         let mut values = Vec::with_capacity(key_count);
@@ -145,14 +165,23 @@ impl FilterRun for Run {
     }
 
     fn merge_run(&self, other: &Self) -> Self {
-        let (mut first, mut second) = (self.iter_keys(), other.iter_keys());
-        let mut heads = [first.next(), second.next()].map(|key| key.unwrap_or(Key::MAX));
-        let key_count = self.count_keys() + other.count_keys();
-        let keys = (0..key_count).map(|_| match heads[0] <= heads[1] {
-            true => std::mem::replace(&mut heads[0], first.next().unwrap_or(Key::MAX)),
-            false => std::mem::replace(&mut heads[1], second.next().unwrap_or(Key::MAX)),
+        let (precision, key_count) = (self.get_precision(), self.count_keys() + other.count_keys());
+        let bucket_count = 1 << precision.select_bit_counts(key_count).1;
+        let resized = [self, other].map(|run| {
+            (run.offsets.len() != bucket_count + 1)
+                .then(|| Self::from_keys(precision, key_count, run.iter_keys()))
         });
-        Self::from_keys(self.get_precision(), key_count, keys)
+        let (first, second) =
+            (resized[0].as_ref().unwrap_or(self), resized[1].as_ref().unwrap_or(other));
+        let offsets = first.offsets.iter().zip(&second.offsets).map(|(left, right)| left + right);
+        let mut run =
+            Self { offsets: offsets.collect(), values: vec![0; key_count].into(), ..*first };
+        for bucket in 0..bucket_count {
+            let [left, right] = [first, second].map(|run| &run.values[run.get_bucket(bucket)]);
+            let indexes = run.get_bucket(bucket);
+            merge_values(left, right, &mut run.values[indexes]);
+        }
+        run
     }
 
     /// Most of the `runs` follow one another.

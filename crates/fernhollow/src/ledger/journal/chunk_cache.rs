@@ -17,6 +17,8 @@ use super::source::{ChunkSource, StoredChunk};
 const LOAD_THRESHOLD: u8 = 7;
 /// Bounds the time that loading adds to one call.
 const MAX_LOADS_PER_CALL: usize = 4;
+/// Bounds the memory of one call. A batch of scattered ids needs up to 30,000 ranges, each with a buffer of several blocks.
+const MAX_RANGES_PER_READ: usize = 512;
 /// All counts are dropped beyond this many, so that scattered lookups never reach the threshold.
 const MAX_COUNTED_CHUNKS: usize = 1_024;
 /// The index of about 30 million ids.
@@ -42,34 +44,53 @@ impl ChunkCache {
         self.memory_limit_bytes = Some(bytes.clamp(vsrlog::MAX_CHUNK_SIZE, MAX_CACHED_BYTES));
     }
 
-    /// Does what [`ChunkSource::read_ranges`] does, in at most one call to it unless a load fails.
-    pub(in crate::ledger) fn read_ranges(
+    /// Passes the index and the bytes of each of `ranges` to `visit`, in any order.
+    pub(in crate::ledger) fn visit_ranges(
         &mut self,
         source: &ChunkSource,
         ranges: &[(StoredChunk, Range<usize>)],
+        mut visit: impl FnMut(usize, &[u8]) -> Result<(), CheckpointError>,
+    ) -> Result<(), CheckpointError> {
+        let (mut miss_indexes, mut misses) = (Vec::new(), Vec::new());
+        for (index, (chunk, range)) in ranges.iter().cloned().enumerate() {
+            if let Some(bytes) = self.chunks.get(&chunk.get_key()) {
+                visit(index, &bytes[range])?;
+            } else {
+                miss_indexes.push(index);
+                misses.push((chunk, range));
+            }
+        }
+        let mut loads = self.select_loads(&misses);
+        for (indexes, misses) in
+            miss_indexes.chunks(MAX_RANGES_PER_READ).zip(misses.chunks(MAX_RANGES_PER_READ))
+        {
+            let results = self.read_misses(source, misses, std::mem::take(&mut loads))?;
+            indexes.iter().zip(results).try_for_each(|(&index, bytes)| visit(index, &bytes))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the bytes of `misses` and caches `loads`, in one call to `source` unless a load fails.
+    fn read_misses(
+        &mut self,
+        source: &ChunkSource,
+        misses: &[(StoredChunk, Range<usize>)],
+        mut loads: Vec<StoredChunk>,
     ) -> Result<Vec<Bytes>, CheckpointError> {
-        let find_range = |cache: &Self, (chunk, range): &(StoredChunk, Range<usize>)| {
-            Some(cache.chunks.get(&chunk.get_key())?.slice(range.clone()))
-        };
-        let cached: Vec<_> = ranges.iter().map(|range| find_range(self, range)).collect();
-        let misses = ranges.iter().zip(&cached).filter(|(_, bytes)| bytes.is_none());
-        let mut reads: Vec<_> = misses.map(|(range, _)| range.clone()).collect();
-        let mut loads = self.select_loads(&reads);
-        let miss_count = reads.len();
+        let mut reads = misses.to_vec();
         reads.extend(loads.iter().map(|&chunk| (chunk, 0..chunk.get_size())));
         let mut results = match source.read_ranges(&reads) {
-            // A load includes blocks that `ranges` do not need, and one of those may be lost.
+            // A load includes blocks that `misses` do not need, and one of those may be lost.
             Err(CheckpointError::Unavailable(_)) if !loads.is_empty() => {
                 self.unloadable_keys.extend(loads.drain(..).map(StoredChunk::get_key));
-                source.read_ranges(&reads[..miss_count])?
+                source.read_ranges(misses)?
             }
             result => result?,
         };
-        for (chunk, bytes) in loads.iter().zip(results.split_off(miss_count)) {
+        for (chunk, bytes) in loads.iter().zip(results.split_off(misses.len())) {
             self.insert_chunk(chunk.get_key(), bytes);
         }
-        let mut results = results.into_iter();
-        Ok(cached.into_iter().filter_map(|bytes| bytes.or_else(|| results.next())).collect())
+        Ok(results)
     }
 
     /// Returns all of `chunk` and caches it, or `None` if a block of it is unavailable.

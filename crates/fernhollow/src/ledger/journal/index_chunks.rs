@@ -210,16 +210,17 @@ pub(super) fn find_candidates(
         .map(|search| (search.chunk, 0..get_directory_size(search.chunk.get_size())))
         .collect();
     let (mut page_searches, mut page_ranges) = (Vec::new(), Vec::new());
-    for (search, directory) in searches.iter().zip(cache.read_ranges(source, &directory_ranges)?) {
-        for (range, page_search) in search.plan_page_searches(&directory)? {
-            page_ranges.push((search.chunk, range));
+    cache.visit_ranges(source, &directory_ranges, |index, directory| {
+        for (range, page_search) in searches[index].plan_page_searches(directory)? {
+            page_ranges.push((page_search.chunk, range));
             page_searches.push(page_search);
         }
-    }
+        Ok(())
+    })?;
     let mut candidates = Vec::new();
-    for (search, page) in page_searches.iter().zip(cache.read_ranges(source, &page_ranges)?) {
-        search.collect_candidates(&page, &mut candidates)?;
-    }
+    cache.visit_ranges(source, &page_ranges, |index, page| {
+        page_searches[index].collect_candidates(page, &mut candidates)
+    })?;
     candidates.sort_unstable();
     candidates.dedup();
     Ok(candidates)

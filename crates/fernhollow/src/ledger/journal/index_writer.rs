@@ -26,6 +26,7 @@ const TYPICAL_HEADER_SIZE: usize = 40;
 const MAX_MERGE_SIZE: usize = 16 << 20;
 /// A run with this many entries is not merged again.
 const SETTLED_ENTRY_COUNT: usize = 1 << 20;
+const MAX_PREFETCHED_SPAN_COUNT: usize = 2_048;
 /// The bits of a sort key below its hash.
 const HASH_SHIFT: u32 = u64::BITS + u8::BITS;
 
@@ -135,6 +136,8 @@ impl<'a> IndexWriter<'a> {
     fn sort_records(&mut self, width: HashWidth, spans: &[Span<'_>]) {
         self.sort_keys.clear();
         self.sort_keys.reserve(count_span_records(spans));
+        // Scattered ids have a span and a cache miss each.
+        spans.iter().take(MAX_PREFETCHED_SPAN_COUNT).for_each(Span::prefetch_record);
         for Span { page, indexes, offset, .. } in spans {
             let page_indexes = &self.page_indexes[*offset as usize..][..indexes.len()];
             let records = page.iter_records(indexes.start.into()..indexes.end.into());

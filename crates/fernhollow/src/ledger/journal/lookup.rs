@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use foldhash::{HashMap, HashSet};
-use vsrlog::{Bytes, CheckpointError};
+use vsrlog::CheckpointError;
 
 use super::index_chunks::find_candidates;
 use super::transfer_chunks::visit_records;
@@ -75,6 +75,20 @@ fn find_pages(
     Ok(pages)
 }
 
+/// Returns a function that appends the records of `ids`, which ascend, from the key and some pages of a chunk.
+fn create_collector<'a>(
+    ids: &'a [u128],
+    records: &'a mut Vec<FullRecord>,
+) -> impl FnMut(u128, &[u8]) -> Result<(), CheckpointError> + 'a {
+    let low_halves: HashSet<_> = ids.iter().map(|&id| id as u64).collect();
+    move |key, pages| {
+        let is_selected = |[_, _, id_low]: [u64; 3]| low_halves.contains(&id_low);
+        visit_records(key, pages, is_selected, |record| {
+            records.extend(ids.binary_search(&record.0.id).is_ok().then_some(record));
+        })
+    }
+}
+
 struct RecordSearch<'a> {
     source: &'a ChunkSource,
     cache: &'a mut ChunkCache,
@@ -88,30 +102,16 @@ impl RecordSearch<'_> {
         ids.retain(|id| !found_ids.contains(id));
     }
 
-    /// Adds the records of `ids`, which ascend, from `parts`. Each is the key of a chunk, and pages of it.
-    fn collect_records(
-        &mut self,
-        parts: impl Iterator<Item = (u128, Bytes)>,
-        ids: &[u128],
-    ) -> Result<(), CheckpointError> {
-        let low_halves: HashSet<_> = ids.iter().map(|&id| id as u64).collect();
-        for (key, pages) in parts {
-            let is_selected = |[_, _, id_low]: [u64; 3]| low_halves.contains(&id_low);
-            visit_records(key, &pages, is_selected, |record| {
-                self.records.extend(ids.binary_search(&record.0.id).is_ok().then_some(record));
-            })?;
-        }
-        Ok(())
-    }
-
     /// Finds each of `ids`, which ascend, that the index of `width` has.
     fn search_index(&mut self, width: HashWidth, ids: &[u128]) -> Result<(), CheckpointError> {
         let pages = find_pages(self.source, self.cache, width, ids)?;
         if pages.is_empty() {
             return Ok(());
         }
-        let bytes = self.cache.read_ranges(self.source, &pages)?;
-        self.collect_records(pages.iter().map(|(chunk, _)| chunk.get_key()).zip(bytes), ids)
+        let mut collect_records = create_collector(ids, &mut self.records);
+        self.cache.visit_ranges(self.source, &pages, |index, page| {
+            collect_records(pages[index].0.get_key(), page)
+        })
     }
 
     /// Finds and removes those of `wide_ids`, which ascend, that share a chunk of the journal with a sample.
@@ -126,14 +126,16 @@ impl RecordSearch<'_> {
             let step = wide_ids.len().div_ceil(sample_size);
             let sample: Vec<_> = wide_ids.iter().copied().step_by(step).collect();
             // Samples are scattered, so they must not make the cache load chunks of the index.
-            let (mut index_cache, mut chunks) = (ChunkCache::default(), Vec::new());
+            let mut index_cache = ChunkCache::default();
             let mut pages = find_pages(self.source, &mut index_cache, HashWidth::Wide, &sample)?;
             pages.dedup_by_key(|(chunk, _)| chunk.get_key());
+            let mut collect_records = create_collector(wide_ids, &mut self.records);
             for (chunk, _) in pages {
-                let bytes = self.cache.load_chunk(self.source, chunk)?;
-                chunks.extend(bytes.map(|bytes| (chunk.get_key(), bytes)));
+                if let Some(bytes) = self.cache.load_chunk(self.source, chunk)? {
+                    collect_records(chunk.get_key(), &bytes)?;
+                }
             }
-            self.collect_records(chunks.into_iter(), wide_ids)?;
+            drop(collect_records);
             self.remove_found_ids(wide_ids);
             if wide_ids.len() > max_remaining_count {
                 break;
@@ -156,6 +158,8 @@ impl JournalView {
         freed_ids: &[u128],
     ) -> Result<Vec<TransferState>, CheckpointError> {
         let cache = &mut ChunkCache::default();
+        // Many lookups run at once, and no share of the memory covers their chunks.
+        cache.set_memory_limit(0);
         records.extend(find_records(
             &self.source,
             cache,
