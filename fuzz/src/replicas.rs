@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use vsrlog_core::Now;
-use vsrlog_core::client::{Client, ClientAction, ClientConfig, RandomSource, ReadTarget};
+use vsrlog_core::client::{
+    Client, ClientAction, ClientConfig, PollKind, PollRequest, RandomSource, ReadTarget,
+};
 use vsrlog_core::entry::Body;
 use vsrlog_core::message::{CLIENT, Message, TrafficClass};
 use vsrlog_core::operator::{MembershipChange, OperatorCommand, encode_command};
@@ -113,8 +115,18 @@ impl Cluster<'_> {
                 self.boot_replica(index);
             }
             7..=9 => drop(self.client.read(now, ReadTarget::Replica(replica), body, deadline)),
-            10 => drop(self.client.read_stale(now, (replica, op), body, deadline)),
-            11 => drop(self.client.read_entries(now, (replica, op), deadline)),
+            10 | 11 => {
+                let request = PollRequest {
+                    kind: if kind == 10 { PollKind::StaleRead } else { PollKind::Entries },
+                    op,
+                    target: ReadTarget::Any,
+                    is_subscription: kind == 11,
+                    preferred_replica: Some(replica),
+                    is_broadcast: false,
+                    timeout: deadline - now,
+                };
+                drop(self.client.start_poll(now, request, body));
+            }
             12 | 13 => self.send_operator_command(kind == 12, replica),
             _ => drop(self.client.submit(now, body, deadline)),
         }

@@ -13,18 +13,17 @@ use std::time::Duration;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::{Notify, SetOnce, oneshot};
 use vsrlog_core::client::{
-    CallError, CallId, Client as CoreClient, ClientAction, Execution, RandomSource, ReadTarget,
-    Reply,
+    CallError, CallId, Client as CoreClient, ClientAction, Execution, PollRequest, PollStatus,
+    RandomSource, ReadTarget, Reply,
 };
 use vsrlog_core::entry::Body;
-use vsrlog_core::message::{CLIENT, HEADER_SIZE, Message, Payload, RejectionReason, StatusQuery};
+use vsrlog_core::message::{CLIENT, HEADER_SIZE, Message, Payload, StatusQuery};
 use vsrlog_core::quorum::{MAX_REPLICA_COUNT, Membership};
-use vsrlog_core::types::{Instant, OpNumber, ReplicaId, ReplicaSet, StateMachineName};
+use vsrlog_core::types::{Instant, ReplicaId, ReplicaSet, StateMachineName};
 use vsrlog_transport::{ClientEvent, ClientTransport, ConnectionError};
 
 use super::connector::SharedMembership;
 use super::local_link::LocalLink;
-use super::poll_router::{ClusterState, PollRouter};
 use super::process::OwnerProcess;
 use super::runtime::ClientRuntime;
 use super::{ClientError, Connector};
@@ -52,10 +51,7 @@ pub(super) enum CallKind {
     Request,
     Reservation,
     Read(ReadTarget),
-    StaleRead(ReplicaId, OpNumber),
-    StatePoll(ReplicaId, OpNumber),
-    Entries(ReplicaId, OpNumber),
-    CheckOp(ReplicaId, OpNumber),
+    Poll(PollRequest),
     Status(ReplicaId),
 }
 
@@ -87,8 +83,6 @@ struct State {
     required_names: BTreeMap<CallId, StateMachineName>,
     /// Whether a request has been answered, which shows that the client has found the live cluster.
     has_reply: bool,
-    /// The highest op of a reply to any call.
-    committed_op: OpNumber,
     /// The link to a replica in this process, and the state of the network link that it hides.
     local: Option<(LocalLink, Link)>,
     /// When the timer task wakes by itself.
@@ -102,8 +96,7 @@ pub(super) struct Driver {
     state: Mutex<State>,
     pub(super) process: OwnerProcess,
     pub(super) runtime: ClientRuntime,
-    pub(super) poll_router: PollRouter,
-    clock: BootClock,
+    pub(super) clock: BootClock,
     shared_membership: SharedMembership,
     retry_timeout: Duration,
     timer_signal: Notify,
@@ -146,7 +139,6 @@ impl Driver {
                 state_machine: None,
                 required_names: BTreeMap::new(),
                 has_reply: false,
-                committed_op: OpNumber(0),
                 local: None,
                 timer_time: None,
                 has_call_since_timer: false,
@@ -155,7 +147,6 @@ impl Driver {
             }),
             process: connector.process.clone(),
             runtime: runtime.clone(),
-            poll_router: PollRouter::default(),
             clock,
             shared_membership: membership.clone(),
             retry_timeout: options.limits.retry_timeout,
@@ -207,16 +198,7 @@ impl Driver {
                 CallKind::Request => state.core.submit(now, body, deadline),
                 CallKind::Reservation => state.core.reserve_capacity(now, body, deadline),
                 CallKind::Read(target) => state.core.read(now, target, body, deadline),
-                CallKind::StaleRead(replica, op) => {
-                    state.core.read_stale(now, (replica, op), body, deadline)
-                }
-                CallKind::StatePoll(replica, op) => {
-                    state.core.poll_state(now, (replica, op), body, deadline)
-                }
-                CallKind::Entries(replica, op) => {
-                    state.core.read_entries(now, (replica, op), deadline)
-                }
-                CallKind::CheckOp(replica, op) => state.core.check_op(now, (replica, op), deadline),
+                CallKind::Poll(request) => state.core.start_poll(now, request, body),
                 CallKind::Status(replica) => state.core.query_status(now, replica, deadline),
             }?;
             state.result_senders.insert(id, sender);
@@ -262,32 +244,21 @@ impl Driver {
         self.lock_state().core.get_membership().clone()
     }
 
-    pub(super) fn get_cluster_state(&self) -> ClusterState {
-        let state = self.lock_state();
-        let members: ReplicaSet = state.core.get_membership().iter_replicas().collect();
-        let is_reachable =
-            |id: &ReplicaId| matches!(state.links[id.to_index()], Link::Up | Link::Untried);
-        ClusterState {
-            members,
-            reachable: members.iter().filter(is_reachable).collect(),
-            recommended: state.core.get_recommended_replicas(),
-            primary: state.core.get_primary(),
-            entry_point: state.core.get_entry_point(),
-            local_replica: state.local.as_ref().map(|(link, _)| link.replica),
-            committed_op: state.committed_op,
-        }
+    pub(super) fn get_poll_status(
+        &self,
+        id: Option<CallId>,
+        request: PollRequest,
+        start_time: Instant,
+    ) -> PollStatus {
+        self.lock_state().core.get_poll_status(self.clock.read_monotonic(), id, request, start_time)
     }
 
-    pub(super) fn find_read_progress(&self, id: CallId) -> Option<RejectionReason> {
-        self.lock_state().core.find_read_progress(self.clock.read_monotonic(), id)
+    pub(super) fn take_poll_responder(&self, id: CallId) -> Option<ReplicaId> {
+        self.lock_state().core.take_poll_responder(id)
     }
 
     pub(super) fn get_connection_number(&self, replica: ReplicaId) -> u64 {
         self.lock_state().connection_numbers[replica.to_index()]
-    }
-
-    pub(super) fn is_silent(&self, replica: ReplicaId) -> bool {
-        self.lock_state().core.is_silent(self.clock.read_monotonic(), replica)
     }
 
     /// Returns an error if every replica that could answer a call of this kind is incompatible.
@@ -396,9 +367,6 @@ impl Driver {
             match action {
                 ClientAction::Send(replica, message) => state.send_message(replica, message),
                 ClientAction::Complete(id, result) => {
-                    if let Ok(reply) = &result {
-                        state.committed_op = state.committed_op.max(reply.op);
-                    }
                     completions.extend(state.result_senders.remove(&id).zip(Some(result)));
                 }
             }
@@ -597,10 +565,7 @@ impl State {
     fn find_incompatibility(&self, kind: CallKind) -> Option<ClientError> {
         match kind {
             CallKind::Read(ReadTarget::Replica(replica))
-            | CallKind::StaleRead(replica, _)
-            | CallKind::StatePoll(replica, _)
-            | CallKind::Entries(replica, _)
-            | CallKind::CheckOp(replica, _) => {
+            | CallKind::Poll(PollRequest { target: ReadTarget::Replica(replica), .. }) => {
                 self.to_error(replica).filter(|_| self.is_incompatible(replica))
             }
             // A status query reports the current cause, even a temporary one.

@@ -41,7 +41,7 @@ impl Client {
     ) -> LongPoll {
         let poll_target = PollTarget::StaleRead { min_op, query: query.into() };
         let mut poller = Poller::new(self.clone(), replica, TimeLimit::Silence);
-        poller.start_attempt(&poll_target);
+        poller.start_poll(&poll_target);
         LongPoll { poller, poll_target }
     }
 }

@@ -8,7 +8,6 @@ mod local_link;
 mod long_poll;
 mod membership;
 mod operator;
-mod poll_router;
 mod poller;
 mod process;
 mod rollback_check;
@@ -30,7 +29,7 @@ use tokio::sync::oneshot;
 use vsrlog_core::ReplicaStatus;
 use vsrlog_core::client::{CallError, CallId, Execution, ReadTarget, Reply};
 use vsrlog_core::entry::Body;
-use vsrlog_core::message::{HEADER_SIZE, Message, RejectionReason};
+use vsrlog_core::message::{HEADER_SIZE, Message};
 use vsrlog_core::types::{OpNumber, ReplicaId, StateMachineName};
 
 pub use self::coalescer::{CoalescedCall, CoalescedReply, Coalescer, RequestEncoder};
@@ -214,7 +213,7 @@ impl Client {
     ) -> impl Future<Output = Result<Reply, ClientError>> + Send + use<Q> {
         let poll_target = PollTarget::StaleRead { min_op, query: query.into() };
         let mut poller = Poller::new(self.clone(), replica, TimeLimit::Reply);
-        poller.start_attempt(&poll_target);
+        poller.start_poll(&poll_target);
         std::future::poll_fn(move |context| poller.poll_reply(context, &poll_target))
     }
 
@@ -312,10 +311,10 @@ enum CallState {
 }
 
 impl Call {
-    /// Returns the progress that a replica reports for this read.
-    fn find_progress(&self) -> Option<RejectionReason> {
-        let CallState::Pending { owner, id, .. } = &self.state else { return None };
-        owner.driver.find_read_progress(*id)
+    /// Returns the id of an accepted call whose result has not been returned.
+    fn find_id(&self) -> Option<CallId> {
+        let CallState::Pending { id, .. } = self.state else { return None };
+        Some(id)
     }
 }
 

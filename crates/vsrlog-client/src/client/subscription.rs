@@ -224,7 +224,7 @@ impl Subscription {
                 check.record_item(record.position, record.timestamp);
             }
             let position = check.get_request_position(self.fetch_position);
-            self.poller.start_attempt(&create_poll_target(position));
+            self.poller.start_poll(&create_poll_target(position));
         }
         Poll::Ready(Ok(()))
     }

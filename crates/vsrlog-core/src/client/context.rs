@@ -1,15 +1,16 @@
 //! What requests and queries share: time, jitter, connectivity, the memory bound and the output.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use super::poll_router::PollRouter;
 use super::router::Router;
 use super::silence::SilenceTracker;
 use super::{CallError, CallId, ClientAction, ClientConfig, RandomSource, Reply, Topology};
 use crate::entry::Body;
 use crate::message::{CLIENT, HEADER_SIZE, Message, Payload, Probe};
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
-use crate::types::{Instant, RegistrationNonce, ReplicaId};
+use crate::types::{Instant, OpNumber, RegistrationNonce, ReplicaId};
 
 /// The calls that share one limit of `max_pending_bytes`.
 #[derive(Clone, Copy, Debug)]
@@ -42,6 +43,11 @@ pub(super) struct Context {
     pub(super) config: ClientConfig,
     pub(super) rng: fastrand::Rng,
     pub(super) router: Router,
+    pub(super) poll_router: PollRouter,
+    /// The sender of each poll's reply, until the driver takes it.
+    pub(super) poll_responders: BTreeMap<CallId, ReplicaId>,
+    /// The highest op of a reply to any call.
+    pub(super) committed_op: OpNumber,
     pub(super) actions: VecDeque<ClientAction>,
     pub(super) pending_count: usize,
     /// By replica: when it last reported unacknowledged answers.
@@ -64,6 +70,9 @@ impl Context {
             now: Instant(0),
             config,
             router: Router::new(membership, topology, rng.fork()),
+            poll_router: PollRouter::default(),
+            poll_responders: BTreeMap::new(),
+            committed_op: OpNumber(0),
             rng,
             actions: VecDeque::new(),
             pending_count: 0,
@@ -104,6 +113,9 @@ impl Context {
     }
 
     pub(super) fn report_result(&mut self, id: CallId, result: Result<Reply, CallError>) {
+        if let Ok(reply) = &result {
+            self.committed_op = self.committed_op.max(reply.op);
+        }
         self.actions.push_back(ClientAction::Complete(id, result));
     }
 

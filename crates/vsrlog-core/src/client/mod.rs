@@ -3,7 +3,7 @@
 //! A *call* is a request, a read or a status query. It gets a [`CallId`] when it is accepted and
 //! ends with exactly one [`ClientAction::Complete`]. Requests go through one session at a time
 //! (`requests`); reads and status queries need none (`queries`). Both send to the replica that
-//! `router` has chosen as the entry point.
+//! `router` has chosen as the entry point. A query that waits for an op (`polls`) may go to any replica.
 //!
 //! The driver calls [`Client::handle_time`] at [`Client::get_next_deadline`], and drains
 //! [`Client::poll_action`] after any other method. It then makes its connections those of
@@ -14,6 +14,8 @@ mod context;
 mod copies;
 mod credit;
 mod error;
+mod poll_router;
+mod polls;
 mod queries;
 mod random;
 mod requests;
@@ -31,6 +33,8 @@ use bytes::Bytes;
 
 use self::context::{Budget, Call, Context};
 pub use self::error::{CallError, Execution};
+use self::polls::PollState;
+pub use self::polls::{PollKind, PollRequest, PollStatus};
 use self::queries::{QueryKind, QueryQueue};
 pub use self::random::RandomSource;
 use self::requests::RequestPipeline;
@@ -42,6 +46,10 @@ use crate::message::{
 };
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet, SessionId, View};
+
+/// The queues for [`ReadTarget::Any`]: of subscriptions, of other polls, and of all other queries. Polls need no
+/// quorum and subscriptions may be idle, so none of them must wait for another.
+const SHARED_QUEUE_COUNT: usize = 3;
 
 /// The limits and timers of a client. Each call counts as its size plus one message header.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -129,8 +137,8 @@ pub struct Client {
     context: Context,
     requests: RequestPipeline,
     reservations: Reservations,
-    /// One queue for each replica id that has been a target, and a last one for [`ReadTarget::Any`], so that an
-    /// unreachable target delays no other.
+    /// One queue for each replica id that has been a target, so that an unreachable target delays no other.
+    /// The last [`SHARED_QUEUE_COUNT`] are for [`ReadTarget::Any`].
     queries: Vec<QueryQueue>,
     /// The replica to which the unanswered requests were sent.
     entry_point: ReplicaId,
@@ -161,7 +169,7 @@ impl Client {
             context,
             requests: RequestPipeline::default(),
             reservations: Reservations::default(),
-            queries: vec![QueryQueue::new(ReadTarget::Any)],
+            queries: vec![QueryQueue::new(ReadTarget::Any); SHARED_QUEUE_COUNT],
             next_call_id,
             next_expiry_scan: None,
             is_closed: false,
@@ -205,55 +213,42 @@ impl Client {
         self.start_query(now, target, QueryKind::Read, query, deadline)
     }
 
-    /// Starts a read of the state of `replica`, which need not be current but includes `min_op`. If
-    /// the replica does not reach that op soon, the call times out early, with `OpNotReached`, and if it
-    /// cannot answer now, with `ReadUnavailable`.
-    pub fn read_stale(
+    /// Starts a poll, which has no deadline. `query` is empty unless its kind is [`PollKind::StaleRead`]. For
+    /// [`ReadTarget::Any`], it fails with [`CallError::Trimmed`] only if every member has trimmed the op.
+    ///
+    /// After its reply, call [`Self::take_poll_responder`] or [`Self::cancel`].
+    pub fn start_poll(
         &mut self,
         now: Instant,
-        (replica, min_op): (ReplicaId, OpNumber),
+        request: PollRequest,
         query: Body,
-        deadline: Instant,
     ) -> Result<CallId, CallError> {
-        let kind = QueryKind::StaleRead { min_op, is_subscription: false };
-        self.start_query(now, ReadTarget::Replica(replica), kind, query, deadline)
+        self.start_query(now, request.target, QueryKind::Poll(request), query, Instant(u64::MAX))
     }
 
-    /// Like [`Client::read_stale`], for a caller that repeats the read while the log is idle. It does not
-    /// affect [`Client::has_capacity`].
-    pub fn poll_state(
+    /// Returns the state of a wait for `request` that began at `start_time`. `id` is `None` if the poll was refused.
+    pub fn get_poll_status(
         &mut self,
         now: Instant,
-        (replica, min_op): (ReplicaId, OpNumber),
-        query: Body,
-        deadline: Instant,
-    ) -> Result<CallId, CallError> {
-        let kind = QueryKind::StaleRead { min_op, is_subscription: true };
-        self.start_query(now, ReadTarget::Replica(replica), kind, query, deadline)
+        id: Option<CallId>,
+        request: PollRequest,
+        start_time: Instant,
+    ) -> PollStatus {
+        self.context.now = now;
+        let progress =
+            self.queries.iter().find_map(|queue| queue.find_progress(&self.context, id?));
+        let state = self.queries.iter().find_map(|queue| queue.find_poll_state(id?));
+        state.unwrap_or(&PollState::default()).compute_status(
+            &self.context,
+            request,
+            start_time,
+            progress,
+        )
     }
 
-    /// Asks `replica` for committed entries from `first_op` on, and waits like
-    /// [`Client::read_stale`]. The body of the reply is an encoded range of entries.
-    pub fn read_entries(
-        &mut self,
-        now: Instant,
-        (replica, first_op): (ReplicaId, OpNumber),
-        deadline: Instant,
-    ) -> Result<CallId, CallError> {
-        let (target, kind) = (ReadTarget::Replica(replica), QueryKind::Entries { first_op });
-        self.start_query(now, target, kind, Body::new(Bytes::new()), deadline)
-    }
-
-    /// Asks `replica` whether `op` is of its history, and waits like [`Client::read_stale`] if the
-    /// replica cannot tell yet.
-    pub fn check_op(
-        &mut self,
-        now: Instant,
-        (replica, op): (ReplicaId, OpNumber),
-        deadline: Instant,
-    ) -> Result<CallId, CallError> {
-        let (target, kind) = (ReadTarget::Replica(replica), QueryKind::CheckOp { op });
-        self.start_query(now, target, kind, Body::new(Bytes::new()), deadline)
+    /// Returns the replica whose reply has completed the poll `id`.
+    pub fn take_poll_responder(&mut self, id: CallId) -> Option<ReplicaId> {
+        self.context.poll_responders.remove(&id)
     }
 
     /// Asks `replica` for its status. The body of the reply is JSON.
@@ -296,6 +291,7 @@ impl Client {
     /// Completes the call with [`CallError::Cancelled`], unless it is already complete.
     pub fn cancel(&mut self, now: Instant, id: CallId) {
         self.context.now = now;
+        self.take_poll_responder(id);
         self.requests.cancel_call(&mut self.context, id);
         self.reservations.cancel_call(&mut self.context, id);
         for queue in &mut self.queries {
@@ -351,17 +347,6 @@ impl Client {
     /// Returns the members that the primary recommends as entry points, or all if it recommends none.
     pub fn get_recommended_replicas(&self) -> ReplicaSet {
         self.context.router.get_recommended_replicas()
-    }
-
-    /// Returns `ReadRunning` or `AnswerInTransit` if a replica reports that for the read `id` at `now`.
-    pub fn find_read_progress(&mut self, now: Instant, id: CallId) -> Option<RejectionReason> {
-        self.context.now = now;
-        self.queries.iter().find_map(|queue| queue.find_progress(&self.context, id))
-    }
-
-    /// Returns whether `replica` sends neither acknowledgements nor data, so that its progress may have ended.
-    pub fn is_silent(&self, now: Instant, replica: ReplicaId) -> bool {
-        self.context.silence.is_silent(now, replica)
     }
 
     /// Returns the replicas to which the driver keeps connections, or `None` for all whose addresses it
@@ -431,20 +416,24 @@ impl Client {
             }
             Payload::CopyDeclined(declined) => self.requests.copies.handle_declined(now, declined),
             Payload::ReadReply(reply, body) => {
-                self.complete_query(reply.read_id, to_reply(reply.op, body));
+                self.complete_query(message.sender, reply.read_id, to_reply(reply.op, body));
             }
             Payload::Entries(ReadReply { read_id, op }, entries) => {
-                self.complete_query(read_id, Ok(Reply { op, body: entries.encode() }));
+                self.complete_query(
+                    message.sender,
+                    read_id,
+                    Ok(Reply { op, body: entries.encode() }),
+                );
             }
             Payload::LostHistory(LostHistory { read_id, op, restored_op, next_op }) => {
                 let error = CallError::LostHistory { op, restored_op, next_op };
-                self.complete_query(read_id, Err(error));
+                self.complete_query(message.sender, read_id, Err(error));
             }
             Payload::LogTrimmed(LogTrimmed { read_id, first_op }) => {
-                self.complete_query(read_id, Err(CallError::Trimmed { first_op }));
+                self.complete_query(message.sender, read_id, Err(CallError::Trimmed { first_op }));
             }
             Payload::StatusReply(query, body) | Payload::OperatorResponse(query, body) => {
-                self.complete_query(query.query_id, to_reply(OpNumber(0), body));
+                self.complete_query(message.sender, query.query_id, to_reply(OpNumber(0), body));
             }
             Payload::ViewNotification(notification)
                 if notification.entry_points.replicas.count_replicas() > 0 =>
@@ -460,10 +449,10 @@ impl Client {
             }
             Payload::Rejection(rejection) => match rejection.reason {
                 RejectionReason::ReadTooLarge => {
-                    self.complete_query(rejection.id, Err(CallError::ReadTooLarge));
+                    self.complete_query(message.sender, rejection.id, Err(CallError::ReadTooLarge));
                 }
                 RejectionReason::DataDamaged => {
-                    self.complete_query(rejection.id, Err(CallError::DataDamaged));
+                    self.complete_query(message.sender, rejection.id, Err(CallError::DataDamaged));
                 }
                 RejectionReason::AnswerInTransit if rejection.id == 0 => {
                     self.handle_data_in_transit(now, message.sender);
@@ -506,6 +495,7 @@ impl Client {
     pub fn handle_connected(&mut self, now: Instant, replica: ReplicaId) {
         self.context.now = now;
         self.context.router.handle_connection(replica, true);
+        self.context.poll_router.set_unreachable(replica, false);
         if replica == self.entry_point && replica == self.context.router.get_entry_point() {
             self.requests.resend_all(&mut self.context);
         }
@@ -530,6 +520,7 @@ impl Client {
     pub fn handle_disconnected(&mut self, now: Instant, replica: ReplicaId) {
         self.context.now = now;
         self.context.router.handle_connection(replica, false);
+        self.context.poll_router.set_unreachable(replica, true);
         for queue in &mut self.queries {
             queue.resend_queries(&mut self.context, replica);
         }
@@ -540,6 +531,7 @@ impl Client {
     pub fn handle_released(&mut self, now: Instant, replica: ReplicaId) {
         self.context.now = now;
         self.context.router.handle_released(replica);
+        self.context.poll_router.set_unreachable(replica, false);
         for queue in &mut self.queries {
             queue.resend_queries(&mut self.context, replica);
         }
@@ -584,9 +576,13 @@ impl Client {
         deadline: Instant,
     ) -> Result<CallId, CallError> {
         let index = match target {
-            ReadTarget::Any => self.queries.len() - 1,
+            ReadTarget::Any => match kind {
+                QueryKind::Poll(request) if request.is_subscription => self.queries.len() - 3,
+                QueryKind::Poll(_) => self.queries.len() - 2,
+                _ => self.queries.len() - 1,
+            },
             ReadTarget::Replica(replica) if self.get_membership().contains(replica) => {
-                for index in self.queries.len() - 1..=replica.to_index() {
+                for index in self.queries.len() - SHARED_QUEUE_COUNT..=replica.to_index() {
                     let target = ReadTarget::Replica(ReplicaId(index as u8));
                     self.queries.insert(index, QueryQueue::new(target));
                 }
@@ -600,8 +596,12 @@ impl Client {
             }
         };
         let budget = match kind {
-            QueryKind::StaleRead { is_subscription: false, .. } => Budget::StaleReads,
-            _ if kind.is_poll() => Budget::Subscriptions,
+            QueryKind::Poll(PollRequest {
+                kind: PollKind::StaleRead,
+                is_subscription: false,
+                ..
+            }) => Budget::StaleReads,
+            QueryKind::Poll(_) => Budget::Subscriptions,
             _ => Budget::OtherCalls,
         };
         let call = self.accept_call(now, budget, body, deadline)?;
@@ -610,12 +610,17 @@ impl Client {
         Ok(id)
     }
 
-    fn complete_query(&mut self, query_id: u64, result: Result<Reply, CallError>) {
+    fn complete_query(
+        &mut self,
+        sender: ReplicaId,
+        query_id: u64,
+        result: Result<Reply, CallError>,
+    ) {
         let mut queues = self.queries.iter_mut();
         if let Some((id, queue)) =
             queues.find_map(|queue| Some((queue.find_call(query_id)?, queue)))
         {
-            queue.complete_call(&mut self.context, id, result);
+            queue.handle_response(&mut self.context, id, sender, result);
         }
     }
 

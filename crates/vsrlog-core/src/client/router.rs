@@ -177,6 +177,10 @@ impl Router {
         self.query_targets.1[0].insert(replica);
     }
 
+    pub(super) fn find_nearest_replica(&self) -> Option<ReplicaId> {
+        self.nearest
+    }
+
     pub(super) fn set_nearest_replica(&mut self, replica: Option<ReplicaId>) {
         self.nearest = replica;
         self.update_plan();

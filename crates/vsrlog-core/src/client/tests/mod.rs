@@ -1,5 +1,8 @@
+mod polls;
+
 use std::collections::BTreeMap;
 
+use self::polls::SUBSCRIPTION;
 use super::queries::{ANNOUNCED_RESPONSE_TIMEOUT, PROGRESS_TIMEOUT};
 use super::*;
 use crate::message::{self, CLIENT, Credit, EntryPoints, Registered, Rejection, ViewNotification};
@@ -718,9 +721,12 @@ fn announced_read_moves_to_another_replica_only_if_neither_acks_nor_data_arrive(
             fixture.client.handle_silence(fixture.now, ReplicaId(0));
         }
         assert_eq!(fixture.sent.is_empty(), is_data_arriving);
-        assert_eq!(fixture.client.is_silent(fixture.now, ReplicaId(0)), !is_data_arriving);
+        assert_eq!(
+            fixture.client.context.silence.is_silent(fixture.now, ReplicaId(0)),
+            !is_data_arriving
+        );
         fixture.client.handle_data_in_transit(fixture.now, ReplicaId(0));
-        assert!(!fixture.client.is_silent(fixture.now, ReplicaId(0)));
+        assert!(!fixture.client.context.silence.is_silent(fixture.now, ReplicaId(0)));
     }
 }
 
@@ -765,7 +771,7 @@ fn polls_and_requests_do_not_take_capacity_from_each_other() {
     let mut fixture =
         Fixture::new(ClientConfig { max_pending_bytes: 1000, ..Default::default() }, 1);
     let start_poll = |fixture: &mut Fixture| {
-        fixture.client.read_entries(fixture.now, (ReplicaId(1), OpNumber(1)), Instant(u64::MAX))
+        fixture.client.start_poll(fixture.now, SUBSCRIPTION, Body::new(Vec::new()))
     };
     start_poll(&mut fixture).unwrap();
     assert!(fixture.client.has_capacity(2000));
@@ -779,11 +785,12 @@ fn polls_and_requests_do_not_take_capacity_from_each_other() {
 fn stale_reads_take_capacity_and_subscriptions_do_not() {
     let mut fixture =
         Fixture::new(ClientConfig { max_pending_bytes: 1000, ..Default::default() }, 1);
-    let target = (ReplicaId(1), OpNumber(1));
-    let (now, query, deadline) = (fixture.now, Body::new(Vec::new()), Instant(u64::MAX));
-    while fixture.client.poll_state(now, target, query.clone(), deadline).is_ok() {}
+    let request = PollRequest { kind: PollKind::StaleRead, ..SUBSCRIPTION };
+    let (now, query) = (fixture.now, Body::new(Vec::new()));
+    while fixture.client.start_poll(now, request, query.clone()).is_ok() {}
     assert!(fixture.client.has_capacity(2000));
-    while fixture.client.read_stale(now, target, query.clone(), deadline).is_ok() {}
+    let request = PollRequest { is_subscription: false, ..request };
+    while fixture.client.start_poll(now, request, query.clone()).is_ok() {}
     assert!(!fixture.client.has_capacity(0));
 }
 
@@ -982,17 +989,4 @@ fn rejected_read_does_not_wait_for_a_replica_that_is_not_recommended() {
 
     assert_eq!(fixture.take_receivers(), [0, 1, 2]);
     assert!(fixture.now - Instant(0) < ClientConfig::default().retry_timeout);
-}
-
-#[test]
-fn poll_ends_when_its_replica_is_no_longer_recommended() {
-    let mut fixture = Fixture::new(ClientConfig::default(), 1);
-    let (now, deadline) = (fixture.now, fixture.now + CALL_TIMEOUT);
-    let polls = [1, 2].map(|replica| {
-        fixture.client.read_entries(now, (ReplicaId(replica), OpNumber(1)), deadline).unwrap()
-    });
-
-    fixture.deliver_notification(0, 3, 0b101);
-
-    assert_eq!(polls.map(|id| fixture.results.contains_key(&id)), [true, false]);
 }
