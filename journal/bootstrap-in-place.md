@@ -40,3 +40,8 @@ subdirectory, and one rename commits it.
 
 The HTTP endpoint is not authenticated and listens on loopback, so the requests use the replica's UDP port and mutual TLS, through `quinn`. A running
 replica needs no code for this: it refuses the hello with the id zero, and its close frame has its own id.
+
+## Other features on a formed cluster
+
+147 existing tests of typed state machines, watches, the embedded store, the plain log, the ledger, membership and backups ran once with `init` patched to
+write such directories, and 135 passed. The other twelve assume ops that start at 1, a first epoch of 0, or the entries of a cluster from `init`.
