@@ -1,5 +1,7 @@
 //! The deferred reads of statements, and of all accounts at one op.
 
+use std::sync::Arc;
+
 use vsrlog::ReadJob;
 use zerocopy::Unalign;
 
@@ -68,9 +70,10 @@ impl Ledger {
         scan.ops.first_op = scan.ops.first_op.max(get_available_ops(&view).get_first_op());
         scan.ops.last_op = scan.ops.last_op.min(view.time.write_op);
         let needs_unsaved = scan.ops.last_op > self.journal.get_last_op();
-        let blocks = if needs_unsaved { self.history.share_unsaved_blocks() } else { Vec::new() };
+        let blocks =
+            if needs_unsaved { self.history.share_unsaved_blocks() } else { Arc::default() };
         create_job(view, move |view| {
-            scan.find_records(view, &Vec::from_iter(blocks.iter().flat_map(|block| block.iter())))?;
+            scan.find_records(view, &blocks)?;
             Ok(encode_reply(view, scan))
         })
     }

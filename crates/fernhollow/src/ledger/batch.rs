@@ -130,6 +130,7 @@ impl TransferBatch {
         prefetch_slice(&self.digest_terms[..count]);
     }
 
+    #[inline(always)]
     pub(super) fn get_transfer(&self, item_index: usize) -> Transfer {
         let words = self.optional_words.get(item_index).copied().unwrap_or_default();
         self.items[item_index].to_transfer(&self.account_ids).with_optional_words(words)

@@ -18,8 +18,8 @@ use super::totals::{CREDIT, DEBIT, TotalTable, locate_total};
 use crate::records::{AccountControls, Amounts, Transfer};
 use crate::results::TransferResult;
 
-/// How many transfers ahead of its execution the totals of one are prefetched.
-const PREFETCH_DISTANCE: usize = 16;
+/// The transfers whose cache lines are loaded together.
+const PREFETCH_GROUP_SIZE: usize = 64;
 
 /// What a successful transfer did.
 #[derive(Clone, Copy, Default)]
@@ -65,6 +65,8 @@ pub(super) struct TableExecutor<'a> {
     /// For each transfer. It is valid if its result is `ok`.
     effects: &'a mut [Effect],
     reversals: Vec<Reversal>,
+    /// The index after the latest group that was prefetched.
+    prefetched_end: usize,
 }
 
 fn require_that(condition: bool, failure: TransferResult) -> Result<(), TransferResult> {
@@ -73,8 +75,9 @@ fn require_that(condition: bool, failure: TransferResult) -> Result<(), Transfer
 
 impl TransferExecutor for TableExecutor<'_> {
     fn execute_transfer(&mut self, index: usize) -> TransferResult {
-        if let Some(later) = self.batch.accounts.get(index + PREFETCH_DISTANCE) {
-            later.rows.iter().for_each(|&row| self.totals.prefetch_totals(row));
+        if index >= self.prefetched_end {
+            self.prefetched_end = self.batch.items.len().min(index + PREFETCH_GROUP_SIZE);
+            self.prefetch_group(index..self.prefetched_end);
         }
         self.try_transfer(index).err().unwrap_or(TransferResult::Ok)
     }
@@ -116,7 +119,43 @@ impl<'a> TableExecutor<'a> {
             total_amount,
             effects,
             reversals: Vec::new(),
+            prefetched_end: 0,
         }
+    }
+
+    /// Overlaps the cache misses of the transfers at `indexes`. That needs short loops with predictable branches.
+    fn prefetch_group(&self, indexes: Range<usize>) {
+        let Self { batch, tables, .. } = self;
+        let select_transfers = |flags: u16| {
+            let (mut selected, mut count) = ([0; PREFETCH_GROUP_SIZE], 0);
+            for index in indexes.clone() {
+                selected[count] = index as u16;
+                count += usize::from(batch.items[index].flags & flags != 0);
+            }
+            (0..count).map(move |position| usize::from(selected[position]))
+        };
+        let mut rows = [[0; 2]; PREFETCH_GROUP_SIZE];
+        for (rows, accounts) in rows.iter_mut().zip(&batch.accounts[indexes.clone()]) {
+            *rows = accounts.rows;
+        }
+        for index in select_transfers(Transfer::POST_PENDING | Transfer::VOID_PENDING) {
+            if let Some(hold) = tables.holds.find_hold(batch.get_transfer(index).pending_id) {
+                rows[index - indexes.start] = hold.rows;
+            }
+        }
+        for index in select_transfers(Transfer::PENDING) {
+            std::hint::black_box(tables.holds.find_hold(batch.items[index].id).is_some());
+        }
+        for index in select_transfers(Transfer::UNIQUE_REFERENCE) {
+            let Transfer { ledger, reference, .. } = batch.get_transfer(index);
+            tables.references.preload_slot(ledger, reference);
+        }
+        for index in select_transfers(Transfer::POST_PENDING | Transfer::VOID_PENDING) {
+            rows[index - indexes.start].iter().for_each(|&row| self.fields.prefetch_fields(row));
+        }
+        let rows = rows[..indexes.len()].as_flattened();
+        rows.iter().for_each(|&row| self.totals.prefetch_totals(row));
+        tables.statuses.prefetch_statuses(rows.iter().copied());
     }
 
     /// Changes nothing unless it succeeds.

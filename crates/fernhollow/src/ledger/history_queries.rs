@@ -71,6 +71,7 @@ impl Ledger {
             edits: Arc::clone(&self.edits),
             fields: self.accounts.get_fields().clone(),
             catalog: self.catalog.clone(),
+            index_cache: self.index_cache.clone(),
             time: self.get_time(),
         }
     }

@@ -5,7 +5,8 @@
 //! | 1/2 | Records. The id cache takes up to half of that, and unsaved records replace it. |
 //! | 1/4 | The filter, while ids are late. It is a fifth of that otherwise. |
 //! | 1/16 | The chunk cache. |
-//! | 3/16 | Unmerged increments of totals, the buffers of a checkpoint, and the prefaulted ends of tables. |
+//! | 1/32 | The cache of the account index, once statements are read. |
+//! | 5/32 | Unmerged increments of totals, the buffers of a checkpoint, and the prefaulted ends of tables. |
 //!
 //! `journal/memory-limits.md` has the figures.
 
@@ -101,6 +102,7 @@ pub(super) struct CacheLimits {
     pub(super) record_count: usize,
     pub(super) filter_size: usize,
     pub(super) chunk_bytes: usize,
+    pub(super) index_bytes: usize,
 }
 
 impl CacheLimits {
@@ -109,6 +111,7 @@ impl CacheLimits {
             record_count: (working_bytes / 4 / BYTES_PER_RECORD) as usize,
             filter_size: (working_bytes / 4 / FILTER_BYTES_PER_ID) as usize,
             chunk_bytes: (working_bytes / 16) as usize,
+            index_bytes: (working_bytes / 32) as usize,
         }
     }
 }

@@ -48,7 +48,7 @@ use self::checkpoint_size::CheckpointSizeEstimate;
 use self::execution::Effect;
 use self::first_format::SharedCatalog;
 use self::history::{IdHistory, WindowMove};
-use self::journal::{HistoryEdits, JournalState, WriteTimes, compute_max_copied_count};
+use self::journal::{HistoryEdits, IndexCache, JournalState, WriteTimes, compute_max_copied_count};
 use self::memory::MemoryUse;
 use self::preparation::{PreparedBatch, Preparer};
 use self::small_batches::MAX_SMALL_REQUEST_BYTES;
@@ -129,6 +129,7 @@ pub struct Ledger {
     size_estimate: CheckpointSizeEstimate,
     edits: Arc<HistoryEdits>,
     catalog: SharedCatalog,
+    index_cache: IndexCache,
     import_hook: Option<Box<dyn Fn() + Send>>,
     counters: Counters,
     capture_mark: CaptureMark,
@@ -177,6 +178,7 @@ impl Ledger {
             size_estimate: CheckpointSizeEstimate::default(),
             edits: Arc::default(),
             catalog: SharedCatalog::default(),
+            index_cache: IndexCache::default(),
             import_hook: None,
             counters: Counters::default(),
             capture_mark: CaptureMark::default(),
@@ -230,6 +232,7 @@ impl Ledger {
         let memory_use = MemoryUse { account_count, record_capacity, table_bytes, extra_bytes };
         let (budget, cache_limits) = memory_use.divide_memory(self.memory_limit_bytes);
         self.history.set_cache_limits(cache_limits);
+        self.index_cache.set_capacity(account_count, cache_limits.index_bytes);
         budget
     }
 

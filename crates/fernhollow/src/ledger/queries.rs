@@ -83,6 +83,7 @@ impl Ledger {
             self.totals.prefetch_totals(row);
             fields.prefetch_fields(row);
         }
+        self.tables.statuses.prefetch_statuses(rows.iter().flatten().copied());
         rows.into_iter().map(|row| {
             row.map(|row| {
                 let Totals { debits, credits } = self.totals.get_totals(row);

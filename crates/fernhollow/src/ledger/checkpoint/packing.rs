@@ -207,6 +207,41 @@ impl<const N: usize> Layout<N> {
         self.decode_first_columns(rows, index)
     }
 
+    /// Yields the value of `column` in each of `rows`.
+    #[inline(always)]
+    pub(in crate::ledger) fn iter_column(
+        &self,
+        rows: &[u8],
+        column: usize,
+    ) -> impl Iterator<Item = u64> {
+        let start: usize = { self.widths }[..column].iter().map(|&width| usize::from(width)).sum();
+        let (row_width, minimum) = (self.get_row_width(), { self.minimums }[column]);
+        let mask = !u64::MAX.unbounded_shl(self.widths[column].into());
+        (0..self.count_rows()).map(move |index| {
+            let bit_offset = start + index * row_width;
+            let bits = (read_word(&rows[bit_offset / 8..]) >> (bit_offset % 8)) as u64;
+            minimum.wrapping_add(bits & mask)
+        })
+    }
+
+    /// Returns the indexes of the rows up to which the first column adds up to `sum`, or `None` if `rows` is too short.
+    pub(in crate::ledger) fn find_running_sum(
+        &self,
+        rows: &[u8],
+        sum: u64,
+    ) -> Option<Range<usize>> {
+        rows.get(self.locate_rows(0..self.count_rows()))?;
+        let (mut indexes, mut running_sum) = (0..0, 0_u64);
+        for value in self.iter_column(rows, 0) {
+            running_sum = running_sum.wrapping_add(value);
+            if running_sum > sum {
+                break;
+            }
+            indexes = indexes.start + usize::from(running_sum < sum)..indexes.end + 1;
+        }
+        Some(indexes)
+    }
+
     /// Decodes the first `M` columns of the row at `index` of `rows`.
     #[inline(always)]
     pub(in crate::ledger) fn decode_first_columns<const M: usize>(

@@ -15,6 +15,7 @@ mod reader;
 mod recent;
 mod record;
 mod spans;
+mod record_block;
 mod window;
 
 use std::collections::VecDeque;
@@ -31,6 +32,7 @@ pub(super) use self::record::{
     FullRecord, RawFields, RecordDetails, RecordExtras, RecordRange, TransferRecord,
 };
 pub(super) use self::spans::{Span, count_span_records, list_period_spans, split_spans};
+pub(super) use self::record_block::RecordBlock;
 pub(super) use self::window::{FutureRecords, IdWindow, PERIOD_MS, RING_SIZE, WindowMove};
 pub(crate) use self::window::{MAX_LEAD_MS, WINDOW_MS};
 use super::id_filter::IdFilter;
@@ -145,7 +147,7 @@ impl IdHistory {
         self.records.share_records(numbers)
     }
 
-    pub(super) fn share_unsaved_blocks(&mut self) -> Vec<Arc<[RecordRange]>> {
+    pub(super) fn share_unsaved_blocks(&mut self) -> Arc<[Arc<RecordBlock>]> {
         self.records.share_unsaved_blocks()
     }
 

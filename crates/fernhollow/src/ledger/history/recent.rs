@@ -12,10 +12,8 @@ use std::sync::Arc;
 use super::record::{
     PAGE_RECORDS, PackedRecord, RecordExtras, RecordPage, RecordRange, TransferRecord,
 };
+use super::record_block::{BLOCK_PAGES, RecordBlock};
 use crate::table::RowPool;
-
-/// The records of a block of [`RecentRecords::share_unsaved_blocks`].
-const BLOCK_RECORDS: u64 = 32 * PAGE_RECORDS as u64;
 
 pub(in crate::ledger) struct RecentRecords {
     /// The first one holds the record with `first_number`, unless the open page does.
@@ -33,8 +31,10 @@ pub(in crate::ledger) struct RecentRecords {
     end_number: u64,
     /// The memory of the extras of `full_pages`.
     extra_bytes: usize,
-    /// The first blocks of unsaved records, once a read has needed them.
-    shared_blocks: Vec<Arc<[RecordRange]>>,
+    /// The blocks of the first unsaved records and their numbers, once a read has needed them.
+    blocks: Vec<(Range<u64>, Arc<RecordBlock>)>,
+    /// The same blocks, as reads share them.
+    shared_blocks: Arc<[Arc<RecordBlock>]>,
 }
 
 impl RecentRecords {
@@ -50,7 +50,8 @@ impl RecentRecords {
             first_uncaptured_number: 0,
             end_number: 0,
             extra_bytes: 0,
-            shared_blocks: Vec::new(),
+            blocks: Vec::new(),
+            shared_blocks: Arc::default(),
         })
     }
 
@@ -170,18 +171,29 @@ impl RecentRecords {
         ranges
     }
 
-    /// Shares all unsaved records. Full blocks are kept for the next call, which therefore touches few pages.
-    pub(super) fn share_unsaved_blocks(&mut self) -> Vec<Arc<[RecordRange]>> {
-        loop {
-            let block = self.first_unsaved_number / BLOCK_RECORDS + self.shared_blocks.len() as u64;
-            let (start, end) =
-                (self.first_unsaved_number.max(block * BLOCK_RECORDS), (block + 1) * BLOCK_RECORDS);
-            let ranges = self.share_records(start..end.min(self.end_number)).into();
-            if end > self.end_number {
-                return self.shared_blocks.iter().cloned().chain([ranges]).collect();
+    /// Shares all unsaved records. Each page after the last multiple of [`BLOCK_PAGES`] is a block of its own. The
+    /// blocks are kept for the next call, which therefore touches few pages.
+    pub(super) fn share_unsaved_blocks(&mut self) -> Arc<[Arc<RecordBlock>]> {
+        let Range { start: first_number, end: end_number } = self.get_unsaved_numbers();
+        let find_block_end = |start: u64| {
+            let ends = [BLOCK_PAGES * PAGE_RECORDS, PAGE_RECORDS]
+                .map(|record_count| (start + 1).next_multiple_of(record_count as u64));
+            ends.into_iter().find(|&end| end <= end_number).unwrap_or(end_number)
+        };
+        if self.blocks.last().map_or(first_number, |(numbers, _)| numbers.end) < end_number {
+            let is_current =
+                |(numbers, _): &&(Range<u64>, _)| numbers.end == find_block_end(numbers.start);
+            self.blocks.truncate(self.blocks.iter().take_while(is_current).count());
+            let mut start = self.blocks.last().map_or(first_number, |(numbers, _)| numbers.end);
+            while start < end_number {
+                let numbers = start..find_block_end(start);
+                let block = RecordBlock::new(self.share_records(numbers.clone()));
+                start = numbers.end;
+                self.blocks.push((numbers, Arc::new(block)));
             }
-            self.shared_blocks.push(ranges);
+            self.shared_blocks = self.blocks.iter().map(|(_, block)| Arc::clone(block)).collect();
         }
+        Arc::clone(&self.shared_blocks)
     }
 
     /// Returns the records since the previous capture.
@@ -197,7 +209,7 @@ impl RecentRecords {
     /// Notes that the latest checkpoint now holds the captured records.
     pub(super) fn finish_checkpoint(&mut self) {
         self.first_unsaved_number = self.first_uncaptured_number;
-        self.shared_blocks.clear();
+        (self.blocks, self.shared_blocks) = Default::default();
     }
 
     /// Evicts saved records until `cache_size` records remain.

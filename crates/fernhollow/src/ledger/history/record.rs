@@ -1,21 +1,17 @@
 //! The record of a decided transfer, and the pages that hold records in memory.
 
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use crate::ledger::accounts::AccountRow;
-use crate::ledger::digest::mix_bits;
 use crate::records::{Amounts, OptionalWords, Transfer};
 use crate::results::TransferResult;
 use crate::table::{OwnedRow, prefetch};
 use crate::wire::MAX_BATCH_SIZE;
 
 pub(super) const PAGE_RECORDS: usize = 4_096;
-
-/// At most 0.5% of the other accounts match the filter of a page.
-const FILTER_WORDS: usize = PAGE_RECORDS / 2;
 
 // The fields of `PackedRecord::details`, from the lowest bit: the code, and then these.
 const ITEM_INDEX_SHIFT: u32 = u16::BITS;
@@ -149,8 +145,6 @@ pub(in crate::ledger) struct RecordPage {
     raw_fields: Vec<(u16, RawFields)>,
     /// The same for the records with details.
     details: Vec<(u16, RecordDetails)>,
-    /// A Bloom filter of the accounts of a full page. The first read that needs it builds it.
-    account_filter: OnceLock<Box<[u64]>>,
 }
 
 impl RecordPage {
@@ -161,41 +155,18 @@ impl RecordPage {
             ops: Vec::new(),
             raw_fields: Vec::new(),
             details: Vec::new(),
-            account_filter: OnceLock::new(),
         }
     }
 
     pub(super) fn clear_records(&mut self) {
         self.record_count = 0;
         self.ops.clear();
-        (self.raw_fields, self.details, self.account_filter) = Default::default();
+        (self.raw_fields, self.details) = Default::default();
     }
 
     pub(super) fn get_extra_bytes(&self) -> usize {
         self.raw_fields.capacity() * size_of::<(u16, RawFields)>()
             + self.details.capacity() * size_of::<(u16, RecordDetails)>()
-    }
-
-    fn may_have_account(&self, row: AccountRow) -> bool {
-        let locate_bits = |row: AccountRow| {
-            let hash = mix_bits(row.into());
-            (
-                (hash >> 32) as usize % FILTER_WORDS,
-                (0..4).fold(0, |bits, index| bits | 1 << ((hash >> (6 * index)) % 64)),
-            )
-        };
-        let build_filter = || {
-            let mut filter = vec![0_u64; FILTER_WORDS];
-            self.records
-                .iter()
-                .flat_map(|record| record.rows)
-                .map(locate_bits)
-                .for_each(|(index, bits)| filter[index] |= bits);
-            filter.into()
-        };
-        let (index, bits) = locate_bits(row);
-        self.record_count < PAGE_RECORDS
-            || self.account_filter.get_or_init(build_filter)[index] & bits == bits
     }
 
     pub(super) fn count_records(&self) -> usize {
@@ -307,21 +278,6 @@ pub(in crate::ledger) struct RecordRange {
 }
 
 impl RecordRange {
-    /// Appends the records that name the account at `row` to `records`.
-    pub(in crate::ledger) fn find_account_records(
-        &self,
-        row: AccountRow,
-        records: &mut Vec<FullRecord>,
-    ) {
-        if self.page.may_have_account(row) {
-            let indexes = self
-                .indexes
-                .clone()
-                .filter(|&index| { self.page.records[index].rows }.contains(&row));
-            records.extend(indexes.map(|index| self.page.get_full_record(index)));
-        }
-    }
-
     #[inline(always)]
     pub(in crate::ledger) fn iter_records(&self) -> impl Iterator<Item = TransferRecord> {
         self.page.iter_records(self.indexes.clone())

@@ -29,7 +29,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use vsrlog::{CheckpointError, CheckpointWriter};
 
-pub(super) use self::account_index::{AccountScan, IndexChanges};
+pub(super) use self::account_index::{AccountScan, IndexCache, IndexChanges};
 pub(super) use self::balances::TransferAdder;
 pub(super) use self::chunk_cache::ChunkCache;
 use self::deletion_results::SampledOps;

@@ -261,11 +261,12 @@ pub(super) fn visit_records<const M: usize>(
             RecordLayout::split_page(page).ok_or_else(|| build_format_error(key))?;
         let mut extra_bytes = &rows[layout.locate_rows(0..layout.count_rows()).end..];
         let may_have_details = *layout.get_bounds(OUTCOME_COLUMN).end() >= DETAILS_BIT;
+        let mut outcomes = layout.iter_column(rows, OUTCOME_COLUMN);
         for index in 0..layout.count_rows() {
             let columns: [u64; M] = layout.decode_first_columns(rows, index);
             let is_invalid = columns[0] == columns[1];
             let has_details = may_have_details
-                && layout.decode_row(rows, index)[OUTCOME_COLUMN] & DETAILS_BIT != 0;
+                && outcomes.next().is_some_and(|outcome| outcome & DETAILS_BIT != 0);
             let mut extras = None;
             if is_invalid || has_details {
                 extras = Some(

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use vsrlog::OpNumber;
 
-use super::{ChunkSource, HistoryEdits, JournalState};
+use super::{ChunkSource, HistoryEdits, IndexCache, JournalState};
 use crate::decisions::{ExportedTransfer, LostFields};
 use crate::ledger::account_fields::FieldTable;
 use crate::ledger::first_format::{FirstFormatIds, SharedCatalog};
@@ -24,6 +24,7 @@ pub(in crate::ledger) struct JournalView {
     pub(in crate::ledger) edits: Arc<HistoryEdits>,
     pub(in crate::ledger) fields: FieldTable,
     pub(in crate::ledger) catalog: SharedCatalog,
+    pub(in crate::ledger) index_cache: IndexCache,
     pub(in crate::ledger) time: LedgerTime,
 }
 

@@ -2,16 +2,13 @@
 
 use std::ops::Range;
 
-use foldhash::HashMap;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::change_log::{ChangeLog, StoredRow};
+use super::change_log::{ChangeLog, ChangeNumber, StoredRow};
 use crate::ledger::accounts::AccountRow;
 use crate::ledger::checkpoint::{GROUP_ACCOUNTS, Group, TableGroup};
 use crate::records::AccountControls;
-
-/// The rows of one hash table. Growing a larger one would pause `apply`.
-const SHARD_ROWS: usize = 1 << 12;
+use crate::table::prefetch;
 
 #[derive(Clone, Copy, Default, PartialEq, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -53,9 +50,10 @@ impl StoredRow for AccountStatus {
 
 #[derive(Default)]
 pub(in crate::ledger) struct StatusTable {
-    /// A bit for each row of `shards`, set if it has a status.
+    /// A bit for each row, set if it has a status.
     presence: Vec<u64>,
-    shards: Vec<HashMap<AccountRow, AccountStatus>>,
+    /// For each word of `presence`, the statuses of its bits in their order.
+    lists: Vec<Vec<(AccountStatus, ChangeNumber)>>,
     status_count: u64,
     changes: ChangeLog<AccountStatus>,
 }
@@ -71,55 +69,91 @@ impl StatusTable {
         self.presence.get(row as usize / 64).is_some_and(|word| word >> (row % 64) & 1 != 0)
     }
 
-    #[inline]
+    /// Returns the index of the list for `row`, which must exist, and the index in that list.
+    #[inline(always)]
+    fn locate_status(&self, row: AccountRow) -> (usize, usize) {
+        let list_index = row as usize / 64;
+        (list_index, (self.presence[list_index] & ((1 << (row % 64)) - 1)).count_ones() as usize)
+    }
+
+    #[inline(always)]
+    fn find_entry(&self, row: AccountRow) -> Option<&(AccountStatus, ChangeNumber)> {
+        let (list_index, index) = self.has_status(row).then(|| self.locate_status(row))?;
+        Some(&self.lists[list_index][index])
+    }
+
+    #[inline(always)]
     pub(in crate::ledger) fn get_status(&self, row: AccountRow) -> AccountStatus {
-        match self.has_status(row) {
-            true => self.shards[row as usize / SHARD_ROWS][&row],
-            false => AccountStatus::new(row),
+        self.find_entry(row).map_or(AccountStatus::new(row), |entry| entry.0)
+    }
+
+    /// Starts loading the statuses of `rows`, which need not exist.
+    #[inline]
+    pub(in crate::ledger) fn prefetch_statuses(
+        &self,
+        rows: impl Iterator<Item = AccountRow> + Clone,
+    ) {
+        if self.status_count == 0 {
+            return;
+        }
+        for row in rows.clone() {
+            prefetch(self.presence.as_ptr().wrapping_add(row as usize / 64));
+            prefetch(self.lists.as_ptr().wrapping_add(row as usize / 64));
+        }
+        for row in rows.filter(|&row| (row as usize / 64) < self.lists.len()) {
+            let (list_index, index) = self.locate_status(row);
+            let entry = self.lists[list_index].as_ptr().wrapping_add(index);
+            prefetch(entry);
+            prefetch(entry.wrapping_add(1).wrapping_byte_sub(1));
         }
     }
 
-    /// Returns the statuses that the table has of `rows`, in any order.
+    /// Returns the statuses that the table has of `rows`.
     pub(in crate::ledger) fn list_statuses(&self, rows: Range<AccountRow>) -> Vec<AccountStatus> {
-        let shards = self
-            .shards
-            .iter()
-            .take((rows.end as usize).div_ceil(SHARD_ROWS))
-            .skip(rows.start as usize / SHARD_ROWS);
-        shards
-            .flat_map(HashMap::values)
-            .filter(|status| rows.contains(&status.row))
-            .copied()
-            .collect()
+        let lists =
+            self.lists.iter().take((rows.end as usize).div_ceil(64)).skip(rows.start as usize / 64);
+        lists.flatten().map(|entry| entry.0).filter(|status| rows.contains(&status.row)).collect()
     }
 
-    /// Replaces the status of `status.row`, and returns the previous one.
-    pub(in crate::ledger) fn set_status(&mut self, status: AccountStatus) -> AccountStatus {
-        let previous = self.store_status(status);
-        self.changes.append_change(&previous, status);
-        previous
+    /// Replaces the status of `status.row`.
+    #[inline]
+    pub(in crate::ledger) fn set_status(&mut self, status: AccountStatus) {
+        let previous = self.find_entry(status.row).map(|entry| entry.1);
+        let number = self.changes.record_change(previous, status);
+        self.store_status(status, number);
     }
 
-    /// Does the same for a status that a checkpoint already has.
-    pub(super) fn store_status(&mut self, status: AccountStatus) -> AccountStatus {
-        let (row, shard_index) = (status.row, status.row as usize / SHARD_ROWS);
-        if shard_index >= self.shards.len() {
-            self.shards.resize_with(shard_index + 1, HashMap::default);
-            self.presence.resize(self.shards.len() * SHARD_ROWS / 64, 0);
+    /// Does the same for a status that a checkpoint or the change with `number` already has.
+    #[inline]
+    pub(super) fn store_status(&mut self, status: AccountStatus, number: ChangeNumber) {
+        let row = status.row;
+        if row as usize / 64 >= self.lists.len() {
+            self.lists.resize_with(row as usize / 64 + 1, Vec::new);
+            self.presence.resize(self.lists.len(), 0);
         }
-        let (shard, is_present) = (&mut self.shards[shard_index], !status.is_tombstone());
-        let previous = if is_present { shard.insert(row, status) } else { shard.remove(&row) };
-        if shard.len() < shard.capacity() / 8 {
-            shard.shrink_to_fit();
+        let (was_present, is_present) = (self.has_status(row), !status.is_tombstone());
+        let (list_index, index) = self.locate_status(row);
+        let list = &mut self.lists[list_index];
+        match (was_present, is_present) {
+            (true, true) => list[index] = (status, number),
+            (false, true) => {
+                // Most lists have one status, and `insert` would allocate four.
+                list.reserve_exact(list.is_empty().into());
+                list.insert(index, (status, number));
+            }
+            (true, false) => {
+                list.remove(index);
+                if list.len() <= list.capacity() / 3 {
+                    list.shrink_to(list.len() * 3 / 2);
+                }
+            }
+            (false, false) => {}
         }
-        self.presence[row as usize / 64] ^=
-            u64::from(is_present != previous.is_some()) << (row % 64);
-        self.status_count =
-            self.status_count + u64::from(is_present) - u64::from(previous.is_some());
-        previous.unwrap_or(AccountStatus::new(row))
+        self.presence[list_index] ^= u64::from(is_present != was_present) << (row % 64);
+        self.status_count = self.status_count + u64::from(is_present) - u64::from(was_present);
     }
 
     pub(super) fn take_changes(&mut self) -> ChangeLog<AccountStatus> {
-        std::mem::take(&mut self.changes)
+        self.changes.take_changes()
     }
 }

@@ -1,6 +1,6 @@
 //! Stores a map of fixed-size rows in checkpoints, at a cost that follows its changes.
 //!
-//! `apply` appends each new version of a row to a log. A snapshot reduces that to one sorted run for each group,
+//! `apply` keeps the latest version of each changed row in a log. A snapshot turns that into one sorted run for each group,
 //! which it sometimes merges with the group's latest runs. The last version of a key counts.
 
 use std::collections::BTreeMap;
@@ -9,6 +9,7 @@ use vsrlog::{Bytes, Checkpoint, CheckpointError, CheckpointWriter, MAX_CHUNK_SIZ
 use zerocopy::{FromBytes, Immutable, IntoBytes, Unalign};
 
 use crate::ledger::checkpoint::{Group, build_format_error, select_first_merged_run};
+use crate::table::prefetch;
 
 /// The log grows by this many changes at a time, so that no append copies it.
 const BLOCK_SIZE: usize = 4_096;
@@ -21,17 +22,66 @@ pub(super) trait StoredRow: FromBytes + IntoBytes + Immutable + Copy {
     fn is_tombstone(&self) -> bool;
 }
 
-/// Each change is a new version, and whether its key was absent before.
+/// Locates the change of a row in the log. The default, and a number from before the latest capture, locate none.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ChangeNumber(u64);
+
+/// A key has at most two changes: the removal of the row that the previous checkpoint has, and a new row.
 #[derive(Default)]
-pub(super) struct ChangeLog<R>(Vec<Vec<(Unalign<R>, bool)>>);
+pub(super) struct ChangeLog<R> {
+    /// Each change is a version, and whether its key was absent before. The tombstone of an absent key is a free slot.
+    blocks: Vec<Vec<(Unalign<R>, bool)>>,
+    slot_count: usize,
+    free_indexes: Vec<usize>,
+    /// The slots of all captured logs.
+    captured_slot_count: u64,
+}
 
 impl<R: StoredRow> ChangeLog<R> {
-    pub(super) fn append_change(&mut self, previous: &R, row: R) {
-        if self.0.last().is_none_or(|block| block.len() == BLOCK_SIZE) {
-            self.0.push(Vec::with_capacity(BLOCK_SIZE));
+    /// Records that `row` replaces the version with the number `previous`, or that its key was absent.
+    #[inline]
+    pub(super) fn record_change(&mut self, previous: Option<ChangeNumber>, row: R) -> ChangeNumber {
+        let first_number = self.captured_slot_count + 1;
+        let index = match previous.and_then(|number| number.0.checked_sub(first_number)) {
+            Some(index) => index as usize,
+            None => self.allocate_slot((Unalign::new(row), previous.is_none())),
+        };
+        let (version, was_absent) = &mut self.blocks[index / BLOCK_SIZE][index % BLOCK_SIZE];
+        version.set(row);
+        if row.is_tombstone() && *was_absent {
+            self.free_indexes.push(index);
         }
-        let block = self.0.last_mut().expect("a block was added above");
-        block.push((Unalign::new(row), previous.is_tombstone()));
+        ChangeNumber(first_number + index as u64)
+    }
+
+    /// Starts loading the change with `number`.
+    #[inline]
+    pub(super) fn prefetch_change(&self, number: ChangeNumber) {
+        if let Some(index) = number.0.checked_sub(self.captured_slot_count + 1) {
+            let change = &self.blocks[index as usize / BLOCK_SIZE][index as usize % BLOCK_SIZE];
+            prefetch(&raw const change.0);
+            prefetch(&raw const change.1);
+        }
+    }
+
+    fn allocate_slot(&mut self, change: (Unalign<R>, bool)) -> usize {
+        if let Some(index) = self.free_indexes.pop() {
+            self.blocks[index / BLOCK_SIZE][index % BLOCK_SIZE] = change;
+            return index;
+        }
+        if self.slot_count.is_multiple_of(BLOCK_SIZE) {
+            self.blocks.push(Vec::with_capacity(BLOCK_SIZE));
+        }
+        self.blocks[self.slot_count / BLOCK_SIZE].push(change);
+        self.slot_count += 1;
+        self.slot_count - 1
+    }
+
+    /// Returns the changes since the previous call.
+    pub(super) fn take_changes(&mut self) -> Self {
+        let captured_slot_count = self.captured_slot_count + self.slot_count as u64;
+        let (blocks, slot_count, free_indexes) = Default::default();
+        std::mem::replace(self, Self { blocks, slot_count, free_indexes, captured_slot_count })
     }
 
     /// Adds the changes to the previous checkpoint. Each of `whole_groups` is merged into one run, which
@@ -44,17 +94,17 @@ impl<R: StoredRow> ChangeLog<R> {
     ) -> Result<(), CheckpointError> {
         let mut groups: BTreeMap<_, _> =
             whole_groups.iter().map(|&index| (index, Vec::new())).collect();
-        for change in self.0.iter().flatten() {
-            let row = change.0.get();
-            groups.entry(row.get_group_index()).or_default().push((row.get_key(), change));
+        for (version, was_absent) in self.blocks.iter().flatten() {
+            let row = version.get();
+            if !(*was_absent && row.is_tombstone()) {
+                let changes = groups.entry(row.get_group_index()).or_default();
+                changes.push((row.get_key(), *was_absent, version));
+            }
         }
         for (index, mut changes) in groups {
-            changes.sort_by_key(|&(key, _)| key);
+            changes.sort_unstable_by_key(|&(key, was_absent, _)| (key, was_absent));
             let versions = changes.chunk_by(|first, second| first.0 == second.0);
-            let rows = versions.filter_map(|versions| {
-                let (was_absent, row) = (versions[0].1.1, versions[versions.len() - 1].1.0.get());
-                (!(was_absent && row.is_tombstone())).then_some(row)
-            });
+            let rows = versions.map(|versions| versions[versions.len() - 1].2.get());
             let (rows, is_whole) = (Vec::from_iter(rows), whole_groups.contains(&index));
             if is_whole {
                 keep_rows(index, write_run(writer, R::get_group(index), 0, rows)?);

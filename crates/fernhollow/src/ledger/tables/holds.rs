@@ -1,11 +1,15 @@
-//! The open holds, by id and by deadline. Both ascend with time, so an insertion finds its path in the cache.
+//! The open holds, by id and by deadline.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::hash::BuildHasher;
 
+use foldhash::quality::RandomState;
+use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
 use vsrlog::Deadline;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::change_log::{ChangeLog, StoredRow};
+use super::change_log::{ChangeLog, ChangeNumber, StoredRow};
 use crate::ledger::account_fields::FieldTable;
 use crate::ledger::accounts::AccountRow;
 use crate::ledger::checkpoint::{Group, TableGroup};
@@ -14,6 +18,8 @@ use crate::records::Transfer;
 
 /// Bounds the memory of a merge.
 pub(super) const GROUP_COUNT: usize = 16;
+/// Growing one hash table of all holds would pause `apply`.
+const SHARD_COUNT: usize = 1 << 10;
 
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -70,7 +76,10 @@ impl StoredRow for OpenHold {
 
 #[derive(Default)]
 pub(in crate::ledger) struct HoldTable {
-    holds: BTreeMap<u128, OpenHold>,
+    /// Empty until the first insertion.
+    shards: Vec<HashTable<(OpenHold, ChangeNumber)>>,
+    hasher: RandomState,
+    hold_count: u64,
     deadlines: BTreeSet<(Deadline, u128)>,
     total_amount: u128,
     changes: ChangeLog<OpenHold>,
@@ -78,15 +87,27 @@ pub(in crate::ledger) struct HoldTable {
 
 impl HoldTable {
     pub(in crate::ledger) fn count_holds(&self) -> u64 {
-        self.holds.len() as u64
+        self.hold_count
     }
 
     pub(super) fn get_total_amount(&self) -> u128 {
         self.total_amount
     }
 
+    /// Returns the index of the shard, and the hash.
+    #[inline(always)]
+    fn hash_id(&self, id: u128) -> (usize, u64) {
+        let hash = self.hasher.hash_one(id);
+        ((hash >> 32) as usize % SHARD_COUNT, hash)
+    }
+
+    /// Also starts loading what a replacement of the hold needs.
+    #[inline(always)]
     pub(in crate::ledger) fn find_hold(&self, id: u128) -> Option<OpenHold> {
-        self.holds.get(&id).copied()
+        let (index, hash) = self.hash_id(id);
+        let &(hold, number) = self.shards.get(index)?.find(hash, |entry| entry.0.id == id)?;
+        self.changes.prefetch_change(number);
+        Some(hold)
     }
 
     pub(super) fn find_next_deadline(&self) -> Option<Deadline> {
@@ -100,17 +121,37 @@ impl HoldTable {
 
     /// Replaces the hold with `hold.id`, and returns the previous one. Either may be a tombstone.
     pub(in crate::ledger) fn set_hold(&mut self, hold: OpenHold) -> OpenHold {
-        let previous = self.store_hold(hold);
-        self.changes.append_change(&previous, hold);
-        previous
+        self.replace_entry(hold, |changes, previous| changes.record_change(previous, hold))
     }
 
-    /// Does the same for a hold that a checkpoint already has.
-    pub(super) fn store_hold(&mut self, hold: OpenHold) -> OpenHold {
-        let previous = match hold.is_tombstone() {
-            true => self.holds.remove(&hold.id),
-            false => self.holds.insert(hold.id, hold),
-        };
+    /// Adds a hold that a checkpoint already has.
+    pub(super) fn store_hold(&mut self, hold: OpenHold) {
+        self.replace_entry(hold, |_, _| ChangeNumber::default());
+    }
+
+    fn replace_entry(
+        &mut self,
+        hold: OpenHold,
+        record_change: impl FnOnce(&mut ChangeLog<OpenHold>, Option<ChangeNumber>) -> ChangeNumber,
+    ) -> OpenHold {
+        let (index, hash) = self.hash_id(hold.id);
+        self.shards.resize_with(SHARD_COUNT, HashTable::new);
+        let hash_entry = |entry: &(OpenHold, _)| self.hasher.hash_one(entry.0.id);
+        let (previous, entry) =
+            match self.shards[index].entry(hash, |entry| entry.0.id == hold.id, hash_entry) {
+                Entry::Occupied(entry) => {
+                    let (previous, entry) = entry.remove();
+                    (Some(previous), entry)
+                }
+                Entry::Vacant(entry) => (None, entry),
+            };
+        let (previous, previous_number) = previous.unzip();
+        let number = record_change(&mut self.changes, previous_number);
+        if !hold.is_tombstone() {
+            entry.insert((hold, number));
+            self.hold_count += 1;
+        }
+        self.hold_count -= u64::from(previous.is_some());
         let previous = previous.unwrap_or(OpenHold::create_tombstone(hold.id));
         if previous.deadline_ns != 0 {
             self.deadlines.remove(&(Deadline(previous.deadline_ns), hold.id));
@@ -124,6 +165,6 @@ impl HoldTable {
     }
 
     pub(super) fn take_changes(&mut self) -> ChangeLog<OpenHold> {
-        std::mem::take(&mut self.changes)
+        self.changes.take_changes()
     }
 }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use vsrlog::{ApplyContext, Checkpoint, CheckpointError, CheckpointWriter, Deadline};
 
 pub(super) use self::account_status::{AccountStatus, StatusTable};
-use self::change_log::{ChangeLog, read_rows};
+use self::change_log::{ChangeLog, ChangeNumber, read_rows};
 pub(super) use self::holds::{HoldTable, OpenHold};
 pub(super) use self::references::MAX_REFERENCE_COUNT;
 use self::references::{ReferenceSnapshot, ReferenceTable};
@@ -107,10 +107,11 @@ impl Tables {
             ..Self::default()
         };
         for group in 0..account_count.div_ceil(GROUP_ACCOUNTS) {
-            read_rows(checkpoint, group)?.for_each(|row| _ = tables.statuses.store_status(row));
+            read_rows(checkpoint, group)?
+                .for_each(|row| tables.statuses.store_status(row, ChangeNumber::default()));
         }
         for group in 0..holds::GROUP_COUNT {
-            read_rows(checkpoint, group)?.for_each(|row| _ = tables.holds.store_hold(row));
+            read_rows(checkpoint, group)?.for_each(|row| tables.holds.store_hold(row));
         }
         Ok(tables)
     }

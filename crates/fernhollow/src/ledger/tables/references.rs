@@ -119,6 +119,15 @@ impl ReferenceTable {
         }
     }
 
+    /// Loads the part of the index in which a search for `reference` begins.
+    #[inline(always)]
+    pub(in crate::ledger) fn preload_slot(&self, ledger: u32, reference: u128) {
+        let (index, hash) = self.hash_key(ledger, reference);
+        if let Some(shard) = self.shards.get(index) {
+            std::hint::black_box(shard.find(widen_hash(hash), |_| true));
+        }
+    }
+
     /// Returns the id of the transfer that has a remembered reference.
     pub(in crate::ledger) fn find_transfer_id(&self, ledger: u32, reference: u128) -> Option<u128> {
         let (index, hash) = self.hash_key(ledger, reference);

@@ -48,6 +48,21 @@ impl BlockHeader {
         start..end
     }
 
+    /// Returns the entries of `row`, or `None` if `bytes` is not a block.
+    pub(super) fn find_entries(
+        self,
+        bytes: &[u8],
+        row: u32,
+    ) -> Option<impl Iterator<Item = Entry>> {
+        let (layout, rows) = BlockLayout::split_chunk(bytes)?;
+        let distance = row.checked_sub({ self.rows }[0])?;
+        let indexes = layout.find_running_sum(rows, distance.into())?;
+        Some(indexes.map(move |index| {
+            let [_, op, page_index] = layout.decode_row(rows, index);
+            Entry { op, row, page_index: page_index as u8 }
+        }))
+    }
+
     /// Returns `None` if `bytes` is not a block.
     pub(super) fn decode_entries(self, mut bytes: &[u8]) -> Option<impl Iterator<Item = Entry>> {
         let mut row = { self.rows }[0];

@@ -1,6 +1,7 @@
 //! Finds the successful transfers of one account, in either order. Each round of reads is one call to the store.
 
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
 use vsrlog::CheckpointError;
 use vsrlog::chunks::HistoryChunk;
@@ -10,7 +11,7 @@ use super::chunks::{
 };
 use crate::ledger::accounts::AccountRow;
 use crate::ledger::checkpoint::{ChunkKind, GROUP_ACCOUNTS, build_format_error, split_op_key};
-use crate::ledger::history::{FullRecord, RecordRange};
+use crate::ledger::history::{FullRecord, RecordBlock};
 use crate::ledger::journal::transfer_chunks::visit_records;
 use crate::ledger::journal::{JournalView, PAGE_SIZE, StoredChunk};
 use crate::results::TransferResult;
@@ -51,7 +52,7 @@ impl AccountScan {
     pub(in crate::ledger) fn find_records(
         &mut self,
         view: &JournalView,
-        unsaved: &[&RecordRange],
+        unsaved: &[Arc<RecordBlock>],
     ) -> Result<(), CheckpointError> {
         let end_op = view.journal.last_op + 1;
         let index_op = view.journal.first_indexed_op.unwrap_or(end_op);
@@ -118,11 +119,11 @@ impl AccountScan {
     }
 
     /// Returns whether it needs more records.
-    fn search_unsaved(&mut self, ranges: &[&RecordRange]) -> bool {
-        let (mut ranges, mut records) = (ranges.to_vec(), Vec::new());
-        self.apply_order(&mut ranges);
-        ranges.into_iter().all(|range| {
-            range.find_account_records(self.row, &mut records);
+    fn search_unsaved(&mut self, blocks: &[Arc<RecordBlock>]) -> bool {
+        let (mut blocks, mut records) = (Vec::from_iter(blocks), Vec::new());
+        self.apply_order(&mut blocks);
+        blocks.into_iter().all(|block| {
+            block.find_account_records(self.row, &mut records);
             self.take_records(&mut records)
         })
     }
@@ -189,18 +190,16 @@ impl AccountScan {
                 blocks.iter().map(|(chunk, header)| (*chunk, header.locate_block(chunk.get_key()))),
             );
             let mut entries = Vec::new();
-            for ((chunk, header), bytes) in blocks.iter().zip(view.source.read_ranges(&ranges)?) {
+            for ((chunk, header), bytes) in
+                blocks.iter().zip(view.index_cache.read_ranges(&view.source, &ranges)?)
+            {
                 let (start, block) = (
                     entries.len(),
                     header
-                        .decode_entries(&bytes)
+                        .find_entries(&bytes, row)
                         .ok_or_else(|| build_format_error(chunk.get_key()))?,
                 );
-                entries.extend(
-                    block
-                        .take_while(|entry| entry.row <= row)
-                        .filter(|entry| entry.row == row && entry_ops.contains(&entry.op)),
-                );
+                entries.extend(block.filter(|entry| entry_ops.contains(&entry.op)));
                 self.apply_order(&mut entries[start..]);
             }
             let mut entries = entries.into_iter().peekable();
@@ -284,7 +283,9 @@ impl AccountScan {
             );
         }
         let mut blocks = Vec::new();
-        for (&(chunk, _), bytes) in ranges.iter().zip(view.source.read_ranges(&ranges)?) {
+        for (&(chunk, _), bytes) in
+            ranges.iter().zip(view.index_cache.read_ranges(&view.source, &ranges)?)
+        {
             let (start, key) = (blocks.len(), chunk.get_key());
             let headers = decode_directory(key, &bytes).ok_or_else(|| build_format_error(key))?;
             blocks.extend(
