@@ -138,7 +138,21 @@ impl LedgerClient {
             is_newest_first: query.is_newest_first.into(),
             ..StatementCursor::default()
         };
-        let (time, reply) = self.search_account(&cursor, ops, max_row_count).await?;
+        let read_totals = async |op| {
+            let states = self.read_past_states(OpNumber(op), &[query.account_id]).await?.1;
+            Ok::<_, LedgerError>(states[0].unwrap_or_default().get_totals())
+        };
+        // If a bound in the past determines the op of the first totals, they are read during the search.
+        let bound_op = match query.is_newest_first {
+            true => Some(ops.last_op),
+            false => ops.first_op.checked_sub(1).map(|op| op.min(ops.last_op)),
+        };
+        let bound_op = bound_op.filter(|op| (1..u64::MAX - 1).contains(op));
+        let (search, bound_totals) =
+            tokio::join!(self.search_account(&cursor, ops, max_row_count), async {
+                Some(read_totals(bound_op?).await)
+            });
+        let (time, reply) = search?;
         let last_op = ops.last_op.min(time.write_op);
         let first_op =
             query.from_time_ns.map_or(reply.available_ops.get_first_op(), |_| ops.first_op);
@@ -148,9 +162,10 @@ impl LedgerClient {
         {
             op if op == time.write_op => reply.state.get_totals(),
             0 => AccountTotals::default(),
-            op => self.read_past_states(OpNumber(op), &[query.account_id]).await?.1[0]
-                .unwrap_or_default()
-                .get_totals(),
+            op => match bound_totals.filter(|_| bound_op == Some(op)) {
+                Some(totals) => totals?,
+                None => read_totals(op).await?,
+            },
         };
         self.fill_page(cursor, reply, max_row_count).await
     }

@@ -302,12 +302,19 @@ impl Ledger {
             (row, LaterTotals { state: state.unwrap_or_default(), op, is_pending: 0 })
         })
         .unzip();
+        let unsaved_samples =
+            (rows.len() == 1).then(|| (Arc::clone(&self.captured_samples), self.samples.clone()));
         create_job(view, move |view| {
             let progress = view.begin_progress(op.saturating_add(1));
             if progress.next_op < progress.first_retained_op {
                 totals.clear();
             }
             view.rewind_totals(op, &rows, &mut totals)?;
+            if let ([Some(row)], [totals], Some((captured, latest))) =
+                (&rows[..], &mut totals[..], &unsaved_samples)
+            {
+                view.rewind_to_sample(op, *row, [captured, latest], totals)?;
+            }
             Ok(encode_step(view.time, progress, &totals))
         })
     }

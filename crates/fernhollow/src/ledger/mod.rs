@@ -48,7 +48,9 @@ use self::checkpoint_size::CheckpointSizeEstimate;
 use self::execution::Effect;
 use self::first_format::SharedCatalog;
 use self::history::{IdHistory, WindowMove};
-use self::journal::{HistoryEdits, IndexCache, JournalState, WriteTimes, compute_max_copied_count};
+use self::journal::{
+    HistoryEdits, IndexCache, JournalState, SampleLog, WriteTimes, compute_max_copied_count,
+};
 use self::memory::MemoryUse;
 use self::preparation::{PreparedBatch, Preparer};
 use self::small_batches::MAX_SMALL_REQUEST_BYTES;
@@ -124,6 +126,9 @@ pub struct Ledger {
     captured_write_times: Arc<WriteTimes>,
     /// The writes since the latest capture.
     write_times: WriteTimes,
+    /// The samples of the captured checkpoint, until it is finished.
+    captured_samples: Arc<SampleLog>,
+    samples: SampleLog,
     /// By how much the captured checkpoint can exceed its requests, until it is finished.
     captured_excess_bytes: u64,
     size_estimate: CheckpointSizeEstimate,
@@ -174,6 +179,8 @@ impl Ledger {
             written_journal: None,
             captured_write_times: Arc::default(),
             write_times: WriteTimes::default(),
+            captured_samples: Arc::default(),
+            samples: SampleLog::default(),
             captured_excess_bytes: 0,
             size_estimate: CheckpointSizeEstimate::default(),
             edits: Arc::default(),
@@ -374,7 +381,9 @@ impl StateMachine for Ledger {
     fn apply_timer(&mut self, context: &ApplyContext) {
         self.assert_finished();
         self.tables.expire_references(context, MAX_BATCH_SIZE);
+        let first_number = self.history.get_records().get_unsaved_numbers().end;
         self.release_expired_holds(context);
+        self.sample_totals(first_number);
     }
 
     fn read(&self, query: &[u8]) -> Vec<u8> {
@@ -418,7 +427,9 @@ impl StateMachine for Ledger {
 
     fn finish_request(&mut self) {
         if let Some(op) = self.unrecorded_op.take() {
+            let first_number = self.history.get_records().get_unsaved_numbers().end;
             self.record_transfers(op);
+            self.sample_totals(first_number);
         }
     }
 

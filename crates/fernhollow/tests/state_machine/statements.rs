@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use fernhollow::wire::accounts::{
     AccountPage, AccountSearch, AccountTransfers, PAGE_ACCOUNT_COUNT, PostingPage,
 };
-use fernhollow::wire::history::{ExportRange, encode_query_at};
+use fernhollow::wire::history::{ExportRange, LaterTotals, decode_step, encode_query_at};
 use fernhollow::wire::{Operation, encode_request};
 use fernhollow::{AccountState, AccountTotals, ExportedTransfer, MAX_BATCH_SIZE, TransferResult};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use vsrlog::StateMachine;
 
 use crate::checkpoints::{create_numbered_accounts, generate_transfers};
 use crate::fixture::{CURRENT_FORMAT, TestLedger};
@@ -188,4 +189,80 @@ fn search_passes_many_runs_and_skips_deleted_ops() {
         is_descending: 0,
     });
     assert_eq!((step.available_ops.get_first_op(), step.transfers[0].op.0), (70, 70));
+}
+
+#[test]
+fn repeated_search_reads_only_the_journal_even_after_a_checkpoint() {
+    let (mut ledger, rng) = (TestLedger::new(), &mut SmallRng::seed_from_u64(3));
+    create_numbered_accounts(&mut ledger, 100_001);
+    ledger.format = CURRENT_FORMAT;
+    for _ in 0..5 {
+        ledger.add_skewed_batch(rng, 100_000, MAX_BATCH_SIZE);
+        ledger.take_checkpoint();
+    }
+    let search = AccountSearch { account_id: 1, ops: ALL_OPS, min_count: 20, is_descending: 1 };
+    let mut count_read_calls = || {
+        ledger.take_checkpoint();
+        ledger.store.take_counters();
+        assert!(ledger.read_search_step(search).transfers.len() >= 20);
+        ledger.store.take_counters().read_call_count
+    };
+    let [first_count, second_count] = [(); 2].map(|()| count_read_calls());
+    assert!(second_count < first_count, "{first_count} and then {second_count} calls");
+}
+
+/// The blocks of unsaved records are replaced as they grow, and the first one begins inside a page.
+#[test]
+fn searches_between_writes_find_all_unsaved_transfers() {
+    let (mut ledger, rng) = (TestLedger::new(), &mut SmallRng::seed_from_u64(4));
+    create_numbered_accounts(&mut ledger, 1_000);
+    for round in 0..60 {
+        let size = [1, 4_095, 4_096, 100, MAX_BATCH_SIZE][round % 5];
+        ledger.add_skewed_batch(rng, 1_000, size);
+        if round == 8 {
+            ledger.take_checkpoint();
+        }
+        ledger.check_searches(rng, 1, &[500]);
+    }
+}
+
+/// The ops are before a copy of the totals, after it, in a captured snapshot, and after that.
+#[test]
+fn past_totals_of_one_account_need_few_reads_however_busy_it_is() {
+    const ACCOUNT_COUNT: u128 = 250_000;
+    let (mut ledger, rng) = (TestLedger::new(), &mut SmallRng::seed_from_u64(5));
+    create_numbered_accounts(&mut ledger, ACCOUNT_COUNT);
+    ledger.format = CURRENT_FORMAT;
+    let (ids, mut expected_states, mut snapshot) =
+        ([1, 2, 123_456, ACCOUNT_COUNT], Vec::new(), None);
+    for round in 1..=180 {
+        ledger.add_skewed_batch(rng, ACCOUNT_COUNT, MAX_BATCH_SIZE);
+        expected_states.push((ledger.op.0, ledger.lookup_accounts(&ids)));
+        match round {
+            40 | 80 | 130 | 160 => _ = ledger.take_checkpoint(),
+            170 => snapshot = Some(ledger.ledger.capture()),
+            _ => {}
+        }
+    }
+    for (op, states) in &expected_states {
+        for state in states {
+            ledger.store.take_counters();
+            assert_eq!(
+                ledger.read_past_states(*op, &[state.account.id]).unwrap(),
+                [*state],
+                "op {op}"
+            );
+            let counters = ledger.store.take_counters();
+            assert!(counters.read_bytes < 400_000, "op {op}, {state:?}: {counters:?}");
+        }
+        let reply =
+            ledger.read_query(&encode_query_at(Operation::LookupLaterTotals, *op, &[1_u128]));
+        assert!(decode_step::<LaterTotals>(&reply, 1).unwrap().2[0].op <= op + 1);
+    }
+    ledger.finish_snapshot(snapshot.unwrap());
+    // These include the first and the last account of several parts of the copy.
+    for id in 2..6_000 {
+        let state = ledger.read_past_states(expected_states[0].0 - 1, &[id]).unwrap()[0];
+        assert_eq!(state.get_totals(), AccountTotals::default(), "account {id}");
+    }
 }

@@ -1,5 +1,6 @@
 //! Read access to the history, for state machines.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -95,6 +96,48 @@ impl History {
         self.iter_chunks(key..=key).next().transpose()
     }
 
+    /// Loads, in parallel, the parts of the history's index with which an iteration from each of `keys` begins. The
+    /// iterations would load them one at a time. The cache has room for those of about 256 keys.
+    pub fn prefetch_keys(
+        &self,
+        keys: impl IntoIterator<Item = u128>,
+    ) -> Result<(), CheckpointError> {
+        let find_child = |items: &[Item], key: u128| {
+            let item = items.get(items.partition_point(|item| item.get_last_key() < key))?;
+            (item.height > 0 && item.stamp >= self.lowest_stamp).then_some((*item, key))
+        };
+        let mut searches =
+            Vec::from_iter(keys.into_iter().filter_map(|key| find_child(&self.root.chunks, key)));
+        while !searches.is_empty() {
+            let (mut missing, mut next_searches) = (BTreeMap::new(), Vec::new());
+            for (item, key) in searches {
+                match self.cache.find_node(&item) {
+                    Some(node) => next_searches.extend(find_child(&node, key)),
+                    None => missing
+                        .entry((item.segment, item.offset))
+                        .or_insert((item, Vec::new()))
+                        .1
+                        .push(key),
+                }
+            }
+            if !missing.is_empty() {
+                let ranges =
+                    missing.values().map(|(item, _)| (HistoryChunk(*item), 0..item.size as usize));
+                let nodes = match self.read_ranges(&Vec::from_iter(ranges)) {
+                    // An iteration also tries the mirror of a node.
+                    Err(CheckpointError::Unavailable(_)) => return Ok(()),
+                    result => result?,
+                };
+                for ((item, keys), bytes) in missing.into_values().zip(nodes) {
+                    let node = self.decode_node(&item, &bytes)?;
+                    next_searches.extend(keys.into_iter().filter_map(|key| find_child(&node, key)));
+                }
+            }
+            searches = next_searches;
+        }
+        Ok(())
+    }
+
     /// Reads a whole chunk.
     pub fn read_chunk(&self, chunk: &HistoryChunk) -> Result<Bytes, CheckpointError> {
         Ok(self.read_ranges(&[(*chunk, 0..chunk.get_size())])?.swap_remove(0))
@@ -163,7 +206,12 @@ impl History {
             }
             (result, _) => result?,
         };
-        let mut items: Vec<Item> = postcard::from_bytes(&bytes).map_err(|error| {
+        self.decode_node(item, &bytes)
+    }
+
+    /// Decodes and caches the node of `item`.
+    fn decode_node(&self, item: &Item, bytes: &[u8]) -> Result<Arc<[Item]>, CheckpointError> {
+        let mut items: Vec<Item> = postcard::from_bytes(bytes).map_err(|error| {
             let Item { segment, offset, .. } = item;
             CheckpointError::Fatal(format!("segment {segment} has no node at {offset}: {error}"))
         })?;

@@ -23,13 +23,15 @@ use self::account_loader::load_accounts;
 pub(super) use self::key_sorter::KeySorter;
 pub(super) use self::packing::Layout;
 pub(super) use self::runs::{ChunkKind, Group, TableGroup, select_first_merged_run, split_op_key};
-pub(super) use self::total_chunks::{GROUP_ACCOUNTS, TotalWriter, decode_run, encode_run};
+pub(super) use self::total_chunks::{
+    GROUP_ACCOUNTS, TotalWriter, decode_run, encode_run, iter_block_starts,
+};
 use super::account_fields::FieldTable;
 use super::first_format::{self, FirstFormatIds};
 use super::history::{ClosedIds, FutureRecords, IdWindow, RecordRange, Span, list_period_spans};
 use super::id_filter::{FilterBuilder, IdFilter, find_late_start_ms};
 use super::journal::{
-    HistoryEdits, IndexChanges, JournalChanges, JournalState, WriteTimes, write_copy,
+    HistoryEdits, IndexChanges, JournalChanges, JournalState, SampleLog, WriteTimes, write_copy,
 };
 use super::tables::{TableHeader, TableSnapshot, Tables};
 use super::user_data::UserDataTable;
@@ -87,6 +89,7 @@ struct LedgerSnapshot {
     window: Arc<Mutex<IdWindow>>,
     records: Vec<RecordRange>,
     write_times: Arc<WriteTimes>,
+    samples: Arc<SampleLog>,
     edits: Arc<HistoryEdits>,
     previous_journal: Arc<JournalState>,
     previous_filter: Arc<IdFilter>,
@@ -180,11 +183,11 @@ impl LedgerSnapshot {
             }
             let last_range = self.records.iter().rfind(|range| !range.indexes.is_empty());
             let last_record = last_range.map(|range| range.page.get_record(range.indexes.end - 1));
-            self.write_totals(
-                writer,
-                &copied_groups,
-                last_record.map_or(changes.write_op, |record| record.op),
-            )?;
+            let last_op = last_record.map_or(changes.write_op, |record| record.op);
+            if writer.get_format() >= SIXTH_FORMAT {
+                self.samples.write_run(writer, last_op)?;
+            }
+            self.write_totals(writer, &copied_groups, last_op)?;
         } else {
             self.write_totals(writer, &copied_groups, changes.write_op)?;
             journal.write_changes(writer, &changes, filter)?;
@@ -267,6 +270,7 @@ impl Ledger {
         self.captured_excess_bytes =
             std::mem::take(&mut self.size_estimate).compute_excess_bytes(mark.account_count);
         self.captured_write_times = Arc::new(std::mem::take(&mut self.write_times));
+        self.captured_samples = Arc::new(std::mem::take(&mut self.samples));
         Box::new(LedgerSnapshot {
             header: Header { format_version: FORMAT_VERSION, limits, counters, mark },
             previous: std::mem::replace(&mut self.capture_mark, mark),
@@ -276,6 +280,7 @@ impl Ledger {
             window,
             records,
             write_times: Arc::clone(&self.captured_write_times),
+            samples: Arc::clone(&self.captured_samples),
             edits: Arc::clone(&self.edits),
             previous_journal: Arc::clone(&self.journal),
             previous_filter: Arc::clone(self.history.get_filter()),
@@ -291,7 +296,7 @@ impl Ledger {
         let written_journal = self.written_journal.take().expect("a snapshot was captured");
         let (journal, filter) = written_journal.get().expect("the snapshot was written").clone();
         (self.journal, self.captured_write_times) = (journal, Arc::default());
-        self.captured_excess_bytes = 0;
+        (self.captured_samples, self.captured_excess_bytes) = Default::default();
         if !self.edits.unsaved_imports.is_empty() {
             let imports = &mut Arc::make_mut(&mut self.edits).unsaved_imports;
             imports.retain(|import| import.write_op > self.journal.get_last_op());

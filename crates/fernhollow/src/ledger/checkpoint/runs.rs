@@ -21,6 +21,7 @@ const DEFAULT_SUFFIX_BITS: u32 = 92;
 /// The top bits of a key. No two kinds of ordinary chunks and of history chunks share a value.
 #[derive(Clone, Copy, PartialEq)]
 pub(in crate::ledger) enum ChunkKind {
+    TotalSamples = 0,
     /// The fields of accounts, and each [`TableGroup`].
     Fields = 1,
     Totals = 2,

@@ -266,6 +266,18 @@ pub(in crate::ledger) fn decode_run(
     Some(())
 }
 
+/// Yields, for each block of a run that was just encoded, the last number before it and its offset.
+pub(in crate::ledger) fn iter_block_starts(run: &[u8]) -> impl Iterator<Item = [u32; 2]> {
+    let (mut number, mut offset) = (0, 0);
+    std::iter::from_fn(move || {
+        let (layout, rows) = IncrementLayout::split_chunk(&run[offset..])?;
+        let start = [number as u32, offset as u32];
+        number += layout.iter_column(rows, 0).sum::<u64>();
+        offset = run.len() - rows.len() + layout.locate_rows(0..layout.count_rows()).end;
+        Some(start)
+    })
+}
+
 /// Decodes `first_run` and all later runs of `group`.
 fn decode_stored_runs(
     checkpoint: &Checkpoint,

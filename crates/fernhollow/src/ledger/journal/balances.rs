@@ -6,11 +6,12 @@ use foldhash::HashMap;
 use vsrlog::CheckpointError;
 
 use super::JournalView;
-use super::past_totals::{find_next_copies, split_copy};
+use super::past_totals::{find_next_copies, read_copy};
+use super::total_samples::{SampleLog, find_stored_sample};
 use super::transfer_chunks::visit_records;
 use crate::decisions::ExportedTransfer;
 use crate::ledger::accounts::AccountRow;
-use crate::ledger::checkpoint::{GROUP_ACCOUNTS, build_format_error, decode_run};
+use crate::ledger::checkpoint::GROUP_ACCOUNTS;
 use crate::ledger::history::{FullRecord, RecordRange};
 use crate::ledger::totals::{CREDIT, DEBIT};
 use crate::records::AccountState;
@@ -122,30 +123,44 @@ impl JournalView {
             }
             let Some((_, chunks)) = copy.filter(|_| !is_pending) else { continue };
             items.sort_by_key(|(index, _)| *index);
-            for (kind, chunks) in split_copy(chunks)
-                .into_iter()
-                .enumerate()
-                .filter(|(_, copy_chunks)| !copy_chunks.is_empty())
-            {
-                let mut start = 0;
-                let mut set_total = |number: usize, total| {
-                    start +=
-                        items[start..].iter().take_while(|(index, _)| *index < number / 2).count();
-                    for (_, totals) in items[start..]
-                        .iter_mut()
-                        .take_while(|(item_number, _)| *item_number == number / 2)
-                    {
-                        let AccountState {
-                            debits, credits, debits_pending, credits_pending, ..
-                        } = &mut totals.state;
-                        *[[debits, credits], [debits_pending, credits_pending]][kind][number % 2] =
-                            total;
-                    }
-                    Some(())
-                };
-                decode_run(&self.source.read_chunks(chunks)?.concat(), &mut set_total)
-                    .ok_or_else(|| build_format_error(chunks[0].get_key()))?;
-            }
+            let (indexes, mut starts) = (items[0].0..=items[items.len() - 1].0, [0; 2]);
+            read_copy(&self.source, chunks, indexes, |kind, number, total| {
+                let start = &mut starts[kind];
+                *start +=
+                    items[*start..].iter().take_while(|(index, _)| *index < number / 2).count();
+                for (_, totals) in
+                    items[*start..].iter_mut().take_while(|(index, _)| *index == number / 2)
+                {
+                    let AccountState { debits, credits, debits_pending, credits_pending, .. } =
+                        &mut totals.state;
+                    *[[debits, credits], [debits_pending, credits_pending]][kind][number % 2] =
+                        total;
+                }
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Replaces the `totals` of the account at `row` with an earlier sample at or after `op`, if there is one.
+    pub(in crate::ledger) fn rewind_to_sample(
+        &self,
+        op: u64,
+        row: AccountRow,
+        unsaved_samples: [&SampleLog; 2],
+        totals: &mut LaterTotals,
+    ) -> Result<(), CheckpointError> {
+        let stored_sample = match find_stored_sample(&self.source, row, op, totals.op) {
+            // The answer does not need samples, so a lost one must not fail it.
+            Err(CheckpointError::Unavailable(_)) => None,
+            result => result?,
+        };
+        let find_unsaved =
+            || unsaved_samples.iter().find_map(|log| log.find_sample(row, op, totals.op));
+        if let Some(sample) = stored_sample.or_else(find_unsaved) {
+            let state = &mut totals.state;
+            [state.debits, state.credits, state.debits_pending, state.credits_pending] =
+                sample.totals;
+            totals.op = sample.op;
         }
         Ok(())
     }

@@ -4,18 +4,39 @@
 //! number of transfers that follows its size, which keeps the copies at about 2 bytes per transfer.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use vsrlog::{CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE};
+use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
 
 use super::source::{ChunkSource, StoredChunk};
-use crate::ledger::checkpoint::{ChunkKind, GROUP_ACCOUNTS, encode_run, split_op_key};
+use crate::ledger::SIXTH_FORMAT;
+use crate::ledger::checkpoint::{
+    ChunkKind, GROUP_ACCOUNTS, build_format_error, decode_run, encode_run, iter_block_starts,
+    split_op_key,
+};
 use crate::ledger::tables::AccountStatus;
 
 /// All groups are copied once in this many transfers for each account.
 const TRANSFERS_PER_ACCOUNT: usize = 4;
 /// The index of the first chunk of a copy that has pending totals.
 const FIRST_PENDING_INDEX: usize = 1 << 31;
+/// The index of the chunk that lists the parts of a copy. A small copy, and one before the sixth format, has none.
+const DIRECTORY_INDEX: usize = u32::MAX as usize;
+/// The blocks of a part, which then has about 16 KiB.
+const PART_BLOCKS: usize = 16;
+
+/// Where decoding can begin, apart from the start of a run.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, Unaligned)]
+#[repr(C, packed)]
+struct PartStart {
+    /// 0 in the run of the posted totals, and 1 in that of the pending totals.
+    kind: u8,
+    /// The number of the last total before the part.
+    previous_number: u32,
+    offset: u32,
+}
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct CopySchedule {
@@ -62,8 +83,20 @@ pub(in crate::ledger) fn write_copy(
     );
     // Totals of zero are an empty run, which also needs its key.
     let chunks = (0..).zip(run.chunks(MAX_CHUNK_SIZE).chain(run.is_empty().then_some(run)));
-    for (index, bytes) in
-        chunks.chain((FIRST_PENDING_INDEX..).zip(pending_run.chunks(MAX_CHUNK_SIZE)))
+    let mut parts = Vec::new();
+    if writer.get_format() >= SIXTH_FORMAT {
+        for (kind, run) in (0..).zip([run, &pending_run]) {
+            let starts = iter_block_starts(run).step_by(PART_BLOCKS).skip(1);
+            parts.extend(starts.map(|[previous_number, offset]| PartStart {
+                kind,
+                previous_number,
+                offset,
+            }));
+        }
+    }
+    for (index, bytes) in chunks
+        .chain((FIRST_PENDING_INDEX..).zip(pending_run.chunks(MAX_CHUNK_SIZE)))
+        .chain((!parts.is_empty()).then_some((DIRECTORY_INDEX, parts.as_bytes())))
     {
         let key = ChunkKind::PastTotals.compose_op_key(op, (group << 32 | index) as u64);
         writer.write_history_chunk(key, op, bytes)?;
@@ -71,10 +104,45 @@ pub(in crate::ledger) fn write_copy(
     Ok(())
 }
 
-/// Divides the `chunks` of a copy into those of its posted and of its pending totals.
-pub(super) fn split_copy(chunks: &[StoredChunk]) -> [&[StoredChunk]; 2] {
-    let is_posted = |chunk: &StoredChunk| (chunk.get_key() as u32 as usize) < FIRST_PENDING_INDEX;
-    chunks.split_at(chunks.partition_point(is_posted)).into()
+/// Passes the kind, the number and the value of totals of the copy in `chunks` to `visit`, in ascending order. They
+/// include those of the accounts at `indexes` in the group, unless they are zero.
+pub(super) fn read_copy(
+    source: &ChunkSource,
+    mut chunks: &[StoredChunk],
+    indexes: RangeInclusive<usize>,
+    mut visit: impl FnMut(usize, usize, u128),
+) -> Result<(), CheckpointError> {
+    let (key, mut directory) = (chunks[0].get_key(), vsrlog::Bytes::new());
+    let get_index = |chunk: &StoredChunk| chunk.get_key() as u32 as usize;
+    if let [run_chunks @ .., last] = chunks
+        && get_index(last) == DIRECTORY_INDEX
+    {
+        (directory, chunks) = (source.read_chunks(&[*last])?.swap_remove(0), run_chunks);
+    }
+    let parts = <[PartStart]>::ref_from_bytes(&directory).map_err(|_| build_format_error(key))?;
+    let runs =
+        chunks.split_at(chunks.partition_point(|chunk| get_index(chunk) < FIRST_PENDING_INDEX));
+    for (kind, run) in [runs.0, runs.1].into_iter().enumerate() {
+        let mut parts = parts.iter().filter(|part| usize::from(part.kind) == kind);
+        let first_part =
+            parts.clone().rfind(|part| (part.previous_number as usize / 2) < *indexes.start());
+        let next_part = parts.find(|part| part.previous_number as usize > 2 * indexes.end());
+        let (base_number, start) =
+            first_part.map_or((0, 0), |part| (part.previous_number as usize, part.offset as usize));
+        let end = next_part.map_or(usize::MAX, |part| part.offset as usize);
+        let ranges = (0..).step_by(MAX_CHUNK_SIZE).zip(run).filter_map(|(offset, &chunk)| {
+            let range =
+                start.saturating_sub(offset)..end.saturating_sub(offset).min(chunk.get_size());
+            (!range.is_empty()).then_some((chunk, range))
+        });
+        let bytes = source.read_ranges(&Vec::from_iter(ranges))?.concat();
+        let mut visit_total = |number, total| {
+            visit(kind, base_number + number, total);
+            Some(())
+        };
+        decode_run(&bytes, &mut visit_total).ok_or_else(|| build_format_error(key))?;
+    }
+    Ok(())
 }
 
 /// The first copy of each group at or after an op.

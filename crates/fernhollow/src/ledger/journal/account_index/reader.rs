@@ -206,7 +206,13 @@ impl AccountScan {
             while entries.peek().is_some() {
                 let (missing_count, mut pages) =
                     (self.min_count.saturating_sub(self.records.len()), Vec::new());
-                for entry in entries.by_ref().take((missing_count + 1).clamp(4, MAX_PAGE_COUNT)) {
+                let entries = Vec::from_iter(
+                    entries.by_ref().take((missing_count + 1).clamp(4, MAX_PAGE_COUNT)),
+                );
+                let keys =
+                    entries.iter().map(|entry| ChunkKind::Journal.compose_op_key(entry.op, 0));
+                view.source.history.prefetch_keys(keys)?;
+                for entry in entries {
                     let offset = usize::from(entry.page_index) * PAGE_SIZE;
                     let chunk = find_journal_chunk(view, entry.op)?.filter(|chunk| {
                         get_last_op(chunk.get_key()) == entry.op && offset < chunk.get_size()
