@@ -88,6 +88,61 @@ fn correction_of_a_declined_row_does_not_repeat_an_equal_row() {
 }
 
 #[test]
+fn repetition_executes_declined_and_new_rows_in_the_order_of_the_file() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    let limit = "debits_must_not_exceed_credits";
+    cluster.import_file("accounts", format!("account,flags\n1,\n2,{limit}\n3,{limit}\n4,\n"));
+    let (arguments, rows) = ("transfers --name payroll", "from,to,amount\n2,3,100\n");
+    cluster.expect_import_error(arguments, rows, "exceeds_credits");
+    cluster.run_client("transfer --from 1 --to 2 --amount 100");
+    let rows = format!("{rows}3,4,60\n2,4,100\n");
+    for _ in 0..2 {
+        cluster.expect_import_error(arguments, &rows, "line 4 failed: exceeds_credits");
+        assert_eq!(["2", "3", "4"].map(|id| cluster.get_balance(id)), [0, 40, 60]);
+    }
+}
+
+#[test]
+fn zero_balances_and_repeated_accounts_are_checked() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    cluster.expect_import_error("accounts", "account\n1\n2\n1\n", "line 2 has the same account");
+    cluster.import_file("accounts", "account,ledger\n1,\n2,\n3,\n4,2\n");
+    let arguments = "balances --against 1 --name opening";
+    cluster.import_file(arguments, "account,balance\n2,5\n3,0\n");
+    for (row, expected) in [
+        ("2,0", "exists_with_different_fields"),
+        ("9,0", "account_not_found"),
+        ("4,0", "ledger_mismatch"),
+    ] {
+        cluster.expect_import_error(arguments, &format!("account,balance\n{row}\n"), expected);
+    }
+    assert_eq!(cluster.get_balance("2"), 5);
+}
+
+#[test]
+fn control_sum_detects_damage_that_leaves_valid_csv() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    cluster.import_file("accounts", "account\n1\n2\n");
+    let arguments = "transfers --name rent --decimals 2 --control-sum 1234.56";
+    for content in [
+        "from,to,amount\n1,2,123",
+        "from,to,amount,memo\n1,2,1,234.56\n",
+        "from,to,amount,memo\n1,2,1000,\"a\n1,2,234.56,b\"\n",
+    ] {
+        cluster.expect_import_error(arguments, content, "--control-sum is 123456");
+    }
+    cluster.import_file(arguments, "from,to,amount\n1,2,1000\n1,2,234.56");
+    cluster.import_file(
+        "balances --against 1 --name opening --control-sum -6",
+        "account,balance\n2,-6\n",
+    );
+    assert_eq!(cluster.get_balance("2"), 123_450);
+}
+
+#[test]
 fn unclosed_quote_and_unquoted_delimiter_are_refused() {
     let cluster = TestCluster::create(1);
     let _processes = cluster.start_replicas();

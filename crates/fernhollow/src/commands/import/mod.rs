@@ -70,12 +70,15 @@ pub(crate) struct TransferArguments {
     /// Identifies the import, such as payroll-2027-01. A row succeeds at most once under one name.
     #[arg(long)]
     name: String,
+    /// The sum of the file's amounts, in the same notation. It detects a file that is cut off or damaged.
+    #[arg(long, value_name = "AMOUNT", allow_hyphen_values = true)]
+    control_sum: Option<String>,
     #[command(flatten)]
     notation: Notation,
 }
 
 pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
-    let (lines, TransferArguments { file, name, notation }) = match command {
+    let (lines, TransferArguments { file, name, notation, .. }) = match command {
         Command::Accounts(file) => {
             let lines = read_accounts(&file.file, file.ledger)?;
             let outcome = run_with_ledger(&file.client, async |client| {
@@ -137,6 +140,7 @@ fn parse_flags(text: &str) -> anyhow::Result<u16> {
 }
 
 fn read_accounts(path: &Path, default_ledger: u32) -> anyhow::Result<Vec<Line<Account>>> {
+    let mut lines_by_account = HashMap::default();
     read_rows(path, &[ACCOUNT], &[LEDGER, CODE, FLAGS, USER_DATA, CONTROLS], |row| {
         check_cell(
             row,
@@ -151,6 +155,9 @@ fn read_accounts(path: &Path, default_ledger: u32) -> anyhow::Result<Vec<Line<Ac
             flags: row.parse_optional(FLAGS, parse_flags)?.unwrap_or(0),
             user_data: parse_integer(row, USER_DATA)?.unwrap_or(0),
         };
+        if let Some(line) = lines_by_account.insert(account.id, row.line) {
+            bail!("line {line} has the same account");
+        }
         Ok((account, row.line))
     })
 }
@@ -171,7 +178,7 @@ fn read_balances(
     arguments: &TransferArguments,
     against_id: u128,
 ) -> anyhow::Result<Vec<Line<Transfer>>> {
-    let mut lines_by_account = HashMap::default();
+    let (mut lines_by_account, mut sum) = (HashMap::default(), 0);
     let mut lines =
         read_rows(&arguments.file.file, &[ACCOUNT, BALANCE], &[LEDGER, VALUE_DATE], |row| {
             let account_id = row.parse_required(ACCOUNT, parse_account_id)?;
@@ -180,6 +187,7 @@ fn read_balances(
             if let Some(line) = lines_by_account.insert(account_id, row.line) {
                 bail!("line {line} has the same account");
             }
+            sum += balance;
             let (debit_account_id, credit_account_id) =
                 if balance < 0 { (account_id, against_id) } else { (against_id, account_id) };
             let (id, amount) = (compute_hash(account_id.as_bytes()), balance.unsigned_abs() as u64);
@@ -196,9 +204,8 @@ fn read_balances(
                 row.line,
             ))
         })?;
-    lines.retain(|(transfer, _)| {
-        transfer.amount > 0 && transfer.debit_account_id != transfer.credit_account_id
-    });
+    check_control_sum(arguments, sum)?;
+    lines.retain(|(transfer, _)| transfer.debit_account_id != transfer.credit_account_id);
     Ok(lines)
 }
 
@@ -207,7 +214,7 @@ fn read_transfers(arguments: &TransferArguments) -> anyhow::Result<Vec<Line<Tran
     let mut counts_by_hash = HashMap::<[u64; 2], u32>::default();
     let optional_columns =
         [LEDGER, CODE, USER_DATA, VALUE_DATE, REFERENCE, UNIQUE_REFERENCE, RESULT, FLAGS];
-    read_rows(&arguments.file.file, &[FROM, TO, AMOUNT], &optional_columns, |row| {
+    let lines = read_rows(&arguments.file.file, &[FROM, TO, AMOUNT], &optional_columns, |row| {
         check_cell(
             row,
             RESULT,
@@ -243,5 +250,21 @@ fn read_transfers(arguments: &TransferArguments) -> anyhow::Result<Vec<Line<Tran
         let count = counts_by_hash.entry(zerocopy::transmute!(hash)).or_default();
         *count += 1;
         Ok((Transfer { id: hash.wrapping_add((*count).into()), ..transfer }, row.line))
-    })
+    })?;
+    check_control_sum(arguments, lines.iter().map(|line| i128::from(line.0.amount)).sum())?;
+    Ok(lines)
+}
+
+fn check_control_sum(arguments: &TransferArguments, sum: i128) -> anyhow::Result<()> {
+    let Some(text) = &arguments.control_sum else { return Ok(()) };
+    let expected = arguments
+        .notation
+        .parse_amount(text)
+        .with_context(|| format!("invalid --control-sum {text:?}"))?;
+    ensure!(
+        sum == expected,
+        "nothing was imported: the amounts of {} add up to {sum} minor units, and --control-sum is {expected}",
+        arguments.file.file.display()
+    );
+    Ok(())
 }

@@ -8,8 +8,9 @@ use std::collections::VecDeque;
 
 use anyhow::{Context, ensure};
 use fernhollow::{
-    Account, AccountResult, BatchReply, LedgerClient, LedgerError, MAX_BATCH_SIZE, Transfer,
-    TransferResult, TransferState, compose_transfer_id, generate_transfer_id, get_id_time_ms,
+    Account, AccountResult, AccountState, BatchReply, LedgerClient, LedgerError, MAX_BATCH_SIZE,
+    Transfer, TransferResult, TransferState, compose_transfer_id, generate_transfer_id,
+    get_id_time_ms,
 };
 use foldhash::{HashMap, HashSet};
 use indicatif::{ProgressBar, ProgressFinish};
@@ -90,12 +91,12 @@ pub(super) async fn import_accounts(
     Ok(outcome)
 }
 
-/// Returns the id time in the marker with `marker_id`, and whether this call has created that marker.
+/// Returns the marker with `marker_id`, whose `user_data` is an id time, and whether this call has created it.
 async fn create_marker(
     client: &LedgerClient,
     marker_id: u128,
     notation: Notation,
-) -> anyhow::Result<(u64, bool)> {
+) -> anyhow::Result<(Account, bool)> {
     let time_ms = get_id_time_ms(generate_transfer_id());
     let marker = Account {
         id: marker_id,
@@ -110,7 +111,7 @@ async fn create_marker(
     let stored = stored
         .with_context(|| format!("cannot create the account that marks the import: {result}"))?;
     notation.check_earlier_options(stored.account.code)?;
-    Ok((stored.account.user_data, result == AccountResult::Ok))
+    Ok((stored.account, result == AccountResult::Ok))
 }
 
 /// `key` is the number of an attempt or the name of an option.
@@ -118,9 +119,9 @@ fn compute_marker_id(name: &str, key: impl std::fmt::Display) -> u128 {
     compute_hash(format!("fernhollow import {key} {name}").as_bytes())
 }
 
-fn assign_id(row: Transfer, marker_id: u128, time_ms: u64) -> Transfer {
+fn assign_id(row: Transfer, marker: &Account) -> Transfer {
     Transfer {
-        id: compose_transfer_id(time_ms, (row.id ^ marker_id) & ID_HASH_MASK | ID_MARK),
+        id: compose_transfer_id(marker.user_data, (row.id ^ marker.id) & ID_HASH_MASK | ID_MARK),
         ..row
     }
 }
@@ -146,7 +147,7 @@ async fn look_up_lines(
 ) -> anyhow::Result<()> {
     let look_up = |batch: &[Line<Transfer>]| {
         client.lookup_transfers(&Vec::from_iter(
-            batch.iter().map(|line| assign_id(line.0, marker.id, marker.user_data).id),
+            batch.iter().map(|line| assign_id(line.0, marker).id),
         ))
     };
     let handle_reply = |batch: &[Line<Transfer>], reply: BatchReply<TransferState>| {
@@ -156,30 +157,67 @@ async fn look_up_lines(
     submit_batches(client, lines, look_up, handle_reply).await
 }
 
-/// Removes the rows that have succeeded after the first attempt. After a reset of log time, their unused earlier ids
-/// could be in the window again.
-async fn remove_later_successes(
+/// Removes the rows that have succeeded in any attempt. Returns, by line, the number of leading attempts in which a row
+/// can no longer succeed. After a reset of log time, a row's unused id from before its success can be in the window again.
+async fn remove_successes(
     client: &LedgerClient,
     markers: &[Account],
     lines: &mut Vec<Line<Transfer>>,
     outcome: &mut Outcome,
-) -> anyhow::Result<()> {
-    for marker in markers.iter().skip(1) {
+) -> anyhow::Result<HashMap<u64, usize>> {
+    let mut attempts = HashMap::default();
+    for (attempt, marker) in markers.iter().enumerate() {
+        // This read precedes the lookups, so an expired id that they do not find was never used.
+        let is_expired =
+            marker.user_data < client.lookup_accounts(&[marker.id]).await?.time.window_start_ms;
         let mut remaining_lines = Vec::new();
-        let handle_state = |line: &Line<Transfer>, state: TransferState| match state
-            .to_exported()
-            .filter(|transfer| transfer.result == Some(TransferResult::Ok))
-        {
-            Some(first) if first.transfer == assign_id(line.0, marker.id, marker.user_data) => {
-                outcome.existing_count += 1
+        let handle_state = |line: &Line<Transfer>, state: TransferState| {
+            let is_final = match state {
+                TransferState::Found { result: TransferResult::Ok, transfer, .. } => {
+                    return match transfer == assign_id(line.0, marker) {
+                        true => outcome.existing_count += 1,
+                        false => outcome
+                            .report_failure(line.1, TransferResult::ExistsWithDifferentFields),
+                    };
+                }
+                TransferState::Found { .. } => true,
+                TransferState::NotFound => is_expired,
+                _ => false,
+            };
+            if is_final && attempts.get(&line.1).unwrap_or(&0) == &attempt {
+                attempts.insert(line.1, attempt + 1);
             }
-            Some(_) => outcome.report_failure(line.1, TransferResult::ExistsWithDifferentFields),
-            None => remaining_lines.push(*line),
+            remaining_lines.push(*line);
         };
         look_up_lines(client, marker, lines, handle_state).await?;
         *lines = remaining_lines;
     }
-    Ok(())
+    Ok(attempts)
+}
+
+/// Removes the opening balances of zero, which need no transfer, and reports those that a transfer would fail.
+async fn remove_zero_balances(
+    client: &LedgerClient,
+    lines: &mut Vec<Line<Transfer>>,
+    outcome: &mut Outcome,
+) -> anyhow::Result<()> {
+    let zero_lines = Vec::from_iter(lines.extract_if(.., |line| line.0.amount == 0));
+    let look_up = |batch: &[Line<Transfer>]| {
+        client.lookup_accounts(&Vec::from_iter(batch.iter().map(|line| line.0.credit_account_id)))
+    };
+    let handle_reply = |batch: &[Line<Transfer>], reply: BatchReply<Option<AccountState>>| {
+        for (&(row, line), state) in batch.iter().zip(reply.results) {
+            match state {
+                None => outcome.report_failure(line, TransferResult::CreditAccountNotFound),
+                Some(state) if state.account.ledger != row.ledger => {
+                    outcome.report_failure(line, TransferResult::LedgerMismatch)
+                }
+                Some(_) => {}
+            }
+        }
+        Ok(())
+    };
+    submit_batches(client, &zero_lines, look_up, handle_reply).await
 }
 
 /// Returns the hash of all fields of `row` but its id.
@@ -199,14 +237,15 @@ struct EqualRows {
 /// Removes one of `failed_lines` for each success of an equal row with an id that is not among `file_ids`.
 ///
 /// Equal rows have consecutive ids. If a declined one is corrected, the next one receives its id, also if it has succeeded.
+/// `groups` has the results of the earlier calls, so that each success counts once.
 async fn remove_renumbered_successes(
     client: &LedgerClient,
     markers: &[Account],
     file_ids: &HashSet<u128>,
+    groups: &mut HashMap<u128, EqualRows>,
     failed_lines: &mut Vec<Line<Transfer>>,
     outcome: &mut Outcome,
 ) -> anyhow::Result<()> {
-    let mut groups = HashMap::<u128, EqualRows>::default();
     let mut probes = failed_lines.clone();
     while !probes.is_empty() {
         for (row, _) in &mut probes {
@@ -255,7 +294,7 @@ pub(super) async fn import_transfers(
     mut lines: Vec<Line<Transfer>>,
 ) -> anyhow::Result<Outcome> {
     let mut outcome = Outcome::default();
-    let markers = list_markers(client, name).await?;
+    let mut markers = list_markers(client, name).await?;
     markers.iter().try_for_each(|marker| notation.check_earlier_options(marker.code))?;
     // A repetition can be the first to pass an option, so each option has a marker of its own.
     for (option, is_passed) in [
@@ -267,36 +306,58 @@ pub(super) async fn import_transfers(
         }
     }
     let file_ids = HashSet::from_iter(lines.iter().map(|line| line.0.id));
-    remove_later_successes(client, &markers, &mut lines, &mut outcome).await?;
-    for attempt in 0.. {
-        if lines.is_empty() {
-            break;
+    let mut attempts = remove_successes(client, &markers, &mut lines, &mut outcome).await?;
+    remove_zero_balances(client, &mut lines, &mut outcome).await?;
+    let mut groups = HashMap::default();
+    // The rows that have just been found to need more than the first attempt.
+    let mut failed_lines =
+        Vec::from_iter(lines.extract_if(.., |line| attempts.contains_key(&line.1)));
+    // A further pass is needed only if the id window moves, or if the same import runs concurrently.
+    loop {
+        remove_renumbered_successes(
+            client,
+            &markers,
+            &file_ids,
+            &mut groups,
+            &mut failed_lines,
+            &mut outcome,
+        )
+        .await?;
+        lines.append(&mut failed_lines);
+        lines.sort_unstable_by_key(|line| line.1);
+        let get_attempt = |line: &Line<Transfer>| attempts.get(&line.1).copied().unwrap_or(0);
+        let Some(last_attempt) = lines.iter().map(get_attempt).max() else { return Ok(outcome) };
+        let mut new_time_ms = None;
+        if last_attempt == markers.len() {
+            let (marker, is_new) =
+                create_marker(client, compute_marker_id(name, last_attempt), notation).await?;
+            new_time_ms = is_new.then_some(marker.user_data);
+            markers.push(marker);
         }
-        let marker_id = compute_marker_id(name, attempt);
-        let ((time_ms, is_new), mut remaining_lines) =
-            (create_marker(client, marker_id, notation).await?, Vec::new());
         let submit = |batch: &[Line<Transfer>]| {
             client.create_transfers(&Vec::from_iter(
-                batch.iter().map(|line| assign_id(line.0, marker_id, time_ms)),
+                batch.iter().map(|line| assign_id(line.0, &markers[get_attempt(line)])),
             ))
         };
+        let mut remaining_lines = Vec::new();
         let handle_reply = |batch: &[Line<Transfer>], reply: BatchReply<TransferResult>| {
-            ensure!(
-                time_ms <= reply.time.window_end_ms,
-                "the import began at Unix time {time_ms} ms, which is ahead of the cluster's time; check the clocks, and repeat it once that time has come"
-            );
-            let is_clock_behind =
-                is_new && time_ms < reply.time.window_start_ms && batch[0].1 == lines[0].1;
-            ensure!(
-                !is_clock_behind,
-                "this machine's time, Unix time {time_ms} ms, is before the cluster's id window"
-            );
-            for (&line, result) in batch.iter().zip(reply.results) {
+            if let Some(time_ms) = new_time_ms.take() {
+                ensure!(
+                    time_ms >= reply.time.window_start_ms,
+                    "this machine's time, Unix time {time_ms} ms, is before the cluster's id window"
+                );
+            }
+            for (line, result) in batch.iter().zip(reply.results) {
+                let time_ms = markers[get_attempt(line)].user_data;
+                ensure!(
+                    time_ms <= reply.time.window_end_ms,
+                    "the import began at Unix time {time_ms} ms, which is ahead of the cluster's time; check the clocks, and repeat it once that time has come"
+                );
                 match result {
                     TransferResult::Ok => outcome.imported_count += 1,
                     TransferResult::Exists => outcome.existing_count += 1,
                     TransferResult::IdAlreadyFailed | TransferResult::IdOutOfWindow => {
-                        remaining_lines.push(line)
+                        remaining_lines.push(*line)
                     }
                     failure => outcome.report_failure(line.1, failure),
                 }
@@ -304,11 +365,11 @@ pub(super) async fn import_transfers(
             Ok(())
         };
         submit_batches(client, &lines, submit, handle_reply).await?;
-        lines = remaining_lines;
-        if attempt == 0 {
-            remove_renumbered_successes(client, &markers, &file_ids, &mut lines, &mut outcome)
-                .await?;
+        lines.clear();
+        for line in remaining_lines {
+            let attempt = attempts.entry(line.1).or_default();
+            *attempt += 1;
+            if *attempt == 1 { failed_lines.push(line) } else { lines.push(line) }
         }
     }
-    Ok(outcome)
 }
