@@ -91,10 +91,11 @@ async fn main() -> anyhow::Result<()> {
         }
     }
 
-    println!("rank transfers p50_ms p99_ms max_ms");
-    for (rank, rows) in ranks.into_iter().zip(expected_rows) {
-        let mut latencies = Vec::new();
-        for _ in 0..arguments.statements {
+    let mut latencies_by_rank = vec![Vec::new(); ranks.len()];
+    for _ in 0..arguments.statements {
+        for ((&rank, rows), latencies) in
+            ranks.iter().zip(&expected_rows).zip(&mut latencies_by_rank)
+        {
             let time_ns = timestamps_ns[random.random_range(0..timestamps_ns.len())];
             let query = StatementQuery {
                 account_id: get_account_id(rank),
@@ -117,6 +118,9 @@ async fn main() -> anyhow::Result<()> {
                 "{query:?} has wrong rows"
             );
         }
+    }
+    println!("rank transfers p50_ms p99_ms max_ms");
+    for ((rank, rows), mut latencies) in ranks.iter().zip(expected_rows).zip(latencies_by_rank) {
         latencies.sort();
         let [p50, p99, max] = [50, 99, 100]
             .map(|percent| latencies[(latencies.len() - 1) * percent / 100].as_secs_f64() * 1e3);

@@ -2,6 +2,8 @@
 
 #![allow(unsafe_code)]
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use libmimalloc_sys::{mi_collect, mi_option_set_default, mi_option_t};
 
 #[global_allocator]
@@ -11,6 +13,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const PURGE_DELAY_OPTION: mi_option_t = 15;
 /// Ten years. With a negative delay, not even `mi_collect` would return memory.
 const PURGE_DELAY_MS: std::ffi::c_long = 3_650 * 86_400_000;
+
+/// Whether the process has been near its memory limit.
+pub(crate) static HAS_RELEASED_MEMORY: AtomicBool = AtomicBool::new(false);
 
 /// Sets the options of the allocators. Call it before any thread starts.
 pub(crate) fn configure_allocators() {
@@ -24,8 +29,11 @@ pub(crate) fn configure_allocators() {
 fn retain_freed_memory() {
     // SAFETY: the option exists (see the test), and no other thread reads the options yet.
     unsafe { mi_option_set_default(PURGE_DELAY_OPTION, PURGE_DELAY_MS) };
-    // SAFETY: any thread may call this at any time.
-    vsrlog::resources::set_memory_release_hook(|| unsafe { mi_collect(true) });
+    vsrlog::resources::set_memory_release_hook(|| {
+        HAS_RELEASED_MEMORY.store(true, Ordering::Relaxed);
+        // SAFETY: any thread may call this at any time.
+        unsafe { mi_collect(true) }
+    });
 }
 
 /// Bounds the address space of glibc's allocator, which only C libraries use. By default it reserves

@@ -2,6 +2,7 @@
 
 mod allocator;
 mod commands;
+mod heap_prefault;
 
 use std::process::ExitCode;
 
@@ -94,6 +95,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             let replica = command.load_started_replica()?;
             command.run_command(|| {
                 let (config, id) = replica.expect("only `start` creates a ledger");
+                heap_prefault::start_heap_prefaulting();
                 Ok(import_log::import_when_pending(Ledger::new()?, config, id))
             })
         }

@@ -1,7 +1,5 @@
 //! The deferred reads of statements, and of all accounts at one op.
 
-use std::sync::Arc;
-
 use vsrlog::ReadJob;
 use zerocopy::Unalign;
 
@@ -70,10 +68,9 @@ impl Ledger {
         scan.ops.first_op = scan.ops.first_op.max(get_available_ops(&view).get_first_op());
         scan.ops.last_op = scan.ops.last_op.min(view.time.write_op);
         let needs_unsaved = scan.ops.last_op > self.journal.get_last_op();
-        let blocks =
-            if needs_unsaved { self.history.share_unsaved_blocks() } else { Arc::default() };
+        let unsaved = needs_unsaved.then(|| self.history.share_unsaved_records(scan.row));
         create_job(view, move |view| {
-            scan.find_records(view, &blocks)?;
+            scan.find_records(view, unsaved.unwrap_or_default())?;
             Ok(encode_reply(view, scan))
         })
     }

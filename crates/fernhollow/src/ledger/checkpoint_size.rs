@@ -8,7 +8,7 @@ use super::tables::{AccountStatus, OpenHold};
 use crate::wire::TransferItem;
 
 /// The 10 bytes of an id below its time, 5 of its index entry, 9 for id time, op, timestamp, item index and result, and 8 of the
-/// account index.
+/// account index and the samples of totals.
 const BASE_RECORD_BYTES: u64 = 32;
 
 /// Describes the batches since the latest capture.

@@ -28,9 +28,9 @@ const FILTER_BYTES_PER_ID: u64 = 23;
 /// No account may take this part of the limit, unless it is more than half of that.
 const MIN_WORKING_BYTES: u64 = 320 << 20;
 
-/// Its entries in two B-trees whose nodes are half full, and two versions in the checkpoint's runs.
+/// Its entries in a hash table and a B-tree that are half full, and two versions in the checkpoint's runs.
 const BYTES_PER_HOLD: u64 = 300;
-/// Its slot in a hash table that has just grown, and two versions in the checkpoint's runs.
+/// Its slot in a list that has just grown, and two versions in the checkpoint's runs.
 const BYTES_PER_STATUS: u64 = 300;
 /// Its entry, which the checkpoint shares, and its slot in a hash table that has just grown.
 const BYTES_PER_REFERENCE: u64 = 64;

@@ -11,6 +11,8 @@ const DATE_MS: u64 = START_MS - 3_600_000;
 
 /// The account index follows it.
 const LAST_ID_INDEX_KEY: u128 = (15 << 124) - 1;
+/// Lower keys are those of the samples of totals, which the fifth format lacks too.
+const FIRST_FIELDS_KEY: u128 = 1 << 124;
 
 /// Builds transfers with consecutive suffixes, whose id times cycle through `times_ms`.
 fn build_transfers(times_ms: Range<u64>, suffixes: Range<u128>) -> Vec<Transfer> {
@@ -173,9 +175,12 @@ fn ids_of_a_clock_take_the_same_space_as_in_the_fifth_format() {
             ledger.take_checkpoint();
             // The manifest's root is excluded, because it has digests from format 6 on.
             let history = ledger.checkpoint.get_history();
-            let history_chunks = history.iter_chunks(0..=LAST_ID_INDEX_KEY).map(Result::unwrap);
+            let history_chunks =
+                history.iter_chunks(FIRST_FIELDS_KEY..=LAST_ID_INDEX_KEY).map(Result::unwrap);
             let sizes = history_chunks.map(|chunk| (chunk.get_key(), chunk.get_size()));
-            Vec::from_iter(sizes.chain(ledger.checkpoint.iter_chunks(0..=LAST_ID_INDEX_KEY)))
+            Vec::from_iter(
+                sizes.chain(ledger.checkpoint.iter_chunks(FIRST_FIELDS_KEY..=LAST_ID_INDEX_KEY)),
+            )
         });
         assert_eq!(fifth_sizes, sixth_sizes, "delays of {delays_ms:?} ms");
     }

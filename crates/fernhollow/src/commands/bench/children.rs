@@ -40,6 +40,7 @@ pub(crate) fn run_child(child: Child) -> anyhow::Result<()> {
     let disk = DelayedDisk::follow_standard_input(FileDisk::open(&replica_config.data_directory)?);
     let options = ReplicaOptions { disk: Some(Arc::new(disk)), ..ReplicaOptions::default() };
     let (id, ledger) = (ReplicaId(replica), Ledger::new()?);
+    crate::heap_prefault::start_heap_prefaulting();
     if next_version {
         return vsrlog_cli::run_replica(config, id, options, Wrapped(NextVersion(ledger)));
     }

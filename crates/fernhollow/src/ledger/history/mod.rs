@@ -32,9 +32,10 @@ pub(super) use self::record::{
     FullRecord, RawFields, RecordDetails, RecordExtras, RecordRange, TransferRecord,
 };
 pub(super) use self::spans::{Span, count_span_records, list_period_spans, split_spans};
-pub(super) use self::record_block::RecordBlock;
+pub(super) use self::record_block::UnsavedRecords;
 pub(super) use self::window::{FutureRecords, IdWindow, PERIOD_MS, RING_SIZE, WindowMove};
 pub(crate) use self::window::{MAX_LEAD_MS, WINDOW_MS};
+use super::accounts::AccountRow;
 use super::id_filter::IdFilter;
 use super::memory::CacheLimits;
 use crate::records::get_id_time_ms;
@@ -147,8 +148,8 @@ impl IdHistory {
         self.records.share_records(numbers)
     }
 
-    pub(super) fn share_unsaved_blocks(&mut self) -> Arc<[Arc<RecordBlock>]> {
-        self.records.share_unsaved_blocks()
+    pub(super) fn share_unsaved_records(&mut self, row: AccountRow) -> UnsavedRecords {
+        self.records.share_unsaved_records(row)
     }
 
     pub(super) fn start_closed_ids(&mut self) {

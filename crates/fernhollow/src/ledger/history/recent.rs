@@ -12,7 +12,8 @@ use std::sync::Arc;
 use super::record::{
     PAGE_RECORDS, PackedRecord, RecordExtras, RecordPage, RecordRange, TransferRecord,
 };
-use super::record_block::{BLOCK_PAGES, RecordBlock};
+use super::record_block::{BLOCK_PAGES, RecordBlock, UnsavedRecords};
+use crate::ledger::accounts::AccountRow;
 use crate::table::RowPool;
 
 pub(in crate::ledger) struct RecentRecords {
@@ -171,10 +172,24 @@ impl RecentRecords {
         ranges
     }
 
-    /// Shares all unsaved records. Each page after the last multiple of [`BLOCK_PAGES`] is a block of its own. The
+    /// Shares the unsaved records for a search of the account at `row`. Scanning the open page costs less than copying it.
+    pub(super) fn share_unsaved_records(&mut self, row: AccountRow) -> UnsavedRecords {
+        let page = &self.open_page;
+        let first_number = self.end_number - page.count_records() as u64;
+        let indexes =
+            self.first_unsaved_number.saturating_sub(first_number) as usize..page.count_records();
+        let matches = indexes
+            .clone()
+            .zip(page.iter_records(indexes))
+            .filter(|(_, record)| (record.rows[0] == row) | (record.rows[1] == row));
+        let latest_records = matches.map(|(index, _)| page.get_full_record(index)).collect();
+        UnsavedRecords { blocks: self.share_blocks(first_number), latest_records }
+    }
+
+    /// Shares the unsaved records before `end_number`. Each page after the last multiple of [`BLOCK_PAGES`] is a block of its own. The
     /// blocks are kept for the next call, which therefore touches few pages.
-    pub(super) fn share_unsaved_blocks(&mut self) -> Arc<[Arc<RecordBlock>]> {
-        let Range { start: first_number, end: end_number } = self.get_unsaved_numbers();
+    fn share_blocks(&mut self, end_number: u64) -> Arc<[Arc<RecordBlock>]> {
+        let first_number = self.first_unsaved_number;
         let find_block_end = |start: u64| {
             let ends = [BLOCK_PAGES * PAGE_RECORDS, PAGE_RECORDS]
                 .map(|record_count| (start + 1).next_multiple_of(record_count as u64));

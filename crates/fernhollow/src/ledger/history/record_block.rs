@@ -1,9 +1,10 @@
 //! Unsaved records that deferred reads share, with an index of their accounts.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use super::record::{FullRecord, PAGE_RECORDS, RecordRange};
 use crate::ledger::accounts::AccountRow;
+use crate::table::prefetch;
 
 /// The most pages of a block.
 pub(super) const BLOCK_PAGES: usize = 16;
@@ -11,6 +12,34 @@ pub(super) const BLOCK_PAGES: usize = 16;
 const POSITION_BITS: u32 = (BLOCK_PAGES * PAGE_RECORDS).ilog2();
 /// The average entries of a bucket then fill one cache line.
 const BUCKETS_PER_PAGE: usize = PAGE_RECORDS / 8;
+
+/// What a search of one account needs of the unsaved records.
+#[derive(Default)]
+pub(in crate::ledger) struct UnsavedRecords {
+    /// All full pages.
+    pub(in crate::ledger) blocks: Arc<[Arc<RecordBlock>]>,
+    /// The account's records in the open page.
+    pub(in crate::ledger) latest_records: Vec<FullRecord>,
+}
+
+impl UnsavedRecords {
+    /// Overlaps the cache misses of a search for `row` in all blocks.
+    pub(in crate::ledger) fn prefetch_buckets(&self, row: AccountRow) {
+        self.blocks.iter().for_each(|block| prefetch(&raw const block.index));
+        let buckets = self
+            .blocks
+            .iter()
+            .filter_map(|block| Some((block.index.get()?, block.hash_row(row).0)));
+        for (index, bucket) in buckets.clone() {
+            prefetch(index.offsets.as_ptr().wrapping_add(bucket));
+        }
+        for (index, bucket) in buckets {
+            for &offset in &index.offsets[bucket..bucket + 2] {
+                prefetch(index.entries.as_ptr().wrapping_add(offset as usize));
+            }
+        }
+    }
+}
 
 /// Consecutive records.
 pub(in crate::ledger) struct RecordBlock {
@@ -76,23 +105,16 @@ impl RecordBlock {
         row: AccountRow,
         records: &mut Vec<FullRecord>,
     ) {
-        let mut check_record = |RecordRange { page, .. }: &RecordRange, index| {
-            if page.get_record(index).rows.contains(&row) {
-                records.push(page.get_full_record(index));
-            }
-        };
-        // The next write replaces the copy of an open page, so few reads would use its index.
-        if let [range] = &self.ranges[..]
-            && range.indexes.end < PAGE_RECORDS
-        {
-            return range.indexes.clone().for_each(|index| check_record(range, index));
-        }
         let AccountIndex { offsets, entries } = self.index.get_or_init(|| self.build_index());
         let (bucket, fingerprint) = self.hash_row(row);
         for entry in &entries[offsets[bucket] as usize..offsets[bucket + 1] as usize] {
             if entry >> POSITION_BITS == fingerprint {
                 let position = (entry % (1 << POSITION_BITS)) as usize;
-                check_record(&self.ranges[position / PAGE_RECORDS], position % PAGE_RECORDS);
+                let (page, index) =
+                    (&self.ranges[position / PAGE_RECORDS].page, position % PAGE_RECORDS);
+                if page.get_record(index).rows.contains(&row) {
+                    records.push(page.get_full_record(index));
+                }
             }
         }
     }

@@ -13,6 +13,8 @@ use crate::ledger::checkpoint::{ChunkKind, split_op_key};
 use crate::ledger::history::{RecordRange, TransferRecord};
 use crate::wire::history::{DeletionBound, DeletionPlan, DeletionResult};
 
+const SEARCH_READ_SIZE: usize = 8 * super::PAGE_SIZE;
+
 /// Searches the retained transfers.
 pub(in crate::ledger) struct TimeSearch<'a> {
     pub(in crate::ledger) view: &'a JournalView,
@@ -250,7 +252,7 @@ impl TimeSearch<'_> {
             |op, time_ns| op >= ops.end || (op >= ops.start && time_ns >= timestamp_ns);
         let is_match = |record: &TransferRecord| is_reached(record.op, record.timestamp_ns);
         let record = match self.bisect_chunks(&ops, is_reached)? {
-            [_, Some(chunk)] => self.read_records(chunk)?.into_iter().find(is_match),
+            [_, Some(chunk)] => self.find_stored_record(chunk, is_match)?,
             [_, None] => (self.unsaved_records.iter())
                 .find(|range| is_match(&range.page.get_record(range.indexes.end - 1)))
                 .and_then(|range| range.iter_records().find(is_match)),
@@ -267,8 +269,10 @@ impl TimeSearch<'_> {
             .map(get_position);
         if last.is_none() {
             let [earlier_chunk, chunk] = self.bisect_chunks(&ops, |op, _| op >= ops.end)?;
-            let records =
-                chunk.map(|chunk| self.read_records(chunk)).transpose()?.unwrap_or_default();
+            let records = chunk
+                .map(|chunk| self.read_records(chunk, 0..chunk.get_size()))
+                .transpose()?
+                .unwrap_or_default();
             last = (records.into_iter().rfind(|record| record.op < ops.end).map(get_position))
                 .or(earlier_chunk.map(|chunk| split_op_key(chunk.get_key())));
         }
@@ -317,8 +321,29 @@ impl TimeSearch<'_> {
         Ok(chunks)
     }
 
-    fn read_records(&self, chunk: StoredChunk) -> Result<Vec<TransferRecord>, CheckpointError> {
-        let (bytes, mut records) = (self.view.source.read_chunks(&[chunk])?, Vec::new());
+    /// The last op of a chunk begins near its start, so this seldom reads all of it.
+    fn find_stored_record(
+        &self,
+        chunk: StoredChunk,
+        is_match: impl Fn(&TransferRecord) -> bool,
+    ) -> Result<Option<TransferRecord>, CheckpointError> {
+        for start in (0..chunk.get_size()).step_by(SEARCH_READ_SIZE) {
+            let records =
+                self.read_records(chunk, start..chunk.get_size().min(start + SEARCH_READ_SIZE))?;
+            if let Some(record) = records.into_iter().find(&is_match) {
+                return Ok(Some(record));
+            }
+        }
+        Ok(None)
+    }
+
+    /// `range` consists of whole pages.
+    fn read_records(
+        &self,
+        chunk: StoredChunk,
+        range: Range<usize>,
+    ) -> Result<Vec<TransferRecord>, CheckpointError> {
+        let (bytes, mut records) = (self.view.source.read_ranges(&[(chunk, range)])?, Vec::new());
         visit_records(
             chunk.get_key(),
             &bytes[0],

@@ -1,7 +1,6 @@
 //! Finds the successful transfers of one account, in either order. Each round of reads is one call to the store.
 
 use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
 
 use vsrlog::CheckpointError;
 use vsrlog::chunks::HistoryChunk;
@@ -11,7 +10,7 @@ use super::chunks::{
 };
 use crate::ledger::accounts::AccountRow;
 use crate::ledger::checkpoint::{ChunkKind, GROUP_ACCOUNTS, build_format_error, split_op_key};
-use crate::ledger::history::{FullRecord, RecordBlock};
+use crate::ledger::history::{FullRecord, UnsavedRecords};
 use crate::ledger::journal::transfer_chunks::visit_records;
 use crate::ledger::journal::{JournalView, PAGE_SIZE, StoredChunk};
 use crate::results::TransferResult;
@@ -52,7 +51,7 @@ impl AccountScan {
     pub(in crate::ledger) fn find_records(
         &mut self,
         view: &JournalView,
-        unsaved: &[Arc<RecordBlock>],
+        mut unsaved: UnsavedRecords,
     ) -> Result<(), CheckpointError> {
         let end_op = view.journal.last_op + 1;
         let index_op = view.journal.first_indexed_op.unwrap_or(end_op);
@@ -75,7 +74,7 @@ impl AccountScan {
             let covered_op = match region {
                 Region::Unindexed => self.search_chunks(view, ops)?,
                 Region::Indexed => self.search_index(view, ops)?,
-                Region::Unsaved => self.search_unsaved(unsaved).then_some(final_op),
+                Region::Unsaved => self.search_unsaved(&mut unsaved).then_some(final_op),
             };
             let op = covered_op.unwrap_or_else(|| self.records[self.records.len() - 1].0.op);
             match self.is_descending {
@@ -119,12 +118,17 @@ impl AccountScan {
     }
 
     /// Returns whether it needs more records.
-    fn search_unsaved(&mut self, blocks: &[Arc<RecordBlock>]) -> bool {
-        let (mut blocks, mut records) = (Vec::from_iter(blocks), Vec::new());
+    fn search_unsaved(&mut self, unsaved: &mut UnsavedRecords) -> bool {
+        unsaved.prefetch_buckets(self.row);
+        let (mut blocks, mut records) =
+            (Vec::from_iter(unsaved.blocks.iter().map(Some).chain([None])), Vec::new());
         self.apply_order(&mut blocks);
         blocks.into_iter().all(|block| {
-            block.find_account_records(self.row, &mut records);
-            self.take_records(&mut records)
+            match block {
+                Some(block) => block.find_account_records(self.row, &mut records),
+                None => records.append(&mut unsaved.latest_records),
+            }
+            records.is_empty() || self.take_records(&mut records)
         })
     }
 
