@@ -16,7 +16,7 @@ The constraint was that a plain transfer keeps its bytes in requests, memory and
 | Optional fields in a request | A mask in the header's reserved field selects sparse columns. A mask of 0 gives the earlier bytes. | Dense columns: one UUID would add 16 bytes to every transfer of its batch. A flag `has_reference`: a value other than zero says the same, and cannot disagree with the flag. |
 | Optional fields in the journal | They follow the rows of their page, with one bit for each word that is not zero. | Ordinary columns widen all rows of a page. |
 | The rules | Two executors share the code for chains. A plain batch whose accounts have no status updates only the deciding totals before its reply, as before. Any other batch runs all rules in order. | One executor would load both totals of every transfer before the reply. |
-| Pending totals and controls | A bitmap by row, and sharded hash tables. The bitmap is tested only if any account has a status. | Dense columns take 48 bytes more for each of 40 million accounts. |
+| Pending totals and controls | A bitmap by row, and at first sharded hash tables ([later](payments-day.md) a list for each word). The bitmap is tested only if any account has a status. | Dense columns take 48 bytes more for each of 40 million accounts. |
 | Expiry | The library's timer releases up to 8,000 holds per op. Each release is a void with a reserved id, so the journal, the export and past balances need no further record type. | Releasing at the start of `create_transfers` would shift the item indexes of that op, and still needs a timer on an idle ledger. |
 | The clock | Running time. A wrong clock cannot release all holds, and an outage prolongs them. | Log time: one step of a year would void every authorization. |
 | Unique references | A queue of whole references in memory, with a hash index: up to 64 bytes each. Its full pages are the checkpoint's chunks. | An index of hashes with the references on disk was estimated at 4 bytes of memory each. It needs a read before `apply`, and the references would depend on the archive and on `delete-history`. It was not built. |

@@ -23,14 +23,29 @@ reads, and a reverse search for a range of ops. An entry here has the last op of
 
 The keys begin with the group and then the op, so that a query lists only its own runs, in either direction.
 
-Unsaved records have no index. The first query that meets a full page builds a Bloom filter of its accounts, on the query's thread. Sharing 1,800 pages for each
-query would have cost the apply thread 1,800 cache misses, so it keeps them in shared blocks of 32.
+Unsaved records first had a Bloom filter for each page. [`payments-day.md`](payments-day.md) describes the index that replaced it, and the cache of the stored index.
 
 Ops from before the index are scanned in bounded steps. That is slow but complete, and needs no migration that replicas would have to agree on. Indexing them in the background is not built.
+Every replica must write the same chunks, so a checkpoint would have to read the old journal. It would then wait for the archive, and one lost block would stop all checkpoints.
+A client that reads the old history and submits finished runs through the log, as `import-log` does, would avoid that.
 
 ## Running balances
 
 A cursor carries the totals. Otherwise each page of a busy account would start from a past balance, which reads all of its transfers up to the next copy of the totals.
+
+## The totals at the start
+
+Among 40 million accounts, a first page from a past time took 16 ms for a quiet account, which decoded the whole copy of its group's totals. It took up to 11 s for a busy one,
+which read all of its transfers up to that copy.
+
+| Option | Result |
+|---|---|
+| Sums in the index after every 64 entries of an account | Not built. The checkpoint would fetch the amount of each posting, and a merge would need the sums of accounts that are busy only across several runs. |
+| The totals after every 64th transfer of an account | Not built. `apply` would need a counter for each account, and checkpoints would store it. |
+| The totals of both accounts of one in 64 transfers, chosen by a hash of the op and the offset | Chosen. An account's next sample is 64 of its transfers away on average, and 300 at the 99th percentile. By calculation, it takes 0.3 to 0.5 bytes for each transfer. |
+
+A copy of totals now has a directory, so one account decodes about 16 KiB of it. The client reads the first totals during the search. The nodes of the history's tree for a round of pages are
+loaded in parallel, and a search by time reads 32 KiB of a chunk at a time. Reading the whole chunk had put it under the pacer of exports.
 
 ## All accounts at one op
 

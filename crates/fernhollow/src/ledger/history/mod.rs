@@ -14,8 +14,8 @@ mod id_keys;
 mod reader;
 mod recent;
 mod record;
-mod spans;
 mod record_block;
+mod spans;
 mod window;
 
 use std::collections::VecDeque;
@@ -31,8 +31,8 @@ pub(super) use self::recent::RecentRecords;
 pub(super) use self::record::{
     FullRecord, RawFields, RecordDetails, RecordExtras, RecordRange, TransferRecord,
 };
-pub(super) use self::spans::{Span, count_span_records, list_period_spans, split_spans};
 pub(super) use self::record_block::UnsavedRecords;
+pub(super) use self::spans::{Span, count_span_records, list_period_spans, split_spans};
 pub(super) use self::window::{FutureRecords, IdWindow, PERIOD_MS, RING_SIZE, WindowMove};
 pub(crate) use self::window::{MAX_LEAD_MS, WINDOW_MS};
 use super::accounts::AccountRow;
