@@ -53,3 +53,28 @@ a cost of 5%, so the goal is not shown. A test shows that 1,000 idle watches cau
 
 Each client's poll made a replica decode every new event, so the latest 4 MiB now also stay in memory. The ratio of the writer's median rates, over twelve runs each with and without
 watches, was 0.78 to 0.86 in three measurements before that, and 0.62 to 0.98 in four afterwards. Single runs differed by a factor of three, so neither the gain nor the goal is shown.
+
+## A shorter restart
+
+A profile showed that a restart is mostly its replay, and that a replay spans up to three intervals, because a saturating load keeps one checkpoint unfinished.
+Much of a request's time went into `emit_event`: it decoded and fingerprinted each event and the summary to verify their encodings. From 64 MiB of events on,
+it also verified a whole block to find the one event to drop. The library's own types now skip that check, the summary is cached, and one scan finds 32 KiB of events to drop.
+
+With those changes alone, ten restarts on a busy machine still took 0.65 to 1.13 s, in a build without LTO. So the interval was halved too. The price is twice as many
+checkpoints, each of which lists every page and rehashes every changed one. That did not slow the job queue. It was not measured for scattered changes or for a state far above 1 GB, where it should cost more.
+
+These runs alternated on an idle machine with 32 vCPUs. Each has ten crashes of all three replicas.
+
+| Build | Restart (s) | Added jobs per second | Chunk file; store (MiB) |
+|---|---|---|---|
+| Before | 1.04 to 1.83; 0.95 to 1.36; 1.03 to 1.49 | 24,300; 24,300; 27,900 | 128; 1,334 to 1,348 |
+| After | 0.45 to 0.68; 0.53 to 0.80; 0.39 to 0.67 | 23,900; 25,100; 28,300 | 64; 1,378 to 1,383 |
+
+On that machine, `point_reads 2000000 64` gave 107,000 to 196,000 reads a second with 256 readers, 25,000 to 37,000 with 32, and 1,500 to 1,700 with one.
+
+## The cost of idle watches
+
+On the idle machine, three runs of eight phases gave ratios of the median rates of 0.930, 0.976 and 0.948. That method was biased: the first phase never had watches,
+and was the fastest each time, by 8% to 27%. The example now warms up, and reports the geometric mean over rounds of four shorter phases.
+Four runs on 12 cores of a busy machine gave 1.019, 0.966, 0.939 and 1.065, with standard errors of 0.04 to 0.05, and together 0.99 with 0.02. In the last one, the
+apply threads' CPU time had a ratio of 1.01 with 0.04. So the cost is probably below 5%, but the new method has not run on an idle machine.

@@ -37,3 +37,6 @@ Java uses JNI, because Java 17 has no final foreign function API, and JNA would 
 The goal is 1,000,000 transfers/s from one process. The first runs had three replicas on loopback, a release build without LTO, and
 32 vCPUs at a load average of 90 to 110, a third of whose time the host stole. With 16 batches of 8,000 in flight for 8 s, Go reached
 209,000, 210,000 and 143,000 transfers/s, and Java 147,000, 190,000 and 174,000. That machine cannot show whether the goal is met.
+
+On an idle machine with 32 vCPUs and a release build, the same write path reached 2,590,000, 3,570,000 and 3,085,000 transfers/s from Go in runs of 6 s,
+and 1,399,000, 2,631,000 and 1,568,000 from Java. The earlier figures were therefore those of the machine, and nothing had to be optimized.

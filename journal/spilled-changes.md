@@ -31,7 +31,13 @@ These are the peaks of three runs with glibc's allocator, including the client.
 | Spill at an eighth of the state machine's memory, with batches of 16 MiB | 251 to 268 |
 | Spill at a sixteenth, with batches of 4 MiB | 191 to 236 |
 | redb's cache has 16 MiB instead of 64, and the interval is halved | 129 to 131 |
+| The budget is four times the limit, so that an interval ends where its changes would spill | 129 to 136 |
+
+The original case, with three processes and 100 requests of 10 MB in turn, peaked at 116 MiB.
 
 The guess that the changes made the remaining peak was wrong. The cache appears to cost about twice its size, probably because the apply thread and the
 checkpoint thread fill it from different arenas. In one pair of runs of `measure_tables` for each size, a random hit took 14.1 µs with the large cache and
 10.1 µs with the small one among values of 1,000 bytes, and 15.3 and 16.1 µs among values of 20 bytes. That is within the noise, because the kernel caches the file.
+
+Without the last step, a limit of 64 MiB caused a checkpoint after every 256 KiB of changes. Under a saturating load, a replica that had been paused was then still
+behind after 90 s. With that step and the same seed it was ready after 21 s, but one whose store was deleted took 91 s.
