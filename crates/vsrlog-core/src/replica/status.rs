@@ -10,6 +10,7 @@ use crate::entry::LogHead;
 use crate::history_store::HistoryStatus;
 use crate::message::{RecoveryState, Role, ViewChangeReason};
 use crate::quorum::Membership;
+use crate::replica::context::create_context;
 use crate::replica::{ClockStatus, DiskStatus, Phase, Replica, TransferProgress};
 use crate::types::{BootId, OpNumber, ReplicaId, View};
 use crate::verdict::Divergence;
@@ -322,7 +323,7 @@ impl Replica {
             wait_reason: self.find_wait_reason(),
             is_serving: self.is_serving(),
             view_reason: self.view_reason.get_reason(),
-            clock: self.get_clock_status(),
+            clock: self.log_time.get_clock_status(&create_context!(self)),
             certificate: None,
             disk: None,
             processor_time: None,
@@ -345,7 +346,8 @@ impl Replica {
         if self.disk_space.is_full() {
             return Some(self.find_quorum_wait().unwrap_or(WaitReason::DiskFull));
         }
-        self.is_disk_stalled()
+        self.health
+            .is_disk_stalled(&create_context!(self))
             .then_some(WaitReason::DiskStalled)
             .or_else(|| self.find_quorum_wait())
             .or_else(|| self.find_local_wait())
@@ -370,7 +372,9 @@ impl Replica {
 
     fn find_executor_wait(&self) -> Option<WaitReason> {
         let op = self.apply_feed.get_applied_op();
-        self.is_executor_stalled().then_some(WaitReason::ApplyStalled { op })
+        self.health
+            .is_executor_stalled(&create_context!(self))
+            .then_some(WaitReason::ApplyStalled { op })
     }
 
     /// Returns why the primary of this started view does not commit.
@@ -383,10 +387,12 @@ impl Replica {
         };
         if self.disk_space.is_quorum_full() {
             Some(WaitReason::QuorumDisksFull)
-        } else if let Some(replica_count) = self.find_acknowledger_shortage() {
+        } else if let Some(replica_count) =
+            self.health.find_acknowledger_shortage(&create_context!(self))
+        {
             let required_count = self.consensus.get_membership().get_replication_quorum();
             Some(WaitReason::ReplicationQuorum { replica_count, required_count })
-        } else if self.are_commits_stalled() {
+        } else if self.health.are_commits_stalled(&create_context!(self)) {
             Some(WaitReason::CommitStalled { op: self.consensus.get_commit() })
         } else {
             let op = primary.start.view_start_op;
@@ -398,7 +404,8 @@ impl Replica {
     fn find_member_wait(&self) -> Option<WaitReason> {
         if self.is_shutting_down() || self.shutdown_checkpoint.is_some() {
             Some(WaitReason::Stopped)
-        } else if !self.is_current() {
+        } else if !self.health.is_current(&create_context!(self), self.apply_feed.get_applied_op())
+        {
             let is_cut_off = self.consensus.get_role() != Role::Primary
                 && self.find_primary_heartbeat().is_none();
             Some(if is_cut_off {
@@ -471,7 +478,7 @@ impl Replica {
                 primary: self.consensus.get_primary(),
             });
         }
-        if self.is_epoch_pending() {
+        if self.consensus.is_epoch_pending() {
             let (confirmed_count, required_count) = self.count_epoch_confirmations();
             return Some(WaitReason::EpochConfirmations { confirmed_count, required_count });
         }

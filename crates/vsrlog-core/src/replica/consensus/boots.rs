@@ -40,6 +40,10 @@ impl Boots {
         boots
     }
 
+    pub(in crate::replica) fn get_checksum(&self) -> u64 {
+        self.checksum
+    }
+
     fn update_checksum(&mut self) {
         if self.records != [BootRecord::default(); MAX_REPLICA_COUNT] {
             self.checksum = Checksum::compute(self.records.as_bytes()).to_u64();

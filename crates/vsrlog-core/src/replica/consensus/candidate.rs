@@ -15,6 +15,7 @@ use crate::quorum::{VoteConditions, VoteSummary};
 use crate::replica::action::TraceEvent;
 use crate::replica::consensus::normal::Primary;
 use crate::replica::consensus::state::target::{TargetLog, check_selected_log};
+use crate::replica::context::create_context;
 use crate::replica::time::log_time::NextTimestamp;
 use crate::replica::{Replica, ResendTimer};
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
@@ -333,9 +334,10 @@ impl Replica {
             max_retained_reply_bytes: self.config.max_retained_reply_bytes as u64,
         };
         let content = EntryContent::new(EntryKind::ViewStart, Body::new(parameters.encode()));
-        let (NextTimestamp::Continuous(timestamp) | NextTimestamp::Step(timestamp)) =
-            self.compute_timestamp(head.timestamp);
-        self.record_timestamp_used();
+        let (NextTimestamp::Continuous(timestamp) | NextTimestamp::Step(timestamp)) = self
+            .log_time
+            .compute_timestamp(&create_context!(self), &mut self.actions, head.timestamp);
+        self.log_time.record_timestamp_used(&create_context!(self));
         let entry = Entry::new(
             head,
             self.consensus.get_membership().get_epoch(),

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use crate::message::{EpochConfirmation, NoFields, Payload, RecoveryState};
 use crate::replica::action::TraceEvent;
+use crate::replica::context::create_context;
 use crate::replica::{Replica, ResendTimer};
 use crate::types::{Epoch, Instant, OpNumber, ReplicaId, ReplicaSet, View};
 
@@ -46,15 +47,9 @@ impl Replica {
         self.discard_rounds();
     }
 
-    /// Returns whether this replica is a primary whose epoch has no entry yet.
-    pub(in crate::replica) fn is_epoch_pending(&self) -> bool {
-        self.consensus.is_primary()
-            && self.consensus.get_head().epoch < self.consensus.get_membership().get_epoch()
-    }
-
     pub(in crate::replica) fn is_confirmation_overdue(&self) -> bool {
         let elapsed_time = self.get_now() - self.continuation.entered_at;
-        self.is_epoch_pending() && elapsed_time >= self.get_confirmation_timeout()
+        self.consensus.is_epoch_pending() && elapsed_time >= self.get_confirmation_timeout()
     }
 
     fn get_confirmation_timeout(&self) -> Duration {
@@ -62,13 +57,16 @@ impl Replica {
             .peers
             .iter_linked()
             .map(|(id, heartbeat)| (id, heartbeat.recovery_state, heartbeat.is_disk_stalled));
-        let expected =
-            (peers.chain([(self.id, self.consensus.get_recovery_state(), self.is_disk_stalled())]))
-                .filter(|&(_, recovery_state, is_stalled)| {
-                    recovery_state == RecoveryState::Verified && !is_stalled
-                })
-                .map(|(replica, ..)| replica)
-                .chain(self.continuation.confirmed.iter());
+        let expected = (peers.chain([(
+            self.id,
+            self.consensus.get_recovery_state(),
+            self.health.is_disk_stalled(&create_context!(self)),
+        )]))
+        .filter(|&(_, recovery_state, is_stalled)| {
+            recovery_state == RecoveryState::Verified && !is_stalled
+        })
+        .map(|(replica, ..)| replica)
+        .chain(self.continuation.confirmed.iter());
         let (expected_count, quorum) =
             self.consensus.get_membership().count_confirmations(expected.collect());
         if expected_count >= quorum {
@@ -109,7 +107,7 @@ impl Replica {
                 Payload::ConfirmEpochOk(confirmation),
             );
         }
-        if self.is_epoch_pending() {
+        if self.consensus.is_epoch_pending() {
             self.collect_confirmations();
         }
     }

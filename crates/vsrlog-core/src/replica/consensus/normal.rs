@@ -8,6 +8,7 @@ use crate::entry::EntryRange;
 use crate::message::{Prepare, StartView};
 use crate::replica::Replica;
 use crate::replica::consensus::state::target::{TargetLog, find_authentic_prefix};
+use crate::replica::context::create_context;
 use crate::replica::ingress::admission::Admission;
 use crate::replica::ingress::flow_control::FlowControl;
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet, View};
@@ -35,7 +36,11 @@ impl Replica {
         entries: &EntryRange,
         entry_points: ReplicaSet,
     ) {
-        let prepare = self.record_commit_waiters(entries, entry_points);
+        let prepare = self.acknowledgements.record_commit_waiters(
+            &create_context!(self),
+            entries,
+            entry_points,
+        );
         self.record_sync_waiters(entries, prepare);
         self.stream_entries(prepare, entries);
         self.record_entries_sent(entries);
@@ -95,17 +100,15 @@ impl Replica {
         }
     }
 
-    /// Records an acknowledgement that `sender` gave in the current view.
-    pub(in crate::replica) fn handle_prepare_ok(&mut self, sender: ReplicaId, op: OpNumber) {
-        let acknowledged_op = &mut self.acknowledgements.ops[sender.to_index()];
-        *acknowledged_op = op.max(*acknowledged_op);
-    }
-
     pub(in crate::replica) fn advance_normal_operation(&mut self) {
         let Some((&StartView { view_start_op, .. }, _)) = self.consensus.find_view_start() else {
             return;
         };
-        self.send_acknowledgement();
+        self.acknowledgements.send_acknowledgement(
+            &create_context!(self),
+            &mut self.actions,
+            &self.boots,
+        );
         let ops = (0..).map(ReplicaId).zip(self.acknowledgements.ops);
         let replicated_op = self.consensus.get_membership().find_replicated_value(ops);
         // R copies of an entry from an earlier view do not commit it: a log that ends in a view
@@ -115,6 +118,6 @@ impl Replica {
         }
         self.consensus
             .commit_through(self.consensus.get_known_commit().min(self.consensus.get_matched_op()));
-        self.send_commit();
+        self.acknowledgements.send_commit(&create_context!(self), &mut self.actions);
     }
 }

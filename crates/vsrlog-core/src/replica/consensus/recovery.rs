@@ -34,7 +34,7 @@ impl Replica {
     ) {
         if self.consensus.get_recovery_state() == RecoveryState::Verified
             && self.has_weight()
-            && !self.is_epoch_pending()
+            && !self.consensus.is_epoch_pending()
         {
             self.merge_boot_record(sender, recovery.record);
             // A boot that has seen this view has no successor of which the primary is unaware.

@@ -16,6 +16,7 @@ use crate::replica::consensus::candidate::Candidate;
 use crate::replica::consensus::normal::Backup;
 use crate::replica::consensus::recovery::RecoveryProgress;
 use crate::replica::consensus::state::target::TargetLog;
+use crate::replica::context::create_context;
 use crate::replica::replication::acknowledgements::Acknowledgements;
 use crate::replica::{Replica, ResendTimer};
 use crate::types::{BootId, OpNumber, ReplicaId, View};
@@ -40,7 +41,13 @@ impl Replica {
         if view <= self.consensus.get_view() {
             return stop_inconsistent(&mut self.actions, format!("no view follows view {view}"));
         }
-        self.record_view_reason(view, reason);
+        self.view_reason.record_view_reason(
+            &create_context!(self),
+            &mut self.actions,
+            &self.election,
+            view,
+            reason,
+        );
         self.consensus.enter_view(view);
         self.save_state();
         let is_in_voting_set = self.consensus.get_membership().get_voting_set().contains(self.id);

@@ -31,6 +31,7 @@ use crate::message::{
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::replica::Replica;
 use crate::replica::action::{Action, TraceEvent};
+use crate::replica::context::create_context;
 use crate::replica::ingress::peer_validation::PeerValidation;
 use crate::replica::ingress::sessions::Sessions;
 use crate::replica::ingress::validation::{StepContext, Validation, Verdict};
@@ -283,7 +284,8 @@ impl Replica {
     }
 
     pub(in crate::replica) fn advance_admission(&mut self) {
-        let (has_clock_quorum, view) = (self.has_clock_quorum(), self.consensus.get_view());
+        let (has_clock_quorum, view) =
+            (create_context!(self).has_clock_quorum(), self.consensus.get_view());
         let Some(primary) = self.consensus.find_primary_mut() else { return };
         if !primary.admission.has_requested_sessions
             && self.apply_feed.get_sent_op() >= primary.start.view_start_op
@@ -393,13 +395,17 @@ impl Replica {
             && !is_checkpoint_due
             && next_membership.is_none()
             && !*is_epoch_confirmed
-            && !self.is_time_reset_due()
+            && !self.log_time.is_time_reset_due(&create_context!(self))
         {
             return;
         }
         sessions.expiring.retain(|_, op| *op > self.consensus.get_commit());
         let head = self.consensus.get_head();
-        let (timestamp, time_step) = match self.compute_timestamp(head.timestamp) {
+        let (timestamp, time_step) = match self.log_time.compute_timestamp(
+            &create_context!(self),
+            &mut self.actions,
+            head.timestamp,
+        ) {
             NextTimestamp::Continuous(timestamp) => (timestamp, None),
             NextTimestamp::Step(timestamp) => (head.timestamp, Some(timestamp)),
         };
@@ -428,7 +434,11 @@ impl Replica {
         if let Some(timestamp) = time_step.filter(|_| !*is_reconfiguring && self.has_space) {
             batch.timestamp = timestamp;
             self.push_entry(&mut batch, EntryContent::new_time_step(head.timestamp), pipeline);
-            self.record_time_step(batch.head.op);
+            self.log_time.record_time_step(
+                &create_context!(self),
+                &mut self.actions,
+                batch.head.op,
+            );
         }
         let last_allowed_op = self.get_processed_op() + self.config.max_pipeline_ops as u64;
         let stored_op = self.consensus.get_commit().min(self.consensus.get_log().get_synced_op());
@@ -547,12 +557,17 @@ impl Replica {
         let entry_points = std::mem::take(&mut batch.entry_points);
         if batch.entries.is_empty() {
             // They have sent requests that the log holds already.
-            self.send_commit_of(batch.head.op, entry_points);
+            self.acknowledgements.send_commit_of(
+                &create_context!(self),
+                &mut self.actions,
+                batch.head.op,
+                entry_points,
+            );
         } else {
             pipeline.push_range(batch.head.op, std::mem::take(&mut batch.bytes));
             let entries = EntryRange::new(std::mem::take(&mut batch.entries));
             let entries = entries.expect("each entry was created from its parent");
-            self.record_timestamp_used();
+            self.log_time.record_timestamp_used(&create_context!(self));
             self.consensus.append_own_entries(entries.clone(), &mut self.actions);
             self.send_prepare(&entries, entry_points);
         }

@@ -12,6 +12,7 @@ use std::time::Duration;
 use crate::message::{Heartbeat, RecoveryState, Role, StartView, ViewChangeReason};
 use crate::quorum::VoteSummary;
 use crate::replica::action::TraceEvent;
+use crate::replica::context::create_context;
 use crate::replica::liveness::view_change_timer::{BaseTimeouts, ViewChangeTimer};
 use crate::replica::{Phase, Replica};
 use crate::types::{BootId, Instant, OpNumber, ReplicaId, ReplicaSet};
@@ -93,7 +94,7 @@ impl Replica {
         if view > self.consensus.get_view() + 1 {
             self.trace_event(TraceEvent::SkippedViews);
         }
-        self.enter_view(view, self.explain_complaints());
+        self.enter_view(view, create_context!(self).explain_complaints(&self.election));
     }
 
     pub(in crate::replica) fn is_view_start_committed(&self) -> bool {
@@ -167,7 +168,7 @@ impl Replica {
     fn poll_view_change_expired(&mut self) -> bool {
         let (now, timeouts) = (self.get_now(), self.get_base_timeouts());
         if self.consensus.get_log().get_synced_view() != self.consensus.get_view()
-            && !self.is_disk_stalled()
+            && !self.health.is_disk_stalled(&create_context!(self))
         {
             self.election.timer.record_view_sync(now);
         }
@@ -303,8 +304,10 @@ impl Replica {
 
     /// Returns whether a view change needs no slow disk. Otherwise no primary hands over to this replica.
     pub(super) fn has_fast_vote_quorum(&self) -> bool {
-        let (vote_count, quorum) =
-            self.count_linked_votes(!self.is_disk_slow(), |heartbeat| !heartbeat.is_disk_slow);
+        let (vote_count, quorum) = self
+            .count_linked_votes(!self.health.is_disk_slow(&create_context!(self)), |heartbeat| {
+                !heartbeat.is_disk_slow
+            });
         vote_count >= quorum
     }
 
@@ -338,7 +341,7 @@ impl Replica {
             && !self.epochs.is_joining
             && self.is_membership_checked()
             && !self.is_shutting_down()
-            && !self.is_disk_stalled()
+            && !self.health.is_disk_stalled(&create_context!(self))
             && vote_count >= quorum
             && self.count_voters_with_self(self.peers.get_linked().iter())
                 >= self.consensus.get_membership().get_replication_quorum()

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use crate::executor::ExecutorCommand;
 use crate::message::{Heartbeat, RecoveryState, Role};
-use crate::replica::action::Action;
+use crate::replica::action::{Action, Actions};
+use crate::replica::context::{StepContext, create_context};
 use crate::replica::{Phase, Replica};
 use crate::types::{Instant, OpNumber, ReplicaId};
 
@@ -87,102 +88,138 @@ impl Health {
         self.is_executor_probed = false;
         self.answered_probe_count += 1;
     }
-}
 
-impl Replica {
-    pub(in crate::replica) fn advance_health(&mut self) {
-        if self.is_heartbeat_due {
-            self.update_stall_timers();
-            self.update_lag_meters();
-            if self.consensus.is_primary() {
-                let time = self
-                    .consensus
-                    .get_membership()
-                    .find_replicated_value(self.iter_acknowledger_times());
-                self.health.quorum_at = self.health.quorum_at.max(time);
-            }
-        }
-    }
+    /// Returns whether the disk is due to be probed.
+    fn update_stall_timers(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        applied_op: OpNumber,
+    ) -> bool {
+        let (now, probe_interval) = (context.get_now(), context.config.get_health_timeout() / 2);
+        let commit = context.consensus.get_commit();
+        let has_requests = context.has_pending_requests();
+        self.commits.record_progress(now, commit.0, has_requests);
 
-    fn update_stall_timers(&mut self) {
-        let (now, probe_interval) = (self.get_now(), self.config.get_health_timeout() / 2);
-        let (commit, applied_op) = (self.consensus.get_commit(), self.apply_feed.get_applied_op());
-        let has_requests = self.has_pending_requests();
-        let health = &mut self.health;
-        health.commits.record_progress(now, commit.0, has_requests);
-
-        let is_executing = applied_op < commit || health.is_executor_probed;
-        let progress = applied_op.0 + health.answered_probe_count;
-        health.executions.record_progress(now, progress, is_executing);
-        if !is_executing && now - health.executions.advanced_at >= probe_interval {
-            health.is_executor_probed = true;
-            self.actions.push_back(Action::Execute(ExecutorCommand::Probe));
+        let is_executing = applied_op < commit || self.is_executor_probed;
+        let progress = applied_op.0 + self.answered_probe_count;
+        self.executions.record_progress(now, progress, is_executing);
+        if !is_executing && now - self.executions.advanced_at >= probe_interval {
+            self.is_executor_probed = true;
+            actions.push_back(Action::Execute(ExecutorCommand::Probe));
         }
 
-        let (completed_count, pending_count) = self.consensus.get_log().count_writes();
-        health.writes.record_progress(now, completed_count, pending_count > 0);
-        let is_idle = pending_count == 0 && now - health.writes.advanced_at >= probe_interval;
-        if is_idle && !self.epochs.is_joining {
-            self.save_state();
-        }
+        let (completed_count, pending_count) = context.consensus.get_log().count_writes();
+        self.writes.record_progress(now, completed_count, pending_count > 0);
+        pending_count == 0 && now - self.writes.advanced_at >= probe_interval
     }
 
     /// Returns the time until the disk or the executor is probed, which is zero while either has work.
-    pub(super) fn compute_time_to_probe(&self) -> Duration {
-        let Health { executions, writes, is_executor_probed, .. } = &self.health;
-        let is_executing =
-            *is_executor_probed || self.apply_feed.get_applied_op() < self.consensus.get_commit();
-        if is_executing || self.consensus.get_log().count_writes().1 > 0 {
+    pub(super) fn compute_time_to_probe(
+        &self,
+        context: &StepContext,
+        applied_op: OpNumber,
+    ) -> Duration {
+        let Health { executions, writes, is_executor_probed, .. } = self;
+        let is_executing = *is_executor_probed || applied_op < context.consensus.get_commit();
+        if is_executing || context.consensus.get_log().count_writes().1 > 0 {
             return Duration::ZERO;
         }
         let advanced_at = executions.advanced_at.min(writes.advanced_at);
-        (advanced_at + self.config.get_health_timeout() / 2) - self.get_now()
+        (advanced_at + context.config.get_health_timeout() / 2) - context.get_now()
     }
 
-    fn update_lag_meters(&mut self) {
-        let Some((start, _)) = self.consensus.find_view_start() else { return };
-        let (view_start_op, max_age) = (start.view_start_op, self.config.get_health_timeout());
-        let target = if self.consensus.is_primary() {
-            Some((self.get_machine_now(), self.consensus.get_commit(), view_start_op))
+    fn update_lag_meters(&mut self, context: &StepContext, applied_op: OpNumber) {
+        let Some((start, _)) = context.consensus.find_view_start() else { return };
+        let (view_start_op, max_age) = (start.view_start_op, context.config.get_health_timeout());
+        let target = if context.consensus.is_primary() {
+            Some((context.get_machine_now(), context.consensus.get_commit(), view_start_op))
         } else {
-            (self.find_primary_heartbeat()).and_then(|heartbeat| {
-                Some((self.find_send_time(heartbeat)?, heartbeat.commit, heartbeat.processed_op))
+            (context.find_primary_heartbeat()).and_then(|heartbeat| {
+                Some((context.find_send_time(heartbeat)?, heartbeat.commit, heartbeat.processed_op))
             })
         };
         if let Some((time, commit, processed_op)) = target {
-            self.health.sync_lag.add_target(time, commit.max(view_start_op), max_age);
-            self.health.apply_lag.add_target(time, processed_op.max(view_start_op), max_age);
+            self.sync_lag.add_target(time, commit.max(view_start_op), max_age);
+            self.apply_lag.add_target(time, processed_op.max(view_start_op), max_age);
         }
-        self.health.sync_lag.record_op(self.get_stored_op());
-        self.health.apply_lag.record_op(self.apply_feed.get_applied_op());
+        self.sync_lag.record_op(context.get_stored_op());
+        self.apply_lag.record_op(applied_op);
     }
 
+    /// Iterates over the replicas that would acknowledge an entry, each with the time as of which that
+    /// is known.
+    fn iter_acknowledger_times(
+        &self,
+        context: &StepContext,
+    ) -> impl Iterator<Item = (ReplicaId, Option<Instant>)> {
+        let peers = (context.peers.iter_linked())
+            .filter(|(_, heartbeat)| heartbeat.recovery_state == RecoveryState::Verified)
+            .filter(|(_, heartbeat)| heartbeat.has_space && !heartbeat.is_disk_stalled)
+            .map(|(replica, heartbeat)| (replica, context.find_send_time(heartbeat)));
+        peers.chain(
+            (!self.is_disk_stalled(context)).then(|| (context.id, Some(context.get_machine_now()))),
+        )
+    }
+
+    /// Returns the number of voters that would acknowledge an entry of this primary, if that is too few.
+    pub(in crate::replica) fn find_acknowledger_shortage(
+        &self,
+        context: &StepContext,
+    ) -> Option<usize> {
+        let replicas = (self.iter_acknowledger_times(context))
+            .filter(|&(_, time)| context.is_within(time, context.get_max_delay()))
+            .map(|(replica, _)| replica);
+        (!context.is_within(self.quorum_at, context.get_max_delay()))
+            .then(|| context.consensus.get_membership().compute_weight(replicas))
+    }
+
+    /// Returns whether no optional change of the view or the voters should count on this replica's disk.
+    pub(in crate::replica) fn is_disk_slow(&self, context: &StepContext) -> bool {
+        context.get_now() - self.writes.started_at
+            >= Duration::from_millis(context.config.lag_timeout_ms)
+    }
+
+    pub(in crate::replica) fn is_disk_stalled(&self, context: &StepContext) -> bool {
+        context.has_stalled(self.writes)
+    }
+
+    pub(in crate::replica) fn is_executor_stalled(&self, context: &StepContext) -> bool {
+        context.has_stalled(self.executions)
+    }
+
+    pub(in crate::replica) fn are_commits_stalled(&self, context: &StepContext) -> bool {
+        context.has_stalled(self.commits)
+    }
+
+    /// Returns whether this replica has synced what the primary had committed `lag_timeout_ms` ago.
+    pub(in crate::replica) fn is_log_synced(&self, context: &StepContext) -> bool {
+        let time = self.sync_lag.find_reached_time(context.get_stored_op());
+        context.is_within(time, context.get_max_delay())
+    }
+
+    /// Returns whether this replica has synced what the primary had committed, and applied what it had
+    /// applied, at some time of this boot and view, and within the health timeout.
+    pub(in crate::replica) fn is_current(
+        &self,
+        context: &StepContext,
+        applied_op: OpNumber,
+    ) -> bool {
+        let Health { sync_lag, apply_lag, .. } = self;
+        let time = (sync_lag.find_reached_time(context.get_stored_op()))
+            .min(apply_lag.find_reached_time(applied_op));
+        context.is_within(time, context.config.get_health_timeout())
+    }
+}
+
+impl<'a> StepContext<'a> {
     /// Returns the op up to which this replica, voter or not, has synced the log of its view.
     fn get_stored_op(&self) -> OpNumber {
         self.consensus.get_log().get_durable_op().min(self.consensus.get_matched_op())
     }
 
-    /// Iterates over the replicas that would acknowledge an entry, each with the time as of which that
-    /// is known.
-    fn iter_acknowledger_times(&self) -> impl Iterator<Item = (ReplicaId, Option<Instant>)> {
-        let peers = (self.peers.iter_linked())
-            .filter(|(_, heartbeat)| heartbeat.recovery_state == RecoveryState::Verified)
-            .filter(|(_, heartbeat)| heartbeat.has_space && !heartbeat.is_disk_stalled)
-            .map(|(replica, heartbeat)| (replica, self.find_send_time(heartbeat)));
-        peers.chain((!self.is_disk_stalled()).then(|| (self.id, Some(self.get_machine_now()))))
-    }
-
-    /// Returns the number of voters that would acknowledge an entry of this primary, if that is too few.
-    pub(in crate::replica) fn find_acknowledger_shortage(&self) -> Option<usize> {
-        let replicas = (self.iter_acknowledger_times())
-            .filter(|&(_, time)| self.is_within(time, self.get_max_delay()))
-            .map(|(replica, _)| replica);
-        (!self.is_within(self.health.quorum_at, self.get_max_delay()))
-            .then(|| self.consensus.get_membership().compute_weight(replicas))
-    }
-
     /// Returns the heartbeat of this backup's primary, if they are linked.
-    pub(in crate::replica) fn find_primary_heartbeat(&self) -> Option<&Heartbeat> {
+    pub(in crate::replica) fn find_primary_heartbeat(&self) -> Option<&'a Heartbeat> {
         let primary = self.consensus.get_primary();
         (self.peers.find_heartbeat_in_view(primary, self.consensus.get_view())).filter(
             |heartbeat| {
@@ -213,41 +250,34 @@ impl Replica {
         self.get_now() - timer.started_at >= self.config.get_health_timeout()
     }
 
-    /// Returns whether no optional change of the view or the voters should count on this replica's disk.
-    pub(in crate::replica) fn is_disk_slow(&self) -> bool {
-        self.get_now() - self.health.writes.started_at
-            >= Duration::from_millis(self.config.lag_timeout_ms)
-    }
-
-    pub(in crate::replica) fn is_disk_stalled(&self) -> bool {
-        self.has_stalled(self.health.writes)
-    }
-
-    pub(in crate::replica) fn is_executor_stalled(&self) -> bool {
-        self.has_stalled(self.health.executions)
-    }
-
-    pub(in crate::replica) fn are_commits_stalled(&self) -> bool {
-        self.has_stalled(self.health.commits)
-    }
-
     fn has_pending_requests(&self) -> bool {
         matches!(self.consensus.get_phase(), Phase::Primary(primary)
             if primary.admission.has_queued_submissions() || self.consensus.get_head().op > self.consensus.get_commit())
     }
+}
 
-    /// Returns whether this replica has synced what the primary had committed `lag_timeout_ms` ago.
-    pub(in crate::replica) fn is_log_synced(&self) -> bool {
-        let time = self.health.sync_lag.find_reached_time(self.get_stored_op());
-        self.is_within(time, self.get_max_delay())
+impl Replica {
+    pub(in crate::replica) fn find_primary_heartbeat(&self) -> Option<&Heartbeat> {
+        create_context!(self).find_primary_heartbeat()
     }
 
-    /// Returns whether this replica has synced what the primary had committed, and applied what it had
-    /// applied, at some time of this boot and view, and within the health timeout.
-    pub(in crate::replica) fn is_current(&self) -> bool {
-        let Health { sync_lag, apply_lag, .. } = &self.health;
-        let time = (sync_lag.find_reached_time(self.get_stored_op()))
-            .min(apply_lag.find_reached_time(self.apply_feed.get_applied_op()));
-        self.is_within(time, self.config.get_health_timeout())
+    pub(in crate::replica) fn advance_health(&mut self) {
+        if self.is_heartbeat_due {
+            if self.health.update_stall_timers(
+                &create_context!(self),
+                &mut self.actions,
+                self.apply_feed.get_applied_op(),
+            ) && !self.epochs.is_joining
+            {
+                self.save_state();
+            }
+            self.health.update_lag_meters(&create_context!(self), self.apply_feed.get_applied_op());
+            if self.consensus.is_primary() {
+                let time = self.consensus.get_membership().find_replicated_value(
+                    self.health.iter_acknowledger_times(&create_context!(self)),
+                );
+                self.health.quorum_at = self.health.quorum_at.max(time);
+            }
+        }
     }
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use crate::message::{Heartbeat, Payload, Role};
 use crate::replica::Replica;
+use crate::replica::context::create_context;
 use crate::replica::liveness::round_trips::RoundTrips;
 use crate::types::{BootId, Instant, ReplicaId, ReplicaSet, Timestamp, View};
 
@@ -43,8 +44,8 @@ impl Replica {
             wall_time: Timestamp(0),
             start_time: Timestamp(0),
             steady_time: Timestamp(0),
-            steady_state: self.get_steady_state(),
-            time_reset_count: self.get_time_reset_count(),
+            steady_state: self.log_time.get_steady_state(),
+            time_reset_count: self.log_time.get_time_reset_count(),
             head_op: head.op,
             commit: self.consensus.get_commit(),
             acknowledged_op: self.consensus.get_acknowledged_op(),
@@ -95,9 +96,9 @@ impl Replica {
             complaint_reason: (offer.map(|offer| offer.reason))
                 .unwrap_or(self.election.find_complaint().unwrap_or_default()),
             view_reason: self.view_reason.get_reason(),
-            is_disk_slow: self.is_disk_slow(),
+            is_disk_slow: self.health.is_disk_slow(&create_context!(self)),
             is_disk_stalled: self.is_vote_stalled(),
-            is_log_synced: self.is_log_synced(),
+            is_log_synced: self.health.is_log_synced(&create_context!(self)),
             is_serving: self.is_serving(),
             is_checkpoint_captured: self.checkpoints.captured
                 == Some(*self.consensus.get_log().get_checkpoint()),
@@ -158,7 +159,8 @@ impl Replica {
                 || self.peers.find_heartbeat(replica).is_some_and(|heartbeat| heartbeat.is_urgent)
             {
                 let (echo, echo_boot_id) = self.peers.compute_echo(replica, &self.clock);
-                let (wall_time, steady_time) = (machine_time.wall, self.describe_steady_time());
+                let (wall_time, steady_time) =
+                    (machine_time.wall, self.log_time.describe_steady_time(&create_context!(self)));
                 let heartbeat = Heartbeat {
                     sent_at,
                     echo,
@@ -200,8 +202,8 @@ impl Replica {
         self.compare_results(sender, heartbeat);
         self.detect_false_suspicion(sender, heartbeat.boot_id);
         if view == self.consensus.get_view() {
-            self.learn_view_reason(heartbeat.view_reason);
-            self.handle_prepare_ok(sender, heartbeat.acknowledged_op);
+            self.view_reason.learn_view_reason(&mut self.actions, heartbeat.view_reason);
+            self.acknowledgements.record_op(sender, heartbeat.acknowledged_op);
             if heartbeat.role == Role::Primary {
                 self.record_primary_heard(sender);
                 self.stall_backoff.set_handover_count(heartbeat.stall_handover_count);

@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use crate::message::{Message, Payload};
+use crate::replica::context::create_context;
 use crate::replica::time::clock::MAX_STEP_INTERVALS;
 use crate::replica::{Action, Replica};
 use crate::types::Instant;
@@ -54,7 +55,12 @@ impl Replica {
         let limit = [self.peers.find_time_to_overdue(now), self.find_time_to_suspicion()]
             .into_iter()
             .flatten()
-            .fold(self.compute_time_to_probe().min(interval * MAX_STEP_INTERVALS), Duration::min);
+            .fold(
+                self.health
+                    .compute_time_to_probe(&create_context!(self), self.apply_feed.get_applied_op())
+                    .min(interval * MAX_STEP_INTERVALS),
+                Duration::min,
+            );
         if now < self.idle.busy_until || limit <= interval {
             return;
         }

@@ -11,6 +11,7 @@ use crate::history_store::HistorySummary;
 use crate::message::{Heartbeat, Load, RecoveryState, Role, ViewChangeReason};
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::Replica;
+use crate::replica::context::create_context;
 use crate::replica::liveness::lag_timer::LagTimer;
 use crate::replica::liveness::round_trips::RoundTrips;
 use crate::types::{Instant, OpNumber, ReplicaId};
@@ -203,7 +204,8 @@ impl Replica {
     fn update_lag(&mut self) {
         let (now, own_op, reference_op) =
             (self.get_now(), self.get_processed_op(), self.find_reference_op());
-        let is_checking = self.find_check_start().is_some() && !self.is_disk_slow();
+        let is_checking =
+            self.find_check_start().is_some() && !self.health.is_disk_slow(&create_context!(self));
         let is_view_synced =
             self.consensus.get_log().get_synced_view() == self.consensus.get_view();
         let placement = &mut self.placement;

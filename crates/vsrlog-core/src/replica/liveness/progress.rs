@@ -9,6 +9,7 @@
 use std::time::Duration;
 
 use crate::message::{Heartbeat, Load, ViewChangeReason};
+use crate::replica::context::create_context;
 use crate::replica::liveness::placement::{Impairments, has_history};
 use crate::replica::{Phase, Replica};
 use crate::types::{Instant, ReplicaId, View};
@@ -83,7 +84,7 @@ impl Replica {
         let own_impairments = self.compute_own_impairments();
         let stall_kind = if own_impairments != Impairments::default() {
             StallKind::Lag
-        } else if self.are_commits_stalled()
+        } else if self.health.are_commits_stalled(&create_context!(self))
             || self.is_forwarding_stalled()
             || self.is_check_overdue()
         {
@@ -141,7 +142,7 @@ impl Replica {
         let Some(primary) = self.consensus.find_primary() else { return false };
         let began_at = self.handover.outranked_since.unwrap_or(self.get_now());
         let has_view_worked = began_at >= primary.started_at + self.config.get_health_timeout();
-        self.is_disk_stalled()
+        self.health.is_disk_stalled(&create_context!(self))
             || has_view_worked && self.compute_own_impairments() != Impairments::default()
     }
 

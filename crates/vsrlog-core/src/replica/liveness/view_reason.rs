@@ -2,8 +2,9 @@
 //! that it hears, heartbeats spread it, and every replica reports it once.
 
 use crate::message::{Role, ViewChangeReason};
-use crate::replica::Replica;
-use crate::replica::action::Action;
+use crate::replica::action::{Action, Actions};
+use crate::replica::context::StepContext;
+use crate::replica::liveness::election::Election;
 use crate::types::{ReplicaId, View};
 
 /// A view that a replica has entered.
@@ -28,48 +29,53 @@ impl ViewReason {
     pub(in crate::replica) fn get_reason(&self) -> ViewChangeReason {
         self.reason
     }
+
+    /// Records that this replica leaves its view for `view`.
+    pub(in crate::replica) fn record_view_reason(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        election: &Election,
+        view: View,
+        reason: ViewChangeReason,
+    ) {
+        actions.extend(self.pending_report.take().map(Action::ReportViewChange));
+        let report = ViewChangeReport {
+            view,
+            primary: context.consensus.get_membership().get_primary(view),
+            reason: context.explain_complaints(election),
+        };
+        *self = ViewReason { reason: ViewChangeReason::Unknown, pending_report: Some(report) };
+        self.learn_view_reason(actions, reason);
+    }
+
+    /// Adopts `reason` for the current view, unless that has one.
+    pub(super) fn learn_view_reason(&mut self, actions: &mut Actions, reason: ViewChangeReason) {
+        if self.reason == ViewChangeReason::Unknown && reason != self.reason {
+            self.reason = reason;
+            let report = self.pending_report.take();
+            actions.extend(
+                report
+                    .map(|report| Action::ReportViewChange(ViewChangeReport { reason, ..report })),
+            );
+        }
+    }
 }
 
-impl Replica {
+impl StepContext<'_> {
     /// Returns why this replica would end its view. The primary knows that best, and a replica that
     /// has just started knows it least.
-    pub(super) fn explain_complaints(&self) -> ViewChangeReason {
+    pub(super) fn explain_complaints(&self, election: &Election) -> ViewChangeReason {
         let find_heartbeat =
             |replica| self.peers.find_heartbeat_in_view(replica, self.consensus.get_view());
         let primary = find_heartbeat(self.consensus.get_primary())
             .filter(|heartbeat| heartbeat.role == Role::Primary);
         let peers = self.iter_other_replicas().filter_map(find_heartbeat);
         let reason = (primary.map(|heartbeat| heartbeat.complaint_reason).into_iter())
-            .chain(self.election.find_complaint())
+            .chain(election.find_complaint())
             .chain(peers.map(|heartbeat| heartbeat.complaint_reason))
             .filter(|&reason| reason != ViewChangeReason::Unknown)
             .min_by_key(|&reason| reason == ViewChangeReason::Boot);
         reason.unwrap_or_default()
-    }
-
-    /// Records that this replica leaves its view for `view`.
-    pub(in crate::replica) fn record_view_reason(&mut self, view: View, reason: ViewChangeReason) {
-        self.actions.extend(self.view_reason.pending_report.take().map(Action::ReportViewChange));
-        let report = ViewChangeReport {
-            view,
-            primary: self.consensus.get_membership().get_primary(view),
-            reason: self.explain_complaints(),
-        };
-        self.view_reason =
-            ViewReason { reason: ViewChangeReason::Unknown, pending_report: Some(report) };
-        self.learn_view_reason(reason);
-    }
-
-    /// Adopts `reason` for the current view, unless that has one.
-    pub(super) fn learn_view_reason(&mut self, reason: ViewChangeReason) {
-        if self.view_reason.reason == ViewChangeReason::Unknown && reason != self.view_reason.reason
-        {
-            self.view_reason.reason = reason;
-            let report = self.view_reason.pending_report.take();
-            self.actions.extend(
-                report
-                    .map(|report| Action::ReportViewChange(ViewChangeReport { reason, ..report })),
-            );
-        }
     }
 }

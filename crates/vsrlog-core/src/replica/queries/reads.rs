@@ -16,6 +16,10 @@ use crate::entry::Body;
 use crate::message::{Payload, Read, ReadIndex, RejectionReason, RequestReadIndex};
 use crate::message::{RecoveryState, ViewConfirmation};
 use crate::quorum::MAX_REPLICA_COUNT;
+use crate::replica::action::Actions;
+use crate::replica::consensus::boots::Boots;
+use crate::replica::context::{StepContext, create_context};
+use crate::replica::queries::read_budget::ReadBudget;
 use crate::replica::{Phase, Replica, ResendTimer};
 use crate::types::{ConnectionId, OpNumber, ReplicaId, ReplicaSet, SessionId};
 
@@ -52,10 +56,144 @@ impl Reads {
             self.confirmed.push_back((self.round_number, op, round.reads));
         }
     }
+
+    pub(in crate::replica) fn handle_request_read_index(
+        &mut self,
+        context: &StepContext,
+        budget: &mut ReadBudget,
+        replica: ReplicaId,
+        request: RequestReadIndex,
+    ) {
+        if context.consensus.is_primary() && context.reserve_read(budget, None, 0) {
+            self.waiting.push(PendingRead::Backup { replica, request });
+        }
+    }
+
+    pub(in crate::replica) fn handle_confirm_view_ok(
+        &mut self,
+        sender: ReplicaId,
+        confirmation: ViewConfirmation,
+    ) {
+        let latest = &mut self.confirmations[sender.to_index()];
+        if confirmation.round > latest.round {
+            *latest = confirmation;
+        }
+        if let Some(round) = &mut self.round
+            && confirmation.round == self.round_number
+        {
+            round.confirmed.insert(sender);
+        }
+    }
+
+    /// Refuses every read that has not reached the executor, because its view or epoch has ended or the
+    /// state is being replaced.
+    pub(in crate::replica) fn reject_reads(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        budget: &mut ReadBudget,
+    ) {
+        let Reads { waiting, round, confirmed, confirmations, .. } = self;
+        // In its stored view, a replica may have received answers to the rounds of an earlier boot.
+        *confirmations = Default::default();
+        let reads: Vec<PendingRead> = (confirmed.drain(..).flat_map(|(.., reads)| reads))
+            .chain(round.take().into_iter().flat_map(|round| round.reads))
+            .chain(waiting.drain(..))
+            .collect();
+        for read in reads {
+            match read {
+                PendingRead::Client { connection, read_id, query } => {
+                    budget.release_read(Some(connection), query.len());
+                    context.send_rejection(
+                        actions,
+                        connection,
+                        RejectionReason::ReadUnavailable,
+                        SessionId(0),
+                        read_id,
+                    );
+                }
+                PendingRead::Backup { .. } => budget.release_read(None, 0),
+            }
+        }
+    }
+
+    /// Returns the highest op that may have been committed when `round` began with `head_op`. R
+    /// voters had acknowledged it, and each of them that has confirmed since holds it.
+    fn lower_read_index(
+        &self,
+        context: &StepContext,
+        reconfigure_op: OpNumber,
+        round: u64,
+        head_op: OpNumber,
+    ) -> OpNumber {
+        let Some(primary) = context.consensus.find_primary() else { return head_op };
+        let held_ops = context.consensus.get_membership().iter_replicas().map(|replica| {
+            let confirmation = self.confirmations[replica.to_index()];
+            let held_op = if confirmation.round >= round { confirmation.held_op } else { head_op };
+            (replica, held_op.min(head_op))
+        });
+        // The present voters need not hold what earlier views and epochs have committed.
+        let min_op = primary.start.view_start_op.max(reconfigure_op);
+        context.consensus.get_membership().find_replicated_value(held_ops).max(min_op)
+    }
+
+    fn begin_round(&mut self, context: &StepContext) {
+        if self.round.is_none()
+            && !self.waiting.is_empty()
+            && context.consensus.get_recovery_state() == RecoveryState::Verified
+            && context.consensus.find_view_start().is_some()
+            && !context.consensus.is_epoch_pending()
+        {
+            // An earlier primary, or a backup that counted acknowledgements, may have replied for ops
+            // that this primary does not yet know to be committed. None of them is beyond its head.
+            let op = context.consensus.get_head().op;
+            let reads = std::mem::take(&mut self.waiting);
+            let confirmed = [context.id].into_iter().collect();
+            self.round_number += 1;
+            self.round = Some(Round { reads, op, confirmed, resend_timer: ResendTimer::default() });
+        }
+    }
+
+    fn finish_confirmed_round(&mut self, context: &StepContext) {
+        if let (Phase::Primary(_), Some(round)) = (context.consensus.get_phase(), &self.round)
+            && context.consensus.get_membership().compute_weight(round.confirmed.iter())
+                >= context.consensus.get_membership().get_replication_quorum()
+        {
+            self.finish_round(round.op);
+        }
+    }
+
+    fn send_round(&mut self, context: &StepContext, actions: &mut Actions, boots: &Boots) {
+        let (now, interval) = (context.get_now(), context.peers.get_resend_interval());
+        let Some(Round { confirmed, resend_timer, .. }) = &mut self.round else { return };
+        if !resend_timer.poll_due(now, interval) {
+            return;
+        }
+        let (confirmed, round) = (*confirmed, self.round_number);
+        if context.consensus.get_primary() == context.id {
+            for replica in context.iter_awaited_replicas(confirmed) {
+                let boots_checksum = boots.get_checksum();
+                let poll_target = ViewConfirmation { round, held_op: OpNumber(0), boots_checksum };
+                context.send_to_replica(actions, replica, Payload::ConfirmView(poll_target));
+            }
+        } else {
+            let request = RequestReadIndex { boot_id: context.boot_id, round };
+            context.send_to_replica(
+                actions,
+                context.consensus.get_primary(),
+                Payload::RequestReadIndex(request),
+            );
+        }
+    }
 }
 
-impl Replica {
-    fn reserve_read(&mut self, connection: Option<ConnectionId>, query_bytes: usize) -> bool {
+impl StepContext<'_> {
+    fn reserve_read(
+        &self,
+        budget: &mut ReadBudget,
+        connection: Option<ConnectionId>,
+        query_bytes: usize,
+    ) -> bool {
         let is_serving = match self.consensus.get_phase() {
             // A new primary is about to be verified, so its reads wait.
             Phase::Primary(_) => true,
@@ -64,10 +202,24 @@ impl Replica {
         };
         is_serving
             && self.consensus.get_log().is_complete()
-            && (connection.is_none() || self.replay_check.is_finished())
-            && self.read_budget.reserve_read(connection, query_bytes, self.config.max_queue_bytes)
+            && budget.reserve_read(connection, query_bytes, self.config.max_queue_bytes)
     }
 
+    pub(in crate::replica) fn handle_confirm_view(
+        &self,
+        actions: &mut Actions,
+        sender: ReplicaId,
+        confirmation: ViewConfirmation,
+    ) {
+        if self.consensus.get_recovery_state() == RecoveryState::Verified && self.has_weight() {
+            let confirmation =
+                ViewConfirmation { held_op: self.consensus.get_matched_op(), ..confirmation };
+            self.send_to_replica(actions, sender, Payload::ConfirmViewOk(confirmation));
+        }
+    }
+}
+
+impl Replica {
     pub(in crate::replica) fn handle_read(
         &mut self,
         connection: ConnectionId,
@@ -77,7 +229,13 @@ impl Replica {
         let query = query.get_bytes().clone();
         if query.len() > self.config.max_request_bytes {
             self.send_rejection(connection, RejectionReason::ReadTooLarge, SessionId(0), read_id);
-        } else if self.reserve_read(Some(connection), query.len()) {
+        } else if self.replay_check.is_finished()
+            && create_context!(self).reserve_read(
+                &mut self.read_budget,
+                Some(connection),
+                query.len(),
+            )
+        {
             self.reads.waiting.push(PendingRead::Client { connection, read_id, query });
         } else {
             self.send_rejection(
@@ -89,42 +247,8 @@ impl Replica {
         }
     }
 
-    pub(in crate::replica) fn handle_request_read_index(
-        &mut self,
-        replica: ReplicaId,
-        request: RequestReadIndex,
-    ) {
-        if self.consensus.is_primary() && self.reserve_read(None, 0) {
-            self.reads.waiting.push(PendingRead::Backup { replica, request });
-        }
-    }
-
-    pub(in crate::replica) fn handle_confirm_view(
-        &mut self,
-        sender: ReplicaId,
-        confirmation: ViewConfirmation,
-    ) {
-        if self.consensus.get_recovery_state() == RecoveryState::Verified && self.has_weight() {
-            let confirmation =
-                ViewConfirmation { held_op: self.consensus.get_matched_op(), ..confirmation };
-            self.send_to_replica(sender, Payload::ConfirmViewOk(confirmation));
-        }
-    }
-
-    pub(in crate::replica) fn handle_confirm_view_ok(
-        &mut self,
-        sender: ReplicaId,
-        confirmation: ViewConfirmation,
-    ) {
-        let latest = &mut self.reads.confirmations[sender.to_index()];
-        if confirmation.round > latest.round {
-            *latest = confirmation;
-        }
-        if let Some(round) = &mut self.reads.round
-            && confirmation.round == self.reads.round_number
-        {
-            round.confirmed.insert(sender);
-        }
+    pub(in crate::replica) fn reject_reads(&mut self) {
+        self.reads.reject_reads(&create_context!(self), &mut self.actions, &mut self.read_budget);
     }
 
     pub(in crate::replica) fn handle_read_index(&mut self, index: ReadIndex) {
@@ -136,104 +260,23 @@ impl Replica {
         }
     }
 
-    /// Refuses every read that has not reached the executor, because its view or epoch has ended or the
-    /// state is being replaced.
-    pub(in crate::replica) fn reject_reads(&mut self) {
-        let Reads { waiting, round, confirmed, confirmations, .. } = &mut self.reads;
-        // In its stored view, a replica may have received answers to the rounds of an earlier boot.
-        *confirmations = Default::default();
-        let reads: Vec<PendingRead> = (confirmed.drain(..).flat_map(|(.., reads)| reads))
-            .chain(round.take().into_iter().flat_map(|round| round.reads))
-            .chain(waiting.drain(..))
-            .collect();
-        for read in reads {
-            match read {
-                PendingRead::Client { connection, read_id, query } => {
-                    self.read_budget.release_read(Some(connection), query.len());
-                    self.send_rejection(
-                        connection,
-                        RejectionReason::ReadUnavailable,
-                        SessionId(0),
-                        read_id,
-                    );
-                }
-                PendingRead::Backup { .. } => self.read_budget.release_read(None, 0),
-            }
-        }
-    }
-
     pub(in crate::replica) fn advance_reads(&mut self) {
-        self.finish_confirmed_round();
-        self.begin_round();
+        self.reads.finish_confirmed_round(&create_context!(self));
+        self.reads.begin_round(&create_context!(self));
         // With a replication quorum of one, a round is confirmed as it begins.
-        self.finish_confirmed_round();
-        self.send_round();
+        self.reads.finish_confirmed_round(&create_context!(self));
+        self.reads.send_round(&create_context!(self), &mut self.actions, &self.boots);
         let sent_op = self.apply_feed.get_sent_op();
         while let Some(&(round, op, _)) = self.reads.confirmed.front()
-            && let op = self.lower_read_index(round, op)
+            && let op = self.reads.lower_read_index(
+                &create_context!(self),
+                self.continuation.reconfigure_op,
+                round,
+                op,
+            )
             && let Some((.., reads)) = self.reads.confirmed.pop_front_if(|_| op <= sent_op)
         {
             reads.into_iter().for_each(|read| self.answer_read(read, op));
-        }
-    }
-
-    /// Returns the highest op that may have been committed when `round` began with `head_op`. R
-    /// voters had acknowledged it, and each of them that has confirmed since holds it.
-    fn lower_read_index(&self, round: u64, head_op: OpNumber) -> OpNumber {
-        let Some(primary) = self.consensus.find_primary() else { return head_op };
-        let held_ops = self.consensus.get_membership().iter_replicas().map(|replica| {
-            let confirmation = self.reads.confirmations[replica.to_index()];
-            let held_op = if confirmation.round >= round { confirmation.held_op } else { head_op };
-            (replica, held_op.min(head_op))
-        });
-        // The present voters need not hold what earlier views and epochs have committed.
-        let min_op = primary.start.view_start_op.max(self.continuation.reconfigure_op);
-        self.consensus.get_membership().find_replicated_value(held_ops).max(min_op)
-    }
-
-    fn begin_round(&mut self) {
-        if self.reads.round.is_none()
-            && !self.reads.waiting.is_empty()
-            && self.consensus.get_recovery_state() == RecoveryState::Verified
-            && self.consensus.find_view_start().is_some()
-            && !self.is_epoch_pending()
-        {
-            // An earlier primary, or a backup that counted acknowledgements, may have replied for ops
-            // that this primary does not yet know to be committed. None of them is beyond its head.
-            let op = self.consensus.get_head().op;
-            let reads = std::mem::take(&mut self.reads.waiting);
-            let confirmed = [self.id].into_iter().collect();
-            self.reads.round_number += 1;
-            self.reads.round =
-                Some(Round { reads, op, confirmed, resend_timer: ResendTimer::default() });
-        }
-    }
-
-    fn finish_confirmed_round(&mut self) {
-        if let (Phase::Primary(_), Some(round)) = (self.consensus.get_phase(), &self.reads.round)
-            && self.consensus.get_membership().compute_weight(round.confirmed.iter())
-                >= self.consensus.get_membership().get_replication_quorum()
-        {
-            self.reads.finish_round(round.op);
-        }
-    }
-
-    fn send_round(&mut self) {
-        let (now, interval) = (self.get_now(), self.peers.get_resend_interval());
-        let Some(Round { confirmed, resend_timer, .. }) = &mut self.reads.round else { return };
-        if !resend_timer.poll_due(now, interval) {
-            return;
-        }
-        let (confirmed, round) = (*confirmed, self.reads.round_number);
-        if self.consensus.get_primary() == self.id {
-            for replica in self.iter_awaited_replicas(confirmed) {
-                let boots_checksum = self.get_boots_checksum();
-                let poll_target = ViewConfirmation { round, held_op: OpNumber(0), boots_checksum };
-                self.send_to_replica(replica, Payload::ConfirmView(poll_target));
-            }
-        } else {
-            let request = RequestReadIndex { boot_id: self.boot_id, round };
-            self.send_to_replica(self.consensus.get_primary(), Payload::RequestReadIndex(request));
         }
     }
 

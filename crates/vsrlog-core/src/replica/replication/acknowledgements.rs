@@ -14,6 +14,9 @@ use std::collections::VecDeque;
 use crate::entry::EntryRange;
 use crate::message::{Commit, Payload, Prepare, PrepareOk, RecoveryState};
 use crate::quorum::MAX_REPLICA_COUNT;
+use crate::replica::action::Actions;
+use crate::replica::consensus::boots::Boots;
+use crate::replica::context::StepContext;
 use crate::replica::{Replica, ResendTimer};
 use crate::types::{OpNumber, ReplicaId, ReplicaSet};
 
@@ -54,76 +57,101 @@ impl Acknowledgements {
     pub(in crate::replica) fn get_op(&self, replica: ReplicaId) -> OpNumber {
         self.ops[replica.to_index()]
     }
-}
 
-impl Replica {
+    /// Records an acknowledgement that `sender` gave in the current view.
+    pub(in crate::replica) fn record_op(&mut self, sender: ReplicaId, op: OpNumber) {
+        let acknowledged_op = &mut self.ops[sender.to_index()];
+        *acknowledged_op = op.max(*acknowledged_op);
+    }
+
     /// Records at the primary that `entry_points` wait for its new `entries`. Returns the fields of
     /// their `Prepare`.
     pub(in crate::replica) fn record_commit_waiters(
         &mut self,
+        context: &StepContext,
         entries: &EntryRange,
         entry_points: ReplicaSet,
     ) -> Prepare {
         let mut notified = entry_points;
-        let mut prepare = Prepare { entry_points, ..Prepare::new(self.consensus.get_commit(), 0) };
+        let mut prepare =
+            Prepare { entry_points, ..Prepare::new(context.consensus.get_commit(), 0) };
         if entries.compute_encoded_size() >= MIN_AWAITED_RANGE_BYTES {
             prepare.origins = entry_points;
-            prepare.entry_points = self.consensus.get_membership().iter_replicas().collect();
+            prepare.entry_points = context.consensus.get_membership().iter_replicas().collect();
             (prepare.entry_points)
                 .iter()
-                .filter(|&replica| self.is_in_own_zone(replica))
+                .filter(|&replica| context.is_in_own_zone(replica))
                 .for_each(|replica| notified.insert(replica));
         }
-        self.acknowledgements.commit_waiters.add_waiters(entries.get_last_op(), notified);
+        self.commit_waiters.add_waiters(entries.get_last_op(), notified);
         prepare
     }
 
-    /// Records the replicas that count the acknowledgements of new `entries`, as their `prepare` names them.
-    pub(in crate::replica) fn record_sync_waiters(
+    pub(in crate::replica) fn send_acknowledgement(
         &mut self,
-        entries: &EntryRange,
-        prepare: Prepare,
+        context: &StepContext,
+        actions: &mut Actions,
+        boots: &Boots,
     ) {
-        let Acknowledgements { sync_waiters, origins, .. } = &mut self.acknowledgements;
-        for (waiters, replicas) in
-            [(sync_waiters, prepare.entry_points), (origins, prepare.origins)]
-        {
-            waiters.take_through(self.consensus.get_known_commit());
-            waiters.add_waiters(entries.get_last_op(), replicas);
-        }
-        if prepare.entry_points.contains(self.id) {
-            self.confirm_submissions(entries);
-        }
-    }
-
-    pub(in crate::replica) fn send_acknowledgement(&mut self) {
-        let (op, now, primary) =
-            (self.consensus.get_acknowledged_op(), self.get_now(), self.consensus.get_primary());
-        let previous_op = self.acknowledgements.get_op(self.id);
-        self.handle_prepare_ok(self.id, op);
+        let (op, now, primary) = (
+            context.consensus.get_acknowledged_op(),
+            context.get_now(),
+            context.consensus.get_primary(),
+        );
+        let previous_op = self.get_op(context.id);
+        self.record_op(context.id, op);
         // Heartbeats repeat the acknowledgement, but they are not relayed.
-        let needs_resend = op > self.consensus.get_known_commit()
-            && !self.peers.get_linked().contains(primary)
-            && self.acknowledgements.resend_timer.poll_due(now, self.peers.get_resend_interval());
+        let needs_resend = op > context.consensus.get_known_commit()
+            && !context.peers.get_linked().contains(primary)
+            && self.resend_timer.poll_due(now, context.peers.get_resend_interval());
         if op <= previous_op && !needs_resend {
             return;
         }
-        let waiters = self.acknowledgements.sync_waiters.take_through(op);
-        let origins: ReplicaSet = (self.acknowledgements.origins.take_through(op).iter())
-            .filter(|&replica| self.can_complete_quorum(replica))
+        let waiters = self.sync_waiters.take_through(op);
+        let origins: ReplicaSet = (self.origins.take_through(op).iter())
+            .filter(|&replica| context.can_complete_quorum(replica))
             .collect();
-        let others = self.iter_other_replicas().filter(|&replica| !origins.contains(replica));
+        let others = context.iter_other_replicas().filter(|&replica| !origins.contains(replica));
         for replica in origins.iter().chain(others) {
             if replica == primary
                 || origins.contains(replica)
-                || waiters.contains(replica) && self.is_early_acknowledger(replica)
+                || waiters.contains(replica) && context.is_early_acknowledger(replica)
             {
-                let boots_checksum = self.get_boots_checksum();
-                self.send_to_replica(replica, Payload::PrepareOk(PrepareOk { op, boots_checksum }));
+                let boots_checksum = boots.get_checksum();
+                context.send_to_replica(
+                    actions,
+                    replica,
+                    Payload::PrepareOk(PrepareOk { op, boots_checksum }),
+                );
             }
         }
     }
 
+    /// Tells `entry_points` when `op` has committed.
+    pub(in crate::replica) fn send_commit_of(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        op: OpNumber,
+        entry_points: ReplicaSet,
+    ) {
+        self.commit_waiters.add_waiters(op, entry_points);
+        self.send_commit(context, actions);
+    }
+
+    pub(in crate::replica) fn send_commit(&mut self, context: &StepContext, actions: &mut Actions) {
+        let op = context.consensus.get_commit();
+        let waiters = self.commit_waiters.take_through(op);
+        for replica in context.iter_other_replicas().filter(|&replica| waiters.contains(replica)) {
+            // Under a high load the next `Prepare` is early enough for a fallback.
+            if context.is_in_own_zone(replica) || !context.is_batching() {
+                context.send_to_replica(actions, replica, Payload::Commit(Commit { op }));
+            }
+        }
+    }
+}
+
+impl StepContext<'_> {
     /// Returns whether this replica's acknowledgement reaches `origin` after two crossings between zones. From
     /// a third zone it takes three.
     fn can_complete_quorum(&self, origin: ReplicaId) -> bool {
@@ -164,21 +192,24 @@ impl Replica {
                 && count_zone_copies() + 1
                     < self.consensus.get_membership().get_replication_quorum()
     }
+}
 
-    /// Tells `entry_points` when `op` has committed.
-    pub(in crate::replica) fn send_commit_of(&mut self, op: OpNumber, entry_points: ReplicaSet) {
-        self.acknowledgements.commit_waiters.add_waiters(op, entry_points);
-        self.send_commit();
-    }
-
-    pub(in crate::replica) fn send_commit(&mut self) {
-        let op = self.consensus.get_commit();
-        let waiters = self.acknowledgements.commit_waiters.take_through(op);
-        for replica in self.iter_other_replicas().filter(|&replica| waiters.contains(replica)) {
-            // Under a high load the next `Prepare` is early enough for a fallback.
-            if self.is_in_own_zone(replica) || !self.is_batching() {
-                self.send_to_replica(replica, Payload::Commit(Commit { op }));
-            }
+impl Replica {
+    /// Records the replicas that count the acknowledgements of new `entries`, as their `prepare` names them.
+    pub(in crate::replica) fn record_sync_waiters(
+        &mut self,
+        entries: &EntryRange,
+        prepare: Prepare,
+    ) {
+        let Acknowledgements { sync_waiters, origins, .. } = &mut self.acknowledgements;
+        for (waiters, replicas) in
+            [(sync_waiters, prepare.entry_points), (origins, prepare.origins)]
+        {
+            waiters.take_through(self.consensus.get_known_commit());
+            waiters.add_waiters(entries.get_last_op(), replicas);
+        }
+        if prepare.entry_points.contains(self.id) {
+            self.confirm_submissions(entries);
         }
     }
 }

@@ -21,6 +21,7 @@ use crate::message::{
 };
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::action::TraceEvent;
+use crate::replica::context::create_context;
 use crate::replica::{Replica, ResendTimer};
 use crate::types::{
     ClientIdentity, Instant, OpNumber, ReplicaId, ReplicaSet, RequestNumber, SessionId, View,
@@ -299,7 +300,7 @@ impl Replica {
         if self.is_heartbeat_due {
             let (now, max_age) = (self.get_now(), self.peers.get_timeout() * MAX_AGE_TIMEOUTS);
             self.bodies.store.remove_expired(|received_at| now - received_at >= max_age);
-            self.remove_expired_copies();
+            self.client_copies.remove_expired_copies(&create_context!(self));
             self.request_body_fences();
             self.update_stalled_entry_points();
         }

@@ -13,6 +13,7 @@ use crate::message::{BodyReceipt, ForwardedRequest, Message, Payload};
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::Replica;
 use crate::replica::action::TraceEvent;
+use crate::replica::context::create_context;
 use crate::replica::replication::backoff_period::BackoffPeriod;
 use crate::replica::replication::bodies::MAX_WAIT_TIMEOUTS;
 use crate::types::{Instant, ReplicaId, ReplicaSet};
@@ -86,7 +87,9 @@ impl Replica {
         else {
             return false;
         };
-        if let Some(body) = self.take_client_copy(&fields, &checksum.clone()) {
+        if let Some(body) =
+            self.client_copies.take_client_copy(&mut self.actions, &fields, &checksum.clone())
+        {
             self.body_receipts.held_messages[index][0].1.payload =
                 Payload::ForwardedRequest(fields, body);
             return false;
@@ -94,7 +97,12 @@ impl Replica {
         let is_awaited =
             view == self.consensus.get_view() && self.peers.get_linked().contains(entry_point);
         if is_awaited {
-            self.request_late_bodies(entry_point, arrived_at);
+            self.client_copies.request_late_bodies(
+                &create_context!(self),
+                &mut self.actions,
+                entry_point,
+                arrived_at,
+            );
         }
         is_awaited
     }

@@ -16,7 +16,8 @@ use crate::message::{
     RequestCopy, Submission,
 };
 use crate::quorum::MAX_REPLICA_COUNT;
-use crate::replica::action::TraceEvent;
+use crate::replica::action::{Action, Actions, TraceEvent};
+use crate::replica::context::StepContext;
 use crate::replica::replication::backoff_period::BackoffPeriod;
 use crate::replica::replication::bodies::MAX_WAIT_TIMEOUTS;
 use crate::replica::{Replica, ResendTimer};
@@ -46,17 +47,18 @@ pub(in crate::replica) struct ClientCopies {
     pause: BackoffPeriod,
 }
 
-impl Replica {
+impl ClientCopies {
     pub(in crate::replica) fn handle_request_copy(
         &mut self,
+        context: &StepContext,
         client: ClientAddress,
         fields: RequestCopy,
         body: Body,
     ) {
-        if client.identity.get_role() < ClientRole::Client || !self.consensus.is_primary() {
+        if client.identity.get_role() < ClientRole::Client || !context.consensus.is_primary() {
             return;
         }
-        let (received_at, stored) = (self.get_now(), &mut self.client_copies.stored);
+        let (received_at, stored) = (context.get_now(), &mut self.stored);
         let (mut total_bytes, mut client_bytes) = (body.get_bytes().len(), body.get_bytes().len());
         for copy in stored.iter() {
             let size = copy.body.get_bytes().len();
@@ -71,37 +73,46 @@ impl Replica {
         }
     }
 
-    pub(super) fn remove_expired_copies(&mut self) {
-        let (now, max_age) = (self.get_now(), self.peers.get_timeout() * MAX_WAIT_TIMEOUTS);
-        self.client_copies.stored.retain(|copy| now - copy.received_at < max_age);
+    pub(super) fn remove_expired_copies(&mut self, context: &StepContext) {
+        let (now, max_age) = (context.get_now(), context.peers.get_timeout() * MAX_WAIT_TIMEOUTS);
+        self.stored.retain(|copy| now - copy.received_at < max_age);
     }
 
     /// Removes the copy for a `ForwardedChecksum`, whose body is `checksum`.
     pub(super) fn take_client_copy(
         &mut self,
+        actions: &mut Actions,
         request: &ForwardedRequest,
         checksum: &Body,
     ) -> Option<Body> {
         let fields = RequestCopy { session: request.session, number: request.number };
-        let index = self.client_copies.stored.iter().position(|copy| {
+        let index = self.stored.iter().position(|copy| {
             (copy.fields, copy.client.identity) == (fields, request.identity)
                 && copy.body.get_checksum().0 == checksum.get_bytes()[..]
         })?;
-        self.trace_event(TraceEvent::JoinedClientCopy);
-        Some(self.client_copies.stored.remove(index).body)
+        actions.push_back(Action::Trace(TraceEvent::JoinedClientCopy));
+        Some(self.stored.remove(index).body)
     }
 
     /// Asks `entry_point` for its bodies, if its checksum that `arrived_at` has waited too long for a copy.
-    pub(super) fn request_late_bodies(&mut self, entry_point: ReplicaId, arrived_at: Instant) {
-        let (now, interval) = (self.get_now(), self.peers.get_resend_interval());
+    pub(super) fn request_late_bodies(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        entry_point: ReplicaId,
+        arrived_at: Instant,
+    ) {
+        let (now, interval) = (context.get_now(), context.peers.get_resend_interval());
         if now - arrived_at >= interval
-            && self.client_copies.request_timers[entry_point.to_index()].poll_due(now, interval)
+            && self.request_timers[entry_point.to_index()].poll_due(now, interval)
         {
-            let fence = BodyFence { boot_id: self.boot_id, requested_at: now };
-            self.send_to_replica(entry_point, Payload::RequestBodies(fence));
+            let fence = BodyFence { boot_id: context.boot_id, requested_at: now };
+            context.send_to_replica(actions, entry_point, Payload::RequestBodies(fence));
         }
     }
+}
 
+impl Replica {
     /// Sends the primary the bodies of the unconfirmed requests of which it has got only the checksums. `fence`
     /// follows them, and ends the primary's wait for any that is lost.
     pub(in crate::replica) fn handle_request_bodies(&mut self, fence: BodyFence) {

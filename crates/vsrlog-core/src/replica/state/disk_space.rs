@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::history_store::HistorySummary;
 use crate::message::{Heartbeat, RejectionReason};
 use crate::replica::Replica;
+use crate::replica::context::create_context;
 use crate::storage::{DiskState, LogSpace};
 use crate::types::{Instant, OpNumber, ReplicaSet};
 
@@ -109,7 +110,7 @@ impl Replica {
         let can_overtake = self.disk_space.own.is_write_blocked
             && self.consensus.get_log().get_synced_epoch()
                 == self.consensus.get_membership().get_epoch();
-        self.is_disk_stalled() && !can_overtake
+        self.health.is_disk_stalled(&create_context!(self)) && !can_overtake
     }
 
     pub(in crate::replica) fn advance_disk_space(&mut self) {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use crate::message::{Heartbeat, ReplayStage};
 use crate::replica::Replica;
+use crate::replica::context::create_context;
 use crate::types::{Instant, OpNumber};
 
 /// The largest checkpoint that a shutdown requests unless it is final.
@@ -82,10 +83,11 @@ impl Replica {
         self.replay_check.is_finished()
             && self.has_space
             && self.consensus.get_log().is_complete()
-            && !self.is_disk_stalled()
+            && !self.health.is_disk_stalled(&create_context!(self))
             && !self.checkpoints.is_job_blocked()
             && !self.checkpoints.is_executor_blocked()
-            && (!self.is_executor_stalled() || self.apply_feed.is_waiting_for_checkpoint())
+            && (!self.health.is_executor_stalled(&create_context!(self))
+                || self.apply_feed.is_waiting_for_checkpoint())
     }
 
     fn must_delay_shutdown(&self, shutdown: ShutdownCheckpoint) -> bool {

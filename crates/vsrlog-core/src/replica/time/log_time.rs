@@ -14,7 +14,8 @@ use crate::message::{RecoveryState, SteadyState};
 use crate::operator::{OperatorError, OperatorReply, OperatorResult};
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::Replica;
-use crate::replica::action::TraceEvent;
+use crate::replica::action::{Action, Actions, TraceEvent};
+use crate::replica::context::{StepContext, create_context};
 use crate::replica::time::steady_clock::{ClockReading, ClockSample, SteadyClock};
 use crate::types::{Instant, OpNumber, ReplicaId, Timestamp, View};
 
@@ -111,49 +112,43 @@ fn convert_to_ns(duration: Duration) -> u64 {
     u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)
 }
 
-impl Replica {
+impl LogTime {
     /// Returns the steady clock, or zero if it is unset.
-    pub(in crate::replica) fn describe_steady_time(&self) -> Timestamp {
-        Timestamp(self.find_steady_time().unwrap_or(0))
+    pub(in crate::replica) fn describe_steady_time(&self, context: &StepContext) -> Timestamp {
+        Timestamp(self.find_steady_time(context).unwrap_or(0))
     }
 
     pub(in crate::replica) fn get_steady_state(&self) -> SteadyState {
-        self.log_time.steady_clock.get_state()
+        self.steady_clock.get_state()
     }
 
     pub(in crate::replica) fn get_time_reset_count(&self) -> u32 {
-        self.log_time.steady_clock.get_reset_count()
+        self.steady_clock.get_reset_count()
     }
 
-    fn find_steady_time(&self) -> Option<u64> {
-        self.log_time.steady_clock.find_time(self.clock.get_elapsed_time())
-    }
-
-    pub(in crate::replica) fn record_time_reset_count(&mut self, reset_count: u32) {
-        if self.log_time.steady_clock.record_reset_count(reset_count) {
-            self.clock.accept_wall_time();
-        }
+    fn find_steady_time(&self, context: &StepContext) -> Option<u64> {
+        self.steady_clock.find_time(context.clock.get_elapsed_time())
     }
 
     /// Returns the clocks of the heard voters whose readings lag by at most `max_lag`.
-    fn sample_clocks(&self, max_lag: Duration) -> ClockSample {
-        let own_wall_ns = self.clock.get_machine_time().wall.0;
+    fn sample_clocks(&self, context: &StepContext, max_lag: Duration) -> ClockSample {
+        let own_wall_ns = context.clock.get_machine_time().wall.0;
         let reset_count = self.get_time_reset_count();
-        let max_extrapolation = Duration::from_millis(self.config.suspicion_timeout_ms);
+        let max_extrapolation = Duration::from_millis(context.config.suspicion_timeout_ms);
         let read_clocks = |voter: ReplicaId| {
-            if voter == self.id {
+            if voter == context.id {
                 let (steady_ns, steady_state) =
-                    (self.describe_steady_time().0, self.get_steady_state());
+                    (self.describe_steady_time(context).0, self.get_steady_state());
                 return Some(ClockReading {
                     wall_ns: own_wall_ns,
-                    start_ns: self.clock.get_start_time().0,
+                    start_ns: context.clock.get_start_time().0,
                     steady_ns,
                     steady_state,
                     is_own: true,
                 });
             }
-            let heartbeat = self.peers.find_heartbeat(voter)?;
-            let age = self.peers.find_heartbeat_age(voter, &self.clock)?;
+            let heartbeat = context.peers.find_heartbeat(voter)?;
+            let age = context.peers.find_heartbeat_age(voter, context.clock)?;
             // The own monotonic clock may be fast. Its error must stay within the tolerance of every
             // peer, or that peer takes `past_ns` as proof that its correct wall clock is behind.
             let min_age = max_extrapolation.min(*age.start());
@@ -173,40 +168,195 @@ impl Replica {
             })
         };
         let mut readings = [None; MAX_REPLICA_COUNT];
-        for (reading, voter) in readings.iter_mut().zip(self.iter_clock_voters()) {
+        for (reading, voter) in readings.iter_mut().zip(context.iter_clock_voters()) {
             *reading = read_clocks(voter);
         }
-        let tolerance_ns = self.get_clock_tolerance_ns();
+        let tolerance_ns = self.get_clock_tolerance_ns(context);
         // The log of any other replica may lack a reset.
-        let is_log_current = self.consensus.get_recovery_state() == RecoveryState::Verified
-            || self.consensus.is_primary();
-        let head_ns = if is_log_current { self.consensus.get_head().timestamp.0 } else { 0 };
-        let heard = self.peers.get_heard();
-        let heard_count =
-            self.iter_clock_voters().filter(|&id| id == self.id || heard.contains(id)).count();
-        let majority = self.get_clock_majority();
+        let is_log_current = context.consensus.get_recovery_state() == RecoveryState::Verified
+            || context.consensus.is_primary();
+        let head_ns = if is_log_current { context.consensus.get_head().timestamp.0 } else { 0 };
+        let heard = context.peers.get_heard();
+        let heard_count = context
+            .iter_clock_voters()
+            .filter(|&id| id == context.id || heard.contains(id))
+            .count();
+        let majority = context.get_clock_majority();
         ClockSample {
             readings,
             own_wall_ns,
             past_ns: head_ns.saturating_sub(2 * tolerance_ns),
-            voter_count: self.iter_clock_voters().count(),
+            voter_count: context.iter_clock_voters().count(),
             majority,
-            heard_majority: heard_count.clamp(self.get_active_majority(), majority),
-            quorum: self.get_clock_quorum(),
+            heard_majority: heard_count.clamp(context.get_active_majority(), majority),
+            quorum: context.get_clock_quorum(),
             tolerance_ns,
         }
     }
 
     /// Returns the clocks that are precise enough to set another by.
-    fn sample_precise_clocks(&self) -> ClockSample {
-        self.sample_clocks(self.get_max_clock_lag())
+    fn sample_precise_clocks(&self, context: &StepContext) -> ClockSample {
+        self.sample_clocks(context, self.get_max_clock_lag(context))
     }
 
     /// The suspicion timeout includes the median round trip, and while voters are down a majority can be farther away.
-    fn get_max_clock_lag(&self) -> Duration {
-        self.peers.get_timeout_covering(self.log_time.majority_round_trip)
+    fn get_max_clock_lag(&self, context: &StepContext) -> Duration {
+        context.peers.get_timeout_covering(self.majority_round_trip)
     }
 
+    fn get_clock_tolerance_ns(&self, context: &StepContext) -> u64 {
+        let max_offset = Duration::from_millis(context.config.max_clock_offset_ms);
+        convert_to_ns(max_offset + self.get_max_clock_lag(context))
+    }
+
+    /// Compares the steady clock with the other clocks. Call it at every tick.
+    pub(in crate::replica) fn adjust_steady_clock(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+    ) {
+        let step = context.get_now() - self.sampled_at;
+        self.sampled_at = context.get_now();
+        self.majority_round_trip = context.compute_majority_round_trip();
+        let (sample, now) = (self.sample_precise_clocks(context), context.clock.get_elapsed_time());
+        if self.steady_clock.follow_peers(now, &sample) {
+            actions.push_back(Action::Trace(TraceEvent::CorrectedSteadyClock));
+        }
+        let jump_delay = Duration::from_millis(context.config.clock_jump_delay_ms);
+        if self.steady_clock.follow_wall_clocks(now, &sample, step, jump_delay) {
+            actions.push_back(Action::Trace(TraceEvent::AdoptedClockJump));
+        }
+        // A peer with a better clock counts even if its heartbeats are too late to copy it yet.
+        let state = self.get_steady_state();
+        if state != SteadyState::Confirmed
+            && context.consensus.is_primary()
+            && self.sample_clocks(context, Duration::MAX).get_peer_state() <= state
+        {
+            self.steady_clock.start_from_wall_clocks(now, &sample);
+        }
+    }
+
+    /// Returns the cluster's time, as far as the clocks of the heard voters support it.
+    fn find_cluster_time(&self, context: &StepContext) -> Option<u64> {
+        let sample = self.sample_clocks(context, Duration::MAX);
+        let steady_ns = self.find_steady_time(context).or_else(|| sample.find_start_time())?;
+        Some(steady_ns.min(sample.find_supported_time()?))
+    }
+
+    /// Returns the timestamp for the entries that the primary creates now after one with `head_time`.
+    pub(in crate::replica) fn compute_timestamp(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        head_time: Timestamp,
+    ) -> NextTimestamp {
+        let Some(cluster_ns) = self.find_cluster_time(context) else {
+            return NextTimestamp::Continuous(head_time);
+        };
+        let mut time = context.clock.get_machine_time().wall;
+        if time.0.abs_diff(cluster_ns) > context.config.max_clock_offset_ms * 1_000_000 {
+            actions.push_back(Action::Trace(TraceEvent::CorrectedClock));
+            time = Timestamp(cluster_ns);
+        }
+        if self.is_time_reset_due(context) {
+            return NextTimestamp::Step(time);
+        }
+        // Two correct clocks may differ by this much.
+        let slack_ns = 2 * self.get_clock_tolerance_ns(context);
+        let running_ns = convert_to_ns(context.get_now() - self.stamped_at);
+        if time.0.saturating_sub(head_time.0) > running_ns.saturating_add(slack_ns) {
+            return NextTimestamp::Step(time);
+        }
+        NextTimestamp::Continuous(time.max(head_time))
+    }
+
+    /// Returns whether `time` has used half of the slack of a continuous timestamp. With a slow monotonic clock, an idle
+    /// primary would otherwise advance log time only in steps.
+    pub(super) fn is_time_step_near(
+        &self,
+        context: &StepContext,
+        head_time: Timestamp,
+        time: Timestamp,
+    ) -> bool {
+        let running_ns = convert_to_ns(context.get_now() - self.stamped_at);
+        time.0.saturating_sub(head_time.0)
+            > running_ns.saturating_add(self.get_clock_tolerance_ns(context))
+    }
+
+    /// Records that the primary has created entries with the result of [`Self::compute_timestamp`].
+    pub(in crate::replica) fn record_timestamp_used(&mut self, context: &StepContext) {
+        self.stamped_at = context.get_now();
+    }
+
+    /// Records that the primary has created a `TimeStep` entry at `op`.
+    pub(in crate::replica) fn record_time_step(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        op: OpNumber,
+    ) {
+        actions.push_back(Action::Trace(TraceEvent::SteppedLogTime));
+        if self.is_time_reset_due(context) {
+            self.reset = Some((context.consensus.get_view(), Reset::Appended(op)));
+        }
+    }
+
+    fn find_reset(&self, context: &StepContext) -> Option<Reset> {
+        let (view, reset) = self.reset?;
+        (view == context.consensus.get_view() && context.consensus.is_primary()).then_some(reset)
+    }
+
+    /// The entry of a reset waits until a majority has discarded its steady clocks. The primary of
+    /// any later view then hears of the reset, and does not return to the old time.
+    pub(in crate::replica) fn is_time_reset_due(&self, context: &StepContext) -> bool {
+        matches!(self.find_reset(context), Some(Reset::Announced)) && {
+            let reset_count = self.get_time_reset_count();
+            let informed = context
+                .peers
+                .iter_heard()
+                .filter(|(_, heartbeat)| heartbeat.time_reset_count == reset_count);
+            context
+                .consensus
+                .get_membership()
+                .compute_weight(informed.map(|(id, _)| id).chain([context.id]))
+                >= context.get_active_majority()
+        }
+    }
+
+    pub(in crate::replica) fn get_clock_status(&self, context: &StepContext) -> ClockStatus {
+        let (sample, head_ns) =
+            (self.sample_precise_clocks(context), context.consensus.get_head().timestamp.0);
+        let steady_ns = self.find_steady_time(context);
+        let cluster_ns = steady_ns
+            .map(|steady_ns| steady_ns.min(sample.find_quorum_time().unwrap_or(steady_ns)));
+        let (jump_ns, jump_duration) = self.steady_clock.find_pending_jump().unwrap_or_default();
+        let jump_delay = Duration::from_millis(context.config.clock_jump_delay_ms);
+        let remaining = if jump_ns == 0 { Duration::ZERO } else { jump_delay - jump_duration };
+        let wall_ns = sample.clamp_to_wall_clocks(head_ns);
+        let passed_ns =
+            wall_ns.filter(|&wall_ns| head_ns.saturating_sub(wall_ns) > 2 * sample.tolerance_ns);
+        ClockStatus {
+            offset_ms: cluster_ns
+                .map(|cluster_ns| compute_offset_ms(sample.own_wall_ns, cluster_ns)),
+            is_offset_excessive: cluster_ns.is_some_and(|cluster_ns| {
+                cluster_ns.abs_diff(sample.own_wall_ns) > sample.tolerance_ns
+            }),
+            pending_jump_ms: (jump_ns / NANOSECONDS_PER_MS) as i64,
+            remaining_jump_delay_ms: remaining.as_millis() as u64,
+            log_time_lead_ms: passed_ns
+                .map_or(0, |passed_ns| compute_offset_ms(head_ns, passed_ns)),
+            log_time_ms: self
+                .find_cluster_time(context)
+                .map(|cluster_ns| cluster_ns.max(head_ns) / 1_000_000),
+            is_resetting: self.find_reset(context).is_some_and(|reset| match reset {
+                Reset::Announced => true,
+                Reset::Appended(op) => context.consensus.get_commit() < op,
+            }),
+        }
+    }
+}
+
+impl StepContext<'_> {
     fn compute_majority_round_trip(&self) -> Duration {
         let linked = self.peers.get_linked();
         let mut round_trips: Vec<_> = (self.iter_clock_voters())
@@ -221,11 +371,6 @@ impl Replica {
             index < self.get_clock_majority() || round_trip <= max_offset
         };
         round_trips.into_iter().enumerate().rfind(is_counted).unwrap_or_default().1
-    }
-
-    fn get_clock_tolerance_ns(&self) -> u64 {
-        let max_offset = Duration::from_millis(self.config.max_clock_offset_ms);
-        convert_to_ns(max_offset + self.get_max_clock_lag())
     }
 
     /// A demoted voter counts, so that a demotion does not let fewer wrong clocks move log time.
@@ -258,7 +403,7 @@ impl Replica {
         let is_current = |&peer: &ReplicaId| {
             max_age.is_none_or(|max_age| {
                 self.peers
-                    .find_heartbeat_age(peer, &self.clock)
+                    .find_heartbeat_age(peer, self.clock)
                     .is_some_and(|age| *age.end() <= max_age)
             })
         };
@@ -274,95 +419,12 @@ impl Replica {
         !has_outdated_reading
             && self.iter_clock_voters().filter(is_counted).count() >= self.get_clock_quorum()
     }
+}
 
-    /// Compares the steady clock with the other clocks. Call it at every tick.
-    pub(in crate::replica) fn adjust_steady_clock(&mut self) {
-        let step = self.get_now() - self.log_time.sampled_at;
-        self.log_time.sampled_at = self.get_now();
-        self.log_time.majority_round_trip = self.compute_majority_round_trip();
-        let (sample, now) = (self.sample_precise_clocks(), self.clock.get_elapsed_time());
-        if self.log_time.steady_clock.follow_peers(now, &sample) {
-            self.trace_event(TraceEvent::CorrectedSteadyClock);
-        }
-        let jump_delay = Duration::from_millis(self.config.clock_jump_delay_ms);
-        if self.log_time.steady_clock.follow_wall_clocks(now, &sample, step, jump_delay) {
-            self.trace_event(TraceEvent::AdoptedClockJump);
-        }
-        // A peer with a better clock counts even if its heartbeats are too late to copy it yet.
-        let state = self.get_steady_state();
-        if state != SteadyState::Confirmed
-            && self.consensus.is_primary()
-            && self.sample_clocks(Duration::MAX).get_peer_state() <= state
-        {
-            self.log_time.steady_clock.start_from_wall_clocks(now, &sample);
-        }
-    }
-
-    /// Returns the cluster's time, as far as the clocks of the heard voters support it.
-    fn find_cluster_time(&self) -> Option<u64> {
-        let sample = self.sample_clocks(Duration::MAX);
-        let steady_ns = self.find_steady_time().or_else(|| sample.find_start_time())?;
-        Some(steady_ns.min(sample.find_supported_time()?))
-    }
-
-    /// Returns the timestamp for the entries that the primary creates now after one with `head_time`.
-    pub(in crate::replica) fn compute_timestamp(&mut self, head_time: Timestamp) -> NextTimestamp {
-        let Some(cluster_ns) = self.find_cluster_time() else {
-            return NextTimestamp::Continuous(head_time);
-        };
-        let mut time = self.clock.get_machine_time().wall;
-        if time.0.abs_diff(cluster_ns) > self.config.max_clock_offset_ms * 1_000_000 {
-            self.trace_event(TraceEvent::CorrectedClock);
-            time = Timestamp(cluster_ns);
-        }
-        if self.is_time_reset_due() {
-            return NextTimestamp::Step(time);
-        }
-        // Two correct clocks may differ by this much.
-        let slack_ns = 2 * self.get_clock_tolerance_ns();
-        let running_ns = convert_to_ns(self.get_now() - self.log_time.stamped_at);
-        if time.0.saturating_sub(head_time.0) > running_ns.saturating_add(slack_ns) {
-            return NextTimestamp::Step(time);
-        }
-        NextTimestamp::Continuous(time.max(head_time))
-    }
-
-    /// Returns whether `time` has used half of the slack of a continuous timestamp. With a slow monotonic clock, an idle
-    /// primary would otherwise advance log time only in steps.
-    pub(super) fn is_time_step_near(&self, head_time: Timestamp, time: Timestamp) -> bool {
-        let running_ns = convert_to_ns(self.get_now() - self.log_time.stamped_at);
-        time.0.saturating_sub(head_time.0)
-            > running_ns.saturating_add(self.get_clock_tolerance_ns())
-    }
-
-    /// Records that the primary has created entries with the result of [`Self::compute_timestamp`].
-    pub(in crate::replica) fn record_timestamp_used(&mut self) {
-        self.log_time.stamped_at = self.get_now();
-    }
-
-    /// Records that the primary has created a `TimeStep` entry at `op`.
-    pub(in crate::replica) fn record_time_step(&mut self, op: OpNumber) {
-        self.trace_event(TraceEvent::SteppedLogTime);
-        if self.is_time_reset_due() {
-            self.log_time.reset = Some((self.consensus.get_view(), Reset::Appended(op)));
-        }
-    }
-
-    fn find_reset(&self) -> Option<Reset> {
-        let (view, reset) = self.log_time.reset?;
-        (view == self.consensus.get_view() && self.consensus.is_primary()).then_some(reset)
-    }
-
-    /// The entry of a reset waits until a majority has discarded its steady clocks. The primary of
-    /// any later view then hears of the reset, and does not return to the old time.
-    pub(in crate::replica) fn is_time_reset_due(&self) -> bool {
-        matches!(self.find_reset(), Some(Reset::Announced)) && {
-            let reset_count = self.get_time_reset_count();
-            let informed = self
-                .peers
-                .iter_heard()
-                .filter(|(_, heartbeat)| heartbeat.time_reset_count == reset_count);
-            self.count_voters_with_self(informed.map(|(id, _)| id)) >= self.get_active_majority()
+impl Replica {
+    pub(in crate::replica) fn record_time_reset_count(&mut self, reset_count: u32) {
+        if self.log_time.steady_clock.record_reset_count(reset_count) {
+            self.clock.accept_wall_time();
         }
     }
 
@@ -378,7 +440,7 @@ impl Replica {
             });
         }
         // The operator's clock replaces those of demoted voters while no majority is heard.
-        let sample = self.sample_precise_clocks();
+        let sample = self.log_time.sample_precise_clocks(&create_context!(self));
         let required_count = sample.heard_majority;
         let sample = ClockSample { majority: required_count, ..sample };
         let time_ns = sample.find_agreed_wall_time();
@@ -387,45 +449,12 @@ impl Replica {
             let offset_ms = compute_offset_ms(time_ns, operator_time.0);
             return Err(OperatorError::OperatorClockDiffers { offset_ms });
         }
-        self.record_time_reset_count(self.get_time_reset_count().saturating_add(1));
+        self.record_time_reset_count(self.log_time.get_time_reset_count().saturating_add(1));
         let steady_clock = &mut self.log_time.steady_clock;
         steady_clock.set_time(self.clock.get_elapsed_time(), time_ns, SteadyState::Confirmed);
         self.log_time.reset = Some((self.consensus.get_view(), Reset::Announced));
         self.is_heartbeat_due = true;
         Ok(OperatorReply::ResetTime { view: self.consensus.get_view() })
-    }
-
-    pub(in crate::replica) fn get_clock_status(&self) -> ClockStatus {
-        let (sample, head_ns) =
-            (self.sample_precise_clocks(), self.consensus.get_head().timestamp.0);
-        let steady_ns = self.find_steady_time();
-        let cluster_ns = steady_ns
-            .map(|steady_ns| steady_ns.min(sample.find_quorum_time().unwrap_or(steady_ns)));
-        let (jump_ns, jump_duration) =
-            self.log_time.steady_clock.find_pending_jump().unwrap_or_default();
-        let jump_delay = Duration::from_millis(self.config.clock_jump_delay_ms);
-        let remaining = if jump_ns == 0 { Duration::ZERO } else { jump_delay - jump_duration };
-        let wall_ns = sample.clamp_to_wall_clocks(head_ns);
-        let passed_ns =
-            wall_ns.filter(|&wall_ns| head_ns.saturating_sub(wall_ns) > 2 * sample.tolerance_ns);
-        ClockStatus {
-            offset_ms: cluster_ns
-                .map(|cluster_ns| compute_offset_ms(sample.own_wall_ns, cluster_ns)),
-            is_offset_excessive: cluster_ns.is_some_and(|cluster_ns| {
-                cluster_ns.abs_diff(sample.own_wall_ns) > sample.tolerance_ns
-            }),
-            pending_jump_ms: (jump_ns / NANOSECONDS_PER_MS) as i64,
-            remaining_jump_delay_ms: remaining.as_millis() as u64,
-            log_time_lead_ms: passed_ns
-                .map_or(0, |passed_ns| compute_offset_ms(head_ns, passed_ns)),
-            log_time_ms: self
-                .find_cluster_time()
-                .map(|cluster_ns| cluster_ns.max(head_ns) / 1_000_000),
-            is_resetting: self.find_reset().is_some_and(|reset| match reset {
-                Reset::Announced => true,
-                Reset::Appended(op) => self.consensus.get_commit() < op,
-            }),
-        }
     }
 }
 

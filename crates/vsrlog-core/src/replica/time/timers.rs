@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use crate::entry::{Body, EntryContent, EntryKind};
 use crate::replica::Replica;
+use crate::replica::context::create_context;
 use crate::replica::time::log_time::NextTimestamp;
 use crate::timer::{Deadline, PendingTimer};
 use crate::types::{Instant, OpNumber, Timestamp};
@@ -106,13 +107,17 @@ impl Replica {
         }
         let head_time = self.consensus.get_head().timestamp;
         // The `TimeStep` entry that precedes the mark moves `due_time`.
-        let NextTimestamp::Continuous(time) = self.compute_timestamp(head_time) else {
+        let NextTimestamp::Continuous(time) =
+            self.log_time.compute_timestamp(&create_context!(self), &mut self.actions, head_time)
+        else {
             return Some(TimerEntry::TimeMark);
         };
         if time >= timer.due_time {
             return Some(TimerEntry::Firing(timer.deadline));
         }
-        if is_mark_due(timer, head_time, time) || self.is_time_step_near(head_time, time) {
+        if is_mark_due(timer, head_time, time)
+            || self.log_time.is_time_step_near(&create_context!(self), head_time, time)
+        {
             return Some(TimerEntry::TimeMark);
         }
         schedule.next_check_at = now + CHECK_INTERVAL;

@@ -232,6 +232,11 @@ impl ConsensusState {
         matches!(self.phase, Phase::Primary(_))
     }
 
+    /// Returns whether this replica is a primary whose epoch has no entry yet.
+    pub(in crate::replica) fn is_epoch_pending(&self) -> bool {
+        self.is_primary() && self.get_head().epoch < self.get_membership().get_epoch()
+    }
+
     pub(in crate::replica) fn is_backup(&self) -> bool {
         matches!(self.phase, Phase::Backup(_))
     }
