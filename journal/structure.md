@@ -3,30 +3,77 @@
 A review of `da86d9a9` found that one `Replica` object owns everything, that `StateMachine` and the crate's root
 are too wide, and that many identifiers are metaphors. About 36 fixed bugs had come from an earlier fix.
 
-**The names and the directories have improved. The coupling has not: every other count has grown with the new
-features.**
+**The consensus state has one owner. Most other parts still share `Replica`.**
 
-| | `da86d9a9` | 0.2.0 | Goal |
-|---|---|---|---|
-| Fields of `Replica` | 55 | 63 | Divided among owners |
-| Methods of `Replica` | 499 | 570 | |
-| Files with an `impl Replica` | 48 | 58 | |
-| Assertions in `replica/`, without tests | 9 | 12 | Invariants after each step |
-| Fields of a heartbeat | 64 | 67 | A section for each owner |
-| Methods of `StateMachine` (required) | 24 (5) | 31 (5) | 5, and optional interfaces |
-| Root exports of `vsrlog` | 117 | 93 | 50 |
-| Configuration keys | 64 | 72 | 30 |
+| | `da86d9a9` | With the new features | After this work | Goal |
+|---|---|---|---|---|
+| Fields of `Replica` | 55 | 63 | 58 | Divided among owners |
+| Methods of `Replica` | 499 | 570 | 507 | |
+| Invariants that are checked after each step | 0 | 0 | 13 | |
+| Methods of `StateMachine` (required) | 24 (5) | 31 (5) | 31 (5) | A wrapper cannot omit one |
+| Documented root exports of `vsrlog` | 117 | 93 | 50 | 50 |
+| Configuration keys | 64 | 72 | 61 | 30 |
 
-Both columns were counted by one script, mostly from syntax trees. Root exports are the names in `pub use`,
-including those of `vsrlog-client`, without modules and two hidden names. Each count of keys omits one key that is
-accepted and ignored.
+Root exports are the names in `pub use`, including those of `vsrlog-client`, without modules and hidden names. The
+counts of keys omit those that are accepted and ignored.
 
-## Done
+## The consensus state
+
+`ConsensusState` has the membership, view, phase, recovery state, log and known commit in private fields. `Log` is
+its child module, so only it can call the methods that change the head or the commit number. Other parts get
+`&mut Log` for reads, repairs and completions, which saved 14 forwarding methods.
+
+A false invariant stops the replica with `FatalError::Inconsistent`, and discards the step's actions. It does not
+panic, because the cause may be a peer with a fault outside the model. `commit <= known_commit` looks like an
+invariant and is none: an observer commits a prefix that a peer's checkpoint covers. 5,000 seeds passed with the checks.
+
+Log time, health, view reasons, reads, acknowledgements and client copies take a read-only `StepContext` and the
+action queue. `&ConsensusState` alone was not enough, because they also read the clock, the peers' heartbeats and
+the configuration. The context comes from a macro, because a method would borrow the whole replica. Each of these
+steps left the digests of seeds 0 to 499 unchanged.
+
+## Wrappers
+
+The review proposed optional traits that a state machine returns from accessors. That design was not built. A wrapper
+can omit an accessor as it can a method, 18 released methods would move, and a state machine that implements a trait
+but omits its accessor would silently lose its prefetches or its required log.
+
+`Wrapper` instead has defaults that forward, and clippy's `missing_trait_methods` fails if its adapter lacks a method
+of `StateMachine`. Plain forwarding would let `apply_prepared` bypass an overridden `apply`, and `defer_read` an
+overridden `read`. So the first two are one method, and the other two are required. The benchmark's wrapper of the
+ledger had omitted both timer methods, `check_data` and `read_last_required_op`.
+
+## Long polls
+
+Each attempt of a poll used to be a call to one replica, and `poller.rs` had its own attempts, backoff and progress
+checks. A poll is now one query of the core, with one id, one retry timer and the same reports of progress as a read.
+`poller.rs` only enforces the caller's timeout, which cannot be in the core: it is suspended while the caller does not
+poll, and the poll outlives it. The review expected 300 fewer lines, but the code has grown by about 180. The gain is
+that the attempts have deterministic tests. The random simulator still sends its polls without the client.
+
+- A poll that is repeated in place would occupy the window of 256 reads for as long as the log is idle. A rejected
+  poll therefore waits behind the queued calls, and subscriptions and other polls have their own windows.
+- The prefetch of a subscription now continues while its consumer does not poll. A `Trimmed` error may thus be old, so
+  all replicas are asked once more before it is returned.
+- A failed connection starts the next attempt at once, instead of after the attempt's timeout.
+
+Three replica processes were paused six times and killed three times, for 4 s each, under 300 subscriptions of one
+client. Each got all 878 records once and in order, at most 79 ms after the append's reply.
+
+## Exports and keys
+
+The root's rustdoc lists 50 names. The released ones that moved into modules in this step remain as hidden aliases,
+because breaking their imports would gain users nothing.
+
+Eleven internal limits are no longer keys of the file. Of the remaining 61, 16 name addresses, paths and the archive.
+Most others are settings that operators need, or timeouts and sizes that fault tests pass to replica processes.
+
+## Directories and names
 
 - **`replica/` has eight directories,** one for each part of the protocol.
 - **41 root exports moved into seven modules,** after the new features had raised their number to 134. No example
   in the manual imported them. They stay public, because public signatures or the ledger use them.
-- **`network.udp_payload_bytes` and `--allow-zone-majority` are deleted.** A backup with that key still restores.
+- **`network.udp_payload_bytes` and `--allow-zone-majority` are deleted.** A file or backup with that key still loads.
   New requests with the second format's suffix were already refused.
 - **About 1,400 bindings named `it` have the name of their noun,** and these terms are replaced:
 
@@ -59,13 +106,8 @@ Two proposed names failed. `EntryRange` already named another type, and `synced_
 
 ## Not done
 
-- **`ConsensusState` and `assert_invariants` do not exist.** The directories still add methods to `Replica`, and
-  share one heartbeat.
-- **`StateMachine` is not divided.** A wrapper that forgets a method with a default still compiles.
-- **`poller.rs` still retries long polls,** outside the simulator. The review took it for a duplicate of the core's
-  `client/queries.rs`, but the core only retries a poll at one replica. The poller chooses replicas, keeps
-  concurrent attempts, and combines their `Trimmed` errors. Merging them means rewriting about 630 lines with an
-  explicit clock, inside the client that also carries requests, which was too risky shortly before a release.
+- **Most directories still add methods to `Replica`,** and share one heartbeat. The election, admission, checkpoints
+  and state transfer each read many other parts, so they need a redesign and not a move.
 - **Other code for old programs stays.** Replay needs `LegacyDelete`, so refusing it from live clients adds code.
   Merging the branches for formats 4 and 5 changes how entries apply, and saves two constants. The order of writes
   in `catalog_copies.rs` costs only a comment and a test. Deleting `prune_backups`, the `_with_archive` functions
