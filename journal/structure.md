@@ -11,7 +11,7 @@ are too wide, and that many identifiers are metaphors. About 36 fixed bugs had c
 | Methods of `Replica` | 499 | 570 | 507 | |
 | Invariants that are checked after each step | 0 | 0 | 13 | |
 | Methods of `StateMachine` (required) | 24 (5) | 31 (5) | 31 (5) | A wrapper cannot omit one |
-| Documented root exports of `vsrlog` | 117 | 93 | 50 | 50 |
+| Documented root exports of `vsrlog` | 117 | 93 | 51 | 50 |
 | Configuration keys | 64 | 72 | 61 | 30 |
 
 Root exports are the names in `pub use`, including those of `vsrlog-client`, without modules and hidden names. The
@@ -62,7 +62,7 @@ client. Each got all 878 records once and in order, at most 79 ms after the appe
 
 ## Exports and keys
 
-The root's rustdoc lists 50 names. The released ones that moved into modules in this step remain as hidden aliases,
+The root's rustdoc lists 51 names. The released ones that moved into modules in this step remain as hidden aliases,
 because breaking their imports would gain users nothing.
 
 Eleven internal limits are no longer keys of the file. Of the remaining 61, 16 name addresses, paths and the archive.

@@ -34,8 +34,17 @@ pub mod store;
 pub mod testing;
 
 pub use prometheus_client;
-#[doc(inline)]
+// An inlined glob would list the client's hidden aliases too.
+#[doc(hidden)]
 pub use vsrlog_client::*;
+#[doc(inline)]
+pub use vsrlog_client::{
+    Append, Bytes, Call, CallError, Client, ClientError, ClientOptions, Coalescer, Config,
+    Connector, Event, Execution, LogBounds, LogClient, LogWriter, OffsetError, OpNumber, Position,
+    Record, ReplicaId, ReplicaLocation, Reply, Retention, Subscription, Timestamp, TypedClient,
+    TypedInterface, TypedReply, TypedStateMachine, Wait, Watch, calls, encoding, errors, identity,
+    op_ranges, operator, status, tuning,
+};
 pub use vsrlog_core::checkpoint::{
     Checkpoint, CheckpointError, CheckpointWriter, Snapshot, StateComparison, capture_value,
 };
