@@ -39,6 +39,23 @@ The changes of a step were built together, so only the profiles separate them:
 
 With every id exactly 60 s late and five times the load for 3 s, the longest gap between replies was 175 ms. The gaps of 5 s on six machines were not reproduced.
 
+## Six replicas with 40 million accounts
+
+Release builds alternated on one otherwise idle machine with 32 shared cores. Each ran `peak` twice for 12 s, with its files in memory, and all runs were verified.
+
+| | `da86d9a9` | `493a5925` |
+|---|---|---|
+| Apply thread (ns per transfer) | 245, 251 | 219, 217 |
+| Workers (ns per transfer) | 124, 126 | 195, 186 |
+| p50 (ms) | 6.3, 6.5 | 6.1, 5.5 |
+| p99 (ms) | 21.3, 21.5 | 16.7, 11.9 |
+| Steal time (cores) | 0.03, 1.17 | 1.61, 0.64 |
+
+The apply thread is 12% faster, and the sum of both is 10% slower. That is four times the roofline, and would fill the thread at 4,600,000 transfers/s, so
+5,000,000/s is not shown. The latencies include all other changes between the two commits.
+
+One full run of `late_ids_restart` had a gap of 5.6 s, against 10.2 s for `334aa97a` on another host. Its recovery took 13 s, and still misses the bound of 10.
+
 ## Not built
 
 - **Postings on a second thread** would save about 20 ns. Every read of a balance would have to wait for that thread, which can be preempted.
