@@ -40,6 +40,8 @@ use super::{Counters, FIRST_FORMAT, FOURTH_FORMAT, Ledger, LedgerLimits, SIXTH_F
 const FORMAT_VERSION: u32 = 2;
 /// The version of a value with `deleted_ids`. An older binary would ignore them, and must refuse it.
 const DELETED_IDS_FORMAT_VERSION: u32 = 3;
+/// The threads that encode groups of accounts concurrently. Each has buffers of 4 MiB or more.
+pub(super) const MAX_ENCODER_COUNT: usize = 4;
 
 fn select_format_version(edits: &HistoryEdits) -> u32 {
     if edits.has_legacy_rules() { FORMAT_VERSION } else { DELETED_IDS_FORMAT_VERSION }

@@ -57,7 +57,9 @@ impl<const N: usize> Layout<N> {
     /// Returns the smallest layout for `rows`, of which there is at least one.
     pub(in crate::ledger) fn fit_rows(rows: impl ExactSizeIterator<Item = [u64; N]>) -> Self {
         let (mut ranges, row_count) = (ColumnRanges::new(), rows.len());
-        rows.for_each(|row| ranges.add_row(row));
+        for row in rows {
+            ranges.add_row(row);
+        }
         ranges.to_layout(row_count)
     }
 
@@ -135,7 +137,31 @@ impl<const N: usize> Layout<N> {
     ) -> Option<impl ExactSizeIterator<Item = [u64; N]> + use<'a, N>> {
         let (layout, rows) = Self::split_chunk(bytes)?;
         *bytes = rows.get(layout.locate_rows(0..layout.count_rows()).end..)?;
-        Some((0..layout.count_rows()).map(move |index| layout.decode_row(rows, index)))
+        let (Self { minimums, widths, .. }, row_width) = (layout, layout.get_row_width());
+        let (masks, shifts) =
+            (widths.map(|width| !u64::MAX.unbounded_shl(width.into())), layout.find_shifts());
+        Some((0..layout.count_rows()).map(
+            #[inline(always)]
+            move |index| {
+                let bit_offset = index * row_width;
+                let (Some(shifts), Some(&word)) = (&shifts, rows[bit_offset / 8..].first_chunk())
+                else {
+                    return layout.decode_row(rows, index);
+                };
+                let bits = u64::from_le_bytes(word) >> (bit_offset % 8);
+                let mut row = minimums;
+                for column in 0..N {
+                    row[column] = row[column].wrapping_add(bits >> shifts[column] & masks[column]);
+                }
+                row
+            },
+        ))
+    }
+
+    /// Returns the offset in bits of each column in a row, if a row has at most [`MAX_APPEND_WIDTH`] bits.
+    fn find_shifts(&self) -> Option<[u8; N]> {
+        (self.get_row_width() <= MAX_APPEND_WIDTH as usize)
+            .then(|| std::array::from_fn(|column| { self.widths }[..column].iter().sum()))
     }
 
     /// Splits the start of a chunk into its layout and the bytes that follow.
@@ -180,6 +206,14 @@ impl<const N: usize> Layout<N> {
             pending_bits >>= pending_width & !7;
             pending_width %= 8;
         };
+        if let Some(shifts) = self.find_shifts() {
+            let row_width = self.get_row_width() as u32;
+            for row in rows {
+                let get_bits = |column: usize| (row[column] - minimums[column]) << shifts[column];
+                append_bits((0..N).map(get_bits).sum(), row_width);
+            }
+            return bytes.truncate(end);
+        }
         for row in rows {
             // Narrow columns are appended together. Every row takes the same branches.
             let (mut bits, mut bit_count) = (0, 0);

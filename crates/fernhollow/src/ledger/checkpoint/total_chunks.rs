@@ -9,11 +9,11 @@ use std::io;
 use vsrlog::{Bytes, Checkpoint, CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE};
 use zerocopy::{FromBytes, IntoBytes};
 
-use super::build_format_error;
 use super::packing::Layout;
 use super::runs::{ChunkKind, Group, select_first_merged_run};
+use super::{MAX_ENCODER_COUNT, build_format_error};
 use crate::ledger::history::RecordRange;
-use crate::table::{Column, prefetch};
+use crate::table::{Column, prefetch, run_pipeline};
 
 pub(in crate::ledger) const GROUP_ACCOUNTS: usize = 1 << 18;
 const GROUP_TOTALS: usize = 2 * GROUP_ACCOUNTS;
@@ -65,20 +65,22 @@ impl Posting {
 pub(in crate::ledger) struct TotalWriter {
     /// Ordered by group.
     postings: Column<Posting>,
-    increments: Increments,
+    increments: [Increments; MAX_ENCODER_COUNT],
 }
 
 /// The sums of the increments of one group.
 #[derive(Default)]
 struct Increments {
-    sums: Vec<u128>,
-    /// A bit for each of `sums` that is not zero.
+    low_halves: Vec<u64>,
+    /// Empty until a sum exceeds 64 bits, which halves the memory that a run passes through the cache.
+    high_halves: Vec<u64>,
+    /// A bit for each sum that is not zero.
     changed_bits: Vec<u64>,
 }
 
 impl TotalWriter {
     pub(in crate::ledger) fn new() -> io::Result<Self> {
-        Ok(Self { postings: Column::new()?, increments: Increments::default() })
+        Ok(Self { postings: Column::new()?, increments: Default::default() })
     }
 
     /// Commits the buffer for a checkpoint of `record_count` records in the background.
@@ -106,17 +108,20 @@ impl TotalWriter {
     ) -> Result<(), CheckpointError> {
         let previous = writer.get_previous();
         let group_ends = self.group_postings(records, account_count.div_ceil(GROUP_ACCOUNTS));
-        let (increments, mut bytes, mut start) = (&mut self.increments, Vec::new(), 0);
-        increments.sums.resize(GROUP_TOTALS.min(2 * account_count), 0);
-        increments.changed_bits.resize(increments.sums.len().div_ceil(64), 0);
-        // An earlier attempt may have failed during a merge.
-        increments.take_run(&mut bytes);
+        let (mut groups, mut start) = (Vec::new(), 0);
         for (index, end) in group_ends.into_iter().enumerate() {
             let postings = &self.postings[std::mem::replace(&mut start, end)..end];
             let is_whole = whole_groups.contains(&index);
-            if postings.is_empty() && !is_whole {
-                continue;
+            if !postings.is_empty() || is_whole {
+                groups.push((index, is_whole, postings));
             }
+        }
+        let encode_group = |increments: &mut Increments, task_index: usize| {
+            let ((index, is_whole, postings), mut bytes) = (groups[task_index], Vec::new());
+            increments.low_halves.resize(GROUP_TOTALS.min(2 * account_count), 0);
+            increments.changed_bits.resize(increments.low_halves.len().div_ceil(64), 0);
+            // An earlier merge may have failed.
+            increments.take_run(&mut bytes);
             increments.add_postings(postings);
             increments.take_run(&mut bytes);
 
@@ -135,17 +140,19 @@ impl TotalWriter {
                 decode_run(&bytes, &mut add_increment).expect("the run was encoded above");
                 decode_stored_runs(previous, group, run, add_increment)?;
                 increments.take_run(&mut bytes);
-                group.remove_runs(writer, run);
             }
+            Ok((task_index, group, run, bytes))
+        };
+        run_pipeline(groups.len(), &mut self.increments, encode_group, |encoded_group| {
+            let (task_index, group, run, bytes) = encoded_group;
+            group.remove_runs(writer, run);
             for (suffix, chunk) in (0..).zip(bytes.chunks(MAX_CHUNK_SIZE)) {
                 let key = group.compose_key(run, suffix);
                 writer.write_pinned_chunk(key, Bytes::copy_from_slice(chunk))?;
             }
-            if is_whole {
-                keep_run(writer, index, &bytes)?;
-            }
-        }
-        Ok(())
+            let (index, is_whole, _) = groups[task_index];
+            if is_whole { keep_run(writer, index, &bytes) } else { Ok(()) }
+        })
     }
 
     /// Fills `postings` by a counting sort, and returns the end of each group in it.
@@ -191,7 +198,7 @@ impl Increments {
     fn add_postings(&mut self, postings: &[Posting]) {
         for (index, posting) in postings.iter().enumerate() {
             if let Some(later) = postings.get(index + PREFETCH_DISTANCE) {
-                prefetch(self.sums.as_ptr().wrapping_add(later.get_number()));
+                prefetch(self.low_halves.as_ptr().wrapping_add(later.get_number()));
             }
             self.add_increment(posting.get_number(), posting.get_amount().into())
                 .expect("the account exists");
@@ -201,9 +208,17 @@ impl Increments {
     /// Returns `None` if there is no such total, or if it overflows.
     #[inline(always)]
     fn add_increment(&mut self, number: usize, amount: u128) -> Option<()> {
-        let sum = self.sums.get_mut(number)?;
-        *sum = sum.checked_add(amount)?;
+        let low_half = self.low_halves.get_mut(number)?;
+        let sum = amount.checked_add((*low_half).into())?;
+        *low_half = sum as u64;
         self.changed_bits[number / 64] |= 1 << (number % 64);
+        if sum >> 64 == 0 { Some(()) } else { self.add_carry(number, (sum >> 64) as u64) }
+    }
+
+    #[cold]
+    fn add_carry(&mut self, number: usize, carry: u64) -> Option<()> {
+        self.high_halves.resize(self.low_halves.len(), 0);
+        self.high_halves[number] = self.high_halves[number].checked_add(carry)?;
         Some(())
     }
 
@@ -216,8 +231,9 @@ impl Increments {
             while *word != 0 {
                 let number = 64 * word_index + word.trailing_zeros() as usize;
                 *word &= *word - 1;
-                let sum = std::mem::take(&mut self.sums[number]);
-                block.push([(number - previous_number) as u64, sum as u64, (sum >> 64) as u64]);
+                let low_half = std::mem::take(&mut self.low_halves[number]);
+                let high_half = self.high_halves.get_mut(number).map_or(0, std::mem::take);
+                block.push([(number - previous_number) as u64, low_half, high_half]);
                 previous_number = number;
             }
             if block.len() >= BLOCK_ROWS || (word_index + 1 == word_count && !block.is_empty()) {
@@ -295,4 +311,27 @@ fn decode_stored_runs(
             .ok_or_else(|| build_format_error(group.compose_key(run, 0)))?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sums_carry_into_their_high_halves_and_are_reset_by_a_run() {
+        let (low_halves, mut bytes) = (vec![0; 4], Vec::new());
+        let mut increments =
+            Increments { low_halves, high_halves: Vec::new(), changed_bits: vec![0] };
+        for _ in 0..2 {
+            for (number, amount) in [(0, 7), (1, u64::MAX.into()), (1, 1), (3, u128::MAX)] {
+                increments.add_increment(number, amount).unwrap();
+            }
+            increments.take_run(&mut bytes);
+            assert_eq!(bytes, encode_run([(0, 7), (1, 1 << 64), (3, u128::MAX)].into_iter()));
+        }
+        assert_eq!(
+            [u128::MAX, 1].map(|amount| increments.add_increment(2, amount)),
+            [Some(()), None]
+        );
+    }
 }

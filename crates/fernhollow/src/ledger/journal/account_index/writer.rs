@@ -4,19 +4,24 @@ use std::sync::Mutex;
 
 use vsrlog::{Bytes, Checkpoint, CheckpointError, CheckpointWriter};
 
-use super::chunks::{EncodedRun, Entry, RunEncoder, RunKeys, decode_directory, get_run_op};
-use crate::ledger::checkpoint::{GROUP_ACCOUNTS, build_format_error, select_first_merged_run};
+use super::chunks::{
+    BlockHeader, EncodedRun, Entry, RunEncoder, RunKeys, decode_directory, get_run_op,
+};
+use crate::ledger::checkpoint::{
+    GROUP_ACCOUNTS, MAX_ENCODER_COUNT, build_format_error, select_first_merged_run,
+};
 use crate::ledger::history::RecordRange;
 use crate::ledger::journal::transfer_chunks::WrittenChunks;
 use crate::results::TransferResult;
-use crate::table::{prefetch, run_in_parallel};
+use crate::table::{prefetch, run_pipeline};
 
 /// A query reads from each open run, so a group with this many merges some of them.
-const MAX_OPEN_RUN_COUNT: usize = 12;
+const MAX_OPEN_RUN_COUNT: usize = 16;
+/// Halfway between two of its turns, a group with this many runs merges too. Under uniform load only a few groups then
+/// merge in each checkpoint, whereas all would reach [`MAX_OPEN_RUN_COUNT`] together.
+const MIN_HALFWAY_RUN_COUNT: usize = 6;
 /// A group with more in its open runs moves them to the history out of turn. This bounds the memory of a merge.
 const MAX_OPEN_BYTES: usize = 12 << 20;
-/// The groups that are sorted and merged concurrently. Their runs are in memory until all of them are written.
-const PARALLEL_GROUP_COUNT: usize = 4;
 /// A merge sorts the entries of this many rows at a time, which then stay in the cache.
 const MERGED_ROW_COUNT: usize = 1 << 10;
 /// Fewer postings do not repay the counts of a radix sort, and more would need a large second buffer.
@@ -55,22 +60,36 @@ impl IndexChanges<'_> {
                 groups.push((group, is_closed, Mutex::new(postings)));
             }
         }
-        for groups in groups.chunks(PARALLEL_GROUP_COUNT) {
-            let changes = run_in_parallel(groups.len(), |sort_buffer, index| {
-                let (group, is_closed, ref postings) = groups[index];
-                let postings = &mut **postings.lock().expect("only one thread takes a group");
-                sort_postings(postings, sort_buffer);
-                plan_change(previous, group, op, self.encode_postings(postings), is_closed)
-            })?;
-            changes.into_iter().try_for_each(|change| change.write_chunks(writer, op))?;
+        let encode_group = |sort_buffer: &mut Vec<u64>, index: usize| {
+            let (group, is_closed, ref postings) = groups[index];
+            let postings = &mut **postings.lock().expect("only one thread takes a group");
+            sort_postings(postings, sort_buffer);
+            let (run, max_run_count) =
+                (self.encode_postings(postings), self.get_max_run_count(group));
+            plan_change(previous, group, op, run, is_closed, max_run_count)
+        };
+        let buffers = &mut <[_; MAX_ENCODER_COUNT]>::default();
+        run_pipeline(groups.len(), buffers, encode_group, |change| change.write_chunks(writer, op))
+    }
+
+    /// Returns the number of open runs from which `group` merges in this checkpoint.
+    fn get_max_run_count(&self, group: usize) -> usize {
+        let group_count = self.account_count.div_ceil(GROUP_ACCOUNTS);
+        if self.closed_groups.contains(&((group + group_count / 2) % group_count)) {
+            MIN_HALFWAY_RUN_COUNT
+        } else {
+            // The groups reach their limits at different checkpoints.
+            MAX_OPEN_RUN_COUNT - group % 4
         }
-        Ok(())
     }
 
     fn encode_postings(&self, sorted_postings: &[u64]) -> EncodedRun {
         let mut encoder = RunEncoder::default();
-        for equal_postings in sorted_postings.chunk_by(u64::eq) {
-            let posting = equal_postings[0];
+        let mut previous_posting = u64::MAX;
+        for &posting in sorted_postings {
+            if std::mem::replace(&mut previous_posting, posting) == posting {
+                continue;
+            }
             encoder.append_entry(Entry {
                 op: self.written.summaries[(posting >> 8) as u32 as usize].last_op,
                 row: (posting >> ROW_SHIFT) as u32,
@@ -123,21 +142,34 @@ fn sort_postings(postings: &mut [u64], buffer: &mut Vec<u64>) {
     if !RADIX_SORTED_COUNTS.contains(&postings.len()) {
         return postings.sort_unstable();
     }
-    let sort_by_digit = |source: &[u64], target: &mut [u64], shift: u32| {
-        let get_digit = |posting: u64| (posting >> shift) as usize % (1 << DIGIT_BITS);
-        let (mut offsets, mut count) = ([0; 1 << DIGIT_BITS], 0);
-        source.iter().for_each(|&posting| offsets[get_digit(posting)] += 1);
-        for offset in &mut offsets {
-            count += std::mem::replace(offset, count);
-        }
-        for &posting in source {
-            target[offsets[get_digit(posting)]] = posting;
-            offsets[get_digit(posting)] += 1;
-        }
-    };
+    const DIGIT_COUNT: usize = 1 << DIGIT_BITS;
     buffer.resize(postings.len(), 0);
-    sort_by_digit(postings, buffer, ROW_SHIFT);
-    sort_by_digit(buffer, postings, ROW_SHIFT + DIGIT_BITS);
+    let get_row = |posting: u64| (posting >> ROW_SHIFT) as usize;
+    sort_by_digit::<DIGIT_COUNT, _>(postings.iter().copied(), buffer, get_row);
+    sort_by_digit::<DIGIT_COUNT, _>(buffer.iter().copied(), postings, |posting| {
+        get_row(posting) >> DIGIT_BITS
+    });
+}
+
+/// Fills `output` with `values` by a stable counting sort of `get_key` modulo `N`.
+#[inline(always)]
+fn sort_by_digit<const N: usize, T: Copy>(
+    values: impl Iterator<Item = T> + Clone,
+    output: &mut [T],
+    get_key: impl Fn(T) -> usize,
+) {
+    let (mut offsets, mut count) = ([0_u32; N], 0);
+    for value in values.clone() {
+        offsets[get_key(value) % N] += 1;
+    }
+    for offset in &mut offsets {
+        count += std::mem::replace(offset, count);
+    }
+    for value in values {
+        let offset = &mut offsets[get_key(value) % N];
+        output[*offset as usize] = value;
+        *offset += 1;
+    }
 }
 
 /// The new run of a group, and the chunks that were merged into it.
@@ -172,6 +204,7 @@ fn plan_change(
     op: u64,
     mut new_run: EncodedRun,
     is_closed: bool,
+    max_run_count: usize,
 ) -> Result<GroupChange, CheckpointError> {
     let (mut merged_keys, open_keys) = (Vec::new(), RunKeys { group, is_open: true });
     let open_chunks = Vec::from_iter(previous.iter_chunks(open_keys.get_keys(0..=u64::MAX)));
@@ -183,8 +216,7 @@ fn plan_change(
     let is_closed = is_closed || new_size + sizes.iter().sum::<usize>() > MAX_OPEN_BYTES;
     let first_merged_run = match sizes.len() {
         _ if is_closed => 0,
-        // The groups reach their limits at different checkpoints.
-        count if count < MAX_OPEN_RUN_COUNT - group % 4 => count,
+        count if count < max_run_count => count,
         _ => select_first_merged_run(&sizes, new_size, usize::MAX),
     };
     if first_merged_run < open_runs.len() {
@@ -206,32 +238,98 @@ fn plan_change(
     Ok(GroupChange { keys: RunKeys { group, is_open: !is_closed }, run: new_run, merged_keys })
 }
 
-/// Merges `runs`, which are in the order of their ops.
-fn merge_runs(runs: &[StoredRun]) -> Result<EncodedRun, CheckpointError> {
-    let mut cursors = Vec::new();
-    for run in runs {
+/// Decodes a run one block at a time.
+struct RunCursor<'a> {
+    /// The key of the chunk, the header and the bytes of each block that is not decoded yet.
+    blocks: std::vec::IntoIter<(u128, BlockHeader, &'a [u8])>,
+    /// Those of the current block.
+    entries: Vec<Entry>,
+    taken_count: usize,
+}
+
+impl<'a> RunCursor<'a> {
+    fn new(run: &'a StoredRun) -> Result<Self, CheckpointError> {
         let mut blocks = Vec::new();
         for &(key, ref bytes) in run {
-            for header in decode_directory(key, bytes).ok_or_else(|| build_format_error(key))? {
-                let entries = bytes
-                    .get(header.locate_block(key))
-                    .and_then(|block| header.decode_entries(block));
-                blocks.push(entries.ok_or_else(|| build_format_error(key))?);
+            for &header in decode_directory(key, bytes).ok_or_else(|| build_format_error(key))? {
+                let block = bytes.get(header.locate_block(key));
+                blocks.push((key, header, block.ok_or_else(|| build_format_error(key))?));
             }
         }
-        cursors.push(blocks.into_iter().flatten().peekable());
+        Ok(Self { blocks: blocks.into_iter(), entries: Vec::new(), taken_count: 0 })
     }
-    let (mut encoder, mut entries) = (RunEncoder::default(), Vec::new());
-    while let Some(first_row) =
-        cursors.iter_mut().filter_map(|iterator| Some(iterator.peek()?.row)).min()
-    {
-        for cursor in &mut cursors {
-            let is_merged = |entry: &Entry| ((entry.row - first_row) as usize) < MERGED_ROW_COUNT;
-            entries.extend(std::iter::from_fn(|| cursor.next_if(is_merged)));
+
+    /// Moves the entries whose row is below `end_row` to `output`.
+    fn take_entries(
+        &mut self,
+        end_row: usize,
+        output: &mut Vec<Entry>,
+    ) -> Result<(), CheckpointError> {
+        loop {
+            let entries = &self.entries[self.taken_count..];
+            let count = entries.partition_point(|entry| (entry.row as usize) < end_row);
+            output.extend_from_slice(&entries[..count]);
+            self.taken_count += count;
+            if count < entries.len() {
+                return Ok(());
+            }
+            let Some((key, header, bytes)) = self.blocks.next() else { return Ok(()) };
+            self.entries.clear();
+            self.entries
+                .extend(header.decode_entries(bytes).ok_or_else(|| build_format_error(key))?);
+            self.taken_count = 0;
         }
-        // The sort is stable, and merges the sorted parts.
-        entries.sort_by_key(|entry| entry.row);
-        entries.drain(..).for_each(|entry| encoder.append_entry(entry));
+    }
+}
+
+/// Merges `runs`, which are in the order of their ops, by a stable counting sort of each range of rows.
+fn merge_runs(runs: &[StoredRun]) -> Result<EncodedRun, CheckpointError> {
+    let mut cursors = runs.iter().map(RunCursor::new).collect::<Result<Vec<_>, _>>()?;
+    let (mut encoder, mut entries, mut order) = (RunEncoder::default(), Vec::new(), Vec::new());
+    for end_row in (MERGED_ROW_COUNT..=GROUP_ACCOUNTS).step_by(MERGED_ROW_COUNT) {
+        entries.clear();
+        cursors.iter_mut().try_for_each(|cursor| cursor.take_entries(end_row, &mut entries))?;
+        if entries.is_empty() {
+            continue;
+        }
+        order.resize(entries.len(), 0);
+        let get_row = |index: u32| entries[index as usize].row as usize;
+        sort_by_digit::<MERGED_ROW_COUNT, _>(0..entries.len() as u32, &mut order, get_row);
+        for &index in &order {
+            encoder.append_entry(entries[index as usize]);
+        }
     }
     Ok(encoder.take_run())
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn encode_entries(mut entries: Vec<Entry>) -> EncodedRun {
+        let mut encoder = RunEncoder::default();
+        entries.sort_by_key(|entry| entry.row);
+        entries.into_iter().for_each(|entry| encoder.append_entry(entry));
+        encoder.take_run()
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(32))]
+        #[test]
+        fn merge_equals_a_stable_sort_of_all_entries(
+            row_lists in vec(vec(prop_oneof![0..GROUP_ACCOUNTS, 1_022..1_026_usize, Just(GROUP_ACCOUNTS - 1)], 0..4_000), 1..5),
+        ) {
+            let (keys, mut entries, mut runs) = (RunKeys { group: 0, is_open: true }, Vec::new(), Vec::new());
+            for rows in row_lists {
+                let start = entries.len();
+                entries.extend((start as u64..).zip(rows).map(|(op, row)| Entry { op, row: row as u32, page_index: op as u8 }));
+                let chunks = encode_entries(entries[start..].to_vec()).into_iter();
+                runs.push(chunks.map(|(suffix, bytes)| (keys.compose_key(1, suffix), bytes.into())).collect());
+            }
+            prop_assert!(merge_runs(&runs).unwrap() == encode_entries(entries));
+        }
+    }
 }
