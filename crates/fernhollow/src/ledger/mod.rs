@@ -72,6 +72,8 @@ const RESIDENT_BYTES_PER_ID: u64 = 40;
 const DEFAULT_ID_CACHE_SIZE: usize = 6_000_000;
 /// The transfers between two checkpoints, at the default interval and 36 bytes each.
 const CHECKPOINT_RECORD_COUNT: usize = 7_500_000;
+/// Under a high load, writing a checkpoint takes most of the next interval.
+const RESERVED_RECORD_COUNT: usize = 2 * CHECKPOINT_RECORD_COUNT;
 /// A ledger with fewer accounts reserves proportionally less working memory.
 const FULL_RESERVE_ACCOUNT_COUNT: usize = 40_000_000;
 
@@ -221,9 +223,9 @@ impl Ledger {
     fn reserve_working_memory(&mut self, account_count: usize) {
         let share = (account_count as f64 / FULL_RESERVE_ACCOUNT_COUNT as f64).min(1.0);
         let max_count = self.history.get_cache_limits().record_count;
-        let share = share.min(max_count as f64 / (3 * CHECKPOINT_RECORD_COUNT / 2) as f64);
+        let share = share.min(max_count as f64 / RESERVED_RECORD_COUNT as f64);
         let scale_count = |record_count: usize| (share * record_count as f64) as usize;
-        self.history.reserve_memory(scale_count(3 * CHECKPOINT_RECORD_COUNT / 2));
+        self.history.reserve_memory(scale_count(RESERVED_RECORD_COUNT));
         // A checkpoint that is being written must not delay this thread.
         if let Ok(mut total_writer) = self.total_writer.try_lock() {
             total_writer.reserve_memory(scale_count(CHECKPOINT_RECORD_COUNT));
