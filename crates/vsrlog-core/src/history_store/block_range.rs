@@ -51,15 +51,9 @@ impl BlockRange {
 
     /// Divides the block range into ones that may be fetched.
     pub(super) fn iter_parts(&self) -> impl Iterator<Item = Self> + use<> {
-        self.split_by_size(usize::MAX)
-    }
-
-    /// Does the same, with at most `max_size` bytes in a part of several blocks.
-    pub(super) fn split_by_size(&self, max_size: usize) -> impl Iterator<Item = Self> + use<> {
         let (segment, Range { start, end }) = (self.segment, self.blocks.clone());
-        let block_count = (max_size / BLOCK_SIZE).clamp(1, MAX_RANGE_BLOCK_COUNT);
-        let starts = (start..end).step_by(block_count);
-        starts.map(move |start| Self::new(segment, start..end.min(start + block_count)))
+        let starts = (start..end).step_by(MAX_RANGE_BLOCK_COUNT);
+        starts.map(move |start| Self::new(segment, start..end.min(start + MAX_RANGE_BLOCK_COUNT)))
     }
 
     pub(super) fn to_chunk_id(&self) -> ChunkId {

@@ -246,19 +246,17 @@ impl TieredStore {
         number < state.inventory.archive.get_freed_end() && !state.has_archive_failed
     }
 
-    /// Does what [`ChunkStore::write_chunk`] does for a segment, and calls `pace` before each write of at most
-    /// `max_write_size` bytes.
+    /// Does what [`ChunkStore::write_chunk`] does for a segment, and calls `pace` before each write.
     pub fn write_segment(
         &self,
         id: SegmentId,
         content: &[u8],
-        max_write_size: usize,
         pace: PaceFn<'_>,
     ) -> Result<(), CheckpointError> {
         lock(&self.segment_writers).begin_checkpoint_segment(id);
         self.allocate_file(id, id.number, true)?;
         let segment = BlockRange::cover_segment(id);
-        let mut parts = segment.split_by_size(max_write_size).map(|part| {
+        let mut parts = segment.iter_parts().map(|part| {
             pace(part.get_size());
             (part.blocks.start, id.encode_blocks(content, part.blocks.clone()))
         });
@@ -508,7 +506,7 @@ impl ChunkStore for TieredStore {
         if let Some(block_range) = BlockRange::from_chunk_id(id) {
             self.write_block_range(&block_range, bytes, Some(block_range.get_number()))
         } else if let Some(segment) = SegmentId::from_chunk_id(id) {
-            self.write_segment(segment, bytes, usize::MAX, &mut drop)
+            self.write_segment(segment, bytes, &mut drop)
         } else {
             self.chunks.write_chunk(id, bytes)
         }
@@ -610,9 +608,7 @@ mod tests {
         store.lock_state().inventory.unlinked_end = 5;
         store.save_inventory().unwrap();
 
-        store
-            .write_segment(SegmentId::compute(None, b"content"), b"content", usize::MAX, &mut drop)
-            .unwrap();
+        store.write_segment(SegmentId::compute(None, b"content"), b"content", &mut drop).unwrap();
 
         assert_eq!(open_store().lock_state().inventory.unlinked_end, 0);
     }

@@ -85,7 +85,6 @@ pub(super) fn run_writer(
         }
         queue.extend(commands.try_iter());
         let new_bytes = queue.range(counted_command_count..).map(compute_appended_bytes).sum();
-        disk_load.add_log_bytes(new_bytes);
         if let Some(bytes_per_s) = rate_meter.record_bytes(new_bytes, Instant::now()) {
             disk_load.set_log_rate(bytes_per_s);
         } else {

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use vsrlog_core::checkpoint::{
     CheckpointError, ChunkId, ChunkStore, ExternalChunkStore, MAX_CHUNK_SIZE,
 };
-use vsrlog_core::history_store::SegmentId;
+use vsrlog_core::history_store::{PaceFn, SegmentId};
 use vsrlog_core::types::OpNumber;
 
 use super::read_back::{is_assigned_reader, verify_copy};
@@ -40,8 +40,6 @@ struct Job {
     store: ManagedStore,
     op: OpNumber,
     start_time: Instant,
-    /// The size of the entries that were appended between the start of the previous job and that of this one.
-    log_bytes: u64,
 }
 
 struct WriterThread {
@@ -70,20 +68,19 @@ impl Job {
         &self,
         chunks: impl IntoIterator<Item = QueuedChunk>,
     ) -> Result<u64, CheckpointError> {
-        let StoreContext { checkpoint_rate_mib_s, disk_load, .. } = &*self.store.context;
+        let StoreContext { lifecycle, checkpoint_rate_mib_s, disk_load, .. } = &*self.store.context;
         let mut pacer = Pacer::for_checkpoint(*checkpoint_rate_mib_s, disk_load);
         let (mut written_bytes, mut next_log_time) = (0, Instant::now() + LOG_INTERVAL);
         for (id, bytes) in chunks.into_iter().flatten() {
             if id.is_segment() || !self.store.contains_chunk(id) {
                 written_bytes += bytes.len() as u64;
             }
-            self.write_verified(id, &bytes, &mut pacer)?;
+            self.write_verified(id, &bytes, &mut |size| pacer.wait_for_budget(lifecycle, size))?;
             if Instant::now() >= next_log_time {
                 next_log_time = Instant::now() + LOG_INTERVAL;
                 self.log_progress(written_bytes, "writing a checkpoint");
             }
         }
-        pacer.record_checkpoint(self.log_bytes);
         Ok(written_bytes)
     }
 
@@ -92,15 +89,13 @@ impl Job {
         &self,
         id: ChunkId,
         bytes: &[u8],
-        pacer: &mut Pacer,
+        pace: PaceFn<'_>,
     ) -> Result<(), CheckpointError> {
         let StoreContext { lifecycle, store, disk_load, .. } = &*self.store.context;
-        let max_write_size = pacer.compute_write_size();
-        let pace = &mut |size| pacer.wait_for_budget(lifecycle, size);
         for _ in 0..MAX_WRITE_ATTEMPT_COUNT {
             if let Some(segment) = SegmentId::from_chunk_id(id) {
                 self.store.check_active()?;
-                store.write_segment(segment, bytes, max_write_size, pace)?;
+                store.write_segment(segment, bytes, pace)?;
             } else {
                 if !self.store.contains_chunk(id) {
                     pace(bytes.len());
@@ -128,8 +123,7 @@ impl Job {
 
 impl JobStore {
     pub(in crate::replica) fn new(store: ManagedStore, op: OpNumber) -> Self {
-        let log_bytes = store.context.disk_load.take_log_bytes();
-        let job = Job { store, op, start_time: Instant::now(), log_bytes };
+        let job = Job { store, op, start_time: Instant::now() };
         let next_warning_time = Mutex::new(job.start_time + LOG_INTERVAL);
         Self { job, writer: Mutex::default(), next_warning_time }
     }

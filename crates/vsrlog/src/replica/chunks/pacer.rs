@@ -1,8 +1,7 @@
 //! Spaces bulk disk I/O evenly in time, so that a write of the log never queues behind a burst.
 //!
-//! The rate is a base rate plus a multiple of the log's rate. A checkpoint instead gets the rate at which it ends
-//! shortly before the next one is due, or its base rate if that is higher.
-//! While the log's writes are slow, a [`Throttle`](super::Throttle) lowers every rate
+//! The rate is a base rate plus a multiple of the log's rate: the faster the log grows, the sooner
+//! the next checkpoint is due. While the log's writes are slow, a [`Throttle`](super::Throttle) lowers every rate
 //! that is not urgent. `journal/checkpoint-pacing.md` has the measurements.
 
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
@@ -16,17 +15,9 @@ use crate::replica::lifecycle::Lifecycle;
 
 /// Lets a transfer or a read of the log overtake the log, at any load.
 const LOG_RATE_MULTIPLE: u64 = 2;
-/// The share of the checkpoint interval over which a checkpoint is spread, if it has the size of the previous one.
-/// The rest is slack: the part that a replica reads back varies by about 10% of the whole.
-const CHECKPOINT_INTERVAL_SHARE: f64 = 0.75;
-/// The bounds of the expected bytes of a checkpoint for each byte of the log. That of an idle cluster has any ratio.
-const MIN_CHECKPOINT_RATIO: f64 = 0.9;
-const MAX_CHECKPOINT_RATIO: f64 = 2.0;
-/// A checkpoint that is behind its schedule makes up the difference in this time, at up to twice its rate.
-const CATCH_UP_TIME: Duration = Duration::from_secs(1);
-/// A write has the bytes of at most this time, because a write of the log waits for all of one that precedes it.
-const WRITE_INTERVAL: Duration = Duration::from_millis(2);
-const MIN_WRITE_SIZE: usize = 64 << 10;
+/// A checkpoint of up to the size of the checkpoint interval finishes within one interval, at any load.
+/// A larger one becomes urgent.
+const CHECKPOINT_LOG_RATE_MULTIPLE: u64 = 1;
 /// Multiplies the rate while clients may be waiting for the work.
 const URGENT_RATE_FACTOR: u64 = 4;
 /// Throttling leaves this rate, so that no request for a chunk times out.
@@ -44,10 +35,6 @@ const RATE_WINDOW: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub(in crate::replica) struct DiskLoad {
     log_bytes_per_s: AtomicU64,
-    /// Since the start of the latest checkpoint job.
-    log_bytes: AtomicU64,
-    /// The bits of an `f64`: the paced bytes of the previous checkpoint for each byte of the log that it covered.
-    checkpoint_ratio: AtomicU64,
     /// The bits of an `f64`: the fraction by which bulk rates are lowered.
     rate_reduction: AtomicU64,
     is_checkpoint_urgent: AtomicBool,
@@ -124,26 +111,6 @@ impl DiskLoad {
         self.log_bytes_per_s.store(bytes_per_s, Ordering::Relaxed);
     }
 
-    pub(in crate::replica) fn add_log_bytes(&self, bytes: usize) {
-        self.log_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
-    }
-
-    /// Begins the schedule of a checkpoint job, and returns the growth of the log since the previous call.
-    pub(super) fn take_log_bytes(&self) -> u64 {
-        self.log_bytes.swap(0, Ordering::Relaxed)
-    }
-
-    /// Returns the rate in bytes per second that keeps a checkpoint on schedule after `paced_bytes`.
-    fn compute_checkpoint_rate(&self, paced_bytes: u64) -> u64 {
-        let ratio = f64::from_bits(self.checkpoint_ratio.load(Ordering::Relaxed));
-        let multiple =
-            ratio.clamp(MIN_CHECKPOINT_RATIO, MAX_CHECKPOINT_RATIO) / CHECKPOINT_INTERVAL_SHARE;
-        let rate = multiple * self.log_bytes_per_s.load(Ordering::Relaxed) as f64;
-        let late_bytes =
-            multiple * self.log_bytes.load(Ordering::Relaxed) as f64 - paced_bytes as f64;
-        (rate + (late_bytes / CATCH_UP_TIME.as_secs_f64()).clamp(0.0, rate)) as u64
-    }
-
     pub(in crate::replica) fn set_bulk_share(&self, share: f64) {
         self.rate_reduction.store((1.0 - share).to_bits(), Ordering::Relaxed);
     }
@@ -209,8 +176,6 @@ impl RateMeter {
 pub(in crate::replica) struct Pacer {
     base_bytes_per_s: u64,
     log_rate_multiple: u64,
-    /// The bytes that were scheduled so far, if this paces a checkpoint.
-    checkpoint_bytes: Option<u64>,
     is_urgent: fn(&DiskLoad) -> bool,
     load: Arc<DiskLoad>,
     next_start: Instant,
@@ -222,7 +187,6 @@ impl Pacer {
         Self {
             base_bytes_per_s,
             log_rate_multiple: LOG_RATE_MULTIPLE,
-            checkpoint_bytes: None,
             is_urgent: |_| false,
             load: Arc::clone(load),
             next_start,
@@ -243,8 +207,7 @@ impl Pacer {
     /// Creates the pacer of a checkpoint, which accelerates while the checkpoint is urgent.
     pub(super) fn for_checkpoint(base_mib_s: u64, load: &Arc<DiskLoad>) -> Self {
         Self {
-            log_rate_multiple: 0,
-            checkpoint_bytes: Some(0),
+            log_rate_multiple: CHECKPOINT_LOG_RATE_MULTIPLE,
             is_urgent: |load| load.is_checkpoint_urgent.load(Ordering::Relaxed),
             ..Self::new(base_mib_s, load)
         }
@@ -272,37 +235,21 @@ impl Pacer {
         }
     }
 
-    /// Returns the size in bytes into which a large write is divided at the current rate.
-    pub(super) fn compute_write_size(&self) -> usize {
-        let size = (self.compute_rate() as f64 * WRITE_INTERVAL.as_secs_f64()) as usize;
-        (size / MIN_WRITE_SIZE).max(1) * MIN_WRITE_SIZE
-    }
-
-    /// Records that the paced checkpoint is complete, and covers `log_bytes` of the log.
-    pub(super) fn record_checkpoint(&self, log_bytes: u64) {
-        let ratio = self.checkpoint_bytes.unwrap_or(0) as f64 / log_bytes.max(1) as f64;
-        self.load.checkpoint_ratio.store(ratio.to_bits(), Ordering::Relaxed);
-    }
-
     /// Returns the current rate in bytes per second.
     fn compute_rate(&self) -> u64 {
         let log_rate = self.load.log_bytes_per_s.load(Ordering::Relaxed);
         let full_rate = self.base_bytes_per_s + self.log_rate_multiple * log_rate;
-        let scheduled_rate =
-            self.checkpoint_bytes.map_or(0, |bytes| self.load.compute_checkpoint_rate(bytes));
         if (self.is_urgent)(&self.load) {
-            return (full_rate + scheduled_rate) * URGENT_RATE_FACTOR;
+            return full_rate * URGENT_RATE_FACTOR;
         }
         let min_rate = MIN_THROTTLED_BYTES_PER_S.max(LOG_RATE_MULTIPLE * log_rate).min(full_rate);
-        min_rate.max(scheduled_rate).max((full_rate as f64 * self.load.get_bulk_share()) as u64)
+        min_rate.max((full_rate as f64 * self.load.get_bulk_share()) as u64)
     }
 
     /// Returns the delay from `now` until the operation starts.
     pub(super) fn schedule_operation(&mut self, bytes: usize, now: Instant) -> Duration {
         let start = self.next_start.max(now.checked_sub(MAX_CREDIT).unwrap_or(now));
-        let cost_bytes = bytes.max(MIN_COST_BYTES) as u64;
-        self.checkpoint_bytes = self.checkpoint_bytes.map(|bytes| bytes + cost_bytes);
-        let cost_s = cost_bytes as f64 / self.compute_rate() as f64;
+        let cost_s = bytes.max(MIN_COST_BYTES) as f64 / self.compute_rate() as f64;
         self.next_start = start + Duration::from_secs_f64(cost_s);
         start.saturating_duration_since(now)
     }
@@ -327,44 +274,10 @@ mod tests {
             assert_eq!(((delay + MAX_CREDIT).as_secs_f64() * 1e3).round(), expected_ms);
         };
         assert_delay(10, 1000.0);
-        load.set_log_rate(192 << 20);
-        assert_delay(20, 278.0);
-        load.is_checkpoint_urgent.store(true, Ordering::Relaxed);
         load.set_log_rate(64 << 20);
-        assert_delay(30, 114.0);
-    }
-
-    /// Returns the seconds that a checkpoint of `size_mib` takes beside a log of 100 MiB/s with an interval of 10 s.
-    /// Its first chunk is ready after `delay_s`.
-    fn simulate_checkpoint(load: &Arc<DiskLoad>, size_mib: usize, delay_s: u64) -> f64 {
-        let (mut pacer, start) = (Pacer::for_checkpoint(32, load), Instant::now());
-        let mut elapsed = Duration::from_secs(delay_s);
-        load.set_log_rate(100 << 20);
-        for _ in 0..size_mib {
-            load.take_log_bytes();
-            load.add_log_bytes((elapsed.as_secs_f64() * f64::from(100 << 20)) as usize);
-            elapsed += pacer.schedule_operation(1 << 20, start + elapsed);
-        }
-        pacer.record_checkpoint(1_000 << 20);
-        elapsed.as_secs_f64()
-    }
-
-    #[test]
-    fn checkpoint_is_spread_over_its_interval_and_makes_up_for_a_delay() {
-        let load = Arc::new(DiskLoad::default());
-        for size_mib in [900, 1_800] {
-            simulate_checkpoint(&load, size_mib, 0);
-            for delay_s in [0, 2] {
-                let duration_s = simulate_checkpoint(&load, size_mib, delay_s);
-                assert!((7.4..7.6).contains(&duration_s), "{size_mib} MiB took {duration_s} s");
-            }
-        }
-    }
-
-    #[test]
-    fn write_size_follows_the_rate() {
-        let sizes = [1, 50, 128].map(|mib_s| Pacer::with_fixed_rate(mib_s).compute_write_size());
-        assert_eq!(sizes, [64 << 10, 64 << 10, 256 << 10]);
+        assert_delay(20, 500.0);
+        load.is_checkpoint_urgent.store(true, Ordering::Relaxed);
+        assert_delay(30, 125.0);
     }
 
     #[test]
@@ -390,13 +303,13 @@ mod tests {
             load.set_log_rate(log_mib_s << 20);
             pacers.each_ref().map(|pacer| pacer.compute_rate() >> 20)
         };
-        assert_eq!(compute_rates(4), [32, 1024, 16]);
+        assert_eq!(compute_rates(4), [36, 1024, 16]);
         load.set_bulk_share(0.125);
         assert_eq!(compute_rates(0), [32, 1024, 8]);
         assert_eq!(compute_rates(4), [16, 128, 16]);
-        assert_eq!(compute_rates(100), [120, 200, 200]);
+        assert_eq!(compute_rates(100), [132, 200, 200]);
         load.is_checkpoint_urgent.store(true, Ordering::Relaxed);
-        assert_eq!(compute_rates(4), [147, 128, 16]);
+        assert_eq!(compute_rates(4), [144, 128, 16]);
     }
 
     #[test]
