@@ -63,6 +63,28 @@ fn primary_whose_checkpoint_does_not_finish_is_replaced_at_the_overrun_limit() {
 }
 
 #[test]
+fn backup_with_an_unfinished_checkpoint_keeps_applying_for_a_quarter_of_the_interval() {
+    for finishes_in_time in [true, false] {
+        let (mut cluster, client) = start_with_overrun_limit();
+        cluster.stall_stage(B, Stage::Checkpoint);
+
+        cluster.commit_requests(client, 2 * INTERVAL_ENTRY_COUNT + 10);
+        cluster.run_for_timeouts(1);
+        assert_eq!(cluster.get_status(B).applied_op, cluster.get_status(A).commit);
+
+        if finishes_in_time {
+            cluster.resume_stage(B, Stage::Checkpoint);
+        } else {
+            cluster.commit_requests(client, INTERVAL_ENTRY_COUNT / 4);
+        }
+        cluster.run_for_timeouts(4);
+        let entries = cluster.get_committed_log().iter();
+        assert_eq!(entries.filter(|entry| entry.kind == EntryKind::Checkpoint).count(), 2);
+        assert!(count_longest_interval(&cluster) <= INTERVAL_ENTRY_COUNT * 5 / 4);
+    }
+}
+
+#[test]
 fn entries_in_the_pipeline_count_towards_the_interval() {
     let (mut cluster, client) = start_with_overrun_limit();
     ALL.into_iter().for_each(|replica| cluster.slow_stage(replica, Stage::Write, 20));

@@ -9,6 +9,9 @@
 //! replies. At `max_checkpoint_overrun_bytes` the entry is appended anyway: the primary's executor
 //! waits at it, and a peer that has finished takes over. `journal/bounded-memory.md` has the figures.
 //!
+//! A backup stops applying at the entry until its own previous checkpoint is finished, and its clients wait meanwhile. So
+//! the primary also defers the entry for an entry point, by a bounded size (`journal/checkpoint-tail.md`).
+//!
 //! A low load never reaches that distance, so the entry also follows the count of ops and the time. A
 //! request that a checkpoint covers is never replayed, and so no later binary can change its result.
 
@@ -119,6 +122,15 @@ impl Replica {
         })
     }
 
+    /// Returns whether a peer that serves clients has yet to save the latest checkpoint.
+    fn is_entry_point_checkpointing(&self) -> bool {
+        let saved_op = self.consensus.get_log().get_checkpoint().head.op;
+        let entry_points = self.describe_entry_points().replicas;
+        self.peers.iter_linked().any(|(id, heartbeat)| {
+            entry_points.contains(id) && heartbeat.checkpoint.head.op < saved_op
+        })
+    }
+
     /// Returns the cost of a checkpoint that rewrites the state of the last one.
     pub(super) fn estimate_checkpoint_bytes(&self) -> u64 {
         self.checkpoints.chunk_bytes + u64::from(self.history.has_segments()) * SEGMENT_COST_BYTES
@@ -184,7 +196,14 @@ impl Replica {
             || schedule.has_inherited_deletion && self.history.has_segments()
             || self.find_space_refusal().is_some()
             || self.is_checkpoint_needed_by_peer();
-        let due_bytes = if is_urgent { 1 } else { interval_bytes };
+        let due_bytes = if is_urgent {
+            1
+        } else if schedule.uncaptured_bytes >= interval_bytes && self.is_entry_point_checkpointing()
+        {
+            interval_bytes + (max_overrun_bytes / 2).min(interval_bytes / 4)
+        } else {
+            interval_bytes
+        };
         let is_due = schedule.is_requested || schedule.uncaptured_bytes >= due_bytes;
         if is_due && is_previous_captured && self.can_capture() {
             return true;
