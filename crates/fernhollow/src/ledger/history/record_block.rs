@@ -1,5 +1,6 @@
 //! Unsaved records that deferred reads share, with an index of their accounts.
 
+use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 
 use super::record::{FullRecord, PAGE_RECORDS, RecordRange};
@@ -44,6 +45,8 @@ impl UnsavedRecords {
 /// Consecutive records.
 pub(in crate::ledger) struct RecordBlock {
     ranges: Vec<RecordRange>,
+    /// Those of the first and of the last record.
+    pub(in crate::ledger) ops: RangeInclusive<u64>,
     /// The first read that needs it builds it.
     index: OnceLock<AccountIndex>,
 }
@@ -58,7 +61,10 @@ struct AccountIndex {
 impl RecordBlock {
     pub(super) fn new(ranges: Vec<RecordRange>) -> Self {
         assert!(ranges.len() <= BLOCK_PAGES);
-        Self { ranges, index: OnceLock::new() }
+        let (first, last) = (&ranges[0], &ranges[ranges.len() - 1]);
+        let ops = first.page.get_record(first.indexes.start).op
+            ..=last.page.get_record(last.indexes.end - 1).op;
+        Self { ranges, ops, index: OnceLock::new() }
     }
 
     /// Returns the bucket and the fingerprint of `row`.

@@ -125,6 +125,9 @@ impl AccountScan {
         self.apply_order(&mut blocks);
         blocks.into_iter().all(|block| {
             match block {
+                Some(block)
+                    if *block.ops.end() < self.ops.first_op
+                        || *block.ops.start() > self.ops.last_op => {}
                 Some(block) => block.find_account_records(self.row, &mut records),
                 None => records.append(&mut unsaved.latest_records),
             }
