@@ -47,6 +47,17 @@ which read all of its transfers up to that copy.
 A copy of totals now has a directory, so one account decodes about 16 KiB of it. The client reads the first totals during the search. The nodes of the history's tree for a round of pages are
 loaded in parallel, and a search by time reads 32 KiB of a chunk at a time. Reading the whole chunk had put it under the pacer of exports.
 
+The example `statement_benchmark` checked and timed 200 pages of up to 100 rows for each of eight accounts, from the busiest to the quietest. It ran against one idle replica with 10 million
+accounts and 60 million transfers, on a disk that other programs used. Each row is one run.
+
+| Version | Medians (ms) | p99 of the busiest account (ms) | p99 of the others (ms) |
+|---|---|---|---|
+| Samples and the directory | 4.7 to 8.0 | 174 | 7 to 32 |
+| The search by time reads parts of a chunk | 2.7 to 4.5 | 99 | 4 to 18 |
+| Unsaved blocks outside the ops are skipped | 3.1 to 5.2 | 8.4 | 6.9 to 11.0 |
+
+A run with 500 million transfers reached its time limit while it was still loading them.
+
 ## All accounts at one op
 
 Using the index for each group would read nearly every page of the journal 153 times, because a page has sides of most groups. Keeping sums on a replica would
