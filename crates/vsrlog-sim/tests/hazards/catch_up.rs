@@ -9,15 +9,17 @@ use vsrlog_sim::{A, Bottleneck, CallOptions, ClientId, Cluster, ClusterOptions, 
 use crate::script::*;
 
 const REQUEST_BYTES: usize = 8 << 10;
+const RANGE_BYTES: usize = 32 << 10;
 const REQUEST_INTERVAL: Duration = Duration::from_millis(5);
 const REQUESTS_PER_S: u64 = 200;
 const LOG_BYTES_PER_S: u64 = REQUESTS_PER_S * REQUEST_BYTES as u64;
 
 /// Starts a cluster that takes a checkpoint, and retains its log, for 1.3 s of the load.
-fn start_with_short_log() -> (Cluster, ClientId) {
+fn start_with_short_log(max_range_bytes: usize) -> (Cluster, ClientId) {
     let mut options = ClusterOptions::default();
     options.protocol.checkpoint_interval_bytes = 2 << 20;
-    (options.protocol.max_range_bytes, options.protocol.repair_window_bytes) = (32 << 10, 64 << 10);
+    (options.protocol.max_range_bytes, options.protocol.repair_window_bytes) =
+        (max_range_bytes, 2 * max_range_bytes);
     options.protocol.max_pipeline_bytes = 1 << 20;
     (options.storage.log_retention, options.storage.segment_size) = (2 << 20, 1 << 20);
     options.network.encode_probability = 0.0;
@@ -43,8 +45,8 @@ fn limit_ingress(cluster: &mut Cluster, replica: ReplicaId, percent: u64) {
 }
 
 /// Returns a cluster in which F has just returned from an outage of `duration_s` under load.
-fn start_after_outage(duration_s: u64) -> (Cluster, ClientId) {
-    let (mut cluster, client) = start_with_short_log();
+fn start_after_outage(duration_s: u64, max_range_bytes: usize) -> (Cluster, ClientId) {
+    let (mut cluster, client) = start_with_short_log(max_range_bytes);
     cluster.isolate_replicas(&[F]);
     offer_load(&mut cluster, client, duration_s);
     cluster.restore_links();
@@ -67,7 +69,7 @@ fn compute_lag_s(cluster: &Cluster, replica: ReplicaId) -> f64 {
 
 #[test]
 fn transfer_ends_once_although_its_log_is_slower_than_the_load() {
-    let (mut cluster, client) = start_after_outage(6);
+    let (mut cluster, client) = start_after_outage(6, RANGE_BYTES);
     let is_requested_fence =
         match_packets!(Payload::BulkFence(fence) | Payload::ReplicationFence(fence), |_p| fence
             .transfer_id
@@ -93,7 +95,7 @@ fn transfer_ends_once_although_its_log_is_slower_than_the_load() {
 
 #[test]
 fn replica_catches_up_although_its_window_per_round_trip_is_below_the_load() {
-    let (mut cluster, client) = start_after_outage(1);
+    let (mut cluster, client) = start_after_outage(1, REQUEST_BYTES);
     let get_round_trip =
         |first, second| Duration::from_millis(if first == second { 0 } else { 50 });
     cluster.get_network_options_mut().set_zone_round_trips(&[0, 0, 0, 0, 0, 1], get_round_trip);
@@ -109,7 +111,7 @@ fn replica_catches_up_although_its_window_per_round_trip_is_below_the_load() {
 
 /// Limits the ingress of each replica in `percents`. Returns the cluster and the committed share of the load.
 fn run_with_slow_replicas(percents: &[(ReplicaId, u64)]) -> (Cluster, f64) {
-    let (mut cluster, client) = start_with_short_log();
+    let (mut cluster, client) = start_with_short_log(RANGE_BYTES);
     percents.iter().for_each(|&(replica, percent)| limit_ingress(&mut cluster, replica, percent));
     let share = offer_load(&mut cluster, client, 30);
     (cluster, share)

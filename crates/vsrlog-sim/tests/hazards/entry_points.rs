@@ -212,6 +212,19 @@ fn third_slow_entry_point_of_six_is_not_excluded() {
     }
 }
 
+#[test]
+fn third_slow_entry_point_is_excluded_once_it_is_a_health_timeout_behind() {
+    let (mut cluster, client) = start_at(A);
+    let initial_count = cluster.count_event(TraceEvent::ExcludedEntryPoint);
+    [C, D, E].into_iter().for_each(|replica| cluster.stall_stage(replica, Stage::Apply));
+
+    let timeout = cluster.get_options().protocol.get_health_timeout();
+    run_load(&mut cluster, client, timeout + FAILOVER_BUDGET);
+
+    let exclusion_count = cluster.count_event(TraceEvent::ExcludedEntryPoint) - initial_count;
+    assert_eq!(exclusion_count, 3 * ALL.len() as u64);
+}
+
 /// Overloads the state machines, checks the recommendations and the clients' moves, and returns the number of
 /// exclusions. The requests exceed what an entry point admits only if `is_backlogged`.
 fn run_overload(is_backlogged: bool) -> u64 {

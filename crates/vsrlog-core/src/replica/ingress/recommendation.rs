@@ -5,7 +5,8 @@
 //! from its spare, as soon as the failure detector does, and needs no short timeout of its own.
 //!
 //! Two rules keep clients from moving back and forth. Slow replicas are excluded only while they are a
-//! minority, backlogged ones included, so overload moves few clients. And a replica returns only after it has been fit for a hold time,
+//! minority, backlogged ones included, so overload moves few clients. Only a lag of the health timeout excludes a
+//! replica regardless. And a replica returns only after it has been fit for a hold time,
 //! which doubles if it fails again soon. Nothing here affects safety.
 
 use std::time::Duration;
@@ -85,7 +86,7 @@ impl Replica {
         let was_adopted = self.recommendation.view == self.consensus.get_view();
         let Recommendation { entry_points, records, .. } = &mut self.recommendation;
         let (mut working, mut slow) = (ReplicaSet::default(), ReplicaSet::default());
-        let mut backlogged = ReplicaSet::default();
+        let (mut backlogged, mut far_behind) = (ReplicaSet::default(), ReplicaSet::default());
         let heartbeats = (self.peers.iter_linked().chain([(self.id, &own_heartbeat)]))
             .filter(|(_, heartbeat)| heartbeat.recovery_state == RecoveryState::Verified);
         let refusing = heartbeats
@@ -116,6 +117,9 @@ impl Replica {
             if is_lagging || mark.is_some_and(|(_, time)| now - time >= max_lag) {
                 slow.insert(replica);
             }
+            if mark.is_some_and(|(_, time)| now - time >= self.config.get_health_timeout()) {
+                far_behind.insert(replica);
+            }
         }
         let is_held = |replica: ReplicaId, record: &Record| {
             !entry_points.replicas.contains(replica) && now - record.changed_at < record.hold_time
@@ -130,8 +134,9 @@ impl Replica {
         let mut selected = ReplicaSet::default();
         for replica in self.consensus.get_membership().iter_replicas() {
             let record = &mut records[replica.to_index()];
-            let is_slow =
-                slow.contains(replica) && (may_exclude || !entry_points.replicas.contains(replica));
+            let is_slow = far_behind.contains(replica)
+                || slow.contains(replica)
+                    && (may_exclude || !entry_points.replicas.contains(replica));
             if !working.contains(replica) || is_slow || refusing.contains(replica) {
                 if !entry_points.replicas.contains(replica) {
                     record.changed_at = now;
