@@ -327,7 +327,10 @@ impl Controller for DelayController {
         // quinn paces by the smoothed RTT, which one scheduling delay inflates for many round trips.
         let is_unpaced = self.in_flight_bytes + MAX_BATCH_BYTES <= self.window
             && !self.signals.is_congested.load(Relaxed);
-        if is_unpaced { UNLIMITED_WINDOW } else { self.window }
+        // The packet of an ACK is filled with data, so the excess over the window needs a limit.
+        let is_exempt =
+            self.signals.is_ack_due.load(Relaxed) && self.in_flight_bytes < 2 * self.window;
+        if is_unpaced || is_exempt { UNLIMITED_WINDOW } else { self.window }
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {

@@ -57,6 +57,8 @@ impl ControllerFactory for CongestionConfig {
 pub(crate) struct PathSignals {
     /// Set by the prober to let one packet bypass the window.
     pub(crate) is_window_bypassed: AtomicBool,
+    /// Set by the prober for one packet whose ACK is overdue.
+    pub(crate) is_ack_due: AtomicBool,
     /// Whether the sender has recently overloaded the path.
     pub(crate) is_congested: AtomicBool,
     pub(crate) last_sent_packet: AtomicU64,

@@ -15,6 +15,9 @@ pub(super) const MAX_BURST_DELAY: Duration = Duration::from_micros(500);
 const MAX_REPLICA_DELAY: Duration = Duration::from_millis(1);
 /// quinn withholds the ACK of a single packet by itself. More packets may have filled the peer's window.
 const DELAYED_FRAME_COUNTS: Range<u64> = 2..64;
+/// The ACK of this many frames passes a full window. Its packet carries data, so with fewer, two peers would
+/// keep each other sending.
+const MAX_BLOCKED_FRAME_COUNT: u64 = 3;
 
 /// Sums of quinn's counters.
 #[derive(Clone, Copy, Default)]
@@ -47,6 +50,12 @@ impl AckDelay {
 
     pub(super) fn handle_sent(&mut self, statistics: &ConnectionStats) {
         self.sent_counts = Counts::new(statistics);
+    }
+
+    /// Returns whether an ACK must not wait for the window or for pacing.
+    pub(super) fn is_ack_due(&self, statistics: &ConnectionStats) -> bool {
+        Counts::new(statistics).data_frame_count - self.sent_counts.data_frame_count
+            >= MAX_BLOCKED_FRAME_COUNT
     }
 
     /// Returns how long a connection between replicas that has nothing else to send may wait.

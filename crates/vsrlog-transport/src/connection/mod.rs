@@ -32,7 +32,7 @@ pub(crate) use host_silence::HostTable;
 use overflow::OverflowTimer;
 pub(crate) use peer_certificate::PeerCertificate;
 use prober::{ProbeAction, Prober};
-use quinn_proto::{Event, StreamEvent};
+use quinn_proto::{Event, StreamEvent, Transmit};
 pub(crate) use receiver::Backlog;
 use receiver::Receiver;
 pub(crate) use responses::RESPONSE_BYTES_PER_TURN;
@@ -389,7 +389,7 @@ impl Connection {
             self.prober.set_window_bypassed(is_urgent);
             let transmit = self.quic.poll_transmit(now, segment_count, buffer);
             self.prober.set_window_bypassed(false);
-            let Some(transmit) = transmit else {
+            let Some(transmit) = transmit.or_else(|| self.poll_blocked_ack(now, buffer)) else {
                 self.is_drained = self.is_replica_link
                     && self.get_link().is_some()
                     && has_open_window(&self.quic);
@@ -412,6 +412,21 @@ impl Connection {
             self.packet_sizer.handle_sent(now, &statistics.path, &transmit, copy_count, socket);
         }
         true
+    }
+
+    /// quinn sends no ACK while data waits for the window or for pacing. The peer would take that delay for a queue,
+    /// so two replicas that send to each other would shrink each other's windows.
+    fn poll_blocked_ack(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        if !self.is_replica_link
+            || has_open_window(&self.quic)
+            || !self.ack_delay.is_ack_due(&self.quic.stats())
+        {
+            return None;
+        }
+        self.prober.set_ack_due(true);
+        let transmit = self.quic.poll_transmit(now, 1, buffer);
+        self.prober.set_ack_due(false);
+        transmit
     }
 
     pub(crate) fn get_deadline(&mut self) -> Option<Instant> {

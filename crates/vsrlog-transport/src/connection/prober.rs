@@ -122,6 +122,10 @@ impl Prober {
         self.signals.is_window_bypassed.store(is_bypassed, Relaxed);
     }
 
+    pub(super) fn set_ack_due(&self, is_due: bool) {
+        self.signals.is_ack_due.store(is_due, Relaxed);
+    }
+
     /// Returns whether a PING should be sent because no ACK has arrived for `idle_time`, and if so
     /// awaits its ACK.
     pub(super) fn start_idle_probe(&mut self, now: Instant, idle_time: Duration) -> bool {

@@ -238,3 +238,16 @@ fn light_load_regains_the_initial_window() {
     }
     assert_eq!(controller.window, DelayConfig::INTERACTIVE.initial_window);
 }
+
+#[test]
+fn due_ack_passes_pacing_and_the_window_until_twice_that_is_in_flight() {
+    let now = Instant::now();
+    let mut controller = create_controller(DelayConfig::INTERACTIVE, now);
+    controller.set_window(now, MIN_WINDOW, true);
+    controller.on_sent(now, MIN_WINDOW, 1);
+    assert_eq!(controller.window(), MIN_WINDOW);
+    controller.signals.is_ack_due.store(true, Relaxed);
+    assert_eq!(controller.window(), UNLIMITED_WINDOW);
+    controller.on_sent(now, MIN_WINDOW, 2);
+    assert_eq!(controller.window(), MIN_WINDOW);
+}
