@@ -132,3 +132,11 @@ The records have 200 million exported transfers, 423,000 log records and 227,000
 Two runs of `fernhollow bench --answers-only` tested `f14aa7cc` with six replicas, 3 ms of jitter, a million accounts, 100,000 transfers/s and directories in memory.
 Each erased a backup and then the primary, and both verified every answer and the whole history. The erased replicas caught up in 13 and 3 s. With 100 Mbit/s per replica,
 they took 36 and 13 s, the p99 was 4.2 s, and a backlog had formed before the first fault. `af86c2ce` and `66965c50` were only read, and showed no defect.
+
+## A short repetition on `99c59471`
+
+Another independent tester (a model) ran the same checkers on 5 ledgers and 4 plain logs. No record shows a loss or a wrong answer. The runs had 159 kills, 17 power losses, 12 rollbacks
+and 6 erasures, with 39 million exported transfers, 203,000 holds, 746 statements and 251,000 log records. The longest of 63 recoveries took 16.4 s, on oversubscribed processors.
+Seeds 800 to 803, 807, 811 and 813 passed wholly. Seeds 901 and 906 formed a plain log in place, with two concurrent `bootstrap` commands and a kill. Both failed the check for unexpected errors
+with `LostHistoryError`, and were not repeated. The load draws start positions from op 1, and such a cluster refuses those below its random first op, as documented. So their reads from random past positions were not checked.
+Timers, watches, the embedded store and a ledger formed in place were not covered.
