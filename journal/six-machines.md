@@ -37,3 +37,8 @@ about 25 more bytes for each unsaved transfer, so it was not built.
 
 The p99 of `million` with pinned cores seemed to rise from 11 to 19 ms with the parallel index. Six alternating runs of 25 s, each with 0.02 cores of steal time, did not confirm that.
 Four groups at a time gave 14.3, 29.7 and 10.9 ms, and one group gave 10.6, 17.1 and 21.5 ms. Both stalled at times between seconds 15 and 22, so the stall has another cause.
+
+## After the changes to apply, checkpoints and catch-up
+
+**Question.** The apply thread now takes 12% less than that of `da86d9a9`, and repair keeps up under jitter. One machine cannot give six replicas 8 cores
+and a disk each. Do six machines now sustain 3,000,000/s without a state transfer, which thread or device is the next limit, and does an erased replica catch up?
