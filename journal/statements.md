@@ -25,9 +25,21 @@ The keys begin with the group and then the op, so that a query lists only its ow
 
 Unsaved records first had a Bloom filter for each page. [`payments-day.md`](payments-day.md) describes the index that replaced it, and the cache of the stored index.
 
-Ops from before the index are scanned in bounded steps. That is slow but complete, and needs no migration that replicas would have to agree on. Indexing them in the background is not built.
-Every replica must write the same chunks, so a checkpoint would have to read the old journal. It would then wait for the archive, and one lost block would stop all checkpoints.
-A client that reads the old history and submits finished runs through the log, as `import-log` does, would avoid that.
+## History from before the index
+
+Those ops are scanned in bounded steps, which is slow but complete, until they are indexed.
+
+| Option | Result |
+|---|---|
+| Each checkpoint indexes some of the old journal | Not built. It would wait for the archive, and one lost block would stop all checkpoints. |
+| Each replica builds a private index | Not built. It needs files, checksums and repair outside the library's store, and local disk for all of an archived history. |
+| A client reads the entries, sorts them and submits them through the log | Chosen. The runs are ordinary history, and a lost block stops only the indexer. It needs the operator's certificate, as `import-log` does. |
+
+The spans descend, so one op still separates the indexed ops from the others, and the search is unchanged. A span is accepted in parts, each only if it directly follows
+the previous one. Any client can therefore resume after the last accepted entry, and of two concurrent clients one is refused and waits.
+
+The first version lost the parts that were accepted before the first checkpoint with an index, because it wrote them before that checkpoint had set the boundary.
+`tests/old_index.rs` found that. Samples of totals are not added to old history.
 
 ## Running balances
 

@@ -11,8 +11,8 @@ use fernhollow::Ledger;
 use vsrlog_cli::{OperatorCommand, report_error};
 
 use self::commands::{
-    balance, create_account, delete_history, export, hold, import, import_log, limits,
-    lookup_transfer, statement, transfer, update_account,
+    balance, create_account, delete_history, export, hold, import, import_log, index_history,
+    limits, lookup_transfer, statement, transfer, update_account,
 };
 #[cfg(feature = "bench")]
 use self::commands::{bench, demo};
@@ -60,6 +60,8 @@ enum Command {
     DeleteHistory(delete_history::Arguments),
     /// After an upgrade from 0.1.0, copy into the history what only the write-ahead log holds.
     ImportLog(import_log::Arguments),
+    /// After an upgrade, add the transfers of earlier releases to the index of statements.
+    IndexHistory(index_history::Arguments),
     /// Move money on six local replicas, kill and restart the primary, and verify every answer.
     #[cfg(feature = "bench")]
     Demo(demo::Arguments),
@@ -96,7 +98,8 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             command.run_command(|| {
                 let (config, id) = replica.expect("only `start` creates a ledger");
                 heap_prefault::start_heap_prefaulting();
-                Ok(import_log::import_when_pending(Ledger::new()?, config, id))
+                let ledger = import_log::import_when_pending(Ledger::new()?, config.clone(), id);
+                Ok(index_history::index_when_pending(ledger, config, id))
             })
         }
         Command::CreateAccount(arguments) => create_account::run_command(arguments),
@@ -115,6 +118,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::LookupTransfer(arguments) => lookup_transfer::run_command(arguments),
         Command::DeleteHistory(arguments) => delete_history::run_command(arguments),
         Command::ImportLog(arguments) => import_log::run_command(&arguments),
+        Command::IndexHistory(arguments) => index_history::run_command(&arguments),
         #[cfg(feature = "bench")]
         Command::Demo(arguments) => return demo::run_command(arguments),
         #[cfg(feature = "bench")]

@@ -58,7 +58,7 @@ define_codes! {
         ItemCountOutOfRange = 5, "item_count_out_of_range",
             "a batch has 1 to 8000 items, and a summary query has none";
         MalformedItems = 6, "malformed_items", "the body does not encode exactly item_count items";
-        OperatorRequired = 7, "operator_required", "only an operator may delete or import history, or set limits";
+        OperatorRequired = 7, "operator_required", "only an operator may delete, import or index history, or set limits";
         OpOutOfRange = 8, "op_out_of_range", "the request names an op that the history has not reached";
         FutureTime = 9, "future_time", "the requested timestamp of the deletion is after log time";
         DataDamaged = 10, "data_damaged",

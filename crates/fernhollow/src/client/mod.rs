@@ -11,6 +11,7 @@ mod history;
 mod import;
 mod lookup;
 mod old_ids;
+mod old_index;
 mod old_log;
 #[cfg(feature = "server")]
 mod replay;

@@ -12,7 +12,7 @@ use vsrlog::{CallError, ClientError, Config, OpNumber, ReplicaId};
 use vsrlog_cli::ClientArguments;
 
 /// Each replica waits this much longer than the one before, so that normally only one does the work.
-const REPLICA_DELAY: Duration = Duration::from_secs(5);
+pub(super) const REPLICA_DELAY: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Each attempt replays the log up to the transfers that do not fit.
 const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(10);
@@ -83,7 +83,7 @@ fn repeat_import(config: &Config) -> anyhow::Result<()> {
 }
 
 /// Returns whether `error` can end without a change of this machine's files.
-fn is_transient(error: &ClientError) -> bool {
+pub(super) fn is_transient(error: &ClientError) -> bool {
     match error {
         ClientError::UnknownOutcome { cause } => is_transient(cause),
         ClientError::Unreachable { .. }

@@ -11,6 +11,7 @@ pub(crate) mod export;
 pub(crate) mod hold;
 pub(crate) mod import;
 pub(crate) mod import_log;
+pub(crate) mod index_history;
 pub(crate) mod limits;
 pub(crate) mod lookup_transfer;
 mod output;

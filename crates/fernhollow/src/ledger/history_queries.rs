@@ -210,6 +210,7 @@ impl Ledger {
             HistoryQuery::ListPostings { first_op, first_row, last_ops } => {
                 self.defer_postings(view, first_op, first_row, last_ops)
             }
+            HistoryQuery::ListIndexEntries { last_op } => self.defer_index_page(view, last_op),
             HistoryQuery::GetImportStatus => {
                 let status = ImportStatus {
                     next_op: self.edits.imported_ops.end.max(1),

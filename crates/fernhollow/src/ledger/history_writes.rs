@@ -70,10 +70,16 @@ impl Ledger {
         }
     }
 
-    /// Calls the import hook if the log may hold more of the first format than the latest checkpoint.
-    pub(super) fn report_pending_import(&self) {
+    /// Calls the import hook if the log may hold more of the first format than the latest checkpoint, and the index
+    /// hook if that checkpoint has unindexed transfers.
+    pub(super) fn report_pending_migrations(&self) {
         if self.edits.imported_ops.end.max(1) <= self.journal.get_first_format_last_op() {
             self.import_hook.iter().for_each(|hook| hook());
+        }
+        let status = self.get_index_status();
+        if status.first_indexed_op > status.first_available_op {
+            let spare_bytes = self.history.get_cache_limits().index_bytes;
+            self.index_hook.iter().for_each(|hook| hook(spare_bytes));
         }
     }
 

@@ -61,6 +61,9 @@ pub(super) fn estimate_request_memory(request: &[u8]) -> RequestMemory {
                     + count_accounts(|account| account.user_data != 0) * size_of::<u64>() as u64,
             )
         }
+        Ok(Write::StoreIndexEntries(item)) => {
+            return RequestMemory { unsaved_bytes: item.len() as u64, state_bytes: 0 };
+        }
         Ok(Write::UpdateAccounts(updates)) => (updates.len() as u64, 0),
         _ => (0, 0),
     };

@@ -138,6 +138,7 @@ pub struct Ledger {
     catalog: SharedCatalog,
     index_cache: IndexCache,
     import_hook: Option<Box<dyn Fn() + Send>>,
+    index_hook: Option<Box<dyn Fn(usize) + Send>>,
     counters: Counters,
     capture_mark: CaptureMark,
     total_writer: Arc<Mutex<TotalWriter>>,
@@ -189,6 +190,7 @@ impl Ledger {
             catalog: SharedCatalog::default(),
             index_cache: IndexCache::default(),
             import_hook: None,
+            index_hook: None,
             counters: Counters::default(),
             capture_mark: CaptureMark::default(),
             total_writer: Arc::new(total_writer.into()),
@@ -215,6 +217,13 @@ impl Ledger {
     /// 0.1.0 for which [`LedgerClient::import_log`](crate::LedgerClient::import_log) has not finished.
     pub fn with_import_hook(self, hook: impl Fn() + Send + 'static) -> Self {
         Self { import_hook: Some(Box::new(hook)), ..self }
+    }
+
+    /// Sets a function that is called, on the apply thread, whenever the ledger finds transfers for which
+    /// [`LedgerClient::index_history`](crate::LedgerClient::index_history) has not finished. It receives the bytes of
+    /// memory that this call may use in the replica's process.
+    pub fn with_index_hook(self, hook: impl Fn(usize) + Send + 'static) -> Self {
+        Self { index_hook: Some(Box::new(hook)), ..self }
     }
 
     /// Commits, in the background, the memory that transfers will need: the records of one
@@ -352,6 +361,7 @@ impl StateMachine for Ledger {
         let admission = match write {
             Write::History(edit) => self.check_edit(context, edit),
             Write::SetTableLimits(limits) => check_table_limits(context, limits),
+            Write::StoreIndexEntries(item) => self.store_index_part(context, item),
             _ => Ok(()),
         };
         if let Err(refusal) = admission {
@@ -365,7 +375,9 @@ impl StateMachine for Ledger {
                 self.preparer.prepare_batch(transfers, &self.accounts, &mut self.batch);
                 self.create_transfers(context, request)
             }
-            Write::PrefetchTransfers(_) => begin_reply::<u8>(self.get_time(), 0),
+            Write::PrefetchTransfers(_) | Write::StoreIndexEntries(_) => {
+                begin_reply::<u8>(self.get_time(), 0)
+            }
             Write::History(write) => self.edit_history(context, write),
             Write::UpdateAccounts(updates) => self.update_accounts(updates),
             Write::SetTableLimits(limits) => {

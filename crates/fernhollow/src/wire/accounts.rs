@@ -88,12 +88,12 @@ pub struct PostingPage {
 }
 
 /// Appends a column for each 64-bit word of `items`.
-fn encode_words<const N: usize>(items: &[[u64; N]], body: &mut Vec<u8>) {
+pub(super) fn encode_words<const N: usize>(items: &[[u64; N]], body: &mut Vec<u8>) {
     (0..N).for_each(|index| encode_column(items, |words| words[index], body));
 }
 
 /// Returns `None` unless `body` is exactly the columns of `count` items.
-fn decode_words<const N: usize>(mut body: &[u8], count: usize) -> Option<Vec<[u64; N]>> {
+pub(super) fn decode_words<const N: usize>(mut body: &[u8], count: usize) -> Option<Vec<[u64; N]>> {
     let mut items = vec![[0; N]; count];
     for index in 0..N {
         PackedColumn::split_from::<u64>(&mut body, count)?

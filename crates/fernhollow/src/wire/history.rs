@@ -228,6 +228,7 @@ pub(crate) enum HistoryQuery<'a> {
     FindWriteTime { op: u64 },
     ListDeletionResults { end_op: u64 },
     ListAccountTransfers(AccountSearch),
+    ListIndexEntries { last_op: u64 },
     ListAccounts { op: u64, first_row: u64 },
     ListPostings { first_op: u64, first_row: u64, last_ops: &'a [Unalign<u64>] },
 }
@@ -257,6 +258,8 @@ impl<'a> HistoryQuery<'a> {
             Ok(Self::ListDeletionResults { end_op: decode_single_item(header, items)? })
         } else if header.operation == Operation::ListAccountTransfers as u8 {
             decode_single_item(header, items).map(Self::ListAccountTransfers)
+        } else if header.operation == Operation::ListIndexEntries as u8 {
+            Ok(Self::ListIndexEntries { last_op: decode_single_item(header, items)? })
         } else if header.operation == Operation::ListAccounts as u8 {
             decode_single_item(header, items)
                 .map(|[op, first_row]: [u64; 2]| Self::ListAccounts { op, first_row })

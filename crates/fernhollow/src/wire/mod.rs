@@ -8,6 +8,7 @@ pub mod accounts;
 mod column;
 pub mod history;
 mod items;
+pub mod old_index;
 mod transfers;
 
 use std::ops::Range;
@@ -98,6 +99,10 @@ pub enum Operation {
     /// A read of the op at which a statement from the timestamp in its item begins. The reply has that op and 0. If
     /// release 0.1.0 did not keep the timestamps that would tell, it has the first op after that release and 1.
     FindTimeBoundary = 28,
+    /// A read of the [`IndexPage`](old_index::IndexPage) that ends with the op in its item.
+    ListIndexEntries = 29,
+    /// A write whose item is an [`IndexPart`](old_index::IndexPart).
+    StoreIndexEntries = 30,
 }
 
 define_records! {
@@ -212,6 +217,8 @@ pub enum Write<'a> {
     UpdateAccounts(&'a [Unalign<AccountUpdate>]),
     /// Replaces the limits of holds and references.
     SetTableLimits(TableLimits),
+    /// Extends the account index by an encoded [`IndexPart`](old_index::IndexPart), which only `apply` decodes.
+    StoreIndexEntries(&'a [u8]),
 }
 
 impl<'a> Write<'a> {
@@ -239,6 +246,10 @@ impl<'a> Write<'a> {
             decode_batch(&header, items).map(Self::UpdateAccounts)
         } else if is_current && header.operation == Operation::SetTableLimits as u8 {
             decode_single_item(&header, items).map(Self::SetTableLimits)
+        } else if is_current && header.operation == Operation::StoreIndexEntries as u8 {
+            (header.item_count == 1)
+                .then_some(Self::StoreIndexEntries(items))
+                .ok_or(Refusal::ItemCountOutOfRange)
         } else if format != FIRST_FORMAT
             && (format >= FIFTH_FORMAT || header.operation != Operation::StoreDeletionResults as u8)
         {

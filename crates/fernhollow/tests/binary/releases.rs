@@ -1,12 +1,14 @@
 //! The ledgers of earlier releases open whole. A failure means that existing data would no longer open, or would
 //! change its meaning.
 
-use fernhollow::{Transfer, TransferResult};
+use fernhollow::wire::old_index::IndexPage;
+use fernhollow::wire::{Operation, encode_request};
+use fernhollow::{MAX_BATCH_SIZE, StatementQuery, Transfer, TransferResult};
 use serde_json::Value;
 use vsrlog::Wait;
 
 use crate::disk_format::parse_lines;
-use crate::fixture::{TestCluster, expect_error};
+use crate::fixture::{TestCluster, expect_error, wait_until};
 use crate::release_fixture::{Layout, extract_releases};
 
 /// Returns the transfer of an exported `line`, and the result of its repetition.
@@ -61,4 +63,34 @@ fn killed_ledger_opens_with_its_archive_and_backup() {
 #[test]
 fn stopped_ledger_opens_with_its_deletion_and_backup() {
     check_ledgers(Layout::Stopped);
+}
+
+#[test]
+fn replicas_index_the_history_of_each_release_in_the_background() {
+    for layout in [Layout::Killed, Layout::Stopped] {
+        for cluster in extract_releases("fernhollow", layout) {
+            let _processes = cluster.start_replicas();
+            let ledger = cluster.connect_ledger().wait();
+            wait_until("the history is indexed", || {
+                let query = encode_request(Operation::ListIndexEntries, &[0_u64]);
+                let reply = ledger.get_log_client().read(query).wait().unwrap();
+                let status = IndexPage::decode(&reply.body).unwrap().status;
+                (status.first_indexed_op == 1 && status.last_part.is_last != 0).then_some(())
+            });
+            assert_eq!(cluster.run_client("index-history").trim(), "The history is indexed");
+            let lines = parse_lines(&cluster.read_expected_output("transfers.jsonl"));
+            for account_id in 1..=5 {
+                let expected_ids =
+                    lines.iter().map(parse_transfer).filter_map(|(transfer, result)| {
+                        let account_ids = [transfer.debit_account_id, transfer.credit_account_id];
+                        (result == TransferResult::Exists && account_ids.contains(&account_id))
+                            .then_some(transfer.id)
+                    });
+                let query = StatementQuery { account_id, ..StatementQuery::default() };
+                let rows = ledger.get_statement(query, MAX_BATCH_SIZE).wait().unwrap().rows;
+                let ids = rows.iter().map(|row| row.exported.transfer.id);
+                assert_eq!(Vec::from_iter(ids), Vec::from_iter(expected_ids));
+            }
+        }
+    }
 }

@@ -6,8 +6,11 @@ use fernhollow::wire::accounts::{
     AccountPage, AccountSearch, AccountTransfers, PAGE_ACCOUNT_COUNT, PostingPage,
 };
 use fernhollow::wire::history::{ExportRange, LaterTotals, decode_step, encode_query_at};
-use fernhollow::wire::{Operation, encode_request};
-use fernhollow::{AccountState, AccountTotals, ExportedTransfer, MAX_BATCH_SIZE, TransferResult};
+use fernhollow::wire::old_index::{IndexPage, IndexPart, MAX_PART_ENTRY_COUNT, PartHeader};
+use fernhollow::wire::{Operation, ReplyError, decode_reply, encode_request};
+use fernhollow::{
+    AccountState, AccountTotals, ExportedTransfer, MAX_BATCH_SIZE, Refusal, TransferResult,
+};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use vsrlog::StateMachine;
@@ -96,6 +99,53 @@ impl TestLedger {
             next_op = page.next_op;
         }
         states
+    }
+
+    fn read_index_page(&mut self, last_op: u64) -> IndexPage {
+        let query = encode_request(Operation::ListIndexEntries, &[last_op]);
+        IndexPage::decode(&self.read_query(&query)).unwrap()
+    }
+
+    /// Returns the parts of a span that consists of the page up to `last_op`.
+    fn list_index_parts(&mut self, last_op: u64) -> Vec<IndexPart> {
+        let IndexPage { first_op, mut entries, .. } = self.read_index_page(last_op);
+        entries.sort_unstable();
+        entries.dedup();
+        let (ops, parts) =
+            (ExportRange { first_op, last_op }, entries.chunks(MAX_PART_ENTRY_COUNT));
+        let part_count = parts.len() as u64;
+        Vec::from_iter((0..).zip(parts).map(|(part_index, entries)| IndexPart {
+            header: PartHeader { ops, part_index, is_last: (part_index + 1 == part_count).into() },
+            entries: entries.to_vec(),
+        }))
+    }
+
+    fn store_index_part(&mut self, part: &IndexPart) -> Result<(), ReplyError> {
+        decode_reply::<u8, u8>(&self.apply_request(&part.encode()), 0, Some).map(drop)
+    }
+
+    /// Adds `batch_count` full batches without an index, and a checkpoint with one. Returns the last op without an index.
+    fn add_unindexed_batches(
+        &mut self,
+        rng: &mut SmallRng,
+        account_count: u128,
+        batch_count: usize,
+    ) -> u64 {
+        self.format = CURRENT_FORMAT - 1;
+        create_numbered_accounts(self, account_count);
+        for index in (0..batch_count).rev() {
+            self.now_ms += 3_600_000;
+            self.add_skewed_batch(rng, account_count, MAX_BATCH_SIZE);
+            self.add_skewed_batch(rng, account_count, 30);
+            if index % 10 == 0 {
+                self.take_checkpoint();
+            }
+        }
+        let last_op = self.op.0;
+        self.format = CURRENT_FORMAT;
+        self.add_skewed_batch(rng, account_count, MAX_BATCH_SIZE);
+        self.take_checkpoint();
+        last_op
     }
 
     /// Adds a batch in which a tenth of the transfers name account 1.
@@ -265,4 +315,83 @@ fn past_totals_of_one_account_need_few_reads_however_busy_it_is() {
         let state = ledger.read_past_states(expected_states[0].0 - 1, &[id]).unwrap()[0];
         assert_eq!(state.get_totals(), AccountTotals::default(), "account {id}");
     }
+}
+
+/// Half of the old history is released. Each span is incomplete in one checkpoint, which is restored.
+#[test]
+fn old_history_is_indexed_in_spans_and_searches_are_complete_meanwhile() {
+    const ACCOUNT_IDS: [u128; 4] = [1, 7, 262_144, 262_145];
+    let (mut ledger, rng) = (TestLedger::new(), &mut SmallRng::seed_from_u64(6));
+    let mut last_op = ledger.add_unindexed_batches(rng, 270_000, 50);
+    let count_read_bytes = |ledger: &mut TestLedger| {
+        ledger.store.take_counters();
+        ledger.search_account(AccountSearch {
+            account_id: 7,
+            ops: ALL_OPS,
+            min_count: 100,
+            is_descending: 0,
+        });
+        ledger.store.take_counters().read_bytes
+    };
+    let scanned_bytes = count_read_bytes(&mut ledger);
+    while last_op > 0 {
+        for part in ledger.list_index_parts(last_op) {
+            if part.header.is_last != 0 {
+                ledger.take_checkpoint();
+                ledger.restore_checkpoint();
+                assert_eq!(ledger.read_index_page(0).status.first_indexed_op, last_op + 1);
+                ledger.check_searches(rng, 1, &ACCOUNT_IDS);
+                last_op = part.header.ops.first_op - 1;
+            }
+            ledger.store_index_part(&part).unwrap();
+            ledger.add_skewed_batch(rng, 270_000, 30);
+        }
+    }
+    ledger.take_checkpoint();
+    assert_eq!(ledger.read_index_page(0).status.first_indexed_op, 1);
+    let read_bytes = count_read_bytes(&mut ledger);
+    assert!(read_bytes < scanned_bytes / 20, "{read_bytes} of {scanned_bytes} bytes");
+    ledger.check_searches(rng, 1, &ACCOUNT_IDS);
+
+    ledger.delete_before_op(70);
+    ledger.take_checkpoint();
+    ledger.check_searches(rng, 70, &ACCOUNT_IDS);
+}
+
+#[test]
+fn invalid_index_parts_change_nothing_and_wrong_entries_change_no_search() {
+    let (mut ledger, rng) = (TestLedger::new(), &mut SmallRng::seed_from_u64(7));
+    let last_op = ledger.add_unindexed_batches(rng, 10_000, 3);
+    let [first, mut second] = ledger.list_index_parts(last_op).try_into().unwrap();
+    let mut context = ledger.create_context();
+    context.caller = vsrlog::ClientIdentity::default();
+    let reply = decode_reply::<u8, u8>(&ledger.ledger.apply(&context, &first.encode()), 0, Some);
+    assert_eq!(reply, Err(ReplyError::Refused(Refusal::OperatorRequired)));
+    assert_eq!(ledger.store_index_part(&second), Err(ReplyError::Refused(Refusal::OpOutOfRange)));
+    ledger.store_index_part(&first).unwrap();
+
+    let status = ledger.read_index_page(0).status;
+    let mut expect_refusal = |refusal, change_part: &dyn Fn(&mut IndexPart)| {
+        let mut part = second.clone();
+        change_part(&mut part);
+        assert_eq!(ledger.store_index_part(&part), Err(ReplyError::Refused(refusal)));
+        assert_eq!(ledger.read_index_page(0).status, status);
+    };
+    expect_refusal(Refusal::OpOutOfRange, &|part| *part = first.clone());
+    expect_refusal(Refusal::OpOutOfRange, &|part| part.entries[0] = status.last_entry);
+    expect_refusal(Refusal::OpOutOfRange, &|part| part.header.part_index = 2);
+    expect_refusal(Refusal::OpOutOfRange, &|part| part.header.ops.last_op += 1);
+    expect_refusal(Refusal::MalformedItems, &|part| part.header.ops.first_op = 0);
+    expect_refusal(Refusal::MalformedItems, &|part| part.entries.swap(0, 1));
+    for entry in [[10_000, last_op, 0], [9_999, last_op + 1, 0], [9_999, last_op, 256]] {
+        expect_refusal(Refusal::MalformedItems, &|part| part.entries.push(entry));
+    }
+
+    // No chunk ends with op 1, and none has 256 pages.
+    second.entries.extend([[9_999, 1, 0], [9_999, last_op, 255]]);
+    second.entries.sort_unstable();
+    ledger.store_index_part(&second).unwrap();
+    ledger.take_checkpoint();
+    assert_eq!(ledger.read_index_page(0).status.first_indexed_op, 1);
+    ledger.check_searches(rng, 1, &[1, 10_000]);
 }

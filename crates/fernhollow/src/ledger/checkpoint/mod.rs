@@ -299,14 +299,15 @@ impl Ledger {
         let (journal, filter) = written_journal.get().expect("the snapshot was written").clone();
         (self.journal, self.captured_write_times) = (journal, Arc::default());
         (self.captured_samples, self.captured_excess_bytes) = Default::default();
-        if !self.edits.unsaved_imports.is_empty() {
-            let imports = &mut Arc::make_mut(&mut self.edits).unsaved_imports;
-            imports.retain(|import| import.write_op > self.journal.get_last_op());
+        if !self.edits.unsaved_imports.is_empty() || !self.edits.unsaved_index_parts.is_empty() {
+            let (edits, saved_op) = (Arc::make_mut(&mut self.edits), self.journal.get_last_op());
+            edits.unsaved_imports.retain(|import| import.write_op > saved_op);
+            edits.unsaved_index_parts.retain(|part| part.write_op > saved_op);
         }
         // A checkpoint in the first format has less than memory does, and all replicas must answer alike.
         let is_first_format = self.journal.get_first_format_last_op() == self.journal.get_last_op();
         self.history.finish_checkpoint(filter, !is_first_format);
-        self.report_pending_import();
+        self.report_pending_migrations();
     }
 
     pub(super) fn restore_state(&mut self, checkpoint: &Checkpoint) -> Result<(), CheckpointError> {
@@ -329,7 +330,8 @@ impl Ledger {
         // written keeps its own buffers.
         let ledger = Self::with_limits(header.limits).map_err(CheckpointError::from_cause)?;
         let ledger = ledger.with_id_cache_size(self.history.get_cache_size());
-        *self = Self { import_hook: self.import_hook.take(), memory_limit_bytes, ..ledger };
+        let (import_hook, index_hook) = (self.import_hook.take(), self.index_hook.take());
+        *self = Self { import_hook, index_hook, memory_limit_bytes, ..ledger };
         self.capture_mark = header.mark;
         self.counters = header.counters;
         self.tables = Tables::read_from(checkpoint, tables, account_count)?;
@@ -344,7 +346,7 @@ impl Ledger {
         let filter = load_accounts(checkpoint, account_count, accounts, totals, read_filter)?;
         self.history.restore_state(window, filter.finish_filter(&journal, 0));
         (self.edits, self.journal) = (Arc::new(edits), Arc::new(journal));
-        self.report_pending_import();
+        self.report_pending_migrations();
         Ok(())
     }
 }

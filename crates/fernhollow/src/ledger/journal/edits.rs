@@ -7,6 +7,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use vsrlog::Bytes;
 
+use super::account_index::{BackfillProgress, UnsavedPart};
 use super::deletion_results::DeletionResults;
 use crate::decisions::ExportedTransfer;
 use crate::ledger::checkpoint::ChunkKind;
@@ -88,9 +89,13 @@ pub(in crate::ledger) struct HistoryEdits {
     partial_import: Vec<u8>,
     #[serde(skip)]
     pub(in crate::ledger) unsaved_imports: Vec<UnsavedImport>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) backfill_progress: Option<BackfillProgress>,
+    #[serde(skip)]
+    pub(in crate::ledger) unsaved_index_parts: Vec<UnsavedPart>,
 }
 
-/// The checkpoint stores `unsaved_imports` as history chunks.
+/// The checkpoint stores `unsaved_imports` and `unsaved_index_parts` as history chunks.
 impl PartialEq for HistoryEdits {
     fn eq(&self, other: &Self) -> bool {
         let Self {
@@ -105,6 +110,8 @@ impl PartialEq for HistoryEdits {
             earlier_imported_ops,
             partial_import,
             unsaved_imports: _,
+            backfill_progress,
+            unsaved_index_parts: _,
         } = self;
         *format_switch == other.format_switch
             && *time_resets == other.time_resets
@@ -116,6 +123,7 @@ impl PartialEq for HistoryEdits {
             && *imported_ops == other.imported_ops
             && *earlier_imported_ops == other.earlier_imported_ops
             && *partial_import == other.partial_import
+            && *backfill_progress == other.backfill_progress
     }
 }
 

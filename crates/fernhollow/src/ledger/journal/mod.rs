@@ -82,6 +82,9 @@ pub(super) struct JournalState {
     /// The account index has the transfers from this op on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     first_indexed_op: Option<u64>,
+    /// A client has submitted the entries of the account index up to this op.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    last_backfilled_op: Option<u64>,
     /// Derived from the checkpoint's edits. It is `None` until there is a checkpoint in the current format.
     #[serde(skip)]
     last_required_op: Option<u64>,
@@ -100,6 +103,7 @@ impl PartialEq for JournalState {
             sampled_ops,
             wide_times_ms,
             first_indexed_op,
+            last_backfilled_op,
             last_required_op: _,
         } = self;
         *last_op == other.last_op
@@ -111,6 +115,7 @@ impl PartialEq for JournalState {
             && *sampled_ops == other.sampled_ops
             && *wide_times_ms == other.wide_times_ms
             && *first_indexed_op == other.first_indexed_op
+            && *last_backfilled_op == other.last_backfilled_op
     }
 }
 
@@ -214,6 +219,10 @@ impl JournalState {
     ) -> Result<WrittenChunks, CheckpointError> {
         let &JournalChanges { records, spans, window, edits, write_op, checkpoint_count, .. } =
             changes;
+        if writer.get_format() >= SIXTH_FORMAT {
+            self.first_indexed_op.get_or_insert(self.last_op + 1);
+        }
+        self.write_index_parts(writer, &edits.unsaved_index_parts)?;
         let written = transfer_chunks::write_records(writer, records)?;
         let last_transfer_op = written.summaries.last().map_or(0, |summary| summary.last_op);
         if writer.get_format() >= FIFTH_FORMAT {
@@ -243,9 +252,6 @@ impl JournalState {
             .reduce(|first, second| join_ranges(&first, &second));
         self.write_times.write_chunks(writer, changes.write_times, last_transfer_op)?;
         residency.relocate_pinned_ops(writer, window, self.last_op, next_op)?;
-        if writer.get_format() >= SIXTH_FORMAT {
-            self.first_indexed_op.get_or_insert(self.last_op + 1);
-        }
         self.last_op = write_op;
         self.late_start_ms = find_late_start_ms(spans).or(self.late_start_ms);
         writer.release_history_before(self.residency.get_resident_stamp());

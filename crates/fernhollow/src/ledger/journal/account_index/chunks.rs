@@ -9,6 +9,7 @@ use crate::ledger::checkpoint::{ChunkKind, Layout};
 /// About 4 KiB.
 const BLOCK_ENTRIES: usize = 1_024;
 const CHUNK_BLOCKS: usize = 80;
+pub(super) const MAX_CHUNK_ENTRY_COUNT: usize = CHUNK_BLOCKS * BLOCK_ENTRIES;
 
 /// The distance from the previous row, the op and the page.
 type BlockLayout = Layout<3>;
@@ -98,6 +99,11 @@ impl RunKeys {
     pub(super) fn get_keys(self, ops: RangeInclusive<u64>) -> RangeInclusive<u128> {
         self.compose_key(*ops.start(), 0)..=self.compose_key(*ops.end(), (1 << OP_SHIFT) - 1)
     }
+}
+
+/// Turns `suffix`, which is that of the first chunk of a run, into that of the chunk at `index`.
+pub(super) fn set_chunk_index(suffix: u64, index: u64) -> u64 {
+    suffix | index << 8
 }
 
 pub(super) fn get_run_op(key: u128) -> u64 {

@@ -4,11 +4,13 @@
 //! merged into one run of the history. The op of a run is its last one, and the next run of the group has only later
 //! ops. `journal/statements.md` compares the alternatives.
 
+mod backfill;
 mod cache;
 mod chunks;
 mod reader;
 mod writer;
 
+pub(in crate::ledger) use self::backfill::{BackfillProgress, UnsavedPart};
 pub(in crate::ledger) use self::cache::IndexCache;
 pub(in crate::ledger) use self::reader::AccountScan;
 pub(in crate::ledger) use self::writer::IndexChanges;

@@ -224,6 +224,10 @@ impl AccountScan {
                     let chunk = find_journal_chunk(view, entry.op)?.filter(|chunk| {
                         get_last_op(chunk.get_key()) == entry.op && offset < chunk.get_size()
                     });
+                    // A client has submitted this entry, so a wrong one must not stop the replica.
+                    if chunk.is_none() && Some(entry.op) <= view.journal.last_backfilled_op {
+                        continue;
+                    }
                     let chunk = chunk.ok_or_else(|| {
                         build_format_error(ChunkKind::Journal.compose_op_key(entry.op, 0))
                     })?;
