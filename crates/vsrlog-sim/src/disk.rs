@@ -443,6 +443,10 @@ impl Disk for SimulatedDisk {
         self.count_failure(self.memory.sync_file(name))
     }
 
+    fn sync_all_files(&self) -> io::Result<()> {
+        self.count_failure(self.memory.sync_all_files())
+    }
+
     fn sync_directory(&self) -> io::Result<()> {
         self.count_failure(self.memory.sync_directory())
     }

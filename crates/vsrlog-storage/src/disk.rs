@@ -114,11 +114,9 @@ pub trait Disk: Send + Sync {
     fn sync_directory(&self) -> io::Result<()>;
 
     /// Makes the names and the content of all files durable, also those in subdirectories. It may wait
-    /// for unrelated writes to the same file system.
-    fn sync_all_files(&self) -> io::Result<()> {
-        self.list_files()?.iter().try_for_each(|name| self.sync_file(name))?;
-        self.sync_directory()
-    }
+    /// for unrelated writes to the same file system. It has no default, because [`Disk::list_files`] need not
+    /// list the files in subdirectories.
+    fn sync_all_files(&self) -> io::Result<()>;
 
     /// Returns a hash that distinguishes the file `name` from its copies. Writes do not change it.
     fn get_file_fingerprint(&self, name: &str) -> io::Result<u32> {

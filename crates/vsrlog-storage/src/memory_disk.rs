@@ -509,6 +509,11 @@ impl Disk for MemoryDisk {
         Ok(self.lock_state().copy_count)
     }
 
+    fn sync_all_files(&self) -> io::Result<()> {
+        self.list_files()?.iter().try_for_each(|name| self.sync_file(name))?;
+        self.sync_directory()
+    }
+
     fn sync_directory(&self) -> io::Result<()> {
         self.run_operation(|state, is_interrupted| {
             state.begin_sync(is_interrupted)?;

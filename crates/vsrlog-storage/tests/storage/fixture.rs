@@ -349,6 +349,10 @@ impl Disk for ObservedDisk {
         self.memory.sync_file(name)
     }
 
+    fn sync_all_files(&self) -> io::Result<()> {
+        self.memory.sync_all_files()
+    }
+
     fn sync_directory(&self) -> io::Result<()> {
         self.memory.sync_directory()
     }
