@@ -479,11 +479,24 @@ impl Membership {
         votes: impl Iterator<Item = VoteSummary> + Clone,
         rollback_tolerance: usize,
     ) -> (usize, usize) {
+        self.count_votes_excluding(votes, ReplicaSet::default(), rollback_tolerance)
+    }
+
+    /// Like [`Membership::count_votes`], without the logs of the `excluded` replicas. Their votes have no weight,
+    /// but stand for a required peer, which is needed for its admissions and not for its log.
+    pub fn count_votes_excluding(
+        &self,
+        votes: impl Iterator<Item = VoteSummary> + Clone,
+        excluded: ReplicaSet,
+        rollback_tolerance: usize,
+    ) -> (usize, usize) {
         let voting_set = self.get_voting_set();
         let votes = votes.filter(move |vote| {
             vote.recovery_state != RecoveryState::Empty && voting_set.contains(vote.replica)
         });
-        let replicas: ReplicaSet = votes.clone().map(|vote| vote.replica).collect();
+        let present: ReplicaSet = votes.clone().map(|vote| vote.replica).collect();
+        let replicas = ReplicaSet(present.0 & !excluded.0);
+        let votes = votes.filter(move |vote| replicas.contains(vote.replica));
         let has_epoch_started = votes.clone().any(|vote| vote.head_epoch == self.get_epoch());
         let started_epoch = self.get_epoch().0.saturating_sub(u32::from(!has_epoch_started));
         let is_unverified = |vote: &VoteSummary| match vote.recovery_state {
@@ -492,7 +505,9 @@ impl Membership {
                 false
             }
             RecoveryState::Resumed | RecoveryState::Trusted => {
-                !self.are_conditions_met(vote.conditions, replicas)
+                let required_peers = ReplicaSet(vote.conditions.required_peers.0 & !present.0);
+                let conditions = VoteConditions { required_peers, ..vote.conditions };
+                !self.are_conditions_met(conditions, replicas)
             }
             recovery_state => recovery_state == RecoveryState::Unverified,
         };

@@ -316,6 +316,8 @@ fn every_rule_of_resumption_is_necessary() {
         (ResumptionRule::LatestAdmission, "ABC", [1, 1, 2]),
         (ResumptionRule::MarkerNeedsEvidence, "ABC", [1, 1, 2]),
         (ResumptionRule::RequiredPeer, "ABC", [1, 1, 2]),
+        (ResumptionRule::ExcludedPeerConfirms, "ABC", [1, 1, 2]),
+        (ResumptionRule::ExcludedBootIsAdmitted, "ABC", [1, 2, 3]),
         (ResumptionRule::MarkerReplacesRecord, "ABC", [1, 1, 2]),
         (ResumptionRule::RecordKeepsRequiredPeer, "ABC", [1, 1, 3]),
         (ResumptionRule::PreviousQuorum, "ABCD,ABC", [1, 1, 2]),

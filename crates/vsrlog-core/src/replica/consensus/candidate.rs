@@ -11,7 +11,7 @@ use crate::entry::{Body, Entry, EntryContent, EntryKind, EntryRange, LogHead};
 use crate::format::{CURRENT_FORMAT, ViewParameters};
 use crate::history::ViewHistory;
 use crate::message::{DoViewChange, Payload, RecoveryState, StartView, VoteConfirmation};
-use crate::quorum::{VoteConditions, VoteSummary};
+use crate::quorum::VoteSummary;
 use crate::replica::action::TraceEvent;
 use crate::replica::consensus::normal::Primary;
 use crate::replica::consensus::state::target::{TargetLog, check_selected_log};
@@ -158,30 +158,19 @@ impl Replica {
         }
     }
 
-    /// Returns whether the `votes` of the replicas that are not `excluded` are a quorum. An excluded vote still
-    /// stands for a required peer, which is needed for its admissions and not for its log.
+    /// Returns whether `votes` are a quorum without the logs of the `excluded` replicas.
     fn is_vote_quorum(&self, votes: &Votes, excluded: ReplicaSet) -> bool {
-        let membership = self.consensus.get_membership();
-        let is_excluded_voter = |peer: &ReplicaId| {
-            excluded.contains(*peer)
-                && membership.get_voting_set().contains(*peer)
-                && (votes.get(peer))
-                    .is_some_and(|vote| vote.fields.recovery_state != RecoveryState::Empty)
-        };
         let summarize_vote = |(&replica, Vote { fields, .. }): (&ReplicaId, &Vote)| VoteSummary {
             replica,
             recovery_state: fields.recovery_state,
-            conditions: VoteConditions {
-                required_peers: (fields.conditions.required_peers.iter())
-                    .filter(|peer| !is_excluded_voter(peer))
-                    .collect(),
-                ..fields.conditions
-            },
+            conditions: fields.conditions,
             head_epoch: fields.head.epoch,
         };
-        let votes =
-            votes.iter().filter(|&(&replica, _)| !excluded.contains(replica)).map(summarize_vote);
-        let (vote_count, quorum) = membership.count_votes(votes, self.get_rollback_tolerance());
+        let (vote_count, quorum) = self.consensus.get_membership().count_votes_excluding(
+            votes.iter().map(summarize_vote),
+            excluded,
+            self.get_rollback_tolerance(),
+        );
         vote_count >= quorum
     }
 
@@ -225,6 +214,7 @@ impl Replica {
             && !self.is_restarted_voter_awaited(confirmed_votes.keys().copied().collect())
         {
             // The voters must know of a replaced boot before its successor counts, so they confirm again.
+            // That includes an excluded peer: an old copy of its disk would lack the admissions that it has stored.
             let mut needs_second_round = false;
             for (&voter, vote) in &confirmed_votes {
                 needs_second_round |= self.admit_replacing_boot(voter, vote.fields.boot_id);

@@ -3,6 +3,7 @@
 //! The other models show that a vote may count in full if its disk is current. This one shows that no view depends
 //! on the full vote of an outdated disk. So it has no log: one promise stands for each acknowledgement and vote, and
 //! verification restores all of them. A confirmed view change is one step, and the real [`Membership`] counts its votes.
+//! It may exclude the log of any required peer, as after damage to an uncommitted entry.
 //!
 //! Each replica has two machines and one snapshot of its disk. A restart may change the machine, lose its record,
 //! restore the snapshot or erase the disk, or pass `--trust-disk` for a current one. One disk at a time is rolled back,

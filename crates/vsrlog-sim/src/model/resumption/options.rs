@@ -19,6 +19,10 @@ pub enum ResumptionRule {
     MarkerNeedsEvidence,
     /// A marker names no peer, although the total weight is odd.
     RequiredPeer,
+    /// A required peer whose log is excluded does not confirm, so it exchanges no admissions with the voters.
+    ExcludedPeerConfirms,
+    /// The voters do not admit the boot of such a peer.
+    ExcludedBootIsAdmitted,
     /// The record that a shutdown leaves does not name the marker's peer.
     MarkerReplacesRecord,
     /// The record of a boot from a marker does not name the marker's peer.

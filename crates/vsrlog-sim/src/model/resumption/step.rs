@@ -38,8 +38,16 @@ pub(super) enum LocalStep {
 /// The replicas that admit boots.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Quorum {
-    ViewChange { epoch: u8, voters: ReplicaSet },
-    Recovery { id: ReplicaId, responders: ReplicaSet },
+    /// The `excluded` ones of the `voters` confirm and are admitted, but the view ignores their logs.
+    ViewChange {
+        epoch: u8,
+        voters: ReplicaSet,
+        excluded: ReplicaSet,
+    },
+    Recovery {
+        id: ReplicaId,
+        responders: ReplicaSet,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -78,14 +86,18 @@ impl ResumptionModel {
                     && state.disk.head_epoch <= epoch
             });
             for voters in iter_subsets(ReplicaSet(running.0 & membership.get_voting_set().0)) {
-                if membership.compute_weight(voters.iter()) >= membership.get_view_change_quorum()
-                    && self.is_vote_quorum(state, epoch, voters, ReplicaSet::default())
-                {
-                    add_admissions(
-                        Quorum::ViewChange { epoch, voters },
-                        ReplicaSet(voters.0 & !verified.0),
-                        voters,
-                    );
+                if membership.compute_weight(voters.iter()) < membership.get_view_change_quorum() {
+                    continue;
+                }
+                let required_peers = self.select_required_peers(state, voters);
+                for excluded in iter_subsets(required_peers).chain([ReplicaSet::default()]) {
+                    if self.is_vote_quorum(state, epoch, voters, excluded, ReplicaSet::default()) {
+                        add_admissions(
+                            Quorum::ViewChange { epoch, voters, excluded },
+                            ReplicaSet(voters.0 & !verified.0),
+                            voters,
+                        );
+                    }
                 }
             }
         }
@@ -269,20 +281,26 @@ impl ResumptionModel {
         abort: Option<(ReplicaId, ReplicaId)>,
     ) {
         let before = *state;
-        let (epoch, replicas, known_admissions) = match quorum {
-            Quorum::ViewChange { epoch, voters } => {
-                let outdated = self.select_outdated(&before, epoch, voters);
+        let (epoch, replicas, excluded, known_admissions) = match quorum {
+            Quorum::ViewChange { epoch, voters, excluded } => {
+                let counted = ReplicaSet(voters.0 & !excluded.0);
+                let outdated = self.select_outdated(&before, epoch, counted);
                 state.has_counted_outdated_disk |= epoch < before.epoch
-                    || outdated.0 & voters.0 != 0
-                        && !self.is_vote_quorum(&before, epoch, voters, outdated);
-                (epoch, voters, Admissions::default())
+                    || outdated.0 & counted.0 != 0
+                        && !self.is_vote_quorum(&before, epoch, voters, excluded, outdated);
+                (epoch, self.select_confirming(voters, excluded), excluded, Admissions::default())
             }
             Quorum::Recovery { id, responders } => {
-                (before.epoch, responders.iter().chain([id]).collect(), before.primary_admissions)
+                let replicas = responders.iter().chain([id]).collect();
+                (before.epoch, replicas, ReplicaSet::default(), before.primary_admissions)
             }
         };
         let mut admissions = before.merge_admissions(replicas, known_admissions);
-        for id in replicas.iter().filter(|&id| abort.is_none_or(|(replica, _)| replica == id)) {
+        let is_admitted = |&id: &ReplicaId| match abort {
+            Some((replica, _)) => replica == id,
+            None => !excluded.contains(id) || self.has_rule(Rule::ExcludedBootIsAdmitted),
+        };
+        for id in replicas.iter().filter(is_admitted) {
             let (replica, admission) =
                 (&mut state.replicas[id.to_index()], &mut admissions[id.to_index()]);
             if replica.phase != Phase::Verified {
@@ -299,7 +317,17 @@ impl ResumptionModel {
                 (state.replicas[peer.to_index()].disk.admissions, state.has_aborted_admission) =
                     (admissions, true);
             }
-            None => self.sync_quorum(state, replicas, admissions, epoch),
+            None => {
+                self.sync_quorum(state, ReplicaSet(replicas.0 & !excluded.0), admissions, epoch);
+                for id in ReplicaSet(replicas.0 & excluded.0).iter() {
+                    let replica = &mut state.replicas[id.to_index()];
+                    if std::mem::replace(&mut replica.disk.admissions, admissions) != admissions
+                        && self.has_rule(Rule::RecordCoversAdmissions)
+                    {
+                        replica.make_promise();
+                    }
+                }
+            }
         }
     }
 

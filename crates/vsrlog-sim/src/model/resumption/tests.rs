@@ -8,7 +8,8 @@ use super::*;
 use crate::{A, B, C};
 
 fn change_view(voters: &[ReplicaId]) -> Step {
-    Step::Admit(Quorum::ViewChange { epoch: 0, voters: voters.iter().copied().collect() })
+    let voters = voters.iter().copied().collect();
+    Step::Admit(Quorum::ViewChange { epoch: 0, voters, excluded: ReplicaSet::default() })
 }
 
 #[track_caller]

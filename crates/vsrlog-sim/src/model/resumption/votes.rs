@@ -40,17 +40,29 @@ impl ResumptionModel {
         (is_checked && replicas.0 & !heard_replicas.0 == 0).then_some(evidence)
     }
 
-    /// Returns whether `voters` start a view of `epoch`, if the votes of `distrusted` count as unverified.
+    /// Returns the `voters` that the evidence or the shutdown marker of one of them requires.
+    pub(super) fn select_required_peers(&self, state: &State, voters: ReplicaSet) -> ReplicaSet {
+        let find_required_peer = |id: ReplicaId| {
+            let replica = &state.replicas[id.to_index()];
+            replica.evidence.or(replica.disk.shutdown_marker)?.required_peer
+        };
+        voters.iter().filter_map(find_required_peer).filter(|&peer| voters.contains(peer)).collect()
+    }
+
+    /// Returns whether `voters` start a view of `epoch` without the logs of `excluded`, if the votes of `distrusted`
+    /// count as unverified.
     pub(super) fn is_vote_quorum(
         &self,
         state: &State,
         epoch: u8,
         voters: ReplicaSet,
+        excluded: ReplicaSet,
         distrusted: ReplicaSet,
     ) -> bool {
+        let confirming = self.select_confirming(voters, excluded);
         let summarize_vote = |id: ReplicaId| {
             let replica = &state.replicas[id.to_index()];
-            let evidence = self.find_claimed_evidence(state, id, epoch, voters);
+            let evidence = self.find_claimed_evidence(state, id, epoch, confirming);
             let recovery_state = match evidence {
                 _ if replica.phase == Phase::Verified => RecoveryState::Verified,
                 _ if replica.is_trusted && !distrusted.contains(id) => RecoveryState::Trusted,
@@ -69,8 +81,17 @@ impl ResumptionModel {
             }
         };
         let votes: Vec<VoteSummary> = voters.iter().map(summarize_vote).collect();
-        let (weight, quorum) = self.get_membership(epoch).count_votes(votes.iter().copied(), 1);
+        let (weight, quorum) =
+            self.get_membership(epoch).count_votes_excluding(votes.iter().copied(), excluded, 1);
         weight >= quorum
+    }
+
+    /// Returns the `voters` that exchange their admissions.
+    pub(super) fn select_confirming(&self, voters: ReplicaSet, excluded: ReplicaSet) -> ReplicaSet {
+        match self.has_rule(Rule::ExcludedPeerConfirms) {
+            true => voters,
+            false => ReplicaSet(voters.0 & !excluded.0),
+        }
     }
 
     /// Returns the replicas that lack a promise on which a view of `epoch` with `voters` depends. A log that ends
