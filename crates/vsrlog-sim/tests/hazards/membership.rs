@@ -615,6 +615,22 @@ fn removal_of_one_of_three_zones_is_refused() {
 }
 
 #[test]
+fn removal_of_demoted_voters_is_refused_if_it_makes_a_zone_necessary() {
+    for (removed, zone) in [([E, F], 0), ([B, C], 2)] {
+        let (mut cluster, client) = start_with_demotion();
+        removed.into_iter().for_each(|replica| cluster.crash_replica(replica));
+        cluster.wait_until(|cluster| list_voters(cluster).len() == 4);
+        cluster.commit_request(client);
+        cluster.run_for_timeouts(2);
+
+        let change = create_change_with_fewer_copies(&cluster, &list_voters(&cluster), &removed);
+
+        let expected = ChangeRefusal::ZoneRequired { zone };
+        assert_eq!(get_refusal(&mut cluster, client, change), expected.into());
+    }
+}
+
+#[test]
 fn restarted_sole_voter_learns_its_epoch_from_a_standby_that_it_cannot_reach() {
     let options = ClusterOptions { zones: vec![0], spare_zones: vec![1, 2], ..Default::default() };
     let (mut cluster, client) = start_with_options(options);
@@ -632,4 +648,24 @@ fn restarted_sole_voter_learns_its_epoch_from_a_standby_that_it_cannot_reach() {
     assert_eq!(cluster.get_status(A).membership.get_epoch(), Epoch(1));
 
     cluster.commit_request(client);
+}
+
+#[test]
+fn removed_replica_does_not_offer_its_outdated_membership_to_an_erased_voter() {
+    let options = ClusterOptions { zones: vec![0, 1], spare_zones: vec![2], ..Default::default() };
+    let (mut cluster, _) = start_with_options(options);
+    cluster.commit_membership(&[A, B], &[C]);
+    cluster.wait_until(|cluster| cluster.has_converged(&[A, B, C]));
+    cluster.commit_membership(&[A, B], &[]);
+    cluster.run_for_timeouts(2);
+
+    cluster.isolate_replicas(&[A]);
+    cluster.erase_disk(B);
+    cluster.restart_replica(B);
+    cluster.run_for_timeouts(8);
+
+    assert!(cluster.is_running(C));
+    assert_eq!(cluster.get_status(B).membership.get_epoch(), Epoch(0));
+    cluster.restore_links();
+    cluster.wait_until(|cluster| cluster.get_status(B).membership.get_epoch() == Epoch(2));
 }

@@ -185,6 +185,8 @@ impl Replica {
             && membership.get_voter_count() <= 2
             && membership.is_voter(replica)
             && !self.peers.get_heard().contains(replica)
+            // A joining replica is silent too, and would adopt the outdated membership.
+            && !self.epochs.is_removed()
         {
             self.send_membership(replica);
         }

@@ -61,8 +61,7 @@ impl Replica {
             let next = check(true)?;
             // An automatic demotion is exempt, because it follows the loss of the zone.
             if !change.allows_single_point_of_failure
-                && find_required_zone(self.consensus.get_membership()).is_none()
-                && let Some(zone) = find_required_zone(&next)
+                && let Some(zone) = find_newly_required_zone(self.consensus.get_membership(), &next)
             {
                 return Err(ChangeRefusal::ZoneRequired { zone }.into());
             }
@@ -378,6 +377,23 @@ fn can_reach_zone_majority(membership: &Membership) -> bool {
             .filter(|member| member.zone != zone && member.role == MemberRole::Voter);
         inside.count() > outside.count()
     })
+}
+
+/// Returns a zone that `next` requires although `current` requires none, either now or once the demoted voters of both
+/// have returned.
+fn find_newly_required_zone(current: &Membership, next: &Membership) -> Option<u8> {
+    let promote_demoted = |membership: &Membership| {
+        let mut members = membership.get_members().to_vec();
+        (members.iter_mut().filter(|member| member.role == MemberRole::Demoted))
+            .for_each(|member| member.role = MemberRole::Voter);
+        // Promotions beyond the largest number of voters never happen.
+        Membership::from_members(Epoch(0), members).unwrap_or_else(|_| membership.clone())
+    };
+    let find_zone = |current: &Membership, next: &Membership| {
+        find_required_zone(next).filter(|_| find_required_zone(current).is_none())
+    };
+    find_zone(current, next)
+        .or_else(|| find_zone(&promote_demoted(current), &promote_demoted(next)))
 }
 
 /// Returns a zone without which the other voters cannot start a view or cannot commit.
