@@ -30,3 +30,7 @@ In `million` the median of every layout varied from 8 to 18 ms between those run
 **Decision.** `bench` gives each replica its own cores from its start, so it also sizes its pools for them. It sets
 `network.pins_event_loop`, and pins each emulator thread. That key stays off by default, because a pinned loop cannot leave a core that
 another process uses. Most of this is a gain of the harness and not of the product, so the report states it, and `--shared-cores` gives the other figure.
+
+**Many small requests.** Their twelve client threads did not fit the harness's eight cores, which the emulator needs too. `single_transfers`
+reached 90% of its rate and `many_clients_failover` 74%, with the generator 5 and 10 s late while each replica used two of its four cores.
+A load with more client threads than cores for them now shares all cores.

@@ -21,21 +21,29 @@ pub(crate) struct CorePlacement {
 }
 
 impl CorePlacement {
-    /// Divides the cores that the calling thread may use. Returns `None` if they are too few.
-    pub(crate) fn divide_available_cores(replica_count: usize) -> io::Result<Option<Self>> {
+    /// Divides the cores that the calling thread may use. Returns `None` if they are too few for the replicas,
+    /// or if the client threads would outnumber their cores and so limit the load.
+    pub(crate) fn divide_available_cores(
+        replica_count: usize,
+        client_thread_count: usize,
+    ) -> io::Result<Option<Self>> {
         let set = sched_getaffinity(None)?;
         let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core)));
-        Ok(Self::divide_cores(&cores, replica_count))
+        Ok(Self::divide_cores(&cores, replica_count, client_thread_count))
     }
 
-    fn divide_cores(cores: &[usize], replica_count: usize) -> Option<Self> {
+    fn divide_cores(
+        cores: &[usize],
+        replica_count: usize,
+        client_thread_count: usize,
+    ) -> Option<Self> {
         let cores_per_replica = cores.len().saturating_sub(HARNESS_CORE_COUNT) / replica_count;
-        (cores_per_replica >= MIN_CORES_PER_REPLICA).then(|| {
-            let (replica_cores, harness_cores) = cores.split_at(cores_per_replica * replica_count);
-            Self {
-                cores_by_replica: replica_cores.chunks(cores_per_replica).map(Vec::from).collect(),
-                harness_cores: harness_cores.to_vec(),
-            }
+        let (replica_cores, harness_cores) = cores.split_at(cores_per_replica * replica_count);
+        let has_enough_cores = cores_per_replica >= MIN_CORES_PER_REPLICA
+            && harness_cores.len() >= client_thread_count;
+        has_enough_cores.then(|| Self {
+            cores_by_replica: replica_cores.chunks(cores_per_replica).map(Vec::from).collect(),
+            harness_cores: harness_cores.to_vec(),
         })
     }
 
@@ -80,11 +88,18 @@ mod tests {
     #[test]
     fn replicas_and_the_harness_get_disjoint_cores() {
         let cores = Vec::from_iter(2..23);
-        let placement = CorePlacement::divide_cores(&cores, 3).unwrap();
+        let placement = CorePlacement::divide_cores(&cores, 3, 6).unwrap();
         assert_eq!(placement.cores_by_replica, [[2, 3, 4, 5], [6, 7, 8, 9], [10, 11, 12, 13]]);
         assert_eq!(placement.get_client_cores(), &cores[12..]);
-        assert_eq!(CorePlacement::divide_cores(&cores[..19], 3), None);
-        assert_eq!(CorePlacement::divide_cores(&cores[..2], 3), None);
+        assert_eq!(CorePlacement::divide_cores(&cores[..19], 3, 6), None);
+        assert_eq!(CorePlacement::divide_cores(&cores[..2], 3, 6), None);
+    }
+
+    #[test]
+    fn cores_are_shared_if_the_client_threads_outnumber_the_cores_of_the_harness() {
+        let cores = Vec::from_iter(0..32);
+        assert!(CorePlacement::divide_cores(&cores, 6, 8).is_some());
+        assert_eq!(CorePlacement::divide_cores(&cores, 6, 9), None);
     }
 
     #[test]

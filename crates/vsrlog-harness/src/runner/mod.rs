@@ -141,7 +141,8 @@ pub fn run_scenario<D: Driver>(
             let path = directory.display();
             let count = scaled.replicas;
             progress.print_line(&format!("starting {count} replicas in 3 zones under {path}"));
-            let placement = CorePlacement::divide_available_cores(count)?
+            let client_thread_count = count_client_threads(&scaled, true);
+            let placement = CorePlacement::divide_available_cores(count, client_thread_count)?
                 .filter(|_| !options.shared_cores && !options.answers_only);
             report.cores_per_replica =
                 placement.as_ref().map(|placement| placement.count_cores_per_replica());
