@@ -105,7 +105,53 @@ pub enum FatalError {
     UnsupportedVersion(UnsupportedVersion),
 }
 
-pub(super) type Actions = VecDeque<Action>;
+/// The effects of a step, in order. Every part of the replica may append to it.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Actions {
+    queue: VecDeque<Action>,
+    is_heartbeat_due: bool,
+}
+
+impl Actions {
+    pub(super) fn push_back(&mut self, action: Action) {
+        self.queue.push_back(action);
+    }
+
+    pub(super) fn push_front(&mut self, action: Action) {
+        self.queue.push_front(action);
+    }
+
+    pub(super) fn pop_front(&mut self) -> Option<Action> {
+        self.queue.pop_front()
+    }
+
+    pub(super) fn contains_stop(&self) -> bool {
+        self.queue.iter().any(|action| matches!(action, Action::Stop(_)))
+    }
+
+    pub(super) fn trace_event(&mut self, event: TraceEvent) {
+        self.push_back(Action::Trace(event));
+    }
+
+    /// Makes this step, or else the next one, run the periodic checks and send any news in a heartbeat.
+    pub(super) fn request_heartbeat(&mut self) {
+        self.is_heartbeat_due = true;
+    }
+
+    pub(super) fn is_heartbeat_due(&self) -> bool {
+        self.is_heartbeat_due
+    }
+
+    pub(super) fn take_heartbeat_request(&mut self) -> bool {
+        std::mem::take(&mut self.is_heartbeat_due)
+    }
+}
+
+impl Extend<Action> for Actions {
+    fn extend<I: IntoIterator<Item = Action>>(&mut self, actions: I) {
+        self.queue.extend(actions);
+    }
+}
 
 /// Stops the replica with [`FatalError::Inconsistent`]. The current step still runs to its end, so the
 /// caller must leave its state as it was.

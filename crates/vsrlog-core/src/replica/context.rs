@@ -1,32 +1,63 @@
 //! What a part of the replica may read besides its own state.
 //!
 //! A part that takes a [`StepContext`] and the action queue cannot change the consensus state or another part.
+//! With a [`LogContext`] it can also read and repair entries and save checkpoints, but it cannot change the view, the
+//! head or the commit number.
+
+use std::ops::Deref;
 
 use crate::config::ProtocolConfig;
 use crate::message::{CLIENT, Message, Payload, Rejection, RejectionReason, TrafficClass};
 use crate::replica::action::{Action, Actions};
 use crate::replica::consensus::state::ConsensusState;
+use crate::replica::consensus::state::log::Log;
 use crate::replica::liveness::peers::Peers;
 use crate::replica::time::clock::Clock;
 use crate::types::{BootId, ConnectionId, Instant, ReplicaId, ReplicaSet, SessionId};
 
-pub(super) struct StepContext<'a> {
+pub(super) struct StepContext<'a, C = &'a ConsensusState> {
     pub(super) id: ReplicaId,
     pub(super) boot_id: BootId,
     pub(super) config: &'a ProtocolConfig,
-    pub(super) consensus: &'a ConsensusState,
+    pub(super) consensus: C,
     pub(super) peers: &'a Peers,
     pub(super) clock: &'a Clock,
+}
+
+pub(super) type LogContext<'a> = StepContext<'a, LogAccess<'a>>;
+
+/// The consensus state, which is read-only except for [`ConsensusState::get_log_mut`].
+pub(super) struct LogAccess<'a>(&'a mut ConsensusState);
+
+impl<'a> LogAccess<'a> {
+    pub(super) fn new(consensus: &'a mut ConsensusState) -> Self {
+        Self(consensus)
+    }
+
+    pub(super) fn get_log_mut(&mut self) -> &mut Log {
+        self.0.get_log_mut()
+    }
+}
+
+impl Deref for LogAccess<'_> {
+    type Target = ConsensusState;
+
+    fn deref(&self) -> &ConsensusState {
+        self.0
+    }
 }
 
 /// Creates the [`StepContext`] of a replica. Unlike a method, it leaves the other fields free for a mutable borrow.
 macro_rules! create_context {
     ($replica:expr) => {
+        $crate::replica::context::create_context!($replica, &$replica.consensus)
+    };
+    ($replica:expr, $consensus:expr) => {
         $crate::replica::context::StepContext {
             id: $replica.id,
             boot_id: $replica.boot_id,
             config: &$replica.config,
-            consensus: &$replica.consensus,
+            consensus: $consensus,
             peers: &$replica.peers,
             clock: &$replica.clock,
         }
@@ -34,12 +65,29 @@ macro_rules! create_context {
 }
 pub(super) use create_context;
 
-impl StepContext<'_> {
+/// Creates the [`LogContext`] of a replica.
+macro_rules! create_log_context {
+    ($replica:expr) => {
+        $crate::replica::context::create_context!(
+            $replica,
+            $crate::replica::context::LogAccess::new(&mut $replica.consensus)
+        )
+    };
+}
+pub(super) use create_log_context;
+
+impl LogContext<'_> {
+    pub(super) fn to_read_only(&self) -> StepContext<'_> {
+        create_context!(self, &*self.consensus)
+    }
+}
+
+impl<C: Deref<Target = ConsensusState>> StepContext<'_, C> {
     pub(super) fn get_now(&self) -> Instant {
         self.clock.get_running_time()
     }
 
-    pub(super) fn iter_other_replicas(&self) -> impl Iterator<Item = ReplicaId> + use<> {
+    pub(super) fn iter_other_replicas(&self) -> impl Iterator<Item = ReplicaId> + use<C> {
         let own_id = self.id;
         self.consensus.get_membership().iter_replicas().filter(move |&replica| replica != own_id)
     }
@@ -48,7 +96,7 @@ impl StepContext<'_> {
     pub(super) fn iter_awaited_replicas(
         &self,
         responders: ReplicaSet,
-    ) -> impl Iterator<Item = ReplicaId> + use<> {
+    ) -> impl Iterator<Item = ReplicaId> + use<C> {
         let is_awaited = |&replica: &ReplicaId| {
             self.consensus.get_membership().has_weight(replica) && !responders.contains(replica)
         };
@@ -58,6 +106,10 @@ impl StepContext<'_> {
     pub(super) fn is_in_own_zone(&self, replica: ReplicaId) -> bool {
         self.consensus.get_membership().find_zone(replica)
             == self.consensus.get_membership().find_zone(self.id)
+    }
+
+    pub(super) fn is_voter(&self) -> bool {
+        self.consensus.get_membership().is_voter(self.id)
     }
 
     pub(super) fn has_weight(&self) -> bool {

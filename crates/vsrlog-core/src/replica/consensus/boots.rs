@@ -134,7 +134,9 @@ impl Replica {
         self.boots.is_save_due |= record.number > 0 || record.boot_id != previous.boot_id;
         self.discard_vote_confirmations();
         // `StartView` spreads the records of voters. Others must spread at once, because commits wait for it.
-        self.is_heartbeat_due |= record.number > 0;
+        if record.number > 0 {
+            self.actions.request_heartbeat();
+        }
         true
     }
 

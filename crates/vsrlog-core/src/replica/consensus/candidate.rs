@@ -52,7 +52,14 @@ pub(in crate::replica) struct Candidate {
 }
 
 impl Candidate {
-    pub(in crate::replica) fn find_target(&mut self) -> Option<&mut TargetLog> {
+    pub(in crate::replica) fn find_target(&self) -> Option<&TargetLog> {
+        match &self.stage {
+            Stage::Fetching { target, .. } => Some(target),
+            Stage::Collecting | Stage::Confirming { .. } => None,
+        }
+    }
+
+    pub(in crate::replica) fn find_target_mut(&mut self) -> Option<&mut TargetLog> {
         match &mut self.stage {
             Stage::Fetching { target, .. } => Some(target),
             Stage::Collecting | Stage::Confirming { .. } => None,
@@ -354,7 +361,7 @@ impl Replica {
         self.iter_other_replicas().for_each(|replica| self.send_start_view(replica));
         self.send_prepare(&entries, ReplicaSet::default());
         self.election.withdraw_complaint();
-        self.is_heartbeat_due = true;
+        self.actions.request_heartbeat();
         self.trace_event(TraceEvent::StartedView);
         if votes.values().any(|vote| vote.fields.recovery_state != RecoveryState::Verified) {
             self.trace_event(TraceEvent::StartedViewWithUnverifiedVoter);

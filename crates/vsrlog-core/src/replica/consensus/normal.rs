@@ -4,14 +4,14 @@
 //! retransmission: a backup that finds a gap fetches it (see `repair` and `flow_control`). Backups
 //! acknowledge cumulatively what they have synced.
 
-use crate::entry::EntryRange;
-use crate::message::{Prepare, StartView};
+use crate::entry::{EntryRange, LogHead};
+use crate::message::{Fence, Prepare, StartView};
 use crate::replica::Replica;
-use crate::replica::consensus::state::target::{TargetLog, find_authentic_prefix};
-use crate::replica::context::create_context;
+use crate::replica::consensus::state::target::TargetLog;
+use crate::replica::context::{create_context, create_log_context};
 use crate::replica::ingress::admission::Admission;
 use crate::replica::ingress::flow_control::FlowControl;
-use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet, View};
+use crate::types::{Instant, ReplicaId, ReplicaSet, View};
 
 #[derive(Clone, Debug)]
 pub(in crate::replica) struct Primary {
@@ -55,23 +55,18 @@ impl Replica {
     ) {
         self.consensus.learn_commit(prepare.commit);
         if prepare.transfer_id != 0 {
-            self.repair.received_range_count += 1;
+            self.repair.record_received_range();
         } else if view == self.consensus.get_view() {
-            self.record_stream_arrival(sender, entries.get_last_op());
+            self.record_primary_heard(sender);
+            self.repair.record_stream_arrival(entries.get_last_op());
             self.record_sync_waiters(entries, prepare);
         }
-        if self.consensus.get_log().find_missing_after(OpNumber(0)).is_some()
-            && let Some(entries) = entries.slice_ops(OpNumber(0), self.consensus.get_head().op)
-            && let Some(copies) = (self.salvage.is_expected(&entries).then(|| entries.clone()))
-                .or_else(|| {
-                    find_authentic_prefix(
-                        &entries,
-                        self.consensus.get_log().get_history(),
-                        prepare.commit,
-                    )
-                })
-            && self.consensus.get_log_mut().repair_entries(&copies, &mut self.actions)
-        {
+        if self.repair.repair_damaged_entries(
+            &mut create_log_context!(self),
+            &mut self.actions,
+            entries,
+            prepare.commit,
+        ) {
             self.record_view_change_progress();
         }
         if self.consensus.queue_entries(entries, prepare.commit, &self.config, &mut self.actions) {
@@ -119,5 +114,44 @@ impl Replica {
         self.consensus
             .commit_through(self.consensus.get_known_commit().min(self.consensus.get_matched_op()));
         self.acknowledgements.send_commit(&create_context!(self), &mut self.actions);
+    }
+
+    /// Without a target log, advances the commit number over the entries that a peer's heartbeat shows
+    /// to be both in the local log and committed. A new primary accepts an entry that precedes its view
+    /// history only from a replica that knows of the commit, and this one may have the only copy.
+    pub(in crate::replica) fn commit_common_prefix(&mut self) {
+        if self.consensus.find_view_start().is_some() || self.consensus.find_target().is_some() {
+            return;
+        }
+        let (history, head_op) =
+            (self.consensus.get_log().get_history(), self.consensus.get_head().op);
+        let committed_ops = self.peers.iter_linked().flat_map(|(_, heartbeat)| {
+            let common_op = history.find_last_op(heartbeat.head_view, head_op);
+            let find_op =
+                |head: &LogHead| self.consensus.get_log().contains_entry(head).then_some(head.op);
+            [
+                common_op.map(|op| op.min(heartbeat.commit)),
+                find_op(&heartbeat.checkpoint.head),
+                find_op(&heartbeat.pinned_head),
+            ]
+        });
+        if let Some(op) = committed_ops.flatten().max() {
+            self.consensus.commit_through(op);
+        }
+    }
+
+    pub(in crate::replica) fn handle_parent_read(&mut self, entries: &EntryRange) {
+        if let Some(target) = self.consensus.find_target_mut() {
+            target.match_parent(entries.get_head());
+        }
+    }
+
+    pub(in crate::replica) fn handle_fence(&mut self, sender: ReplicaId, view: View, fence: Fence) {
+        if fence.transfer_id != 0 {
+            self.repair.handle_transfer_fence(sender, fence);
+        } else if view == self.consensus.get_view() && sender == self.consensus.get_primary() {
+            self.record_primary_heard(sender);
+            self.repair.record_stream_arrival(fence.op);
+        }
     }
 }

@@ -215,7 +215,7 @@ impl Replica {
     }
 
     pub(in crate::replica) fn advance_reconfiguration(&mut self) {
-        if !self.is_heartbeat_due {
+        if !self.actions.is_heartbeat_due() {
             return;
         }
         self.update_member_health();

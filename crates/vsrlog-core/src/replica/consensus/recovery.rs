@@ -122,7 +122,7 @@ impl Replica {
         let was_empty = self.consensus.get_recovery_state() == RecoveryState::Empty;
         self.consensus.set_recovery_state(RecoveryState::Verified);
         self.has_discarded_tail = false;
-        self.is_heartbeat_due = true;
+        self.actions.request_heartbeat();
         if was_empty {
             self.trace_event(TraceEvent::RecoveredFromEmpty);
         }

@@ -254,7 +254,7 @@ impl Replica {
         };
         if !is_from_this_disk {
             self.consensus.set_recovery_state(RecoveryState::Unverified);
-            self.is_heartbeat_due = true;
+            self.actions.request_heartbeat();
             // It must not confirm a vote that it sent with the previous recovery state.
             self.consensus.withdraw_vote();
         }

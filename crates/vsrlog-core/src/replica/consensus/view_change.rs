@@ -75,7 +75,7 @@ impl Replica {
         self.recovery = RecoveryProgress::default();
         self.repair.abandon_extension();
         self.reject_reads();
-        self.is_heartbeat_due = true;
+        self.actions.request_heartbeat();
     }
 
     /// Returns this replica's vote. There is none until the view number is synced, because the
@@ -186,7 +186,7 @@ impl Replica {
                 target,
                 primary_heard_at: self.get_now(),
             });
-            self.is_heartbeat_due = true;
+            self.actions.request_heartbeat();
         }
     }
 

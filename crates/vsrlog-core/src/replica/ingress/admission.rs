@@ -386,7 +386,14 @@ impl Replica {
         };
         self.scan_idle_sessions(sessions);
         let mut due_tick = self.find_due_session_tick(sessions);
-        let mut due_timer_entry = self.find_due_timer_entry(timer_schedule);
+        let has_space = self.has_space && self.find_space_refusal().is_none();
+        let mut due_timer_entry = timer_schedule.find_due_timer_entry(
+            &create_context!(self),
+            &mut self.actions,
+            &mut self.log_time,
+            &self.apply_feed,
+            has_space,
+        );
         let is_checkpoint_due = !*is_reconfiguring && self.poll_checkpoint_due(checkpoint_schedule);
         if (queue.is_empty() || !self.poll_batch_due(*batch_timer))
             && sessions.idle_ids.is_empty()

@@ -52,7 +52,7 @@ impl Replica {
     pub(in crate::replica) fn advance_recommendation(&mut self) {
         let current = self.describe_entry_points();
         let next = match self.consensus.get_phase() {
-            Phase::Primary(_) if self.is_heartbeat_due && self.hears_quorum() => {
+            Phase::Primary(_) if self.actions.is_heartbeat_due() && self.hears_quorum() => {
                 let replicas = self.select_entry_points();
                 let version = current.version.wrapping_add((replicas != current.replicas).into());
                 EntryPoints { replicas, version }

@@ -56,7 +56,7 @@ impl Replica {
     pub(in crate::replica) fn advance_election(&mut self) {
         // Every input of the periodic part changes at a tick or with a heartbeat, and a delay of one
         // tick does no harm. Only the count of complaints is evaluated for each batch of events.
-        if self.is_heartbeat_due {
+        if self.actions.is_heartbeat_due() {
             self.update_placement();
             if self.is_view_start_committed() {
                 self.election.timer.record_commit();

@@ -6,13 +6,11 @@
 
 use std::time::Duration;
 
-use crate::entry::Body;
-use crate::message::{Heartbeat, Payload, Role, StatusQuery, ViewChangeReason};
-use crate::operator::{OperatorCommand, OperatorError, OperatorReply, OperatorResult};
-use crate::operator::{decode_command, encode_result};
+use crate::message::{Heartbeat, Role, ViewChangeReason};
+use crate::operator::{OperatorError, OperatorReply, OperatorResult};
 use crate::replica::action::TraceEvent;
 use crate::replica::{Phase, Replica};
-use crate::types::{ClientAddress, ClientRole, Instant, ReplicaId, View};
+use crate::types::{Instant, ReplicaId, View};
 
 /// An offer stays unchanged for this many suspicion timeouts, so that two successors do not compete.
 const OFFER_TIMEOUTS: u32 = 2;
@@ -46,7 +44,8 @@ impl Replica {
             let deadline = self.get_now() + self.peers.get_timeout() * SHUTDOWN_TIMEOUTS;
             self.handover.shutdown_deadline = Some(deadline);
             self.update_offer();
-            (self.is_heartbeat_due, self.has_new_events) = (true, true);
+            self.actions.request_heartbeat();
+            self.has_new_events = true;
         }
     }
 
@@ -79,7 +78,7 @@ impl Replica {
         let expires_at = self.get_now() + self.peers.get_timeout() * OFFER_TIMEOUTS;
         self.handover.offer =
             Some(Offer { successor, reason, view: self.consensus.get_view(), expires_at });
-        self.is_heartbeat_due = true;
+        self.actions.request_heartbeat();
     }
 
     pub(super) fn update_offer(&mut self) {
@@ -154,35 +153,11 @@ impl Replica {
         }
     }
 
-    pub(in crate::replica) fn handle_operator_request(
+    pub(in crate::replica) fn request_handover(
         &mut self,
-        client: ClientAddress,
-        query: StatusQuery,
-        command: &Body,
-    ) {
-        let result = match decode_command(command.get_bytes()) {
-            _ if client.identity.get_role() < ClientRole::Operator => {
-                Err(OperatorError::NotPermitted)
-            }
-            Ok(OperatorCommand::Handover { view, successor }) => {
-                self.request_handover(view, successor)
-            }
-            Ok(OperatorCommand::SetRollbackTolerance { epoch, tolerance }) => {
-                self.request_rollback_tolerance(epoch, tolerance)
-            }
-            Ok(OperatorCommand::ChangeMembership(change)) => self.request_membership_change(change),
-            Ok(OperatorCommand::ResetTime { operator_time }) => {
-                self.request_time_reset(operator_time)
-            }
-            Ok(OperatorCommand::TakeCheckpoint) => self.request_checkpoint(),
-            Ok(OperatorCommand::KeepState) => self.keep_own_state(),
-            Err(error) => Err(error),
-        };
-        let response = Payload::OperatorResponse(query, Body::new(encode_result(&result)));
-        self.send_to_client(client.connection, response);
-    }
-
-    fn request_handover(&mut self, view: View, successor: Option<ReplicaId>) -> OperatorResult {
+        view: View,
+        successor: Option<ReplicaId>,
+    ) -> OperatorResult {
         if view != self.consensus.get_view() || !self.consensus.is_primary() {
             return Err(OperatorError::NotPrimary { replica: self.id, view });
         }

@@ -262,7 +262,7 @@ impl Replica {
     }
 
     pub(in crate::replica) fn advance_health(&mut self) {
-        if self.is_heartbeat_due {
+        if self.actions.is_heartbeat_due() {
             if self.health.update_stall_timers(
                 &create_context!(self),
                 &mut self.actions,

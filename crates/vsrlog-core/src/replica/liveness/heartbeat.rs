@@ -49,7 +49,7 @@ impl Replica {
             head_op: head.op,
             commit: self.consensus.get_commit(),
             acknowledged_op: self.consensus.get_acknowledged_op(),
-            streamed_op: self.get_streamed_op(),
+            streamed_op: self.repair.get_streamed_op(&create_context!(self)),
             processed_op: self.get_processed_op(),
             trimmed_op: self.consensus.get_log().get_trimmed_op(),
             last_required_op: self.disk_space.last_required_op,
@@ -113,7 +113,7 @@ impl Replica {
     }
 
     pub(in crate::replica) fn advance_heartbeat(&mut self) {
-        if !std::mem::take(&mut self.is_heartbeat_due) || self.epochs.is_joining {
+        if !self.actions.take_heartbeat_request() || self.epochs.is_joining {
             return;
         }
         let now = self.get_now();
@@ -196,9 +196,11 @@ impl Replica {
         }
         self.consensus.learn_commit(heartbeat.commit);
         self.resumption.record_heartbeat(sender, heartbeat);
-        self.record_time_reset_count(heartbeat.time_reset_count);
+        self.log_time.record_time_reset_count(&mut self.clock, heartbeat.time_reset_count);
         // A resignation is acted on at once, and not at the next tick.
-        self.is_heartbeat_due |= heartbeat.role == Role::Primary && heartbeat.is_complaining;
+        if heartbeat.role == Role::Primary && heartbeat.is_complaining {
+            self.actions.request_heartbeat();
+        }
         self.compare_results(sender, heartbeat);
         self.detect_false_suspicion(sender, heartbeat.boot_id);
         if view == self.consensus.get_view() {

@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use crate::replica::Replica;
+use crate::replica::context::StepContext;
 use crate::types::{Instant, OpNumber};
 
 /// Bulk traffic suffices while it fetches this many entries for each new one.
@@ -50,10 +50,9 @@ impl CatchUpMeter {
     }
 }
 
-impl Replica {
-    /// Returns the first op of this log that a running peer has yet to fetch. Storage should retain the entries
-    /// from there on while it has room for them.
-    pub fn find_leased_op(&self) -> Option<OpNumber> {
+impl StepContext<'_> {
+    /// See [`Replica::find_leased_op`](crate::Replica::find_leased_op).
+    pub(in crate::replica) fn find_leased_op(&self) -> Option<OpNumber> {
         (self.peers.iter_recent(self.get_now(), self.config.get_health_timeout()))
             .map(|heartbeat| heartbeat.commit.max(heartbeat.pinned_head.op))
             .filter(|op| {

@@ -14,8 +14,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::message::{Fence, Payload, RangeUnavailable, RequestRange};
-use crate::replica::Replica;
-use crate::replica::action::TraceEvent;
+use crate::replica::action::{Actions, TraceEvent};
+use crate::replica::context::StepContext;
+use crate::replica::log_repair::repair::Repair;
 use crate::replica::state::state_transfer::{SILENCE_TIMEOUTS, STALL_TIMEOUTS};
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
@@ -110,13 +111,14 @@ impl Fetch {
     }
 }
 
-impl Replica {
+impl Repair {
     fn get_fetch(&mut self, transfer_id: u64) -> &mut Fetch {
-        &mut self.repair.fetches[transfer_id as usize % TRANSFER_SLOT_COUNT]
+        &mut self.fetches[transfer_id as usize % TRANSFER_SLOT_COUNT]
     }
 
     pub(in crate::replica) fn handle_range_unavailable(
         &mut self,
+        actions: &mut Actions,
         sender: ReplicaId,
         failure: RangeUnavailable,
     ) {
@@ -126,10 +128,10 @@ impl Replica {
         transfer.request.last_op = transfer.request.last_op.min(failure.op - 1);
         fetch.failed_sources.insert(sender);
         fetch.wait.is_refused = true;
-        self.trace_event(TraceEvent::AbandonedTransfer);
+        actions.trace_event(TraceEvent::AbandonedTransfer);
     }
 
-    pub(super) fn handle_transfer_fence(&mut self, sender: ReplicaId, fence: Fence) {
+    pub(in crate::replica) fn handle_transfer_fence(&mut self, sender: ReplicaId, fence: Fence) {
         let Fence { transfer_id, op } = fence;
         if let Some(transfer) = self.get_fetch(transfer_id).find_transfer(sender, transfer_id) {
             transfer.is_lost |=
@@ -137,44 +139,56 @@ impl Replica {
         }
     }
 
-    pub(super) fn advance_fetch(&mut self, slot: usize, demand: Option<Demand>) {
+    pub(super) fn advance_fetch(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        is_transferring_state: bool,
+        slot: usize,
+        demand: Option<Demand>,
+    ) {
         let Some(demand) = demand else {
-            return self.repair.fetches[slot].reset_transfer();
+            return self.fetches[slot].reset_transfer();
         };
-        let (now, first_op) = (self.get_now(), *demand.ops.start());
-        let window_bytes = self.get_repair_window_bytes(self.repair.catch_up.is_urgent());
-        let is_disk_busy = self.consensus.get_log().get_unsynced_bytes() > *window_bytes.end();
-        self.update_wait(slot, &demand, is_disk_busy);
-        let fetch = &mut self.repair.fetches[slot];
+        let (now, first_op) = (context.get_now(), *demand.ops.start());
+        let window_bytes = context.get_repair_window_bytes(self.catch_up.is_urgent());
+        let is_disk_busy = context.consensus.get_log().get_unsynced_bytes() > *window_bytes.end();
+        self.update_wait(context, is_transferring_state, slot, &demand, is_disk_busy);
+        let fetch = &mut self.fetches[slot];
         if fetch.transfer.is_some_and(|transfer| first_op > transfer.request.first_op) {
             fetch.failure_count = 0;
         }
         let Some(transfer) =
             fetch.transfer.take().filter(|transfer| transfer.contains_op(first_op))
         else {
-            return self.start_transfer(slot, &demand);
+            return self.start_transfer(context, actions, slot, &demand);
         };
         let Transfer { source, request, repeated_since, .. } = transfer;
         let silence = now - repeated_since.unwrap_or(now);
         let timeout_count =
             BLOCKED_TRAFFIC_CLASS_TIMEOUTS << fetch.blocked_count.min(MAX_BACKOFF_EXPONENT);
-        let is_blocked = silence >= self.peers.get_timeout() * timeout_count;
+        let is_blocked = silence >= context.peers.get_timeout() * timeout_count;
         if is_disk_busy {
             // The window stays where it is until the disk has caught up.
-            self.restart_timeout(source, request);
+            self.restart_timeout(context, source, request);
         } else if first_op > request.first_op {
-            let is_primary = |replica| replica == self.consensus.get_primary();
+            let is_primary = |replica| replica == context.consensus.get_primary();
             if is_primary(source)
-                && first_op <= self.consensus.get_known_commit()
+                && first_op <= context.consensus.get_known_commit()
                 && self
-                    .select_source(slot, &demand)
+                    .select_source(context, slot, &demand)
                     .is_some_and(|(replica, _)| !is_primary(replica))
             {
-                self.start_transfer(slot, &demand);
+                self.start_transfer(context, actions, slot, &demand);
             } else {
-                self.continue_transfer(source, RequestRange { first_op, ..request });
+                self.continue_transfer(
+                    context,
+                    actions,
+                    source,
+                    RequestRange { first_op, ..request },
+                );
             }
-        } else if transfer.is_lost || is_blocked || !self.peers.get_linked().contains(source) {
+        } else if transfer.is_lost || is_blocked || !context.peers.get_linked().contains(source) {
             if transfer.is_lost || is_blocked {
                 fetch.failed_sources.insert(source);
             }
@@ -182,62 +196,84 @@ impl Replica {
             fetch.blocked_count += u32::from(is_blocked);
             fetch.wait.was_lost |= transfer.is_lost;
             fetch.suspended.extend((!transfer.is_lost).then_some(transfer));
-            self.trace_event(TraceEvent::AbandonedTransfer);
-            self.start_transfer(slot, &demand);
+            actions.trace_event(TraceEvent::AbandonedTransfer);
+            self.start_transfer(context, actions, slot, &demand);
         } else if now >= transfer.deadline {
-            let deadline = now + self.peers.get_resend_interval().max(silence / 4);
+            let deadline = now + context.peers.get_resend_interval().max(silence / 4);
             let repeated_since = repeated_since.or(Some(now));
             fetch.transfer = Some(Transfer { deadline, repeated_since, ..transfer });
-            self.send_range_request(source, request);
+            self.send_range_request(context, actions, source, request);
         } else {
             fetch.transfer = Some(transfer);
         }
     }
 
-    fn update_wait(&mut self, slot: usize, demand: &Demand, is_disk_busy: bool) {
-        let (now, first_op) = (self.get_now(), *demand.ops.start());
-        let Fetch { wait, waited_until, is_stalled, .. } = &mut self.repair.fetches[slot];
+    fn update_wait(
+        &mut self,
+        context: &StepContext,
+        is_transferring_state: bool,
+        slot: usize,
+        demand: &Demand,
+        is_disk_busy: bool,
+    ) {
+        let (now, first_op) = (context.get_now(), *demand.ops.start());
+        let Fetch { wait, waited_until, is_stalled, .. } = &mut self.fetches[slot];
         let elapsed_time = now - waited_until.replace(now).unwrap_or(now);
         if wait.op != first_op || is_disk_busy {
             *wait = Wait { op: first_op, ..Wait::default() };
-        } else if self.peers.get_linked() != ReplicaSet::default() {
+        } else if context.peers.get_linked() != ReplicaSet::default() {
             wait.duration += elapsed_time;
         }
         // Mere silence may be a slow link, for which a checkpoint would only be more to carry.
-        let has_failed = wait.is_refused || wait.was_lost && !self.state_transfer.is_active();
+        let has_failed = wait.is_refused || wait.was_lost && !is_transferring_state;
         let timeout_count = match demand.sources.iter().any(|&(_, op)| op >= first_op) {
             false => 1,
             true if has_failed => STALL_TIMEOUTS,
             true => SILENCE_TIMEOUTS,
         };
-        *is_stalled = wait.duration >= self.peers.get_timeout() * timeout_count;
+        *is_stalled = wait.duration >= context.peers.get_timeout() * timeout_count;
     }
 
     /// Prefers a source that has most of the range, then spares the primary and the links between zones.
     /// Committed entries take the primary's link only as a last resort, because new ones need it.
-    fn select_source(&self, slot: usize, demand: &Demand) -> Option<(ReplicaId, OpNumber)> {
-        let (first_op, failed_sources) =
-            (*demand.ops.start(), self.repair.fetches[slot].failed_sources);
-        let is_committed = first_op <= self.consensus.get_known_commit();
+    fn select_source(
+        &self,
+        context: &StepContext,
+        slot: usize,
+        demand: &Demand,
+    ) -> Option<(ReplicaId, OpNumber)> {
+        let (first_op, failed_sources) = (*demand.ops.start(), self.fetches[slot].failed_sources);
+        let is_committed = first_op <= context.consensus.get_known_commit();
         let middle_op = first_op + demand.ops.end().count_since(first_op) / 2;
         let compute_rank = |&(replica, op): &(ReplicaId, OpNumber)| {
-            let is_primary = replica == self.consensus.get_primary();
-            (is_primary && is_committed, op < middle_op, is_primary, !self.is_in_own_zone(replica))
+            let is_primary = replica == context.consensus.get_primary();
+            (
+                is_primary && is_committed,
+                op < middle_op,
+                is_primary,
+                !context.is_in_own_zone(replica),
+            )
         };
         (demand.sources.iter().copied())
             .filter(|&(replica, op)| op >= first_op && !failed_sources.contains(replica))
             .min_by_key(compute_rank)
     }
 
-    fn start_transfer(&mut self, slot: usize, demand: &Demand) {
-        let (now, source) = (self.get_now(), self.select_source(slot, demand));
-        let (fetch, first_op) = (&mut self.repair.fetches[slot], *demand.ops.start());
+    fn start_transfer(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        slot: usize,
+        demand: &Demand,
+    ) {
+        let (now, source) = (context.get_now(), self.select_source(context, slot, demand));
+        let (fetch, first_op) = (&mut self.fetches[slot], *demand.ops.start());
         if now < fetch.not_before {
             return;
         }
         let Some((source, available_op)) = source else {
             if std::mem::take(&mut fetch.failed_sources) != ReplicaSet::default() {
-                fetch.not_before = now + self.peers.get_resend_interval();
+                fetch.not_before = now + context.peers.get_resend_interval();
             }
             return;
         };
@@ -249,19 +285,25 @@ impl Replica {
                 RequestRange::new(self.sample_transfer_id(slot), first_op, last_op)
             }
         };
-        self.continue_transfer(source, request);
+        self.continue_transfer(context, actions, source, request);
     }
 
     /// Sends `request`, which starts a transfer or reports progress.
-    fn continue_transfer(&mut self, source: ReplicaId, request: RequestRange) {
-        self.restart_timeout(source, request);
-        self.send_range_request(source, request);
+    fn continue_transfer(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        source: ReplicaId,
+        request: RequestRange,
+    ) {
+        self.restart_timeout(context, source, request);
+        self.send_range_request(context, actions, source, request);
     }
 
     /// The jitter keeps retries from resonating with periodic loss.
-    fn restart_timeout(&mut self, source: ReplicaId, request: RequestRange) {
-        let timeout = self.peers.get_timeout() * self.repair.random.u32(50..100) / 100;
-        let (now, fetch) = (self.get_now(), self.get_fetch(request.transfer_id));
+    fn restart_timeout(&mut self, context: &StepContext, source: ReplicaId, request: RequestRange) {
+        let timeout = context.peers.get_timeout() * self.random.u32(50..100) / 100;
+        let (now, fetch) = (context.get_now(), self.get_fetch(request.transfer_id));
         let deadline = now + timeout * (1 << fetch.failure_count.min(MAX_BACKOFF_EXPONENT));
         fetch.transfer =
             Some(Transfer { source, request, deadline, repeated_since: None, is_lost: false });
@@ -269,12 +311,18 @@ impl Replica {
 
     pub(super) fn sample_transfer_id(&mut self, slot: usize) -> u64 {
         let slot_count = TRANSFER_SLOT_COUNT as u64;
-        self.repair.random.u64(1..u64::MAX / slot_count) * slot_count + slot as u64
+        self.random.u64(1..u64::MAX / slot_count) * slot_count + slot as u64
     }
 
-    pub(super) fn send_range_request(&mut self, source: ReplicaId, request: RequestRange) {
-        self.repair.sent_request_count += 1;
-        let request = RequestRange { is_urgent: self.repair.catch_up.is_urgent(), ..request };
-        self.send_to_replica(source, Payload::RequestRange(request));
+    pub(super) fn send_range_request(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        source: ReplicaId,
+        request: RequestRange,
+    ) {
+        self.sent_request_count += 1;
+        let request = RequestRange { is_urgent: self.catch_up.is_urgent(), ..request };
+        context.send_to_replica(actions, source, Payload::RequestRange(request));
     }
 }

@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use crate::entry::EntryRange;
 use crate::message::{Fence, Payload, Prepare, RangeUnavailable, RequestRange, TrafficClass};
-use crate::replica::Replica;
+use crate::replica::action::Actions;
 use crate::replica::consensus::state::log::{Load, Reader};
+use crate::replica::context::{LogContext, StepContext};
 use crate::replica::ingress::drain_window::DrainWindow;
 use crate::replica::log_repair::range_fetcher::TRANSFER_SLOT_COUNT;
 use crate::replica::window::ByteWindow;
@@ -39,16 +40,11 @@ pub(in crate::replica) struct RangeServer {
     transfers: BTreeMap<(ReplicaId, usize), Transfer>,
 }
 
-impl Replica {
-    /// Returns the bounds of the window for committed entries.
-    pub(super) fn get_repair_window_bytes(&self, is_urgent: bool) -> RangeInclusive<usize> {
-        let bytes = self.config.repair_window_bytes;
-        let urgent_bytes = self.config.max_queue_bytes.min(self.config.max_pipeline_bytes) / 2;
-        bytes..=if is_urgent { bytes.max(urgent_bytes) } else { bytes }
-    }
-
+impl RangeServer {
     pub(in crate::replica) fn handle_request_range(
         &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
         sender: ReplicaId,
         request: RequestRange,
     ) {
@@ -57,9 +53,9 @@ impl Replica {
             return;
         }
         let slot = id as usize % TRANSFER_SLOT_COUNT;
-        let (now, window_bytes) = (self.get_now(), self.get_repair_window_bytes(is_urgent));
-        let target_latency = 2 * self.peers.get_round_trip(sender) + TARGET_QUEUE_DELAY;
-        let transfer = self.range_server.transfers.entry((sender, slot)).or_default();
+        let (now, window_bytes) = (context.get_now(), context.get_repair_window_bytes(is_urgent));
+        let target_latency = 2 * context.peers.get_round_trip(sender) + TARGET_QUEUE_DELAY;
+        let transfer = self.transfers.entry((sender, slot)).or_default();
         if transfer.id != id {
             *transfer = Transfer { id, last_op, ..Transfer::default() };
         }
@@ -74,15 +70,19 @@ impl Replica {
                 Some((.., TrafficClass::Bulk)) => Payload::BulkFence(fence),
                 _ => Payload::ReplicationFence(fence),
             };
-            self.send_to_replica(sender, payload);
+            context.send_to_replica(actions, sender, payload);
         }
     }
 
-    pub(in crate::replica) fn advance_range_server(&mut self) {
+    pub(in crate::replica) fn advance_range_server(
+        &mut self,
+        context: &mut LogContext,
+        actions: &mut Actions,
+    ) {
         // Committed entries are paced behind new ones. Uncommitted ones may be what the cluster is
         // waiting for, so they get a window that holds a backlog and leave in one round trip.
-        let commit = self.consensus.get_commit();
-        let backlog_bytes = self.config.repair_window_bytes.max(self.config.max_queue_bytes);
+        let commit = context.consensus.get_commit();
+        let backlog_bytes = context.config.repair_window_bytes.max(context.config.max_queue_bytes);
         let is_ready = |transfer: &Transfer| {
             let max_bytes = if transfer.next_op > commit {
                 backlog_bytes
@@ -92,7 +92,6 @@ impl Replica {
             transfer.next_op <= transfer.last_op && transfer.in_flight.get_bytes() < max_bytes
         };
         let ready_keys: Vec<(ReplicaId, usize)> = self
-            .range_server
             .transfers
             .iter()
             .filter(|(_, transfer)| is_ready(transfer))
@@ -100,21 +99,27 @@ impl Replica {
             .collect();
         for (replica, slot) in ready_keys {
             while let Some(transfer) =
-                self.range_server.transfers.get_mut(&(replica, slot)).filter(|t| is_ready(t))
+                self.transfers.get_mut(&(replica, slot)).filter(|t| is_ready(t))
             {
                 let (reader, op) = (Reader::Peer { replica, slot }, transfer.next_op);
-                match self.consensus.get_log_mut().load_entries(
+                match context.consensus.get_log_mut().load_entries(
                     reader,
                     op,
                     transfer.last_op,
-                    &mut self.actions,
+                    actions,
                 ) {
-                    Load::Ready(entries) => self.send_range(replica, slot, &entries),
+                    Load::Ready(entries) => {
+                        self.send_range(&context.to_read_only(), actions, replica, slot, &entries)
+                    }
                     Load::Pending => break,
                     Load::Unavailable => {
                         transfer.last_op = op - 1;
                         let failure = RangeUnavailable { transfer_id: transfer.id, op };
-                        self.send_to_replica(replica, Payload::RangeUnavailable(failure));
+                        context.send_to_replica(
+                            actions,
+                            replica,
+                            Payload::RangeUnavailable(failure),
+                        );
                     }
                 }
             }
@@ -124,25 +129,36 @@ impl Replica {
     /// Sends those of `entries`, which are in the current log, that continue the transfer.
     pub(in crate::replica) fn send_range(
         &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
         replica: ReplicaId,
         slot: usize,
         entries: &EntryRange,
     ) {
-        let now = self.get_now();
-        if let Some(transfer) = self.range_server.transfers.get_mut(&(replica, slot))
+        let now = context.get_now();
+        if let Some(transfer) = self.transfers.get_mut(&(replica, slot))
             && entries.get_first_op() <= transfer.next_op
             && let Some(entries) = entries.slice_ops(transfer.next_op, transfer.last_op)
         {
             let (last_op, bytes) = (entries.get_last_op(), entries.compute_encoded_size());
             let prepare = Prepare {
                 is_urgent: transfer.is_urgent,
-                ..Prepare::new(self.consensus.get_commit(), transfer.id)
+                ..Prepare::new(context.consensus.get_commit(), transfer.id)
             };
             let payload = Payload::Prepare(prepare, entries);
             transfer.next_op = last_op + 1;
             transfer.window.record_sent(now, last_op, bytes);
             transfer.in_flight.push_tagged_range(last_op, bytes, payload.get_traffic_class());
-            self.send_to_replica(replica, payload);
+            context.send_to_replica(actions, replica, payload);
         }
+    }
+}
+
+impl StepContext<'_> {
+    /// Returns the bounds of the window for committed entries.
+    pub(super) fn get_repair_window_bytes(&self, is_urgent: bool) -> RangeInclusive<usize> {
+        let bytes = self.config.repair_window_bytes;
+        let urgent_bytes = self.config.max_queue_bytes.min(self.config.max_pipeline_bytes) / 2;
+        bytes..=if is_urgent { bytes.max(urgent_bytes) } else { bytes }
     }
 }

@@ -5,15 +5,19 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use crate::entry::{EntryRange, LogHead};
-use crate::message::{Fence, RequestRange};
+use crate::entry::EntryRange;
+use crate::message::RequestRange;
+use crate::replica::action::Actions;
 use crate::replica::consensus::state::log::Reader;
+use crate::replica::consensus::state::target::find_authentic_prefix;
+use crate::replica::context::{LogContext, StepContext};
 use crate::replica::log_repair::catch_up::CatchUpMeter;
 use crate::replica::log_repair::range_fetcher::{
     BLOCKED_TRAFFIC_CLASS_TIMEOUTS, Demand, Fetch, TRANSFER_SLOT_COUNT,
 };
-use crate::replica::{Phase, Replica, ResendTimer};
-use crate::types::{BootId, Instant, OpNumber, ReplicaId, View};
+use crate::replica::log_repair::salvage::Salvage;
+use crate::replica::{Phase, ResendTimer};
+use crate::types::{BootId, Instant, OpNumber};
 
 const EXTENSION_SLOT: usize = 0;
 const DAMAGE_SLOT: usize = 1;
@@ -31,13 +35,14 @@ struct Stream {
 
 #[derive(Clone, Debug)]
 pub(in crate::replica) struct Repair {
-    pub(in crate::replica) fetches: [Fetch; TRANSFER_SLOT_COUNT],
+    pub(super) fetches: [Fetch; TRANSFER_SLOT_COUNT],
     stream: Stream,
     pub(super) catch_up: CatchUpMeter,
     overlap_timer: ResendTimer,
-    pub(in crate::replica) random: fastrand::Rng,
-    pub(in crate::replica) sent_request_count: u64,
-    pub(in crate::replica) received_range_count: u64,
+    pub(super) salvage: Salvage,
+    pub(super) random: fastrand::Rng,
+    pub(super) sent_request_count: u64,
+    received_range_count: u64,
 }
 
 impl Repair {
@@ -47,6 +52,7 @@ impl Repair {
             stream: Stream::default(),
             catch_up: CatchUpMeter::default(),
             overlap_timer: ResendTimer::default(),
+            salvage: Salvage::default(),
             random: fastrand::Rng::with_seed(boot_id.0),
             sent_request_count: 0,
             received_range_count: 0,
@@ -72,158 +78,123 @@ impl Repair {
     pub(super) fn sample_op(&mut self, first_op: OpNumber, last_op: OpNumber) -> OpNumber {
         OpNumber(self.random.u64(first_op.0..=last_op.0))
     }
-}
 
-impl Replica {
-    pub(in crate::replica) fn advance_repair(&mut self) {
-        self.commit_common_prefix();
-        let demand = self.find_extension_demand();
-        if let Some(demand) = &demand {
-            let (now, period) = (self.get_now(), Duration::from_millis(self.config.lag_timeout_ms));
-            let (matched_op, commit) = (*demand.ops.start() - 1, self.consensus.get_known_commit());
-            self.repair.catch_up.record_ops(now, period, matched_op, commit);
-        }
-        self.advance_fetch(EXTENSION_SLOT, demand);
-        let demand = self.find_damage_demand();
-        self.advance_fetch(DAMAGE_SLOT, demand);
-        self.request_overlapping_entry();
+    pub(in crate::replica) fn record_received_range(&mut self) {
+        self.received_range_count += 1;
     }
 
-    /// Without a target log, advances the commit number over the entries that a peer's heartbeat shows
-    /// to be both in the local log and committed. A new primary accepts an entry that precedes its view
-    /// history only from a replica that knows of the commit, and this one may have the only copy.
-    fn commit_common_prefix(&mut self) {
-        if self.consensus.find_view_start().is_some() || self.consensus.find_target().is_some() {
-            return;
+    pub(in crate::replica) fn get_request_count(&self) -> u64 {
+        self.sent_request_count
+    }
+
+    pub(in crate::replica) fn get_response_count(&self) -> u64 {
+        self.received_range_count
+    }
+
+    pub(in crate::replica) fn advance_repair(
+        &mut self,
+        context: &mut LogContext,
+        actions: &mut Actions,
+        sent_op: OpNumber,
+        is_transferring_state: bool,
+    ) {
+        let demand = self.find_extension_demand(&context.to_read_only());
+        if let Some(demand) = &demand {
+            let (now, period) =
+                (context.get_now(), Duration::from_millis(context.config.lag_timeout_ms));
+            let (matched_op, commit) =
+                (*demand.ops.start() - 1, context.consensus.get_known_commit());
+            self.catch_up.record_ops(now, period, matched_op, commit);
         }
-        let (history, head_op) =
-            (self.consensus.get_log().get_history(), self.consensus.get_head().op);
-        let committed_ops = self.peers.iter_linked().flat_map(|(_, heartbeat)| {
-            let common_op = history.find_last_op(heartbeat.head_view, head_op);
-            let find_op =
-                |head: &LogHead| self.consensus.get_log().contains_entry(head).then_some(head.op);
-            [
-                common_op.map(|op| op.min(heartbeat.commit)),
-                find_op(&heartbeat.checkpoint.head),
-                find_op(&heartbeat.pinned_head),
-            ]
-        });
-        if let Some(op) = committed_ops.flatten().max() {
-            self.consensus.commit_through(op);
-        }
+        self.advance_fetch(
+            &context.to_read_only(),
+            actions,
+            is_transferring_state,
+            EXTENSION_SLOT,
+            demand,
+        );
+        let demand = find_damage_demand(&context.to_read_only(), sent_op);
+        self.advance_fetch(
+            &context.to_read_only(),
+            actions,
+            is_transferring_state,
+            DAMAGE_SLOT,
+            demand,
+        );
+        self.request_overlapping_entry(context, actions);
     }
 
     /// The local log may hold the op at which the extension is stalled, unmatched. A peer's first
     /// retained entry shows that if it is at most one op after the local head. If the local log
     /// differs at that entry, its parent is read and compared.
-    fn request_overlapping_entry(&mut self) {
-        let Some(stalled_op) = self.repair.find_stalled_extension() else { return };
-        let unmatched_ops = stalled_op..=self.consensus.get_head().op;
-        let trimmed_op = (self.peers.iter_linked())
+    fn request_overlapping_entry(&mut self, context: &mut LogContext, actions: &mut Actions) {
+        let Some(stalled_op) = self.find_stalled_extension() else { return };
+        let unmatched_ops = stalled_op..=context.consensus.get_head().op;
+        let trimmed_op = (context.peers.iter_linked())
             .filter(|(_, heartbeat)| heartbeat.trimmed_op < heartbeat.head_op)
             .map(|(_, heartbeat)| heartbeat.trimmed_op)
             .filter(|op| unmatched_ops.contains(op))
             .min();
         if let Some(trimmed_op) = trimmed_op
-            && self.repair.overlap_timer.poll_due(self.get_now(), self.peers.get_timeout())
+            && self.overlap_timer.poll_due(context.get_now(), context.peers.get_timeout())
         {
-            self.request_from_all(trimmed_op + 1);
+            self.request_from_all(&context.to_read_only(), actions, trimmed_op + 1);
             if let Some(op) =
-                self.consensus.find_target().and_then(|log| log.find_unmatched_parent_op())
-                && !self.consensus.get_log().is_reading(Reader::Parent)
+                context.consensus.find_target().and_then(|log| log.find_unmatched_parent_op())
+                && !context.consensus.get_log().is_reading(Reader::Parent)
             {
-                self.consensus.get_log_mut().start_read(Reader::Parent, op, op, &mut self.actions);
+                context.consensus.get_log_mut().start_read(Reader::Parent, op, op, actions);
             }
         }
     }
 
-    pub(in crate::replica) fn handle_parent_read(&mut self, entries: &EntryRange) {
-        if let Some(target) = self.consensus.find_target() {
-            target.match_parent(entries.get_head());
-        }
-    }
-
     /// Returns whether entries are arriving that close a gap before the primary's new ones.
-    pub(in crate::replica) fn is_filling_log_gap(&mut self) -> bool {
-        self.repair.fetches[EXTENSION_SLOT].is_receiving()
-            && self.consensus.find_target().is_some_and(|target| {
+    pub(in crate::replica) fn is_filling_log_gap(&self, context: &StepContext) -> bool {
+        self.fetches[EXTENSION_SLOT].is_receiving()
+            && context.consensus.find_target().is_some_and(|target| {
                 target.get_first_queued_op().is_some()
-                    || target.get_matched_op() < self.repair.stream.last_op
+                    || target.get_matched_op() < self.stream.last_op
             })
     }
 
-    /// Returns the damaged ops to repair next. Those that the executor has yet to pass come first.
-    /// The others matter only to peers and after a restart, and are repaired while a peer retains them.
-    pub(super) fn find_next_missing_ops(&self) -> Option<RangeInclusive<OpNumber>> {
-        self.consensus.get_log().find_missing_after(self.apply_feed.get_sent_op()).or_else(|| {
-            self.consensus.get_log().find_missing_after(OpNumber(0))?;
-            let trimmed_ops = self.peers.iter_linked().map(|(_, heartbeat)| heartbeat.trimmed_op);
-            let trimmed_op = trimmed_ops.min().unwrap_or_default();
-            // Damage before the checkpoint may have no copy left, and must not delay the rest.
-            (self.consensus.get_log().find_missing_after(
-                trimmed_op.max(self.consensus.get_log().get_checkpoint().head.op),
-            ))
-            .or_else(|| self.consensus.get_log().find_missing_after(trimmed_op))
-        })
-    }
-
-    fn find_damage_demand(&self) -> Option<Demand> {
-        let ops = self.find_next_missing_ops()?;
-        let sources =
-            self.peers.iter_linked().filter(|(_, heartbeat)| heartbeat.trimmed_op < *ops.start());
-        Some(Demand {
-            sources: sources.map(|(replica, heartbeat)| (replica, heartbeat.head_op)).collect(),
-            ops,
-        })
-    }
-
-    pub(in crate::replica) fn handle_fence(&mut self, sender: ReplicaId, view: View, fence: Fence) {
-        if fence.transfer_id != 0 {
-            self.handle_transfer_fence(sender, fence);
-        } else if view == self.consensus.get_view() && sender == self.consensus.get_primary() {
-            self.record_stream_arrival(sender, fence.op);
-        }
-    }
-
-    /// Records that new entries or a fence up to `op` have arrived from `sender`, in the current view.
-    pub(in crate::replica) fn record_stream_arrival(&mut self, sender: ReplicaId, op: OpNumber) {
-        self.record_primary_heard(sender);
-        let last_op = self.repair.stream.last_op.max(op);
-        self.repair.stream = Stream { last_op, ..Stream::default() };
+    /// Records that new entries or a fence up to `op` have arrived in the current view.
+    pub(in crate::replica) fn record_stream_arrival(&mut self, op: OpNumber) {
+        let last_op = self.stream.last_op.max(op);
+        self.stream = Stream { last_op, ..Stream::default() };
     }
 
     /// See [`Heartbeat::streamed_op`](crate::message::Heartbeat::streamed_op).
-    pub(in crate::replica) fn get_streamed_op(&self) -> OpNumber {
-        match self.consensus.get_phase() {
+    pub(in crate::replica) fn get_streamed_op(&self, context: &StepContext) -> OpNumber {
+        match context.consensus.get_phase() {
             Phase::Backup(backup)
-                if backup.target.get_queued_bytes() <= self.config.max_pipeline_bytes / 2 =>
+                if backup.target.get_queued_bytes() <= context.config.max_pipeline_bytes / 2 =>
             {
-                self.repair.stream.last_op
+                self.stream.last_op
             }
             _ => OpNumber(0),
         }
     }
 
-    fn find_extension_demand(&mut self) -> Option<Demand> {
-        let (now, primary) = (self.get_now(), self.consensus.get_primary());
-        let required_op = match self.consensus.get_phase() {
+    fn find_extension_demand(&mut self, context: &StepContext) -> Option<Demand> {
+        let (now, primary) = (context.get_now(), context.consensus.get_primary());
+        let required_op = match context.consensus.get_phase() {
             Phase::Backup(backup) => backup.start.view_start_op,
             Phase::Voter(voter) => voter.candidate.as_ref()?.find_selected_op()?,
             Phase::Observer | Phase::Primary(_) => return None,
         };
-        let known_commit = self.consensus.get_known_commit();
-        let target = self.consensus.find_target()?;
+        let known_commit = context.consensus.get_known_commit();
+        let target = context.consensus.find_target()?;
         let (matched_op, first_queued_op) = (target.get_matched_op(), target.get_first_queued_op());
 
         let iter_available_ops = || {
-            (self.peers.iter_linked()).map(|(replica, heartbeat)| {
+            (context.peers.iter_linked()).map(|(replica, heartbeat)| {
                 (replica, heartbeat, target.find_available_op(heartbeat))
             })
         };
         let known_op = iter_available_ops().map(|(.., op)| op).max().unwrap_or_default();
-        let (stream, fetch) = (&mut self.repair.stream, &self.repair.fetches[EXTENSION_SLOT]);
+        let (stream, fetch) = (&mut self.stream, &self.fetches[EXTENSION_SLOT]);
         stream.awaited_since = (known_op > matched_op).then(|| stream.awaited_since.unwrap_or(now));
-        let max_silence = self.peers.get_timeout() * BLOCKED_TRAFFIC_CLASS_TIMEOUTS;
+        let max_silence = context.peers.get_timeout() * BLOCKED_TRAFFIC_CLASS_TIMEOUTS;
         stream.is_blocked |= stream.awaited_since.is_some_and(|time| now - time >= max_silence);
 
         // A replica that joins a running view has missed its committed entries too.
@@ -234,7 +205,7 @@ impl Replica {
         let missing_op = first_queued_op.map_or(required_op.max(passed_op), |op| op - 1);
         let last_op = if first_queued_op.is_some() {
             missing_op
-        } else if stream.is_blocked || !self.peers.get_linked().contains(primary) {
+        } else if stream.is_blocked || !context.peers.get_linked().contains(primary) {
             missing_op.max(known_op)
         } else {
             missing_op.max(fetch.find_last_op().unwrap_or_default())
@@ -254,11 +225,65 @@ impl Replica {
     }
 
     /// Asks every linked replica for the entry at `op`, once.
-    pub(super) fn request_from_all(&mut self, op: OpNumber) {
+    pub(super) fn request_from_all(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        op: OpNumber,
+    ) {
         let transfer_id = self.sample_transfer_id(SALVAGE_SLOT);
-        for source in self.peers.get_linked().iter() {
+        for source in context.peers.get_linked().iter() {
             let request = RequestRange::new(transfer_id, op, op);
-            self.send_range_request(source, request);
+            self.send_range_request(context, actions, source, request);
         }
     }
+
+    /// Replaces damaged entries with their copies in `entries`, whose sender knew `commit`. Returns whether it wrote any.
+    pub(in crate::replica) fn repair_damaged_entries(
+        &mut self,
+        context: &mut LogContext,
+        actions: &mut Actions,
+        entries: &EntryRange,
+        commit: OpNumber,
+    ) -> bool {
+        let log = context.consensus.get_log();
+        if log.find_missing_after(OpNumber(0)).is_some()
+            && let Some(entries) = entries.slice_ops(OpNumber(0), context.consensus.get_head().op)
+            && let Some(copies) = (self.salvage.is_expected(&entries).then(|| entries.clone()))
+                .or_else(|| find_authentic_prefix(&entries, log.get_history(), commit))
+        {
+            return context.consensus.get_log_mut().repair_entries(&copies, actions);
+        }
+        false
+    }
+}
+
+impl StepContext<'_> {
+    /// Returns the damaged ops to repair next. Those that the executor has yet to pass come first.
+    /// The others matter only to peers and after a restart, and are repaired while a peer retains them.
+    pub(super) fn find_next_missing_ops(
+        &self,
+        sent_op: OpNumber,
+    ) -> Option<RangeInclusive<OpNumber>> {
+        self.consensus.get_log().find_missing_after(sent_op).or_else(|| {
+            self.consensus.get_log().find_missing_after(OpNumber(0))?;
+            let trimmed_ops = self.peers.iter_linked().map(|(_, heartbeat)| heartbeat.trimmed_op);
+            let trimmed_op = trimmed_ops.min().unwrap_or_default();
+            // Damage before the checkpoint may have no copy left, and must not delay the rest.
+            (self.consensus.get_log().find_missing_after(
+                trimmed_op.max(self.consensus.get_log().get_checkpoint().head.op),
+            ))
+            .or_else(|| self.consensus.get_log().find_missing_after(trimmed_op))
+        })
+    }
+}
+
+fn find_damage_demand(context: &StepContext, sent_op: OpNumber) -> Option<Demand> {
+    let ops = context.find_next_missing_ops(sent_op)?;
+    let sources =
+        context.peers.iter_linked().filter(|(_, heartbeat)| heartbeat.trimmed_op < *ops.start());
+    Some(Demand {
+        sources: sources.map(|(replica, heartbeat)| (replica, heartbeat.head_op)).collect(),
+        ops,
+    })
 }

@@ -6,9 +6,11 @@
 //!   The next entry's `parent_checksum` does, so such a range is fetched backwards from its end.
 
 use crate::entry::EntryRange;
-use crate::replica::Replica;
+use crate::replica::action::Actions;
 use crate::replica::consensus::state::log::Reader;
-use crate::types::{Checksum, Instant};
+use crate::replica::context::{LogContext, StepContext};
+use crate::replica::log_repair::repair::Repair;
+use crate::types::{Checksum, Instant, OpNumber};
 
 #[derive(Clone, Debug, Default)]
 pub(in crate::replica) struct Salvage {
@@ -24,43 +26,57 @@ impl Salvage {
     }
 }
 
-impl Replica {
-    pub(in crate::replica) fn advance_salvage(&mut self) {
-        let Some(ops) = self.find_next_missing_ops() else {
+impl Repair {
+    pub(in crate::replica) fn advance_salvage(
+        &mut self,
+        context: &mut LogContext,
+        actions: &mut Actions,
+        sent_op: OpNumber,
+    ) {
+        let Some(ops) = context.to_read_only().find_next_missing_ops(sent_op) else {
             return self.salvage = Salvage::default();
         };
-        let (now, timeout) = (self.get_now(), self.peers.get_timeout());
+        let (now, timeout) = (context.get_now(), context.peers.get_timeout());
         if now < *self.salvage.next_attempt_at.get_or_insert(now + timeout) {
             return;
         }
         self.salvage.next_attempt_at = Some(now + timeout);
         let (first_op, last_op) = ops.into_inner();
-        if !self.consensus.get_log().is_reading(Reader::Retry) {
+        if !context.consensus.get_log().is_reading(Reader::Retry) {
             // A random start keeps permanent damage from hiding the readable entries after it.
-            let op = self.repair.sample_op(first_op, last_op);
-            self.consensus.get_log_mut().issue_read(Reader::Retry, op, last_op, &mut self.actions);
+            let op = self.sample_op(first_op, last_op);
+            context.consensus.get_log_mut().issue_read(Reader::Retry, op, last_op, actions);
         }
-        if self.consensus.get_log().get_history().find_view(first_op).is_none() {
-            if !self.consensus.get_log().is_reading(Reader::Successor) {
-                self.consensus.get_log_mut().start_read(
+        if context.consensus.get_log().get_history().find_view(first_op).is_none() {
+            if !context.consensus.get_log().is_reading(Reader::Successor) {
+                context.consensus.get_log_mut().start_read(
                     Reader::Successor,
                     last_op + 1,
                     last_op + 1,
-                    &mut self.actions,
+                    actions,
                 );
             }
-            self.request_from_all(last_op);
+            self.request_from_all(&context.to_read_only(), actions, last_op);
         }
     }
 
     /// Writes `entries` again, because the blocks that they were read from have failed before.
-    pub(in crate::replica) fn handle_retried_read(&mut self, entries: &EntryRange) {
-        self.consensus.get_log_mut().repair_entries(entries, &mut self.actions);
+    pub(in crate::replica) fn handle_retried_read(
+        &mut self,
+        context: &mut LogContext,
+        actions: &mut Actions,
+        entries: &EntryRange,
+    ) {
+        context.consensus.get_log_mut().repair_entries(entries, actions);
     }
 
-    pub(in crate::replica) fn handle_successor_read(&mut self, entries: &EntryRange) {
+    pub(in crate::replica) fn handle_successor_read(
+        &mut self,
+        context: &StepContext,
+        entries: &EntryRange,
+    ) {
         // An uncommitted entry could be truncated later, and its viewstamp identifies it anyway.
-        if entries.get_first_op() - 1 <= self.consensus.get_commit() {
+        if entries.get_first_op() - 1 <= context.consensus.get_commit() {
             self.salvage.expected_checksum = Some(entries[0].get_header().parent_checksum);
         }
     }

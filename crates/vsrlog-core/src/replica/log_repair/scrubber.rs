@@ -6,9 +6,9 @@ use std::time::Duration;
 use crate::checkpoint::{ChunkCommand, ChunkId};
 use crate::config::ProtocolConfig;
 use crate::entry::EntryRange;
-use crate::replica::Replica;
-use crate::replica::action::Action;
+use crate::replica::action::{Action, Actions};
 use crate::replica::consensus::state::log::Reader;
+use crate::replica::context::{LogContext, StepContext};
 use crate::types::{Instant, OpNumber};
 
 #[derive(Clone, Debug, Default)]
@@ -35,71 +35,73 @@ impl Scrubber {
             ..Self::default()
         }
     }
-}
 
-impl Replica {
-    pub(in crate::replica) fn advance_scrubber(&mut self) {
-        let now = self.get_now();
-        if now < self.scrubber.next_read_at
-            || self.scrubber.is_reading_chunk
-            || self.consensus.get_log().is_reading(Reader::Scrubber)
+    pub(in crate::replica) fn advance_scrubber(
+        &mut self,
+        context: &mut LogContext,
+        actions: &mut Actions,
+    ) {
+        let now = context.get_now();
+        if now < self.next_read_at
+            || self.is_reading_chunk
+            || context.consensus.get_log().is_reading(Reader::Scrubber)
         {
             return;
         }
-        let synced_op = self.consensus.get_log().get_synced_op();
-        let last_op = synced_op.min(*self.scrubber.last_op.get_or_insert(synced_op));
-        let first_op = self
+        let synced_op = context.consensus.get_log().get_synced_op();
+        let last_op = synced_op.min(*self.last_op.get_or_insert(synced_op));
+        let first_op = context
             .consensus
             .get_log()
-            .skip_damage(self.scrubber.next_op.max(self.consensus.get_log().get_trimmed_op() + 1));
-        if self.consensus.get_log_mut().start_read(
-            Reader::Scrubber,
-            first_op,
-            last_op,
-            &mut self.actions,
-        ) {
+            .skip_damage(self.next_op.max(context.consensus.get_log().get_trimmed_op() + 1));
+        if context.consensus.get_log_mut().start_read(Reader::Scrubber, first_op, last_op, actions)
+        {
             // A successful read replaces this pause, which paces the repetitions of a failed one.
-            self.scrubber.next_read_at = now + self.peers.get_resend_interval();
+            self.next_read_at = now + context.peers.get_resend_interval();
             return;
         }
-        if let Some(manifest) = self.consensus.get_log().get_checkpoint().find_manifest() {
-            self.scrubber.is_reading_chunk = true;
-            self.actions.push_back(Action::Chunk(ChunkCommand::Scrub {
+        if let Some(manifest) = context.consensus.get_log().get_checkpoint().find_manifest() {
+            self.is_reading_chunk = true;
+            actions.push_back(Action::Chunk(ChunkCommand::Scrub {
                 manifest,
-                previous: self.scrubber.previous_chunk,
+                previous: self.previous_chunk,
             }));
         } else {
-            self.scrubber = Scrubber::schedule_pass(now, &self.config);
+            *self = Scrubber::schedule_pass(now, context.config);
         }
     }
 
-    pub(in crate::replica) fn record_scrubbed(&mut self, entries: &EntryRange) {
-        self.scrubber.next_op = entries.get_last_op() + 1;
-        self.pause_scrubber(entries.compute_encoded_size() as u64);
+    pub(in crate::replica) fn record_scrubbed(
+        &mut self,
+        context: &StepContext,
+        entries: &EntryRange,
+    ) {
+        self.next_op = entries.get_last_op() + 1;
+        self.pause_scrubber(context, entries.compute_encoded_size() as u64);
     }
 
     pub(in crate::replica) fn record_scrubbed_chunk(
         &mut self,
+        context: &StepContext,
         manifest: ChunkId,
         id: Option<ChunkId>,
-        damaged: Option<ChunkId>,
     ) {
-        self.scrubber.is_reading_chunk = false;
-        if manifest != self.consensus.get_log().get_checkpoint().manifest {
+        self.is_reading_chunk = false;
+        if manifest != context.consensus.get_log().get_checkpoint().manifest {
             return;
         }
-        damaged.into_iter().for_each(|id| self.report_damaged_chunk(id));
         if let Some(id) = id {
-            self.scrubber.previous_chunk = id;
-            self.pause_scrubber(id.size);
+            self.previous_chunk = id;
+            self.pause_scrubber(context, id.size);
         } else {
-            self.scrubber = Scrubber::schedule_pass(self.get_now(), &self.config);
+            *self = Scrubber::schedule_pass(context.get_now(), context.config);
         }
     }
 
-    fn pause_scrubber(&mut self, read_bytes: u64) {
-        let pause =
-            Duration::from_nanos(read_bytes * 1_000_000_000 / self.config.scrub_bytes_per_s as u64);
-        self.scrubber.next_read_at = self.get_now() + pause;
+    fn pause_scrubber(&mut self, context: &StepContext, read_bytes: u64) {
+        let pause = Duration::from_nanos(
+            read_bytes * 1_000_000_000 / context.config.scrub_bytes_per_s as u64,
+        );
+        self.next_read_at = context.get_now() + pause;
     }
 }

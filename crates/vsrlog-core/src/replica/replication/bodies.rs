@@ -297,7 +297,7 @@ impl Replica {
 
     pub(in crate::replica) fn advance_bodies(&mut self) {
         self.release_held_items();
-        if self.is_heartbeat_due {
+        if self.actions.is_heartbeat_due() {
             let (now, max_age) = (self.get_now(), self.peers.get_timeout() * MAX_AGE_TIMEOUTS);
             self.bodies.store.remove_expired(|received_at| now - received_at >= max_age);
             self.client_copies.remove_expired_copies(&create_context!(self));

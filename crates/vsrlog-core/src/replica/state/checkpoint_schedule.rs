@@ -18,7 +18,6 @@
 use std::time::Duration;
 
 use crate::message::RejectionReason;
-use crate::operator::{OperatorError, OperatorReply, OperatorResult};
 use crate::replica::Replica;
 use crate::replica::action::TraceEvent;
 use crate::types::{Instant, OpNumber};
@@ -61,6 +60,10 @@ impl CheckpointSchedule {
     pub(in crate::replica) fn record_checkpoint(&mut self, op: OpNumber) {
         *self = Self { last_checkpoint_op: op, is_paused: self.is_paused, ..Self::default() };
     }
+
+    pub(in crate::replica) fn request_checkpoint(&mut self) {
+        self.is_requested = true;
+    }
 }
 
 impl Replica {
@@ -93,17 +96,6 @@ impl Replica {
             + delay.div_duration_f64(delay + Duration::from_millis(self.config.lag_timeout_ms));
         (overrun_bytes as f64) < share.min(1.0) * max_overrun_bytes as f64
             || self.find_space_refusal() == Some(RejectionReason::DiskFull)
-    }
-
-    pub(in crate::replica) fn request_checkpoint(&mut self) -> OperatorResult {
-        let Some(primary) = self.consensus.find_primary_mut() else {
-            return Err(OperatorError::NotPrimary {
-                replica: self.id,
-                view: self.consensus.get_view(),
-            });
-        };
-        primary.admission.checkpoint_schedule.is_requested = true;
-        Ok(OperatorReply::TakeCheckpoint)
     }
 
     pub(super) fn record_inherited_deletion(&mut self) {

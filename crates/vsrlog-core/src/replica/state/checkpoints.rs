@@ -15,6 +15,7 @@ use crate::history_store::HistoryRoot;
 use crate::message::RecoveryState;
 use crate::replica::Replica;
 use crate::replica::action::{Action, FatalError, TraceEvent};
+use crate::replica::context::create_context;
 use crate::types::Instant;
 
 /// A save that takes this many configured suspicion timeouts has stalled. The new chunks may have been
@@ -129,7 +130,7 @@ impl Replica {
                     self.save_captured_checkpoint(descriptor, digest);
                     Stage::Saving { manifest, started_at: self.get_now() }
                 } else {
-                    self.is_heartbeat_due = true;
+                    self.actions.request_heartbeat();
                     Stage::Comparing { descriptor, manifest, written_at: self.get_now() }
                 }
             }
@@ -205,7 +206,10 @@ impl Replica {
                 }
             }
             ChunkEvent::Scrubbed { manifest, id, damaged } => {
-                self.record_scrubbed_chunk(manifest, id, damaged)
+                if manifest == self.consensus.get_log().get_checkpoint().manifest {
+                    damaged.into_iter().for_each(|id| self.report_damaged_chunk(id));
+                }
+                self.scrubber.record_scrubbed_chunk(&create_context!(self), manifest, id)
             }
             ChunkEvent::Damaged(id) => self.demand_chunk(id),
             ChunkEvent::Failed(message) => {
@@ -339,7 +343,7 @@ impl Replica {
                 self.checkpoints.stage = Stage::Finishing { manifest: Arc::clone(manifest) };
                 self.checkpoints.completed_count += 1;
                 self.finish_checkpoint_job(must_rewrite);
-                self.is_heartbeat_due = true;
+                self.actions.request_heartbeat();
             }
             Stage::Installing if !self.consensus.get_log().is_saving_checkpoint() => {
                 self.finish_checkpoint_job(false);
@@ -348,7 +352,7 @@ impl Replica {
                 self.history.begin_restore();
                 self.restore_executor(*self.consensus.get_log().get_checkpoint());
                 self.checkpoints.stage = Stage::Adopting;
-                self.is_heartbeat_due = true;
+                self.actions.request_heartbeat();
             }
             // A transfer's chunks belong to no stored manifest yet.
             &Stage::Uncollected { adopted_at }

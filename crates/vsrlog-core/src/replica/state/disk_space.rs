@@ -94,7 +94,9 @@ impl Replica {
     pub fn handle_log_space(&mut self, space: LogSpace) {
         self.has_new_events = true;
         let (now, is_full) = (self.get_now(), space.disk != DiskState::Available);
-        self.is_heartbeat_due |= is_full != self.disk_space.is_full();
+        if is_full != self.disk_space.is_full() {
+            self.actions.request_heartbeat();
+        }
         self.has_space = space.has_space();
         let previous = std::mem::replace(&mut self.disk_space.own, space);
         self.disk_space.full_since = self.disk_space.full_since.or(Some(now)).filter(|_| is_full);
@@ -114,7 +116,7 @@ impl Replica {
     }
 
     pub(in crate::replica) fn advance_disk_space(&mut self) {
-        if self.is_heartbeat_due {
+        if self.actions.is_heartbeat_due() {
             self.update_disk_space();
         }
     }

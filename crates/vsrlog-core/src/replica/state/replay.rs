@@ -95,7 +95,7 @@ impl Replica {
                 self.save_executable();
                 let [latest, periodic] = self.reply_marks.applied;
                 self.record_reply_marks(latest, periodic);
-                self.is_heartbeat_due = true;
+                self.actions.request_heartbeat();
             }
             // A state transfer replaces the replayed state.
             ReplayDecision::Stop(_) if self.determinism.is_superseded() => {}

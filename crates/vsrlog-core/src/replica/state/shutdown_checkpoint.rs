@@ -44,7 +44,8 @@ impl Replica {
                     OpNumber(0)
                 },
             });
-            (self.is_heartbeat_due, self.has_new_events) = (true, true);
+            self.actions.request_heartbeat();
+            self.has_new_events = true;
         }
     }
 

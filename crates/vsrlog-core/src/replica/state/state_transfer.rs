@@ -23,6 +23,7 @@ use crate::checkpoint::{CheckpointDescriptor, ChunkCommand, ChunkId};
 use crate::history_store::Lineage;
 use crate::replica::action::{Action, TraceEvent};
 use crate::replica::consensus::state::target::check_selected_log;
+use crate::replica::context::create_context;
 use crate::replica::state::chunks::ChunkFetcher;
 use crate::replica::{Replica, ResendTimer};
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
@@ -113,7 +114,7 @@ impl StateTransfer {
 
 impl Replica {
     pub(in crate::replica) fn advance_state_transfer(&mut self) {
-        if self.is_heartbeat_due
+        if self.actions.is_heartbeat_due()
             && let Some(checkpoint) = self.choose_checkpoint()
             && !self.may_be_computing_last_copy()
         {
@@ -146,7 +147,7 @@ impl Replica {
             // The lease on the log has a limit, and that on the chunks has none. So the entries after the checkpoint
             // have priority, and one chunk in flight is the transfer's guaranteed share.
             let is_yielding = self.consensus.get_log().contains_entry(&transfer.checkpoint.head)
-                && self.is_filling_log_gap();
+                && self.repair.is_filling_log_gap(&create_context!(self));
             let window_bytes = if is_yielding { 1 } else { self.config.transfer_window_bytes };
             self.request_chunks(&mut transfer.fetcher, transfer.checkpoint.head.op, window_bytes);
         }
@@ -255,7 +256,7 @@ impl Replica {
         if op <= self.consensus.get_commit() {
             return true;
         }
-        if let Some(target) = self.consensus.find_target()
+        if let Some(target) = self.consensus.find_target_mut()
             && !check_selected_log(target.get_last_op(), op, &mut self.actions)
         {
             return false;
@@ -272,7 +273,7 @@ impl Replica {
             // A vote must not change while it is being confirmed.
             return false;
         }
-        if let Some(target) = self.consensus.find_target() {
+        if let Some(target) = self.consensus.find_target_mut() {
             target.skip_to(op);
         }
         self.repair.abandon_extension();

@@ -11,11 +11,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::message::{RecoveryState, SteadyState};
-use crate::operator::{OperatorError, OperatorReply, OperatorResult};
+use crate::operator::OperatorError;
 use crate::quorum::MAX_REPLICA_COUNT;
-use crate::replica::Replica;
 use crate::replica::action::{Action, Actions, TraceEvent};
-use crate::replica::context::{StepContext, create_context};
+use crate::replica::context::StepContext;
+use crate::replica::time::clock::Clock;
 use crate::replica::time::steady_clock::{ClockReading, ClockSample, SteadyClock};
 use crate::types::{Instant, OpNumber, ReplicaId, Timestamp, View};
 
@@ -354,6 +354,53 @@ impl LogTime {
             }),
         }
     }
+
+    /// Returns the time of the wall clocks, if they agree with each other and with `operator_time`.
+    pub(in crate::replica) fn check_time_reset(
+        &self,
+        context: &StepContext,
+        operator_time: Timestamp,
+    ) -> Result<Timestamp, OperatorError> {
+        if !context.consensus.is_primary() {
+            return Err(OperatorError::NotPrimary {
+                replica: context.id,
+                view: context.consensus.get_view(),
+            });
+        }
+        // The operator's clock replaces those of demoted voters while no majority is heard.
+        let sample = self.sample_precise_clocks(context);
+        let required_count = sample.heard_majority;
+        let sample = ClockSample { majority: required_count, ..sample };
+        let time_ns = sample.find_agreed_wall_time();
+        let time_ns = time_ns.ok_or(OperatorError::ClocksDisagree { required_count })?;
+        if time_ns.abs_diff(operator_time.0) > MAX_OPERATOR_OFFSET_NS {
+            let offset_ms = compute_offset_ms(time_ns, operator_time.0);
+            return Err(OperatorError::OperatorClockDiffers { offset_ms });
+        }
+        Ok(Timestamp(time_ns))
+    }
+
+    /// Sets log time to `time`, which [`Self::check_time_reset`] has returned in `view`.
+    pub(in crate::replica) fn reset_time(
+        &mut self,
+        clock: &mut Clock,
+        view: View,
+        time: Timestamp,
+    ) {
+        self.record_time_reset_count(clock, self.get_time_reset_count().saturating_add(1));
+        self.steady_clock.set_time(clock.get_elapsed_time(), time.0, SteadyState::Confirmed);
+        self.reset = Some((view, Reset::Announced));
+    }
+
+    pub(in crate::replica) fn record_time_reset_count(
+        &mut self,
+        clock: &mut Clock,
+        reset_count: u32,
+    ) {
+        if self.steady_clock.record_reset_count(reset_count) {
+            clock.accept_wall_time();
+        }
+    }
 }
 
 impl StepContext<'_> {
@@ -418,43 +465,6 @@ impl StepContext<'_> {
             && self.iter_clock_voters().any(|id| heard.contains(id) && !is_counted(&id));
         !has_outdated_reading
             && self.iter_clock_voters().filter(is_counted).count() >= self.get_clock_quorum()
-    }
-}
-
-impl Replica {
-    pub(in crate::replica) fn record_time_reset_count(&mut self, reset_count: u32) {
-        if self.log_time.steady_clock.record_reset_count(reset_count) {
-            self.clock.accept_wall_time();
-        }
-    }
-
-    /// Sets log time to the wall clocks, if they agree with each other and with `operator_time`.
-    pub(in crate::replica) fn request_time_reset(
-        &mut self,
-        operator_time: Timestamp,
-    ) -> OperatorResult {
-        if !self.consensus.is_primary() {
-            return Err(OperatorError::NotPrimary {
-                replica: self.id,
-                view: self.consensus.get_view(),
-            });
-        }
-        // The operator's clock replaces those of demoted voters while no majority is heard.
-        let sample = self.log_time.sample_precise_clocks(&create_context!(self));
-        let required_count = sample.heard_majority;
-        let sample = ClockSample { majority: required_count, ..sample };
-        let time_ns = sample.find_agreed_wall_time();
-        let time_ns = time_ns.ok_or(OperatorError::ClocksDisagree { required_count })?;
-        if time_ns.abs_diff(operator_time.0) > MAX_OPERATOR_OFFSET_NS {
-            let offset_ms = compute_offset_ms(time_ns, operator_time.0);
-            return Err(OperatorError::OperatorClockDiffers { offset_ms });
-        }
-        self.record_time_reset_count(self.log_time.get_time_reset_count().saturating_add(1));
-        let steady_clock = &mut self.log_time.steady_clock;
-        steady_clock.set_time(self.clock.get_elapsed_time(), time_ns, SteadyState::Confirmed);
-        self.log_time.reset = Some((self.consensus.get_view(), Reset::Announced));
-        self.is_heartbeat_due = true;
-        Ok(OperatorReply::ResetTime { view: self.consensus.get_view() })
     }
 }
 

@@ -11,9 +11,10 @@
 use std::time::Duration;
 
 use crate::entry::{Body, EntryContent, EntryKind};
-use crate::replica::Replica;
-use crate::replica::context::create_context;
-use crate::replica::time::log_time::NextTimestamp;
+use crate::replica::action::Actions;
+use crate::replica::context::StepContext;
+use crate::replica::state::apply::ApplyFeed;
+use crate::replica::time::log_time::{LogTime, NextTimestamp};
 use crate::timer::{Deadline, PendingTimer};
 use crate::types::{Instant, OpNumber, Timestamp};
 
@@ -81,34 +82,26 @@ impl TimerSchedule {
         };
         EntryContent::new(kind, Body::new(Vec::new()))
     }
-}
 
-/// Returns whether a log whose last entry has `head_time` needs a `TimeMark` entry at `time`.
-fn is_mark_due(timer: PendingTimer, head_time: Timestamp, time: Timestamp) -> bool {
-    let [remaining_time, idle_time] = [timer.due_time, time]
-        .map(|timestamp| Duration::from_nanos(timestamp.0.saturating_sub(head_time.0)));
-    idle_time >= (remaining_time / MARK_DIVISOR).clamp(MIN_MARK_INTERVAL, MAX_MARK_INTERVAL)
-}
-
-impl Replica {
     /// Returns the entry that is due. None is while requests are refused for lack of space.
     pub(in crate::replica) fn find_due_timer_entry(
         &mut self,
-        schedule: &mut TimerSchedule,
+        context: &StepContext,
+        actions: &mut Actions,
+        log_time: &mut LogTime,
+        apply_feed: &ApplyFeed,
+        has_space: bool,
     ) -> Option<TimerEntry> {
-        let now = self.get_now();
-        schedule.record_applied(self.apply_feed.get_applied_op(), now);
-        let timer = self.apply_feed.find_pending_timer()?;
-        if !schedule.allows_entry(timer.deadline, now)
-            || !self.has_space
-            || self.find_space_refusal().is_some()
-        {
+        let now = context.get_now();
+        self.record_applied(apply_feed.get_applied_op(), now);
+        let timer = apply_feed.find_pending_timer()?;
+        if !self.allows_entry(timer.deadline, now) || !has_space {
             return None;
         }
-        let head_time = self.consensus.get_head().timestamp;
+        let head_time = context.consensus.get_head().timestamp;
         // The `TimeStep` entry that precedes the mark moves `due_time`.
         let NextTimestamp::Continuous(time) =
-            self.log_time.compute_timestamp(&create_context!(self), &mut self.actions, head_time)
+            log_time.compute_timestamp(context, actions, head_time)
         else {
             return Some(TimerEntry::TimeMark);
         };
@@ -116,11 +109,18 @@ impl Replica {
             return Some(TimerEntry::Firing(timer.deadline));
         }
         if is_mark_due(timer, head_time, time)
-            || self.log_time.is_time_step_near(&create_context!(self), head_time, time)
+            || log_time.is_time_step_near(context, head_time, time)
         {
             return Some(TimerEntry::TimeMark);
         }
-        schedule.next_check_at = now + CHECK_INTERVAL;
+        self.next_check_at = now + CHECK_INTERVAL;
         None
     }
+}
+
+/// Returns whether a log whose last entry has `head_time` needs a `TimeMark` entry at `time`.
+fn is_mark_due(timer: PendingTimer, head_time: Timestamp, time: Timestamp) -> bool {
+    let [remaining_time, idle_time] = [timer.due_time, time]
+        .map(|timestamp| Duration::from_nanos(timestamp.0.saturating_sub(head_time.0)));
+    idle_time >= (remaining_time / MARK_DIVISOR).clamp(MIN_MARK_INTERVAL, MAX_MARK_INTERVAL)
 }

@@ -2,7 +2,7 @@
 
 use super::{ConsensusState, Phase};
 use crate::message::RecoveryState;
-use crate::replica::action::{Action, Actions, stop_inconsistent};
+use crate::replica::action::{Actions, stop_inconsistent};
 
 /// Returns an error with both operands and their values unless the comparison holds.
 macro_rules! check_relation {
@@ -21,9 +21,9 @@ impl ConsensusState {
     /// message derives from the invalid state. A step that already stops the replica keeps its own error.
     pub(in crate::replica) fn assert_invariants(&self, actions: &mut Actions) {
         if let Err(message) = self.check_log().and_then(|()| self.check_phase())
-            && !actions.iter().any(|action| matches!(action, Action::Stop(_)))
+            && !actions.contains_stop()
         {
-            actions.clear();
+            *actions = Actions::default();
             stop_inconsistent(actions, message);
         }
     }
@@ -69,6 +69,7 @@ mod tests {
     use super::*;
     use crate::config::ProtocolConfig;
     use crate::quorum::Membership;
+    use crate::replica::action::Action;
     use crate::replica::action::{FatalError, TraceEvent};
     use crate::storage::StoredState;
     use crate::types::{Epoch, ReplicaId, View};
@@ -81,10 +82,11 @@ mod tests {
             (Membership::new(Epoch(0), vec![0]).unwrap(), ProtocolConfig::default());
         let mut state =
             ConsensusState::new(ReplicaId(0), membership, RecoveryState::Verified, stored, &config);
-        let mut actions = Actions::from([action]);
+        let mut actions = Actions::default();
+        actions.push_back(action);
         state.enter_view(view);
         state.assert_invariants(&mut actions);
-        actions.into()
+        std::iter::from_fn(|| actions.pop_front()).collect()
     }
 
     #[test]

@@ -42,10 +42,10 @@ pub(in crate::replica) enum Phase {
 }
 
 impl Phase {
-    fn find_target(&mut self) -> Option<&mut TargetLog> {
+    fn find_target_mut(&mut self) -> Option<&mut TargetLog> {
         match self {
             Self::Backup(backup) => Some(&mut backup.target),
-            Self::Voter(voter) => voter.candidate.as_mut()?.find_target(),
+            Self::Voter(voter) => voter.candidate.as_mut()?.find_target_mut(),
             Self::Observer | Self::Primary(_) => None,
         }
     }
@@ -139,7 +139,7 @@ impl ConsensusState {
         config: &ProtocolConfig,
         actions: &mut Actions,
     ) -> bool {
-        let Some(target) = self.phase.find_target() else { return false };
+        let Some(target) = self.phase.find_target_mut() else { return false };
         target.match_local_prefix(entries, sender_commit, &self.log);
         target.queue_entries(entries, sender_commit, config, actions);
         true
@@ -148,7 +148,7 @@ impl ConsensusState {
     /// Moves queued entries into the log while it has less than `max_unsynced_bytes` to write.
     /// Returns whether more of the log now matches the target log.
     pub(super) fn extend_log(&mut self, max_unsynced_bytes: usize, actions: &mut Actions) -> bool {
-        let Some(target) = self.phase.find_target() else { return false };
+        let Some(target) = self.phase.find_target_mut() else { return false };
         let matched_op = target.get_matched_op();
         target.extend_log(&mut self.log, self.known_commit, max_unsynced_bytes, actions);
         target.get_matched_op() > matched_op
@@ -270,8 +270,16 @@ impl ConsensusState {
     }
 
     /// Returns the log that the local log is being made equal to.
-    pub(in crate::replica) fn find_target(&mut self) -> Option<&mut TargetLog> {
-        self.phase.find_target()
+    pub(in crate::replica) fn find_target(&self) -> Option<&TargetLog> {
+        match &self.phase {
+            Phase::Backup(backup) => Some(&backup.target),
+            Phase::Voter(voter) => voter.candidate.as_ref()?.find_target(),
+            Phase::Observer | Phase::Primary(_) => None,
+        }
+    }
+
+    pub(in crate::replica) fn find_target_mut(&mut self) -> Option<&mut TargetLog> {
+        self.phase.find_target_mut()
     }
 
     /// Returns the announcement of the current view and the viewstamps of its log, if it started.

@@ -1,0 +1,59 @@
+//! Passes each command of an operator to the part that executes it.
+
+use crate::entry::Body;
+use crate::message::{Payload, StatusQuery};
+use crate::operator::{
+    OperatorCommand, OperatorError, OperatorReply, OperatorResult, decode_command, encode_result,
+};
+use crate::replica::Replica;
+use crate::replica::context::create_context;
+use crate::types::{ClientAddress, ClientRole, Timestamp};
+
+impl Replica {
+    pub(super) fn handle_operator_request(
+        &mut self,
+        client: ClientAddress,
+        query: StatusQuery,
+        command: &Body,
+    ) {
+        let result = match decode_command(command.get_bytes()) {
+            _ if client.identity.get_role() < ClientRole::Operator => {
+                Err(OperatorError::NotPermitted)
+            }
+            Ok(OperatorCommand::Handover { view, successor }) => {
+                self.request_handover(view, successor)
+            }
+            Ok(OperatorCommand::SetRollbackTolerance { epoch, tolerance }) => {
+                self.request_rollback_tolerance(epoch, tolerance)
+            }
+            Ok(OperatorCommand::ChangeMembership(change)) => self.request_membership_change(change),
+            Ok(OperatorCommand::ResetTime { operator_time }) => {
+                self.request_time_reset(operator_time)
+            }
+            Ok(OperatorCommand::TakeCheckpoint) => self.request_checkpoint(),
+            Ok(OperatorCommand::KeepState) => self.keep_own_state(),
+            Err(error) => Err(error),
+        };
+        let response = Payload::OperatorResponse(query, Body::new(encode_result(&result)));
+        self.send_to_client(client.connection, response);
+    }
+
+    pub(super) fn request_checkpoint(&mut self) -> OperatorResult {
+        let Some(primary) = self.consensus.find_primary_mut() else {
+            return Err(OperatorError::NotPrimary {
+                replica: self.id,
+                view: self.consensus.get_view(),
+            });
+        };
+        primary.admission.checkpoint_schedule.request_checkpoint();
+        Ok(OperatorReply::TakeCheckpoint)
+    }
+
+    fn request_time_reset(&mut self, operator_time: Timestamp) -> OperatorResult {
+        let time = self.log_time.check_time_reset(&create_context!(self), operator_time)?;
+        let view = self.consensus.get_view();
+        self.log_time.reset_time(&mut self.clock, view, time);
+        self.actions.request_heartbeat();
+        Ok(OperatorReply::ResetTime { view })
+    }
+}
