@@ -31,7 +31,9 @@ impl Replica {
                 self.request_time_reset(operator_time)
             }
             Ok(OperatorCommand::TakeCheckpoint) => self.request_checkpoint(),
-            Ok(OperatorCommand::KeepState) => self.keep_own_state(),
+            Ok(OperatorCommand::KeepState) => {
+                self.state.keep_own_state(&create_context!(self), &mut self.actions)
+            }
             Err(error) => Err(error),
         };
         let response = Payload::OperatorResponse(query, Body::new(encode_result(&result)));

@@ -302,21 +302,21 @@ impl Replica {
             head: self.consensus.get_head(),
             synced_op: self.consensus.get_log().get_synced_op(),
             commit: self.consensus.get_commit(),
-            applied_op: self.apply_feed.get_applied_op(),
+            applied_op: self.state.get_apply_feed().get_applied_op(),
             damaged_op_count: self.consensus.get_log().count_damaged_ops(),
-            damaged_preserved_op: self.local_reads.damaged_preserved_op,
-            unconfirmed_ops: self.list_unconfirmed_ops(),
-            damaged_chunk_count: self.count_damaged_chunks(),
-            trimmed_op: self.get_lowest_trimmed_op(),
+            damaged_preserved_op: self.state.get_required_log().find_damaged_op(),
+            unconfirmed_ops: self.state.list_unconfirmed_ops(&create_context!(self), &self.repair),
+            damaged_chunk_count: self.state.count_damaged_chunks(&create_context!(self)),
+            trimmed_op: self.state.get_required_log().get_lowest_trimmed_op(&create_context!(self)),
             checkpoint: *self.consensus.get_log().get_checkpoint(),
-            checkpoint_count: self.checkpoints.completed_count,
-            is_waiting_for_checkpoint: self.is_waiting_for_checkpoint(),
-            transfer: self.state_transfer.find_progress(self.get_now()),
-            transfer_count: self.state_transfer.begun_count,
-            history: self.get_history_status(),
-            divergence: self.determinism.find_divergence(),
-            is_state_refused: !self.determinism.can_serve_requests(),
-            kept_op: self.determinism.get_record().kept_op,
+            checkpoint_count: self.state.get_checkpoints().completed_count,
+            is_waiting_for_checkpoint: self.state.is_waiting_for_checkpoint(&create_context!(self)),
+            transfer: self.state.get_state_transfer().find_progress(self.get_now()),
+            transfer_count: self.state.get_state_transfer().begun_count,
+            history: self.state.get_history_status(&create_context!(self)),
+            divergence: self.state.get_determinism().find_divergence(),
+            is_state_refused: !self.state.get_determinism().can_serve_requests(),
+            kept_op: self.state.get_determinism().get_record().kept_op,
             linked_replicas: self.peers.get_linked().iter().collect(),
             repair_request_count: self.repair.get_request_count(),
             repair_response_count: self.repair.get_response_count(),
@@ -343,7 +343,7 @@ impl Replica {
         if self.is_awaiting_unknown_peers() {
             return Some(WaitReason::UnknownPeers);
         }
-        if self.disk_space.is_full() {
+        if self.state.get_disk_space().is_full() {
             return Some(self.find_quorum_wait().unwrap_or(WaitReason::DiskFull));
         }
         self.health
@@ -351,7 +351,7 @@ impl Replica {
             .then_some(WaitReason::DiskStalled)
             .or_else(|| self.find_quorum_wait())
             .or_else(|| self.find_local_wait())
-            .or_else(|| self.find_divergence_wait())
+            .or_else(|| self.state.get_determinism().find_divergence_wait())
             .or_else(|| self.find_executor_wait())
             .or_else(|| self.find_service_wait())
             .or_else(|| self.find_member_wait())
@@ -361,17 +361,17 @@ impl Replica {
     /// its own disk, and the confirmation of an epoch only delays them.
     pub(super) fn is_serving(&self) -> bool {
         self.consensus.is_primary()
-            && self.find_space_refusal().is_none()
-            && self.determinism.can_serve_requests()
+            && self.state.get_disk_space().find_space_refusal().is_none()
+            && self.state.get_determinism().can_serve_requests()
             && !self.is_confirmation_overdue()
-            && !self.checkpoints.is_executor_blocked()
+            && !self.state.get_checkpoints().is_executor_blocked()
             && self.find_quorum_wait().is_none()
             && self.find_executor_wait().is_none()
             && self.find_service_wait().is_none()
     }
 
     fn find_executor_wait(&self) -> Option<WaitReason> {
-        let op = self.apply_feed.get_applied_op();
+        let op = self.state.get_apply_feed().get_applied_op();
         self.health
             .is_executor_stalled(&create_context!(self))
             .then_some(WaitReason::ApplyStalled { op })
@@ -385,7 +385,7 @@ impl Replica {
             return is_blocked
                 .then(|| WaitReason::PrimaryNotServing { primary: self.consensus.get_primary() });
         };
-        if self.disk_space.is_quorum_full() {
+        if self.state.get_disk_space().is_quorum_full() {
             Some(WaitReason::QuorumDisksFull)
         } else if let Some(replica_count) =
             self.health.find_acknowledger_shortage(&create_context!(self))
@@ -396,30 +396,35 @@ impl Replica {
             Some(WaitReason::CommitStalled { op: self.consensus.get_commit() })
         } else {
             let op = primary.start.view_start_op;
-            (self.apply_feed.get_applied_op() < op).then_some(WaitReason::ApplyBacklog { op })
+            (self.state.get_apply_feed().get_applied_op() < op)
+                .then_some(WaitReason::ApplyBacklog { op })
         }
     }
 
     /// Returns why a cluster that commits cannot rely on this replica.
     fn find_member_wait(&self) -> Option<WaitReason> {
-        if self.is_shutting_down() || self.shutdown_checkpoint.is_some() {
+        if self.is_shutting_down() || self.state.is_shutdown_requested() {
             Some(WaitReason::Stopped)
-        } else if !self.health.is_current(&create_context!(self), self.apply_feed.get_applied_op())
+        } else if !self
+            .health
+            .is_current(&create_context!(self), self.state.get_apply_feed().get_applied_op())
         {
             let is_cut_off = self.consensus.get_role() != Role::Primary
                 && self.find_primary_heartbeat().is_none();
             Some(if is_cut_off {
                 WaitReason::PrimaryLink { primary: self.consensus.get_primary() }
             } else {
-                let (synced_op, applied_op) =
-                    (self.consensus.get_log().get_synced_op(), self.apply_feed.get_applied_op());
+                let (synced_op, applied_op) = (
+                    self.consensus.get_log().get_synced_op(),
+                    self.state.get_apply_feed().get_applied_op(),
+                );
                 WaitReason::Behind {
                     synced_op,
                     applied_op,
                     commit: self.consensus.get_known_commit(),
                 }
             })
-        } else if !self.replay_check.is_finished() {
+        } else if !self.state.get_replay_check().is_finished() {
             Some(WaitReason::ReplayCheck)
         } else {
             self.consensus.get_membership().is_demoted(self.id).then_some(WaitReason::Demoted)
@@ -445,7 +450,7 @@ impl Replica {
         }
         let replica_count = match self.consensus.get_phase() {
             Phase::Primary(primary) => self.count_supporters(&primary.start),
-            _ => self.count_voters_with_self(self.peers.get_linked().iter()),
+            _ => create_context!(self).count_voters_with_self(self.peers.get_linked().iter()),
         };
         let required_count = self.consensus.get_membership().get_replication_quorum();
         (replica_count < required_count)
@@ -453,10 +458,10 @@ impl Replica {
     }
 
     fn find_local_wait(&self) -> Option<WaitReason> {
-        if self.state_transfer.is_active() || !self.consensus.get_log().is_complete() {
+        if self.state.get_state_transfer().is_active() || !self.consensus.get_log().is_complete() {
             return Some(WaitReason::StateTransfer);
         }
-        if self.checkpoints.is_executor_blocked() {
+        if self.state.get_checkpoints().is_executor_blocked() {
             return Some(WaitReason::DamagedChunk);
         }
         if let Some(op) = self
@@ -483,7 +488,7 @@ impl Replica {
             return Some(WaitReason::EpochConfirmations { confirmed_count, required_count });
         }
         if self.consensus.get_recovery_state() == RecoveryState::Verified {
-            return (!self.has_space).then_some(WaitReason::LogSpace);
+            return (!self.state.get_disk_space().has_space()).then_some(WaitReason::LogSpace);
         }
         Some(match self.find_verification_op() {
             Some((op, _)) => WaitReason::CatchUp { op },

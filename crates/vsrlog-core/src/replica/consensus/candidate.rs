@@ -326,7 +326,8 @@ impl Replica {
         let parameters = ViewParameters {
             history_budget_bytes: self.config.history_budget_bytes,
             format: CURRENT_FORMAT,
-            resets_reply_checksum: head.op.0 > 0 && self.determinism.can_reset_reply_checksum(),
+            resets_reply_checksum: head.op.0 > 0
+                && self.state.get_determinism().can_reset_reply_checksum(),
             clock_jump_grace_ms: self.config.clock_jump_grace_ms,
             max_retained_reply_bytes: self.config.max_retained_reply_bytes as u64,
         };

@@ -139,7 +139,7 @@ impl Replica {
         if epoch.0 > own_epoch.0 + 1
             || self.consensus.get_membership().iter_replicas().any(|id| !previous.contains(id))
         {
-            self.determinism.record_member_addition();
+            self.state.record_member_addition();
         }
         self.trace_event(if is_joining { TraceEvent::Joined } else { TraceEvent::EnteredEpoch });
         let continued_view = self.consensus.get_membership().find_continued_view();

@@ -2,6 +2,7 @@ pub(super) mod boots;
 pub(super) mod candidate;
 pub(super) mod continuation;
 pub(super) mod epoch;
+mod log_reset;
 pub(super) mod normal;
 pub(super) mod reconfiguration;
 pub(super) mod recovery;

@@ -89,7 +89,7 @@ impl Replica {
     }
 
     pub(in crate::replica) fn advance_log(&mut self) {
-        let max_unsynced_bytes = self.get_max_unsynced_bytes();
+        let max_unsynced_bytes = self.state.get_max_unsynced_bytes(&create_context!(self));
         if self.consensus.extend_log(max_unsynced_bytes, &mut self.actions) {
             self.record_view_change_progress();
         }

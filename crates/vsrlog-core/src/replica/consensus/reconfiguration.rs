@@ -18,6 +18,7 @@ use crate::quorum::{
     select_tie_breakers,
 };
 use crate::replica::action::TraceEvent;
+use crate::replica::context::create_context;
 use crate::replica::{Phase, Replica};
 use crate::types::{Epoch, Instant, ReplicaId, ReplicaSet};
 
@@ -65,13 +66,13 @@ impl Replica {
             {
                 return Err(ChangeRefusal::ZoneRequired { zone }.into());
             }
-            self.check_history_copies(&next, &change)?;
+            self.state.check_history_copies(&create_context!(self), &next, &change)?;
             if change.allows_fewer_copies {
                 result = Ok(next);
             }
         }
         let next = result?;
-        self.check_removal_is_verified(&next, &change)?;
+        self.state.check_removal_is_verified(&create_context!(self), &next, &change)?;
         self.queue_membership(next);
         Ok(OperatorReply::ChangeMembership)
     }
@@ -94,7 +95,7 @@ impl Replica {
     fn can_reconfigure(&self) -> bool {
         matches!(self.consensus.get_phase(), Phase::Primary(primary) if primary.admission.can_reconfigure())
             && self.consensus.get_recovery_state() == RecoveryState::Verified
-            && !self.disk_space.is_log_full()
+            && !self.state.get_disk_space().is_log_full()
     }
 
     pub(in crate::replica) fn queue_membership(&mut self, next: Membership) {
@@ -163,7 +164,7 @@ impl Replica {
             }
         }
         // A full backup follows the log only while the primary refuses requests.
-        let is_refusing = self.find_space_refusal().is_some();
+        let is_refusing = self.state.get_disk_space().find_space_refusal().is_some();
         let follows_log = |heartbeat: &Heartbeat| {
             !heartbeat.is_disk_full() || is_refusing && heartbeat.is_log_synced
         };

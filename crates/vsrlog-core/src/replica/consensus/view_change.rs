@@ -74,7 +74,7 @@ impl Replica {
     pub(super) fn discard_rounds(&mut self) {
         self.recovery = RecoveryProgress::default();
         self.repair.abandon_extension();
-        self.reject_reads();
+        self.queries.reject_reads(&create_context!(self), &mut self.actions);
         self.actions.request_heartbeat();
     }
 

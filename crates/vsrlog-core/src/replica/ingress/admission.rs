@@ -288,17 +288,19 @@ impl Replica {
             (create_context!(self).has_clock_quorum(), self.consensus.get_view());
         let Some(primary) = self.consensus.find_primary_mut() else { return };
         if !primary.admission.has_requested_sessions
-            && self.apply_feed.get_sent_op() >= primary.start.view_start_op
+            && self.state.get_apply_feed().get_sent_op() >= primary.start.view_start_op
         {
             primary.admission.has_requested_sessions = true;
             self.actions.push_back(Action::Execute(ExecutorCommand::LoadSessions { view }));
         }
         let mut admission = std::mem::take(&mut primary.admission);
         self.advance_peer_validation(&mut admission);
-        admission.pipeline.release_through(self.get_processed_op());
-        admission.unapplied_state.release_through(self.apply_feed.get_applied_op());
+        admission
+            .pipeline
+            .release_through(self.state.get_apply_feed().get_processed_op(&create_context!(self)));
+        admission.unapplied_state.release_through(self.state.get_apply_feed().get_applied_op());
         if !admission.validation.has_pending_command() {
-            admission.check_start = (self.get_now(), self.apply_feed.get_sent_op());
+            admission.check_start = (self.get_now(), self.state.get_apply_feed().get_sent_op());
         }
         if admission.validation.prefetches.finish_queries(self.get_now()) {
             admission.held.requeue_items(&mut admission.queue);
@@ -386,15 +388,23 @@ impl Replica {
         };
         self.scan_idle_sessions(sessions);
         let mut due_tick = self.find_due_session_tick(sessions);
-        let has_space = self.has_space && self.find_space_refusal().is_none();
+        let has_space = self.state.get_disk_space().has_space()
+            && self.state.get_disk_space().find_space_refusal().is_none();
         let mut due_timer_entry = timer_schedule.find_due_timer_entry(
             &create_context!(self),
             &mut self.actions,
             &mut self.log_time,
-            &self.apply_feed,
+            self.state.get_apply_feed(),
             has_space,
         );
-        let is_checkpoint_due = !*is_reconfiguring && self.poll_checkpoint_due(checkpoint_schedule);
+        let entry_points = self.describe_entry_points().replicas;
+        let is_checkpoint_due = !*is_reconfiguring
+            && self.state.poll_checkpoint_due(
+                &create_context!(self),
+                &mut self.actions,
+                entry_points,
+                checkpoint_schedule,
+            );
         if (queue.is_empty() || !self.poll_batch_due(*batch_timer))
             && sessions.idle_ids.is_empty()
             && due_tick.is_none()
@@ -438,7 +448,9 @@ impl Replica {
                 sessions.active_version.max(self.consensus.get_membership().get_version());
             *is_reconfiguring = false;
         }
-        if let Some(timestamp) = time_step.filter(|_| !*is_reconfiguring && self.has_space) {
+        if let Some(timestamp) =
+            time_step.filter(|_| !*is_reconfiguring && self.state.get_disk_space().has_space())
+        {
             batch.timestamp = timestamp;
             self.push_entry(&mut batch, EntryContent::new_time_step(head.timestamp), pipeline);
             self.log_time.record_time_step(
@@ -447,10 +459,11 @@ impl Replica {
                 batch.head.op,
             );
         }
-        let last_allowed_op = self.get_processed_op() + self.config.max_pipeline_ops as u64;
+        let last_allowed_op = self.state.get_apply_feed().get_processed_op(&create_context!(self))
+            + self.config.max_pipeline_ops as u64;
         let stored_op = self.consensus.get_commit().min(self.consensus.get_log().get_synced_op());
         let max_pipeline_bytes = (pipeline.count_bytes_through(stored_op))
-            .saturating_add(self.get_max_in_flight_bytes())
+            .saturating_add(self.state.get_disk_space().get_max_in_flight_bytes())
             .min(self.config.max_pipeline_bytes);
         validation.begin_step(StepContext {
             now: self.get_now(),
@@ -465,7 +478,7 @@ impl Replica {
             && responses.len() < self.config.max_pipeline_ops
             && pipeline.get_bytes() + batch.bytes < max_pipeline_bytes
             && batch.bytes < self.get_admissible_bytes()
-            && self.can_admit_entry(checkpoint_schedule)
+            && self.state.can_admit_entry(&create_context!(self), checkpoint_schedule)
             && (queue.front().and_then(|(_, item)| item.find_body()))
                 .is_none_or(|request| peer_validation.find_verdict(request).is_some())
         {
@@ -476,7 +489,7 @@ impl Replica {
             } else if let Some(entry) = due_timer_entry.take() {
                 Some(timer_schedule.create_entry(entry, op, self.get_now()))
             } else if let Some((entry_point, item)) = queue.pop_front() {
-                let selector = self.apply_feed.get_request_selector();
+                let selector = self.state.get_apply_feed().get_request_selector();
                 let verdict = if held.blocks_item(&item) {
                     Verdict::Blocked
                 } else if let Some(body) = item.find_next_body(sessions) {
@@ -517,10 +530,15 @@ impl Replica {
                 {
                     content = refuse_request(content);
                 }
-                if !self.memory_limits.reserve_state_bytes(&content, op, unapplied_state) {
+                if !self.state.get_memory_limits().reserve_state_bytes(
+                    &content,
+                    op,
+                    unapplied_state,
+                ) {
                     content = refuse_for_memory(content);
                 }
-                let (estimator, body) = (self.memory_limits.estimator, content.body.get_bytes());
+                let (estimator, body) =
+                    (self.state.get_memory_limits().estimator, content.body.get_bytes());
                 checkpoint_schedule
                     .record_entry(estimator.count_interval_bytes(content.kind, body));
                 self.push_entry(&mut batch, content, pipeline);
@@ -533,7 +551,7 @@ impl Replica {
             self.actions.extend(validation.create_command(bodies).map(Action::Execute));
         } else if queue.is_empty()
             && held.items.is_empty()
-            && self.apply_feed.get_request_selector().is_some()
+            && self.state.get_apply_feed().get_request_selector().is_some()
         {
             validation.clear_results();
         }
@@ -705,7 +723,7 @@ impl Replica {
             return Err(RejectionReason::LimitExceeded);
         }
         self.require_space(
-            self.disk_space.is_any_full()
+            self.state.get_disk_space().is_any_full()
                 && is_deletion(self.frees_space, identity, body.get_bytes()),
         )?;
         if verdict == Verdict::DataUnavailable {
@@ -723,8 +741,8 @@ impl Replica {
 
     /// A submission that `frees_space` may spend the reserve of full disks.
     fn require_space(&mut self, frees_space: bool) -> Result<(), RejectionReason> {
-        let Some(reason) = self.find_space_refusal() else { return Ok(()) };
-        if frees_space && !self.disk_space.is_log_full() {
+        let Some(reason) = self.state.get_disk_space().find_space_refusal() else { return Ok(()) };
+        if frees_space && !self.state.get_disk_space().is_log_full() {
             self.trace_event(TraceEvent::AdmittedOnFullDisk);
             return Ok(());
         }

@@ -22,10 +22,12 @@ use crate::message::{
     CreditRequest, Forwarded, Payload, RecoveryState, Registered, RejectionReason, Submission,
 };
 use crate::replica::Replica;
-use crate::replica::action::{Action, TraceEvent};
+use crate::replica::action::{Action, Actions, TraceEvent};
+use crate::replica::context::StepContext;
 use crate::replica::ingress::credit::{CreditIssuer, Load};
 use crate::replica::ingress::fair_queue::{Charge, FairQueue};
 use crate::replica::replication::forwarding::ForwardingStream;
+use crate::replica::state::StateManager;
 use crate::types::{
     BootId, ClientAddress, ClientIdentity, ClientRole, ConnectionId, OpNumber, RegistrationNonce,
     RequestNumber, SessionId,
@@ -123,6 +125,52 @@ impl EntryPoint {
         let find_index = |key| self.pending.get(&key).map(|pending| pending.arrival_index);
         find_index(key).is_some_and(|index| Some(index) < find_index(predecessor))
     }
+
+    /// Has the executor answer those of `entries` that are pending here. They go to it next.
+    pub(in crate::replica) fn route_replies(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        state: &StateManager,
+        entries: &EntryRange,
+    ) {
+        if context.consensus.get_recovery_state() != RecoveryState::Verified
+            || !state.get_determinism().can_serve_requests()
+        {
+            return;
+        }
+        if !state.get_replay_check().is_finished() {
+            return;
+        }
+        let now = context.get_now();
+        let EntryPoint { pending, queue, stream, executing, executing_bytes, .. } = self;
+        let (mut routes, mut bytes, mut charges) = (Vec::new(), 0, Vec::new());
+        let mut request_count = 0;
+        for header in entries.iter().map(|entry| entry.get_header()) {
+            let Some(keys) = find_keys(header) else { continue };
+            request_count += 1;
+            if pending.is_empty() {
+                break;
+            }
+            for ((_, identity), Pending { connection, token, .. }) in
+                pending.extract_if(keys, |_, _| true)
+            {
+                routes.push((header.op, ClientAddress { connection, identity }));
+                if let Some((item, charge)) = token.and_then(|token| stream.remove_item(token)) {
+                    bytes += item.submission.get_size();
+                    charges.extend(charge);
+                }
+            }
+        }
+        if request_count > routes.len() {
+            queue.record_contention(now);
+        }
+        if !routes.is_empty() {
+            *executing_bytes += bytes;
+            executing.push_back((entries.get_last_op(), bytes, charges));
+            actions.push_back(Action::Execute(ExecutorCommand::RouteReplies(routes)));
+        }
+    }
 }
 
 impl Replica {
@@ -143,7 +191,9 @@ impl Replica {
             }
             Submission::Close(_) => credit.handle_session_end(client.connection),
         }
-        if !self.determinism.can_serve_requests() && !matches!(submission, Submission::Close(_)) {
+        if !self.state.get_determinism().can_serve_requests()
+            && !matches!(submission, Submission::Close(_))
+        {
             return self.reject_subject(client.connection, key.0, RejectionReason::Diverged);
         }
         if let Submission::Request(request, _) = submission
@@ -197,7 +247,7 @@ impl Replica {
     fn queue_retry(&mut self, retry: Retry) {
         let EntryPoint { retries, retry_count, .. } = &mut self.entry_point;
         if self.consensus.get_recovery_state() == RecoveryState::Verified
-            && self.replay_check.is_finished()
+            && self.state.get_replay_check().is_finished()
             && *retry_count < self.config.max_pipeline_ops
         {
             *retry_count += 1;
@@ -233,47 +283,6 @@ impl Replica {
         false
     }
 
-    /// Has the executor answer those of `entries` that are pending here. They go to it next.
-    pub(in crate::replica) fn route_replies(&mut self, entries: &EntryRange) {
-        if self.consensus.get_recovery_state() != RecoveryState::Verified
-            || !self.determinism.can_serve_requests()
-        {
-            return;
-        }
-        if !self.replay_check.is_finished() {
-            return;
-        }
-        let now = self.get_now();
-        let EntryPoint { pending, queue, stream, executing, executing_bytes, .. } =
-            &mut self.entry_point;
-        let (mut routes, mut bytes, mut charges) = (Vec::new(), 0, Vec::new());
-        let mut request_count = 0;
-        for header in entries.iter().map(|entry| entry.get_header()) {
-            let Some(keys) = find_keys(header) else { continue };
-            request_count += 1;
-            if pending.is_empty() {
-                break;
-            }
-            for ((_, identity), Pending { connection, token, .. }) in
-                pending.extract_if(keys, |_, _| true)
-            {
-                routes.push((header.op, ClientAddress { connection, identity }));
-                if let Some((item, charge)) = token.and_then(|token| stream.remove_item(token)) {
-                    bytes += item.submission.get_size();
-                    charges.extend(charge);
-                }
-            }
-        }
-        if request_count > routes.len() {
-            queue.record_contention(now);
-        }
-        if !routes.is_empty() {
-            *executing_bytes += bytes;
-            executing.push_back((entries.get_last_op(), bytes, charges));
-            self.actions.push_back(Action::Execute(ExecutorCommand::RouteReplies(routes)));
-        }
-    }
-
     pub(in crate::replica) fn advance_entry_point(&mut self) {
         // One command at a time, so that the retries during a backlog do not delay the entries after it.
         let EntryPoint { retries, retry_count, .. } = &self.entry_point;
@@ -302,7 +311,7 @@ impl Replica {
 
     /// Returns the shares of the applied requests to their clients.
     fn release_applied_submissions(&mut self) {
-        let (now, applied_op) = (self.get_now(), self.apply_feed.get_applied_op());
+        let (now, applied_op) = (self.get_now(), self.state.get_apply_feed().get_applied_op());
         let EntryPoint { queue, credit, executing, executing_bytes, .. } = &mut self.entry_point;
         while let Some((_, bytes, charges)) = executing.pop_front_if(|(op, ..)| *op <= applied_op) {
             *executing_bytes -= bytes;

@@ -17,6 +17,7 @@ use crate::message::{
 };
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::action::{Action, TraceEvent};
+use crate::replica::context::create_context;
 use crate::replica::{Phase, Replica};
 use crate::types::{ConnectionId, Instant, OpNumber, ReplicaId, ReplicaSet, View};
 
@@ -74,7 +75,7 @@ impl Replica {
     fn hears_quorum(&self) -> bool {
         let overdue = self.peers.find_overdue(self.get_now());
         let peers = self.peers.get_linked().iter().filter(|&replica| !overdue.contains(replica));
-        self.count_voters_with_self(peers)
+        create_context!(self).count_voters_with_self(peers)
             >= self.consensus.get_membership().get_replication_quorum()
     }
 
@@ -91,7 +92,7 @@ impl Replica {
             .filter(|(_, heartbeat)| heartbeat.recovery_state == RecoveryState::Verified);
         let refusing = heartbeats
             .clone()
-            .filter(|(_, heartbeat)| self.determinism.is_sender_refusing(heartbeat));
+            .filter(|(_, heartbeat)| self.state.get_determinism().is_sender_refusing(heartbeat));
         let refusing: ReplicaSet = refusing.map(|(replica, _)| replica).collect();
         let mut ops: Vec<OpNumber> =
             heartbeats.clone().map(|(_, heartbeat)| heartbeat.processed_op).collect();

@@ -17,6 +17,7 @@ use std::time::Duration;
 use crate::config::ProtocolConfig;
 use crate::entry::{Body, EntryContent, EntryKind};
 use crate::replica::Replica;
+use crate::replica::context::create_context;
 use crate::session::{MAX_TICK_UNITS, Registration, SessionSummary, UNITS_PER_TIMEOUT};
 use crate::types::{ClientIdentity, ClientRole, Instant, OpNumber, RequestNumber, SessionId};
 
@@ -205,7 +206,7 @@ impl Replica {
         sessions.next_scan_at = now + timeout / EXPIRY_SCAN_COUNT;
         // A client that waits for the log is not idle. If commits took longer than the timeout, each
         // session would otherwise expire before its registration is answered.
-        let processed_op = self.get_processed_op();
+        let processed_op = self.state.get_apply_feed().get_processed_op(&create_context!(self));
         let waiting_sessions =
             sessions.by_id.values_mut().filter(|session| session.last_op > processed_op);
         waiting_sessions.for_each(|session| session.record_activity(now));
@@ -215,7 +216,8 @@ impl Replica {
     }
 
     fn scan_evictable_sessions(&self, sessions: &mut Sessions) {
-        let (now, processed_op) = (self.get_now(), self.get_processed_op());
+        let (now, processed_op) =
+            (self.get_now(), self.state.get_apply_feed().get_processed_op(&create_context!(self)));
         if now < sessions.next_eviction_scan_at {
             return;
         }
@@ -239,12 +241,13 @@ impl Replica {
     /// Returns the time that a `SessionTick` entry should report now, if one is due. None is while the log
     /// is full, because no client can show then that it is alive.
     pub(super) fn find_due_session_tick(&self, sessions: &mut Sessions) -> Option<Duration> {
-        let (now, applied_at) = (self.get_now(), self.apply_feed.get_session_tick_time());
+        let (now, applied_at) =
+            (self.get_now(), self.state.get_apply_feed().get_session_tick_time());
         let (tick_op, created_at) = sessions.last_tick.unwrap_or((OpNumber(0), applied_at));
         // The interval starts when a tick is applied, so that ticks cannot fill a slow pipeline.
         if sessions.are_all_attached
-            || !self.has_space
-            || tick_op > self.apply_feed.get_applied_op()
+            || !self.state.get_disk_space().has_space()
+            || tick_op > self.state.get_apply_feed().get_applied_op()
             || now - applied_at < sessions.timeout / MAX_TICK_COUNT
         {
             return None;

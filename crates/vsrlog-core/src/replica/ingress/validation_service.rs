@@ -22,10 +22,6 @@ impl ValidationService {
         let validator_id = validator.map_or(0, |validator| validator.id.get());
         Self { validator_id, is_command_pending: false }
     }
-
-    pub(in crate::replica) fn get_validator_id(&self) -> u64 {
-        self.validator_id
-    }
 }
 
 impl Replica {

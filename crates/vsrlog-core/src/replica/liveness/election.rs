@@ -12,7 +12,7 @@ use std::time::Duration;
 use crate::message::{Heartbeat, RecoveryState, Role, StartView, ViewChangeReason};
 use crate::quorum::VoteSummary;
 use crate::replica::action::TraceEvent;
-use crate::replica::context::create_context;
+use crate::replica::context::{StepContext, create_context};
 use crate::replica::liveness::view_change_timer::{BaseTimeouts, ViewChangeTimer};
 use crate::replica::{Phase, Replica};
 use crate::types::{BootId, Instant, OpNumber, ReplicaId, ReplicaSet};
@@ -58,7 +58,7 @@ impl Replica {
         // tick does no harm. Only the count of complaints is evaluated for each batch of events.
         if self.actions.is_heartbeat_due() {
             self.update_placement();
-            if self.is_view_start_committed() {
+            if create_context!(self).is_view_start_committed() {
                 self.election.timer.record_commit();
             }
             self.update_offer();
@@ -95,12 +95,6 @@ impl Replica {
             self.trace_event(TraceEvent::SkippedViews);
         }
         self.enter_view(view, create_context!(self).explain_complaints(&self.election));
-    }
-
-    pub(in crate::replica) fn is_view_start_committed(&self) -> bool {
-        self.consensus
-            .find_view_start()
-            .is_some_and(|(start, _)| self.consensus.get_known_commit() >= start.view_start_op)
     }
 
     /// Returns the time until this backup suspects the primary, if that is still to come.
@@ -230,7 +224,7 @@ impl Replica {
 
     /// Returns the number of voters among the supporters and this replica.
     pub(in crate::replica) fn count_supporters(&self, start: &StartView) -> usize {
-        self.count_voters_with_self(self.iter_supporters(start))
+        create_context!(self).count_voters_with_self(self.iter_supporters(start))
     }
 
     /// Returns whether R voters are supporters, or are empty and can recover from the supporters. A view
@@ -243,7 +237,7 @@ impl Replica {
                 can_recover && heartbeat.recovery_state == RecoveryState::Empty
             })
             .map(|(replica, _)| replica);
-        self.count_voters_with_self(self.iter_supporters(start).chain(recovering))
+        create_context!(self).count_voters_with_self(self.iter_supporters(start).chain(recovering))
             >= self.consensus.get_membership().get_replication_quorum()
     }
 
@@ -269,8 +263,10 @@ impl Replica {
             let own_id = is_self_counted.then_some(self.id);
             self.consensus.get_membership().compute_weight(peers.map(|(id, _)| id).chain(own_id))
         };
-        let can_sync = !is_excluded(self.is_vote_stalled());
-        let can_append = can_sync && !self.disk_space.is_full();
+        let can_sync = !is_excluded(
+            self.state.get_disk_space().is_vote_stalled(&create_context!(self), &self.health),
+        );
+        let can_append = can_sync && !self.state.get_disk_space().is_full();
         // An unverified primary that can append becomes verified by its next write.
         let can_respond = can_append
             || can_sync && self.consensus.get_recovery_state() == RecoveryState::Verified;
@@ -299,7 +295,10 @@ impl Replica {
     /// A vote needs a write. A view change that counted on a hung disk would end a view that may still
     /// commit, and start none.
     pub(in crate::replica) fn count_reachable_votes(&self) -> (usize, usize) {
-        self.count_linked_votes(!self.is_vote_stalled(), |heartbeat| !heartbeat.is_disk_stalled)
+        self.count_linked_votes(
+            !self.state.get_disk_space().is_vote_stalled(&create_context!(self), &self.health),
+            |heartbeat| !heartbeat.is_disk_stalled,
+        )
     }
 
     /// Returns whether a view change needs no slow disk. Otherwise no primary hands over to this replica.
@@ -325,14 +324,6 @@ impl Replica {
         self.consensus.get_membership().count_votes(votes, self.get_rollback_tolerance())
     }
 
-    /// The tie-breakers count as one voter.
-    pub(in crate::replica) fn count_voters_with_self(
-        &self,
-        peers: impl Iterator<Item = ReplicaId>,
-    ) -> usize {
-        self.consensus.get_membership().compute_weight(peers.chain([self.id]))
-    }
-
     /// Returns whether this replica could start a view and commit in it.
     pub(super) fn can_lead(&self) -> bool {
         let (vote_count, quorum) = self.count_reachable_votes();
@@ -343,7 +334,7 @@ impl Replica {
             && !self.is_shutting_down()
             && !self.health.is_disk_stalled(&create_context!(self))
             && vote_count >= quorum
-            && self.count_voters_with_self(self.peers.get_linked().iter())
+            && create_context!(self).count_voters_with_self(self.peers.get_linked().iter())
                 >= self.consensus.get_membership().get_replication_quorum()
     }
 
@@ -355,5 +346,21 @@ impl Replica {
         self.election.damaged_since = damage.map(|_| self.election.damaged_since.unwrap_or(now));
         self.election.damaged_since.is_some_and(|time| now - time >= self.peers.get_timeout() * 2)
             && now - started_at >= self.get_handover_interval()
+    }
+}
+
+impl StepContext<'_> {
+    pub(in crate::replica) fn is_view_start_committed(&self) -> bool {
+        self.consensus
+            .find_view_start()
+            .is_some_and(|(start, _)| self.consensus.get_known_commit() >= start.view_start_op)
+    }
+
+    /// The tie-breakers count as one voter.
+    pub(in crate::replica) fn count_voters_with_self(
+        &self,
+        peers: impl Iterator<Item = ReplicaId>,
+    ) -> usize {
+        self.consensus.get_membership().compute_weight(peers.chain([self.id]))
     }
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use crate::message::{Heartbeat, Role, ViewChangeReason};
 use crate::operator::{OperatorError, OperatorReply, OperatorResult};
 use crate::replica::action::TraceEvent;
+use crate::replica::context::create_context;
 use crate::replica::{Phase, Replica};
 use crate::types::{Instant, ReplicaId, View};
 
@@ -54,7 +55,10 @@ impl Replica {
         let Some(deadline) = self.handover.shutdown_deadline else { return false };
         let is_needed = match self.consensus.get_phase() {
             Phase::Primary(_) => self.find_offer().is_some(),
-            _ => self.handover.has_led_during_shutdown && !self.is_view_start_committed(),
+            _ => {
+                self.handover.has_led_during_shutdown
+                    && !create_context!(self).is_view_start_committed()
+            }
         };
         !is_needed || self.get_now() >= deadline
     }

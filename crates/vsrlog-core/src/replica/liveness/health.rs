@@ -266,12 +266,15 @@ impl Replica {
             if self.health.update_stall_timers(
                 &create_context!(self),
                 &mut self.actions,
-                self.apply_feed.get_applied_op(),
+                self.state.get_apply_feed().get_applied_op(),
             ) && !self.epochs.is_joining
             {
                 self.save_state();
             }
-            self.health.update_lag_meters(&create_context!(self), self.apply_feed.get_applied_op());
+            self.health.update_lag_meters(
+                &create_context!(self),
+                self.state.get_apply_feed().get_applied_op(),
+            );
             if self.consensus.is_primary() {
                 let time = self.consensus.get_membership().find_replicated_value(
                     self.health.iter_acknowledger_times(&create_context!(self)),

@@ -33,7 +33,6 @@ impl Replica {
         let head = self.consensus.get_head();
         let peer_count = self.consensus.get_membership().get_replication_quorum() - 1;
         let offer = self.find_offer();
-        let pinned = self.state_transfer.get_pinned_checkpoint();
         Heartbeat {
             boot_id: self.boot_id,
             sent_at: Instant(0),
@@ -50,20 +49,6 @@ impl Replica {
             commit: self.consensus.get_commit(),
             acknowledged_op: self.consensus.get_acknowledged_op(),
             streamed_op: self.repair.get_streamed_op(&create_context!(self)),
-            processed_op: self.get_processed_op(),
-            trimmed_op: self.consensus.get_log().get_trimmed_op(),
-            last_required_op: self.disk_space.last_required_op,
-            validator_id: self.validation_service.get_validator_id(),
-            checkpoint: *self.consensus.get_log().get_checkpoint(),
-            checkpoint_digest: self.get_checkpoint_digest(),
-            pinned_manifest: pinned.manifest,
-            pinned_head: pinned.head,
-            replay: self.describe_replay(),
-            history: self.describe_history().into(),
-            lacks_history: self.lacks_history(),
-            reply_marks: self.determinism.get_own_marks(),
-            origin: self.determinism.get_origin(),
-            verdict: self.determinism.get_record(),
             head_view: head.view,
             head_epoch: head.epoch,
             supported_version: self.epochs.supported_version,
@@ -81,34 +66,29 @@ impl Replica {
             role: self.consensus.get_role(),
             is_complaining: self.election.is_complaining(),
             can_lead: self.can_lead(),
-            has_space: self.has_space,
-            max_checkpoint_interval_bytes: self.disk_space.get_reported_interval_bytes(),
-            max_in_flight_bytes: self.disk_space.get_own_in_flight_bytes(),
-            unsaved_memory_limit: self.memory_limits.get_reported_unsaved_limit(),
-            state_memory_limit: self.memory_limits.get_reported_state_limit(),
             is_lagging: self.is_lagging(),
             load: self.get_load(),
             is_unstable: self.is_unstable(),
             is_urgent: self.get_now() < self.heartbeats.urgent_until
                 || self.election.is_complaining()
-                || self.determinism.is_outvoted()
+                || self.state.get_determinism().is_outvoted()
                 || self.consensus.find_view_start().is_none(),
             complaint_reason: (offer.map(|offer| offer.reason))
                 .unwrap_or(self.election.find_complaint().unwrap_or_default()),
             view_reason: self.view_reason.get_reason(),
             is_disk_slow: self.health.is_disk_slow(&create_context!(self)),
-            is_disk_stalled: self.is_vote_stalled(),
+            is_disk_stalled: self
+                .state
+                .get_disk_space()
+                .is_vote_stalled(&create_context!(self), &self.health),
             is_log_synced: self.health.is_log_synced(&create_context!(self)),
             is_serving: self.is_serving(),
-            is_checkpoint_captured: self.checkpoints.captured
-                == Some(*self.consensus.get_log().get_checkpoint()),
-            is_state_independent: self.determinism.is_independent(),
             configured_rollback_tolerance: self.config.rollback_tolerance as u8,
             is_backlogged: self.is_backlogged(),
             has_fast_vote_quorum: self.has_fast_vote_quorum(),
-            has_preserved_log: self.has_preserved_log(),
             stall_handover_count: self.stall_backoff.get_handover_count(),
             is_disk_admitted: self.is_disk_admitted(),
+            ..self.state.describe_state(&create_context!(self))
         }
     }
 
@@ -121,9 +101,10 @@ impl Replica {
         if self.peers.find_overdue(now).count_replicas() > 0 {
             self.heartbeats.urgent_until = period_end;
         }
-        self.memory_limits.update_peer_limits(&self.peers, self.consensus.get_membership());
+        self.state.update_peer_limits(&create_context!(self));
         let description = self.describe_self();
-        self.compare_results(self.id, &description);
+        self.state.compare_results(&create_context!(self), self.id, &description);
+        self.advance_verdict();
         let announced_op =
             self.heartbeats.announced.as_ref().map(|(heartbeat, ..)| heartbeat.head_op);
         if description.role == Role::Primary && announced_op != Some(description.head_op) {
@@ -168,7 +149,7 @@ impl Replica {
                     wall_time,
                     start_time: self.clock.get_start_time(),
                     steady_time,
-                    replay: (self.replay_check)
+                    replay: (self.state.get_replay_check())
                         .add_echo(description.replay, self.peers.find_heartbeat(replica)),
                     ..description
                 };
@@ -201,7 +182,8 @@ impl Replica {
         if heartbeat.role == Role::Primary && heartbeat.is_complaining {
             self.actions.request_heartbeat();
         }
-        self.compare_results(sender, heartbeat);
+        self.state.compare_results(&create_context!(self), sender, heartbeat);
+        self.advance_verdict();
         self.detect_false_suspicion(sender, heartbeat.boot_id);
         if view == self.consensus.get_view() {
             self.view_reason.learn_view_reason(&mut self.actions, heartbeat.view_reason);

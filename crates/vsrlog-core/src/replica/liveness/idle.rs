@@ -57,7 +57,10 @@ impl Replica {
             .flatten()
             .fold(
                 self.health
-                    .compute_time_to_probe(&create_context!(self), self.apply_feed.get_applied_op())
+                    .compute_time_to_probe(
+                        &create_context!(self),
+                        self.state.get_apply_feed().get_applied_op(),
+                    )
                     .min(interval * MAX_STEP_INTERVALS),
                 Duration::min,
             );

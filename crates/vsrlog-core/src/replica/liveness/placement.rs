@@ -176,8 +176,12 @@ impl Replica {
     /// Returns whether applying waits for an entry or a chunk.
     fn is_blocked(&self) -> bool {
         !self.consensus.get_log().is_complete()
-            || self.checkpoints.is_executor_blocked()
-            || self.consensus.get_log().find_missing_after(self.apply_feed.get_sent_op()).is_some()
+            || self.state.get_checkpoints().is_executor_blocked()
+            || self
+                .consensus
+                .get_log()
+                .find_missing_after(self.state.get_apply_feed().get_sent_op())
+                .is_some()
     }
 
     /// Returns the op against which lag is measured. For a candidate it is that of the best peer, so
@@ -197,13 +201,17 @@ impl Replica {
         let (now, (utilization, updated_at)) = (self.get_now(), self.placement.utilization);
         let window = Duration::from_millis(self.config.lag_timeout_ms) * UTILIZATION_TIMEOUTS;
         let weight = (now - updated_at).div_duration_f64(window + (now - updated_at));
-        let sample = f64::from(self.apply_feed.get_applied_op() < self.consensus.get_commit());
+        let sample =
+            f64::from(self.state.get_apply_feed().get_applied_op() < self.consensus.get_commit());
         self.placement.utilization = (utilization + (sample - utilization) * weight, now);
     }
 
     fn update_lag(&mut self) {
-        let (now, own_op, reference_op) =
-            (self.get_now(), self.get_processed_op(), self.find_reference_op());
+        let (now, own_op, reference_op) = (
+            self.get_now(),
+            self.state.get_apply_feed().get_processed_op(&create_context!(self)),
+            self.find_reference_op(),
+        );
         let is_checking =
             self.find_check_start().is_some() && !self.health.is_disk_slow(&create_context!(self));
         let is_view_synced =

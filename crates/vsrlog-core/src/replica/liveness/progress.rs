@@ -97,7 +97,9 @@ impl Replica {
         // In an overloaded cluster the primary waits for its executor or its checkpoint, as its successor would.
         let would_do_better = |peer: &Heartbeat| match stall_kind {
             StallKind::Lag => {
-                peer.load == Load::Light || !self.has_space || !self.is_only_executor_behind()
+                peer.load == Load::Light
+                    || !self.state.get_disk_space().has_space()
+                    || !self.is_only_executor_behind()
             }
             StallKind::NoCommits => {
                 peer.load == Load::Light
@@ -154,7 +156,7 @@ impl Replica {
     /// If the executor of this primary is checking new requests, returns when it was asked to.
     pub(super) fn find_check_start(&self) -> Option<Instant> {
         let primary = self.consensus.find_primary()?;
-        primary.admission.find_check_start(self.apply_feed.get_applied_op())
+        primary.admission.find_check_start(self.state.get_apply_feed().get_applied_op())
     }
 
     fn is_check_overdue(&self) -> bool {
@@ -166,7 +168,7 @@ impl Replica {
     fn may_await_checkpoint(&self) -> bool {
         matches!(self.consensus.get_phase(), Phase::Primary(primary) if primary.admission.has_queued_submissions())
             && self.consensus.get_head().op == self.consensus.get_commit()
-            && !self.can_capture()
+            && !self.state.get_checkpoints().can_capture()
     }
 
     /// Returns whether a request has waited for stored data for the health timeout.

@@ -7,7 +7,6 @@
 //! why a slow subscriber costs a replica nothing.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,8 +15,12 @@ use crate::entry::{Body, EntryRange};
 use crate::message::{CheckOp, LostHistory, RecoveryState, StaleRead};
 use crate::message::{LogTrimmed, Payload, ReadReply, RejectionReason, RequestEntries};
 use crate::op_gaps::{OpGap, OpGaps};
-use crate::replica::Replica;
+use crate::replica::action::Actions;
 use crate::replica::consensus::state::log::Reader;
+use crate::replica::context::{LogContext, StepContext};
+use crate::replica::log_repair::repair::Repair;
+use crate::replica::queries::Queries;
+use crate::replica::state::StateManager;
 use crate::types::{ConnectionId, Instant, OpNumber, SessionId};
 
 /// Below a client's default retry timeout, so that a waiting poll is not repeated.
@@ -79,46 +82,47 @@ pub(in crate::replica) struct LocalReads {
     /// that subscribers cannot crowd out repair and replay, and connections take turns.
     stored_entry_requests: PollQueue,
     last_reading_connection: ConnectionId,
-    /// Whether the executor has been told to restore a checkpoint, and will report its `op_gaps`.
-    pub(in crate::replica) has_restored: bool,
-    pub(in crate::replica) op_gaps: Option<OpGaps>,
-    /// The committed ops before the log that storage can still read.
-    pub(in crate::replica) preserved_ops: Vec<RangeInclusive<OpNumber>>,
-    /// The required ops that storage has until it completes its resets, and may then add to `preserved_ops`.
-    pub(in crate::replica) pending_preserved_ops: Vec<RangeInclusive<OpNumber>>,
-    /// The ops that followed those of `preserved_ops` and of `pending_preserved_ops` at the reset.
-    pub(in crate::replica) unconfirmed_ops: Vec<RangeInclusive<OpNumber>>,
-    pub(in crate::replica) pending_unconfirmed_ops: Vec<RangeInclusive<OpNumber>>,
     /// The first op of the last read of the preserved log, until that read returns entries.
     unanswered_op: Option<OpNumber>,
-    /// The op of the last read of the preserved log that found damage, until a read returns it.
-    pub(in crate::replica) damaged_preserved_op: Option<OpNumber>,
 }
 
-impl Replica {
+impl Queries {
     pub(in crate::replica) fn handle_stale_read(
         &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        state: &StateManager,
         connection: ConnectionId,
         StaleRead { read_id, min_op }: StaleRead,
         query: &Body,
     ) {
-        let Some(min_op) = self.check_op(connection, read_id, min_op) else { return };
+        let Some(min_op) = self.check_op(context, actions, state, connection, read_id, min_op)
+        else {
+            return;
+        };
         // A replica that is replaying its log first catches up with its own commit number. After the
         // last gap, the op of the reply is an original one.
-        let last_gap = self.local_reads.op_gaps.as_ref().and_then(OpGaps::find_last);
-        let op = min_op.max(self.consensus.get_commit()).max(last_gap.unwrap_or_default().next_op);
-        if let Some(poll) = self.admit_poll(connection, read_id, op, query.get_bytes().clone()) {
+        let last_gap = state.find_op_gaps().and_then(OpGaps::find_last);
+        let op =
+            min_op.max(context.consensus.get_commit()).max(last_gap.unwrap_or_default().next_op);
+        if let Some(poll) =
+            self.admit_poll(context, actions, connection, read_id, op, query.get_bytes().clone())
+        {
             self.local_reads.stale_reads.push_poll(poll);
         }
     }
 
     pub(in crate::replica) fn handle_request_entries(
         &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        state: &StateManager,
         connection: ConnectionId,
         RequestEntries { read_id, first_op }: RequestEntries,
     ) {
-        if let Some(op) = self.check_op(connection, read_id, first_op)
-            && let Some(poll) = self.admit_poll(connection, read_id, op, Bytes::new())
+        if let Some(op) = self.check_op(context, actions, state, connection, read_id, first_op)
+            && let Some(poll) =
+                self.admit_poll(context, actions, connection, read_id, op, Bytes::new())
         {
             self.local_reads.entry_requests.push_poll(poll);
         }
@@ -126,17 +130,24 @@ impl Replica {
 
     pub(in crate::replica) fn handle_check_op(
         &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        state: &StateManager,
         connection: ConnectionId,
         CheckOp { read_id, op }: CheckOp,
     ) {
-        match self.check_op(connection, read_id, op) {
+        match self.check_op(context, actions, state, connection, read_id, op) {
             Some(UNREACHABLE_OP) => {
                 let request = RequestEntries { read_id, first_op: UNREACHABLE_OP };
-                self.handle_request_entries(connection, request);
+                self.handle_request_entries(context, actions, state, connection, request);
             }
             Some(_) => {
-                let reply = ReadReply { read_id, op: self.consensus.get_commit() };
-                self.send_to_client(connection, Payload::ReadReply(reply, Body::new(Vec::new())));
+                let reply = ReadReply { read_id, op: context.consensus.get_commit() };
+                context.send_to_client(
+                    actions,
+                    connection,
+                    Payload::ReadReply(reply, Body::new(Vec::new())),
+                );
             }
             None => {}
         }
@@ -146,71 +157,106 @@ impl Replica {
     /// is from another history, it tells the client.
     fn check_op(
         &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        state: &StateManager,
         connection: ConnectionId,
         read_id: u64,
         op: OpNumber,
     ) -> Option<OpNumber> {
-        let LocalReads { has_restored, op_gaps, .. } = &self.local_reads;
         // Every replica of a restored cluster starts from a checkpoint.
-        let has_no_gaps = !has_restored && self.apply_feed.get_sent_op() > OpNumber(0);
+        let has_no_gaps =
+            !state.has_restored() && state.get_apply_feed().get_sent_op() > OpNumber(0);
         let no_gaps = OpGaps::default();
-        let Some(gaps) = op_gaps.as_ref().or(has_no_gaps.then_some(&no_gaps)) else {
+        let Some(gaps) = state.find_op_gaps().or(has_no_gaps.then_some(&no_gaps)) else {
             return Some(UNREACHABLE_OP);
         };
-        let head_op = self.consensus.get_head().op.max(self.consensus.get_known_commit());
+        let head_op = context.consensus.get_head().op.max(context.consensus.get_known_commit());
         let Some(OpGap { restored_op, next_op }) = gaps.find_branch_point(op, head_op) else {
             return Some(gaps.to_stored_op(op));
         };
-        if self.consensus.get_recovery_state() != RecoveryState::Verified {
+        if context.consensus.get_recovery_state() != RecoveryState::Verified {
             return Some(UNREACHABLE_OP);
         }
         let refusal = LostHistory { read_id, op, restored_op, next_op };
-        self.send_to_client(connection, Payload::LostHistory(refusal));
+        context.send_to_client(actions, connection, Payload::LostHistory(refusal));
         None
     }
 
-    fn can_serve_polls(&self) -> bool {
-        self.consensus.get_recovery_state() == RecoveryState::Verified
-            && self.consensus.get_log().is_complete()
-    }
-
-    pub(in crate::replica) fn advance_local_reads(&mut self) {
-        if self.can_serve_polls() {
-            if self.replay_check.is_finished() {
-                self.execute_stale_reads();
+    pub(in crate::replica) fn advance_local_reads(
+        &mut self,
+        context: &mut LogContext,
+        actions: &mut Actions,
+        repair: &Repair,
+        state: &StateManager,
+        has_quorum: bool,
+    ) {
+        if can_serve_polls(&context.to_read_only()) {
+            if state.get_replay_check().is_finished() {
+                self.execute_stale_reads(&context.to_read_only(), actions, state);
             }
-            self.send_cached_entries(self.consensus.get_commit());
-            self.start_subscriber_read();
-        } else if self.has_preserved_log() {
+            self.send_cached_entries(
+                &context.to_read_only(),
+                actions,
+                state,
+                context.consensus.get_commit(),
+            );
+            self.start_subscriber_read(context, actions, state);
+        } else if state.get_required_log().has_preserved_log() {
             // The state transfer may need the space that only the end of the import frees.
-            self.send_cached_entries(self.consensus.get_log().get_trimmed_op());
-            self.start_subscriber_read();
+            self.send_cached_entries(
+                &context.to_read_only(),
+                actions,
+                state,
+                context.consensus.get_log().get_trimmed_op(),
+            );
+            self.start_subscriber_read(context, actions, state);
         }
         // The reset may wait for that space too.
-        if let Some(last_missed_op) = self.find_end_of_missed_ops() {
-            self.send_cached_entries(self.consensus.get_commit());
-            self.start_subscriber_read();
+        if let Some(last_missed_op) = state.find_end_of_missed_ops(&context.to_read_only(), repair)
+        {
+            self.send_cached_entries(
+                &context.to_read_only(),
+                actions,
+                state,
+                context.consensus.get_commit(),
+            );
+            self.start_subscriber_read(context, actions, state);
             for poll in self.local_reads.entry_requests.take_ready(last_missed_op) {
-                self.report_first_op(&poll, last_missed_op + 1);
+                self.report_first_op(
+                    &context.to_read_only(),
+                    actions,
+                    state,
+                    &poll,
+                    last_missed_op + 1,
+                );
             }
         }
-        let now = self.get_now();
+        let now = context.get_now();
         while let Some(poll) = (self.local_reads.stale_reads.pop_expired(now))
             .or_else(|| self.local_reads.entry_requests.pop_expired(now))
             .or_else(|| self.local_reads.stored_entry_requests.pop_expired(now))
         {
-            self.reject_poll(&poll);
+            self.reject_poll(&context.to_read_only(), actions, has_quorum, &poll);
         }
     }
 
     /// Answers the requests that start within `entries`, which were read from disk.
-    pub(in crate::replica) fn send_stored_entries(&mut self, entries: &EntryRange) {
-        let commit = self.consensus.get_commit();
+    pub(in crate::replica) fn send_stored_entries(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        state: &StateManager,
+        entries: &EntryRange,
+    ) {
+        let commit = context.consensus.get_commit();
         self.local_reads.unanswered_op = None;
         for poll in std::mem::take(&mut self.local_reads.stored_entry_requests.polls) {
             match entries.slice_ops(poll.op, commit).filter(|range| range.get_first_op() == poll.op)
             {
-                Some(entries) => self.respond_to_entry_request(&poll, entries),
+                Some(entries) => {
+                    self.respond_to_entry_request(context, actions, state, &poll, entries)
+                }
                 None => self.local_reads.stored_entry_requests.push_poll(poll),
             }
         }
@@ -218,136 +264,182 @@ impl Replica {
 
     fn admit_poll(
         &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
         connection: ConnectionId,
         read_id: u64,
         op: OpNumber,
         query: Bytes,
     ) -> Option<Poll> {
-        let reason = if query.len() > self.config.max_request_bytes {
+        let reason = if query.len() > context.config.max_request_bytes {
             RejectionReason::ReadTooLarge
         } else if self.read_budget.reserve_read(
             Some(connection),
             query.len(),
-            self.config.max_queue_bytes,
+            context.config.max_queue_bytes,
         ) {
-            let expiry_time = self.get_now() + POLL_TIMEOUT;
+            let expiry_time = context.get_now() + POLL_TIMEOUT;
             return Some(Poll { connection, read_id, op, query, expiry_time });
         } else {
             RejectionReason::ReadUnavailable
         };
-        self.send_rejection(connection, reason, SessionId(0), read_id);
+        context.send_rejection(actions, connection, reason, SessionId(0), read_id);
         None
     }
 
-    fn execute_stale_reads(&mut self) {
-        let polls = self.local_reads.stale_reads.take_ready(self.apply_feed.get_sent_op());
+    fn execute_stale_reads(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        state: &StateManager,
+    ) {
+        let polls = self.local_reads.stale_reads.take_ready(state.get_apply_feed().get_sent_op());
         for Poll { connection, read_id, query, .. } in polls {
-            self.execute_read(connection, read_id, query);
+            self.execute_read(context, actions, state, connection, read_id, query);
         }
     }
 
-    fn send_cached_entries(&mut self, last_op: OpNumber) {
+    fn send_cached_entries(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        state: &StateManager,
+        last_op: OpNumber,
+    ) {
         // The subscribers at the tail ask for the same op.
         let mut ranges = BTreeMap::new();
         for mut poll in self.local_reads.entry_requests.take_ready(last_op) {
-            if poll.op <= self.consensus.get_log().get_trimmed_op()
-                && self.find_last_preserved_op(poll.op).is_none()
+            if poll.op <= context.consensus.get_log().get_trimmed_op()
+                && state.get_required_log().find_last_preserved_op(poll.op).is_none()
             {
-                self.report_trimmed(&poll);
+                self.report_trimmed(context, actions, state, &poll);
             } else if let Some(entries) = ranges
                 .entry(poll.op)
-                .or_insert_with(|| self.consensus.get_log().find_cached_committed(poll.op))
+                .or_insert_with(|| context.consensus.get_log().find_cached_committed(poll.op))
             {
-                self.respond_to_entry_request(&poll, entries.clone());
+                self.respond_to_entry_request(context, actions, state, &poll, entries.clone());
             } else {
-                poll.expiry_time = self.get_now() + POLL_TIMEOUT;
+                poll.expiry_time = context.get_now() + POLL_TIMEOUT;
                 self.local_reads.stored_entry_requests.push_poll(poll);
             }
         }
     }
 
-    fn start_subscriber_read(&mut self) {
+    fn start_subscriber_read(
+        &mut self,
+        context: &mut LogContext,
+        actions: &mut Actions,
+        state: &StateManager,
+    ) {
         while let LocalReads { stored_entry_requests: queue, last_reading_connection, .. } =
             &mut self.local_reads
             && !queue.polls.is_empty()
-            && !self.consensus.get_log().is_reading(Reader::Subscriber)
+            && !context.consensus.get_log().is_reading(Reader::Subscriber)
             && let Some(index) = queue.find_next_turn(*last_reading_connection)
         {
             let Poll { connection, op, .. } = queue.polls[index];
             *last_reading_connection = connection;
-            let last_preserved_op = self.find_last_preserved_op(op);
+            let last_preserved_op = state.get_required_log().find_last_preserved_op(op);
             if let Some(last_op) = last_preserved_op
                 && self.local_reads.unanswered_op.take() != Some(op)
             {
                 self.local_reads.unanswered_op = Some(op);
-                return self.consensus.get_log_mut().issue_read(
+                return context.consensus.get_log_mut().issue_read(
                     Reader::Subscriber,
                     op,
                     last_op,
-                    &mut self.actions,
+                    actions,
                 );
             }
-            let commit = self.consensus.get_commit();
-            if self.consensus.get_log_mut().start_read(
-                Reader::Subscriber,
-                op,
-                commit,
-                &mut self.actions,
-            ) {
+            let commit = context.consensus.get_commit();
+            if context.consensus.get_log_mut().start_read(Reader::Subscriber, op, commit, actions) {
                 return;
             }
             let queue = &mut self.local_reads.stored_entry_requests;
             let poll = queue.polls.remove(index).expect("the index was just found");
-            if op <= self.consensus.get_log().get_trimmed_op() && last_preserved_op.is_none() {
-                self.report_trimmed(&poll);
+            if op <= context.consensus.get_log().get_trimmed_op() && last_preserved_op.is_none() {
+                self.report_trimmed(&context.to_read_only(), actions, state, &poll);
             } else {
                 // The entry is damaged.
-                let expiry_time = self.get_now() + POLL_TIMEOUT;
+                let expiry_time = context.get_now() + POLL_TIMEOUT;
                 let poll = Poll { op: UNREACHABLE_OP, expiry_time, ..poll };
                 self.local_reads.entry_requests.push_poll(poll);
             }
         }
     }
 
-    fn respond_to_entry_request(&mut self, poll: &Poll, entries: EntryRange) {
-        let reply = ReadReply { read_id: poll.read_id, op: self.consensus.get_commit() };
+    fn respond_to_entry_request(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        state: &StateManager,
+        poll: &Poll,
+        entries: EntryRange,
+    ) {
+        let reply = ReadReply { read_id: poll.read_id, op: context.consensus.get_commit() };
         assert!(entries.get_last_op() <= reply.op);
-        let entries = self
-            .local_reads
-            .op_gaps
+        let entries = state
+            .find_op_gaps()
             .iter()
             .fold(entries, |range, gaps| gaps.to_original_entries(range));
         self.read_budget.release_read(Some(poll.connection), 0);
-        self.send_to_client(poll.connection, Payload::Entries(reply, entries));
+        context.send_to_client(actions, poll.connection, Payload::Entries(reply, entries));
     }
 
-    fn report_trimmed(&mut self, poll: &Poll) {
-        self.report_first_op(poll, self.find_next_log_start(poll.op));
+    fn report_trimmed(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        state: &StateManager,
+        poll: &Poll,
+    ) {
+        self.report_first_op(
+            context,
+            actions,
+            state,
+            poll,
+            state.get_required_log().find_next_log_start(context, poll.op),
+        );
     }
 
-    fn report_first_op(&mut self, poll: &Poll, stored_op: OpNumber) {
-        let first_op = self
-            .local_reads
-            .op_gaps
-            .as_ref()
-            .map_or(stored_op, |gaps| gaps.to_original_op(stored_op));
+    fn report_first_op(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        state: &StateManager,
+        poll: &Poll,
+        stored_op: OpNumber,
+    ) {
+        let first_op =
+            state.find_op_gaps().map_or(stored_op, |gaps| gaps.to_original_op(stored_op));
         let trimmed = LogTrimmed { read_id: poll.read_id, first_op };
         self.read_budget.release_read(Some(poll.connection), 0);
-        self.send_to_client(poll.connection, Payload::LogTrimmed(trimmed));
+        context.send_to_client(actions, poll.connection, Payload::LogTrimmed(trimmed));
     }
 
-    fn reject_poll(&mut self, poll: &Poll) {
+    fn reject_poll(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        has_quorum: bool,
+        poll: &Poll,
+    ) {
         self.read_budget.release_read(Some(poll.connection), poll.query.len());
         // A subscriber takes `OpNotReached` for an idle log, and then waits without a limit. A replica without
         // a quorum cannot know whether the others commit.
-        let is_idle = self.can_serve_polls()
-            && poll.op > self.consensus.get_commit().max(self.consensus.get_known_commit())
+        let is_idle = can_serve_polls(context)
+            && poll.op > context.consensus.get_commit().max(context.consensus.get_known_commit())
             && poll.op != UNREACHABLE_OP
-            && self.find_quorum_wait().is_none();
+            && has_quorum;
         let reason =
             if is_idle { RejectionReason::OpNotReached } else { RejectionReason::ReadUnavailable };
-        self.send_rejection(poll.connection, reason, SessionId(0), poll.read_id);
+        context.send_rejection(actions, poll.connection, reason, SessionId(0), poll.read_id);
     }
+}
+
+fn can_serve_polls(context: &StepContext) -> bool {
+    context.consensus.get_recovery_state() == RecoveryState::Verified
+        && context.consensus.get_log().is_complete()
 }
 
 #[cfg(test)]

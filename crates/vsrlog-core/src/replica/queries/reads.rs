@@ -18,9 +18,11 @@ use crate::message::{RecoveryState, ViewConfirmation};
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::action::Actions;
 use crate::replica::consensus::boots::Boots;
-use crate::replica::context::{StepContext, create_context};
+use crate::replica::context::StepContext;
+use crate::replica::queries::Queries;
 use crate::replica::queries::read_budget::ReadBudget;
-use crate::replica::{Phase, Replica, ResendTimer};
+use crate::replica::state::StateManager;
+use crate::replica::{Phase, ResendTimer};
 use crate::types::{ConnectionId, OpNumber, ReplicaId, ReplicaSet, SessionId};
 
 #[derive(Clone, Debug)]
@@ -219,26 +221,32 @@ impl StepContext<'_> {
     }
 }
 
-impl Replica {
+impl Queries {
     pub(in crate::replica) fn handle_read(
         &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        state: &StateManager,
         connection: ConnectionId,
         Read { read_id }: Read,
         query: &Body,
     ) {
         let query = query.get_bytes().clone();
-        if query.len() > self.config.max_request_bytes {
-            self.send_rejection(connection, RejectionReason::ReadTooLarge, SessionId(0), read_id);
-        } else if self.replay_check.is_finished()
-            && create_context!(self).reserve_read(
-                &mut self.read_budget,
-                Some(connection),
-                query.len(),
-            )
+        if query.len() > context.config.max_request_bytes {
+            context.send_rejection(
+                actions,
+                connection,
+                RejectionReason::ReadTooLarge,
+                SessionId(0),
+                read_id,
+            );
+        } else if state.get_replay_check().is_finished()
+            && context.reserve_read(&mut self.read_budget, Some(connection), query.len())
         {
             self.reads.waiting.push(PendingRead::Client { connection, read_id, query });
         } else {
-            self.send_rejection(
+            context.send_rejection(
+                actions,
                 connection,
                 RejectionReason::ReadUnavailable,
                 SessionId(0),
@@ -247,47 +255,61 @@ impl Replica {
         }
     }
 
-    pub(in crate::replica) fn reject_reads(&mut self) {
-        self.reads.reject_reads(&create_context!(self), &mut self.actions, &mut self.read_budget);
-    }
-
-    pub(in crate::replica) fn handle_read_index(&mut self, index: ReadIndex) {
-        if index.request
-            == (RequestReadIndex { boot_id: self.boot_id, round: self.reads.round_number })
-        {
-            self.consensus.learn_commit(index.op);
+    /// Returns whether `index` is the response to the current round, so that its op is committed.
+    pub(in crate::replica) fn handle_read_index(
+        &mut self,
+        context: &StepContext,
+        index: ReadIndex,
+    ) -> bool {
+        let is_current = index.request
+            == (RequestReadIndex { boot_id: context.boot_id, round: self.reads.round_number });
+        if is_current {
             self.reads.finish_round(index.op);
         }
+        is_current
     }
 
-    pub(in crate::replica) fn advance_reads(&mut self) {
-        self.reads.finish_confirmed_round(&create_context!(self));
-        self.reads.begin_round(&create_context!(self));
+    pub(in crate::replica) fn advance_reads(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        boots: &Boots,
+        state: &StateManager,
+        reconfigure_op: OpNumber,
+    ) {
+        self.reads.finish_confirmed_round(context);
+        self.reads.begin_round(context);
         // With a replication quorum of one, a round is confirmed as it begins.
-        self.reads.finish_confirmed_round(&create_context!(self));
-        self.reads.send_round(&create_context!(self), &mut self.actions, &self.boots);
-        let sent_op = self.apply_feed.get_sent_op();
+        self.reads.finish_confirmed_round(context);
+        self.reads.send_round(context, actions, boots);
+        let sent_op = state.get_apply_feed().get_sent_op();
         while let Some(&(round, op, _)) = self.reads.confirmed.front()
-            && let op = self.reads.lower_read_index(
-                &create_context!(self),
-                self.continuation.reconfigure_op,
-                round,
-                op,
-            )
+            && let op = self.reads.lower_read_index(context, reconfigure_op, round, op)
             && let Some((.., reads)) = self.reads.confirmed.pop_front_if(|_| op <= sent_op)
         {
-            reads.into_iter().for_each(|read| self.answer_read(read, op));
+            reads.into_iter().for_each(|read| self.answer_read(context, actions, state, read, op));
         }
     }
 
-    fn answer_read(&mut self, read: PendingRead, op: OpNumber) {
+    fn answer_read(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        state: &StateManager,
+        read: PendingRead,
+        op: OpNumber,
+    ) {
         match read {
             PendingRead::Client { connection, read_id, query } => {
-                self.execute_read(connection, read_id, query)
+                self.execute_read(context, actions, state, connection, read_id, query)
             }
             PendingRead::Backup { replica, request } => {
                 self.read_budget.release_read(None, 0);
-                self.send_to_replica(replica, Payload::ReadIndex(ReadIndex { request, op }));
+                context.send_to_replica(
+                    actions,
+                    replica,
+                    Payload::ReadIndex(ReadIndex { request, op }),
+                );
             }
         }
     }

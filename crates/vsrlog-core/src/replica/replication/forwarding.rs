@@ -197,7 +197,7 @@ impl Replica {
         }
         let (position, sent_op) = (
             (self.consensus.get_membership().get_epoch(), self.consensus.get_view()),
-            self.apply_feed.get_sent_op(),
+            self.state.get_apply_feed().get_sent_op(),
         );
         let stream = &mut self.entry_point.stream;
         if std::mem::replace(&mut stream.position, position) != position {

@@ -5,9 +5,10 @@ use std::collections::VecDeque;
 use crate::checkpoint::CheckpointDescriptor;
 use crate::entry::{EntryKind, EntryRange};
 use crate::executor::{ExecutorCommand, ExecutorEvent};
-use crate::replica::Replica;
-use crate::replica::action::{Action, stop_inconsistent};
+use crate::replica::action::{Action, Actions};
 use crate::replica::consensus::state::log::{Load, Reader};
+use crate::replica::context::{LogContext, StepContext};
+use crate::replica::state::StateManager;
 use crate::replica::window::ByteWindow;
 use crate::state_machine::RequestSelector;
 use crate::timer::PendingTimer;
@@ -91,130 +92,116 @@ impl ApplyFeed {
             .as_ref()
             .is_some_and(|entries| entries[0].get_header().kind == EntryKind::Checkpoint)
     }
+
+    /// Returns the highest op that is both synced and applied here.
+    pub(in crate::replica) fn get_processed_op(&self, context: &StepContext) -> OpNumber {
+        self.applied_op.min(context.consensus.get_log().get_synced_op())
+    }
+
+    /// Shows the executor the next large requests that it has not been sent, committed or not.
+    fn send_previews(&mut self, context: &StepContext, actions: &mut Actions) {
+        let ApplyFeed { sent_op, previewed_ops, .. } = self;
+        while previewed_ops.pop_front_if(|op| op <= sent_op).is_some() {}
+        while previewed_ops.len() < MAX_PREPARED_COUNT
+            && let Some(entry) = context
+                .consensus
+                .get_log()
+                .find_large_request_after(*previewed_ops.back().unwrap_or(sent_op))
+        {
+            previewed_ops.push_back(entry.get_header().op);
+            actions.push_back(Action::Execute(ExecutorCommand::Prepare(entry.clone())));
+        }
+    }
 }
 
-impl Replica {
-    /// Handles a report of the executor.
-    pub fn handle_executor_event(&mut self, event: ExecutorEvent) {
-        self.has_new_events = true;
+impl StateManager {
+    /// Handles a report of the executor that concerns no other part.
+    pub(in crate::replica) fn handle_executor_event(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        event: ExecutorEvent,
+    ) {
         match event {
-            ExecutorEvent::SessionsLoaded { view, version, sessions } => {
-                self.handle_sessions_loaded(view, version, sessions)
-            }
-            ExecutorEvent::Validated {
-                version,
-                timestamp,
-                results,
-                failed_reads,
-                prefetch_query,
-            } => {
-                let now = self.get_now();
-                if let Some(primary) = self.consensus.find_primary_mut() {
-                    primary.admission.record_validation(
-                        (version, timestamp),
-                        results,
-                        &failed_reads,
-                        now,
-                    );
-                }
-                failed_reads.iter().for_each(|read| self.demand_chunk(read.chunk));
-                prefetch_query.inspect(|query| self.start_prefetch(query));
-            }
-            ExecutorEvent::Prefetched { query_checksum } => {
-                self.handle_prefetch_end(query_checksum)
-            }
             ExecutorEvent::RequestSelectorChanged(selector) => {
                 self.apply_feed.request_selector = selector
             }
-            ExecutorEvent::LastRequiredOpChanged(op) => self.disk_space.last_required_op = op,
-            // If this replica is no longer the primary, its successor gets the same reports.
-            ExecutorEvent::FirstFormatFound => drop(self.request_checkpoint()),
-            ExecutorEvent::ValidatedForPrimary { query_checksum, results } => {
-                self.send_validation_result(query_checksum, results)
+            ExecutorEvent::LastRequiredOpChanged(op) => self.required_log.last_required_op = op,
+            ExecutorEvent::SessionTickApplied => {
+                self.apply_feed.session_tick_at = context.get_now()
             }
-            ExecutorEvent::UncapturedDeletionFound => self.record_inherited_deletion(),
-            ExecutorEvent::RepliesRepeated { retry_count, answered } => {
-                self.handle_replies_repeated(retry_count, &answered)
-            }
-            ExecutorEvent::SessionTickApplied => self.apply_feed.session_tick_at = self.get_now(),
-            ExecutorEvent::ReadAnswered { connection, query_bytes } => {
-                self.read_budget.release_read(Some(connection), query_bytes)
-            }
-            ExecutorEvent::OpGapsLoaded(gaps) => self.local_reads.op_gaps = Some(gaps),
-            ExecutorEvent::ProbeAnswered => self.health.record_probe_response(),
+            ExecutorEvent::OpGapsLoaded(gaps) => self.op_gaps = Some(gaps),
             ExecutorEvent::RestoreBegan => self.apply_feed.unseen_restore_count -= 1,
-            ExecutorEvent::MembershipApplied(membership) => {
-                self.handle_membership_applied(membership)
-            }
-            ExecutorEvent::Inconsistent(message) => stop_inconsistent(&mut self.actions, message),
-            ExecutorEvent::IncompatibleRequest { op, cause } => stop_inconsistent(
-                &mut self.actions,
-                format!("the validator refuses the committed request at op {op}: {cause}"),
-            ),
             _ if self.apply_feed.unseen_restore_count > 0 => {}
             ExecutorEvent::ReplyChecksumReset(mark) => self.reply_marks.record_reset(mark),
             ExecutorEvent::Applied { latest, periodic } => {
                 self.apply_feed.applied_op = latest.op;
                 self.apply_feed.window.release_through(latest.op);
-                self.record_reply_marks(latest, periodic);
+                self.record_reply_marks(context, latest, periodic);
             }
             ExecutorEvent::CheckpointAdopted { history, chunk_bytes, digest } => {
-                self.handle_checkpoint_adopted(history, chunk_bytes, digest)
+                self.handle_checkpoint_adopted(context, history, chunk_bytes, digest)
             }
             ExecutorEvent::PendingTimerChanged(timer) => self.apply_feed.pending_timer = timer,
-            ExecutorEvent::Blocked(error) => self.handle_executor_blocked(error),
+            ExecutorEvent::Blocked(error) => self.handle_executor_blocked(context, actions, error),
+            event => unreachable!("no part handles {event:?}"),
         }
     }
 
-    /// Returns the highest op that is both synced and applied here.
-    pub(in crate::replica) fn get_processed_op(&self) -> OpNumber {
-        self.apply_feed.applied_op.min(self.consensus.get_log().get_synced_op())
-    }
-
     /// Replaces the executor's state with `checkpoint`, and continues the feed after it.
-    pub(super) fn restore_executor(&mut self, checkpoint: CheckpointDescriptor) {
+    pub(super) fn restore_executor(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        checkpoint: CheckpointDescriptor,
+    ) {
         self.apply_feed = ApplyFeed {
             sent_op: checkpoint.head.op,
             last_checkpoint_op: checkpoint.head.op,
             unseen_restore_count: self.apply_feed.unseen_restore_count + 1,
-            session_tick_at: self.get_now(),
+            session_tick_at: context.get_now(),
             request_selector: self.apply_feed.request_selector.take(),
             ..ApplyFeed::default()
         };
-        if let Some(primary) = self.consensus.find_primary_mut() {
-            primary.admission.forget_session_request();
-        }
         self.determinism.record_restore(checkpoint);
-        self.local_reads.has_restored = true;
+        self.has_restored = true;
         self.replay_check.record_restore();
         self.reply_marks.record_restore();
-        self.actions.push_back(Action::Execute(ExecutorCommand::Restore(checkpoint)));
+        actions.push_back(Action::Execute(ExecutorCommand::Restore(checkpoint)));
     }
 
-    pub(in crate::replica) fn advance_apply_feed(&mut self) {
-        if let Some((start, _)) =
-            self.consensus.find_view_start().filter(|_| self.is_view_start_committed())
+    /// Sends committed entries to the executor. `before_apply` gets each range before its command is queued.
+    pub(in crate::replica) fn advance_apply_feed(
+        &mut self,
+        context: &mut LogContext,
+        actions: &mut Actions,
+        mut before_apply: impl FnMut(&StepContext, &mut Actions, &Self, &EntryRange),
+    ) {
+        if let Some((start, _)) = context
+            .consensus
+            .find_view_start()
+            .filter(|_| context.to_read_only().is_view_start_committed())
         {
             self.determinism.record_joined_view(start.view_start_op);
         }
-        let commit = self.consensus.get_commit();
+        let commit = context.consensus.get_commit();
         let commit = self.determinism.find_check_op().map_or(commit, |op| op.min(commit));
         while self.apply_feed.sent_op < commit
-            && self.apply_feed.window.get_bytes() < self.config.max_queue_bytes
-            && (!self.apply_feed.is_waiting_for_checkpoint() || self.can_capture())
+            && self.apply_feed.window.get_bytes() < context.config.max_queue_bytes
+            && (!self.apply_feed.is_waiting_for_checkpoint() || self.checkpoints.can_capture())
             && !self.is_apply_out_of_memory()
         {
             let next_op = self.apply_feed.sent_op + 1;
-            self.consensus.get_log_mut().size_executor_read(
-                self.config.max_queue_bytes - self.apply_feed.window.get_bytes(),
+            context.consensus.get_log_mut().size_executor_read(
+                context.config.max_queue_bytes - self.apply_feed.window.get_bytes(),
             );
             let entries = match self.apply_feed.held_entries.take() {
                 Some(entries) => entries,
-                None => match self.consensus.get_log_mut().load_entries(
+                None => match context.consensus.get_log_mut().load_entries(
                     Reader::Executor,
                     next_op,
                     commit,
-                    &mut self.actions,
+                    actions,
                 ) {
                     Load::Ready(entries) => entries,
                     Load::Pending | Load::Unavailable => break,
@@ -226,7 +213,7 @@ impl Replica {
                 .map(|entry| entry.get_header())
                 .find(|header| header.kind == EntryKind::Checkpoint);
             let last_op = match checkpoint_entry.map(|header| header.op) {
-                Some(op) if op == next_op && self.can_capture() => op,
+                Some(op) if op == next_op && self.checkpoints.can_capture() => op,
                 Some(op) => op - 1,
                 None => entries.get_last_op(),
             };
@@ -235,10 +222,10 @@ impl Replica {
             let last_op = mark_op.map_or(last_op, |op| op.min(last_op));
             self.apply_feed.held_entries = entries.slice_ops(last_op + 1, commit);
             if let Some(entries) = entries.slice_ops(next_op, last_op) {
-                self.send_entries(entries);
+                self.send_entries(&context.to_read_only(), actions, entries, &mut before_apply);
             }
         }
-        self.send_previews();
+        self.apply_feed.send_previews(&context.to_read_only(), actions);
     }
 
     /// Returns whether more entries must wait for the running checkpoint. That takes a log whose primary did not know
@@ -249,21 +236,6 @@ impl Replica {
             && self.checkpoints.is_job_advancing()
     }
 
-    /// Shows the executor the next large requests that it has not been sent, committed or not.
-    fn send_previews(&mut self) {
-        let ApplyFeed { sent_op, previewed_ops, .. } = &mut self.apply_feed;
-        while previewed_ops.pop_front_if(|op| op <= sent_op).is_some() {}
-        while previewed_ops.len() < MAX_PREPARED_COUNT
-            && let Some(entry) = self
-                .consensus
-                .get_log()
-                .find_large_request_after(*previewed_ops.back().unwrap_or(sent_op))
-        {
-            previewed_ops.push_back(entry.get_header().op);
-            self.actions.push_back(Action::Execute(ExecutorCommand::Prepare(entry.clone())));
-        }
-    }
-
     /// Takes entries that were read from disk, unless a restore has moved the feed meanwhile.
     pub(in crate::replica) fn hold_entries(&mut self, entries: EntryRange) {
         if entries.get_first_op() == self.apply_feed.sent_op + 1 {
@@ -271,10 +243,16 @@ impl Replica {
         }
     }
 
-    fn send_entries(&mut self, entries: EntryRange) {
-        assert!(entries.get_last_op() <= self.consensus.get_commit());
-        self.send_previews();
-        let now = self.get_now();
+    fn send_entries(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        entries: EntryRange,
+        before_apply: impl FnOnce(&StepContext, &mut Actions, &Self, &EntryRange),
+    ) {
+        assert!(entries.get_last_op() <= context.consensus.get_commit());
+        self.apply_feed.send_previews(context, actions);
+        let now = context.get_now();
         let (feed, bytes) = (&mut self.apply_feed, entries.compute_encoded_size());
         let is_checkpoint = entries[0].get_header().kind == EntryKind::Checkpoint;
         feed.sent_op = entries.get_last_op();
@@ -297,10 +275,10 @@ impl Replica {
             feed.uncaptured_times.get_or_insert((now, now)).1 = now;
         }
         self.replay_check.record_requests(request_ops);
-        self.route_replies(&entries);
-        self.actions.push_back(Action::Execute(ExecutorCommand::Apply(entries)));
+        before_apply(context, actions, self, &entries);
+        actions.push_back(Action::Execute(ExecutorCommand::Apply(entries)));
         if is_checkpoint {
-            self.begin_capture();
+            self.checkpoints.begin_capture(actions);
         }
     }
 }

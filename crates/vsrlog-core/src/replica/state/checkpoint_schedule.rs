@@ -18,9 +18,10 @@
 use std::time::Duration;
 
 use crate::message::RejectionReason;
-use crate::replica::Replica;
-use crate::replica::action::TraceEvent;
-use crate::types::{Instant, OpNumber};
+use crate::replica::action::{Actions, TraceEvent};
+use crate::replica::context::StepContext;
+use crate::replica::state::StateManager;
+use crate::types::{Instant, OpNumber, ReplicaSet};
 
 /// The share of `max_checkpoint_overrun_bytes` that is admitted without delay.
 const UNDELAYED_OVERRUN_SHARE: f64 = 1.0 / 16.0;
@@ -64,12 +65,17 @@ impl CheckpointSchedule {
     pub(in crate::replica) fn request_checkpoint(&mut self) {
         self.is_requested = true;
     }
+
+    pub(in crate::replica) fn record_inherited_deletion(&mut self) {
+        self.has_inherited_deletion = true;
+    }
 }
 
-impl Replica {
+impl StateManager {
     /// Returns the interval between two checkpoints, and its overrun. Both shrink on a small disk, and with little memory.
-    fn get_checkpoint_limits(&self) -> (usize, usize) {
-        let (config, interval_bytes) = (&self.config, self.get_checkpoint_interval_bytes());
+    fn get_checkpoint_limits(&self, context: &StepContext) -> (usize, usize) {
+        let (config, interval_bytes) =
+            (context.config, self.disk_space.get_checkpoint_interval_bytes(context));
         let overrun_bytes = config.max_checkpoint_overrun_bytes;
         let is_reduced = interval_bytes < config.checkpoint_interval_bytes;
         let overrun_bytes =
@@ -83,44 +89,24 @@ impl Replica {
     ///
     /// The allowed overrun is a hyperbola in time: half of it is admitted within `lag_timeout_ms`, and
     /// the rest within 15 times that.
-    pub(in crate::replica) fn can_admit_entry(&self, schedule: &CheckpointSchedule) -> bool {
+    pub(in crate::replica) fn can_admit_entry(
+        &self,
+        context: &StepContext,
+        schedule: &CheckpointSchedule,
+    ) -> bool {
         if schedule.is_paused {
             return false;
         }
-        let (interval_bytes, max_overrun_bytes) = self.get_checkpoint_limits();
+        let (interval_bytes, max_overrun_bytes) = self.get_checkpoint_limits(context);
         let Some(overrun_bytes) = schedule.uncaptured_bytes.checked_sub(interval_bytes) else {
             return true;
         };
-        let delay = schedule.overdue_since.map_or(Duration::ZERO, |since| self.get_now() - since);
+        let delay =
+            schedule.overdue_since.map_or(Duration::ZERO, |since| context.get_now() - since);
         let share = UNDELAYED_OVERRUN_SHARE
-            + delay.div_duration_f64(delay + Duration::from_millis(self.config.lag_timeout_ms));
+            + delay.div_duration_f64(delay + Duration::from_millis(context.config.lag_timeout_ms));
         (overrun_bytes as f64) < share.min(1.0) * max_overrun_bytes as f64
-            || self.find_space_refusal() == Some(RejectionReason::DiskFull)
-    }
-
-    pub(super) fn record_inherited_deletion(&mut self) {
-        if let Some(primary) = self.consensus.find_primary_mut() {
-            primary.admission.checkpoint_schedule.has_inherited_deletion = true;
-        }
-    }
-
-    /// Returns whether the log of a peer is full although it has saved the latest checkpoint.
-    fn is_checkpoint_needed_by_peer(&self) -> bool {
-        let saved_op = self.consensus.get_log().get_checkpoint().head.op;
-        (self.peers.iter_linked()).any(|(_, heartbeat)| {
-            !heartbeat.has_space
-                && !heartbeat.is_disk_full()
-                && heartbeat.checkpoint.head.op >= saved_op
-        })
-    }
-
-    /// Returns whether a peer that serves clients has yet to save the latest checkpoint.
-    fn is_entry_point_checkpointing(&self) -> bool {
-        let saved_op = self.consensus.get_log().get_checkpoint().head.op;
-        let entry_points = self.describe_entry_points().replicas;
-        self.peers.iter_linked().any(|(id, heartbeat)| {
-            entry_points.contains(id) && heartbeat.checkpoint.head.op < saved_op
-        })
+            || self.disk_space.find_space_refusal() == Some(RejectionReason::DiskFull)
     }
 
     /// Returns the cost of a checkpoint that rewrites the state of the last one.
@@ -129,94 +115,117 @@ impl Replica {
     }
 
     /// Returns the op after which this replica's replay, shutdown or verdict needs a `Checkpoint` entry, or zero.
-    fn get_own_uncaptured_op(&self) -> OpNumber {
+    fn get_own_uncaptured_op(&self, context: &StepContext) -> OpNumber {
         let replay_op = self.replay_check.find_uncaptured_op(self.apply_feed.get_sent_op());
         replay_op
-            .max(self.find_shutdown_op())
+            .max(self.find_shutdown_op(context))
             .unwrap_or_default()
             .max(self.determinism.get_uncaptured_op())
     }
 
     /// Returns the same for this replica's heartbeats. They relay the needs of the peers without a link to the primary.
-    pub(super) fn get_reported_uncaptured_op(&self) -> OpNumber {
-        let primary = self.consensus.get_primary();
-        let is_relay = self.peers.get_linked().contains(primary);
-        (self.peers.iter_linked())
+    pub(super) fn get_reported_uncaptured_op(&self, context: &StepContext) -> OpNumber {
+        let primary = context.consensus.get_primary();
+        let is_relay = context.peers.get_linked().contains(primary);
+        (context.peers.iter_linked())
             .filter(|&(id, heartbeat)| {
                 is_relay && id != primary && !heartbeat.linked.contains(primary)
             })
             .map(|(_, heartbeat)| heartbeat.replay.uncaptured_op)
-            .fold(self.get_own_uncaptured_op(), OpNumber::max)
+            .fold(self.get_own_uncaptured_op(context), OpNumber::max)
     }
 
-    fn is_checkpoint_awaited(&self) -> bool {
+    fn is_checkpoint_awaited(&self, context: &StepContext) -> bool {
         let peer_ops =
-            self.peers.iter_linked().map(|(_, heartbeat)| heartbeat.replay.uncaptured_op);
-        peer_ops.fold(self.get_own_uncaptured_op(), OpNumber::max)
+            context.peers.iter_linked().map(|(_, heartbeat)| heartbeat.replay.uncaptured_op);
+        peer_ops.fold(self.get_own_uncaptured_op(context), OpNumber::max)
             > self.apply_feed.get_last_checkpoint_op()
     }
 
     /// Returns whether the requests after the last checkpoint are so many or so old that another one is due.
-    fn is_replay_too_long(&self) -> bool {
-        let (now, feed) = (self.get_now(), &self.apply_feed);
+    fn is_replay_too_long(&self, context: &StepContext) -> bool {
+        let (now, feed) = (context.get_now(), &self.apply_feed);
         let Some((first_time, last_time)) = feed.find_uncaptured_times() else { return false };
         let age = now - self.checkpoints.adopted_at;
         let op_count = feed.get_sent_op().count_since(feed.get_last_checkpoint_op());
         let interval = Duration::from_secs(self.estimate_checkpoint_bytes() / IDLE_BYTES_PER_S)
-            .max(Duration::from_millis(self.config.idle_checkpoint_interval_ms));
+            .max(Duration::from_millis(context.config.idle_checkpoint_interval_ms));
         let is_old = now - last_time >= IDLE_DELAY && age >= interval
             || age.min(now - first_time) >= interval * BUSY_INTERVAL_FACTOR;
-        is_old && self.config.checks_replay
-            || op_count >= self.config.checkpoint_interval_ops && age >= MIN_OP_COUNT_INTERVAL
+        is_old && context.config.checks_replay
+            || op_count >= context.config.checkpoint_interval_ops && age >= MIN_OP_COUNT_INTERVAL
     }
 
     /// Returns whether the primary appends a `Checkpoint` entry now. A full log or disk needs one early.
     pub(in crate::replica) fn poll_checkpoint_due(
         &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        entry_points: ReplicaSet,
         schedule: &mut CheckpointSchedule,
     ) -> bool {
-        schedule.is_paused = self.is_shutdown_final();
+        schedule.is_paused = self.is_shutdown_final(context);
         let is_previous_captured = self.apply_feed.get_sent_op() >= schedule.last_checkpoint_op;
         if is_previous_captured {
             // This includes the entries of earlier views.
             schedule.uncaptured_bytes =
                 schedule.uncaptured_bytes.max(self.count_uncaptured_bytes());
         }
-        let (interval_bytes, max_overrun_bytes) = self.get_checkpoint_limits();
-        let is_urgent = self.is_checkpoint_awaited()
-            || self.is_replay_too_long()
+        let (interval_bytes, max_overrun_bytes) = self.get_checkpoint_limits(context);
+        let is_urgent = self.is_checkpoint_awaited(context)
+            || self.is_replay_too_long(context)
             || schedule.has_inherited_deletion && self.history.has_segments()
-            || self.find_space_refusal().is_some()
-            || self.is_checkpoint_needed_by_peer();
+            || self.disk_space.find_space_refusal().is_some()
+            || is_checkpoint_needed_by_peer(context);
         let due_bytes = if is_urgent {
             1
-        } else if schedule.uncaptured_bytes >= interval_bytes && self.is_entry_point_checkpointing()
+        } else if schedule.uncaptured_bytes >= interval_bytes
+            && is_entry_point_checkpointing(context, entry_points)
         {
             interval_bytes + (max_overrun_bytes / 2).min(interval_bytes / 4)
         } else {
             interval_bytes
         };
         let is_due = schedule.is_requested || schedule.uncaptured_bytes >= due_bytes;
-        if is_due && is_previous_captured && self.can_capture() {
+        if is_due && is_previous_captured && self.checkpoints.can_capture() {
             return true;
         }
         if schedule.uncaptured_bytes >= interval_bytes + max_overrun_bytes {
-            self.trace_event(TraceEvent::ReachedCheckpointOverrun);
+            actions.trace_event(TraceEvent::ReachedCheckpointOverrun);
             return true;
         }
         if schedule.uncaptured_bytes >= interval_bytes {
-            schedule.overdue_since.get_or_insert(self.get_now());
+            schedule.overdue_since.get_or_insert(context.get_now());
         }
         false
     }
 
     /// Returns whether applying or admission is delayed by this replica's previous checkpoint, or would
     /// be if it were the primary.
-    pub(in crate::replica) fn is_waiting_for_checkpoint(&self) -> bool {
+    pub(in crate::replica) fn is_waiting_for_checkpoint(&self, context: &StepContext) -> bool {
         self.apply_feed.is_waiting_for_checkpoint()
-            || self.checkpoints.is_job_advancing() && self.is_shutdown_final()
+            || self.checkpoints.is_job_advancing() && self.is_shutdown_final(context)
             || self.is_apply_out_of_memory()
-            || self.count_uncaptured_bytes() >= self.get_checkpoint_limits().0
-                && !self.can_capture()
+            || self.count_uncaptured_bytes() >= self.get_checkpoint_limits(context).0
+                && !self.checkpoints.can_capture()
     }
+}
+
+/// Returns whether the log of a peer is full although it has saved the latest checkpoint.
+fn is_checkpoint_needed_by_peer(context: &StepContext) -> bool {
+    let saved_op = context.consensus.get_log().get_checkpoint().head.op;
+    (context.peers.iter_linked()).any(|(_, heartbeat)| {
+        !heartbeat.has_space
+            && !heartbeat.is_disk_full()
+            && heartbeat.checkpoint.head.op >= saved_op
+    })
+}
+
+/// Returns whether a peer that serves clients has yet to save the latest checkpoint.
+fn is_entry_point_checkpointing(context: &StepContext, entry_points: ReplicaSet) -> bool {
+    let saved_op = context.consensus.get_log().get_checkpoint().head.op;
+    context
+        .peers
+        .iter_linked()
+        .any(|(id, heartbeat)| entry_points.contains(id) && heartbeat.checkpoint.head.op < saved_op)
 }

@@ -13,9 +13,9 @@ use crate::checkpoint::{ChunkCommand, ChunkEvent, ChunkId, Manifest};
 use crate::executor::ExecutorCommand;
 use crate::history_store::HistoryRoot;
 use crate::message::RecoveryState;
-use crate::replica::Replica;
-use crate::replica::action::{Action, FatalError, TraceEvent};
-use crate::replica::context::create_context;
+use crate::replica::action::{Action, Actions, FatalError, TraceEvent};
+use crate::replica::context::{LogContext, StepContext};
+use crate::replica::state::StateManager;
 use crate::types::Instant;
 
 /// A save that takes this many configured suspicion timeouts has stalled. The new chunks may have been
@@ -107,71 +107,10 @@ impl Checkpoints {
     pub(super) fn await_transfer(&mut self) {
         self.stage = Stage::AwaitingTransfer;
     }
-}
-
-impl Replica {
-    /// Handles the result of an attempt to write a checkpoint.
-    pub fn handle_checkpointer_event(&mut self, event: CheckpointerEvent) {
-        self.has_new_events = true;
-        let CheckpointerEvent { job_id, result } = event;
-        self.checkpoints.retained_job_id = result.is_some().then_some(job_id);
-        let stage = (job_id == self.checkpoints.job_id).then_some(&self.checkpoints.stage);
-        self.checkpoints.stage = match (stage, result) {
-            // A failed write or sync stops the replica, also in a rewritten or abandoned job.
-            (_, Some(Err(CheckpointError::Fatal(message)))) => {
-                return self.actions.push_back(Action::Stop(FatalError::Checkpoint(message)));
-            }
-            (Some(Stage::Writing { .. }), Some(Ok((descriptor, manifest)))) => {
-                let (op, digest) = (descriptor.head.op, manifest.get_digest());
-                self.determinism.check_written_digest(op, digest);
-                if self.replay_check.is_finished()
-                    && self.poll_save_permission(op, digest, self.get_now())
-                {
-                    self.save_captured_checkpoint(descriptor, digest);
-                    Stage::Saving { manifest, started_at: self.get_now() }
-                } else {
-                    self.actions.request_heartbeat();
-                    Stage::Comparing { descriptor, manifest, written_at: self.get_now() }
-                }
-            }
-            (Some(Stage::Writing { .. }), Some(Err(error))) => {
-                Stage::Writing { blocker: self.find_blocker(error) }
-            }
-            (Some(Stage::Finishing { manifest }), None) => {
-                let command = ExecutorCommand::FinishCheckpoint(Arc::clone(manifest));
-                self.actions.push_back(Action::Execute(command));
-                Stage::Adopting
-            }
-            (_, Some(_)) => {
-                self.finish_checkpoint_job(false);
-                return self.trace_event(TraceEvent::AbandonedCheckpoint);
-            }
-            (_, None) => return,
-        };
-    }
-
-    fn save_captured_checkpoint(&mut self, descriptor: CheckpointDescriptor, digest: u64) {
-        (self.checkpoints.captured, self.checkpoints.captured_digest) = (Some(descriptor), digest);
-        self.determinism.record_capture(descriptor.manifest);
-        self.replay_check.record_checkpoint(descriptor.head.op, digest, true);
-        self.consensus.get_log_mut().save_checkpoint(descriptor, &mut self.actions);
-    }
-
-    /// Ends the comparison. Its duration counts as a stall of the save, unless a peer `has_copy` of the chunks.
-    pub(super) fn save_compared_checkpoint(&mut self, has_copy: bool) {
-        let Stage::Comparing { descriptor, manifest, written_at } =
-            std::mem::take(&mut self.checkpoints.stage)
-        else {
-            unreachable!("only a written checkpoint is compared");
-        };
-        self.save_captured_checkpoint(descriptor, manifest.get_digest());
-        let started_at = if has_copy { self.get_now() } else { written_at };
-        self.checkpoints.stage = Stage::Saving { manifest, started_at };
-    }
 
     /// Returns the digest of the saved checkpoint, or zero if that is still being restored.
-    pub(in crate::replica) fn get_checkpoint_digest(&self) -> u64 {
-        let (saved, checkpoints) = (self.consensus.get_log().get_checkpoint(), &self.checkpoints);
+    pub(in crate::replica) fn get_checkpoint_digest(&self, context: &StepContext) -> u64 {
+        let (saved, checkpoints) = (context.consensus.get_log().get_checkpoint(), self);
         match checkpoints.adopted_digest {
             _ if checkpoints.captured == Some(*saved) => checkpoints.captured_digest,
             (manifest, digest) if manifest == saved.manifest => digest,
@@ -179,216 +118,31 @@ impl Replica {
         }
     }
 
-    /// Handles a report of the chunk worker.
-    pub fn handle_chunk_event(&mut self, event: ChunkEvent) {
-        self.has_new_events = true;
-        match event {
-            ChunkEvent::Served { replica, id, body, is_damaged } => {
-                // `replica` may have no other source. The fetch may fail, because peers free the chunks
-                // of a superseded checkpoint.
-                if is_damaged {
-                    self.demand_chunk(id);
-                }
-                self.send_chunk(replica, id, body)
-            }
-            ChunkEvent::Stored { id, is_stored } => self.handle_chunk_stored(id, is_stored),
-            ChunkEvent::Reread { id, is_intact } => self.handle_chunk_reread(id, is_intact),
-            ChunkEvent::Listed { manifest, missing, total_bytes, later_bytes } => {
-                self.handle_missing_listed(manifest, missing, total_bytes, later_bytes)
-            }
-            ChunkEvent::Collected { damaged } => {
-                self.checkpoints.is_collecting = false;
-                // Peers free the chunks of a superseded checkpoint, so their repair would never end.
-                if self.checkpoints.collected_manifest
-                    == self.consensus.get_log().get_checkpoint().manifest
-                {
-                    damaged.into_iter().for_each(|id| self.report_damaged_chunk(id));
-                }
-            }
-            ChunkEvent::Scrubbed { manifest, id, damaged } => {
-                if manifest == self.consensus.get_log().get_checkpoint().manifest {
-                    damaged.into_iter().for_each(|id| self.report_damaged_chunk(id));
-                }
-                self.scrubber.record_scrubbed_chunk(&create_context!(self), manifest, id)
-            }
-            ChunkEvent::Damaged(id) => self.demand_chunk(id),
-            ChunkEvent::Failed(message) => {
-                self.actions.push_back(Action::Stop(FatalError::Checkpoint(message)))
-            }
-        }
-    }
-
     /// Starts from the stored checkpoint, if the stored log continues it.
-    pub(in crate::replica) fn restore_stored_checkpoint(&mut self) {
-        if !self.consensus.get_log().is_complete() {
-            self.checkpoints.await_transfer();
-        } else if self.consensus.get_log().get_checkpoint().find_manifest().is_some() {
-            self.checkpoints.stage = Stage::Installing;
+    pub(in crate::replica) fn restore_stored_checkpoint(&mut self, context: &StepContext) {
+        if !context.consensus.get_log().is_complete() {
+            self.await_transfer();
+        } else if context.consensus.get_log().get_checkpoint().find_manifest().is_some() {
+            self.stage = Stage::Installing;
         }
     }
 
     pub(in crate::replica) fn can_capture(&self) -> bool {
-        matches!(self.checkpoints.stage, Stage::Idle) && !self.checkpoints.is_collecting
+        matches!(self.stage, Stage::Idle) && !self.is_collecting
     }
 
-    /// Returns whether a backup takes more entries. With a full log it first lets its own progress
-    /// free space. It then continues, because only a later entry can trigger the next checkpoint.
-    ///
-    /// The uncommitted entries up to `ViewStart` are exempt. They are at most one pipeline, and the
-    /// view answers no read without them.
-    pub(super) fn can_extend_log(&self) -> bool {
-        let is_completing_view_change =
-            self.consensus.find_view_start().is_some_and(|(start, _)| {
-                (self.consensus.get_known_commit()..start.view_start_op)
-                    .contains(&self.consensus.get_matched_op())
-            });
-        let has_log_capacity = !self.disk_space.is_log_full()
-            || self.can_capture() && self.apply_feed.get_sent_op() >= self.consensus.get_commit();
-        is_completing_view_change || has_log_capacity && self.has_disk_capacity()
+    pub(super) fn begin_capture(&mut self, actions: &mut Actions) {
+        self.job_id += 1;
+        self.stage = Stage::Writing { blocker: None };
+        actions.push_back(Action::Execute(ExecutorCommand::Capture { job_id: self.job_id }));
     }
 
-    pub(super) fn begin_capture(&mut self) {
-        self.checkpoints.job_id += 1;
-        self.checkpoints.stage = Stage::Writing { blocker: None };
-        self.actions.push_back(Action::Execute(ExecutorCommand::Capture {
-            job_id: self.checkpoints.job_id,
-        }));
-    }
-
-    /// Saves and restores a checkpoint whose chunks have been fetched and synced.
-    pub(super) fn install_checkpoint(&mut self, descriptor: CheckpointDescriptor) {
-        self.replay_check.record_transfer();
-        self.consensus.get_log_mut().save_checkpoint(descriptor, &mut self.actions);
-        self.checkpoints.stage = Stage::Installing;
-    }
-
-    pub(super) fn handle_checkpoint_adopted(
-        &mut self,
-        history: Arc<HistoryRoot>,
-        chunk_bytes: u64,
-        digest: u64,
-    ) {
-        (self.checkpoints.adopted_at, self.checkpoints.chunk_bytes) = (self.get_now(), chunk_bytes);
-        self.history.adopt_root(history);
-        // The executor retries a blocked command by itself, and reports any damage again.
-        self.checkpoints.executor_blocker = None;
-        self.chunk_repair = Default::default();
-        if matches!(self.checkpoints.stage, Stage::Adopting) {
-            let saved = *self.consensus.get_log().get_checkpoint();
-            self.checkpoints.adopted_digest = (saved.manifest, digest);
-            if self.checkpoints.captured != Some(saved) {
-                self.replay_check.record_checkpoint(saved.head.op, digest, false);
-            }
-            self.checkpoints.stage = Stage::Uncollected { adopted_at: self.get_now() };
-        }
-    }
-
-    pub(super) fn handle_executor_blocked(&mut self, error: CheckpointError) {
-        self.trace_event(TraceEvent::ExecutorBlocked);
-        self.checkpoints.executor_blocker = self.find_blocker(error);
-    }
-
-    fn find_blocker(&mut self, error: CheckpointError) -> Option<Blocker> {
-        match error {
-            CheckpointError::Unavailable(id) => {
-                self.report_damaged_chunk(id);
-                Some(Blocker::Chunk(id))
-            }
-            // Only a superseded job is cancelled. A state machine that says so by itself is retried.
-            CheckpointError::DiskFull | CheckpointError::Cancelled => {
-                Some(Blocker::Space { retry_at: self.get_now() + self.peers.get_timeout() * 4 })
-            }
-            CheckpointError::Fatal(message) => {
-                self.actions.push_back(Action::Stop(FatalError::Checkpoint(message)));
-                None
-            }
-        }
-    }
-
-    fn is_resolved(&self, blocker: Option<Blocker>) -> bool {
-        blocker.is_some_and(|blocker| match blocker {
-            Blocker::Chunk(id) => !self.chunk_repair.is_fetching(id),
-            Blocker::Space { retry_at } => self.get_now() >= retry_at,
-        })
-    }
-
-    pub(in crate::replica) fn advance_checkpoints(&mut self) {
-        if self.is_resolved(self.checkpoints.executor_blocker) {
-            self.checkpoints.executor_blocker = None;
-            self.actions.push_back(Action::Execute(ExecutorCommand::Resume));
-        }
-        match &self.checkpoints.stage {
-            &Stage::Writing { blocker } if self.is_resolved(blocker) => {
-                self.checkpoints.stage = Stage::Writing { blocker: None };
-                self.trace_event(TraceEvent::ResumedCheckpoint);
-                self.actions.push_back(Action::ResumeCheckpointer);
-            }
-            &Stage::Comparing { descriptor, ref manifest, written_at }
-                if self.replay_check.is_finished() =>
-            {
-                let digest = manifest.get_digest();
-                if self.poll_save_permission(descriptor.head.op, digest, written_at) {
-                    let has_copy = self
-                        .peers
-                        .iter_linked()
-                        .any(|(_, heartbeat)| heartbeat.checkpoint == descriptor);
-                    self.save_compared_checkpoint(has_copy);
-                }
-            }
-            Stage::Saving { manifest, started_at }
-                if !self.consensus.get_log().is_saving_checkpoint() =>
-            {
-                let timeout = Duration::from_millis(self.config.suspicion_timeout_ms);
-                let must_rewrite = self.get_now() - *started_at >= timeout * STALLED_SAVE_TIMEOUTS;
-                self.checkpoints.stage = Stage::Finishing { manifest: Arc::clone(manifest) };
-                self.checkpoints.completed_count += 1;
-                self.finish_checkpoint_job(must_rewrite);
-                self.actions.request_heartbeat();
-            }
-            Stage::Installing if !self.consensus.get_log().is_saving_checkpoint() => {
-                self.finish_checkpoint_job(false);
-                self.checkpoints.executor_blocker = None;
-                self.chunk_repair = Default::default();
-                self.history.begin_restore();
-                self.restore_executor(*self.consensus.get_log().get_checkpoint());
-                self.checkpoints.stage = Stage::Adopting;
-                self.actions.request_heartbeat();
-            }
-            // A transfer's chunks belong to no stored manifest yet.
-            &Stage::Uncollected { adopted_at }
-                if !self.state_transfer.is_active() && !self.must_defer_collection(adopted_at) =>
-            {
-                let is_collected = self.collect_chunks(None);
-                self.checkpoints.stage =
-                    if is_collected { Stage::Idle } else { Stage::Uncollected { adopted_at } };
-            }
-            _ => {}
-        }
-    }
-
-    /// Returns whether a peer may have a checkpoint beyond the local log. Its lease protects nothing until
-    /// a transfer has fetched its manifest, and the local garbage may be the last copy of one of its
-    /// chunks. The deferral ends one lease after `adopted_at`, and never delays a capture.
-    fn must_defer_collection(&self, adopted_at: Instant) -> bool {
-        let (now, lease) = (self.get_now(), Duration::from_millis(self.config.checkpoint_lease_ms));
-        // A backup that is still recovering may not have received the heartbeat of such a peer yet.
-        let may_be_behind = self.consensus.is_backup()
-            && self.consensus.get_recovery_state() != RecoveryState::Verified
-            || (self.peers.iter_recent(now, lease)).any(|heartbeat| {
-                !self.consensus.get_log().contains_entry(&heartbeat.checkpoint.head)
-            });
-        may_be_behind
-            && now - adopted_at < lease
-            && self.has_space
-            && !self.apply_feed.is_waiting_for_checkpoint()
-    }
-
-    fn finish_checkpoint_job(&mut self, must_rewrite: bool) {
+    fn finish_checkpoint_job(&mut self, actions: &mut Actions, must_rewrite: bool) {
         if must_rewrite {
-            self.trace_event(TraceEvent::RewroteCheckpoint);
+            actions.trace_event(TraceEvent::RewroteCheckpoint);
         }
-        if let Some(job_id) = self.checkpoints.retained_job_id.take() {
-            self.actions.push_back(Action::FinishCheckpointJob { job_id, must_rewrite });
+        if let Some(job_id) = self.retained_job_id.take() {
+            actions.push_back(Action::FinishCheckpointJob { job_id, must_rewrite });
         }
     }
 
@@ -397,23 +151,23 @@ impl Replica {
     ///
     /// A peer's heartbeats are a lease on the checkpoint that it fetches, and on its own latest one,
     /// whose chunks it may need for repair.
-    pub(super) fn collect_chunks(&mut self, fetched: Option<ChunkId>) -> bool {
-        let is_stable = matches!(
-            self.checkpoints.stage,
-            Stage::Idle | Stage::Uncollected { .. } | Stage::AwaitingTransfer
-        );
-        if !is_stable
-            || self.checkpoints.is_collecting
-            || self.consensus.get_log().is_saving_checkpoint()
-        {
+    pub(super) fn collect_chunks(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        fetched: Option<ChunkId>,
+    ) -> bool {
+        let is_stable =
+            matches!(self.stage, Stage::Idle | Stage::Uncollected { .. } | Stage::AwaitingTransfer);
+        if !is_stable || self.is_collecting || context.consensus.get_log().is_saving_checkpoint() {
             return false;
         }
-        let lease = Duration::from_millis(self.config.checkpoint_lease_ms);
-        let optional = (self.peers.iter_recent(self.get_now(), lease))
+        let lease = Duration::from_millis(context.config.checkpoint_lease_ms);
+        let optional = (context.peers.iter_recent(context.get_now(), lease))
             .flat_map(|heartbeat| [heartbeat.pinned_manifest, heartbeat.checkpoint.manifest])
             .filter(|&manifest| manifest != ChunkId::default())
             .collect();
-        let required = self
+        let required = context
             .consensus
             .get_log()
             .get_checkpoint()
@@ -421,9 +175,329 @@ impl Replica {
             .into_iter()
             .chain(fetched)
             .collect();
-        self.checkpoints.is_collecting = true;
-        self.checkpoints.collected_manifest = self.consensus.get_log().get_checkpoint().manifest;
-        self.actions.push_back(Action::Chunk(ChunkCommand::Collect { required, optional }));
+        self.is_collecting = true;
+        self.collected_manifest = context.consensus.get_log().get_checkpoint().manifest;
+        actions.push_back(Action::Chunk(ChunkCommand::Collect { required, optional }));
         true
+    }
+}
+
+impl StateManager {
+    /// See [`Replica::handle_checkpointer_event`](crate::Replica::handle_checkpointer_event).
+    pub(in crate::replica) fn handle_checkpointer_event(
+        &mut self,
+        context: &mut LogContext,
+        actions: &mut Actions,
+        event: CheckpointerEvent,
+    ) {
+        let CheckpointerEvent { job_id, result } = event;
+        self.checkpoints.retained_job_id = result.is_some().then_some(job_id);
+        let stage = (job_id == self.checkpoints.job_id).then_some(&self.checkpoints.stage);
+        self.checkpoints.stage = match (stage, result) {
+            // A failed write or sync stops the replica, also in a rewritten or abandoned job.
+            (_, Some(Err(CheckpointError::Fatal(message)))) => {
+                return actions.push_back(Action::Stop(FatalError::Checkpoint(message)));
+            }
+            (Some(Stage::Writing { .. }), Some(Ok((descriptor, manifest)))) => {
+                let (op, digest) = (descriptor.head.op, manifest.get_digest());
+                self.determinism.check_written_digest(op, digest);
+                if self.replay_check.is_finished()
+                    && self.poll_save_permission(
+                        &context.to_read_only(),
+                        op,
+                        digest,
+                        context.get_now(),
+                    )
+                {
+                    self.save_captured_checkpoint(context, actions, descriptor, digest);
+                    Stage::Saving { manifest, started_at: context.get_now() }
+                } else {
+                    actions.request_heartbeat();
+                    Stage::Comparing { descriptor, manifest, written_at: context.get_now() }
+                }
+            }
+            (Some(Stage::Writing { .. }), Some(Err(error))) => Stage::Writing {
+                blocker: self.find_blocker(&context.to_read_only(), actions, error),
+            },
+            (Some(Stage::Finishing { manifest }), None) => {
+                let command = ExecutorCommand::FinishCheckpoint(Arc::clone(manifest));
+                actions.push_back(Action::Execute(command));
+                Stage::Adopting
+            }
+            (_, Some(_)) => {
+                self.checkpoints.finish_checkpoint_job(actions, false);
+                return actions.trace_event(TraceEvent::AbandonedCheckpoint);
+            }
+            (_, None) => return,
+        };
+    }
+
+    fn save_captured_checkpoint(
+        &mut self,
+        context: &mut LogContext,
+        actions: &mut Actions,
+        descriptor: CheckpointDescriptor,
+        digest: u64,
+    ) {
+        (self.checkpoints.captured, self.checkpoints.captured_digest) = (Some(descriptor), digest);
+        self.determinism.record_capture(descriptor.manifest);
+        self.replay_check.record_checkpoint(descriptor.head.op, digest, true);
+        context.consensus.get_log_mut().save_checkpoint(descriptor, actions);
+    }
+
+    /// Ends the comparison. Its duration counts as a stall of the save, unless a peer `has_copy` of the chunks.
+    pub(super) fn save_compared_checkpoint(
+        &mut self,
+        context: &mut LogContext,
+        actions: &mut Actions,
+        has_copy: bool,
+    ) {
+        let Stage::Comparing { descriptor, manifest, written_at } =
+            std::mem::take(&mut self.checkpoints.stage)
+        else {
+            unreachable!("only a written checkpoint is compared");
+        };
+        self.save_captured_checkpoint(context, actions, descriptor, manifest.get_digest());
+        let started_at = if has_copy { context.get_now() } else { written_at };
+        self.checkpoints.stage = Stage::Saving { manifest, started_at };
+    }
+
+    /// Returns the pinned checkpoint if `event` shows that all of its chunks are stored.
+    pub(in crate::replica) fn handle_chunk_event(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        event: ChunkEvent,
+    ) -> Option<CheckpointDescriptor> {
+        match event {
+            ChunkEvent::Served { replica, id, body, is_damaged } => {
+                // `replica` may have no other source. The fetch may fail, because peers free the chunks
+                // of a superseded checkpoint.
+                if is_damaged {
+                    self.demand_chunk(context, id);
+                }
+                self.send_chunk(context, actions, replica, id, body)
+            }
+            ChunkEvent::Stored { id, is_stored } => {
+                self.handle_chunk_stored(context, actions, id, is_stored)
+            }
+            ChunkEvent::Reread { id, is_intact } => {
+                self.handle_chunk_reread(context, id, is_intact)
+            }
+            ChunkEvent::Listed { manifest, missing, total_bytes, later_bytes } => {
+                return self.state_transfer.handle_missing_listed(
+                    context,
+                    manifest,
+                    missing,
+                    total_bytes,
+                    later_bytes,
+                );
+            }
+            ChunkEvent::Collected { damaged } => {
+                self.checkpoints.is_collecting = false;
+                // Peers free the chunks of a superseded checkpoint, so their repair would never end.
+                if self.checkpoints.collected_manifest
+                    == context.consensus.get_log().get_checkpoint().manifest
+                {
+                    damaged
+                        .into_iter()
+                        .for_each(|id| self.report_damaged_chunk(context, actions, id));
+                }
+            }
+            ChunkEvent::Scrubbed { manifest, damaged, .. } => {
+                if manifest == context.consensus.get_log().get_checkpoint().manifest {
+                    damaged
+                        .into_iter()
+                        .for_each(|id| self.report_damaged_chunk(context, actions, id));
+                }
+            }
+            ChunkEvent::Damaged(id) => self.demand_chunk(context, id),
+            ChunkEvent::Failed(message) => {
+                actions.push_back(Action::Stop(FatalError::Checkpoint(message)))
+            }
+        }
+        None
+    }
+
+    /// Returns whether a backup takes more entries. With a full log it first lets its own progress
+    /// free space. It then continues, because only a later entry can trigger the next checkpoint.
+    ///
+    /// The uncommitted entries up to `ViewStart` are exempt. They are at most one pipeline, and the
+    /// view answers no read without them.
+    pub(super) fn can_extend_log(&self, context: &StepContext) -> bool {
+        let is_completing_view_change =
+            context.consensus.find_view_start().is_some_and(|(start, _)| {
+                (context.consensus.get_known_commit()..start.view_start_op)
+                    .contains(&context.consensus.get_matched_op())
+            });
+        let has_log_capacity = !self.disk_space.is_log_full()
+            || self.checkpoints.can_capture()
+                && self.apply_feed.get_sent_op() >= context.consensus.get_commit();
+        is_completing_view_change || has_log_capacity && self.disk_space.has_disk_capacity(context)
+    }
+
+    /// Saves and restores a checkpoint whose chunks have been fetched and synced.
+    pub(super) fn install_checkpoint(
+        &mut self,
+        context: &mut LogContext,
+        actions: &mut Actions,
+        descriptor: CheckpointDescriptor,
+    ) {
+        self.replay_check.record_transfer();
+        context.consensus.get_log_mut().save_checkpoint(descriptor, actions);
+        self.checkpoints.stage = Stage::Installing;
+    }
+
+    pub(super) fn handle_checkpoint_adopted(
+        &mut self,
+        context: &StepContext,
+        history: Arc<HistoryRoot>,
+        chunk_bytes: u64,
+        digest: u64,
+    ) {
+        (self.checkpoints.adopted_at, self.checkpoints.chunk_bytes) =
+            (context.get_now(), chunk_bytes);
+        self.history.adopt_root(history);
+        // The executor retries a blocked command by itself, and reports any damage again.
+        self.checkpoints.executor_blocker = None;
+        self.chunk_repair = Default::default();
+        if matches!(self.checkpoints.stage, Stage::Adopting) {
+            let saved = *context.consensus.get_log().get_checkpoint();
+            self.checkpoints.adopted_digest = (saved.manifest, digest);
+            if self.checkpoints.captured != Some(saved) {
+                self.replay_check.record_checkpoint(saved.head.op, digest, false);
+            }
+            self.checkpoints.stage = Stage::Uncollected { adopted_at: context.get_now() };
+        }
+    }
+
+    pub(super) fn handle_executor_blocked(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        error: CheckpointError,
+    ) {
+        actions.trace_event(TraceEvent::ExecutorBlocked);
+        self.checkpoints.executor_blocker = self.find_blocker(context, actions, error);
+    }
+
+    fn find_blocker(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        error: CheckpointError,
+    ) -> Option<Blocker> {
+        match error {
+            CheckpointError::Unavailable(id) => {
+                self.report_damaged_chunk(context, actions, id);
+                Some(Blocker::Chunk(id))
+            }
+            // Only a superseded job is cancelled. A state machine that says so by itself is retried.
+            CheckpointError::DiskFull | CheckpointError::Cancelled => Some(Blocker::Space {
+                retry_at: context.get_now() + context.peers.get_timeout() * 4,
+            }),
+            CheckpointError::Fatal(message) => {
+                actions.push_back(Action::Stop(FatalError::Checkpoint(message)));
+                None
+            }
+        }
+    }
+
+    fn is_resolved(&self, context: &StepContext, blocker: Option<Blocker>) -> bool {
+        blocker.is_some_and(|blocker| match blocker {
+            Blocker::Chunk(id) => !self.chunk_repair.is_fetching(id),
+            Blocker::Space { retry_at } => context.get_now() >= retry_at,
+        })
+    }
+
+    /// Returns whether it has told the executor to restore a checkpoint.
+    pub(in crate::replica) fn advance_checkpoints(
+        &mut self,
+        context: &mut LogContext,
+        actions: &mut Actions,
+    ) -> bool {
+        if self.is_resolved(&context.to_read_only(), self.checkpoints.executor_blocker) {
+            self.checkpoints.executor_blocker = None;
+            actions.push_back(Action::Execute(ExecutorCommand::Resume));
+        }
+        match &self.checkpoints.stage {
+            &Stage::Writing { blocker } if self.is_resolved(&context.to_read_only(), blocker) => {
+                self.checkpoints.stage = Stage::Writing { blocker: None };
+                actions.trace_event(TraceEvent::ResumedCheckpoint);
+                actions.push_back(Action::ResumeCheckpointer);
+            }
+            &Stage::Comparing { descriptor, ref manifest, written_at }
+                if self.replay_check.is_finished() =>
+            {
+                let digest = manifest.get_digest();
+                if self.poll_save_permission(
+                    &context.to_read_only(),
+                    descriptor.head.op,
+                    digest,
+                    written_at,
+                ) {
+                    let has_copy = context
+                        .peers
+                        .iter_linked()
+                        .any(|(_, heartbeat)| heartbeat.checkpoint == descriptor);
+                    self.save_compared_checkpoint(context, actions, has_copy);
+                }
+            }
+            Stage::Saving { manifest, started_at }
+                if !context.consensus.get_log().is_saving_checkpoint() =>
+            {
+                let timeout = Duration::from_millis(context.config.suspicion_timeout_ms);
+                let must_rewrite =
+                    context.get_now() - *started_at >= timeout * STALLED_SAVE_TIMEOUTS;
+                self.checkpoints.stage = Stage::Finishing { manifest: Arc::clone(manifest) };
+                self.checkpoints.completed_count += 1;
+                self.checkpoints.finish_checkpoint_job(actions, must_rewrite);
+                actions.request_heartbeat();
+            }
+            Stage::Installing if !context.consensus.get_log().is_saving_checkpoint() => {
+                self.checkpoints.finish_checkpoint_job(actions, false);
+                self.checkpoints.executor_blocker = None;
+                self.chunk_repair = Default::default();
+                self.history.begin_restore();
+                self.restore_executor(
+                    &context.to_read_only(),
+                    actions,
+                    *context.consensus.get_log().get_checkpoint(),
+                );
+                self.checkpoints.stage = Stage::Adopting;
+                actions.request_heartbeat();
+                return true;
+            }
+            // A transfer's chunks belong to no stored manifest yet.
+            &Stage::Uncollected { adopted_at }
+                if !self.state_transfer.is_active()
+                    && !self.must_defer_collection(&context.to_read_only(), adopted_at) =>
+            {
+                let is_collected =
+                    self.checkpoints.collect_chunks(&context.to_read_only(), actions, None);
+                self.checkpoints.stage =
+                    if is_collected { Stage::Idle } else { Stage::Uncollected { adopted_at } };
+            }
+            _ => {}
+        }
+        false
+    }
+
+    /// Returns whether a peer may have a checkpoint beyond the local log. Its lease protects nothing until
+    /// a transfer has fetched its manifest, and the local garbage may be the last copy of one of its
+    /// chunks. The deferral ends one lease after `adopted_at`, and never delays a capture.
+    fn must_defer_collection(&self, context: &StepContext, adopted_at: Instant) -> bool {
+        let (now, lease) =
+            (context.get_now(), Duration::from_millis(context.config.checkpoint_lease_ms));
+        // A backup that is still recovering may not have received the heartbeat of such a peer yet.
+        let may_be_behind = context.consensus.is_backup()
+            && context.consensus.get_recovery_state() != RecoveryState::Verified
+            || (context.peers.iter_recent(now, lease)).any(|heartbeat| {
+                !context.consensus.get_log().contains_entry(&heartbeat.checkpoint.head)
+            });
+        may_be_behind
+            && now - adopted_at < lease
+            && self.disk_space.has_space()
+            && !self.apply_feed.is_waiting_for_checkpoint()
     }
 }

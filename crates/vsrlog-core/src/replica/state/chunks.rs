@@ -7,9 +7,11 @@ use std::time::Duration;
 use crate::checkpoint::{ChunkCommand, ChunkId};
 use crate::entry::Body;
 use crate::message::{ChunkRequest, Payload};
-use crate::replica::action::{Action, TraceEvent};
+use crate::replica::ResendTimer;
+use crate::replica::action::{Action, Actions, TraceEvent};
+use crate::replica::context::StepContext;
+use crate::replica::state::StateManager;
 use crate::replica::state::state_transfer::{SILENCE_TIMEOUTS, STALL_TIMEOUTS};
-use crate::replica::{Replica, ResendTimer};
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
 /// The most chunks that one fetcher has in flight, however small they are.
@@ -210,42 +212,168 @@ impl ChunkFetcher {
     }
 }
 
-impl Replica {
-    pub(in crate::replica) fn report_damaged_chunk(&mut self, id: ChunkId) {
-        if self.chunk_repair.add_chunk(id, self.get_now()) {
-            self.trace_event(TraceEvent::FoundDamagedChunk);
+impl StateManager {
+    pub(in crate::replica) fn report_damaged_chunk(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        id: ChunkId,
+    ) {
+        if self.chunk_repair.add_chunk(id, context.get_now()) {
+            actions.trace_event(TraceEvent::FoundDamagedChunk);
         }
     }
 
     /// A missing block range counts only if no peer supplies it. Its segment may not be copied yet, and the
     /// history's own status reports damage to the copied ones.
-    pub(in crate::replica) fn count_damaged_chunks(&self) -> usize {
-        let has_failed = self.chunk_repair.has_failed(self.get_now(), self.peers.get_timeout());
+    pub(in crate::replica) fn count_damaged_chunks(&self, context: &StepContext) -> usize {
+        let has_failed =
+            self.chunk_repair.has_failed(context.get_now(), context.peers.get_timeout());
         self.chunk_repair.iter_missing().filter(|id| has_failed || !id.is_block_range()).count()
     }
 
-    pub(in crate::replica) fn advance_chunk_repair(&mut self) {
+    pub(in crate::replica) fn advance_chunk_repair(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+    ) {
         if self.chunk_repair.count_missing() > 0 {
             let mut fetcher = std::mem::take(&mut self.chunk_repair);
-            self.request_chunks(
+            context.request_chunks(
+                actions,
                 &mut fetcher,
-                self.consensus.get_log().get_checkpoint().head.op,
-                self.config.transfer_window_bytes,
+                context.consensus.get_log().get_checkpoint().head.op,
+                context.config.transfer_window_bytes,
             );
             self.chunk_repair = fetcher;
         }
     }
 
+    fn iter_chunk_fetchers(&mut self) -> impl Iterator<Item = &mut ChunkFetcher> {
+        let fetchers = [&mut self.chunk_repair].into_iter().chain(self.history.iter_fetchers());
+        fetchers.chain(self.state_transfer.find_fetcher())
+    }
+
+    pub(in crate::replica) fn handle_chunk(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        sender: ReplicaId,
+        id: ChunkId,
+        body: &Body,
+    ) {
+        let (now, timeout) = (context.get_now(), context.peers.get_timeout());
+        let mut is_repair = false;
+        for fetcher in [&mut self.chunk_repair].into_iter().chain(self.history.iter_fetchers()) {
+            is_repair |= fetcher.record_arrival(sender, id, now, timeout);
+        }
+        let is_transfer = self
+            .state_transfer
+            .find_fetcher()
+            .is_some_and(|fetcher| fetcher.record_arrival(sender, id, now, timeout));
+        if is_repair || is_transfer {
+            actions.push_back(Action::Chunk(ChunkCommand::Store {
+                id,
+                bytes: body.get_bytes().clone(),
+                is_repair,
+            }));
+        }
+    }
+
+    pub(in crate::replica) fn handle_chunk_unavailable(
+        &mut self,
+        context: &StepContext,
+        sender: ReplicaId,
+        id: ChunkId,
+    ) {
+        let now = context.get_now();
+        for fetcher in self.iter_chunk_fetchers() {
+            if let Some(request) =
+                fetcher.requests.get_mut(&id).filter(|request| request.is_sent_to(sender))
+            {
+                request.fail_source(sender, now);
+                fetcher.is_refused = true;
+                if id.is_block_range() {
+                    fetcher.refusals.entry(id).or_default().insert(sender);
+                }
+            }
+        }
+    }
+
+    pub(super) fn handle_chunk_stored(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        id: ChunkId,
+        is_stored: bool,
+    ) {
+        let now = context.get_now();
+        let retry_at = now + context.peers.get_timeout() * REQUEST_TIMEOUTS;
+        if is_stored && self.chunk_repair.is_fetching(id) {
+            actions.trace_event(TraceEvent::RepairedChunk);
+        }
+        self.iter_chunk_fetchers()
+            .for_each(|fetcher| fetcher.record_stored(id, is_stored, now, retry_at));
+    }
+
+    pub(super) fn handle_chunk_reread(
+        &mut self,
+        context: &StepContext,
+        id: ChunkId,
+        is_intact: bool,
+    ) {
+        let now = context.get_now();
+        for fetcher in self.iter_chunk_fetchers() {
+            fetcher.is_rereading &= fetcher.reread_chunk != id;
+            if is_intact {
+                fetcher.remove_chunk(id, now);
+            }
+        }
+    }
+
+    pub(in crate::replica) fn handle_request_chunk(
+        &mut self,
+        actions: &mut Actions,
+        replica: ReplicaId,
+        id: ChunkId,
+    ) {
+        let served_count = &mut self.served_chunk_counts[replica.to_index()];
+        if *served_count < MAX_SERVED_COUNT {
+            *served_count += 1;
+            actions.push_back(Action::Chunk(ChunkCommand::Serve { replica, id }));
+        }
+    }
+
+    pub(super) fn send_chunk(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        replica: ReplicaId,
+        id: ChunkId,
+        body: Option<Body>,
+    ) {
+        self.served_chunk_counts[replica.to_index()] -= 1;
+        let request = ChunkRequest { id };
+        context.send_to_replica(
+            actions,
+            replica,
+            body.map_or(Payload::ChunkUnavailable(request), |body| Payload::Chunk(request, body)),
+        );
+    }
+}
+
+impl StepContext<'_> {
     /// Sends the requests that `fetcher` has room for. Its chunks belong to the checkpoint at `op`.
     pub(super) fn request_chunks(
-        &mut self,
+        &self,
+        actions: &mut Actions,
         fetcher: &mut ChunkFetcher,
         op: OpNumber,
         window_bytes: usize,
     ) {
         let now = self.get_now();
         if let Some(id) = fetcher.poll_reread(now, self.peers.get_timeout()) {
-            self.actions.push_back(Action::Chunk(ChunkCommand::Reread { id }));
+            actions.push_back(Action::Chunk(ChunkCommand::Reread { id }));
         }
         fetcher.fill_window(window_bytes, now);
         let ids: Vec<ChunkId> = fetcher.requests.keys().copied().collect();
@@ -257,11 +385,15 @@ impl Replica {
                 request.fail_source(source, now);
             }
             if matches!(request.state, RequestState::Unassigned(time) if now >= time) {
-                if let Some(source) = self.choose_chunk_source(fetcher, request.failed_sources, op)
+                if let Some(source) = choose_chunk_source(self, fetcher, request.failed_sources, op)
                 {
                     let deadline = fetcher.compute_deadline(now, self.peers.get_timeout());
                     request.state = RequestState::Sent { source, deadline };
-                    self.send_to_replica(source, Payload::RequestChunk(ChunkRequest { id }));
+                    self.send_to_replica(
+                        actions,
+                        source,
+                        Payload::RequestChunk(ChunkRequest { id }),
+                    );
                 } else if request.failed_sources != ReplicaSet::default() {
                     request = Request {
                         state: RequestState::Unassigned(now + self.peers.get_timeout()),
@@ -279,103 +411,26 @@ impl Replica {
             fetcher.requests.insert(id, request);
         }
     }
+}
 
-    /// Prefers a source that should have the chunk, then spares the primary, then spreads the load.
-    fn choose_chunk_source(
-        &self,
-        fetcher: &ChunkFetcher,
-        failed_sources: ReplicaSet,
-        op: OpNumber,
-    ) -> Option<ReplicaId> {
-        let sources =
-            self.peers.iter_linked().filter(|&(replica, _)| !failed_sources.contains(replica));
-        let source = sources.min_by_key(|&(replica, heartbeat)| {
-            let request_count =
-                fetcher.requests.values().filter(|request| request.is_sent_to(replica)).count();
-            let zone_penalty = if self.is_in_own_zone(replica) { 0 } else { OTHER_ZONE_PENALTY };
-            (
-                heartbeat.checkpoint.head.op < op,
-                replica == self.consensus.get_primary(),
-                request_count + zone_penalty,
-            )
-        });
-        source.map(|(replica, _)| replica)
-    }
-
-    fn iter_chunk_fetchers(&mut self) -> impl Iterator<Item = &mut ChunkFetcher> {
-        let fetchers = [&mut self.chunk_repair].into_iter().chain(self.history.iter_fetchers());
-        fetchers.chain(self.state_transfer.find_fetcher())
-    }
-
-    pub(in crate::replica) fn handle_chunk(&mut self, sender: ReplicaId, id: ChunkId, body: &Body) {
-        let (now, timeout) = (self.get_now(), self.peers.get_timeout());
-        let mut is_repair = false;
-        for fetcher in [&mut self.chunk_repair].into_iter().chain(self.history.iter_fetchers()) {
-            is_repair |= fetcher.record_arrival(sender, id, now, timeout);
-        }
-        let is_transfer = self
-            .state_transfer
-            .find_fetcher()
-            .is_some_and(|fetcher| fetcher.record_arrival(sender, id, now, timeout));
-        if is_repair || is_transfer {
-            self.actions.push_back(Action::Chunk(ChunkCommand::Store {
-                id,
-                bytes: body.get_bytes().clone(),
-                is_repair,
-            }));
-        }
-    }
-
-    pub(in crate::replica) fn handle_chunk_unavailable(&mut self, sender: ReplicaId, id: ChunkId) {
-        self.record_absent_chunk(sender, id);
-        let now = self.get_now();
-        for fetcher in self.iter_chunk_fetchers() {
-            if let Some(request) =
-                fetcher.requests.get_mut(&id).filter(|request| request.is_sent_to(sender))
-            {
-                request.fail_source(sender, now);
-                fetcher.is_refused = true;
-                if id.is_block_range() {
-                    fetcher.refusals.entry(id).or_default().insert(sender);
-                }
-            }
-        }
-    }
-
-    pub(super) fn handle_chunk_stored(&mut self, id: ChunkId, is_stored: bool) {
-        let now = self.get_now();
-        let retry_at = now + self.peers.get_timeout() * REQUEST_TIMEOUTS;
-        if is_stored && self.chunk_repair.is_fetching(id) {
-            self.trace_event(TraceEvent::RepairedChunk);
-        }
-        self.iter_chunk_fetchers()
-            .for_each(|fetcher| fetcher.record_stored(id, is_stored, now, retry_at));
-    }
-
-    pub(super) fn handle_chunk_reread(&mut self, id: ChunkId, is_intact: bool) {
-        let now = self.get_now();
-        for fetcher in self.iter_chunk_fetchers() {
-            fetcher.is_rereading &= fetcher.reread_chunk != id;
-            if is_intact {
-                fetcher.remove_chunk(id, now);
-            }
-        }
-    }
-
-    pub(in crate::replica) fn handle_request_chunk(&mut self, replica: ReplicaId, id: ChunkId) {
-        let served_count = &mut self.served_chunk_counts[replica.to_index()];
-        if *served_count < MAX_SERVED_COUNT {
-            *served_count += 1;
-            self.actions.push_back(Action::Chunk(ChunkCommand::Serve { replica, id }));
-        }
-    }
-
-    pub(super) fn send_chunk(&mut self, replica: ReplicaId, id: ChunkId, body: Option<Body>) {
-        self.served_chunk_counts[replica.to_index()] -= 1;
-        let request = ChunkRequest { id };
-        self.send_to_replica(
-            replica,
-            body.map_or(Payload::ChunkUnavailable(request), |body| Payload::Chunk(request, body)),
-        );
-    }
+/// Prefers a source that should have the chunk, then spares the primary, then spreads the load.
+fn choose_chunk_source(
+    context: &StepContext,
+    fetcher: &ChunkFetcher,
+    failed_sources: ReplicaSet,
+    op: OpNumber,
+) -> Option<ReplicaId> {
+    let sources =
+        context.peers.iter_linked().filter(|&(replica, _)| !failed_sources.contains(replica));
+    let source = sources.min_by_key(|&(replica, heartbeat)| {
+        let request_count =
+            fetcher.requests.values().filter(|request| request.is_sent_to(replica)).count();
+        let zone_penalty = if context.is_in_own_zone(replica) { 0 } else { OTHER_ZONE_PENALTY };
+        (
+            heartbeat.checkpoint.head.op < op,
+            replica == context.consensus.get_primary(),
+            request_count + zone_penalty,
+        )
+    });
+    source.map(|(replica, _)| replica)
 }

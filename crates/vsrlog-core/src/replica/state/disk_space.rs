@@ -16,8 +16,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::history_store::HistorySummary;
 use crate::message::{Heartbeat, RejectionReason};
-use crate::replica::Replica;
-use crate::replica::context::create_context;
+use crate::replica::action::Actions;
+use crate::replica::context::StepContext;
+use crate::replica::liveness::health::Health;
+use crate::replica::state::StateManager;
 use crate::storage::{DiskState, LogSpace};
 use crate::types::{Instant, OpNumber, ReplicaSet};
 
@@ -52,11 +54,17 @@ pub(in crate::replica) struct DiskSpace {
     max_interval_bytes: Option<u64>,
     /// The lowest [`LogSpace::max_in_flight_bytes`] of the linked voters.
     max_peer_in_flight_bytes: Option<u64>,
-    /// [`StateMachine::get_last_required_op`](crate::state_machine::StateMachine::get_last_required_op).
-    pub(in crate::replica) last_required_op: OpNumber,
 }
 
 impl DiskSpace {
+    pub(in crate::replica) fn has_space(&self) -> bool {
+        self.own.has_space()
+    }
+
+    pub(in crate::replica) fn get_promised_write_id(&self) -> u64 {
+        self.own.promised_write_id
+    }
+
     pub(in crate::replica) fn is_full(&self) -> bool {
         self.own.disk != DiskState::Available
     }
@@ -81,54 +89,27 @@ impl DiskSpace {
     pub(in crate::replica) fn get_reported_interval_bytes(&self) -> u64 {
         if self.is_full() { 0 } else { self.own.max_checkpoint_interval_bytes }
     }
-}
-
-impl Heartbeat {
-    pub(in crate::replica) fn is_disk_full(&self) -> bool {
-        self.max_checkpoint_interval_bytes == 0
-    }
-}
-
-impl Replica {
-    /// Handles a change of the space for the log. Until the first call, it is unlimited.
-    pub fn handle_log_space(&mut self, space: LogSpace) {
-        self.has_new_events = true;
-        let (now, is_full) = (self.get_now(), space.disk != DiskState::Available);
-        if is_full != self.disk_space.is_full() {
-            self.actions.request_heartbeat();
-        }
-        self.has_space = space.has_space();
-        let previous = std::mem::replace(&mut self.disk_space.own, space);
-        self.disk_space.full_since = self.disk_space.full_since.or(Some(now)).filter(|_| is_full);
-        self.update_disk_space();
-        if space.promised_write_id > previous.promised_write_id {
-            self.consensus.get_log_mut().record_promised_write(space.promised_write_id);
-            self.complete_boot_record_writes(space.promised_write_id);
-        }
-    }
 
     /// Returns whether the disk syncs no view number. One can overtake a write without space, but no membership.
-    pub(in crate::replica) fn is_vote_stalled(&self) -> bool {
-        let can_overtake = self.disk_space.own.is_write_blocked
-            && self.consensus.get_log().get_synced_epoch()
-                == self.consensus.get_membership().get_epoch();
-        self.health.is_disk_stalled(&create_context!(self)) && !can_overtake
+    pub(in crate::replica) fn is_vote_stalled(
+        &self,
+        context: &StepContext,
+        health: &Health,
+    ) -> bool {
+        let can_overtake = self.own.is_write_blocked
+            && context.consensus.get_log().get_synced_epoch()
+                == context.consensus.get_membership().get_epoch();
+        health.is_disk_stalled(context) && !can_overtake
     }
 
-    pub(in crate::replica) fn advance_disk_space(&mut self) {
-        if self.actions.is_heartbeat_due() {
-            self.update_disk_space();
-        }
-    }
-
-    fn update_disk_space(&mut self) {
-        let own = [(self.id, self.disk_space.get_reported_interval_bytes())];
+    fn update_disk_space(&mut self, context: &StepContext) {
+        let own = [(context.id, self.get_reported_interval_bytes())];
         let iter_intervals = || {
-            let peers = self.peers.iter_linked();
+            let peers = context.peers.iter_linked();
             peers.map(|(id, heartbeat)| (id, heartbeat.max_checkpoint_interval_bytes)).chain(own)
         };
         let iter_available = || iter_intervals().filter(|&(_, bytes)| bytes > 0);
-        let membership = self.consensus.get_membership();
+        let membership = context.consensus.get_membership();
         let weight = membership.compute_weight(iter_available().map(|(id, _)| id));
         let needs_full_replica = weight < membership.get_replication_quorum()
             && weight < membership.compute_weight(iter_intervals().map(|(id, _)| id));
@@ -139,86 +120,115 @@ impl Replica {
         let is_quorum_full = needs_full_replica
             || membership.compute_weight(others) < membership.get_view_change_quorum();
 
-        let floor = self.config.checkpoint_interval_bytes as u64 / MAX_INTERVAL_DIVISOR;
+        let floor = context.config.checkpoint_interval_bytes as u64 / MAX_INTERVAL_DIVISOR;
         let smallest = iter_available().map(|(_, bytes)| bytes.max(floor)).min();
         let replicated = Some(membership.find_replicated_value(iter_intervals()))
             .filter(|&interval| interval > 0);
-        let own_bytes = Some(self.disk_space.own.max_checkpoint_interval_bytes);
-        self.disk_space = DiskSpace {
+        let own_bytes = Some(self.own.max_checkpoint_interval_bytes);
+        *self = DiskSpace {
             is_any_full: full.count_replicas() > 0,
             is_quorum_full,
             max_interval_bytes: [smallest, replicated, own_bytes].into_iter().flatten().min(),
-            max_peer_in_flight_bytes: (self.peers.iter_linked())
+            max_peer_in_flight_bytes: (context.peers.iter_linked())
                 .filter(|&(id, _)| membership.is_voter(id))
                 .map(|(_, heartbeat)| heartbeat.max_in_flight_bytes)
                 .min(),
-            ..self.disk_space
+            ..*self
         };
     }
 
     /// Returns `checkpoint_interval_bytes`, or less if a disk has no room for that.
-    pub(super) fn get_checkpoint_interval_bytes(&self) -> usize {
-        let max_bytes = self.disk_space.max_interval_bytes.unwrap_or(u64::MAX);
-        max_bytes.min(self.config.checkpoint_interval_bytes as u64) as usize
+    pub(super) fn get_checkpoint_interval_bytes(&self, context: &StepContext) -> usize {
+        let max_bytes = self.max_interval_bytes.unwrap_or(u64::MAX);
+        max_bytes.min(context.config.checkpoint_interval_bytes as u64) as usize
     }
 
     /// Returns why this replica, as the primary, has no room for an ordinary request.
     pub(in crate::replica) fn find_space_refusal(&self) -> Option<RejectionReason> {
-        if self.disk_space.is_full() || self.disk_space.is_quorum_full {
+        if self.is_full() || self.is_quorum_full {
             Some(RejectionReason::DiskFull)
         } else {
-            self.disk_space.is_log_full().then_some(RejectionReason::LogFull)
+            self.is_log_full().then_some(RejectionReason::LogFull)
         }
     }
 
     /// Returns whether the disk of this backup allows more entries. With an exhausted reserve it takes only those
     /// that cannot commit without it: an append that finds no space blocks the writes that free the log.
-    pub(super) fn has_disk_capacity(&self) -> bool {
-        match self.disk_space.own.disk {
+    pub(super) fn has_disk_capacity(&self, context: &StepContext) -> bool {
+        match self.own.disk {
             DiskState::Available => true,
-            DiskState::Full => self.may_use_reserve(),
+            DiskState::Full => context.may_use_reserve(),
             DiskState::Exhausted => {
-                self.may_use_reserve()
-                    && self.consensus.get_matched_op() >= self.consensus.get_known_commit()
+                context.may_use_reserve()
+                    && context.consensus.get_matched_op() >= context.consensus.get_known_commit()
             }
         }
-    }
-
-    /// Returns whether this backup may spend its reserve to catch up, because no primary serves without it.
-    pub(super) fn may_use_reserve(&self) -> bool {
-        !self.find_primary_heartbeat().is_some_and(|heartbeat| heartbeat.is_serving)
     }
 
     /// Returns the size of the entries that the primary may have appended, and not both synced and committed.
     /// A refusal for lack of space, and a request that frees it, never wait.
     pub(in crate::replica) fn get_max_in_flight_bytes(&self) -> usize {
-        let DiskSpace { own, max_peer_in_flight_bytes, .. } = self.disk_space;
+        let DiskSpace { own, max_peer_in_flight_bytes, .. } = *self;
         match self.find_space_refusal() {
             Some(RejectionReason::DiskFull) => usize::MAX,
             _ => own.max_in_flight_bytes.min(max_peer_in_flight_bytes.unwrap_or(u64::MAX)) as usize,
         }
     }
+}
+
+impl Heartbeat {
+    pub(in crate::replica) fn is_disk_full(&self) -> bool {
+        self.max_checkpoint_interval_bytes == 0
+    }
+}
+
+impl StateManager {
+    /// See [`Replica::handle_log_space`](crate::Replica::handle_log_space).
+    pub(in crate::replica) fn handle_log_space(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        space: LogSpace,
+    ) {
+        let (now, is_full) = (context.get_now(), space.disk != DiskState::Available);
+        if is_full != self.disk_space.is_full() {
+            actions.request_heartbeat();
+        }
+        self.disk_space.own = space;
+        self.disk_space.full_since = self.disk_space.full_since.or(Some(now)).filter(|_| is_full);
+        self.disk_space.update_disk_space(context);
+    }
+
+    pub(in crate::replica) fn advance_disk_space(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+    ) {
+        if actions.is_heartbeat_due() {
+            self.disk_space.update_disk_space(context);
+        }
+    }
 
     /// Returns the size of the entries that a backup may have appended and not synced.
-    pub(in crate::replica) fn get_max_unsynced_bytes(&self) -> usize {
+    pub(in crate::replica) fn get_max_unsynced_bytes(&self, context: &StepContext) -> usize {
         let own = self.disk_space.own;
         let available_bytes = own.max_checkpoint_interval_bytes.min(own.max_in_flight_bytes);
-        let max_bytes = available_bytes.min(self.config.max_pipeline_bytes as u64) as usize;
-        if self.can_extend_log() { max_bytes } else { 0 }
+        let max_bytes = available_bytes.min(context.config.max_pipeline_bytes as u64) as usize;
+        if self.can_extend_log(context) { max_bytes } else { 0 }
     }
 
     /// Returns the op after the log of a backup that has been full for long. The next `Checkpoint` entry may be
     /// further away than its disk has room for, so only a peer's checkpoint can free that log, or the resident
     /// segments that the primary has deleted.
-    pub(super) fn find_op_after_full_log(&self) -> Option<OpNumber> {
+    pub(super) fn find_op_after_full_log(&self, context: &StepContext) -> Option<OpNumber> {
         let delay = match self.disk_space.own.disk {
             // Its own checkpoint may never fit.
-            DiskState::Exhausted => self.config.get_health_timeout(),
-            _ => Duration::from_millis(self.config.checkpoint_lease_ms),
+            DiskState::Exhausted => context.config.get_health_timeout(),
+            _ => Duration::from_millis(context.config.checkpoint_lease_ms),
         };
-        let head_op = self.consensus.get_head().op;
-        if self.disk_space.full_since.is_none_or(|time| self.get_now() - time < delay)
-            || !self.consensus.is_backup()
+        let head_op = context.consensus.get_head().op;
+        if self.disk_space.full_since.is_none_or(|time| context.get_now() - time < delay)
+            || !context.consensus.is_backup()
         {
             return None;
         }
@@ -226,17 +236,20 @@ impl Replica {
         if self.checkpoints.is_job_out_of_space() && self.apply_feed.is_waiting_for_checkpoint() {
             return Some(self.apply_feed.get_sent_op() + 1);
         }
-        let can_free_space = head_op > self.consensus.get_log().get_checkpoint().head.op
-            || self.has_missed_deletion();
+        let can_free_space = head_op > context.consensus.get_log().get_checkpoint().head.op
+            || self.has_missed_deletion(context);
         // A reset would preserve a required log, and so free nothing.
-        (can_free_space && !self.has_disk_capacity() && !self.has_required_log())
-            .then_some(head_op + 1)
+        (can_free_space
+            && !self.disk_space.has_disk_capacity(context)
+            && !self.required_log.has_required_log(context))
+        .then_some(head_op + 1)
     }
 
     /// Returns whether the primary has deleted segments that this replica has not.
-    fn has_missed_deletion(&self) -> bool {
-        let own_end = HistorySummary::from(self.describe_self().history).deleted_end;
-        self.find_primary_heartbeat()
+    fn has_missed_deletion(&self, context: &StepContext) -> bool {
+        let own_end = self.history.summary.deleted_end;
+        context
+            .find_primary_heartbeat()
             .is_some_and(|heartbeat| HistorySummary::from(heartbeat.history).deleted_end > own_end)
     }
 
@@ -245,18 +258,25 @@ impl Replica {
     ///
     /// A replication quorum may then be unable to save the deletion before this replica has freed its segments. The
     /// peer's checkpoint must be in the committed part of this log, so the executor will apply the same deletion.
-    pub(super) fn get_unapplied_deleted_end(&self) -> u64 {
+    pub(super) fn get_unapplied_deleted_end(&self, context: &StepContext) -> u64 {
         let is_blocked = self.disk_space.is_quorum_full
             && self.disk_space.own.disk == DiskState::Exhausted
             && self.checkpoints.is_job_blocked();
         if !is_blocked || self.determinism.find_divergence().is_some() {
             return 0;
         }
-        let unsaved_ops =
-            self.consensus.get_log().get_checkpoint().head.op + 1..=self.consensus.get_commit();
-        (self.peers.iter_linked())
+        let unsaved_ops = context.consensus.get_log().get_checkpoint().head.op + 1
+            ..=context.consensus.get_commit();
+        (context.peers.iter_linked())
             .filter(|(_, heartbeat)| unsaved_ops.contains(&heartbeat.checkpoint.head.op))
             .map(|(_, heartbeat)| HistorySummary::from(heartbeat.history).deleted_end)
             .fold(0, u64::max)
+    }
+}
+
+impl StepContext<'_> {
+    /// Returns whether this backup may spend its reserve to catch up, because no primary serves without it.
+    pub(super) fn may_use_reserve(&self) -> bool {
+        !self.find_primary_heartbeat().is_some_and(|heartbeat| heartbeat.is_serving)
     }
 }

@@ -8,24 +8,25 @@ use std::time::Duration;
 use crate::history_store::HistorySummary;
 use crate::operator::{ChangeRefusal, MembershipChange};
 use crate::quorum::Membership;
-use crate::replica::Replica;
+use crate::replica::context::StepContext;
+use crate::replica::state::StateManager;
 use crate::types::{OpNumber, ReplicaId, ReplicaSet};
 
 /// A replay or a checkpoint that makes no progress for this long may hang, and only a state transfer can replace it.
 const COMPUTATION_TIMEOUT: Duration = Duration::from_secs(30);
 
-impl Replica {
+impl StateManager {
     /// Returns the summary for this replica's heartbeat.
-    pub(in crate::replica) fn describe_history(&self) -> HistorySummary {
+    pub(in crate::replica) fn describe_history(&self, context: &StepContext) -> HistorySummary {
         let summary = self.history.summary;
         // Unless the history is unknown, this boot has itself written the segments after `summary`.
         let is_complete = summary.is_complete || summary.lineage.segment_count == 0;
-        let damaged_op = self
+        let damaged_op = context
             .consensus
             .get_log()
-            .find_damage_after(self.consensus.get_log().get_checkpoint().head.op);
+            .find_damage_after(context.consensus.get_log().get_checkpoint().head.op);
         HistorySummary {
-            is_complete: is_complete && !self.is_history_unknown(),
+            is_complete: is_complete && !self.is_history_unknown(context),
             can_compute_segments: damaged_op.is_none() && !self.disk_space.is_full(),
             ..summary
         }
@@ -36,24 +37,30 @@ impl Replica {
     ///
     /// For the removal of the member `removed`, a replica must also lack no lost block and no required op that
     /// this member may have. Its own report of a loss proves nothing, because its reads may succeed later.
-    pub(super) fn find_history_sources(&self, removed: Option<ReplicaId>) -> ReplicaSet {
-        let own_heartbeat = self.describe_self();
-        let reports = (self.peers.iter_linked().chain([(self.id, &own_heartbeat)]))
+    pub(super) fn find_history_sources(
+        &self,
+        context: &StepContext,
+        removed: Option<ReplicaId>,
+    ) -> ReplicaSet {
+        let own_heartbeat = self.describe_state(context);
+        let reports = (context.peers.iter_linked().chain([(context.id, &own_heartbeat)]))
             .map(|(id, heartbeat)| (id, heartbeat, HistorySummary::from(heartbeat.history)));
-        let newest_op =
-            (self.peers.iter_last_heartbeats().map(|(_, heartbeat)| heartbeat.checkpoint.head.op))
-                .fold(own_heartbeat.checkpoint.head.op, OpNumber::max);
+        let newest_op = (context
+            .peers
+            .iter_last_heartbeats()
+            .map(|(_, heartbeat)| heartbeat.checkpoint.head.op))
+        .fold(own_heartbeat.checkpoint.head.op, OpNumber::max);
         let removed_summary = removed.map(|removed| {
-            let heartbeat = self.peers.iter_last_heartbeats().find(|&(id, _)| id == removed);
+            let heartbeat = context.peers.iter_last_heartbeats().find(|&(id, _)| id == removed);
             // The default summary reports no eviction, so it rules out no copy.
             heartbeat
                 .map(|(_, heartbeat)| HistorySummary::from(heartbeat.history))
                 .unwrap_or_default()
         });
-        let required_op = removed.and_then(|removed| self.find_first_required_op(removed));
+        let required_op = removed.and_then(|removed| self.find_first_required_op(context, removed));
         // All replicas share the archive, so the damage that one has found applies to each, even if that one
         // is now silent.
-        let damaged_object_end = (self.peers.iter_last_heartbeats())
+        let damaged_object_end = (context.peers.iter_last_heartbeats())
             .map(|(_, heartbeat)| HistorySummary::from(heartbeat.history).damaged_object_end)
             .fold(self.history.summary.damaged_object_end, u64::max);
         let source_replicas = reports.filter(|(_, heartbeat, summary)| {
@@ -76,32 +83,27 @@ impl Replica {
 
     /// Returns the first op that the state machine requires and that the log of `member` may have. Only ops up
     /// to the checkpoint count, because a state transfer omits them.
-    fn find_first_required_op(&self, member: ReplicaId) -> Option<OpNumber> {
-        let heartbeat = self.peers.iter_last_heartbeats().find(|&(id, _)| id == member);
+    fn find_first_required_op(&self, context: &StepContext, member: ReplicaId) -> Option<OpNumber> {
+        let heartbeat = context.peers.iter_last_heartbeats().find(|&(id, _)| id == member);
         // A preserved log may start at any op.
         let heartbeat = heartbeat.filter(|(_, heartbeat)| !heartbeat.has_preserved_log);
         let trimmed_op = heartbeat.map(|(_, heartbeat)| heartbeat.trimmed_op).unwrap_or_default();
-        let last_op =
-            self.disk_space.last_required_op.min(self.consensus.get_log().get_checkpoint().head.op);
+        let last_op = self
+            .required_log
+            .last_required_op
+            .min(context.consensus.get_log().get_checkpoint().head.op);
         (trimmed_op < last_op).then(|| trimmed_op + 1)
     }
 
-    /// Returns the linked members that are expected to write the checkpoint that this replica captures now.
-    pub fn find_checkpointing_peers(&self) -> ReplicaSet {
-        let checkpoint_op = self.consensus.get_log().get_checkpoint().head.op;
-        let peers = self.peers.iter_linked().filter(|&(id, heartbeat)| {
-            self.consensus.get_membership().contains(id)
-                && !heartbeat.lacks_history
-                && heartbeat.checkpoint.head.op >= checkpoint_op
-                && HistorySummary::from(heartbeat.history).can_compute_segments
-        });
-        peers.map(|(id, _)| id).collect()
-    }
-
     /// Returns the number of `source_replicas` that know of no lost segment.
-    pub(super) fn count_lossless_copies(&self, source_replicas: ReplicaSet) -> usize {
-        let peers = self.peers.iter_linked().map(|(id, heartbeat)| (id, heartbeat.lacks_history));
-        (peers.chain([(self.id, self.lacks_history())]))
+    pub(super) fn count_lossless_copies(
+        &self,
+        context: &StepContext,
+        source_replicas: ReplicaSet,
+    ) -> usize {
+        let peers =
+            context.peers.iter_linked().map(|(id, heartbeat)| (id, heartbeat.lacks_history));
+        (peers.chain([(context.id, self.lacks_history(context))]))
             .filter(|&(id, lacks_history)| source_replicas.contains(id) && !lacks_history)
             .count()
     }
@@ -112,41 +114,44 @@ impl Replica {
     /// That holds if no peer reports an intact history. It also holds if a replication quorum does, because the
     /// transfer then resets the log before it has read their copies. In between, commits may be waiting for this
     /// replica, and the transfer fetches the segments first.
-    pub(super) fn may_be_computing_last_copy(&mut self) -> bool {
-        let can_compute = self.consensus.get_log().is_complete()
+    pub(super) fn may_be_computing_last_copy(&mut self, context: &StepContext) -> bool {
+        let can_compute = context.consensus.get_log().is_complete()
             && !self.state_transfer.is_active()
-            && self.describe_history().can_compute_segments
+            && self.describe_history(context).can_compute_segments
             && !self.checkpoints.is_executor_blocked()
             && !self.checkpoints.is_job_blocked();
-        let applied_op =
-            self.apply_feed.get_applied_op().max(self.consensus.get_log().get_checkpoint().head.op);
+        let applied_op = self
+            .apply_feed
+            .get_applied_op()
+            .max(context.consensus.get_log().get_checkpoint().head.op);
         let has_work =
-            applied_op < self.consensus.get_commit() || self.checkpoints.is_job_advancing();
+            applied_op < context.consensus.get_commit() || self.checkpoints.is_job_advancing();
         if !can_compute || !has_work {
             return false;
         }
-        let source_replicas = self.find_history_sources(None);
-        let voter_count = self
+        let source_replicas = self.find_history_sources(context, None);
+        let voter_count = context
             .consensus
             .get_membership()
-            .count_voters(source_replicas.iter().filter(|&id| id != self.id));
+            .count_voters(source_replicas.iter().filter(|&id| id != context.id));
         let (now, progress) =
-            (self.get_now(), [applied_op, self.consensus.get_log().get_checkpoint().head.op]);
+            (context.get_now(), [applied_op, context.consensus.get_log().get_checkpoint().head.op]);
         self.history.last_progress.take_if(|(previous, _)| *previous != progress);
         let (_, progress_at) = *self.history.last_progress.get_or_insert((progress, now));
-        voter_count >= self.consensus.get_membership().get_replication_quorum()
+        voter_count >= context.consensus.get_membership().get_replication_quorum()
             && now - progress_at < COMPUTATION_TIMEOUT
             // Such a replay saves no checkpoint, however long the transfer waits.
             && self.replay_check.find_required_op().is_none()
-            || self.may_have_history() && self.count_lossless_copies(source_replicas) == 0
+            || self.may_have_history(context)
+                && self.count_lossless_copies(context, source_replicas) == 0
     }
 
-    fn may_have_history(&self) -> bool {
-        let mut summaries = self
+    fn may_have_history(&self, context: &StepContext) -> bool {
+        let mut summaries = context
             .peers
             .iter_last_heartbeats()
             .map(|(_, heartbeat)| HistorySummary::from(heartbeat.history));
-        self.is_history_unknown()
+        self.is_history_unknown(context)
             || self.history.has_segments()
             || summaries.any(|summary| summary.lineage.segment_count > 0)
     }
@@ -154,22 +159,24 @@ impl Replica {
     /// Refuses to remove a member until this replica has read the copies that remain, unless the loss is allowed.
     pub(in crate::replica) fn check_removal_is_verified(
         &mut self,
+        context: &StepContext,
         next: &Membership,
         change: &MembershipChange,
     ) -> Result<(), ChangeRefusal> {
         let removed = ReplicaSet::from_iter(
-            self.consensus.get_membership().iter_replicas().filter(|&id| !next.contains(id)),
+            context.consensus.get_membership().iter_replicas().filter(|&id| !next.contains(id)),
         );
         if change.allows_history_loss || removed.count_replicas() == 0 {
             return Ok(());
         }
-        self.verify_remaining_copies(removed)
+        self.verify_remaining_copies(context, removed)
     }
 
     /// Refuses to remove a member or to change the voters, unless a replication quorum of the `next`
     /// voters holds the history or `change` waives that.
     pub(in crate::replica) fn check_history_copies(
         &self,
+        context: &StepContext,
         next: &Membership,
         change: &MembershipChange,
     ) -> Result<(), ChangeRefusal> {
@@ -178,16 +185,16 @@ impl Replica {
         }
         let required_count = next.get_replication_quorum();
         let find_shortage = |removed| {
-            let copy_count = next.count_voters(self.find_history_sources(removed).iter());
+            let copy_count = next.count_voters(self.find_history_sources(context, removed).iter());
             (copy_count < required_count).then_some(copy_count)
         };
         for replica in
-            self.consensus.get_membership().iter_replicas().filter(|&id| !next.contains(id))
+            context.consensus.get_membership().iter_replicas().filter(|&id| !next.contains(id))
         {
             let Some(copy_count) = find_shortage(Some(replica)) else { continue };
-            if self.find_first_required_op(replica).is_some() {
+            if self.find_first_required_op(context, replica).is_some() {
                 return Err(ChangeRefusal::LogNotImported { replica });
-            } else if self.may_have_history() {
+            } else if self.may_have_history(context) {
                 return Err(ChangeRefusal::HistoryNotCopied {
                     replica,
                     copy_count,
@@ -196,12 +203,26 @@ impl Replica {
             }
         }
         // This drops no copy, but requests would depend on the few replicas that have one.
-        if next.get_voters() != self.consensus.get_membership().get_voters()
-            && self.may_have_history()
+        if next.get_voters() != context.consensus.get_membership().get_voters()
+            && self.may_have_history(context)
             && let Some(copy_count) = find_shortage(None)
         {
             return Err(ChangeRefusal::VotersLackHistory { copy_count, required_count });
         }
         Ok(())
+    }
+}
+
+impl StepContext<'_> {
+    /// See [`Replica::find_checkpointing_peers`](crate::Replica::find_checkpointing_peers).
+    pub(in crate::replica) fn find_checkpointing_peers(&self) -> ReplicaSet {
+        let checkpoint_op = self.consensus.get_log().get_checkpoint().head.op;
+        let peers = self.peers.iter_linked().filter(|&(id, heartbeat)| {
+            self.consensus.get_membership().contains(id)
+                && !heartbeat.lacks_history
+                && heartbeat.checkpoint.head.op >= checkpoint_op
+                && HistorySummary::from(heartbeat.history).can_compute_segments
+        });
+        peers.map(|(id, _)| id).collect()
     }
 }

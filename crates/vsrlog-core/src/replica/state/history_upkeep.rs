@@ -10,8 +10,9 @@ use crate::history_store::{CopyCheck, HistoryCommand, HistoryEvent, HistoryRoot,
 use crate::history_store::{HistoryStatus, HistorySummary, Lineage, SegmentSources, StepOutcome};
 use crate::message::Role;
 use crate::operator::ChangeRefusal;
-use crate::replica::Replica;
-use crate::replica::action::{Action, FatalError, TraceEvent};
+use crate::replica::action::{Action, Actions, FatalError, TraceEvent};
+use crate::replica::context::StepContext;
+use crate::replica::state::StateManager;
 use crate::replica::state::chunks::ChunkFetcher;
 use crate::replica::state::removal_check::RemovalCheck;
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
@@ -73,13 +74,62 @@ impl HistoryUpkeep {
         self.root = root;
         self.workers[HistoryWorkerId::Local.to_index()].next_step_at = Instant(0);
     }
+
+    /// Returns the segments of this replica's history that `member` may have or can compute. Without a report, it is
+    /// taken to have evicted as much as this replica, because the archive can be too large to read.
+    fn find_possible_segments(&self, context: &StepContext, member: ReplicaId) -> Range<u64> {
+        let heartbeat = context.peers.iter_last_heartbeats().find(|&(id, _)| id == member);
+        let summary = heartbeat.map(|(_, heartbeat)| HistorySummary::from(heartbeat.history));
+        let summary =
+            summary.filter(|summary| summary.lineage.segment_count > 0).unwrap_or(self.summary);
+        // A member that stopped long ago has none of the segments that were archived since.
+        let end = match summary.lineage.segment_count {
+            count if count < self.summary.evicted_end => count,
+            _ => self.root.count_segments(),
+        };
+        summary.get_dropped_end()..end
+    }
+
+    /// Returns a segment of which the failed `fetcher` has shown a block range to be lost: every other member has
+    /// refused it, or R voters that count as its sources have.
+    ///
+    /// Otherwise an unreachable member may have the last copy, and replacing disks must wait for it.
+    pub(super) fn find_lost_segment(
+        &self,
+        context: &StepContext,
+        fetcher: &ChunkFetcher,
+    ) -> Option<u64> {
+        let own_history = [(context.id, self.summary)];
+        let iter_histories = || context.iter_peer_histories().chain(own_history);
+        let is_alone = context.consensus.get_membership().get_members().len() == 1;
+        let unrequested = fetcher.iter_missing().filter(|_| is_alone);
+        let unrequested =
+            unrequested.filter_map(|id| Some((id.find_segment_number()?, ReplicaSet::default())));
+        fetcher.iter_refusals().chain(unrequested).find_map(|(number, mut refusers)| {
+            refusers.insert(context.id);
+            let ends = iter_histories().filter(|&(replica, _)| refusers.contains(replica));
+            let ends = ends.map(|(replica, summary)| (replica, summary.complete_end));
+            let is_lost = context
+                .consensus
+                .get_membership()
+                .iter_replicas()
+                .all(|replica| refusers.contains(replica))
+                || context.consensus.get_membership().find_replicated_value(ends) > number;
+            (is_lost && iter_histories().all(|(_, summary)| summary.deleted_end <= number))
+                .then_some(number)
+        })
+    }
 }
 
-impl Replica {
-    /// Handles the result of a step of a history worker.
-    pub fn handle_history_event(&mut self, event: HistoryEvent) {
-        self.has_new_events = true;
-        let (now, timeout) = (self.get_now(), self.peers.get_timeout());
+impl StateManager {
+    /// See [`Replica::handle_history_event`](crate::Replica::handle_history_event).
+    pub(in crate::replica) fn handle_history_event(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        event: HistoryEvent,
+    ) {
+        let (now, timeout) = (context.get_now(), context.peers.get_timeout());
         let history = &mut self.history;
         let worker = &mut history.workers[event.worker_id.to_index()];
         let root = worker.running_root.take().expect("each step has one event");
@@ -103,9 +153,9 @@ impl Replica {
             StepOutcome::Idle if is_current => worker.next_step_at = now + timeout * IDLE_TIMEOUTS,
             StepOutcome::Idle | StepOutcome::Progressed => {}
             StepOutcome::Scrubbed(bytes) => {
-                let rate = self.config.scrub_bytes_per_s as u64;
+                let rate = context.config.scrub_bytes_per_s as u64;
                 let pause_ms =
-                    bytes.map_or(self.config.scrub_interval_ms, |bytes| bytes * 1000 / rate);
+                    bytes.map_or(context.config.scrub_interval_ms, |bytes| bytes * 1000 / rate);
                 worker.next_scrub_at = now + Duration::from_millis(pause_ms);
             }
             StepOutcome::Checked { copy, size_bytes } => {
@@ -121,10 +171,10 @@ impl Replica {
             StepOutcome::ArchiveFailed(error) => {
                 worker.next_step_at = now + timeout * ERROR_TIMEOUTS;
                 history.archive_error = Some(error.message);
-                self.trace_event(TraceEvent::ArchiveFailed);
+                actions.trace_event(TraceEvent::ArchiveFailed);
             }
             StepOutcome::Fatal(message) => {
-                self.actions.push_back(Action::Stop(FatalError::Checkpoint(message)))
+                actions.push_back(Action::Stop(FatalError::Checkpoint(message)))
             }
         }
         if has_archive_work && self.history.archive_error.is_none() {
@@ -134,16 +184,21 @@ impl Replica {
     }
 
     /// Fetches a chunk or a block range for a reader, which polls the store for it.
-    pub(super) fn demand_chunk(&mut self, id: ChunkId) {
+    pub(in crate::replica) fn demand_chunk(&mut self, context: &StepContext, id: ChunkId) {
         if self.history.demanded.count_missing() < MAX_DEMANDED_COUNT {
-            self.history.demanded.add_chunk(id, self.clock.get_running_time());
+            self.history.demanded.add_chunk(id, context.clock.get_running_time());
         }
     }
 
-    pub(in crate::replica) fn advance_history(&mut self) {
+    pub(in crate::replica) fn advance_history(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+    ) {
         if self.history.demanded.count_missing() > 0 {
             let mut fetcher = std::mem::take(&mut self.history.demanded);
-            if self.advance_fetcher(&mut fetcher, self.config.transfer_window_bytes) {
+            if advance_fetcher(context, actions, &mut fetcher, context.config.transfer_window_bytes)
+            {
                 self.history.demanded = fetcher;
             }
         }
@@ -151,19 +206,22 @@ impl Replica {
             let has_archive = self.history.status.archived_bytes.is_some();
             let worker_ids =
                 if has_archive { &HistoryWorkerId::ALL[..] } else { &[HistoryWorkerId::Local] };
-            worker_ids.iter().for_each(|&worker_id| self.advance_history_worker(worker_id));
-        } else if self.find_copy_check().is_some() {
-            self.advance_history_worker(HistoryWorkerId::Local);
+            worker_ids
+                .iter()
+                .for_each(|&worker_id| self.advance_history_worker(context, actions, worker_id));
+        } else if self.find_copy_check(context).is_some() {
+            self.advance_history_worker(context, actions, HistoryWorkerId::Local);
         }
     }
 
     /// Returns the next read for a requested removal, and its worker.
-    fn find_copy_check(&self) -> Option<(HistoryWorkerId, CopyCheck)> {
+    fn find_copy_check(&self, context: &StepContext) -> Option<(HistoryWorkerId, CopyCheck)> {
         let check = self.history.removal_check.as_ref();
-        let check = check
-            .filter(|check| !check.has_expired(self.get_now()) && !self.is_history_unknown())?;
+        let check = check.filter(|check| {
+            !check.has_expired(context.get_now()) && !self.is_history_unknown(context)
+        })?;
         check.find_next_read(
-            self.consensus.get_log().get_checkpoint().find_manifest(),
+            context.consensus.get_log().get_checkpoint().find_manifest(),
             &self.history.summary,
         )
     }
@@ -171,11 +229,12 @@ impl Replica {
     /// Begins or continues the [`RemovalCheck`] for `members`, and fails until it has ended.
     pub(super) fn verify_remaining_copies(
         &mut self,
+        context: &StepContext,
         members: ReplicaSet,
     ) -> Result<(), ChangeRefusal> {
-        let (now, missing_bytes) = (self.get_now(), self.history.status.missing_bytes);
+        let (now, missing_bytes) = (context.get_now(), self.history.status.missing_bytes);
         self.history.removal_check.take_if(|check| check.has_expired(now));
-        if self.is_history_unknown() {
+        if self.is_history_unknown(context) {
             return Err(ChangeRefusal::CopiesNotVerified { verified_bytes: 0, missing_bytes });
         }
         let running =
@@ -183,10 +242,12 @@ impl Replica {
         let (checked, verified_bytes) = running.unwrap_or_default();
         if !members.iter().all(|member| checked.contains(member)) {
             // Concurrent removals share one check, and their clients must still see `verified_bytes` increase.
-            let checked =
-                checked.iter().filter(|&member| self.consensus.get_membership().contains(member));
+            let checked = checked
+                .iter()
+                .filter(|&member| context.consensus.get_membership().contains(member));
             let members = ReplicaSet::from_iter(checked.chain(members.iter()));
-            let numbers = members.iter().map(|member| self.find_possible_segments(member));
+            let numbers =
+                members.iter().map(|member| self.history.find_possible_segments(context, member));
             let numbers =
                 numbers.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default();
             let check = self.history.removal_check.insert(RemovalCheck::new(members, numbers, now));
@@ -197,7 +258,7 @@ impl Replica {
         let check = removal_check.as_mut().expect("members is not empty");
         check.requested_at = now;
         match check
-            .find_next_read(self.consensus.get_log().get_checkpoint().find_manifest(), summary)
+            .find_next_read(context.consensus.get_log().get_checkpoint().find_manifest(), summary)
         {
             Some(_) => Err(ChangeRefusal::CopiesNotVerified {
                 verified_bytes: check.verified_bytes,
@@ -207,74 +268,22 @@ impl Replica {
         }
     }
 
-    /// Returns the segments of this replica's history that `member` may have or can compute. Without a report, it is
-    /// taken to have evicted as much as this replica, because the archive can be too large to read.
-    fn find_possible_segments(&self, member: ReplicaId) -> Range<u64> {
-        let heartbeat = self.peers.iter_last_heartbeats().find(|&(id, _)| id == member);
-        let summary = heartbeat.map(|(_, heartbeat)| HistorySummary::from(heartbeat.history));
-        let summary = summary
-            .filter(|summary| summary.lineage.segment_count > 0)
-            .unwrap_or(self.history.summary);
-        // A member that stopped long ago has none of the segments that were archived since.
-        let end = match summary.lineage.segment_count {
-            count if count < self.history.summary.evicted_end => count,
-            _ => self.history.root.count_segments(),
-        };
-        summary.get_dropped_end()..end
-    }
-
-    /// Returns false if `fetcher` has failed.
-    fn advance_fetcher(&mut self, fetcher: &mut ChunkFetcher, window_bytes: usize) -> bool {
-        let (now, timeout) = (self.get_now(), self.peers.get_timeout());
-        let is_alone = self.peers.get_linked().count_replicas() == 0;
-        if fetcher.has_failed(now, timeout) || is_alone && fetcher.get_idle_time(now) > timeout {
-            self.trace_event(TraceEvent::AbandonedHistoryFetch);
-            return false;
-        }
-        self.request_chunks(
-            fetcher,
-            self.consensus.get_log().get_checkpoint().head.op,
-            window_bytes,
-        );
-        true
-    }
-
-    /// Returns a segment of which the failed `fetcher` has shown a block range to be lost: every other member has
-    /// refused it, or R voters that count as its sources have.
-    ///
-    /// Otherwise an unreachable member may have the last copy, and replacing disks must wait for it.
-    pub(super) fn find_lost_segment(&self, fetcher: &ChunkFetcher) -> Option<u64> {
-        let own_history = [(self.id, self.history.summary)];
-        let iter_histories = || self.iter_peer_histories().chain(own_history);
-        let is_alone = self.consensus.get_membership().get_members().len() == 1;
-        let unrequested = fetcher.iter_missing().filter(|_| is_alone);
-        let unrequested =
-            unrequested.filter_map(|id| Some((id.find_segment_number()?, ReplicaSet::default())));
-        fetcher.iter_refusals().chain(unrequested).find_map(|(number, mut refusers)| {
-            refusers.insert(self.id);
-            let ends = iter_histories().filter(|&(replica, _)| refusers.contains(replica));
-            let ends = ends.map(|(replica, summary)| (replica, summary.complete_end));
-            let is_lost = self
-                .consensus
-                .get_membership()
-                .iter_replicas()
-                .all(|replica| refusers.contains(replica))
-                || self.consensus.get_membership().find_replicated_value(ends) > number;
-            (is_lost && iter_histories().all(|(_, summary)| summary.deleted_end <= number))
-                .then_some(number)
-        })
-    }
-
-    fn advance_history_worker(&mut self, name: HistoryWorkerId) {
-        let (now, index) = (self.get_now(), name.to_index());
+    fn advance_history_worker(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        name: HistoryWorkerId,
+    ) {
+        let (now, index) = (context.get_now(), name.to_index());
         if self.history.workers[index].fetcher.count_missing() > 0 {
             let mut fetcher = std::mem::take(&mut self.history.workers[index].fetcher);
-            let window_bytes = self.config.transfer_window_bytes.div_ceil(WORKER_WINDOW_DIVISOR);
-            if self.advance_fetcher(&mut fetcher, window_bytes) {
+            let window_bytes = context.config.transfer_window_bytes.div_ceil(WORKER_WINDOW_DIVISOR);
+            if advance_fetcher(context, actions, &mut fetcher, window_bytes) {
                 return self.history.workers[index].fetcher = fetcher;
             }
             self.history.workers[index].has_fetch_failed = true;
-            self.history.workers[index].lost_number = self.find_lost_segment(&fetcher);
+            self.history.workers[index].lost_number =
+                self.history.find_lost_segment(context, &fetcher);
         }
         let WorkerState {
             running_root: None, next_step_at, next_scrub_at, has_fetch_failed, ..
@@ -287,29 +296,29 @@ impl Replica {
         }
         let lost_number = self.history.workers[index].lost_number.take();
         let root = Arc::clone(&self.history.root);
-        let hints = self.iter_peer_histories().map(|(_, summary)| summary);
+        let hints = context.iter_peer_histories().map(|(_, summary)| summary);
         let hint = hints.filter(|summary| summary.archived_end <= root.count_segments());
-        let own_history = [(self.id, self.history.summary)];
-        let deleted_ends = self.iter_peer_histories().chain(own_history);
+        let own_history = [(context.id, self.history.summary)];
+        let deleted_ends = context.iter_peer_histories().chain(own_history);
         let command = HistoryCommand {
             worker_id: name,
-            budget_bytes: self.config.get_kept_history_bytes(),
-            is_primary: self.consensus.get_role() == Role::Primary,
+            budget_bytes: context.config.get_kept_history_bytes(),
+            is_primary: context.consensus.get_role() == Role::Primary,
             archive_hint: hint.max_by_key(|summary| summary.archived_end).unwrap_or_default(),
-            is_archive_ahead: self
+            is_archive_ahead: context
                 .iter_peer_histories()
                 .any(|(_, summary)| summary.archived_end > root.count_segments()),
-            peer_damaged_object_end: (self.iter_peer_histories())
+            peer_damaged_object_end: (context.iter_peer_histories())
                 .map(|(_, summary)| summary.damaged_object_end)
                 .fold(0, u64::max),
-            deleted_end: (self.consensus.get_membership())
+            deleted_end: (context.consensus.get_membership())
                 .find_replicated_value(deleted_ends.map(|(id, summary)| (id, summary.deleted_end))),
-            unapplied_deleted_end: self.get_unapplied_deleted_end(),
-            first_peer_number: (self.iter_peer_histories())
+            unapplied_deleted_end: self.get_unapplied_deleted_end(context),
+            first_peer_number: (context.iter_peer_histories())
                 .filter(|(_, summary)| summary.complete_end > summary.get_dropped_end())
                 .map(|(_, summary)| summary.get_dropped_end())
                 .min(),
-            peer_unverified_end: (self.iter_peer_histories())
+            peer_unverified_end: (context.iter_peer_histories())
                 .filter(|(_, summary)| summary.evicted_end > summary.archived_end)
                 .filter(|(_, summary)| {
                     !summary.lineage.conflicts_with(self.history.summary.lineage)
@@ -320,7 +329,7 @@ impl Replica {
             is_disk_full: self.disk_space.is_full(),
             may_scrub: now >= next_scrub_at,
             copy_check: self
-                .find_copy_check()
+                .find_copy_check(context)
                 .and_then(|(worker_id, check)| (worker_id == name).then_some(check)),
             has_fetch_failed,
             lost_number,
@@ -329,9 +338,85 @@ impl Replica {
         let worker = &mut self.history.workers[index];
         (worker.running_root, worker.has_fetch_failed) = (Some(root), false);
         worker.running_check = command.copy_check;
-        self.actions.push_back(Action::History(command));
+        actions.push_back(Action::History(command));
     }
 
+    pub(super) fn list_segment_sources(
+        &self,
+        context: &StepContext,
+        lineages: &BTreeMap<ReplicaId, Lineage>,
+    ) -> SegmentSources {
+        let summaries = context.iter_peer_histories().map(|(replica, summary)| {
+            let lineage = lineages.get(&replica).copied().unwrap_or(summary.lineage);
+            (replica, HistorySummary { lineage, ..summary })
+        });
+        SegmentSources {
+            membership: context.consensus.get_membership().clone(),
+            summaries: summaries.collect(),
+            lost_number: self.state_transfer.lost_number,
+            may_use_reserve: context.may_use_reserve(),
+        }
+    }
+
+    /// Returns whether the last report of the local worker may describe another state than the saved one.
+    pub(super) fn is_history_unknown(&self, context: &StepContext) -> bool {
+        self.history.is_outdated
+            || self.checkpoints.is_installing()
+            || self.state_transfer.is_active()
+            || !context.consensus.get_log().is_complete()
+    }
+
+    /// Returns whether this replica may lack a segment that it has not left to the archive.
+    pub(in crate::replica) fn lacks_history(&self, context: &StepContext) -> bool {
+        let HistoryStatus { missing_bytes, damaged_segment_count, lost_segment_count, .. } =
+            self.history.status;
+        self.is_history_unknown(context)
+            || missing_bytes > 0
+            || damaged_segment_count > 0
+            || lost_segment_count > 0
+    }
+
+    pub(in crate::replica) fn get_history_status(
+        &self,
+        context: &StepContext,
+    ) -> Option<HistoryStatus> {
+        let source_replicas =
+            self.history.has_segments().then(|| self.find_history_sources(context, None))?;
+        Some(HistoryStatus {
+            copy_count: self.count_lossless_copies(context, source_replicas),
+            voter_copy_count: context
+                .consensus
+                .get_membership()
+                .count_voters(source_replicas.iter()),
+            archive_error: self.history.archive_error.clone(),
+            ..self.history.status
+        })
+    }
+}
+
+/// Returns false if `fetcher` has failed.
+fn advance_fetcher(
+    context: &StepContext,
+    actions: &mut Actions,
+    fetcher: &mut ChunkFetcher,
+    window_bytes: usize,
+) -> bool {
+    let (now, timeout) = (context.get_now(), context.peers.get_timeout());
+    let is_alone = context.peers.get_linked().count_replicas() == 0;
+    if fetcher.has_failed(now, timeout) || is_alone && fetcher.get_idle_time(now) > timeout {
+        actions.trace_event(TraceEvent::AbandonedHistoryFetch);
+        return false;
+    }
+    context.request_chunks(
+        actions,
+        fetcher,
+        context.consensus.get_log().get_checkpoint().head.op,
+        window_bytes,
+    );
+    true
+}
+
+impl StepContext<'_> {
     pub(super) fn iter_peer_histories(&self) -> impl Iterator<Item = (ReplicaId, HistorySummary)> {
         self.peers.iter_linked().map(|(replica, heartbeat)| (replica, heartbeat.history.into()))
     }
@@ -348,50 +433,5 @@ impl Replica {
         lineages.extend(
             peers.map(|(id, heartbeat)| (id, HistorySummary::from(heartbeat.history).lineage)),
         );
-    }
-
-    pub(super) fn list_segment_sources(
-        &self,
-        lineages: &BTreeMap<ReplicaId, Lineage>,
-    ) -> SegmentSources {
-        let summaries = self.iter_peer_histories().map(|(replica, summary)| {
-            let lineage = lineages.get(&replica).copied().unwrap_or(summary.lineage);
-            (replica, HistorySummary { lineage, ..summary })
-        });
-        SegmentSources {
-            membership: self.consensus.get_membership().clone(),
-            summaries: summaries.collect(),
-            lost_number: self.state_transfer.lost_number,
-            may_use_reserve: self.may_use_reserve(),
-        }
-    }
-
-    /// Returns whether the last report of the local worker may describe another state than the saved one.
-    pub(super) fn is_history_unknown(&self) -> bool {
-        self.history.is_outdated
-            || self.checkpoints.is_installing()
-            || self.state_transfer.is_active()
-            || !self.consensus.get_log().is_complete()
-    }
-
-    /// Returns whether this replica may lack a segment that it has not left to the archive.
-    pub(in crate::replica) fn lacks_history(&self) -> bool {
-        let HistoryStatus { missing_bytes, damaged_segment_count, lost_segment_count, .. } =
-            self.history.status;
-        self.is_history_unknown()
-            || missing_bytes > 0
-            || damaged_segment_count > 0
-            || lost_segment_count > 0
-    }
-
-    pub(in crate::replica) fn get_history_status(&self) -> Option<HistoryStatus> {
-        let source_replicas =
-            self.history.has_segments().then(|| self.find_history_sources(None))?;
-        Some(HistoryStatus {
-            copy_count: self.count_lossless_copies(source_replicas),
-            voter_copy_count: self.consensus.get_membership().count_voters(source_replicas.iter()),
-            archive_error: self.history.archive_error.clone(),
-            ..self.history.status
-        })
     }
 }

@@ -9,8 +9,8 @@ use std::num::NonZeroU64;
 use crate::entry::EntryContent;
 use crate::memory::{MemoryBudget, MemoryEstimator, UNSAVED_BYTES_PER_ENTRY_BYTE};
 use crate::quorum::Membership;
-use crate::replica::Replica;
 use crate::replica::liveness::peers::Peers;
+use crate::replica::state::StateManager;
 use crate::replica::window::ByteWindow;
 use crate::types::OpNumber;
 
@@ -93,7 +93,7 @@ impl MemoryLimits {
     }
 }
 
-impl Replica {
+impl StateManager {
     /// Returns what the entries that were sent to the executor since the last capture count toward the checkpoint interval.
     pub(super) fn count_uncaptured_bytes(&self) -> usize {
         let feed = &self.apply_feed;
@@ -104,9 +104,8 @@ impl Replica {
             .max((measured_bytes / UNSAVED_BYTES_PER_ENTRY_BYTE) as usize)
     }
 
-    /// Handles a change of the state machine's budget. Until the first call, it is unlimited.
-    pub fn handle_memory_budget(&mut self, budget: MemoryBudget) {
-        self.has_new_events = true;
+    /// See [`Replica::handle_memory_budget`](crate::Replica::handle_memory_budget).
+    pub(in crate::replica) fn handle_memory_budget(&mut self, budget: MemoryBudget) {
         self.memory_limits.own = budget;
     }
 }

@@ -4,8 +4,9 @@
 use std::time::Duration;
 
 use crate::message::{RecoveryState, ReplayReport, ReplyMark};
-use crate::replica::Replica;
-use crate::replica::action::{Action, TraceEvent};
+use crate::replica::action::{Action, Actions, TraceEvent};
+use crate::replica::context::{LogContext, StepContext};
+use crate::replica::state::StateManager;
 use crate::replica::state::replay_check::{ReplayDecision, ReplayInputs};
 use crate::storage::{ExecutableRecord, StoredReplyMark, StoredState};
 use crate::types::{Instant, OpNumber};
@@ -59,133 +60,133 @@ impl ReplyMarks {
     }
 }
 
-impl Replica {
-    pub(super) fn record_reply_marks(&mut self, latest: ReplyMark, periodic: ReplyMark) {
+impl StateManager {
+    pub(super) fn record_reply_marks(
+        &mut self,
+        context: &StepContext,
+        latest: ReplyMark,
+        periodic: ReplyMark,
+    ) {
         self.reply_marks.applied = [latest, periodic];
         self.determinism.check_applied_mark(latest);
         // The stored checksum continues the restored checkpoint, even if the replay has saved a later one.
         let mark = self.reply_marks.compute_replay_mark(OpNumber(0));
-        self.replay_check.record_applied(mark, self.get_now());
+        self.replay_check.record_applied(mark, context.get_now());
         if self.replay_check.is_finished() {
             self.determinism.set_own_marks(latest, periodic);
         }
     }
 
-    pub(in crate::replica) fn advance_replay_check(&mut self) {
-        if self.replay_check.is_finished() {
-            return self.save_reply_mark();
-        }
+    /// Advances a check that has not finished, and returns whether it has now.
+    pub(in crate::replica) fn advance_replay_check(
+        &mut self,
+        context: &mut LogContext,
+        actions: &mut Actions,
+        has_quorum: bool,
+        primary_head_op: Option<OpNumber>,
+    ) -> bool {
         // The executor still has the state that the saved checkpoint replaces.
         if self.checkpoints.is_installing() {
-            return;
+            return false;
         }
         // With a checkpoint at the op of its verdict, even a fetched one, no binary would start.
         if self.determinism.must_stop() {
-            return;
+            return false;
         }
-        match self.decide_replay_step() {
+        match self.decide_replay_step(&context.to_read_only(), has_quorum, primary_head_op) {
             ReplayDecision::Wait | ReplayDecision::Fetch(_) => {}
             ReplayDecision::Save { is_confirmed } => {
-                self.trace_replay_result(is_confirmed);
-                self.save_compared_checkpoint(is_confirmed);
+                trace_replay_result(actions, is_confirmed);
+                self.save_compared_checkpoint(context, actions, is_confirmed);
             }
             ReplayDecision::Finish { is_confirmed } => {
-                self.trace_replay_result(is_confirmed);
+                trace_replay_result(actions, is_confirmed);
                 self.replay_check.finish_check();
-                self.save_executable();
-                let [latest, periodic] = self.reply_marks.applied;
-                self.record_reply_marks(latest, periodic);
-                self.actions.request_heartbeat();
+                return true;
             }
             // A state transfer replaces the replayed state.
             ReplayDecision::Stop(_) if self.determinism.is_superseded() => {}
             ReplayDecision::Stop(error) => {
-                self.trace_event(TraceEvent::RefusedReplay);
-                self.actions.push_back(Action::Stop(error));
+                actions.trace_event(TraceEvent::RefusedReplay);
+                actions.push_back(Action::Stop(error));
             }
         }
+        false
     }
 
-    fn trace_replay_result(&mut self, is_confirmed: bool) {
-        self.trace_event(match is_confirmed {
-            true => TraceEvent::ConfirmedReplay,
-            false => TraceEvent::AcceptedUncomparedReplay,
-        });
+    /// Lets the peers compare the replies of a finished replay.
+    pub(in crate::replica) fn publish_reply_marks(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+    ) {
+        let [latest, periodic] = self.reply_marks.applied;
+        self.record_reply_marks(context, latest, periodic);
+        actions.request_heartbeat();
     }
 
-    /// Returns how long a replay or a shutdown waits for a silent peer.
-    pub(super) fn get_witness_timeout(&self) -> Duration {
-        let timeout_ms = self.config.lag_timeout_ms.min(MAX_WITNESS_TIMEOUT_MS);
-        Duration::from_millis(timeout_ms).max(self.peers.get_timeout())
-    }
-
-    /// Returns the highest op that the checkpoints of a replication quorum cover, if those of the peers that
-    /// this process has never heard are at `unknown_op`.
-    fn find_quorum_checkpoint_op(&self, unknown_op: OpNumber) -> OpNumber {
-        let peer_ops = self.iter_other_replicas().map(|id| {
-            let heartbeat = self.peers.iter_last_heartbeats().find(|&(sender, _)| sender == id);
-            (id, heartbeat.map_or(unknown_op, |(_, heartbeat)| heartbeat.checkpoint.head.op))
-        });
-        let own_op = self.consensus.get_log().get_checkpoint().head.op;
-        self.consensus.get_membership().find_replicated_value(peer_ops.chain([(self.id, own_op)]))
-    }
-
-    fn decide_replay_step(&mut self) -> ReplayDecision {
-        let (now, max_age) = (self.get_now(), self.get_witness_timeout());
-        let has_quorum = self.is_view_start_committed() && self.find_quorum_wait().is_none();
+    fn decide_replay_step(
+        &mut self,
+        context: &StepContext,
+        has_quorum: bool,
+        primary_head_op: Option<OpNumber>,
+    ) -> ReplayDecision {
+        let (now, max_age) = (context.get_now(), context.get_witness_timeout());
+        let has_quorum = context.is_view_start_committed() && has_quorum;
         let is_verified =
-            has_quorum && self.consensus.get_recovery_state() == RecoveryState::Verified;
-        let commit = self.consensus.get_known_commit();
+            has_quorum && context.consensus.get_recovery_state() == RecoveryState::Verified;
+        let commit = context.consensus.get_known_commit();
         // Any op that the primary had assigned at the recovery may have been answered before this boot.
-        let is_commit_current = self.recovery.primary_head_op.is_none_or(|op| commit >= op);
+        let is_commit_current = primary_head_op.is_none_or(|op| commit >= op);
         let inputs = ReplayInputs {
             now,
-            config: &self.config,
+            config: context.config,
             witness_timeout: max_age,
-            last_heartbeats: self
+            last_heartbeats: context
                 .peers
                 .iter_last_heartbeats()
                 .map(|(_, heartbeat)| heartbeat)
                 .collect(),
-            recent_heartbeats: self.peers.iter_recent(now, max_age).collect(),
-            peer_count: self.iter_other_replicas().count(),
+            recent_heartbeats: context.peers.iter_recent(now, max_age).collect(),
+            peer_count: context.iter_other_replicas().count(),
             has_quorum,
             verified_commit: (is_verified && is_commit_current).then_some(commit),
             sent_op: self.apply_feed.get_sent_op(),
-            saved_op: self.consensus.get_log().get_checkpoint().head.op,
-            min_quorum_saved_op: self.find_quorum_checkpoint_op(OpNumber(0)),
-            max_quorum_saved_op: self.find_quorum_checkpoint_op(OpNumber(u64::MAX)),
+            saved_op: context.consensus.get_log().get_checkpoint().head.op,
+            min_quorum_saved_op: find_quorum_checkpoint_op(context, OpNumber(0)),
+            max_quorum_saved_op: find_quorum_checkpoint_op(context, OpNumber(u64::MAX)),
             written: self.checkpoints.find_uncompared(),
             is_transferring: self.state_transfer.is_active(),
             is_out_of_memory: self.is_apply_out_of_memory(),
-            has_executable_changed: self.config.executable_id != self.reply_marks.executable.id,
+            has_executable_changed: context.config.executable_id != self.reply_marks.executable.id,
         };
         self.replay_check.decide_step(&inputs)
     }
 
     /// Records the running executable. This follows the check, so that a refused one is never recorded.
-    fn save_executable(&mut self) {
-        let (id, stored) = (self.config.executable_id, self.reply_marks.executable);
+    /// Returns whether the superblock must be saved.
+    pub(in crate::replica) fn record_executable(&mut self, context: &StepContext) -> bool {
+        let (id, stored) = (context.config.executable_id, self.reply_marks.executable);
         let start_op = if id == stored.id {
             stored.start_op
         } else if self.reply_marks.has_started_without_data {
             OpNumber(0)
         } else {
-            self.consensus.get_log().get_checkpoint().head.op
+            context.consensus.get_log().get_checkpoint().head.op
         };
         self.reply_marks.executable = ExecutableRecord { id, start_op, restored_op: OpNumber(0) };
-        if self.reply_marks.executable != stored {
-            self.save_state();
-        }
+        self.reply_marks.executable != stored
     }
 
-    fn save_reply_mark(&mut self) {
-        let now = self.get_now();
-        let (saved, stored) = (self.consensus.get_log().get_checkpoint(), self.reply_marks.stored);
+    /// Returns whether the superblock must be saved with a new reply mark.
+    pub(in crate::replica) fn update_stored_reply_mark(&mut self, context: &StepContext) -> bool {
+        let now = context.get_now();
+        let (saved, stored) =
+            (context.consensus.get_log().get_checkpoint(), self.reply_marks.stored);
         let ReplyMark { op, checksum } = self.reply_marks.compute_replay_mark(saved.head.op);
         let manifest_hash = saved.manifest.get_hash_prefix();
         // A checksum of zero covers no reply.
-        if self.config.checks_replay
+        if context.config.checks_replay
             && !self.determinism.is_outvoted()
             && now >= self.reply_marks.next_save_at
             && self.apply_feed.get_last_request_op().min(op) > saved.head.op
@@ -193,20 +194,47 @@ impl Replica {
             && (checksum, manifest_hash) != (stored.checksum, stored.manifest_hash)
         {
             let interval_ms =
-                fastrand::Rng::with_seed(now.0 ^ self.boot_id.0).u64(SAVE_INTERVAL_MS);
+                fastrand::Rng::with_seed(now.0 ^ context.boot_id.0).u64(SAVE_INTERVAL_MS);
             self.reply_marks.next_save_at = now + Duration::from_millis(interval_ms);
             self.reply_marks.stored = StoredReplyMark { op, checksum, manifest_hash };
-            self.save_state();
+            return true;
         }
+        false
     }
 
-    pub(in crate::replica) fn describe_replay(&self) -> ReplayReport {
+    pub(in crate::replica) fn describe_replay(&self, context: &StepContext) -> ReplayReport {
         ReplayReport {
-            uncaptured_op: self.get_reported_uncaptured_op(),
+            uncaptured_op: self.get_reported_uncaptured_op(context),
             compared_op: self.checkpoints.find_uncompared().unwrap_or_default().0.head.op,
             has_divergence: self.determinism.find_divergence().is_some(),
             is_shutting_down: self.shutdown_checkpoint.is_some(),
             ..self.replay_check.create_report()
         }
+    }
+}
+
+fn trace_replay_result(actions: &mut Actions, is_confirmed: bool) {
+    actions.trace_event(match is_confirmed {
+        true => TraceEvent::ConfirmedReplay,
+        false => TraceEvent::AcceptedUncomparedReplay,
+    });
+}
+
+/// Returns the highest op that the checkpoints of a replication quorum cover, if those of the peers that
+/// this process has never heard are at `unknown_op`.
+fn find_quorum_checkpoint_op(context: &StepContext, unknown_op: OpNumber) -> OpNumber {
+    let peer_ops = context.iter_other_replicas().map(|id| {
+        let heartbeat = context.peers.iter_last_heartbeats().find(|&(sender, _)| sender == id);
+        (id, heartbeat.map_or(unknown_op, |(_, heartbeat)| heartbeat.checkpoint.head.op))
+    });
+    let own_op = context.consensus.get_log().get_checkpoint().head.op;
+    context.consensus.get_membership().find_replicated_value(peer_ops.chain([(context.id, own_op)]))
+}
+
+impl StepContext<'_> {
+    /// Returns how long a replay or a shutdown waits for a silent peer.
+    pub(super) fn get_witness_timeout(&self) -> Duration {
+        let timeout_ms = self.config.lag_timeout_ms.min(MAX_WITNESS_TIMEOUT_MS);
+        Duration::from_millis(timeout_ms).max(self.peers.get_timeout())
     }
 }

@@ -7,8 +7,9 @@
 use std::time::Duration;
 
 use crate::message::{Heartbeat, ReplayStage};
-use crate::replica::Replica;
-use crate::replica::context::create_context;
+use crate::replica::context::StepContext;
+use crate::replica::liveness::health::Health;
+use crate::replica::state::StateManager;
 use crate::types::{Instant, OpNumber};
 
 /// The largest checkpoint that a shutdown requests unless it is final.
@@ -25,85 +26,75 @@ pub(in crate::replica) struct ShutdownCheckpoint {
     optional_op: OpNumber,
 }
 
-impl Replica {
-    /// Begins an orderly shutdown: a checkpoint, and then a handover if this replica is the primary. Keep
-    /// driving the replica until [`Replica::is_ready_to_stop`].
-    pub fn begin_shutdown(&mut self) {
-        if !self.config.checks_replay {
-            self.begin_shutdown_handover();
-        } else if self.shutdown_checkpoint.is_none() {
-            let bytes = self.estimate_checkpoint_bytes()
-                + self.apply_feed.get_bytes_since_checkpoint() as u64;
-            let is_small = bytes <= MAX_OPTIONAL_CHECKPOINT_BYTES;
-            self.shutdown_checkpoint = Some(ShutdownCheckpoint {
-                started_at: self.get_now(),
-                announced_at: self.clock.get_machine_time().monotonic,
-                optional_op: if is_small {
-                    self.apply_feed.get_last_request_op()
-                } else {
-                    OpNumber(0)
-                },
-            });
-            self.actions.request_heartbeat();
-            self.has_new_events = true;
-        }
+impl StateManager {
+    pub(in crate::replica) fn is_shutdown_requested(&self) -> bool {
+        self.shutdown_checkpoint.is_some()
     }
 
-    pub(in crate::replica) fn advance_shutdown_checkpoint(&mut self) {
-        if let Some(shutdown) = self.shutdown_checkpoint
-            && !self.is_shutting_down()
-            && !self.must_delay_shutdown(shutdown)
-        {
-            self.begin_shutdown_handover();
-        }
+    pub(in crate::replica) fn begin_shutdown_checkpoint(&mut self, context: &StepContext) {
+        let bytes =
+            self.estimate_checkpoint_bytes() + self.apply_feed.get_bytes_since_checkpoint() as u64;
+        let is_small = bytes <= MAX_OPTIONAL_CHECKPOINT_BYTES;
+        self.shutdown_checkpoint = Some(ShutdownCheckpoint {
+            started_at: context.get_now(),
+            announced_at: context.clock.get_machine_time().monotonic,
+            optional_op: if is_small { self.apply_feed.get_last_request_op() } else { OpNumber(0) },
+        });
     }
 
     /// Returns whether replicas are shutting down without which nothing commits.
-    pub(super) fn is_shutdown_final(&self) -> bool {
-        let peers =
-            self.peers.iter_linked().map(|(id, heartbeat)| (id, heartbeat.replay.is_shutting_down));
-        let replicas = peers.chain([(self.id, self.shutdown_checkpoint.is_some())]);
+    pub(super) fn is_shutdown_final(&self, context: &StepContext) -> bool {
+        let peers = context
+            .peers
+            .iter_linked()
+            .map(|(id, heartbeat)| (id, heartbeat.replay.is_shutting_down));
+        let replicas = peers.chain([(context.id, self.shutdown_checkpoint.is_some())]);
         if !replicas.clone().any(|(_, is_leaving)| is_leaving) {
             return false;
         }
         let mut remaining = replicas.filter(|&(_, is_leaving)| !is_leaving).map(|(id, _)| id);
-        let weight = self.consensus.get_membership().compute_weight(remaining.clone());
-        weight < self.consensus.get_membership().get_replication_quorum()
-            || weight < self.consensus.get_membership().get_view_change_quorum()
-                && !remaining.any(|id| id == self.consensus.get_primary())
+        let weight = context.consensus.get_membership().compute_weight(remaining.clone());
+        weight < context.consensus.get_membership().get_replication_quorum()
+            || weight < context.consensus.get_membership().get_view_change_quorum()
+                && !remaining.any(|id| id == context.consensus.get_primary())
     }
 
     /// Returns the request after which this replica's shutdown needs a checkpoint.
-    pub(super) fn find_shutdown_op(&self) -> Option<OpNumber> {
+    pub(super) fn find_shutdown_op(&self, context: &StepContext) -> Option<OpNumber> {
         let shutdown = self.shutdown_checkpoint?;
-        let is_final = self.is_shutdown_final();
+        let is_final = self.is_shutdown_final(context);
         Some(if is_final { self.apply_feed.get_last_request_op() } else { shutdown.optional_op })
     }
 
-    fn can_save_checkpoint(&self) -> bool {
+    fn can_save_checkpoint(&self, context: &StepContext, health: &Health) -> bool {
         self.replay_check.is_finished()
-            && self.has_space
-            && self.consensus.get_log().is_complete()
-            && !self.health.is_disk_stalled(&create_context!(self))
+            && self.disk_space.has_space()
+            && context.consensus.get_log().is_complete()
+            && !health.is_disk_stalled(context)
             && !self.checkpoints.is_job_blocked()
             && !self.checkpoints.is_executor_blocked()
-            && (!self.health.is_executor_stalled(&create_context!(self))
-                || self.apply_feed.is_waiting_for_checkpoint())
+            && (!health.is_executor_stalled(context) || self.apply_feed.is_waiting_for_checkpoint())
     }
 
-    fn must_delay_shutdown(&self, shutdown: ShutdownCheckpoint) -> bool {
-        let delay = self.get_now() - shutdown.started_at;
-        if delay >= MAX_DELAY || !self.can_save_checkpoint() {
+    pub(in crate::replica) fn must_delay_shutdown(
+        &self,
+        context: &StepContext,
+        health: &Health,
+        has_quorum: bool,
+    ) -> bool {
+        let Some(shutdown) = self.shutdown_checkpoint else { return false };
+        let delay = context.get_now() - shutdown.started_at;
+        if delay >= MAX_DELAY || !self.can_save_checkpoint(context, health) {
             return false;
         }
         let (feed, saved_op) =
-            (&self.apply_feed, self.consensus.get_log().get_checkpoint().head.op);
-        if self.find_quorum_wait().is_some() {
+            (&self.apply_feed, context.consensus.get_log().get_checkpoint().head.op);
+        if !has_quorum {
             // No entry can follow, but a committed `Checkpoint` entry needs no peer.
             return feed.get_last_checkpoint_op() > saved_op
-                || feed.get_sent_op() < self.consensus.get_commit();
+                || feed.get_sent_op() < context.consensus.get_commit();
         }
-        let heartbeats = self.peers.iter_linked().map(|(_, heartbeat)| heartbeat);
+        let heartbeats = context.peers.iter_linked().map(|(_, heartbeat)| heartbeat);
         let mut remaining =
             heartbeats.clone().filter(|heartbeat| !heartbeat.replay.is_shutting_down).peekable();
         let is_last_witness = remaining.peek().is_some()
@@ -112,22 +103,22 @@ impl Replica {
             return true;
         }
         let is_saved = feed.get_last_request_op() <= saved_op
-            && feed.get_sent_op() == self.consensus.get_head().op;
-        let is_recent = delay < self.get_witness_timeout();
-        if self.is_shutdown_final() {
+            && feed.get_sent_op() == context.consensus.get_head().op;
+        let is_recent = delay < context.get_witness_timeout();
+        if self.is_shutdown_final(context) {
             // A peer takes the checkpoint only if it learns that the entry is committed.
             let is_awaited = heartbeats.clone().any(|heartbeat| heartbeat.commit < saved_op);
-            let working = self
+            let working = context
                 .peers
                 .iter_linked()
                 .filter(|(_, heartbeat)| heartbeat.has_space && !heartbeat.is_disk_stalled);
-            let can_commit = self.count_voters_with_self(working.map(|(id, _)| id))
-                >= self.consensus.get_membership().get_replication_quorum();
+            let can_commit = context.count_voters_with_self(working.map(|(id, _)| id))
+                >= context.consensus.get_membership().get_replication_quorum();
             return !is_saved && can_commit || is_awaited && is_recent;
         }
         // Of two replicas that shut down at the same time, at least one learns of the other.
         let has_echoed = |heartbeat: &Heartbeat| {
-            heartbeat.echo_boot_id == self.boot_id && heartbeat.echo >= shutdown.announced_at
+            heartbeat.echo_boot_id == context.boot_id && heartbeat.echo >= shutdown.announced_at
         };
         !is_saved
             && is_recent

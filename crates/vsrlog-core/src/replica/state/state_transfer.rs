@@ -21,11 +21,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{CheckpointDescriptor, ChunkCommand, ChunkId};
 use crate::history_store::Lineage;
-use crate::replica::action::{Action, TraceEvent};
-use crate::replica::consensus::state::target::check_selected_log;
-use crate::replica::context::create_context;
+use crate::replica::ResendTimer;
+use crate::replica::action::{Action, Actions, TraceEvent};
+use crate::replica::context::{LogContext, StepContext};
+use crate::replica::log_repair::repair::Repair;
+use crate::replica::state::StateManager;
 use crate::replica::state::chunks::ChunkFetcher;
-use crate::replica::{Replica, ResendTimer};
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
 /// A fetch has failed when it has made no progress for this many suspicion timeouts.
@@ -110,116 +111,189 @@ impl StateTransfer {
             remaining_ms,
         })
     }
+
+    /// Returns whether the log must continue after the checkpoint of `transfer` before all chunks are here.
+    fn must_follow_live_log(
+        &self,
+        context: &StepContext,
+        repair: &Repair,
+        transfer: &Transfer,
+    ) -> bool {
+        let processed_ops =
+            context.peers.iter_linked().map(|(id, heartbeat)| (id, heartbeat.processed_op));
+        let is_old_log_needed =
+            repair.find_stalled_extension().is_none() || transfer.fetcher.is_refused();
+        context.consensus.get_membership().find_replicated_value(processed_ops)
+            > transfer.initial_commit
+            && (context.consensus.get_log().contains_entry(&transfer.checkpoint.head)
+                || !is_old_log_needed)
+    }
+
+    /// Returns whether the checkpoint that is being transferred will replace the log.
+    pub(in crate::replica) fn is_awaiting_reset(&self, context: &StepContext) -> bool {
+        (self.transfer.as_ref()).is_some_and(|transfer| {
+            !context.consensus.get_log().contains_entry(&transfer.checkpoint.head)
+        })
+    }
+
+    /// Returns the pinned checkpoint if none of its chunks is `missing`.
+    pub(super) fn handle_missing_listed(
+        &mut self,
+        context: &StepContext,
+        manifest: ChunkId,
+        missing: Option<Vec<ChunkId>>,
+        total_bytes: Option<u64>,
+        later_bytes: u64,
+    ) -> Option<CheckpointDescriptor> {
+        let now = context.get_now();
+        let transfer = self
+            .transfer
+            .as_mut()
+            .filter(|transfer| transfer.is_listing && transfer.checkpoint.manifest == manifest)?;
+        transfer.is_listing = false;
+        let missing = missing?;
+        if missing.is_empty() {
+            return Some(transfer.checkpoint);
+        }
+        missing.into_iter().for_each(|id| _ = transfer.fetcher.add_chunk(id, now));
+        transfer.list_timer = ResendTimer::default();
+        let required_bytes = transfer.fetcher.get_missing_bytes() + later_bytes;
+        transfer.total_bytes =
+            total_bytes.map_or(0, |bytes| bytes.max(required_bytes).max(transfer.total_bytes));
+        transfer.later_bytes = later_bytes;
+        transfer.listed = (now, transfer.fetcher.get_missing_bytes());
+        None
+    }
 }
 
-impl Replica {
-    pub(in crate::replica) fn advance_state_transfer(&mut self) {
-        if self.actions.is_heartbeat_due()
-            && let Some(checkpoint) = self.choose_checkpoint()
-            && !self.may_be_computing_last_copy()
-        {
-            self.begin_transfer(checkpoint);
-        }
-        let Some(mut transfer) = self.state_transfer.transfer.take() else { return };
-        let (now, manifest) = (self.get_now(), transfer.checkpoint.manifest);
-        if transfer.fetcher.has_failed(now, self.peers.get_timeout()) {
+impl StateManager {
+    /// Returns the checkpoint to pin, if a transfer should begin now.
+    pub(in crate::replica) fn poll_required_checkpoint(
+        &mut self,
+        context: &StepContext,
+        repair: &Repair,
+    ) -> Option<CheckpointDescriptor> {
+        self.choose_checkpoint(context, repair)
+            .filter(|_| !self.may_be_computing_last_copy(context))
+    }
+
+    /// Abandons a failed transfer. Returns the pinned checkpoint if the log must continue after it now.
+    pub(in crate::replica) fn update_transfer(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        repair: &Repair,
+    ) -> Option<CheckpointDescriptor> {
+        let mut transfer = self.state_transfer.transfer.take()?;
+        if transfer.fetcher.has_failed(context.get_now(), context.peers.get_timeout()) {
             // The fetched chunks stay. If a transfer is still needed, another checkpoint is pinned.
             self.state_transfer.abandoned = Some(transfer.checkpoint);
             // A failure for another reason does not disprove an earlier loss.
-            self.state_transfer.lost_number =
-                self.find_lost_segment(&transfer.fetcher).or(self.state_transfer.lost_number);
-            return self.trace_event(TraceEvent::AbandonedStateTransfer);
+            self.state_transfer.lost_number = self
+                .history
+                .find_lost_segment(context, &transfer.fetcher)
+                .or(self.state_transfer.lost_number);
+            actions.trace_event(TraceEvent::AbandonedStateTransfer);
+            return None;
         }
-        for (replica, heartbeat) in self.peers.iter_linked() {
+        for (replica, heartbeat) in context.peers.iter_linked() {
             if !transfer.sampled_peers.contains(replica) {
                 transfer.sampled_peers.insert(replica);
                 transfer.initial_commit = transfer.initial_commit.max(heartbeat.commit);
             }
         }
-        self.record_lineages(transfer.checkpoint.head.op, &mut transfer.lineages);
-        if self.must_follow_live_log(&transfer) {
-            self.extend_log_to(transfer.checkpoint);
-        }
+        context.record_lineages(transfer.checkpoint.head.op, &mut transfer.lineages);
+        let checkpoint = self
+            .state_transfer
+            .must_follow_live_log(context, repair, &transfer)
+            .then_some(transfer.checkpoint);
+        self.state_transfer.transfer = Some(transfer);
+        checkpoint
+    }
+
+    pub(in crate::replica) fn prepare_log_reset(&mut self, context: &StepContext) {
+        self.required_log.expect_preserved_log(context);
+        self.checkpoints.await_transfer();
+    }
+
+    pub(in crate::replica) fn fetch_pinned_chunks(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        repair: &Repair,
+    ) {
+        let Some(mut transfer) = self.state_transfer.transfer.take() else { return };
+        let (now, manifest) = (context.get_now(), transfer.checkpoint.manifest);
         if transfer.total_bytes > 0 && !transfer.has_collected {
-            transfer.has_collected = self.collect_chunks(Some(manifest));
+            transfer.has_collected =
+                self.checkpoints.collect_chunks(context, actions, Some(manifest));
         }
         if transfer.fetcher.count_missing() > 0 {
             // The lease on the log has a limit, and that on the chunks has none. So the entries after the checkpoint
             // have priority, and one chunk in flight is the transfer's guaranteed share.
-            let is_yielding = self.consensus.get_log().contains_entry(&transfer.checkpoint.head)
-                && self.repair.is_filling_log_gap(&create_context!(self));
-            let window_bytes = if is_yielding { 1 } else { self.config.transfer_window_bytes };
-            self.request_chunks(&mut transfer.fetcher, transfer.checkpoint.head.op, window_bytes);
+            let is_yielding = context.consensus.get_log().contains_entry(&transfer.checkpoint.head)
+                && repair.is_filling_log_gap(context);
+            let window_bytes = if is_yielding { 1 } else { context.config.transfer_window_bytes };
+            context.request_chunks(
+                actions,
+                &mut transfer.fetcher,
+                transfer.checkpoint.head.op,
+                window_bytes,
+            );
         }
         if transfer.fetcher.count_missing() == 0
             && !transfer.is_listing
-            && transfer.list_timer.poll_due(now, self.peers.get_timeout())
+            && transfer.list_timer.poll_due(now, context.peers.get_timeout())
         {
             transfer.is_listing = true;
-            let sources = self.list_segment_sources(&transfer.lineages);
-            self.actions.push_back(Action::Chunk(ChunkCommand::ListMissing { manifest, sources }));
+            let sources = self.list_segment_sources(context, &transfer.lineages);
+            actions.push_back(Action::Chunk(ChunkCommand::ListMissing { manifest, sources }));
         }
         self.state_transfer.transfer = Some(transfer);
     }
 
-    /// Returns whether the log must continue after the checkpoint of `transfer` before all chunks are here.
-    fn must_follow_live_log(&self, transfer: &Transfer) -> bool {
-        let processed_ops =
-            self.peers.iter_linked().map(|(id, heartbeat)| (id, heartbeat.processed_op));
-        let is_old_log_needed =
-            self.repair.find_stalled_extension().is_none() || transfer.fetcher.is_refused();
-        self.consensus.get_membership().find_replicated_value(processed_ops)
-            > transfer.initial_commit
-            && (self.consensus.get_log().contains_entry(&transfer.checkpoint.head)
-                || !is_old_log_needed)
-    }
-
-    fn get_stall_timeout(&self) -> Duration {
-        self.peers.get_timeout() * STALL_TIMEOUTS
-    }
-
-    /// Returns whether the checkpoint that is being transferred will replace the log.
-    pub(in crate::replica) fn is_awaiting_reset(&self) -> bool {
-        (self.state_transfer.transfer.as_ref()).is_some_and(|transfer| {
-            !self.consensus.get_log().contains_entry(&transfer.checkpoint.head)
-        })
-    }
-
     /// Returns the lowest op of a checkpoint that would get this replica past what it cannot fetch.
-    fn find_required_op(&self) -> Option<OpNumber> {
+    fn find_required_op(&self, context: &StepContext, repair: &Repair) -> Option<OpNumber> {
         // Before the reset, the gap is the one for which the current checkpoint was pinned.
-        if let Some(op) = self.repair.find_stalled_extension().filter(|_| !self.is_awaiting_reset())
+        if let Some(op) = repair
+            .find_stalled_extension()
+            .filter(|_| !self.state_transfer.is_awaiting_reset(context))
         {
             return Some(op);
         }
-        if self.state_transfer.is_active() || self.consensus.get_log().is_saving_checkpoint() {
+        if self.state_transfer.is_active() || context.consensus.get_log().is_saving_checkpoint() {
             return None;
         }
-        if !self.consensus.get_log().is_complete()
+        if !context.consensus.get_log().is_complete()
             || self.determinism.is_superseded()
-            || self.chunk_repair.get_idle_time(self.get_now()) >= self.get_stall_timeout()
+            || self.chunk_repair.get_idle_time(context.get_now()) >= get_stall_timeout(context)
         {
             return Some(OpNumber(1));
         }
-        if let Some(op) = self.find_op_after_full_log() {
+        if let Some(op) = self.find_op_after_full_log(context) {
             return Some(op);
         }
         if let Some(op) = self.replay_check.find_required_op() {
             return Some(op);
         }
         // Damage to applied entries is harmless: the next checkpoint makes them obsolete.
-        self.repair.find_stalled_damage().filter(|&op| op > self.apply_feed.get_sent_op())
+        repair.find_stalled_damage().filter(|&op| op > self.apply_feed.get_sent_op())
     }
 
-    fn choose_checkpoint(&self) -> Option<CheckpointDescriptor> {
-        let required_op =
-            self.find_required_op()?.max(self.consensus.get_log().get_lowest_checkpoint_op());
+    fn choose_checkpoint(
+        &self,
+        context: &StepContext,
+        repair: &Repair,
+    ) -> Option<CheckpointDescriptor> {
+        let required_op = self
+            .find_required_op(context, repair)?
+            .max(context.consensus.get_log().get_lowest_checkpoint_op());
         // Another checkpoint at the op of the saved one has diverged, and its segments overwrite the saved
         // ones. If the peer lacks one, it may be lost, while the saved state may still be repaired.
         // That is no reason to keep a state that an operator has discarded.
-        let saved_op = self.consensus.get_log().get_checkpoint().head.op;
+        let saved_op = context.consensus.get_log().get_checkpoint().head.op;
         let protected_op = (!self.determinism.is_superseded()).then_some(saved_op);
-        let heartbeats = (self.peers.iter_linked().map(|(_, heartbeat)| heartbeat))
+        let heartbeats = (context.peers.iter_linked().map(|(_, heartbeat)| heartbeat))
             .filter(|heartbeat| self.determinism.is_usable_source(heartbeat));
         let mut usable: Vec<_> = (heartbeats.clone())
             .filter(|heartbeat| {
@@ -228,7 +302,7 @@ impl Replica {
             .map(|heartbeat| heartbeat.checkpoint)
             .filter(|checkpoint| {
                 checkpoint.head.op >= required_op
-                    && checkpoint != self.consensus.get_log().get_checkpoint()
+                    && checkpoint != context.consensus.get_log().get_checkpoint()
             })
             .collect();
         // Of several checkpoints at one op, that of a single replica is the likeliest to be wrong.
@@ -248,46 +322,14 @@ impl Replica {
         Some(*usable.iter().rfind(is_next).unwrap_or(latest))
     }
 
-    /// Makes the entry of `checkpoint` a committed part of the log, by a reset if necessary, and
-    /// returns whether that was possible. The entry is committed in a view up to the current one, so
-    /// it is part of any target log.
-    fn extend_log_to(&mut self, checkpoint: CheckpointDescriptor) -> bool {
+    pub(in crate::replica) fn begin_transfer(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        checkpoint: CheckpointDescriptor,
+    ) {
         let op = checkpoint.head.op;
-        if op <= self.consensus.get_commit() {
-            return true;
-        }
-        if let Some(target) = self.consensus.find_target_mut()
-            && !check_selected_log(target.get_last_op(), op, &mut self.actions)
-        {
-            return false;
-        }
-        if self.consensus.get_log().contains_entry(&checkpoint.head) {
-            self.consensus.commit_through(op);
-        } else if self.consensus.find_target().is_some() {
-            self.trace_event(TraceEvent::ResetLog);
-            self.expect_preserved_log();
-            self.consensus.reset_log(checkpoint, &mut self.actions);
-            self.checkpoints.await_transfer();
-            self.reject_reads();
-        } else {
-            // A vote must not change while it is being confirmed.
-            return false;
-        }
-        if let Some(target) = self.consensus.find_target_mut() {
-            target.skip_to(op);
-        }
-        self.repair.abandon_extension();
-        self.record_view_change_progress();
-        true
-    }
-
-    fn begin_transfer(&mut self, checkpoint: CheckpointDescriptor) {
-        let op = checkpoint.head.op;
-        self.consensus.learn_commit(op);
-        if self.consensus.get_log().contains_entry(&checkpoint.head) {
-            self.extend_log_to(checkpoint);
-        }
-        self.trace_event(TraceEvent::BeganStateTransfer);
+        actions.trace_event(TraceEvent::BeganStateTransfer);
         self.determinism.record_transfer(checkpoint.manifest);
         let state = &mut self.state_transfer;
         (state.abandoned, state.highest_op) = (None, state.highest_op.max(op));
@@ -304,50 +346,29 @@ impl Replica {
             later_bytes: 0,
             listed,
             has_collected: false,
-            initial_commit: self.consensus.get_known_commit(),
+            initial_commit: context.consensus.get_known_commit(),
             sampled_peers: ReplicaSet::default(),
             lineages: BTreeMap::new(),
         });
     }
 
-    pub(super) fn handle_missing_listed(
+    /// Ends the transfer of `checkpoint`, whose entry is now a committed part of the log.
+    pub(in crate::replica) fn finish_transfer(
         &mut self,
-        manifest: ChunkId,
-        missing: Option<Vec<ChunkId>>,
-        total_bytes: Option<u64>,
-        later_bytes: u64,
+        context: &mut LogContext,
+        actions: &mut Actions,
+        checkpoint: CheckpointDescriptor,
     ) {
-        let now = self.get_now();
-        let Some(transfer) = self
-            .state_transfer
-            .transfer
-            .as_mut()
-            .filter(|t| t.is_listing && t.checkpoint.manifest == manifest)
-        else {
-            return;
-        };
-        transfer.is_listing = false;
-        let Some(missing) = missing else { return };
-        if missing.is_empty() {
-            let checkpoint = transfer.checkpoint;
-            if !self.extend_log_to(checkpoint) {
-                return;
-            }
-            self.state_transfer.transfer = None;
-            self.state_transfer.lost_number = None;
-            // This replica may have finished a later checkpoint by itself meanwhile.
-            if checkpoint.head.op >= self.consensus.get_log().get_lowest_checkpoint_op() {
-                self.trace_event(TraceEvent::InstalledCheckpoint);
-                self.install_checkpoint(checkpoint);
-            }
-            return;
+        self.state_transfer.transfer = None;
+        self.state_transfer.lost_number = None;
+        // This replica may have finished a later checkpoint by itself meanwhile.
+        if checkpoint.head.op >= context.consensus.get_log().get_lowest_checkpoint_op() {
+            actions.trace_event(TraceEvent::InstalledCheckpoint);
+            self.install_checkpoint(context, actions, checkpoint);
         }
-        missing.into_iter().for_each(|id| _ = transfer.fetcher.add_chunk(id, now));
-        transfer.list_timer = ResendTimer::default();
-        let required_bytes = transfer.fetcher.get_missing_bytes() + later_bytes;
-        transfer.total_bytes =
-            total_bytes.map_or(0, |bytes| bytes.max(required_bytes).max(transfer.total_bytes));
-        transfer.later_bytes = later_bytes;
-        transfer.listed = (now, transfer.fetcher.get_missing_bytes());
     }
+}
+
+fn get_stall_timeout(context: &StepContext) -> Duration {
+    context.peers.get_timeout() * STALL_TIMEOUTS
 }

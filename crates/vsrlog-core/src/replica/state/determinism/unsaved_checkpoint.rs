@@ -9,7 +9,8 @@ use super::Determinism;
 use super::reports::{Report, Source};
 use crate::message::Heartbeat;
 use crate::quorum::Membership;
-use crate::replica::Replica;
+use crate::replica::context::StepContext;
+use crate::replica::state::StateManager;
 use crate::replica::state::replay_check::can_capture_state;
 use crate::types::{Instant, OpNumber};
 
@@ -23,15 +24,15 @@ impl Determinism {
     }
 }
 
-impl Replica {
+impl StateManager {
     /// Returns the heartbeats of a majority that runs one executable, if this replica runs another one. Without
     /// a validator the executables are unknown, so the first checkpoint after a restart is compared in any case.
-    fn find_reference_majority(&self) -> Option<Vec<&Heartbeat>> {
-        let own_id = self.validation_service.get_validator_id();
+    fn find_reference_majority<'a>(&self, context: &StepContext<'a>) -> Option<Vec<&'a Heartbeat>> {
+        let own_id = self.validator_id;
         let is_first = self.checkpoints.captured.is_none()
             && self.determinism.origin.restored_op > OpNumber(0);
         let mut peers: Vec<_> =
-            (self.peers.iter_recent(self.get_now(), self.get_witness_timeout()))
+            (context.peers.iter_recent(context.get_now(), context.get_witness_timeout()))
                 .filter(|heartbeat| can_capture_state(heartbeat))
                 .filter(|heartbeat| {
                     heartbeat.validator_id != own_id || is_first && heartbeat.is_checkpoint_captured
@@ -39,31 +40,32 @@ impl Replica {
                 .collect();
         peers.sort_by_key(|heartbeat| heartbeat.validator_id);
         (peers.chunk_by(|first, second| first.validator_id == second.validator_id))
-            .find(|group| 2 * group.len() > self.consensus.get_membership().get_members().len())
+            .find(|group| 2 * group.len() > context.consensus.get_membership().get_members().len())
             .map(<[_]>::to_vec)
     }
 
     /// Evaluates the checkpoint that was written at `written_at`, and returns whether it may be saved now.
     pub(in crate::replica) fn poll_save_permission(
         &mut self,
+        context: &StepContext,
         op: OpNumber,
         digest: u64,
         written_at: Instant,
     ) -> bool {
         let mut is_report_pending = false;
-        if self.config.checks_replay
-            && let Some(peers) = self.find_reference_majority()
+        if context.config.checks_replay
+            && let Some(peers) = self.find_reference_majority(context)
         {
             let is_equal = |heartbeat: &&Heartbeat| heartbeat.checkpoint_digest == digest;
             // A full log waits for this checkpoint, so every wait for a peer ends.
             is_report_pending = peers.iter().any(|heartbeat| heartbeat.checkpoint.head.op < op)
                 && !peers.iter().any(is_equal)
-                && self.get_now() - written_at
-                    < Duration::from_millis(self.config.checkpoint_lease_ms);
+                && context.get_now() - written_at
+                    < Duration::from_millis(context.config.checkpoint_lease_ms);
             self.determinism.evaluate_unsaved_checkpoint(
                 op,
                 digest,
-                self.consensus.get_membership(),
+                context.consensus.get_membership(),
             );
         }
         !is_report_pending && !self.determinism.must_stop

@@ -1,0 +1,166 @@
+//! A step: the order in which the parts advance, and what one part's result causes in another.
+
+use std::time::Duration;
+
+use crate::replica::Replica;
+use crate::replica::action::{Action, TraceEvent};
+use crate::replica::context::{create_context, create_log_context};
+use crate::replica::time::clock::Now;
+use crate::types::Instant;
+
+impl Replica {
+    /// Advances the clocks. Call it before each batch of events, and at the next deadline.
+    pub fn handle_time(&mut self, now: Now) {
+        let step = self.clock.advance_to(now);
+        let machine_time = self.clock.get_machine_time().monotonic;
+        self.has_new_events |= self.next_batch_at.take_if(|time| *time <= machine_time).is_some();
+        if machine_time >= self.get_tick_times().0 {
+            self.begin_tick();
+            // Every timer expires at a tick, so without jitter all of them would keep their phase
+            // against a periodic loss.
+            let permille =
+                fastrand::Rng::with_seed(machine_time.0 ^ self.boot_id.0).u64(900..=1000);
+            let interval = Duration::from_micros(self.config.heartbeat_interval_ms * permille);
+            self.record_interruption(step);
+            self.peers.handle_tick(self.get_now(), self.are_links_loaded());
+            self.log_time.adjust_steady_clock(&create_context!(self), &mut self.actions);
+            self.next_tick_at = machine_time
+                + self.find_time_to_suspicion().map_or(interval, |time| time.min(interval));
+            self.actions.request_heartbeat();
+            self.has_new_events = true;
+        }
+    }
+
+    /// Returns the monotonic time at which [`Replica::handle_time`] is due.
+    pub fn get_next_deadline(&self) -> Instant {
+        let (_, tick_at) = self.get_tick_times();
+        let time = self.next_batch_at.map_or(tick_at, |time| time.min(tick_at));
+        self.clock.convert_to_reading(time)
+    }
+
+    /// Returns the next action. Call it until it returns `None` after each batch of events.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        if std::mem::take(&mut self.has_new_events) {
+            self.state.advance_disk_space(&create_context!(self), &mut self.actions);
+            self.advance_epoch();
+            self.advance_resumption();
+            self.advance_election();
+            self.advance_checkpoints();
+            self.advance_verdict();
+            self.advance_bodies();
+            self.advance_body_receipts();
+            self.advance_log();
+            self.advance_view_change();
+            self.save_boot_records();
+            self.advance_recovery();
+            self.advance_normal_operation();
+            self.advance_replay_check();
+            self.advance_apply_feed();
+            self.advance_reconfiguration();
+            self.advance_continuation();
+            self.advance_flow_control();
+            self.advance_entry_point();
+            self.advance_admission();
+            self.queries.advance_reads(
+                &create_context!(self),
+                &mut self.actions,
+                &self.boots,
+                &self.state,
+                self.continuation.reconfigure_op,
+            );
+            let has_quorum = self.find_quorum_wait().is_none();
+            self.queries.advance_local_reads(
+                &mut create_log_context!(self),
+                &mut self.actions,
+                &self.repair,
+                &self.state,
+                has_quorum,
+            );
+            self.commit_common_prefix();
+            self.repair.advance_repair(
+                &mut create_log_context!(self),
+                &mut self.actions,
+                self.state.get_apply_feed().get_sent_op(),
+                self.state.get_state_transfer().is_active(),
+            );
+            self.advance_state_transfer();
+            self.state.advance_chunk_repair(&create_context!(self), &mut self.actions);
+            self.state.advance_history(&create_context!(self), &mut self.actions);
+            self.repair.advance_salvage(
+                &mut create_log_context!(self),
+                &mut self.actions,
+                self.state.get_apply_feed().get_sent_op(),
+            );
+            self.range_server
+                .advance_range_server(&mut create_log_context!(self), &mut self.actions);
+            self.scrubber.advance_scrubber(&mut create_log_context!(self), &mut self.actions);
+            self.advance_health();
+            self.advance_shutdown_checkpoint();
+            self.advance_recommendation();
+            self.advance_heartbeat();
+            self.update_restart_record();
+            self.consensus.assert_invariants(&mut self.actions);
+        }
+        self.actions.pop_front().inspect(|action| self.record_action(action))
+    }
+
+    fn advance_apply_feed(&mut self) {
+        self.state.advance_apply_feed(
+            &mut create_log_context!(self),
+            &mut self.actions,
+            |context, actions, state, entries| {
+                self.entry_point.route_replies(context, actions, state, entries)
+            },
+        );
+    }
+
+    fn advance_checkpoints(&mut self) {
+        let has_restored =
+            self.state.advance_checkpoints(&mut create_log_context!(self), &mut self.actions);
+        if has_restored && let Some(primary) = self.consensus.find_primary_mut() {
+            primary.admission.forget_session_request();
+        }
+    }
+
+    fn advance_shutdown_checkpoint(&mut self) {
+        if self.state.is_shutdown_requested()
+            && !self.is_shutting_down()
+            && !self.state.must_delay_shutdown(
+                &create_context!(self),
+                &self.health,
+                self.find_quorum_wait().is_none(),
+            )
+        {
+            self.begin_shutdown_handover();
+        }
+    }
+
+    pub(super) fn advance_verdict(&mut self) {
+        if self.state.poll_verdict_change() {
+            self.trace_event(TraceEvent::SavedVerdict);
+            self.save_state();
+        }
+        self.state.stop_if_outvoted(&create_context!(self), &mut self.actions);
+    }
+
+    fn advance_replay_check(&mut self) {
+        if self.state.get_replay_check().is_finished() {
+            if self.state.update_stored_reply_mark(&create_context!(self)) {
+                self.save_state();
+            }
+            return;
+        }
+        let has_quorum = self.find_quorum_wait().is_none();
+        if self.state.advance_replay_check(
+            &mut create_log_context!(self),
+            &mut self.actions,
+            has_quorum,
+            self.recovery.primary_head_op,
+        ) {
+            if self.state.record_executable(&create_context!(self)) {
+                self.save_state();
+            }
+            self.state.publish_reply_marks(&create_context!(self), &mut self.actions);
+        }
+    }
+}
