@@ -180,7 +180,7 @@ impl Replica {
             ExecutorEvent::ReadAnswered { connection, query_bytes } => {
                 self.queries.handle_read_answered(connection, query_bytes)
             }
-            ExecutorEvent::ProbeAnswered => self.health.record_probe_response(),
+            ExecutorEvent::ProbeAnswered => self.liveness.record_probe_response(),
             ExecutorEvent::MembershipApplied(membership) => {
                 self.handle_membership_applied(membership)
             }
@@ -223,5 +223,10 @@ impl Replica {
             self.actions.request_heartbeat();
             self.has_new_events = true;
         }
+    }
+
+    /// Returns whether the shutdown has begun, and waiting longer would not help the clients.
+    pub fn is_ready_to_stop(&self) -> bool {
+        self.liveness.get_handover().is_ready_to_stop(&create_context!(self))
     }
 }

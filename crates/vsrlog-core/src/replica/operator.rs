@@ -20,9 +20,12 @@ impl Replica {
             _ if client.identity.get_role() < ClientRole::Operator => {
                 Err(OperatorError::NotPermitted)
             }
-            Ok(OperatorCommand::Handover { view, successor }) => {
-                self.request_handover(view, successor)
-            }
+            Ok(OperatorCommand::Handover { view, successor }) => self.liveness.request_handover(
+                &create_context!(self),
+                &mut self.actions,
+                view,
+                successor,
+            ),
             Ok(OperatorCommand::SetRollbackTolerance { epoch, tolerance }) => {
                 self.request_rollback_tolerance(epoch, tolerance)
             }

@@ -322,7 +322,7 @@ impl Replica {
             repair_response_count: self.repair.get_response_count(),
             wait_reason: self.find_wait_reason(),
             is_serving: self.is_serving(),
-            view_reason: self.view_reason.get_reason(),
+            view_reason: self.liveness.get_view_reason().get_reason(),
             clock: self.log_time.get_clock_status(&create_context!(self)),
             certificate: None,
             disk: None,
@@ -346,7 +346,8 @@ impl Replica {
         if self.state.get_disk_space().is_full() {
             return Some(self.find_quorum_wait().unwrap_or(WaitReason::DiskFull));
         }
-        self.health
+        self.liveness
+            .get_health()
             .is_disk_stalled(&create_context!(self))
             .then_some(WaitReason::DiskStalled)
             .or_else(|| self.find_quorum_wait())
@@ -372,7 +373,8 @@ impl Replica {
 
     fn find_executor_wait(&self) -> Option<WaitReason> {
         let op = self.state.get_apply_feed().get_applied_op();
-        self.health
+        self.liveness
+            .get_health()
             .is_executor_stalled(&create_context!(self))
             .then_some(WaitReason::ApplyStalled { op })
     }
@@ -380,19 +382,20 @@ impl Replica {
     /// Returns why the primary of this started view does not commit.
     fn find_service_wait(&self) -> Option<WaitReason> {
         let Some(primary) = self.consensus.find_primary() else {
-            let is_blocked =
-                self.find_primary_heartbeat().is_some_and(|heartbeat| !heartbeat.is_serving);
+            let is_blocked = create_context!(self)
+                .find_primary_heartbeat()
+                .is_some_and(|heartbeat| !heartbeat.is_serving);
             return is_blocked
                 .then(|| WaitReason::PrimaryNotServing { primary: self.consensus.get_primary() });
         };
         if self.state.get_disk_space().is_quorum_full() {
             Some(WaitReason::QuorumDisksFull)
         } else if let Some(replica_count) =
-            self.health.find_acknowledger_shortage(&create_context!(self))
+            self.liveness.get_health().find_acknowledger_shortage(&create_context!(self))
         {
             let required_count = self.consensus.get_membership().get_replication_quorum();
             Some(WaitReason::ReplicationQuorum { replica_count, required_count })
-        } else if self.health.are_commits_stalled(&create_context!(self)) {
+        } else if self.liveness.get_health().are_commits_stalled(&create_context!(self)) {
             Some(WaitReason::CommitStalled { op: self.consensus.get_commit() })
         } else {
             let op = primary.start.view_start_op;
@@ -403,14 +406,15 @@ impl Replica {
 
     /// Returns why a cluster that commits cannot rely on this replica.
     fn find_member_wait(&self) -> Option<WaitReason> {
-        if self.is_shutting_down() || self.state.is_shutdown_requested() {
+        if self.liveness.get_handover().is_shutting_down() || self.state.is_shutdown_requested() {
             Some(WaitReason::Stopped)
         } else if !self
-            .health
+            .liveness
+            .get_health()
             .is_current(&create_context!(self), self.state.get_apply_feed().get_applied_op())
         {
             let is_cut_off = self.consensus.get_role() != Role::Primary
-                && self.find_primary_heartbeat().is_none();
+                && create_context!(self).find_primary_heartbeat().is_none();
             Some(if is_cut_off {
                 WaitReason::PrimaryLink { primary: self.consensus.get_primary() }
             } else {
@@ -432,12 +436,16 @@ impl Replica {
     }
 
     pub(super) fn find_quorum_wait(&self) -> Option<WaitReason> {
-        let has_working_primary =
-            self.consensus.find_view_start().is_some() && !self.election.is_complaining();
+        let has_working_primary = self.consensus.find_view_start().is_some()
+            && !self.liveness.get_election().is_complaining();
         if has_working_primary {
             return None;
         }
-        let (vote_count, required_count) = self.count_reachable_votes();
+        let (vote_count, required_count) = self.liveness.count_reachable_votes(
+            &create_context!(self),
+            &self.state,
+            self.summarize_own_vote(),
+        );
         if vote_count < required_count {
             return Some(
                 if vote_count >= self.consensus.get_membership().get_view_change_quorum() {
@@ -449,7 +457,7 @@ impl Replica {
             );
         }
         let replica_count = match self.consensus.get_phase() {
-            Phase::Primary(primary) => self.count_supporters(&primary.start),
+            Phase::Primary(primary) => create_context!(self).count_supporters(&primary.start),
             _ => create_context!(self).count_voters_with_self(self.peers.get_linked().iter()),
         };
         let required_count = self.consensus.get_membership().get_replication_quorum();

@@ -14,18 +14,12 @@ impl Replica {
         let step = self.clock.advance_to(now);
         let machine_time = self.clock.get_machine_time().monotonic;
         self.has_new_events |= self.next_batch_at.take_if(|time| *time <= machine_time).is_some();
-        if machine_time >= self.get_tick_times().0 {
-            self.begin_tick();
-            // Every timer expires at a tick, so without jitter all of them would keep their phase
-            // against a periodic loss.
-            let permille =
-                fastrand::Rng::with_seed(machine_time.0 ^ self.boot_id.0).u64(900..=1000);
-            let interval = Duration::from_micros(self.config.heartbeat_interval_ms * permille);
+        if machine_time >= self.ticks.get_tick_times().0 {
+            self.ticks.begin_tick();
             self.record_interruption(step);
-            self.peers.handle_tick(self.get_now(), self.are_links_loaded());
+            self.peers.handle_tick(self.get_now(), create_context!(self).are_links_loaded());
             self.log_time.adjust_steady_clock(&create_context!(self), &mut self.actions);
-            self.next_tick_at = machine_time
-                + self.find_time_to_suspicion().map_or(interval, |time| time.min(interval));
+            self.ticks.schedule_next_tick(&create_context!(self));
             self.actions.request_heartbeat();
             self.has_new_events = true;
         }
@@ -33,7 +27,7 @@ impl Replica {
 
     /// Returns the monotonic time at which [`Replica::handle_time`] is due.
     pub fn get_next_deadline(&self) -> Instant {
-        let (_, tick_at) = self.get_tick_times();
+        let (_, tick_at) = self.ticks.get_tick_times();
         let time = self.next_batch_at.map_or(tick_at, |time| time.min(tick_at));
         self.clock.convert_to_reading(time)
     }
@@ -101,7 +95,9 @@ impl Replica {
             self.update_restart_record();
             self.consensus.assert_invariants(&mut self.actions);
         }
-        self.actions.pop_front().inspect(|action| self.record_action(action))
+        self.actions
+            .pop_front()
+            .inspect(|action| self.ticks.record_action(&create_context!(self), action))
     }
 
     fn advance_apply_feed(&mut self) {
@@ -124,10 +120,10 @@ impl Replica {
 
     fn advance_shutdown_checkpoint(&mut self) {
         if self.state.is_shutdown_requested()
-            && !self.is_shutting_down()
+            && !self.liveness.get_handover().is_shutting_down()
             && !self.state.must_delay_shutdown(
                 &create_context!(self),
-                &self.health,
+                self.liveness.get_health(),
                 self.find_quorum_wait().is_none(),
             )
         {
@@ -161,6 +157,89 @@ impl Replica {
                 self.save_state();
             }
             self.state.publish_reply_marks(&create_context!(self), &mut self.actions);
+        }
+    }
+
+    fn advance_election(&mut self) {
+        // Every input of the periodic part changes at a tick or with a heartbeat, and a delay of one
+        // tick does no harm. Only the count of complaints is evaluated for each batch of events.
+        if self.actions.is_heartbeat_due() {
+            if let Some(silence) =
+                self.liveness.update_placement(&create_context!(self), &self.state)
+            {
+                self.record_interruption(silence);
+            }
+            self.liveness.update_view_change_timer(&create_context!(self));
+            let own_heartbeat = self.describe_self();
+            self.liveness.update_offer(
+                &create_context!(self),
+                &mut self.actions,
+                &self.state,
+                &own_heartbeat,
+            );
+            if create_context!(self).find_named_successor() == Some(self.id)
+                && own_heartbeat.can_lead
+            {
+                self.trace_event(TraceEvent::AcceptedHandover);
+                self.propose_view();
+                self.liveness.record_accepted_offer(&create_context!(self));
+            }
+            let (own_vote, is_confirmation_overdue) =
+                (self.summarize_own_vote(), self.is_confirmation_overdue());
+            self.liveness.update_complaint(
+                &create_context!(self),
+                &mut self.actions,
+                &self.state,
+                own_vote,
+                is_confirmation_overdue,
+            );
+        }
+        let own_heartbeat = self
+            .liveness
+            .get_election()
+            .has_complaint_quorum(&create_context!(self))
+            .then(|| self.describe_self());
+        let Some(own_heartbeat) = own_heartbeat.filter(|heartbeat| heartbeat.can_lead) else {
+            return self.liveness.cancel_proposal();
+        };
+        if self.liveness.poll_proposal_due(&create_context!(self), &own_heartbeat) {
+            self.propose_view();
+        }
+    }
+
+    /// Records that this replica was paused, down or without a replication quorum for `duration`.
+    pub(super) fn record_interruption(&mut self, duration: Duration) {
+        let is_long = duration >= self.peers.get_timeout();
+        if self.peers.record_silence(duration) {
+            self.liveness.record_interruption(&create_context!(self), is_long);
+        }
+    }
+
+    fn advance_health(&mut self) {
+        if self.actions.is_heartbeat_due() {
+            let applied_op = self.state.get_apply_feed().get_applied_op();
+            let is_probe_due = self.liveness.update_stall_timers(
+                &create_context!(self),
+                &mut self.actions,
+                applied_op,
+            );
+            if is_probe_due && !self.epochs.is_joining {
+                self.save_state();
+            }
+            self.liveness.update_lag_meters(&create_context!(self), applied_op);
+        }
+    }
+
+    pub(super) fn begin_shutdown_handover(&mut self) {
+        if !self.liveness.get_handover().is_shutting_down() {
+            let own_heartbeat = self.describe_self();
+            self.liveness.begin_shutdown_handover(
+                &create_context!(self),
+                &mut self.actions,
+                &self.state,
+                &own_heartbeat,
+            );
+            self.has_new_events = true;
         }
     }
 }

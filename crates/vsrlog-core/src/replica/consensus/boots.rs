@@ -15,6 +15,7 @@ use crate::message::{BootRecord, Heartbeat, Message, Payload, RecoveryState, Sta
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::Replica;
 use crate::replica::action::{Action, FatalError};
+use crate::replica::context::create_context;
 use crate::types::{BootId, Checksum, ReplicaId, View};
 
 /// The latest known admission of each replica.
@@ -156,7 +157,7 @@ impl Replica {
     pub(in crate::replica) fn complete_boot_record_writes(&mut self, last_id: u64) {
         if self.boots.pending_write_id.take_if(|id| *id <= last_id).is_some() {
             self.boots.synced_records = self.boots.written_records;
-            self.record_view_change_progress();
+            self.liveness.record_view_change_progress(&create_context!(self));
             for message in std::mem::take(&mut self.boots.deferred_messages).into_values() {
                 self.handle_replica_message(message);
             }

@@ -176,7 +176,7 @@ impl Replica {
         let (vote_count, quorum) = self.consensus.get_membership().count_votes_excluding(
             votes.iter().map(summarize_vote),
             excluded,
-            self.get_rollback_tolerance(),
+            create_context!(self).get_rollback_tolerance(),
         );
         vote_count >= quorum
     }
@@ -218,7 +218,12 @@ impl Replica {
             .retain(|&replica, _| confirmed.contains(replica) && first_round.contains(replica));
         // A late vote restarts the confirmation, see below.
         if self.is_vote_quorum(&confirmed_votes, candidate.excluded)
-            && !self.is_restarted_voter_awaited(confirmed_votes.keys().copied().collect())
+            && !self.liveness.is_restarted_voter_awaited(
+                &create_context!(self),
+                &self.state,
+                self.summarize_own_vote(),
+                confirmed_votes.keys().copied().collect(),
+            )
         {
             // The voters must know of a replaced boot before its successor counts, so they confirm again.
             // That includes an excluded peer: an old copy of its disk would lack the admissions that it has stored.
@@ -274,7 +279,7 @@ impl Replica {
         if head != self.consensus.get_head() {
             self.trace_event(TraceEvent::SelectedOtherLog);
         }
-        self.record_view_change_progress();
+        self.liveness.record_view_change_progress(&create_context!(self));
         self.repair.abandon_extension();
         Stage::Fetching {
             votes,
@@ -301,7 +306,8 @@ impl Replica {
     fn exclude_unavailable_sources(&mut self, candidate: &mut Candidate) {
         let Stage::Fetching { head, target, .. } = &candidate.stage else { return };
         let Some(op) = self.find_unavailable_op(target, head) else { return };
-        if self.get_view_change_idle_time() < self.peers.get_timeout()
+        if self.liveness.get_election().get_view_change_idle_time(&create_context!(self))
+            < self.peers.get_timeout()
             || op <= self.consensus.get_known_commit()
         {
             return;
@@ -361,7 +367,7 @@ impl Replica {
         });
         self.iter_other_replicas().for_each(|replica| self.send_start_view(replica));
         self.send_prepare(&entries, ReplicaSet::default());
-        self.election.withdraw_complaint();
+        self.liveness.withdraw_complaint();
         self.actions.request_heartbeat();
         self.trace_event(TraceEvent::StartedView);
         if votes.values().any(|vote| vote.fields.recovery_state != RecoveryState::Verified) {

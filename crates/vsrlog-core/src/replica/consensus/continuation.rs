@@ -60,7 +60,7 @@ impl Replica {
         let expected = (peers.chain([(
             self.id,
             self.consensus.get_recovery_state(),
-            self.health.is_disk_stalled(&create_context!(self)),
+            self.liveness.get_health().is_disk_stalled(&create_context!(self)),
         )]))
         .filter(|&(_, recovery_state, is_stalled)| {
             recovery_state == RecoveryState::Verified && !is_stalled

@@ -54,7 +54,7 @@ impl Replica {
             target.skip_to(op);
         }
         self.repair.abandon_extension();
-        self.record_view_change_progress();
+        self.liveness.record_view_change_progress(&create_context!(self));
         true
     }
 }

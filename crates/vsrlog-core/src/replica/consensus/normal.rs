@@ -67,7 +67,7 @@ impl Replica {
             entries,
             prepare.commit,
         ) {
-            self.record_view_change_progress();
+            self.liveness.record_view_change_progress(&create_context!(self));
         }
         if self.consensus.queue_entries(entries, prepare.commit, &self.config, &mut self.actions) {
             // Moving the entries on at once leaves the queue's space to those that are out of order.
@@ -91,7 +91,7 @@ impl Replica {
     pub(in crate::replica) fn advance_log(&mut self) {
         let max_unsynced_bytes = self.state.get_max_unsynced_bytes(&create_context!(self));
         if self.consensus.extend_log(max_unsynced_bytes, &mut self.actions) {
-            self.record_view_change_progress();
+            self.liveness.record_view_change_progress(&create_context!(self));
         }
     }
 

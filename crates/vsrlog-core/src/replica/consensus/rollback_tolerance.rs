@@ -9,26 +9,10 @@ use crate::config::{DEFAULT_ROLLBACK_TOLERANCE, MAX_ROLLBACK_TOLERANCE};
 use crate::operator::{ChangeRefusal, OperatorReply, OperatorResult};
 use crate::quorum::{MemberRole, Membership, MembershipRecord};
 use crate::replica::Replica;
+use crate::replica::context::{StepContext, create_context};
 use crate::types::{Epoch, ReplicaSet};
 
 impl Replica {
-    pub(in crate::replica) fn get_rollback_tolerance(&self) -> usize {
-        self.combine_rollback_tolerances(usize::max).min(MAX_ROLLBACK_TOLERANCE)
-    }
-
-    /// Returns the stored value, or else the known configured values, reduced with `combine`.
-    fn combine_rollback_tolerances(&self, combine: fn(usize, usize) -> usize) -> usize {
-        let configured = self
-            .peers
-            .iter_heard()
-            .map(|(_, heartbeat)| heartbeat.configured_rollback_tolerance.into());
-        let combine_all = || configured.fold(self.config.rollback_tolerance, combine);
-        self.consensus
-            .get_membership()
-            .find_rollback_tolerance()
-            .map_or_else(combine_all, usize::from)
-    }
-
     pub(in crate::replica) fn request_rollback_tolerance(
         &mut self,
         epoch: Epoch,
@@ -42,7 +26,7 @@ impl Replica {
 
     /// A value below the default is stored only if no voter, heard or not, can have a higher one.
     pub(super) fn propose_rollback_tolerance(&self) -> Option<Membership> {
-        let tolerance = self.get_rollback_tolerance();
+        let tolerance = create_context!(self).get_rollback_tolerance();
         if self
             .consensus
             .get_membership()
@@ -68,7 +52,10 @@ impl Replica {
         let next = self.check_tolerance_change(tolerance)?;
         let writable =
             self.select_verified(|heartbeat| heartbeat.is_log_synced && !heartbeat.is_disk_stalled);
-        next.check_tolerance_copies(self.combine_rollback_tolerances(usize::min), writable)?;
+        next.check_tolerance_copies(
+            combine_rollback_tolerances(&create_context!(self), usize::min),
+            writable,
+        )?;
         Ok(next)
     }
 
@@ -137,4 +124,24 @@ impl Membership {
             Err(ChangeRefusal::ToleranceNeedsMembers { replicas })
         }
     }
+}
+
+impl StepContext<'_> {
+    pub(in crate::replica) fn get_rollback_tolerance(&self) -> usize {
+        combine_rollback_tolerances(self, usize::max).min(MAX_ROLLBACK_TOLERANCE)
+    }
+}
+
+/// Returns the stored value, or else the known configured values, reduced with `combine`.
+fn combine_rollback_tolerances(context: &StepContext, combine: fn(usize, usize) -> usize) -> usize {
+    let configured = context
+        .peers
+        .iter_heard()
+        .map(|(_, heartbeat)| heartbeat.configured_rollback_tolerance.into());
+    let combine_all = || configured.fold(context.config.rollback_tolerance, combine);
+    context
+        .consensus
+        .get_membership()
+        .find_rollback_tolerance()
+        .map_or_else(combine_all, usize::from)
 }

@@ -41,13 +41,7 @@ impl Replica {
         if view <= self.consensus.get_view() {
             return stop_inconsistent(&mut self.actions, format!("no view follows view {view}"));
         }
-        self.view_reason.record_view_reason(
-            &create_context!(self),
-            &mut self.actions,
-            &self.election,
-            view,
-            reason,
-        );
+        self.liveness.record_new_view(&create_context!(self), &mut self.actions, view, reason);
         self.consensus.enter_view(view);
         self.save_state();
         let is_in_voting_set = self.consensus.get_membership().get_voting_set().contains(self.id);
@@ -65,8 +59,6 @@ impl Replica {
             });
         }
         self.acknowledgements = Acknowledgements::default();
-        self.election.record_new_view(self.get_now());
-        self.health.record_new_view();
         self.discard_rounds();
     }
 
@@ -207,5 +199,16 @@ impl Replica {
         if let Some((start, history)) = self.consensus.find_view_start() {
             self.send_to_replica(replica, Payload::StartView(Box::new(*start), history.clone()));
         }
+    }
+
+    /// Enters the next view of which this replica is the primary.
+    pub(in crate::replica) fn propose_view(&mut self) {
+        let view =
+            self.consensus.get_membership().find_next_view(self.consensus.get_view(), self.id);
+        self.trace_event(TraceEvent::ProposedView);
+        if view > self.consensus.get_view() + 1 {
+            self.trace_event(TraceEvent::SkippedViews);
+        }
+        self.enter_view(view, self.liveness.explain_complaints(&create_context!(self)));
     }
 }

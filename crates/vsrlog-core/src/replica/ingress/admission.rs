@@ -477,7 +477,7 @@ impl Replica {
             && held.items.len() < MAX_HELD_COUNT
             && responses.len() < self.config.max_pipeline_ops
             && pipeline.get_bytes() + batch.bytes < max_pipeline_bytes
-            && batch.bytes < self.get_admissible_bytes()
+            && batch.bytes < create_context!(self).get_admissible_bytes()
             && self.state.can_admit_entry(&create_context!(self), checkpoint_schedule)
             && (queue.front().and_then(|(_, item)| item.find_body()))
                 .is_none_or(|request| peer_validation.find_verdict(request).is_some())

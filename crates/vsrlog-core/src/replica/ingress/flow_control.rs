@@ -17,6 +17,7 @@ use crate::entry::EntryRange;
 use crate::message::{Fence, Payload};
 use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::action::TraceEvent;
+use crate::replica::context::{StepContext, create_context};
 use crate::replica::ingress::drain_window::DrainWindow;
 use crate::replica::ingress::lag_pacing::LagPacing;
 use crate::replica::window::ByteWindow;
@@ -53,44 +54,6 @@ pub(in crate::replica) struct FlowControl {
 }
 
 impl Replica {
-    fn find_flow_control(&self) -> Option<&FlowControl> {
-        match self.consensus.get_phase() {
-            Phase::Primary(primary) => Some(&primary.flow_control),
-            _ => None,
-        }
-    }
-
-    /// Returns the last op that a replication quorum has received, if this replica is a primary whose link also
-    /// carries the headers of other entry points' requests.
-    pub(in crate::replica) fn find_quorum_op(&self) -> Option<OpNumber> {
-        self.find_flow_control()
-            .filter(|flow_control| flow_control.has_sent_headers)
-            .map(|flow_control| flow_control.quorum_op)
-    }
-
-    /// Returns the bytes that the primary may admit. The last entry may exceed them.
-    pub(super) fn get_admissible_bytes(&self) -> usize {
-        self.find_flow_control().map_or(0, |FlowControl { window, lag_pacing, .. }| {
-            (window.get_limit_bytes().saturating_sub(window.get_unconfirmed_bytes()))
-                .min(lag_pacing.get_admissible_bytes(self.get_now()))
-        })
-    }
-
-    /// Returns whether this is a primary with enough entries in transit to lengthen its round trips.
-    pub(in crate::replica) fn are_links_loaded(&self) -> bool {
-        self.find_flow_control()
-            .is_some_and(|flow_control| flow_control.window.get_unconfirmed_bytes() >= LOADED_BYTES)
-    }
-
-    /// Returns the backups to which the primary sends new entries.
-    pub(in crate::replica) fn iter_streamed_backups(
-        &self,
-    ) -> impl Iterator<Item = ReplicaId> + use<> {
-        let skipped =
-            self.find_flow_control().map(|flow_control| flow_control.skipped).unwrap_or_default();
-        self.peers.get_heard().iter().filter(move |&backup| !skipped.contains(backup))
-    }
-
     pub(in crate::replica) fn record_entries_sent(&mut self, entries: &EntryRange) {
         let now = self.get_now();
         let Some(primary) = self.consensus.find_primary_mut() else { return };
@@ -120,7 +83,7 @@ impl Replica {
     }
 
     pub(in crate::replica) fn advance_flow_control(&mut self) {
-        if self.find_flow_control().is_none() {
+        if find_flow_control(&create_context!(self)).is_none() {
             return;
         }
         let received_ops: [OpNumber; MAX_REPLICA_COUNT] =
@@ -203,5 +166,45 @@ impl Replica {
                 self.send_to_replica(backup, Payload::ReplicationFence(fence));
             }
         }
+    }
+}
+
+fn find_flow_control<'a>(context: &StepContext<'a>) -> Option<&'a FlowControl> {
+    match context.consensus.get_phase() {
+        Phase::Primary(primary) => Some(&primary.flow_control),
+        _ => None,
+    }
+}
+
+impl StepContext<'_> {
+    /// Returns the last op that a replication quorum has received, if this replica is a primary whose link also
+    /// carries the headers of other entry points' requests.
+    pub(in crate::replica) fn find_quorum_op(&self) -> Option<OpNumber> {
+        find_flow_control(self)
+            .filter(|flow_control| flow_control.has_sent_headers)
+            .map(|flow_control| flow_control.quorum_op)
+    }
+
+    /// Returns the bytes that the primary may admit. The last entry may exceed them.
+    pub(super) fn get_admissible_bytes(&self) -> usize {
+        find_flow_control(self).map_or(0, |FlowControl { window, lag_pacing, .. }| {
+            (window.get_limit_bytes().saturating_sub(window.get_unconfirmed_bytes()))
+                .min(lag_pacing.get_admissible_bytes(self.get_now()))
+        })
+    }
+
+    /// Returns whether this is a primary with enough entries in transit to lengthen its round trips.
+    pub(in crate::replica) fn are_links_loaded(&self) -> bool {
+        find_flow_control(self)
+            .is_some_and(|flow_control| flow_control.window.get_unconfirmed_bytes() >= LOADED_BYTES)
+    }
+
+    /// Returns the backups to which the primary sends new entries.
+    pub(in crate::replica) fn iter_streamed_backups(
+        &self,
+    ) -> impl Iterator<Item = ReplicaId> + use<> {
+        let skipped =
+            find_flow_control(self).map(|flow_control| flow_control.skipped).unwrap_or_default();
+        self.peers.get_heard().iter().filter(move |&backup| !skipped.contains(backup))
     }
 }

@@ -58,9 +58,9 @@ impl Replica {
                 let version = current.version.wrapping_add((replicas != current.replicas).into());
                 EntryPoints { replicas, version }
             }
-            Phase::Backup(_) => {
-                self.find_primary_heartbeat().map_or(current, |heartbeat| heartbeat.entry_points)
-            }
+            Phase::Backup(_) => create_context!(self)
+                .find_primary_heartbeat()
+                .map_or(current, |heartbeat| heartbeat.entry_points),
             _ => current,
         };
         if next != current {
@@ -150,7 +150,7 @@ impl Replica {
     }
 
     fn adopt_entry_points(&mut self, next: EntryPoints) {
-        let (now, interval) = (self.get_now(), self.get_handover_interval());
+        let (now, interval) = (self.get_now(), create_context!(self).get_handover_interval());
         self.recommendation.view = self.consensus.get_view();
         let previous = std::mem::replace(&mut self.recommendation.entry_points, next).replicas;
         for replica in ReplicaSet(previous.0 ^ next.replicas.0).iter() {
@@ -170,9 +170,11 @@ impl Replica {
     fn create_view_notification(&self, echo: Instant) -> Payload {
         let has_primary = match self.consensus.get_phase() {
             Phase::Primary(_) => self.hears_quorum(),
-            Phase::Backup(_) => (self.find_primary_heartbeat()).is_some_and(|heartbeat| {
-                heartbeat.complaint_reason != ViewChangeReason::PrimaryLostQuorum
-            }),
+            Phase::Backup(_) => {
+                (create_context!(self).find_primary_heartbeat()).is_some_and(|heartbeat| {
+                    heartbeat.complaint_reason != ViewChangeReason::PrimaryLostQuorum
+                })
+            }
             Phase::Observer | Phase::Voter(_) => false,
         };
         Payload::ViewNotification(ViewNotification {

@@ -8,9 +8,11 @@ use std::time::Duration;
 
 use crate::message::{Heartbeat, Role, ViewChangeReason};
 use crate::operator::{OperatorError, OperatorReply, OperatorResult};
-use crate::replica::action::TraceEvent;
-use crate::replica::context::create_context;
-use crate::replica::{Phase, Replica};
+use crate::replica::Phase;
+use crate::replica::action::{Actions, TraceEvent};
+use crate::replica::context::StepContext;
+use crate::replica::liveness::Liveness;
+use crate::replica::state::StateManager;
 use crate::types::{Instant, ReplicaId, View};
 
 /// An offer stays unchanged for this many suspicion timeouts, so that two successors do not compete.
@@ -38,146 +40,168 @@ pub(in crate::replica) struct Handover {
     has_led_during_shutdown: bool,
 }
 
-impl Replica {
-    /// Makes this replica hand over if it is the primary, and refuse to become it again.
-    pub(in crate::replica) fn begin_shutdown_handover(&mut self) {
-        if !self.is_shutting_down() {
-            let deadline = self.get_now() + self.peers.get_timeout() * SHUTDOWN_TIMEOUTS;
-            self.handover.shutdown_deadline = Some(deadline);
-            self.update_offer();
-            self.actions.request_heartbeat();
-            self.has_new_events = true;
-        }
-    }
-
-    /// Returns whether the shutdown has begun, and waiting longer would not help the clients.
-    pub fn is_ready_to_stop(&self) -> bool {
-        let Some(deadline) = self.handover.shutdown_deadline else { return false };
-        let is_needed = match self.consensus.get_phase() {
-            Phase::Primary(_) => self.find_offer().is_some(),
-            _ => {
-                self.handover.has_led_during_shutdown
-                    && !create_context!(self).is_view_start_committed()
-            }
+impl Handover {
+    /// See [`Replica::is_ready_to_stop`](crate::Replica::is_ready_to_stop).
+    pub(in crate::replica) fn is_ready_to_stop(&self, context: &StepContext) -> bool {
+        let Some(deadline) = self.shutdown_deadline else { return false };
+        let is_needed = match context.consensus.get_phase() {
+            Phase::Primary(_) => self.find_offer(context).is_some(),
+            _ => self.has_led_during_shutdown && !context.is_view_start_committed(),
         };
-        !is_needed || self.get_now() >= deadline
+        !is_needed || context.get_now() >= deadline
     }
 
     pub(in crate::replica) fn is_shutting_down(&self) -> bool {
-        self.handover.shutdown_deadline.is_some()
+        self.shutdown_deadline.is_some()
     }
 
     /// Returns whether an operator chose this primary, which then does not yield to a nearer one.
-    pub(super) fn is_view_pinned(&self) -> bool {
-        self.handover.pinned_view == Some(self.consensus.get_view())
+    pub(super) fn is_view_pinned(&self, context: &StepContext) -> bool {
+        self.pinned_view == Some(context.consensus.get_view())
     }
 
-    pub(super) fn find_offer(&self) -> Option<Offer> {
-        (self.handover.offer).filter(|offer| {
-            offer.view == self.consensus.get_view() && self.get_now() < offer.expires_at
+    pub(super) fn find_offer(&self, context: &StepContext) -> Option<Offer> {
+        (self.offer).filter(|offer| {
+            offer.view == context.consensus.get_view() && context.get_now() < offer.expires_at
         })
     }
 
-    fn offer_view(&mut self, successor: ReplicaId, reason: ViewChangeReason) {
-        let expires_at = self.get_now() + self.peers.get_timeout() * OFFER_TIMEOUTS;
-        self.handover.offer =
-            Some(Offer { successor, reason, view: self.consensus.get_view(), expires_at });
-        self.actions.request_heartbeat();
+    fn offer_view(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        successor: ReplicaId,
+        reason: ViewChangeReason,
+    ) {
+        let expires_at = context.get_now() + context.peers.get_timeout() * OFFER_TIMEOUTS;
+        self.offer =
+            Some(Offer { successor, reason, view: context.consensus.get_view(), expires_at });
+        actions.request_heartbeat();
+    }
+}
+
+impl Liveness {
+    /// Makes this replica hand over if it is the primary, and refuse to become it again.
+    pub(in crate::replica) fn begin_shutdown_handover(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        state: &StateManager,
+        own_heartbeat: &Heartbeat,
+    ) {
+        let deadline = context.get_now() + context.peers.get_timeout() * SHUTDOWN_TIMEOUTS;
+        self.handover.shutdown_deadline = Some(deadline);
+        self.update_offer(context, actions, state, own_heartbeat);
+        actions.request_heartbeat();
     }
 
-    pub(super) fn update_offer(&mut self) {
-        let Some(primary) = self.consensus.find_primary() else {
+    pub(in crate::replica) fn update_offer(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        state: &StateManager,
+        own_heartbeat: &Heartbeat,
+    ) {
+        let Some(primary) = context.consensus.find_primary() else {
             return self.handover.outranked_since = None;
         };
-        let (now, started_at) = (self.get_now(), primary.started_at);
-        self.handover.has_led_during_shutdown = self.is_shutting_down();
-        if self.find_offer().is_some() {
+        let (now, started_at) = (context.get_now(), primary.started_at);
+        self.handover.has_led_during_shutdown = self.handover.is_shutting_down();
+        if self.handover.find_offer(context).is_some() {
             return;
         }
-        let stall = self.find_successor_for_stall();
-        let needs_backoff = stall.is_some() && !self.is_stall_local();
+        let stall = self.find_successor_for_stall(context, state, own_heartbeat);
+        let needs_backoff = stall.is_some() && !self.is_stall_local(context, state, own_heartbeat);
         match needs_backoff {
             true => self.stall_backoff.record_stall(now),
             false => self.stall_backoff.record_progress(
                 now,
                 started_at,
-                self.config.get_health_timeout(),
+                context.config.get_health_timeout(),
             ),
         }
-        if self.is_shutting_down() {
+        if self.handover.is_shutting_down() {
             if let Some(successor) =
-                self.find_best_successor(|heartbeat| !heartbeat.replay.is_shutting_down)
+                context.find_best_successor(|heartbeat| !heartbeat.replay.is_shutting_down)
             {
-                self.offer_view(successor, ViewChangeReason::PrimaryShutdown);
+                self.handover.offer_view(
+                    context,
+                    actions,
+                    successor,
+                    ViewChangeReason::PrimaryShutdown,
+                );
             }
-        } else if let Some((successor, reason)) = stall.or_else(|| self.find_better_primary()) {
-            let interval = self.get_handover_interval();
+        } else if let Some((successor, reason)) =
+            stall.or_else(|| self.find_better_primary(context))
+        {
+            let interval = context.get_handover_interval();
             let (delay, event) = match reason {
                 // The score of interruptions has taken its time, and the next one would end a delay.
                 ViewChangeReason::PrimaryFlapping => {
                     (Duration::ZERO, TraceEvent::YieldedForFlapping)
                 }
-                _ if stall.is_some() => {
-                    (self.compute_stall_delay(reason), TraceEvent::YieldedForImpairment)
-                }
+                _ if stall.is_some() => (
+                    self.compute_stall_delay(context, state, own_heartbeat, reason),
+                    TraceEvent::YieldedForImpairment,
+                ),
                 _ => (interval, TraceEvent::YieldedForDistance),
             };
             let outranked_since = *self.handover.outranked_since.get_or_insert(now);
             if now - outranked_since >= delay && now - started_at >= interval {
                 if needs_backoff {
-                    self.stall_backoff.record_handover(self.consensus.get_view());
+                    self.stall_backoff.record_handover(context.consensus.get_view());
                 }
-                self.trace_event(event);
-                self.offer_view(successor, reason);
+                actions.trace_event(event);
+                self.handover.offer_view(context, actions, successor, reason);
             }
         } else {
             self.handover.outranked_since = None;
         }
     }
 
-    fn find_offering_heartbeat(&self) -> Option<&Heartbeat> {
-        let heartbeat = self
-            .peers
-            .find_heartbeat_in_view(self.consensus.get_primary(), self.consensus.get_view());
-        heartbeat.filter(|heartbeat| heartbeat.role == Role::Primary)
-    }
-
-    /// Returns the replica to which the primary offers to hand over.
-    pub(super) fn find_named_successor(&self) -> Option<ReplicaId> {
-        self.find_offering_heartbeat()?.successor.iter().next()
-    }
-
-    /// Enters the next view if the primary has offered it to this replica.
-    pub(super) fn accept_offer(&mut self) {
-        if self.find_named_successor() == Some(self.id) && self.can_lead() {
-            self.trace_event(TraceEvent::AcceptedHandover);
-            self.propose_view();
-            let is_requested = self.view_reason.get_reason() == ViewChangeReason::OperatorRequest;
-            self.handover.pinned_view = is_requested.then_some(self.consensus.get_view());
-        }
-    }
-
     pub(in crate::replica) fn request_handover(
         &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
         view: View,
         successor: Option<ReplicaId>,
     ) -> OperatorResult {
-        if view != self.consensus.get_view() || !self.consensus.is_primary() {
-            return Err(OperatorError::NotPrimary { replica: self.id, view });
+        if view != context.consensus.get_view() || !context.consensus.is_primary() {
+            return Err(OperatorError::NotPrimary { replica: context.id, view });
         }
         let is_current = |heartbeat: &Heartbeat| !heartbeat.is_lagging;
         let successor = match successor {
-            Some(replica) if replica == self.id => {
+            Some(replica) if replica == context.id => {
                 self.handover.pinned_view = Some(view);
                 return Ok(OperatorReply::Handover { successor: replica });
             }
-            Some(replica) => (self.iter_successors())
+            Some(replica) => (context.iter_successors())
                 .any(|(id, heartbeat)| id == replica && is_current(heartbeat))
                 .then_some(replica)
                 .ok_or(OperatorError::UnsuitableSuccessor { replica })?,
-            None => self.find_best_successor(is_current).ok_or(OperatorError::NoSuccessor)?,
+            None => context.find_best_successor(is_current).ok_or(OperatorError::NoSuccessor)?,
         };
-        self.offer_view(successor, ViewChangeReason::OperatorRequest);
+        self.handover.offer_view(context, actions, successor, ViewChangeReason::OperatorRequest);
         Ok(OperatorReply::Handover { successor })
+    }
+
+    /// Records that this replica has entered the view that the primary had offered.
+    pub(in crate::replica) fn record_accepted_offer(&mut self, context: &StepContext) {
+        let is_requested = self.view_reason.get_reason() == ViewChangeReason::OperatorRequest;
+        self.handover.pinned_view = is_requested.then_some(context.consensus.get_view());
+    }
+}
+
+fn find_offering_heartbeat<'a>(context: &StepContext<'a>) -> Option<&'a Heartbeat> {
+    let heartbeat = context
+        .peers
+        .find_heartbeat_in_view(context.consensus.get_primary(), context.consensus.get_view());
+    heartbeat.filter(|heartbeat| heartbeat.role == Role::Primary)
+}
+
+impl StepContext<'_> {
+    /// Returns the replica to which the primary offers to hand over.
+    pub(in crate::replica) fn find_named_successor(&self) -> Option<ReplicaId> {
+        find_offering_heartbeat(self)?.successor.iter().next()
     }
 }

@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use crate::executor::ExecutorCommand;
 use crate::message::{Heartbeat, RecoveryState, Role};
+use crate::replica::Phase;
 use crate::replica::action::{Action, Actions};
-use crate::replica::context::{StepContext, create_context};
-use crate::replica::{Phase, Replica};
+use crate::replica::context::StepContext;
+use crate::replica::liveness::Liveness;
 use crate::types::{Instant, OpNumber, ReplicaId};
 
 /// Measures for how long pending work has not advanced, in running time.
@@ -256,31 +257,27 @@ impl<'a> StepContext<'a> {
     }
 }
 
-impl Replica {
-    pub(in crate::replica) fn find_primary_heartbeat(&self) -> Option<&Heartbeat> {
-        create_context!(self).find_primary_heartbeat()
+impl Liveness {
+    /// Returns whether the disk is due to be probed.
+    pub(in crate::replica) fn update_stall_timers(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        applied_op: OpNumber,
+    ) -> bool {
+        self.health.update_stall_timers(context, actions, applied_op)
     }
 
-    pub(in crate::replica) fn advance_health(&mut self) {
-        if self.actions.is_heartbeat_due() {
-            if self.health.update_stall_timers(
-                &create_context!(self),
-                &mut self.actions,
-                self.state.get_apply_feed().get_applied_op(),
-            ) && !self.epochs.is_joining
-            {
-                self.save_state();
-            }
-            self.health.update_lag_meters(
-                &create_context!(self),
-                self.state.get_apply_feed().get_applied_op(),
-            );
-            if self.consensus.is_primary() {
-                let time = self.consensus.get_membership().find_replicated_value(
-                    self.health.iter_acknowledger_times(&create_context!(self)),
-                );
-                self.health.quorum_at = self.health.quorum_at.max(time);
-            }
+    pub(in crate::replica) fn update_lag_meters(
+        &mut self,
+        context: &StepContext,
+        applied_op: OpNumber,
+    ) {
+        self.health.update_lag_meters(context, applied_op);
+        if context.consensus.is_primary() {
+            let times = self.health.iter_acknowledger_times(context);
+            let time = context.consensus.get_membership().find_replicated_value(times);
+            self.health.quorum_at = self.health.quorum_at.max(time);
         }
     }
 }

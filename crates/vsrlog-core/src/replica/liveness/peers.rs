@@ -107,7 +107,7 @@ impl Peers {
     }
 
     /// Returns the longest time between two heartbeats to a peer.
-    pub(super) fn get_idle_interval(&self) -> Duration {
+    pub(in crate::replica) fn get_idle_interval(&self) -> Duration {
         self.base_timeout / 3
     }
 
@@ -261,7 +261,11 @@ impl Peers {
     }
 
     /// Returns the `echo` and `echo_boot_id` of a heartbeat to `replica`.
-    pub(super) fn compute_echo(&self, replica: ReplicaId, clock: &Clock) -> (Instant, BootId) {
+    pub(in crate::replica) fn compute_echo(
+        &self,
+        replica: ReplicaId,
+        clock: &Clock,
+    ) -> (Instant, BootId) {
         self.find_peer(replica).map_or_else(Default::default, |peer| {
             let holding_time = clock.get_machine_time().monotonic - peer.arrived_at;
             (peer.heartbeat.sent_at + holding_time, peer.heartbeat.boot_id)
@@ -283,7 +287,7 @@ impl Peers {
     }
 
     /// Records `heartbeat`. Returns false, and changes nothing, if it may be older than the last one.
-    pub(super) fn record_heartbeat(
+    pub(in crate::replica) fn record_heartbeat(
         &mut self,
         sender: ReplicaId,
         view: View,

@@ -10,10 +10,11 @@ use std::time::Duration;
 use crate::history_store::HistorySummary;
 use crate::message::{Heartbeat, Load, RecoveryState, Role, ViewChangeReason};
 use crate::quorum::MAX_REPLICA_COUNT;
-use crate::replica::Replica;
-use crate::replica::context::create_context;
+use crate::replica::context::StepContext;
+use crate::replica::liveness::Liveness;
 use crate::replica::liveness::lag_timer::LagTimer;
 use crate::replica::liveness::round_trips::RoundTrips;
+use crate::replica::state::StateManager;
 use crate::types::{Instant, OpNumber, ReplicaId};
 
 /// After this many views without a commit, only lag and space count against a candidate. After the
@@ -103,45 +104,19 @@ fn find_min_distance<'a>(heartbeats: impl Iterator<Item = &'a Heartbeat>) -> u32
     heartbeats.map(|heartbeat| heartbeat.distance_us).min().unwrap_or(u32::MAX)
 }
 
-impl Replica {
-    pub(super) fn update_placement(&mut self) {
-        self.update_lag();
-        self.update_utilization();
-        let peer_count = self.consensus.get_membership().get_replication_quorum() - 1;
-        let silence = self.peers.compute_silence(self.get_now(), peer_count);
-        let previous_silence = std::mem::replace(&mut self.placement.quorum_silence, silence);
-        if silence < previous_silence {
-            self.record_interruption(previous_silence);
-        }
+impl Placement {
+    fn exceeds_score(&self, context: &StepContext, score: u32) -> bool {
+        self.stable_at - context.get_now() > context.get_handover_interval() * score
     }
 
-    /// Records that this replica was paused, down or without a replication quorum for `duration`.
-    pub(in crate::replica) fn record_interruption(&mut self, duration: Duration) {
-        let is_long = duration >= self.peers.get_timeout();
-        if self.peers.record_silence(duration) {
-            let score = if is_long { LONG_INTERRUPTION_SCORE } else { SHORT_INTERRUPTION_SCORE };
-            let (now, interval) = (self.get_now(), self.get_handover_interval());
-            let stable_at = self.placement.stable_at.max(now) + interval * score;
-            self.placement.stable_at = stable_at.min(now + interval * MAX_SCORE);
-        }
+    pub(super) fn is_unstable(&self, context: &StepContext) -> bool {
+        self.exceeds_score(context, UNSTABLE_SCORE)
     }
 
-    pub(in crate::replica) fn get_handover_interval(&self) -> Duration {
-        Duration::from_millis(self.config.handover_interval_ms)
-    }
-
-    fn exceeds_score(&self, score: u32) -> bool {
-        self.placement.stable_at - self.get_now() > self.get_handover_interval() * score
-    }
-
-    pub(super) fn is_unstable(&self) -> bool {
-        self.exceeds_score(UNSTABLE_SCORE)
-    }
-
-    pub(in crate::replica) fn get_load(&self) -> Load {
-        let (placement, max_lag) = (&self.placement, self.peers.get_timeout() / 2);
+    pub(in crate::replica) fn get_load(&self, context: &StepContext) -> Load {
+        let (placement, max_lag) = (self, context.peers.get_timeout() / 2);
         if placement.lag.get_lag() > max_lag
-            || placement.view_unsynced_since.is_some_and(|time| self.get_now() - time > max_lag)
+            || placement.view_unsynced_since.is_some_and(|time| context.get_now() - time > max_lag)
         {
             Load::Behind
         } else if placement.utilization.0 > 0.5 {
@@ -151,71 +126,94 @@ impl Replica {
         }
     }
 
-    pub(in crate::replica) fn is_lagging(&self) -> bool {
-        self.is_lagging_by(&self.placement.lag)
+    pub(in crate::replica) fn is_lagging(
+        &self,
+        context: &StepContext,
+        state: &StateManager,
+    ) -> bool {
+        self.is_lagging_by(context, state, &self.lag)
     }
 
-    pub(super) fn is_lagging_without_checks(&self) -> bool {
-        self.is_lagging_by(&self.placement.lag_without_checks)
+    pub(super) fn is_lagging_without_checks(
+        &self,
+        context: &StepContext,
+        state: &StateManager,
+    ) -> bool {
+        self.is_lagging_by(context, state, &self.lag_without_checks)
     }
 
-    fn is_lagging_by(&self, timer: &LagTimer) -> bool {
-        timer.get_lag() >= Duration::from_millis(self.config.lag_timeout_ms) || self.is_blocked()
+    fn is_lagging_by(&self, context: &StepContext, state: &StateManager, timer: &LagTimer) -> bool {
+        timer.get_lag() >= Duration::from_millis(context.config.lag_timeout_ms)
+            || self.is_blocked(context, state)
     }
 
     /// Returns whether this replica has synced the ops by which it lags, and can apply them.
-    pub(super) fn is_only_executor_behind(&self) -> bool {
-        !self.is_blocked()
+    pub(super) fn is_only_executor_behind(
+        &self,
+        context: &StepContext,
+        state: &StateManager,
+    ) -> bool {
+        !self.is_blocked(context, state)
             && self
-                .placement
                 .lag
                 .find_awaited_op()
-                .is_some_and(|op| op <= self.consensus.get_log().get_synced_op())
+                .is_some_and(|op| op <= context.consensus.get_log().get_synced_op())
     }
 
     /// Returns whether applying waits for an entry or a chunk.
-    fn is_blocked(&self) -> bool {
-        !self.consensus.get_log().is_complete()
-            || self.state.get_checkpoints().is_executor_blocked()
-            || self
+    fn is_blocked(&self, context: &StepContext, state: &StateManager) -> bool {
+        !context.consensus.get_log().is_complete()
+            || state.get_checkpoints().is_executor_blocked()
+            || context
                 .consensus
                 .get_log()
-                .find_missing_after(self.state.get_apply_feed().get_sent_op())
+                .find_missing_after(state.get_apply_feed().get_sent_op())
                 .is_some()
     }
 
-    /// Returns the op against which lag is measured. For a candidate it is that of the best peer, so
-    /// that the best one never lags. A primary has more work than any backup, so for it most peers
-    /// must be ahead.
-    fn find_reference_op(&self) -> OpNumber {
-        let (mut ops, mut peer_count) = ([OpNumber(0); MAX_REPLICA_COUNT], 0);
-        for (_, heartbeat) in self.peers.iter_heard().filter(|(_, heartbeat)| heartbeat.can_lead) {
-            ops[peer_count] = heartbeat.processed_op;
-            peer_count += 1;
-        }
-        ops.sort_unstable_by(|first, second| second.cmp(first));
-        ops[if self.consensus.is_primary() { peer_count / 2 } else { 0 }]
-    }
-
-    fn update_utilization(&mut self) {
-        let (now, (utilization, updated_at)) = (self.get_now(), self.placement.utilization);
-        let window = Duration::from_millis(self.config.lag_timeout_ms) * UTILIZATION_TIMEOUTS;
+    fn update_utilization(&mut self, context: &StepContext, state: &StateManager) {
+        let (now, (utilization, updated_at)) = (context.get_now(), self.utilization);
+        let window = Duration::from_millis(context.config.lag_timeout_ms) * UTILIZATION_TIMEOUTS;
         let weight = (now - updated_at).div_duration_f64(window + (now - updated_at));
         let sample =
-            f64::from(self.state.get_apply_feed().get_applied_op() < self.consensus.get_commit());
-        self.placement.utilization = (utilization + (sample - utilization) * weight, now);
+            f64::from(state.get_apply_feed().get_applied_op() < context.consensus.get_commit());
+        self.utilization = (utilization + (sample - utilization) * weight, now);
+    }
+}
+
+impl Liveness {
+    /// Returns the duration of a silence of the replication quorum that has just ended.
+    pub(in crate::replica) fn update_placement(
+        &mut self,
+        context: &StepContext,
+        state: &StateManager,
+    ) -> Option<Duration> {
+        self.update_lag(context, state);
+        self.placement.update_utilization(context, state);
+        let peer_count = context.consensus.get_membership().get_replication_quorum() - 1;
+        let silence = context.peers.compute_silence(context.get_now(), peer_count);
+        let previous_silence = std::mem::replace(&mut self.placement.quorum_silence, silence);
+        (silence < previous_silence).then_some(previous_silence)
     }
 
-    fn update_lag(&mut self) {
+    /// Records that this replica was paused, down or without a replication quorum.
+    pub(in crate::replica) fn record_interruption(&mut self, context: &StepContext, is_long: bool) {
+        let score = if is_long { LONG_INTERRUPTION_SCORE } else { SHORT_INTERRUPTION_SCORE };
+        let (now, interval) = (context.get_now(), context.get_handover_interval());
+        let stable_at = self.placement.stable_at.max(now) + interval * score;
+        self.placement.stable_at = stable_at.min(now + interval * MAX_SCORE);
+    }
+
+    fn update_lag(&mut self, context: &StepContext, state: &StateManager) {
         let (now, own_op, reference_op) = (
-            self.get_now(),
-            self.state.get_apply_feed().get_processed_op(&create_context!(self)),
-            self.find_reference_op(),
+            context.get_now(),
+            state.get_apply_feed().get_processed_op(context),
+            find_reference_op(context),
         );
         let is_checking =
-            self.find_check_start().is_some() && !self.health.is_disk_slow(&create_context!(self));
+            self.find_check_start(context, state).is_some() && !self.health.is_disk_slow(context);
         let is_view_synced =
-            self.consensus.get_log().get_synced_view() == self.consensus.get_view();
+            context.consensus.get_log().get_synced_view() == context.consensus.get_view();
         let placement = &mut self.placement;
         placement.view_unsynced_since =
             (!is_view_synced).then(|| placement.view_unsynced_since.unwrap_or(now));
@@ -223,13 +221,58 @@ impl Replica {
         placement.lag_without_checks.record_ops(now, own_op, reference_op, is_checking);
     }
 
+    /// Returns a backup that is clearly more stable or nearer than this primary, and the reason.
+    pub(super) fn find_better_primary(
+        &self,
+        context: &StepContext,
+    ) -> Option<(ReplicaId, ViewChangeReason)> {
+        let is_flawless = |heartbeat: &Heartbeat| {
+            Penalty::new(heartbeat, u32::MAX) == Penalty::default() && heartbeat.load == Load::Light
+        };
+        let (successor, reason) = if self.placement.exceeds_score(context, FLAPPING_SCORE) {
+            (context.find_best_successor(is_flawless), ViewChangeReason::PrimaryFlapping)
+        } else if self.stall_backoff.get_handover_count() > 0 {
+            // The nearer replica may be one that has stalled.
+            return None;
+        } else {
+            // Peers announce upper estimates, so noise in the samples never causes a handover.
+            let peer_count = context.consensus.get_membership().get_replication_quorum() - 1;
+            let distance_us =
+                context.peers.compute_distance_us(peer_count, RoundTrips::find_lower_estimate);
+            let load_us = if context.are_links_loaded() { LOAD_DISTANCE_US } else { 0 };
+            let distance_us = distance_us.saturating_sub(load_us);
+            // A replica with fewer links omits a peer from its distance.
+            let is_nearer = |heartbeat: &Heartbeat| {
+                is_clearly_nearer(heartbeat.distance_us, distance_us)
+                    && heartbeat.linked.count_replicas()
+                        >= context.peers.get_linked().count_replicas()
+            };
+            let is_better = |heartbeat: &Heartbeat| {
+                is_flawless(heartbeat)
+                    && is_nearer(heartbeat)
+                    && !self.handover.is_view_pinned(context)
+            };
+            (context.find_best_successor(is_better), ViewChangeReason::NearerReplica)
+        };
+        Some((successor?, reason))
+    }
+}
+
+impl StepContext<'_> {
+    pub(in crate::replica) fn get_handover_interval(&self) -> Duration {
+        Duration::from_millis(self.config.handover_interval_ms)
+    }
+
     /// Returns the number of candidates that get time to start the next view before this replica.
-    pub(super) fn count_better_candidates(&self, attempt_count: u32) -> u32 {
-        let (own_heartbeat, successor) = (self.describe_self(), self.find_named_successor());
-        let iter_rivals = || self.iter_current_peers().filter(|(_, heartbeat)| heartbeat.can_lead);
-        let min_distance_us = find_min_distance(
-            iter_rivals().map(|(_, heartbeat)| heartbeat).chain([&own_heartbeat]),
-        );
+    pub(super) fn count_better_candidates(
+        &self,
+        own_heartbeat: &Heartbeat,
+        attempt_count: u32,
+    ) -> u32 {
+        let successor = self.find_named_successor();
+        let iter_rivals = || iter_current_peers(self).filter(|(_, heartbeat)| heartbeat.can_lead);
+        let min_distance_us =
+            find_min_distance(iter_rivals().map(|(_, heartbeat)| heartbeat).chain([own_heartbeat]));
         let compute_rank = |(replica, heartbeat): (ReplicaId, &Heartbeat)| {
             let penalty = Penalty::new(heartbeat, min_distance_us);
             let penalty = if attempt_count <= MAX_FULLY_RATED_ATTEMPTS {
@@ -248,19 +291,13 @@ impl Replica {
                 next_view,
             )
         };
-        let own_rank = compute_rank((self.id, &own_heartbeat));
+        let own_rank = compute_rank((self.id, own_heartbeat));
         iter_rivals().filter(|&rival| compute_rank(rival) < own_rank).count() as u32
-    }
-
-    /// Iterates over the heard replicas whose next heartbeat is not overdue.
-    fn iter_current_peers(&self) -> impl Iterator<Item = (ReplicaId, &Heartbeat)> {
-        let overdue = self.peers.find_overdue(self.get_now());
-        self.peers.iter_heard().filter(move |&(replica, _)| !overdue.contains(replica))
     }
 
     /// Iterates over the backups to which this primary can hand over.
     pub(super) fn iter_successors(&self) -> impl Iterator<Item = (ReplicaId, &Heartbeat)> {
-        self.iter_current_peers().filter(move |&(replica, heartbeat)| {
+        iter_current_peers(self).filter(move |&(replica, heartbeat)| {
             heartbeat.has_fast_vote_quorum
                 && self.peers.get_linked().contains(replica)
                 && self.peers.find_heartbeat_in_view(replica, self.consensus.get_view()).is_some()
@@ -285,34 +322,25 @@ impl Replica {
         });
         best.map(|(replica, _)| replica)
     }
+}
 
-    /// Returns a backup that is clearly more stable or nearer than this primary, and the reason.
-    pub(super) fn find_better_primary(&self) -> Option<(ReplicaId, ViewChangeReason)> {
-        let is_flawless = |heartbeat: &Heartbeat| {
-            Penalty::new(heartbeat, u32::MAX) == Penalty::default() && heartbeat.load == Load::Light
-        };
-        let (successor, reason) = if self.exceeds_score(FLAPPING_SCORE) {
-            (self.find_best_successor(is_flawless), ViewChangeReason::PrimaryFlapping)
-        } else if self.stall_backoff.get_handover_count() > 0 {
-            // The nearer replica may be one that has stalled.
-            return None;
-        } else {
-            // Peers announce upper estimates, so noise in the samples never causes a handover.
-            let peer_count = self.consensus.get_membership().get_replication_quorum() - 1;
-            let distance_us =
-                self.peers.compute_distance_us(peer_count, RoundTrips::find_lower_estimate);
-            let load_us = if self.are_links_loaded() { LOAD_DISTANCE_US } else { 0 };
-            let distance_us = distance_us.saturating_sub(load_us);
-            // A replica with fewer links omits a peer from its distance.
-            let is_nearer = |heartbeat: &Heartbeat| {
-                is_clearly_nearer(heartbeat.distance_us, distance_us)
-                    && heartbeat.linked.count_replicas() >= self.peers.get_linked().count_replicas()
-            };
-            let is_better = |heartbeat: &Heartbeat| {
-                is_flawless(heartbeat) && is_nearer(heartbeat) && !self.is_view_pinned()
-            };
-            (self.find_best_successor(is_better), ViewChangeReason::NearerReplica)
-        };
-        Some((successor?, reason))
+/// Returns the op against which lag is measured. For a candidate it is that of the best peer, so
+/// that the best one never lags. A primary has more work than any backup, so for it most peers
+/// must be ahead.
+fn find_reference_op(context: &StepContext) -> OpNumber {
+    let (mut ops, mut peer_count) = ([OpNumber(0); MAX_REPLICA_COUNT], 0);
+    for (_, heartbeat) in context.peers.iter_heard().filter(|(_, heartbeat)| heartbeat.can_lead) {
+        ops[peer_count] = heartbeat.processed_op;
+        peer_count += 1;
     }
+    ops.sort_unstable_by(|first, second| second.cmp(first));
+    ops[if context.consensus.is_primary() { peer_count / 2 } else { 0 }]
+}
+
+/// Iterates over the heard replicas whose next heartbeat is not overdue.
+fn iter_current_peers<'a>(
+    context: &StepContext<'a>,
+) -> impl Iterator<Item = (ReplicaId, &'a Heartbeat)> {
+    let overdue = context.peers.find_overdue(context.get_now());
+    context.peers.iter_heard().filter(move |&(replica, _)| !overdue.contains(replica))
 }

@@ -9,9 +9,11 @@
 use std::time::Duration;
 
 use crate::message::{Heartbeat, Load, ViewChangeReason};
-use crate::replica::context::create_context;
+use crate::replica::Phase;
+use crate::replica::context::StepContext;
+use crate::replica::liveness::Liveness;
 use crate::replica::liveness::placement::{Impairments, has_history};
-use crate::replica::{Phase, Replica};
+use crate::replica::state::StateManager;
 use crate::types::{Instant, ReplicaId, View};
 
 /// Multiplies the duration of a stall that causes a handover.
@@ -77,19 +79,23 @@ impl StallBackoff {
     }
 }
 
-impl Replica {
+impl Liveness {
     /// If this primary makes little progress, returns a backup that would do better, and the symptom.
-    pub(super) fn find_successor_for_stall(&self) -> Option<(ReplicaId, ViewChangeReason)> {
-        let own_heartbeat = self.describe_self();
-        let own_impairments = self.compute_own_impairments();
+    pub(super) fn find_successor_for_stall(
+        &self,
+        context: &StepContext,
+        state: &StateManager,
+        own_heartbeat: &Heartbeat,
+    ) -> Option<(ReplicaId, ViewChangeReason)> {
+        let own_impairments = self.compute_own_impairments(context, state, own_heartbeat);
         let stall_kind = if own_impairments != Impairments::default() {
             StallKind::Lag
-        } else if self.health.are_commits_stalled(&create_context!(self))
-            || self.is_forwarding_stalled()
-            || self.is_check_overdue()
+        } else if self.health.are_commits_stalled(context)
+            || is_forwarding_stalled(context)
+            || self.is_check_overdue(context, state)
         {
             StallKind::NoCommits
-        } else if !has_history(&own_heartbeat) && self.is_data_overdue() {
+        } else if !has_history(own_heartbeat) && is_data_overdue(context) {
             StallKind::MissingHistory
         } else {
             return None;
@@ -98,17 +104,17 @@ impl Replica {
         let would_do_better = |peer: &Heartbeat| match stall_kind {
             StallKind::Lag => {
                 peer.load == Load::Light
-                    || !self.state.get_disk_space().has_space()
-                    || !self.is_only_executor_behind()
+                    || !state.get_disk_space().has_space()
+                    || !self.placement.is_only_executor_behind(context, state)
             }
             StallKind::NoCommits => {
                 peer.load == Load::Light
-                    && (!self.may_await_checkpoint()
+                    && (!self.may_await_checkpoint(context, state)
                         || peer.checkpoint.head.op > own_heartbeat.checkpoint.head.op)
             }
             StallKind::MissingHistory => has_history(peer),
         };
-        let successor = self.find_best_successor(|peer| {
+        let successor = context.find_best_successor(|peer| {
             let impairments = Impairments::new(peer);
             (impairments < own_impairments || impairments == Impairments::default())
                 && would_do_better(peer)
@@ -121,80 +127,101 @@ impl Replica {
     }
 
     /// Returns for how long a better backup must have existed before this primary yields for `reason`.
-    pub(super) fn compute_stall_delay(&self, reason: ViewChangeReason) -> Duration {
+    pub(super) fn compute_stall_delay(
+        &self,
+        context: &StepContext,
+        state: &StateManager,
+        own_heartbeat: &Heartbeat,
+        reason: ViewChangeReason,
+    ) -> Duration {
         let (detection_time, confirmation_time) = match reason {
             // A peer has done the work already.
-            ViewChangeReason::PrimaryImpaired => {
-                (Duration::from_millis(self.config.lag_timeout_ms), self.peers.get_timeout() * 2)
-            }
+            ViewChangeReason::PrimaryImpaired => (
+                Duration::from_millis(context.config.lag_timeout_ms),
+                context.peers.get_timeout() * 2,
+            ),
             // After an outage, the entries get a health timeout to arrive.
-            _ => (self.config.get_health_timeout(), self.config.get_health_timeout()),
+            _ => (context.config.get_health_timeout(), context.config.get_health_timeout()),
         };
-        if self.is_stall_local() {
+        if self.is_stall_local(context, state, own_heartbeat) {
             return confirmation_time;
         }
         let factor =
-            self.stall_backoff.compute_factor(self.consensus.get_membership().get_voter_count());
+            self.stall_backoff.compute_factor(context.consensus.get_membership().get_voter_count());
         (detection_time + confirmation_time).saturating_mul(factor) - detection_time
     }
 
     /// Returns whether a stall has a cause that no successor inherits. Its handover needs no backoff.
     /// Lag from the start of a view may have come with the role.
-    pub(super) fn is_stall_local(&self) -> bool {
-        let Some(primary) = self.consensus.find_primary() else { return false };
-        let began_at = self.handover.outranked_since.unwrap_or(self.get_now());
-        let has_view_worked = began_at >= primary.started_at + self.config.get_health_timeout();
-        self.health.is_disk_stalled(&create_context!(self))
-            || has_view_worked && self.compute_own_impairments() != Impairments::default()
+    pub(super) fn is_stall_local(
+        &self,
+        context: &StepContext,
+        state: &StateManager,
+        own_heartbeat: &Heartbeat,
+    ) -> bool {
+        let Some(primary) = context.consensus.find_primary() else { return false };
+        let began_at = self.handover.outranked_since.unwrap_or(context.get_now());
+        let has_view_worked = began_at >= primary.started_at + context.config.get_health_timeout();
+        self.health.is_disk_stalled(context)
+            || has_view_worked
+                && self.compute_own_impairments(context, state, own_heartbeat)
+                    != Impairments::default()
     }
 
-    fn compute_own_impairments(&self) -> Impairments {
-        let is_lagging = self.is_lagging_without_checks();
-        Impairments::new(&Heartbeat { is_lagging, ..self.describe_self() })
+    fn compute_own_impairments(
+        &self,
+        context: &StepContext,
+        state: &StateManager,
+        own_heartbeat: &Heartbeat,
+    ) -> Impairments {
+        let is_lagging = self.placement.is_lagging_without_checks(context, state);
+        Impairments::new(&Heartbeat { is_lagging, ..*own_heartbeat })
     }
 
     /// If the executor of this primary is checking new requests, returns when it was asked to.
-    pub(super) fn find_check_start(&self) -> Option<Instant> {
-        let primary = self.consensus.find_primary()?;
-        primary.admission.find_check_start(self.state.get_apply_feed().get_applied_op())
+    pub(super) fn find_check_start(
+        &self,
+        context: &StepContext,
+        state: &StateManager,
+    ) -> Option<Instant> {
+        let primary = context.consensus.find_primary()?;
+        primary.admission.find_check_start(state.get_apply_feed().get_applied_op())
     }
 
-    fn is_check_overdue(&self) -> bool {
-        self.find_check_start()
-            .is_some_and(|time| self.get_now() - time >= self.config.get_health_timeout())
+    fn is_check_overdue(&self, context: &StepContext, state: &StateManager) -> bool {
+        self.find_check_start(context, state)
+            .is_some_and(|time| context.get_now() - time >= context.config.get_health_timeout())
     }
 
     /// Returns whether requests wait in the queue during a checkpoint, although every entry has committed.
-    fn may_await_checkpoint(&self) -> bool {
-        matches!(self.consensus.get_phase(), Phase::Primary(primary) if primary.admission.has_queued_submissions())
-            && self.consensus.get_head().op == self.consensus.get_commit()
-            && !self.state.get_checkpoints().can_capture()
+    fn may_await_checkpoint(&self, context: &StepContext, state: &StateManager) -> bool {
+        matches!(context.consensus.get_phase(), Phase::Primary(primary) if primary.admission.has_queued_submissions())
+            && context.consensus.get_head().op == context.consensus.get_commit()
+            && !state.get_checkpoints().can_capture()
     }
+}
 
-    /// Returns whether a request has waited for stored data for the health timeout.
-    fn is_data_overdue(&self) -> bool {
-        let Some(primary) = self.consensus.find_primary() else { return false };
-        (primary.admission.find_data_wait_start())
-            .is_some_and(|time| self.get_now() - time >= self.config.get_health_timeout())
-    }
+/// Returns whether a request has waited for stored data for the health timeout.
+fn is_data_overdue(context: &StepContext) -> bool {
+    let Some(primary) = context.consensus.find_primary() else { return false };
+    (primary.admission.find_data_wait_start())
+        .is_some_and(|time| context.get_now() - time >= context.config.get_health_timeout())
+}
 
-    /// Returns whether an entry point's request has reached a second backup, and none has reached this primary
-    /// for the health timeout. So the slow link is not only that of the entry point.
-    fn is_forwarding_stalled(&self) -> bool {
-        let Some(primary) = self.consensus.find_primary() else { return false };
-        let is_silent = |entry_point| {
-            primary.admission.find_last_arrival_time(entry_point).is_some_and(|time| {
-                self.get_now() - time.max(primary.started_at) >= self.config.get_health_timeout()
-            })
-        };
-        self.iter_other_replicas().any(|peer| {
-            (self.peers.find_heartbeat_in_view(peer, self.consensus.get_view())).is_some_and(
-                |heartbeat| {
-                    heartbeat.stalled_entry_points.iter().any(|id| id != peer && is_silent(id))
-                },
-            )
+/// Returns whether an entry point's request has reached a second backup, and none has reached this primary
+/// for the health timeout. So the slow link is not only that of the entry point.
+fn is_forwarding_stalled(context: &StepContext) -> bool {
+    let Some(primary) = context.consensus.find_primary() else { return false };
+    let is_silent = |entry_point| {
+        primary.admission.find_last_arrival_time(entry_point).is_some_and(|time| {
+            context.get_now() - time.max(primary.started_at) >= context.config.get_health_timeout()
         })
-    }
+    };
+    context.iter_other_replicas().any(|peer| {
+        (context.peers.find_heartbeat_in_view(peer, context.consensus.get_view())).is_some_and(
+            |heartbeat| heartbeat.stalled_entry_points.iter().any(|id| id != peer && is_silent(id)),
+        )
+    })
 }
 
 #[cfg(test)]

@@ -176,7 +176,7 @@ impl Replica {
             .filter(|header| header.body_size as usize >= self.config.large_request_bytes)
             .filter_map(|header| Some((header, self.bodies.store.take_body(header)?)))
             .collect();
-        let mut backups: Vec<ReplicaId> = self.iter_streamed_backups().collect();
+        let mut backups: Vec<ReplicaId> = create_context!(self).iter_streamed_backups().collect();
         if let Some(origin) = prepare.origins.iter().next() {
             // The quorum waits for another zone, and that of the origin has the shortest path back to it.
             let find_zone = |replica| self.consensus.get_membership().find_zone(replica);

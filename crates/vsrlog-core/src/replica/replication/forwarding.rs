@@ -20,6 +20,7 @@ use crate::message::{
     BundleWriter, Forwarded, ForwardingFence, NoFields, Payload, RecoveryState, Submission,
 };
 use crate::replica::action::TraceEvent;
+use crate::replica::context::create_context;
 use crate::replica::ingress::drain_window::DrainWindow;
 use crate::replica::ingress::fair_queue::Charge;
 use crate::replica::replication::batch_timer::BatchTimer;
@@ -218,7 +219,7 @@ impl Replica {
     fn update_forwarding_window(&mut self) {
         let target_latency = self.peers.get_resend_interval() + TARGET_QUEUE_DELAY;
         let max_bytes = self.get_max_window_bytes();
-        let quorum_op = self.find_quorum_op();
+        let quorum_op = create_context!(self).find_quorum_op();
         let min_bytes = max_bytes.min(match quorum_op {
             Some(_) => self.config.max_range_bytes.div_ceil(OWN_WINDOW_DIVISOR),
             None => MIN_WINDOW_RANGE_COUNT * self.config.max_range_bytes,

@@ -1,0 +1,148 @@
+//! Collects the fields of a heartbeat from the parts, and passes a received one to them. `liveness::heartbeat`
+//! decides when heartbeats leave.
+
+use crate::message::{Heartbeat, Payload, Role};
+use crate::replica::Replica;
+use crate::replica::action::TraceEvent;
+use crate::replica::context::create_context;
+use crate::replica::liveness::heartbeat::HeartbeatRound;
+use crate::types::{ReplicaId, ReplicaSet, View};
+
+impl Replica {
+    /// Returns what this replica's heartbeat says now, without its times and the fields of a link.
+    pub(super) fn describe_self(&self) -> Heartbeat {
+        let head = self.consensus.get_head();
+        Heartbeat {
+            boot_id: self.boot_id,
+            conditions: self.get_vote_conditions(),
+            boots: self.boots.get_records(),
+            steady_state: self.log_time.get_steady_state(),
+            time_reset_count: self.log_time.get_time_reset_count(),
+            head_op: head.op,
+            commit: self.consensus.get_commit(),
+            acknowledged_op: self.consensus.get_acknowledged_op(),
+            streamed_op: self.repair.get_streamed_op(&create_context!(self)),
+            head_view: head.view,
+            head_epoch: head.epoch,
+            supported_version: self.epochs.supported_version,
+            body_sources: self.get_body_sources(),
+            late_sources: self.get_late_sources(),
+            stalled_entry_points: self.get_stalled_entry_points(),
+            entry_points: self.describe_entry_points(),
+            recovery_state: self.get_reported_recovery_state(),
+            role: self.consensus.get_role(),
+            is_urgent: self.heartbeats.is_urgent(&create_context!(self))
+                || self.liveness.get_election().is_complaining()
+                || self.state.get_determinism().is_outvoted()
+                || self.consensus.find_view_start().is_none(),
+            is_serving: self.is_serving(),
+            configured_rollback_tolerance: self.config.rollback_tolerance as u8,
+            is_backlogged: self.is_backlogged(),
+            is_disk_admitted: self.is_disk_admitted(),
+            ..self.liveness.describe_liveness(
+                &create_context!(self),
+                &self.state,
+                self.summarize_own_vote(),
+                !self.epochs.is_joining && self.is_membership_checked(),
+            )
+        }
+    }
+
+    pub(super) fn advance_heartbeat(&mut self) {
+        if !self.actions.take_heartbeat_request() || self.epochs.is_joining {
+            return;
+        }
+        self.heartbeats.update_urgency(&create_context!(self));
+        self.state.update_peer_limits(&create_context!(self));
+        let description = self.describe_self();
+        self.state.compare_results(&create_context!(self), self.id, &description);
+        self.advance_verdict();
+        let HeartbeatRound { sent_at, is_for_all, idle_since } =
+            self.heartbeats.begin_round(&create_context!(self), description);
+        match idle_since {
+            Some(announced_at) => self.ticks.postpone_tick(
+                &create_context!(self),
+                &self.liveness,
+                &self.state,
+                announced_at,
+            ),
+            None => self.ticks.require_ticks_until(create_context!(self).compute_urgency_end()),
+        }
+        let machine_time = self.clock.get_machine_time();
+        let receivers: ReplicaSet =
+            self.iter_other_replicas().chain(self.iter_unchecked_replicas()).collect();
+        for replica in receivers.iter() {
+            if is_for_all
+                || self.peers.find_heartbeat(replica).is_some_and(|heartbeat| heartbeat.is_urgent)
+            {
+                let (echo, echo_boot_id) = self.peers.compute_echo(replica, &self.clock);
+                let (wall_time, steady_time) =
+                    (machine_time.wall, self.log_time.describe_steady_time(&create_context!(self)));
+                let heartbeat = Heartbeat {
+                    sent_at,
+                    echo,
+                    echo_boot_id,
+                    wall_time,
+                    start_time: self.clock.get_start_time(),
+                    steady_time,
+                    replay: (self.state.get_replay_check())
+                        .add_echo(description.replay, self.peers.find_heartbeat(replica)),
+                    ..description
+                };
+                self.send_to_replica(replica, Payload::Heartbeat(Box::new(heartbeat)));
+                self.offer_membership(replica);
+            }
+        }
+    }
+
+    pub(super) fn handle_heartbeat(
+        &mut self,
+        sender: ReplicaId,
+        view: View,
+        heartbeat: &Heartbeat,
+    ) {
+        if !self.merge_heartbeat_boots(sender, heartbeat) {
+            return;
+        }
+        let previous_head_op = self.peers.find_heartbeat(sender).map(|previous| previous.head_op);
+        if !self.peers.record_heartbeat(sender, view, heartbeat, &self.clock) {
+            return;
+        }
+        if heartbeat.is_urgent {
+            self.ticks.require_ticks_until(self.get_now() + self.peers.get_idle_interval());
+        }
+        self.consensus.learn_commit(heartbeat.commit);
+        self.resumption.record_heartbeat(sender, heartbeat);
+        self.log_time.record_time_reset_count(&mut self.clock, heartbeat.time_reset_count);
+        // A resignation is acted on at once, and not at the next tick.
+        if heartbeat.role == Role::Primary && heartbeat.is_complaining {
+            self.actions.request_heartbeat();
+        }
+        self.state.compare_results(&create_context!(self), sender, heartbeat);
+        self.advance_verdict();
+        if let Some(silence) =
+            self.liveness.take_false_suspicion(&create_context!(self), sender, heartbeat.boot_id)
+            && self.peers.record_silence(silence)
+        {
+            self.trace_event(TraceEvent::SuspicionWasFalse);
+        }
+        if view == self.consensus.get_view() {
+            self.liveness.record_view_heartbeat(
+                &create_context!(self),
+                &mut self.actions,
+                sender,
+                heartbeat,
+                previous_head_op,
+            );
+            self.acknowledgements.record_op(sender, heartbeat.acknowledged_op);
+            if heartbeat.role == Role::Primary {
+                self.record_primary_heard(sender);
+            }
+        }
+        if view < self.consensus.get_view()
+            || matches!(heartbeat.role, Role::Voter | Role::Observer)
+        {
+            self.offer_start_view(sender, heartbeat);
+        }
+    }
+}
