@@ -10,7 +10,7 @@ use crate::replica::liveness::view_reason::ViewChangeReport;
 use crate::replica::state::replay_check::ReplayMismatch;
 use crate::state_machine::UnsupportedVersion;
 use crate::storage::{ReadCommand, WriteCommand};
-use crate::types::{ConnectionId, Epoch, OpNumber, ReplicaId};
+use crate::types::{ConnectionId, Epoch, Instant, OpNumber, ReplicaId};
 use crate::verdict::Divergence;
 
 /// An effect. A message is yielded only when everything that it promises is already synced, so the
@@ -110,6 +110,9 @@ pub enum FatalError {
 pub(super) struct Actions {
     queue: VecDeque<Action>,
     is_heartbeat_due: bool,
+    is_step_due: bool,
+    /// In machine time.
+    next_step_at: Option<Instant>,
 }
 
 impl Actions {
@@ -144,6 +147,28 @@ impl Actions {
 
     pub(super) fn take_heartbeat_request(&mut self) -> bool {
         std::mem::take(&mut self.is_heartbeat_due)
+    }
+
+    /// Makes the next poll for an action run a step.
+    pub(super) fn request_step(&mut self) {
+        self.is_step_due = true;
+    }
+
+    /// Requests a step at `machine_time`, unless one is requested for an earlier time.
+    pub(super) fn request_step_at(&mut self, machine_time: Instant) {
+        self.next_step_at = self.next_step_at.into_iter().chain([machine_time]).min();
+    }
+
+    pub(super) fn find_next_step_time(&self) -> Option<Instant> {
+        self.next_step_at
+    }
+
+    pub(super) fn handle_time(&mut self, machine_time: Instant) {
+        self.is_step_due |= self.next_step_at.take_if(|time| *time <= machine_time).is_some();
+    }
+
+    pub(super) fn take_step_request(&mut self) -> bool {
+        std::mem::take(&mut self.is_step_due)
     }
 }
 

@@ -16,7 +16,7 @@ use crate::types::{OpNumber, ReplicaSet};
 impl Replica {
     /// Records that every write up to `id` is synced.
     pub fn handle_write_completed(&mut self, id: u64) {
-        self.has_new_events = true;
+        self.actions.request_step();
         self.consensus.get_log_mut().complete_writes(id);
         self.complete_boot_record_writes(id);
         self.state.resolve_pending_preservation(&create_context!(self));
@@ -24,7 +24,7 @@ impl Replica {
 
     /// Handles the result of a read.
     pub fn handle_read_completed(&mut self, id: u64, outcome: ReadOutcome) {
-        self.has_new_events = true;
+        self.actions.request_step();
         self.state.record_preserved_damage(&outcome);
         match self.consensus.get_log_mut().complete_read(id, outcome, &mut self.actions) {
             Some((Reader::Executor, entries)) => self.state.hold_entries(entries),
@@ -61,14 +61,14 @@ impl Replica {
     /// [`Replica::handle_write_completed`] for the write that allowed the trimming.
     pub fn handle_log_trimmed(&mut self, op: OpNumber) {
         if self.consensus.get_log_mut().record_trimmed(op) {
-            self.has_new_events = true;
+            self.actions.request_step();
             self.trace_event(TraceEvent::TrimmedLog);
         }
     }
 
     /// Records that storage has found the committed `ops` damaged after the boot, so that they are repaired.
     pub fn handle_log_damaged(&mut self, ops: std::ops::RangeInclusive<OpNumber>) {
-        self.has_new_events = true;
+        self.actions.request_step();
         self.consensus.get_log_mut().record_damage(ops, &mut self.actions);
     }
 
@@ -80,7 +80,7 @@ impl Replica {
 
     /// Handles a change of the space for the log. Until the first call, it is unlimited.
     pub fn handle_log_space(&mut self, space: LogSpace) {
-        self.has_new_events = true;
+        self.actions.request_step();
         let previous_write_id = self.state.get_disk_space().get_promised_write_id();
         self.state.handle_log_space(&create_context!(self), &mut self.actions, space);
         if space.promised_write_id > previous_write_id {
@@ -96,7 +96,7 @@ impl Replica {
         ranges: Vec<RangeInclusive<OpNumber>>,
         unconfirmed_ops: Vec<RangeInclusive<OpNumber>>,
     ) {
-        self.has_new_events = true;
+        self.actions.request_step();
         self.state.handle_log_preserved(ranges, unconfirmed_ops);
     }
 
@@ -108,13 +108,13 @@ impl Replica {
 
     /// Handles a change of the state machine's budget. Until the first call, it is unlimited.
     pub fn handle_memory_budget(&mut self, budget: MemoryBudget) {
-        self.has_new_events = true;
+        self.actions.request_step();
         self.state.handle_memory_budget(budget);
     }
 
     /// Handles the result of an attempt to write a checkpoint.
     pub fn handle_checkpointer_event(&mut self, event: CheckpointerEvent) {
-        self.has_new_events = true;
+        self.actions.request_step();
         self.state.handle_checkpointer_event(
             &mut create_log_context!(self),
             &mut self.actions,
@@ -129,16 +129,21 @@ impl Replica {
 
     /// Handles the result of a step of a history worker.
     pub fn handle_history_event(&mut self, event: HistoryEvent) {
-        self.has_new_events = true;
+        self.actions.request_step();
         self.state.handle_history_event(&create_context!(self), &mut self.actions, event);
     }
 
     /// Handles a report of the executor.
     pub fn handle_executor_event(&mut self, event: ExecutorEvent) {
-        self.has_new_events = true;
+        self.actions.request_step();
         match event {
             ExecutorEvent::SessionsLoaded { view, version, sessions } => {
-                self.handle_sessions_loaded(view, version, sessions)
+                let now = self.get_now();
+                if view == self.consensus.get_view()
+                    && let Some(primary) = self.consensus.find_primary_mut()
+                {
+                    primary.admission.handle_sessions_loaded(&self.config, now, version, sessions);
+                }
             }
             ExecutorEvent::Validated {
                 version,
@@ -167,7 +172,12 @@ impl Replica {
             // If this replica is no longer the primary, its successor gets the same reports.
             ExecutorEvent::FirstFormatFound => drop(self.request_checkpoint()),
             ExecutorEvent::ValidatedForPrimary { query_checksum, results } => {
-                self.send_validation_result(query_checksum, results)
+                self.validation_service.send_validation_result(
+                    &create_context!(self),
+                    &mut self.actions,
+                    query_checksum,
+                    results,
+                )
             }
             ExecutorEvent::UncapturedDeletionFound => {
                 if let Some(primary) = self.consensus.find_primary_mut() {
@@ -175,7 +185,12 @@ impl Replica {
                 }
             }
             ExecutorEvent::RepliesRepeated { retry_count, answered } => {
-                self.handle_replies_repeated(retry_count, &answered)
+                self.entry_point.handle_replies_repeated(
+                    &create_context!(self),
+                    &mut self.actions,
+                    retry_count,
+                    &answered,
+                )
             }
             ExecutorEvent::ReadAnswered { connection, query_bytes } => {
                 self.queries.handle_read_answered(connection, query_bytes)
@@ -197,7 +212,7 @@ impl Replica {
 
     /// Handles a report of the chunk worker.
     pub fn handle_chunk_event(&mut self, event: ChunkEvent) {
-        self.has_new_events = true;
+        self.actions.request_step();
         if let ChunkEvent::Scrubbed { manifest, id, .. } = event {
             self.scrubber.record_scrubbed_chunk(&create_context!(self), manifest, id);
         }
@@ -221,7 +236,7 @@ impl Replica {
         } else if !self.state.is_shutdown_requested() {
             self.state.begin_shutdown_checkpoint(&create_context!(self));
             self.actions.request_heartbeat();
-            self.has_new_events = true;
+            self.actions.request_step();
         }
     }
 

@@ -25,10 +25,10 @@ impl Replica {
             head_view: head.view,
             head_epoch: head.epoch,
             supported_version: self.epochs.supported_version,
-            body_sources: self.get_body_sources(),
-            late_sources: self.get_late_sources(),
-            stalled_entry_points: self.get_stalled_entry_points(),
-            entry_points: self.describe_entry_points(),
+            body_sources: self.distribution.get_body_sources(&create_context!(self)),
+            late_sources: self.distribution.get_late_sources(&create_context!(self)),
+            stalled_entry_points: self.distribution.get_stalled_entry_points(),
+            entry_points: self.recommendation.describe_entry_points(&create_context!(self)),
             recovery_state: self.get_reported_recovery_state(),
             role: self.consensus.get_role(),
             is_urgent: self.heartbeats.is_urgent(&create_context!(self))
@@ -37,7 +37,7 @@ impl Replica {
                 || self.consensus.find_view_start().is_none(),
             is_serving: self.is_serving(),
             configured_rollback_tolerance: self.config.rollback_tolerance as u8,
-            is_backlogged: self.is_backlogged(),
+            is_backlogged: self.entry_point.is_backlogged(&create_context!(self)),
             is_disk_admitted: self.is_disk_admitted(),
             ..self.liveness.describe_liveness(
                 &create_context!(self),

@@ -13,7 +13,7 @@ impl Replica {
     pub fn handle_time(&mut self, now: Now) {
         let step = self.clock.advance_to(now);
         let machine_time = self.clock.get_machine_time().monotonic;
-        self.has_new_events |= self.next_batch_at.take_if(|time| *time <= machine_time).is_some();
+        self.actions.handle_time(machine_time);
         if machine_time >= self.ticks.get_tick_times().0 {
             self.ticks.begin_tick();
             self.record_interruption(step);
@@ -21,20 +21,20 @@ impl Replica {
             self.log_time.adjust_steady_clock(&create_context!(self), &mut self.actions);
             self.ticks.schedule_next_tick(&create_context!(self));
             self.actions.request_heartbeat();
-            self.has_new_events = true;
+            self.actions.request_step();
         }
     }
 
     /// Returns the monotonic time at which [`Replica::handle_time`] is due.
     pub fn get_next_deadline(&self) -> Instant {
         let (_, tick_at) = self.ticks.get_tick_times();
-        let time = self.next_batch_at.map_or(tick_at, |time| time.min(tick_at));
+        let time = self.actions.find_next_step_time().map_or(tick_at, |time| time.min(tick_at));
         self.clock.convert_to_reading(time)
     }
 
     /// Returns the next action. Call it until it returns `None` after each batch of events.
     pub fn poll_action(&mut self) -> Option<Action> {
-        if std::mem::take(&mut self.has_new_events) {
+        if self.actions.take_step_request() {
             self.state.advance_disk_space(&create_context!(self), &mut self.actions);
             self.advance_epoch();
             self.advance_resumption();
@@ -53,8 +53,7 @@ impl Replica {
             self.advance_reconfiguration();
             self.advance_continuation();
             self.advance_flow_control();
-            self.advance_entry_point();
-            self.advance_admission();
+            self.advance_ingress();
             self.queries.advance_reads(
                 &create_context!(self),
                 &mut self.actions,
@@ -239,7 +238,7 @@ impl Replica {
                 &self.state,
                 &own_heartbeat,
             );
-            self.has_new_events = true;
+            self.actions.request_step();
         }
     }
 }

@@ -133,7 +133,8 @@ impl Replica {
             return;
         }
         let previous = self.consensus.enter_epoch(membership);
-        (self.epochs.is_joining, self.has_new_events) = (false, true);
+        self.epochs.is_joining = false;
+        self.actions.request_step();
         self.peers.set_membership(self.consensus.get_membership());
         // Within skipped epochs, a member may have been removed and added again.
         if epoch.0 > own_epoch.0 + 1

@@ -42,8 +42,16 @@ impl Replica {
             entry_points,
         );
         self.record_sync_waiters(entries, prepare);
-        self.stream_entries(prepare, entries);
-        self.record_entries_sent(entries);
+        let has_sent_header = self.distribution.stream_entries(
+            &create_context!(self),
+            &mut self.actions,
+            prepare,
+            entries,
+        );
+        let now = self.get_now();
+        if let Some(primary) = self.consensus.find_primary_mut() {
+            primary.flow_control.record_entries_sent(&self.config, now, entries, has_sent_header);
+        }
     }
 
     pub(in crate::replica) fn handle_prepare(
@@ -152,6 +160,17 @@ impl Replica {
         } else if view == self.consensus.get_view() && sender == self.consensus.get_primary() {
             self.record_primary_heard(sender);
             self.repair.record_stream_arrival(fence.op);
+        }
+    }
+
+    fn record_sync_waiters(&mut self, entries: &EntryRange, prepare: Prepare) {
+        self.acknowledgements.record_sync_waiters(&create_context!(self), entries, prepare);
+        if prepare.entry_points.contains(self.id) {
+            self.entry_point.confirm_submissions(
+                &create_context!(self),
+                &mut self.actions,
+                entries,
+            );
         }
     }
 }

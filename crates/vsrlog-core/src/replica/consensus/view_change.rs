@@ -155,7 +155,7 @@ impl Replica {
         for (entries, commit) in std::mem::take(&mut voter.held_ranges).into_values() {
             target.queue_entries(&entries, commit, &self.config, &mut self.actions);
             // The next step moves them into the log.
-            self.has_new_events = true;
+            self.actions.request_step();
         }
     }
 

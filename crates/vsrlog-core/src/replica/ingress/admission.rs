@@ -16,8 +16,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use zerocopy::IntoBytes;
-
+use crate::checkpoint::ChunkId;
+use crate::config::ProtocolConfig;
 use crate::entry::{
     Body, ENTRY_HEADER_SIZE, Entry, EntryContent, EntryKind, EntryRange, LogHead,
     MEMORY_REFUSAL_CODE,
@@ -25,27 +25,23 @@ use crate::entry::{
 use crate::executor::{ExecutorCommand, FailedRead};
 use crate::message::{
     BundleReader, Forwarded, ForwardedRegistration, ForwardedRejection, ForwardedRequest,
-    ForwardingFence, Payload, Register, Registered, RejectionReason, Request, Submission,
-    ValidationQuery,
+    ForwardingFence, Payload, Submission, ValidationQuery, ValidationResult,
 };
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
 use crate::replica::Replica;
 use crate::replica::action::{Action, TraceEvent};
 use crate::replica::context::create_context;
 use crate::replica::ingress::peer_validation::PeerValidation;
+use crate::replica::ingress::prefetch::Prefetches;
 use crate::replica::ingress::sessions::Sessions;
-use crate::replica::ingress::validation::{StepContext, Validation, Verdict};
+use crate::replica::ingress::validation::{Validation, ValidationStep, Verdict};
 use crate::replica::replication::batch_timer::BatchTimer;
 use crate::replica::state::checkpoint_schedule::CheckpointSchedule;
 use crate::replica::time::log_time::NextTimestamp;
 use crate::replica::time::timers::TimerSchedule;
 use crate::replica::window::ByteWindow;
-use crate::session::{Registration, SessionSummary};
-use crate::state_machine::is_deletion;
-use crate::types::{
-    Checksum, ClientIdentity, ClientRole, Instant, OpNumber, ReplicaId, ReplicaSet, SessionId,
-    Timestamp, View,
-};
+use crate::session::SessionSummary;
+use crate::types::{Checksum, Instant, OpNumber, ReplicaId, ReplicaSet, SessionId, Timestamp};
 
 /// The shortest time between two admissions under a high load.
 const ADMISSION_INTERVAL: Duration = Duration::from_millis(1);
@@ -131,7 +127,7 @@ pub(in crate::replica) struct Admission {
     /// The memory that the unapplied entries will add to the state.
     unapplied_state: ByteWindow,
     pub(in crate::replica) checkpoint_schedule: CheckpointSchedule,
-    pub(super) validation: Validation,
+    validation: Validation,
     /// When the pending `Validate` command was issued, and the last op that the executor applies before it.
     check_start: (Instant, OpNumber),
     /// A membership whose entry is not appended yet.
@@ -141,7 +137,7 @@ pub(in crate::replica) struct Admission {
     is_reconfiguring: bool,
     /// Whether the `EpochStart` entry may be appended.
     is_epoch_confirmed: bool,
-    pub(super) peer_validation: PeerValidation,
+    peer_validation: PeerValidation,
 }
 
 impl Admission {
@@ -199,6 +195,87 @@ impl Admission {
     pub(in crate::replica) fn forget_session_request(&mut self) {
         self.has_requested_sessions = self.sessions.is_some();
     }
+
+    /// Queues the submissions or the fence in a message of `entry_point`. See [`Self::queue_forwarded`].
+    pub(in crate::replica) fn queue_message(
+        &mut self,
+        now: Instant,
+        max_bytes: usize,
+        entry_point: ReplicaId,
+        payload: Payload,
+    ) {
+        match payload {
+            Payload::ForwardedRequest(fields, body) => {
+                let ForwardedRequest { token, identity, .. } = fields;
+                let submission = Submission::Request(fields.to_request(), body);
+                let item = Forwarded { token, identity, submission };
+                self.queue_forwarded(now, max_bytes, entry_point, item);
+            }
+            Payload::Submissions(_, body) => {
+                for item in BundleReader::new(&body).map_while(Result::ok) {
+                    self.queue_forwarded(now, max_bytes, entry_point, item);
+                }
+            }
+            Payload::ForwardingFence(fence) => self.queue_fence(entry_point, fence.token),
+            _ => {}
+        }
+    }
+
+    /// Drops what exceeds `max_bytes`, the window of `entry_point`, which only copies and an earlier boot can cause.
+    pub(super) fn queue_forwarded(
+        &mut self,
+        now: Instant,
+        max_bytes: usize,
+        entry_point: ReplicaId,
+        item: Forwarded,
+    ) {
+        let index = entry_point.to_index();
+        if self.queued_bytes[index] < max_bytes {
+            self.queued_bytes[index] += item.submission.get_size();
+            self.arrival_times[index] = now;
+            self.batch_timer.record_item(&item.submission);
+            self.queue.push_back((entry_point, QueueItem::Submission(item)));
+        }
+    }
+
+    pub(super) fn queue_fence(&mut self, entry_point: ReplicaId, token: u64) {
+        if !std::mem::replace(&mut self.has_fence[entry_point.to_index()], true) {
+            self.queue.push_back((entry_point, QueueItem::Fence { token }));
+        }
+    }
+
+    pub(in crate::replica) fn handle_sessions_loaded(
+        &mut self,
+        config: &ProtocolConfig,
+        now: Instant,
+        active_version: u32,
+        summaries: Vec<SessionSummary>,
+    ) {
+        let timeout = Duration::from_millis(config.session_timeout_ms);
+        self.sessions.get_or_insert_with(|| Sessions::new(active_version, timeout, summaries, now));
+    }
+
+    pub(in crate::replica) fn record_absent_chunk(
+        &mut self,
+        chunk: ChunkId,
+        sender: ReplicaId,
+        deadline: Instant,
+    ) {
+        self.validation.awaited_data.record_absence(chunk, sender, deadline);
+    }
+
+    pub(in crate::replica) fn record_peer_validation(
+        &mut self,
+        sender: ReplicaId,
+        result: ValidationResult,
+        body: &[u8],
+    ) {
+        self.peer_validation.record_result(sender, result, body);
+    }
+
+    pub(in crate::replica) fn get_prefetches_mut(&mut self) -> &mut Prefetches {
+        &mut self.validation.prefetches
+    }
 }
 
 /// The entries of the next `Prepare`.
@@ -225,75 +302,17 @@ fn refuse_for_memory(request: EntryContent) -> EntryContent {
 }
 
 impl Replica {
-    pub(in crate::replica) fn handle_bundle(&mut self, entry_point: ReplicaId, body: &Body) {
-        for item in BundleReader::new(body).map_while(Result::ok) {
-            self.queue_forwarded(entry_point, item);
-        }
-    }
-
-    pub(in crate::replica) fn handle_forwarded_request(
-        &mut self,
-        entry_point: ReplicaId,
-        fields: ForwardedRequest,
-        body: Body,
-    ) {
-        self.store_body(entry_point, &fields, body.clone());
-        let ForwardedRequest { token, identity, .. } = fields;
-        let submission = Submission::Request(fields.to_request(), body);
-        self.queue_forwarded(entry_point, Forwarded { token, identity, submission });
-    }
-
-    /// Drops what exceeds the window of `entry_point`, which only copies and an earlier boot can cause.
-    pub(in crate::replica) fn queue_forwarded(&mut self, entry_point: ReplicaId, item: Forwarded) {
-        let max_bytes = self.get_max_window_bytes();
-        if let Some(primary) = self.consensus.find_primary_mut()
-            && let Admission { queue, queued_bytes, arrival_times, batch_timer, .. } =
-                &mut primary.admission
-            && queued_bytes[entry_point.to_index()] < max_bytes
-        {
-            queued_bytes[entry_point.to_index()] += item.submission.get_size();
-            arrival_times[entry_point.to_index()] = self.clock.get_running_time();
-            batch_timer.record_item(&item.submission);
-            queue.push_back((entry_point, QueueItem::Submission(item)));
-        }
-    }
-
-    pub(in crate::replica) fn queue_fence(&mut self, entry_point: ReplicaId, token: u64) {
-        if let Some(primary) = self.consensus.find_primary_mut()
-            && !std::mem::replace(&mut primary.admission.has_fence[entry_point.to_index()], true)
-        {
-            primary.admission.queue.push_back((entry_point, QueueItem::Fence { token }));
-        }
-    }
-
-    pub(in crate::replica) fn handle_sessions_loaded(
-        &mut self,
-        view: View,
-        active_version: u32,
-        summaries: Vec<SessionSummary>,
-    ) {
-        let now = self.get_now();
-        if let (true, Some(primary)) =
-            (view == self.consensus.get_view(), self.consensus.find_primary_mut())
-            && primary.admission.sessions.is_none()
-        {
-            let timeout = Duration::from_millis(self.config.session_timeout_ms);
-            primary.admission.sessions =
-                Some(Sessions::new(active_version, timeout, summaries, now));
-        }
-    }
-
-    pub(in crate::replica) fn advance_admission(&mut self) {
+    /// Advances `admission`, which was taken from the primary, and puts it back.
+    pub(in crate::replica) fn advance_admission(&mut self, mut admission: Admission) {
         let (has_clock_quorum, view) =
             (create_context!(self).has_clock_quorum(), self.consensus.get_view());
-        let Some(primary) = self.consensus.find_primary_mut() else { return };
-        if !primary.admission.has_requested_sessions
+        let Some(primary) = self.consensus.find_primary() else { return };
+        if !admission.has_requested_sessions
             && self.state.get_apply_feed().get_sent_op() >= primary.start.view_start_op
         {
-            primary.admission.has_requested_sessions = true;
+            admission.has_requested_sessions = true;
             self.actions.push_back(Action::Execute(ExecutorCommand::LoadSessions { view }));
         }
-        let mut admission = std::mem::take(&mut primary.admission);
         self.advance_peer_validation(&mut admission);
         admission
             .pipeline
@@ -331,7 +350,9 @@ impl Replica {
             if matches!(response, Payload::FenceCommitted(_)) {
                 admission.has_fence[entry_point.to_index()] = false;
             }
-            self.has_new_events |= !admission.queue.is_empty();
+            if !admission.queue.is_empty() {
+                self.actions.request_step();
+            }
             self.send_response(entry_point, response);
         }
     }
@@ -342,7 +363,7 @@ impl Replica {
             return;
         };
         let requests = held.items.iter().chain(&*queue).filter_map(|(_, item)| item.find_body());
-        let peers = self.list_peer_validators();
+        let peers = self.validation_service.list_peer_validators(&create_context!(self));
         if let Some((body, receivers)) = peer_validation.poll_query(
             requests,
             &peers,
@@ -386,8 +407,8 @@ impl Replica {
         else {
             return;
         };
-        self.scan_idle_sessions(sessions);
-        let mut due_tick = self.find_due_session_tick(sessions);
+        sessions.scan_idle_sessions(&create_context!(self), &self.state);
+        let mut due_tick = sessions.find_due_session_tick(&create_context!(self), &self.state);
         let has_space = self.state.get_disk_space().has_space()
             && self.state.get_disk_space().find_space_refusal().is_none();
         let mut due_timer_entry = timer_schedule.find_due_timer_entry(
@@ -397,7 +418,8 @@ impl Replica {
             self.state.get_apply_feed(),
             has_space,
         );
-        let entry_points = self.describe_entry_points().replicas;
+        let entry_points =
+            self.recommendation.describe_entry_points(&create_context!(self)).replicas;
         let is_checkpoint_due = !*is_reconfiguring
             && self.state.poll_checkpoint_due(
                 &create_context!(self),
@@ -405,7 +427,7 @@ impl Replica {
                 entry_points,
                 checkpoint_schedule,
             );
-        if (queue.is_empty() || !self.poll_batch_due(*batch_timer))
+        if (queue.is_empty() || !batch_timer.poll_due(&create_context!(self), &mut self.actions))
             && sessions.idle_ids.is_empty()
             && due_tick.is_none()
             && due_timer_entry.is_none()
@@ -465,7 +487,7 @@ impl Replica {
         let max_pipeline_bytes = (pipeline.count_bytes_through(stored_op))
             .saturating_add(self.state.get_disk_space().get_max_in_flight_bytes())
             .min(self.config.max_pipeline_bytes);
-        validation.begin_step(StepContext {
+        validation.begin_step(ValidationStep {
             now: self.get_now(),
             version: sessions.active_version,
             min_timestamp: batch.head.timestamp,
@@ -617,15 +639,33 @@ impl Replica {
             }
         };
         let result = match submission {
-            Submission::Register(register) => self
-                .evaluate_registration(sessions, identity, register, op)
+            Submission::Register(register) => sessions
+                .evaluate_registration(
+                    &create_context!(self),
+                    &mut self.actions,
+                    &self.state,
+                    identity,
+                    register,
+                    op,
+                )
                 .map(|(content, session)| {
-                    let registered = self.create_registered(sessions, register, session);
+                    let registered =
+                        sessions.create_registered(&create_context!(self), register, session);
                     let response = ForwardedRegistration { token, registered };
                     (content, Some(Payload::ForwardedRegistration(response)))
                 }),
-            Submission::Request(request, body) => self
-                .evaluate_request(sessions, identity, request, body, verdict, op)
+            Submission::Request(request, body) => sessions
+                .evaluate_request(
+                    &create_context!(self),
+                    &mut self.actions,
+                    &self.state,
+                    self.frees_space,
+                    identity,
+                    request,
+                    body,
+                    verdict,
+                    op,
+                )
                 .map(|content| (content, None)),
             Submission::Close(close) => {
                 let is_owner = sessions.find_owned(close.session, identity).is_some();
@@ -637,116 +677,5 @@ impl Replica {
             self.send_response(entry_point, Payload::ForwardedRejection(rejection));
             (None, None)
         })
-    }
-
-    fn create_registered(
-        &self,
-        sessions: &Sessions,
-        register: Register,
-        session: SessionId,
-    ) -> Registered {
-        Registered {
-            nonce: register.nonce,
-            session,
-            session_timeout_ms: sessions.get_granted_timeout_ms(&self.config),
-            max_request_bytes: self.config.max_request_bytes as u32,
-            max_requests_in_flight: self.config.max_requests_in_flight.into(),
-        }
-    }
-
-    fn evaluate_registration(
-        &mut self,
-        sessions: &mut Sessions,
-        identity: ClientIdentity,
-        register: Register,
-        op: OpNumber,
-    ) -> Result<(Option<EntryContent>, SessionId), RejectionReason> {
-        let registration = Registration { nonce: register.nonce, owner: identity };
-        let existing_id = sessions.find_id(&registration);
-        let id = existing_id.unwrap_or(SessionId(op.0));
-        let mut ended_id = SessionId(0);
-        if existing_id.is_none() {
-            self.require_space(identity.get_role() == ClientRole::Operator)?;
-            if sessions.find_owned(register.previous_session, identity).is_some() {
-                ended_id = register.previous_session;
-                sessions.remove_session(ended_id, op);
-            } else {
-                ended_id = sessions
-                    .reserve_session(&self.config, identity.get_role(), self.get_now(), op)
-                    .ok_or(RejectionReason::TooManySessions)?;
-            }
-            let (last_request, idle_units) = Default::default();
-            let summary = SessionSummary { id, registration, last_request, idle_units };
-            sessions.insert_session(summary, self.get_now());
-        }
-        let session = sessions.find_owned(id, identity).expect("the registration names its owner");
-        session.attach_client(self.get_now());
-        if existing_id.is_some() {
-            self.trace_event(TraceEvent::DeduplicatedRequest);
-            return Ok((None, id));
-        }
-        session.last_op = op;
-        let body = Body::new(registration.as_bytes().to_vec());
-        let content = EntryContent::new(EntryKind::Register, body);
-        Ok((Some(EntryContent { session: ended_id, ..content }), id))
-    }
-
-    fn evaluate_request(
-        &mut self,
-        sessions: &mut Sessions,
-        identity: ClientIdentity,
-        request: Request,
-        body: Body,
-        verdict: Verdict,
-        op: OpNumber,
-    ) -> Result<Option<EntryContent>, RejectionReason> {
-        let Request { session: id, number, acknowledged, .. } = request;
-        if sessions.expiring.contains_key(&id) {
-            // A view change may still drop the `Expire` entry. After a rejection, a delayed copy of
-            // the request could then execute behind the client's next session. The client retries.
-            return Ok(None);
-        }
-        let session = sessions.find_owned(id, identity).ok_or(RejectionReason::SessionExpired)?;
-        session.attach_client(self.get_now());
-        if number <= session.last_request {
-            self.trace_event(TraceEvent::DeduplicatedRequest);
-            return Ok(None);
-        }
-        if number > session.last_request + 1 {
-            // The predecessor was lost or refused. The client resends both, in order.
-            return Ok(None);
-        }
-        let unacknowledged_count = u16::try_from(number.count_since(acknowledged)).unwrap_or(0);
-        if !(1..=self.config.max_requests_in_flight).contains(&unacknowledged_count)
-            || body.get_bytes().len() > self.config.max_request_bytes
-        {
-            return Err(RejectionReason::LimitExceeded);
-        }
-        self.require_space(
-            self.state.get_disk_space().is_any_full()
-                && is_deletion(self.frees_space, identity, body.get_bytes()),
-        )?;
-        if verdict == Verdict::DataUnavailable {
-            return Err(RejectionReason::DataUnavailable);
-        }
-        (session.last_request, session.last_op) = (number, op);
-        Ok(Some(EntryContent {
-            kind: EntryKind::Request,
-            session: id,
-            request_number: number,
-            unacknowledged_count,
-            body,
-        }))
-    }
-
-    /// A submission that `frees_space` may spend the reserve of full disks.
-    fn require_space(&mut self, frees_space: bool) -> Result<(), RejectionReason> {
-        let Some(reason) = self.state.get_disk_space().find_space_refusal() else { return Ok(()) };
-        if frees_space && !self.state.get_disk_space().is_log_full() {
-            self.trace_event(TraceEvent::AdmittedOnFullDisk);
-            return Ok(());
-        }
-        self.trace_event(TraceEvent::RejectedLogFull);
-        Err(reason)
     }
 }

@@ -21,12 +21,13 @@ use crate::executor::{ExecutorCommand, Retry};
 use crate::message::{
     CreditRequest, Forwarded, Payload, RecoveryState, Registered, RejectionReason, Submission,
 };
-use crate::replica::Replica;
 use crate::replica::action::{Action, Actions, TraceEvent};
 use crate::replica::context::StepContext;
+use crate::replica::ingress::admission::Admission;
 use crate::replica::ingress::credit::{CreditIssuer, Load};
 use crate::replica::ingress::fair_queue::{Charge, FairQueue};
-use crate::replica::replication::forwarding::ForwardingStream;
+use crate::replica::ingress::forwarding::ForwardingStream;
+use crate::replica::replication::BodyDistribution;
 use crate::replica::state::StateManager;
 use crate::types::{
     BootId, ClientAddress, ClientIdentity, ClientRole, ConnectionId, OpNumber, RegistrationNonce,
@@ -77,7 +78,7 @@ pub(in crate::replica) struct EntryPoint {
     queue: FairQueue<(u64, ClientIdentity, Submission)>,
     arrival_count: u64,
     credit: CreditIssuer,
-    pub(in crate::replica) stream: ForwardingStream,
+    pub(super) stream: ForwardingStream,
     /// The last op, the size and the charges of the submissions in each range that the executor has.
     executing: VecDeque<(OpNumber, usize, Vec<Charge>)>,
     executing_bytes: usize,
@@ -171,19 +172,31 @@ impl EntryPoint {
             actions.push_back(Action::Execute(ExecutorCommand::RouteReplies(routes)));
         }
     }
-}
 
-impl Replica {
+    /// See [`ForwardingStream::revoke_copies`].
+    pub(in crate::replica) fn revoke_copies(&mut self) -> Vec<Forwarded> {
+        self.stream.revoke_copies()
+    }
+
     pub(in crate::replica) fn handle_submission(
         &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        state: &StateManager,
         client: ClientAddress,
         submission: Submission,
     ) {
         let key = get_key(&submission, client.identity);
         if client.identity.get_role() < ClientRole::Client {
-            return self.reject_subject(client.connection, key.0, RejectionReason::NotPermitted);
+            return reject_subject(
+                context,
+                actions,
+                client.connection,
+                key.0,
+                RejectionReason::NotPermitted,
+            );
         }
-        let (now, credit) = (self.get_now(), &mut self.entry_point.credit);
+        let (now, credit) = (context.get_now(), &mut self.credit);
         match submission {
             Submission::Register(_) => credit.handle_registration(now, client.connection),
             Submission::Request(..) => {
@@ -191,64 +204,81 @@ impl Replica {
             }
             Submission::Close(_) => credit.handle_session_end(client.connection),
         }
-        if !self.state.get_determinism().can_serve_requests()
+        if !state.get_determinism().can_serve_requests()
             && !matches!(submission, Submission::Close(_))
         {
-            return self.reject_subject(client.connection, key.0, RejectionReason::Diverged);
+            return reject_subject(
+                context,
+                actions,
+                client.connection,
+                key.0,
+                RejectionReason::Diverged,
+            );
         }
         if let Submission::Request(request, _) = submission
             && request.retry_count > 0
         {
-            self.queue_retry(Retry { client, session: request.session, number: request.number });
-            if self.entry_point.is_out_of_order(key) {
-                self.end_submission(key);
+            self.queue_retry(
+                context,
+                state,
+                Retry { client, session: request.session, number: request.number },
+            );
+            if self.is_out_of_order(key) {
+                self.end_submission(context, actions, key);
             }
         }
-        let outstanding_bytes = self.entry_point.get_outstanding_bytes();
-        let EntryPoint { pending, queue, arrival_count, stream, .. } = &mut self.entry_point;
+        let outstanding_bytes = self.get_outstanding_bytes();
+        let EntryPoint { pending, queue, arrival_count, stream, .. } = self;
         match pending.entry(key) {
             Entry::Occupied(entry) => {
                 entry.into_mut().connection = client.connection;
-                self.trace_event(TraceEvent::AbsorbedRetry);
+                actions.trace_event(TraceEvent::AbsorbedRetry);
             }
-            Entry::Vacant(entry) if queue.has_capacity(client.connection, &self.config) => {
+            Entry::Vacant(entry) if queue.has_capacity(client.connection, context.config) => {
                 *arrival_count += 1;
                 let (connection, arrival_index) = (client.connection, *arrival_count);
                 entry.insert(Pending { connection, arrival_index, token: None });
                 let size = submission.get_size();
                 stream.batch_timer.record_item(&submission);
                 let item = ((arrival_index, client.identity, submission), size);
-                queue.push_item(now, connection, item, outstanding_bytes, &self.config);
+                queue.push_item(now, connection, item, outstanding_bytes, context.config);
             }
             Entry::Vacant(_) => {
-                self.trace_event(TraceEvent::RejectedOverload);
-                self.reject_subject(client.connection, key.0, RejectionReason::Overloaded);
+                actions.trace_event(TraceEvent::RejectedOverload);
+                reject_subject(
+                    context,
+                    actions,
+                    client.connection,
+                    key.0,
+                    RejectionReason::Overloaded,
+                );
             }
         }
     }
 
     pub(in crate::replica) fn handle_credit_request(
         &mut self,
+        context: &StepContext,
         client: ClientAddress,
         request: CreditRequest,
     ) {
         if client.identity.get_role() >= ClientRole::Client {
-            let now = self.get_now();
-            self.entry_point.credit.handle_credit_request(now, client.connection, request);
+            let now = context.get_now();
+            self.credit.handle_credit_request(now, client.connection, request);
         }
     }
 
     /// Returns whether requests wait for a cluster that takes them, but more slowly than they come.
-    pub(in crate::replica) fn is_backlogged(&self) -> bool {
-        self.entry_point.credit.is_backlogged(self.get_now())
+    pub(in crate::replica) fn is_backlogged(&self, context: &StepContext) -> bool {
+        self.credit.is_backlogged(context.get_now())
     }
 
     /// Without this lookup the retry is still forwarded, and a fence makes the client repeat it.
-    fn queue_retry(&mut self, retry: Retry) {
-        let EntryPoint { retries, retry_count, .. } = &mut self.entry_point;
-        if self.consensus.get_recovery_state() == RecoveryState::Verified
-            && self.state.get_replay_check().is_finished()
-            && *retry_count < self.config.max_pipeline_ops
+    fn queue_retry(&mut self, context: &StepContext, state: &StateManager, retry: Retry) {
+        let EntryPoint { retries, retry_count, .. } = self;
+        if context.consensus.get_recovery_state() == RecoveryState::Verified
+            && state.get_replay_check().is_finished()
+            && *retry_count < context.config.max_pipeline_ops
         {
             *retry_count += 1;
             retries.push(retry);
@@ -257,139 +287,176 @@ impl Replica {
 
     pub(in crate::replica) fn handle_replies_repeated(
         &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
         retry_count: usize,
         answered: &[Retry],
     ) {
-        self.entry_point.retry_count -= retry_count;
+        self.retry_count -= retry_count;
         for &Retry { client, session, number } in answered {
-            self.trace_event(TraceEvent::RepeatedReply);
-            self.end_submission((Subject::Request(session, number), client.identity));
+            actions.trace_event(TraceEvent::RepeatedReply);
+            self.end_submission(
+                context,
+                actions,
+                (Subject::Request(session, number), client.identity),
+            );
         }
     }
 
     /// Moves the next submission from the fair queue to the stream. Returns whether there was one.
-    pub(in crate::replica) fn extend_stream(&mut self) -> bool {
-        let now = self.get_now();
-        let EntryPoint { pending, queue, stream, .. } = &mut self.entry_point;
+    pub(in crate::replica) fn extend_stream(&mut self, context: &StepContext) -> bool {
+        let now = context.get_now();
+        let EntryPoint { pending, queue, stream, .. } = self;
         while let Some(((arrival_index, identity, submission), charge)) = queue.pop_item() {
             match pending.get_mut(&get_key(&submission, identity)) {
                 Some(pending) if pending.arrival_index == arrival_index => {
                     pending.token = Some(stream.push_item(identity, submission, charge));
                     return true;
                 }
-                _ => queue.release_charges(now, charge, &self.config),
+                _ => queue.release_charges(now, charge, context.config),
             }
         }
         false
     }
 
-    pub(in crate::replica) fn advance_entry_point(&mut self) {
+    /// `admission` is that of this replica, if it is the primary.
+    pub(in crate::replica) fn advance_entry_point(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        distribution: &mut BodyDistribution,
+        state: &StateManager,
+        admission: Option<&mut Admission>,
+    ) {
         // One command at a time, so that the retries during a backlog do not delay the entries after it.
-        let EntryPoint { retries, retry_count, .. } = &self.entry_point;
+        let EntryPoint { retries, retry_count, .. } = self;
         if !retries.is_empty() && retries.len() == *retry_count {
-            let retries = std::mem::take(&mut self.entry_point.retries);
-            self.actions.push_back(Action::Execute(ExecutorCommand::RepeatReplies(retries)));
+            let retries = std::mem::take(&mut self.retries);
+            actions.push_back(Action::Execute(ExecutorCommand::RepeatReplies(retries)));
         }
-        self.release_applied_submissions();
-        self.advance_forwarding();
-        self.issue_credit();
+        self.release_applied_submissions(context, state);
+        self.advance_forwarding(context, actions, distribution, state, admission);
+        self.issue_credit(context, actions);
     }
 
-    fn issue_credit(&mut self) {
-        let queued_bytes = self.entry_point.queue.get_bytes();
-        let pending_bytes = queued_bytes + self.entry_point.get_outstanding_bytes();
-        let (now, resend_interval) = (self.get_now(), self.peers.get_resend_interval());
+    fn issue_credit(&mut self, context: &StepContext, actions: &mut Actions) {
+        let queued_bytes = self.queue.get_bytes();
+        let pending_bytes = queued_bytes + self.get_outstanding_bytes();
+        let (now, resend_interval) = (context.get_now(), context.peers.get_resend_interval());
         let load = Load { pending_bytes, queued_bytes, resend_interval };
-        self.entry_point.credit.issue_credit(now, load);
-        while let Some((connection, credit)) = self.entry_point.credit.poll_message() {
+        self.credit.issue_credit(now, load);
+        while let Some((connection, credit)) = self.credit.poll_message() {
             if credit.granted_bytes > 0 {
-                self.trace_event(TraceEvent::GrantedCredit);
+                actions.trace_event(TraceEvent::GrantedCredit);
             }
-            self.send_to_client(connection, Payload::Credit(credit));
+            context.send_to_client(actions, connection, Payload::Credit(credit));
         }
     }
 
     /// Returns the shares of the applied requests to their clients.
-    fn release_applied_submissions(&mut self) {
-        let (now, applied_op) = (self.get_now(), self.state.get_apply_feed().get_applied_op());
-        let EntryPoint { queue, credit, executing, executing_bytes, .. } = &mut self.entry_point;
+    fn release_applied_submissions(&mut self, context: &StepContext, state: &StateManager) {
+        let (now, applied_op) = (context.get_now(), state.get_apply_feed().get_applied_op());
+        let EntryPoint { queue, credit, executing, executing_bytes, .. } = self;
         while let Some((_, bytes, charges)) = executing.pop_front_if(|(op, ..)| *op <= applied_op) {
             *executing_bytes -= bytes;
             credit.record_completion(now, bytes);
-            queue.release_charges(now, charges, &self.config);
+            queue.release_charges(now, charges, context.config);
         }
     }
 
     pub(in crate::replica) fn handle_forwarded_rejection(
         &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
         token: u64,
         reason: RejectionReason,
     ) {
-        if let Some(((subject, _), connection)) = self.end_forwarded(token) {
-            self.reject_subject(connection, subject, reason);
+        if let Some(((subject, _), connection)) = self.end_forwarded(context, actions, token) {
+            reject_subject(context, actions, connection, subject, reason);
         }
     }
 
     pub(in crate::replica) fn handle_forwarded_registration(
         &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
         token: u64,
         registered: Registered,
     ) {
-        if let Some((_, connection)) = self.end_forwarded(token) {
-            self.send_to_client(connection, Payload::Registered(registered));
+        if let Some((_, connection)) = self.end_forwarded(context, actions, token) {
+            context.send_to_client(actions, connection, Payload::Registered(registered));
         }
     }
 
     /// Ends the submissions up to `last_token`, which will get no entry. A client resends all requests from
     /// the first lost one on, so it is told only of that.
-    pub(in crate::replica) fn end_lost_submissions(&mut self, last_token: u64) {
+    pub(in crate::replica) fn end_lost_submissions(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        last_token: u64,
+    ) {
         let mut reported_sessions = BTreeSet::new();
-        while let Some(token) = self.entry_point.stream.find_first_token()
+        while let Some(token) = self.stream.find_first_token()
             && token <= last_token
         {
-            let ((subject, _), connection) =
-                self.end_forwarded(token).expect("the stream's items are pending");
+            let ((subject, _), connection) = self
+                .end_forwarded(context, actions, token)
+                .expect("the stream's items are pending");
             let is_reported = match subject {
                 Subject::Request(session, _) => reported_sessions.insert((session, connection)),
                 Subject::Register(_) => true,
                 Subject::Close(_) => false,
             };
             if is_reported {
-                self.trace_event(TraceEvent::ReportedLostSubmission);
-                self.reject_subject(connection, subject, RejectionReason::Lost);
+                actions.trace_event(TraceEvent::ReportedLostSubmission);
+                reject_subject(context, actions, connection, subject, RejectionReason::Lost);
             }
         }
     }
 
-    fn end_forwarded(&mut self, token: u64) -> Option<(Key, ConnectionId)> {
-        let Forwarded { identity, submission, .. } = self.entry_point.stream.find_item(token)?;
+    fn end_forwarded(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        token: u64,
+    ) -> Option<(Key, ConnectionId)> {
+        let Forwarded { identity, submission, .. } = self.stream.find_item(token)?;
         let key = get_key(submission, *identity);
-        Some((key, self.end_submission(key)?))
+        Some((key, self.end_submission(context, actions, key)?))
     }
 
-    fn end_submission(&mut self, key: Key) -> Option<ConnectionId> {
-        let now = self.get_now();
-        let EntryPoint { pending, queue, stream, .. } = &mut self.entry_point;
+    fn end_submission(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        key: Key,
+    ) -> Option<ConnectionId> {
+        let now = context.get_now();
+        let EntryPoint { pending, queue, stream, .. } = self;
         let Pending { connection, token, .. } = pending.remove(&key)?;
         if let Some((_, charge)) = token.and_then(|token| stream.remove_item(token)) {
-            queue.release_charges(now, charge, &self.config);
+            queue.release_charges(now, charge, context.config);
         }
-        self.has_new_events = true;
+        actions.request_step();
         Some(connection)
     }
+}
 
-    fn reject_subject(
-        &mut self,
-        connection: ConnectionId,
-        subject: Subject,
-        reason: RejectionReason,
-    ) {
-        match subject {
-            Subject::Register(_) => self.send_rejection(connection, reason, SessionId(0), 0),
-            Subject::Request(session, number) => {
-                self.send_rejection(connection, reason, session, number.0)
-            }
-            Subject::Close(_) => {}
+fn reject_subject(
+    context: &StepContext,
+    actions: &mut Actions,
+    connection: ConnectionId,
+    subject: Subject,
+    reason: RejectionReason,
+) {
+    match subject {
+        Subject::Register(_) => {
+            context.send_rejection(actions, connection, reason, SessionId(0), 0)
         }
+        Subject::Request(session, number) => {
+            context.send_rejection(actions, connection, reason, session, number.0)
+        }
+        Subject::Close(_) => {}
     }
 }

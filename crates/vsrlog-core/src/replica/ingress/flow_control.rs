@@ -13,15 +13,18 @@
 
 use std::time::Duration;
 
+use crate::config::ProtocolConfig;
 use crate::entry::EntryRange;
 use crate::message::{Fence, Payload};
 use crate::quorum::MAX_REPLICA_COUNT;
-use crate::replica::action::TraceEvent;
-use crate::replica::context::{StepContext, create_context};
+use crate::replica::action::{Actions, TraceEvent};
+use crate::replica::context::StepContext;
 use crate::replica::ingress::drain_window::DrainWindow;
+use crate::replica::ingress::entry_point::EntryPoint;
 use crate::replica::ingress::lag_pacing::LagPacing;
+use crate::replica::replication::acknowledgements::Acknowledgements;
 use crate::replica::window::ByteWindow;
-use crate::replica::{Phase, Replica, ResendTimer};
+use crate::replica::{Phase, ResendTimer};
 use crate::types::{Instant, OpNumber, ReplicaId, ReplicaSet};
 
 /// The time for which an admitted entry may wait for the links of a quorum, beyond the round trips.
@@ -53,57 +56,63 @@ pub(in crate::replica) struct FlowControl {
     checked_ops: (OpNumber, [OpNumber; MAX_REPLICA_COUNT]),
 }
 
-impl Replica {
-    pub(in crate::replica) fn record_entries_sent(&mut self, entries: &EntryRange) {
-        let now = self.get_now();
-        let Some(primary) = self.consensus.find_primary_mut() else { return };
-        let FlowControl { window, lag_pacing, .. } = &mut primary.flow_control;
+impl FlowControl {
+    /// Records new `entries`. If `has_sent_header`, one of them went to a backup without its body.
+    pub(in crate::replica) fn record_entries_sent(
+        &mut self,
+        config: &ProtocolConfig,
+        now: Instant,
+        entries: &EntryRange,
+        has_sent_header: bool,
+    ) {
         let (last_op, bytes) = (entries.get_last_op(), entries.compute_encoded_size());
-        window.record_sent(now, last_op, bytes);
-        lag_pacing.record_entries(last_op, bytes, self.config.checkpoint_interval_bytes);
-    }
-
-    pub(in crate::replica) fn record_header_sent(&mut self) {
-        if let Some(primary) = self.consensus.find_primary_mut() {
-            primary.flow_control.has_sent_headers = true;
-        }
+        self.has_sent_headers |= has_sent_header;
+        self.window.record_sent(now, last_op, bytes);
+        self.lag_pacing.record_entries(last_op, bytes, config.checkpoint_interval_bytes);
     }
 
     /// Returns the op up to which `replica` is known to have received the entries of this view.
-    fn get_received_op(&self, replica: ReplicaId) -> OpNumber {
-        if replica == self.id {
-            return self.consensus.get_head().op;
+    fn get_received_op(
+        &self,
+        context: &StepContext,
+        acknowledgements: &Acknowledgements,
+        replica: ReplicaId,
+    ) -> OpNumber {
+        if replica == context.id {
+            return context.consensus.get_head().op;
         }
-        let heartbeat = self
+        let heartbeat = context
             .peers
             .find_heartbeat(replica)
-            .filter(|heartbeat| heartbeat.head_view == self.consensus.get_view());
+            .filter(|heartbeat| heartbeat.head_view == context.consensus.get_view());
         (heartbeat.map(|heartbeat| heartbeat.head_op).unwrap_or_default())
-            .max(self.acknowledgements.get_op(replica))
+            .max(acknowledgements.get_op(replica))
     }
 
-    pub(in crate::replica) fn advance_flow_control(&mut self) {
-        if find_flow_control(&create_context!(self)).is_none() {
-            return;
-        }
-        let received_ops: [OpNumber; MAX_REPLICA_COUNT] =
-            std::array::from_fn(|index| self.get_received_op(ReplicaId(index as u8)));
-        let quorum_op = (self.consensus.get_membership())
+    pub(in crate::replica) fn advance_flow_control(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        acknowledgements: &Acknowledgements,
+        entry_point: &EntryPoint,
+    ) {
+        let received_ops: [OpNumber; MAX_REPLICA_COUNT] = std::array::from_fn(|index| {
+            self.get_received_op(context, acknowledgements, ReplicaId(index as u8))
+        });
+        let quorum_op = (context.consensus.get_membership())
             .find_replicated_value((0..).map(ReplicaId).zip(received_ops))
-            .max(self.consensus.get_commit());
-        self.confirm_entries(quorum_op);
-        self.advance_lag_pacing();
-        self.update_skipped_backups(&received_ops);
-        self.send_fences(received_ops);
+            .max(context.consensus.get_commit());
+        self.confirm_entries(context, quorum_op);
+        self.lag_pacing.advance_lag_pacing(context, entry_point);
+        self.update_skipped_backups(context, actions, &received_ops);
+        self.send_fences(context, actions, received_ops);
     }
 
-    fn confirm_entries(&mut self, quorum_op: OpNumber) {
-        let (now, config) = (self.get_now(), &self.config);
-        let Some(primary) = self.consensus.find_primary_mut() else { return };
-        primary.flow_control.quorum_op = quorum_op;
-        let FlowControl { window, recent, horizon_op, has_sent_headers, .. } =
-            &mut primary.flow_control;
-        let target_latency = self.peers.get_resend_interval() + TARGET_QUEUE_DELAY;
+    fn confirm_entries(&mut self, context: &StepContext, quorum_op: OpNumber) {
+        let (now, config) = (context.get_now(), context.config);
+        self.quorum_op = quorum_op;
+        let FlowControl { window, recent, horizon_op, has_sent_headers, .. } = self;
+        let target_latency = context.peers.get_resend_interval() + TARGET_QUEUE_DELAY;
         let previous_bytes = window.get_unconfirmed_bytes();
         let mut max_bytes = config.max_queue_bytes / 4;
         if *has_sent_headers {
@@ -115,7 +124,7 @@ impl Replica {
             let confirmed_bytes = previous_bytes - window.get_unconfirmed_bytes();
             recent.push_tagged_range(quorum_op, confirmed_bytes, now);
         }
-        let max_lag = self.peers.get_timeout() * MAX_LAG_TIMEOUTS;
+        let max_lag = context.peers.get_timeout() * MAX_LAG_TIMEOUTS;
         while let Some((last_op, bytes, confirmed_at)) = recent.find_first_range()
             && let later_bytes = recent.get_bytes() - bytes
             && later_bytes >= window.get_limit_bytes()
@@ -126,44 +135,49 @@ impl Replica {
         }
     }
 
-    fn update_skipped_backups(&mut self, received_ops: &[OpNumber]) {
-        let view = self.consensus.get_view();
-        let Some(primary) = self.consensus.find_primary_mut() else { return };
-        let flow_control = &mut primary.flow_control;
+    fn update_skipped_backups(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        received_ops: &[OpNumber],
+    ) {
+        let view = context.consensus.get_view();
         let get_streamed_op = |backup| {
-            let heartbeat = self.peers.find_heartbeat_in_view(backup, view);
+            let heartbeat = context.peers.find_heartbeat_in_view(backup, view);
             heartbeat.map(|heartbeat| heartbeat.streamed_op).unwrap_or_default()
         };
-        let skipped: ReplicaSet = (self.peers.get_heard().iter())
+        let skipped: ReplicaSet = (context.peers.get_heard().iter())
             .filter(|&replica| {
-                get_streamed_op(replica).max(received_ops[replica.to_index()])
-                    < flow_control.horizon_op
+                get_streamed_op(replica).max(received_ops[replica.to_index()]) < self.horizon_op
             })
             .collect();
-        let previous = std::mem::replace(&mut flow_control.skipped, skipped);
+        let previous = std::mem::replace(&mut self.skipped, skipped);
         if skipped.iter().any(|backup| !previous.contains(backup)) {
-            self.trace_event(TraceEvent::SkippedLaggingBackup);
+            actions.trace_event(TraceEvent::SkippedLaggingBackup);
         }
     }
 
-    fn send_fences(&mut self, received_ops: [OpNumber; MAX_REPLICA_COUNT]) {
-        let (now, head_op) = (self.get_now(), self.consensus.get_head().op);
-        let Some(primary) = self.consensus.find_primary_mut() else { return };
-        let flow_control = &mut primary.flow_control;
-        if !flow_control.fence_timer.poll_due(now, self.peers.get_resend_interval()) {
+    fn send_fences(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        received_ops: [OpNumber; MAX_REPLICA_COUNT],
+    ) {
+        let (now, head_op) = (context.get_now(), context.consensus.get_head().op);
+        if !self.fence_timer.poll_due(now, context.peers.get_resend_interval()) {
             return;
         }
         let (previous_head_op, previous_ops) =
-            std::mem::replace(&mut flow_control.checked_ops, (head_op, received_ops));
+            std::mem::replace(&mut self.checked_ops, (head_op, received_ops));
         let is_stalled = |backup: ReplicaId| {
             let op = received_ops[backup.to_index()];
             op < previous_head_op && op <= previous_ops[backup.to_index()]
         };
-        let skipped = flow_control.skipped;
-        for backup in self.peers.get_heard().iter() {
+        let skipped = self.skipped;
+        for backup in context.peers.get_heard().iter() {
             if skipped.contains(backup) || is_stalled(backup) {
                 let fence = Fence { transfer_id: 0, op: head_op };
-                self.send_to_replica(backup, Payload::ReplicationFence(fence));
+                context.send_to_replica(actions, backup, Payload::ReplicationFence(fence));
             }
         }
     }

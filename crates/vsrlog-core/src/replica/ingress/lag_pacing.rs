@@ -15,7 +15,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use crate::replica::Replica;
+use crate::replica::context::StepContext;
+use crate::replica::ingress::entry_point::EntryPoint;
 use crate::types::{Instant, OpNumber, ReplicaId};
 
 /// The share of a lagging member's rate that is admitted.
@@ -159,6 +160,24 @@ impl LagPacing {
         let count = self.positions.partition_point(|&(last_op, _)| last_op <= op);
         Some(self.positions[count.checked_sub(1)?].1)
     }
+
+    pub(super) fn advance_lag_pacing(&mut self, context: &StepContext, entry_point: &EntryPoint) {
+        let (now, period) = (context.get_now(), context.config.get_health_timeout());
+        if !self.poll_period_end(now, period) {
+            return;
+        }
+        let peers = context.peers.iter_linked().filter(|(_, heartbeat)| heartbeat.is_backlogged);
+        let is_overloaded = entry_point.is_backlogged(context) || peers.count() > 1;
+        let members: Vec<Member> = (context.peers.iter_linked())
+            .map(|(id, heartbeat)| Member {
+                id,
+                domain: get_failure_domain(context, id),
+                commit: heartbeat.commit,
+            })
+            .collect();
+        let max_lag_bytes = context.config.checkpoint_interval_bytes as u64;
+        self.end_period(now, &members, max_lag_bytes, is_overloaded);
+    }
 }
 
 /// Returns the rate to admit, given the `rates` of the lagging members.
@@ -175,39 +194,12 @@ fn compute_limit(mut rates: Vec<MemberRate>, reference: f64, is_overloaded: bool
     Some(ADMITTED_SHARE * member_rate).filter(|&limit| limit < reference)
 }
 
-impl Replica {
-    pub(super) fn advance_lag_pacing(&mut self) {
-        let (now, period) = (self.get_now(), self.config.get_health_timeout());
-        let Some(primary) = self.consensus.find_primary_mut() else { return };
-        if !primary.flow_control.lag_pacing.poll_period_end(now, period) {
-            return;
-        }
-        let peers = self.peers.iter_linked().filter(|(_, heartbeat)| heartbeat.is_backlogged);
-        let is_overloaded = self.is_backlogged() || peers.count() > 1;
-        let members: Vec<Member> = (self.peers.iter_linked())
-            .map(|(id, heartbeat)| Member {
-                id,
-                domain: self.get_failure_domain(id),
-                commit: heartbeat.commit,
-            })
-            .collect();
-        let max_lag_bytes = self.config.checkpoint_interval_bytes as u64;
-        if let Some(primary) = self.consensus.find_primary_mut() {
-            primary.flow_control.lag_pacing.end_period(now, &members, max_lag_bytes, is_overloaded);
-        }
-    }
-
-    /// Returns the index of the first member in the failure domain of `replica`.
-    fn get_failure_domain(&self, replica: ReplicaId) -> usize {
-        let membership = self.consensus.get_membership();
-        let is_in_zone = |id| membership.find_zone(id) == membership.find_zone(replica);
-        let has_zones = !membership.iter_replicas().all(is_in_zone);
-        membership
-            .iter_replicas()
-            .find(|&id| has_zones && is_in_zone(id))
-            .unwrap_or(replica)
-            .to_index()
-    }
+/// Returns the index of the first member in the failure domain of `replica`.
+fn get_failure_domain(context: &StepContext, replica: ReplicaId) -> usize {
+    let membership = context.consensus.get_membership();
+    let is_in_zone = |id| membership.find_zone(id) == membership.find_zone(replica);
+    let has_zones = !membership.iter_replicas().all(is_in_zone);
+    membership.iter_replicas().find(|&id| has_zones && is_in_zone(id)).unwrap_or(replica).to_index()
 }
 
 #[cfg(test)]

@@ -11,9 +11,8 @@ use std::time::Duration;
 
 use crate::entry::Body;
 use crate::executor::ExecutorCommand;
-use crate::message::{MAX_BODY_SIZE, Payload, PrefetchQuery, PrefetchResult, split_requests};
-use crate::replica::Replica;
-use crate::replica::action::Action;
+use crate::message::split_requests;
+use crate::replica::action::{Action, Actions};
 use crate::types::{Checksum, Instant, ReplicaId, ReplicaSet};
 
 /// After this time the primary's executor reads the data itself, where a hung disk is detected.
@@ -37,7 +36,7 @@ struct PendingQuery {
 
 /// The primary's state.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Prefetches {
+pub(in crate::replica) struct Prefetches {
     /// By the checksum of the joined requests.
     queries: BTreeMap<Checksum, PendingQuery>,
     running_requests: BTreeSet<Checksum>,
@@ -67,7 +66,12 @@ impl Prefetches {
         self.finished_requests.clear();
     }
 
-    fn start_query(&mut self, query: &Body, backups: ReplicaSet, now: Instant) {
+    pub(in crate::replica) fn start_query(
+        &mut self,
+        query: &Body,
+        backups: ReplicaSet,
+        now: Instant,
+    ) {
         let requests: Vec<_> = split_requests(query).map(Checksum::compute).collect();
         self.running_requests.extend(&requests);
         let pending_query = PendingQuery {
@@ -84,14 +88,18 @@ impl Prefetches {
         self.queries.insert(query.get_checksum(), pending_query);
     }
 
-    fn record_job_end(&mut self, query_checksum: Checksum, now: Instant) {
+    pub(in crate::replica) fn record_job_end(&mut self, query_checksum: Checksum, now: Instant) {
         if let Some(query) = self.queries.get_mut(&query_checksum) {
             query.is_job_running = false;
             query.deadline = query.deadline.min(now + (now - query.started_at) + BACKUP_TIMEOUT);
         }
     }
 
-    fn record_result(&mut self, sender: ReplicaId, query_checksum: Checksum) {
+    pub(in crate::replica) fn record_result(
+        &mut self,
+        sender: ReplicaId,
+        query_checksum: Checksum,
+    ) {
         self.unresponsive.remove(sender);
         if let Some(query) = self.queries.get_mut(&query_checksum) {
             query.awaited_backups.remove(sender);
@@ -119,46 +127,19 @@ impl Prefetches {
 #[derive(Clone, Debug, Default)]
 pub(in crate::replica) struct ReceivedQueries(BTreeMap<Checksum, usize>);
 
-impl Replica {
-    /// Sends the backups `query`, for whose requests the executor has started a job.
-    pub(in crate::replica) fn start_prefetch(&mut self, query: &Body) {
-        let fits_message = query.get_bytes().len() <= MAX_BODY_SIZE;
-        let backups = if fits_message { self.peers.get_linked() } else { ReplicaSet::default() };
-        let now = self.get_now();
-        let Some(primary) = self.consensus.find_primary_mut() else { return };
-        primary.admission.validation.prefetches.start_query(query, backups, now);
-        for backup in backups.iter() {
-            self.send_to_replica(backup, Payload::PrefetchQuery(PrefetchQuery {}, query.clone()));
-        }
+impl ReceivedQueries {
+    /// Returns whether the executor had the query with `checksum`.
+    pub(in crate::replica) fn remove_query(&mut self, checksum: Checksum) -> bool {
+        self.0.remove(&checksum).is_some()
     }
 
-    pub(in crate::replica) fn handle_prefetch_query(&mut self, query: Body) {
-        let ReceivedQueries(sizes) = &mut self.prefetch_queries;
+    pub(in crate::replica) fn handle_prefetch_query(&mut self, actions: &mut Actions, query: Body) {
+        let ReceivedQueries(sizes) = self;
         if sizes.len() < MAX_QUERY_COUNT
             && sizes.values().sum::<usize>() < MAX_TOTAL_BYTES
             && sizes.insert(query.get_checksum(), query.get_bytes().len()).is_none()
         {
-            self.actions.push_back(Action::Execute(ExecutorCommand::Prefetch(query)));
-        }
-    }
-
-    pub(in crate::replica) fn handle_prefetch_end(&mut self, query_checksum: Checksum) {
-        let (now, primary_id) = (self.get_now(), self.consensus.get_primary());
-        if self.prefetch_queries.0.remove(&query_checksum).is_some() && primary_id != self.id {
-            let result = PrefetchResult { query_checksum };
-            self.send_to_replica(primary_id, Payload::PrefetchResult(result));
-        } else if let Some(primary) = self.consensus.find_primary_mut() {
-            primary.admission.validation.prefetches.record_job_end(query_checksum, now);
-        }
-    }
-
-    pub(in crate::replica) fn handle_prefetch_result(
-        &mut self,
-        sender: ReplicaId,
-        result: PrefetchResult,
-    ) {
-        if let Some(primary) = self.consensus.find_primary_mut() {
-            primary.admission.validation.prefetches.record_result(sender, result.query_checksum);
+            actions.push_back(Action::Execute(ExecutorCommand::Prefetch(query)));
         }
     }
 }

@@ -16,9 +16,11 @@ use crate::message::{
     ViewNotification,
 };
 use crate::quorum::MAX_REPLICA_COUNT;
-use crate::replica::action::{Action, TraceEvent};
-use crate::replica::context::create_context;
-use crate::replica::{Phase, Replica};
+use crate::replica::Phase;
+use crate::replica::action::{Action, Actions, TraceEvent};
+use crate::replica::context::StepContext;
+use crate::replica::ingress::entry_point::EntryPoint;
+use crate::replica::state::StateManager;
 use crate::types::{ConnectionId, Instant, OpNumber, ReplicaId, ReplicaSet, View};
 
 /// The longest hold time, in `handover_interval_ms`. A failure this long after a return starts again at one.
@@ -43,56 +45,62 @@ pub(in crate::replica) struct Recommendation {
     records: [Record; MAX_REPLICA_COUNT],
 }
 
-impl Replica {
+impl Recommendation {
     /// Returns the set for this replica's heartbeats.
-    pub(in crate::replica) fn describe_entry_points(&self) -> EntryPoints {
-        let Recommendation { entry_points, view, .. } = self.recommendation;
-        if view == self.consensus.get_view() { entry_points } else { EntryPoints::default() }
+    pub(in crate::replica) fn describe_entry_points(&self, context: &StepContext) -> EntryPoints {
+        let Recommendation { entry_points, view, .. } = *self;
+        if view == context.consensus.get_view() { entry_points } else { EntryPoints::default() }
     }
 
-    pub(in crate::replica) fn advance_recommendation(&mut self) {
-        let current = self.describe_entry_points();
-        let next = match self.consensus.get_phase() {
-            Phase::Primary(_) if self.actions.is_heartbeat_due() && self.hears_quorum() => {
-                let replicas = self.select_entry_points();
+    /// A primary selects the entry points anew if it gets `own_heartbeat`.
+    pub(in crate::replica) fn advance_recommendation(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        entry_point: &EntryPoint,
+        state: &StateManager,
+        own_heartbeat: Option<&Heartbeat>,
+    ) {
+        let current = self.describe_entry_points(context);
+        let next = match (context.consensus.get_phase(), own_heartbeat) {
+            (Phase::Primary(_), Some(own_heartbeat)) if hears_quorum(context) => {
+                let replicas = self.select_entry_points(context, state, own_heartbeat);
                 let version = current.version.wrapping_add((replicas != current.replicas).into());
                 EntryPoints { replicas, version }
             }
-            Phase::Backup(_) => create_context!(self)
-                .find_primary_heartbeat()
-                .map_or(current, |heartbeat| heartbeat.entry_points),
+            (Phase::Backup(_), _) => {
+                context.find_primary_heartbeat().map_or(current, |heartbeat| heartbeat.entry_points)
+            }
             _ => current,
         };
         if next != current {
-            self.adopt_entry_points(next);
-            let notification =
-                self.create_message(CLIENT, self.create_view_notification(Instant(0)));
-            self.actions.push_back(Action::SendToAllClients(notification));
+            self.adopt_entry_points(context, actions, next);
+            let notification = context.create_message(
+                CLIENT,
+                self.create_view_notification(context, entry_point, Instant(0)),
+            );
+            actions.push_back(Action::SendToAllClients(notification));
         }
     }
 
-    /// A primary that is itself cut off would exclude the healthy replicas one after another.
-    fn hears_quorum(&self) -> bool {
-        let overdue = self.peers.find_overdue(self.get_now());
-        let peers = self.peers.get_linked().iter().filter(|&replica| !overdue.contains(replica));
-        create_context!(self).count_voters_with_self(peers)
-            >= self.consensus.get_membership().get_replication_quorum()
-    }
-
-    fn select_entry_points(&mut self) -> ReplicaSet {
-        let (now, timeout) = (self.get_now(), self.peers.get_timeout());
+    fn select_entry_points(
+        &mut self,
+        context: &StepContext,
+        state: &StateManager,
+        own_heartbeat: &Heartbeat,
+    ) -> ReplicaSet {
+        let (now, timeout) = (context.get_now(), context.peers.get_timeout());
         // A new primary is about to be verified.
-        let own_heartbeat =
-            Heartbeat { recovery_state: RecoveryState::Verified, ..self.describe_self() };
-        let was_adopted = self.recommendation.view == self.consensus.get_view();
-        let Recommendation { entry_points, records, .. } = &mut self.recommendation;
+        let own_heartbeat = Heartbeat { recovery_state: RecoveryState::Verified, ..*own_heartbeat };
+        let was_adopted = self.view == context.consensus.get_view();
+        let Recommendation { entry_points, records, .. } = self;
         let (mut working, mut slow) = (ReplicaSet::default(), ReplicaSet::default());
         let (mut backlogged, mut far_behind) = (ReplicaSet::default(), ReplicaSet::default());
-        let heartbeats = (self.peers.iter_linked().chain([(self.id, &own_heartbeat)]))
+        let heartbeats = (context.peers.iter_linked().chain([(context.id, &own_heartbeat)]))
             .filter(|(_, heartbeat)| heartbeat.recovery_state == RecoveryState::Verified);
         let refusing = heartbeats
             .clone()
-            .filter(|(_, heartbeat)| self.state.get_determinism().is_sender_refusing(heartbeat));
+            .filter(|(_, heartbeat)| state.get_determinism().is_sender_refusing(heartbeat));
         let refusing: ReplicaSet = refusing.map(|(replica, _)| replica).collect();
         let mut ops: Vec<OpNumber> =
             heartbeats.clone().map(|(_, heartbeat)| heartbeat.processed_op).collect();
@@ -113,12 +121,12 @@ impl Replica {
                 backlogged.insert(replica);
             }
             // Half of the timeout for a return, so that a lag near the limit causes no repetition.
-            let max_lag = self.peers.get_round_trip(replica)
+            let max_lag = context.peers.get_round_trip(replica)
                 + if entry_points.replicas.contains(replica) { timeout } else { timeout / 2 };
             if is_lagging || mark.is_some_and(|(_, time)| now - time >= max_lag) {
                 slow.insert(replica);
             }
-            if mark.is_some_and(|(_, time)| now - time >= self.config.get_health_timeout()) {
+            if mark.is_some_and(|(_, time)| now - time >= context.config.get_health_timeout()) {
                 far_behind.insert(replica);
             }
         }
@@ -133,7 +141,7 @@ impl Replica {
         });
         let may_exclude = 2 * impaired.count() < working.count_replicas();
         let mut selected = ReplicaSet::default();
-        for replica in self.consensus.get_membership().iter_replicas() {
+        for replica in context.consensus.get_membership().iter_replicas() {
             let record = &mut records[replica.to_index()];
             let is_slow = far_behind.contains(replica)
                 || slow.contains(replica)
@@ -142,19 +150,24 @@ impl Replica {
                 if !entry_points.replicas.contains(replica) {
                     record.changed_at = now;
                 }
-            } else if replica == self.id && !was_adopted || !is_held(replica, record) {
+            } else if replica == context.id && !was_adopted || !is_held(replica, record) {
                 selected.insert(replica);
             }
         }
         if selected.count_replicas() == 0 { working } else { selected }
     }
 
-    fn adopt_entry_points(&mut self, next: EntryPoints) {
-        let (now, interval) = (self.get_now(), create_context!(self).get_handover_interval());
-        self.recommendation.view = self.consensus.get_view();
-        let previous = std::mem::replace(&mut self.recommendation.entry_points, next).replicas;
+    fn adopt_entry_points(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        next: EntryPoints,
+    ) {
+        let (now, interval) = (context.get_now(), context.get_handover_interval());
+        self.view = context.consensus.get_view();
+        let previous = std::mem::replace(&mut self.entry_points, next).replicas;
         for replica in ReplicaSet(previous.0 ^ next.replicas.0).iter() {
-            let Some(record) = self.recommendation.records.get_mut(replica.to_index()) else {
+            let Some(record) = self.records.get_mut(replica.to_index()) else {
                 continue;
             };
             let elapsed_time = now - std::mem::replace(&mut record.changed_at, now);
@@ -162,44 +175,62 @@ impl Replica {
                 let max_time = interval * MAX_HOLD_INTERVALS;
                 let factor = if elapsed_time < max_time { 2 } else { 0 };
                 record.hold_time = (record.hold_time * factor).clamp(interval, max_time);
-                self.trace_event(TraceEvent::ExcludedEntryPoint);
+                actions.trace_event(TraceEvent::ExcludedEntryPoint);
             }
         }
     }
 
-    fn create_view_notification(&self, echo: Instant) -> Payload {
-        let has_primary = match self.consensus.get_phase() {
-            Phase::Primary(_) => self.hears_quorum(),
-            Phase::Backup(_) => {
-                (create_context!(self).find_primary_heartbeat()).is_some_and(|heartbeat| {
-                    heartbeat.complaint_reason != ViewChangeReason::PrimaryLostQuorum
-                })
-            }
+    fn create_view_notification(
+        &self,
+        context: &StepContext,
+        entry_point: &EntryPoint,
+        echo: Instant,
+    ) -> Payload {
+        let has_primary = match context.consensus.get_phase() {
+            Phase::Primary(_) => hears_quorum(context),
+            Phase::Backup(_) => (context.find_primary_heartbeat()).is_some_and(|heartbeat| {
+                heartbeat.complaint_reason != ViewChangeReason::PrimaryLostQuorum
+            }),
             Phase::Observer | Phase::Voter(_) => false,
         };
         Payload::ViewNotification(ViewNotification {
             echo,
             entry_points: if has_primary {
-                self.describe_entry_points()
+                self.describe_entry_points(context)
             } else {
                 Default::default()
             },
-            primary: self
+            primary: context
                 .consensus
                 .find_view_start()
-                .map_or(CLIENT, |_| self.consensus.get_primary()),
-            is_backlogged: self.is_backlogged(),
+                .map_or(CLIENT, |_| context.consensus.get_primary()),
+            is_backlogged: entry_point.is_backlogged(context),
             reserved: [0; 2],
-            session_timeout_ms: self.config.session_timeout_ms.try_into().unwrap_or(0),
+            session_timeout_ms: context.config.session_timeout_ms.try_into().unwrap_or(0),
         })
     }
 
     /// Answers a probe that was sent at `echo`, or greets a connection if that is zero.
     pub(in crate::replica) fn send_view_notification(
         &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        entry_point: &EntryPoint,
         connection: ConnectionId,
         echo: Instant,
     ) {
-        self.send_to_client(connection, self.create_view_notification(echo));
+        context.send_to_client(
+            actions,
+            connection,
+            self.create_view_notification(context, entry_point, echo),
+        );
     }
+}
+
+/// A primary that is itself cut off would exclude the healthy replicas one after another.
+fn hears_quorum(context: &StepContext) -> bool {
+    let overdue = context.peers.find_overdue(context.get_now());
+    let peers = context.peers.get_linked().iter().filter(|&replica| !overdue.contains(replica));
+    context.count_voters_with_self(peers)
+        >= context.consensus.get_membership().get_replication_quorum()
 }

@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use crate::config::ProtocolConfig;
 use crate::entry::{Body, EntryContent, EntryKind};
-use crate::replica::Replica;
-use crate::replica::context::create_context;
+use crate::replica::context::StepContext;
+use crate::replica::state::StateManager;
 use crate::session::{MAX_TICK_UNITS, Registration, SessionSummary, UNITS_PER_TIMEOUT};
 use crate::types::{ClientIdentity, ClientRole, Instant, OpNumber, RequestNumber, SessionId};
 
@@ -194,40 +194,38 @@ impl Sessions {
     ) -> Option<&mut Session> {
         self.by_id.get_mut(&id).filter(|session| session.registration.owner == identity)
     }
-}
 
-impl Replica {
-    pub(super) fn scan_idle_sessions(&self, sessions: &mut Sessions) {
-        self.scan_evictable_sessions(sessions);
-        let (now, timeout) = (self.get_now(), sessions.timeout);
-        if now < sessions.next_scan_at {
+    pub(super) fn scan_idle_sessions(&mut self, context: &StepContext, state: &StateManager) {
+        self.scan_evictable_sessions(context, state);
+        let (now, timeout) = (context.get_now(), self.timeout);
+        if now < self.next_scan_at {
             return;
         }
-        sessions.next_scan_at = now + timeout / EXPIRY_SCAN_COUNT;
+        self.next_scan_at = now + timeout / EXPIRY_SCAN_COUNT;
         // A client that waits for the log is not idle. If commits took longer than the timeout, each
         // session would otherwise expire before its registration is answered.
-        let processed_op = self.state.get_apply_feed().get_processed_op(&create_context!(self));
+        let processed_op = state.get_apply_feed().get_processed_op(context);
         let waiting_sessions =
-            sessions.by_id.values_mut().filter(|session| session.last_op > processed_op);
+            self.by_id.values_mut().filter(|session| session.last_op > processed_op);
         waiting_sessions.for_each(|session| session.record_activity(now));
         let idle_sessions =
-            sessions.by_id.iter().filter(|(_, session)| session.get_idle_time(now) >= timeout);
-        sessions.idle_ids = idle_sessions.rev().map(|(&id, _)| id).collect();
+            self.by_id.iter().filter(|(_, session)| session.get_idle_time(now) >= timeout);
+        self.idle_ids = idle_sessions.rev().map(|(&id, _)| id).collect();
     }
 
-    fn scan_evictable_sessions(&self, sessions: &mut Sessions) {
+    fn scan_evictable_sessions(&mut self, context: &StepContext, state: &StateManager) {
         let (now, processed_op) =
-            (self.get_now(), self.state.get_apply_feed().get_processed_op(&create_context!(self)));
-        if now < sessions.next_eviction_scan_at {
+            (context.get_now(), state.get_apply_feed().get_processed_op(context));
+        if now < self.next_eviction_scan_at {
             return;
         }
-        let timeout = Duration::from_millis(self.config.get_eviction_timeout_ms());
-        sessions.next_eviction_scan_at = now + timeout / EXPIRY_SCAN_COUNT;
-        let evictable_count = sessions.count_evictable_sessions(&self.config);
+        let timeout = Duration::from_millis(context.config.get_eviction_timeout_ms());
+        self.next_eviction_scan_at = now + timeout / EXPIRY_SCAN_COUNT;
+        let evictable_count = self.count_evictable_sessions(context.config);
         let mut candidates = Vec::new();
-        sessions.first_evictable_id = None;
-        for (&id, session) in sessions.by_id.iter_mut().rev().take(evictable_count) {
-            sessions.first_evictable_id = Some(id);
+        self.first_evictable_id = None;
+        for (&id, session) in self.by_id.iter_mut().rev().take(evictable_count) {
+            self.first_evictable_id = Some(id);
             if session.last_op > processed_op {
                 session.record_activity(now);
             } else if session.get_idle_time(now) >= timeout {
@@ -235,24 +233,27 @@ impl Replica {
             }
         }
         candidates.sort_unstable();
-        sessions.eviction_candidates = candidates.into_iter().map(|(_, id)| id).collect();
+        self.eviction_candidates = candidates.into_iter().map(|(_, id)| id).collect();
     }
 
     /// Returns the time that a `SessionTick` entry should report now, if one is due. None is while the log
     /// is full, because no client can show then that it is alive.
-    pub(super) fn find_due_session_tick(&self, sessions: &mut Sessions) -> Option<Duration> {
-        let (now, applied_at) =
-            (self.get_now(), self.state.get_apply_feed().get_session_tick_time());
-        let (tick_op, created_at) = sessions.last_tick.unwrap_or((OpNumber(0), applied_at));
+    pub(super) fn find_due_session_tick(
+        &mut self,
+        context: &StepContext,
+        state: &StateManager,
+    ) -> Option<Duration> {
+        let (now, applied_at) = (context.get_now(), state.get_apply_feed().get_session_tick_time());
+        let (tick_op, created_at) = self.last_tick.unwrap_or((OpNumber(0), applied_at));
         // The interval starts when a tick is applied, so that ticks cannot fill a slow pipeline.
-        if sessions.are_all_attached
-            || !self.state.get_disk_space().has_space()
-            || tick_op > self.state.get_apply_feed().get_applied_op()
-            || now - applied_at < sessions.timeout / MAX_TICK_COUNT
+        if self.are_all_attached
+            || !state.get_disk_space().has_space()
+            || tick_op > state.get_apply_feed().get_applied_op()
+            || now - applied_at < self.timeout / MAX_TICK_COUNT
         {
             return None;
         }
-        sessions.are_all_attached = sessions.by_id.values().all(|session| session.is_attached);
-        (!sessions.are_all_attached).then_some(now - created_at)
+        self.are_all_attached = self.by_id.values().all(|session| session.is_attached);
+        (!self.are_all_attached).then_some(now - created_at)
     }
 }

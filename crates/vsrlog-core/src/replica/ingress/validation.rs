@@ -10,15 +10,12 @@
 
 use std::collections::BTreeMap;
 
-use crate::checkpoint::ChunkId;
 use crate::entry::Body;
 use crate::executor::{ExecutorCommand, FailedRead};
-use crate::replica::Replica;
 use crate::replica::ingress::awaited_data::AwaitedData;
 use crate::replica::ingress::prefetch::Prefetches;
-use crate::replica::state::state_transfer::STALL_TIMEOUTS;
 use crate::state_machine::{RequestSelector, RequestValidator, validate_request};
-use crate::types::{Checksum, Instant, ReplicaId, ReplicaSet, Timestamp};
+use crate::types::{Checksum, Instant, ReplicaSet, Timestamp};
 
 /// The total size of the requests that one protocol step validates.
 pub(super) const MAX_INLINE_BYTES: usize = 8 << 10;
@@ -43,7 +40,7 @@ pub(super) enum Verdict {
 
 /// The inputs of a verdict that do not change within a protocol step.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct StepContext {
+pub(super) struct ValidationStep {
     pub(super) now: Instant,
     pub(super) version: u32,
     /// No entry of the step has an earlier one.
@@ -59,7 +56,7 @@ enum PendingCommand {
 
 #[derive(Clone, Debug, Default)]
 pub(in crate::replica) struct Validation {
-    step: StepContext,
+    step: ValidationStep,
     inline_bytes: usize,
     pending_command: Option<PendingCommand>,
     /// Whether each request of the last command for queued requests is valid.
@@ -72,7 +69,7 @@ pub(in crate::replica) struct Validation {
 }
 
 impl Validation {
-    pub(super) fn begin_step(&mut self, step: StepContext) {
+    pub(super) fn begin_step(&mut self, step: ValidationStep) {
         (self.step, self.inline_bytes) = (step, 0);
     }
 
@@ -92,7 +89,7 @@ impl Validation {
         selector: Option<&RequestSelector>,
         body: &Body,
     ) -> Verdict {
-        let StepContext { now, version, min_timestamp, other_members } = self.step;
+        let ValidationStep { now, version, min_timestamp, other_members } = self.step;
         let (request, bytes) = (body.get_checksum(), body.get_bytes());
         let is_current = self.checked_version == version && self.checked_timestamp <= min_timestamp;
         let result = (self.results.get(&request).copied().filter(|_| is_current))
@@ -141,7 +138,7 @@ impl Validation {
         let bodies: Vec<_> = bodies.cloned().collect();
         let prefetched = self.prefetches.take_finished(&bodies);
         self.pending_command = Some(PendingCommand::QueuedRequests);
-        let StepContext { version, min_timestamp: timestamp, .. } = self.step;
+        let ValidationStep { version, min_timestamp: timestamp, .. } = self.step;
         Some(ExecutorCommand::Validate { version, timestamp, bodies, prefetched })
     }
 
@@ -186,21 +183,6 @@ impl Validation {
     }
 }
 
-impl Replica {
-    /// Records that `sender` has refused to serve `chunk`.
-    pub(in crate::replica) fn record_absent_chunk(&mut self, sender: ReplicaId, chunk: ChunkId) {
-        // A replica with another checkpoint has the same data in other chunks.
-        let should_have_chunk = chunk.is_block_range()
-            || (self.peers.find_heartbeat(sender)).is_some_and(|heartbeat| {
-                heartbeat.checkpoint == *self.consensus.get_log().get_checkpoint()
-            });
-        let deadline = self.get_now() + self.peers.get_timeout() * STALL_TIMEOUTS;
-        if let (true, Some(primary)) = (should_have_chunk, self.consensus.find_primary_mut()) {
-            primary.admission.validation.awaited_data.record_absence(chunk, sender, deadline);
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -215,7 +197,11 @@ mod tests {
             [(10, Verdict::Valid), (11, Verdict::Valid), (9, Verdict::NeedsRead)]
         {
             let min_timestamp = Timestamp(timestamp);
-            validation.begin_step(StepContext { version: 1, min_timestamp, ..Default::default() });
+            validation.begin_step(ValidationStep {
+                version: 1,
+                min_timestamp,
+                ..Default::default()
+            });
             assert_eq!(validation.evaluate_body(None, Some(&selector), &body), expected);
         }
     }

@@ -14,10 +14,10 @@ use std::collections::VecDeque;
 use crate::entry::EntryRange;
 use crate::message::{Commit, Payload, Prepare, PrepareOk, RecoveryState};
 use crate::quorum::MAX_REPLICA_COUNT;
+use crate::replica::ResendTimer;
 use crate::replica::action::Actions;
 use crate::replica::consensus::boots::Boots;
 use crate::replica::context::StepContext;
-use crate::replica::{Replica, ResendTimer};
 use crate::types::{OpNumber, ReplicaId, ReplicaSet};
 
 /// Every replica waits for a range of this size. One that learned late of its commit would be applying it
@@ -149,6 +149,22 @@ impl Acknowledgements {
             }
         }
     }
+
+    /// Records the replicas that count the acknowledgements of new `entries`, as their `prepare` names them.
+    pub(in crate::replica) fn record_sync_waiters(
+        &mut self,
+        context: &StepContext,
+        entries: &EntryRange,
+        prepare: Prepare,
+    ) {
+        let Acknowledgements { sync_waiters, origins, .. } = self;
+        for (waiters, replicas) in
+            [(sync_waiters, prepare.entry_points), (origins, prepare.origins)]
+        {
+            waiters.take_through(context.consensus.get_known_commit());
+            waiters.add_waiters(entries.get_last_op(), replicas);
+        }
+    }
 }
 
 impl StepContext<'_> {
@@ -191,25 +207,5 @@ impl StepContext<'_> {
             || self.is_in_own_zone(primary)
                 && count_zone_copies() + 1
                     < self.consensus.get_membership().get_replication_quorum()
-    }
-}
-
-impl Replica {
-    /// Records the replicas that count the acknowledgements of new `entries`, as their `prepare` names them.
-    pub(in crate::replica) fn record_sync_waiters(
-        &mut self,
-        entries: &EntryRange,
-        prepare: Prepare,
-    ) {
-        let Acknowledgements { sync_waiters, origins, .. } = &mut self.acknowledgements;
-        for (waiters, replicas) in
-            [(sync_waiters, prepare.entry_points), (origins, prepare.origins)]
-        {
-            waiters.take_through(self.consensus.get_known_commit());
-            waiters.add_waiters(entries.get_last_op(), replicas);
-        }
-        if prepare.entry_points.contains(self.id) {
-            self.confirm_submissions(entries);
-        }
     }
 }

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use crate::message::Submission;
-use crate::replica::Replica;
-use crate::replica::context::{StepContext, create_context};
+use crate::replica::action::Actions;
+use crate::replica::context::StepContext;
 use crate::replica::time::clock::Clock;
 use crate::types::Instant;
 
@@ -31,22 +31,20 @@ impl BatchTimer {
             *self = Self::default();
         }
     }
+
+    /// Returns whether the batch is due. Otherwise a step runs when it is.
+    pub(in crate::replica) fn poll_due(self, context: &StepContext, actions: &mut Actions) -> bool {
+        let is_due =
+            !context.is_batching() || context.clock.get_machine_time().monotonic >= self.due_at;
+        if !is_due {
+            actions.request_step_at(self.due_at);
+        }
+        is_due
+    }
 }
 
 impl StepContext<'_> {
     pub(super) fn is_batching(&self) -> bool {
         !self.consensus.get_log().get_load().is_light(self.config.batching_ops_per_s)
-    }
-}
-
-impl Replica {
-    /// Returns whether the batch of `timer` is due. Otherwise a step runs when it is.
-    pub(in crate::replica) fn poll_batch_due(&mut self, timer: BatchTimer) -> bool {
-        let is_due = !create_context!(self).is_batching()
-            || self.clock.get_machine_time().monotonic >= timer.due_at;
-        if !is_due {
-            self.next_batch_at = self.next_batch_at.into_iter().chain([timer.due_at]).min();
-        }
-        is_due
     }
 }

@@ -20,9 +20,10 @@ use crate::message::{
     BodyFence, Fence, ForwardedRequest, Message, Payload, Prepare, PrepareHeader, Request,
 };
 use crate::quorum::MAX_REPLICA_COUNT;
-use crate::replica::action::TraceEvent;
-use crate::replica::context::create_context;
-use crate::replica::{Replica, ResendTimer};
+use crate::replica::ResendTimer;
+use crate::replica::action::{Actions, TraceEvent};
+use crate::replica::context::StepContext;
+use crate::replica::replication::BodyDistribution;
 use crate::types::{
     ClientIdentity, Instant, OpNumber, ReplicaId, ReplicaSet, RequestNumber, SessionId, View,
 };
@@ -81,6 +82,12 @@ enum StreamItem {
     Fence(Fence),
 }
 
+/// A message of that stream after the join. A header whose body is missing has become a fence.
+pub(in crate::replica) enum StreamEvent {
+    Entries(Prepare, EntryRange),
+    Fence(Fence),
+}
+
 #[derive(Clone, Debug)]
 struct AwaitedBody {
     prepare: Prepare,
@@ -117,96 +124,161 @@ pub(in crate::replica) struct Bodies {
     fence_timer: ResendTimer,
 }
 
-impl Replica {
-    /// Sends a large request to the primary, and its body to the other backups.
-    pub(super) fn forward_large_request(
+impl Bodies {
+    pub(in crate::replica) fn store_body(
         &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        entry_point: ReplicaId,
+        fields: &ForwardedRequest,
+        body: Body,
+    ) {
+        if self.store.total_bytes >= context.config.max_pipeline_bytes {
+            return actions.trace_event(TraceEvent::DroppedBody);
+        }
+        let (recipients, received_at) = (fields.recipients, context.get_now());
+        self.arrival_times[entry_point.to_index()] = received_at;
+        let stored = StoredBody { body, entry_point, recipients, received_at };
+        self.store.insert_body(fields.to_request(), stored);
+    }
+
+    fn update_stalled_entry_points(&mut self, context: &StepContext, forwarding_delay: Duration) {
+        let Bodies { store, stalled_entry_points, .. } = self;
+        let has_delivered_body = |&peer: &ReplicaId| {
+            stalled_entry_points.contains(peer)
+                || store.bodies.values().any(|body| body.entry_point == peer)
+        };
+        let peers = (context.peers.iter_linked())
+            .filter_map(|(peer, heartbeat)| {
+                heartbeat.stalled_entry_points.contains(peer).then_some(peer)
+            })
+            .filter(has_delivered_body);
+        let max_delay =
+            Duration::from_millis(context.config.suspicion_timeout_ms) * STALL_REPORT_TIMEOUTS;
+        let own_id = (forwarding_delay >= max_delay).then_some(context.id);
+        self.stalled_entry_points = peers.chain(own_id).collect();
+    }
+
+    /// Asks the entry points whose bodies are late to answer behind all that they have queued. A body
+    /// was sent before its header could arrive, so one that is still missing then is lost.
+    fn request_body_fences(&mut self, context: &StepContext, actions: &mut Actions) {
+        let (now, interval) = (context.get_now(), context.peers.get_resend_interval());
+        let late_entry_points = self.held_items.iter().filter_map(|(.., item)| match item {
+            StreamItem::Header(header) if now - header.received_at >= interval => {
+                Some(header.entry_point)
+            }
+            _ => None,
+        });
+        let entry_points: Vec<ReplicaId> = (context.peers.get_linked().iter())
+            .filter(|&peer| {
+                self.slow_entry_points.contains(peer)
+                    || late_entry_points.clone().any(|replica| replica == peer)
+            })
+            .collect();
+        if !entry_points.is_empty() && self.fence_timer.poll_due(now, interval) {
+            let fence = BodyFence { boot_id: context.boot_id, requested_at: now };
+            for entry_point in entry_points {
+                context.send_to_replica(actions, entry_point, Payload::RequestBodyFence(fence));
+            }
+        }
+    }
+}
+
+impl BodyDistribution {
+    /// Sends a large request to the primary, and its body to the other backups.
+    pub(in crate::replica) fn forward_large_request(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
         token: u64,
         identity: ClientIdentity,
         request: Request,
         body: Body,
     ) {
-        let recipients: ReplicaSet = (self.peers.iter_linked())
-            .filter(|(_, heartbeat)| heartbeat.body_sources.contains(self.id))
+        let recipients: ReplicaSet = (context.peers.iter_linked())
+            .filter(|(_, heartbeat)| heartbeat.body_sources.contains(context.id))
             .map(|(replica, _)| replica)
-            .chain([self.id, self.consensus.get_primary()])
+            .chain([context.id, context.consensus.get_primary()])
             .collect();
         let fields = ForwardedRequest::new(token, identity, request, recipients);
         // The primary is first, because its copy has the longest path.
-        let (own_id, primary) = (self.id, self.consensus.get_primary());
+        let (own_id, primary) = (context.id, context.consensus.get_primary());
         let payload = if request.copy_recipients.contains(primary) {
             Payload::ForwardedChecksum(fields, Body::new(body.get_checksum().0.to_vec()))
         } else {
             Payload::ForwardedRequest(fields, body.clone())
         };
-        self.send_to_replica(primary, payload);
+        context.send_to_replica(actions, primary, payload);
         for backup in recipients.iter().filter(|&replica| replica != own_id && replica != primary) {
-            self.send_to_replica(backup, Payload::ForwardedRequest(fields, body.clone()));
+            context.send_to_replica(
+                actions,
+                backup,
+                Payload::ForwardedRequest(fields, body.clone()),
+            );
         }
-        self.store_body(self.id, &fields, body);
-    }
-
-    pub(in crate::replica) fn store_body(
-        &mut self,
-        entry_point: ReplicaId,
-        fields: &ForwardedRequest,
-        body: Body,
-    ) {
-        if self.bodies.store.total_bytes >= self.config.max_pipeline_bytes {
-            return self.trace_event(TraceEvent::DroppedBody);
-        }
-        let (recipients, received_at) = (fields.recipients, self.get_now());
-        self.bodies.arrival_times[entry_point.to_index()] = received_at;
-        let stored = StoredBody { body, entry_point, recipients, received_at };
-        self.bodies.store.insert_body(fields.to_request(), stored);
+        self.bodies.store_body(context, actions, context.id, &fields, body);
     }
 
     /// Returns the entry points from which this replica wants bodies.
-    pub(in crate::replica) fn get_body_sources(&self) -> ReplicaSet {
+    pub(in crate::replica) fn get_body_sources(&self, context: &StepContext) -> ReplicaSet {
         let Bodies { slow_entry_points, is_skipped, .. } = self.bodies;
-        let is_streamed = self.consensus.is_backup() && !is_skipped;
-        self.iter_other_replicas()
+        let is_streamed = context.consensus.is_backup() && !is_skipped;
+        context
+            .iter_other_replicas()
             .filter(|&replica| is_streamed && !slow_entry_points.contains(replica))
             .collect()
     }
 
     /// Sends the primary's new `entries` to the backups, without the bodies that each has got elsewhere.
-    pub(in crate::replica) fn stream_entries(&mut self, prepare: Prepare, entries: &EntryRange) {
+    /// Returns whether it has omitted a body.
+    pub(in crate::replica) fn stream_entries(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        prepare: Prepare,
+        entries: &EntryRange,
+    ) -> bool {
         let distributed: Vec<(&EntryHeader, StoredBody)> = (entries.iter().map(Entry::get_header))
-            .filter(|header| header.body_size as usize >= self.config.large_request_bytes)
+            .filter(|header| header.body_size as usize >= context.config.large_request_bytes)
             .filter_map(|header| Some((header, self.bodies.store.take_body(header)?)))
             .collect();
-        let mut backups: Vec<ReplicaId> = create_context!(self).iter_streamed_backups().collect();
+        let mut backups: Vec<ReplicaId> = context.iter_streamed_backups().collect();
         if let Some(origin) = prepare.origins.iter().next() {
             // The quorum waits for another zone, and that of the origin has the shortest path back to it.
-            let find_zone = |replica| self.consensus.get_membership().find_zone(replica);
+            let find_zone = |replica| context.consensus.get_membership().find_zone(replica);
             backups.sort_by_key(|&replica| {
-                (self.is_in_own_zone(replica), find_zone(replica) != find_zone(origin))
+                (context.is_in_own_zone(replica), find_zone(replica) != find_zone(origin))
             });
         }
+        let mut has_sent_header = false;
         for backup in backups {
             let mut next_op = entries.get_first_op();
             for (header, stored) in
                 distributed.iter().filter(|(_, stored)| stored.recipients.contains(backup))
             {
                 if let Some(preceding) = entries.slice_ops(next_op, header.op - 1) {
-                    self.send_to_replica(backup, Payload::Prepare(prepare, preceding));
+                    context.send_to_replica(actions, backup, Payload::Prepare(prepare, preceding));
                 }
                 let entry_point = stored.entry_point;
                 let fields = PrepareHeader { prepare, entry_point, reserved: [0; 7] };
                 let body = Body::new(header.as_bytes().to_vec());
-                self.send_to_replica(backup, Payload::PrepareHeader(fields, body));
-                self.record_header_sent();
+                context.send_to_replica(actions, backup, Payload::PrepareHeader(fields, body));
+                has_sent_header = true;
                 next_op = header.op + 1;
             }
             if let Some(remaining) = entries.slice_ops(next_op, entries.get_last_op()) {
-                self.send_to_replica(backup, Payload::Prepare(prepare, remaining));
+                context.send_to_replica(actions, backup, Payload::Prepare(prepare, remaining));
             }
         }
+        has_sent_header
     }
 
-    /// Handles a `Prepare` of new entries, a `PrepareHeader`, or the fence behind them.
-    pub(in crate::replica) fn handle_stream_message(&mut self, message: Message) {
+    /// Queues a `Prepare` of new entries, a `PrepareHeader`, or the fence behind them. Returns whether it is valid.
+    pub(in crate::replica) fn queue_stream_message(
+        &mut self,
+        context: &StepContext,
+        message: Message,
+    ) -> bool {
         let Message { view, sender, payload, .. } = message;
         let (last_op, item) = match payload {
             Payload::Prepare(prepare, entries) => {
@@ -215,95 +287,103 @@ impl Replica {
             Payload::PrepareHeader(PrepareHeader { prepare, entry_point, .. }, body) => {
                 let header = EntryHeader::decode(body.get_bytes()).ok();
                 let Some(header) = header.filter(|header| header.kind == EntryKind::Request) else {
-                    return;
+                    return false;
                 };
-                let (received_at, is_lost) = (self.get_now(), false);
+                let (received_at, is_lost) = (context.get_now(), false);
                 let awaited = AwaitedBody { prepare, header, entry_point, received_at, is_lost };
                 (header.op, StreamItem::Header(awaited))
             }
             Payload::ReplicationFence(fence) => (fence.op, StreamItem::Fence(fence)),
-            _ => return,
+            _ => return false,
         };
-        if view == self.consensus.get_view() {
-            self.record_primary_heard(sender);
-        }
         if (view, last_op) > self.bodies.last_streamed {
             self.bodies.last_streamed = (view, last_op);
             self.bodies.is_skipped = matches!(item, StreamItem::Fence(_));
         }
         self.bodies.held_bytes += item.get_size();
         self.bodies.held_items.push_back((sender, view, item));
-        self.release_held_items();
+        true
     }
 
-    /// Passes on the held messages, up to the first header whose body is still expected.
-    fn release_held_items(&mut self) {
-        while let Some((sender, view, item)) = self.bodies.held_items.pop_front() {
-            let stored = match &item {
-                StreamItem::Header(awaited) => match self.bodies.store.take_body(&awaited.header) {
-                    None if self.poll_body_expected(view, awaited) => {
-                        return self.bodies.held_items.push_front((sender, view, item));
-                    }
-                    stored => stored,
-                },
-                StreamItem::Entries(..) | StreamItem::Fence(_) => None,
-            };
-            self.bodies.held_bytes -= item.get_size();
-            match item {
-                StreamItem::Entries(prepare, entries) => {
-                    self.handle_prepare(sender, view, prepare, &entries)
+    /// Returns the next queued message with its sender and view, unless that is a header whose body is still expected.
+    pub(in crate::replica) fn poll_stream(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+    ) -> Option<(ReplicaId, View, StreamEvent)> {
+        let (sender, view, item) = self.bodies.held_items.pop_front()?;
+        let stored = match &item {
+            StreamItem::Header(awaited) => match self.bodies.store.take_body(&awaited.header) {
+                None if self.poll_body_expected(context, actions, view, awaited) => {
+                    self.bodies.held_items.push_front((sender, view, item));
+                    return None;
                 }
-                StreamItem::Fence(fence) => self.handle_fence(sender, view, fence),
-                StreamItem::Header(AwaitedBody { prepare, header, entry_point, .. }) => {
-                    if self.bodies.stalled_entry_points.contains(entry_point) {
-                        self.bodies.stalled_entry_points.remove(entry_point);
+                stored => stored,
+            },
+            StreamItem::Entries(..) | StreamItem::Fence(_) => None,
+        };
+        self.bodies.held_bytes -= item.get_size();
+        let event = match item {
+            StreamItem::Entries(prepare, entries) => StreamEvent::Entries(prepare, entries),
+            StreamItem::Fence(fence) => StreamEvent::Fence(fence),
+            StreamItem::Header(AwaitedBody { prepare, header, entry_point, .. }) => {
+                if self.bodies.stalled_entry_points.contains(entry_point) {
+                    self.bodies.stalled_entry_points.remove(entry_point);
+                }
+                match stored.and_then(|body| Entry::from_parts(header, body.body).ok()) {
+                    Some(entry) => {
+                        actions.trace_event(TraceEvent::JoinedBody);
+                        StreamEvent::Entries(prepare, entry.into())
                     }
-                    match stored.and_then(|body| Entry::from_parts(header, body.body).ok()) {
-                        Some(entry) => {
-                            self.trace_event(TraceEvent::JoinedBody);
-                            self.handle_prepare(sender, view, prepare, &entry.into())
-                        }
-                        None => {
-                            self.trace_event(TraceEvent::MissedBody);
-                            self.handle_fence(sender, view, Fence { transfer_id: 0, op: header.op })
-                        }
+                    None => {
+                        actions.trace_event(TraceEvent::MissedBody);
+                        StreamEvent::Fence(Fence { transfer_id: 0, op: header.op })
                     }
                 }
             }
-        }
+        };
+        Some((sender, view, event))
     }
 
     /// Returns whether to wait for a body, and records its entry point as slow if that has taken too long.
-    fn poll_body_expected(&mut self, view: View, awaited: &AwaitedBody) -> bool {
+    fn poll_body_expected(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        view: View,
+        awaited: &AwaitedBody,
+    ) -> bool {
         let &AwaitedBody { entry_point, received_at, is_lost, .. } = awaited;
-        let is_in_transit = !is_lost && self.peers.get_linked().contains(entry_point);
+        let is_in_transit = !is_lost && context.peers.get_linked().contains(entry_point);
         if !is_in_transit
-            || view != self.consensus.get_view()
-            || awaited.header.op <= self.consensus.get_matched_op()
+            || view != context.consensus.get_view()
+            || awaited.header.op <= context.consensus.get_matched_op()
         {
             return false;
         }
-        if self.get_now() - received_at >= self.peers.get_resend_interval() {
-            self.record_late_body(entry_point);
+        if context.get_now() - received_at >= context.peers.get_resend_interval() {
+            self.body_receipts.record_late_body(context, entry_point);
         }
         let progress_time = received_at.max(self.bodies.arrival_times[entry_point.to_index()]);
-        if self.get_now() - progress_time >= self.peers.get_timeout() * MAX_WAIT_TIMEOUTS {
+        if context.get_now() - progress_time >= context.peers.get_timeout() * MAX_WAIT_TIMEOUTS {
             self.bodies.slow_entry_points.insert(entry_point);
-            self.trace_event(TraceEvent::RefusedSlowEntryPoint);
+            actions.trace_event(TraceEvent::RefusedSlowEntryPoint);
         }
         !self.bodies.slow_entry_points.contains(entry_point)
-            && self.bodies.held_bytes < self.config.max_pipeline_bytes
+            && self.bodies.held_bytes < context.config.max_pipeline_bytes
     }
 
-    pub(in crate::replica) fn advance_bodies(&mut self) {
-        self.release_held_items();
-        if self.actions.is_heartbeat_due() {
-            let (now, max_age) = (self.get_now(), self.peers.get_timeout() * MAX_AGE_TIMEOUTS);
-            self.bodies.store.remove_expired(|received_at| now - received_at >= max_age);
-            self.client_copies.remove_expired_copies(&create_context!(self));
-            self.request_body_fences();
-            self.update_stalled_entry_points();
-        }
+    pub(in crate::replica) fn check_bodies(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        forwarding_delay: Duration,
+    ) {
+        let (now, max_age) = (context.get_now(), context.peers.get_timeout() * MAX_AGE_TIMEOUTS);
+        self.bodies.store.remove_expired(|received_at| now - received_at >= max_age);
+        self.client_copies.remove_expired_copies(context);
+        self.bodies.request_body_fences(context, actions);
+        self.bodies.update_stalled_entry_points(context, forwarding_delay);
     }
 
     /// Returns the value for [`Heartbeat::stalled_entry_points`](crate::message::Heartbeat::stalled_entry_points).
@@ -311,57 +391,17 @@ impl Replica {
         self.bodies.stalled_entry_points
     }
 
-    fn update_stalled_entry_points(&mut self) {
-        let Bodies { store, stalled_entry_points, .. } = &self.bodies;
-        let has_delivered_body = |&peer: &ReplicaId| {
-            stalled_entry_points.contains(peer)
-                || store.bodies.values().any(|body| body.entry_point == peer)
-        };
-        let peers = (self.peers.iter_linked())
-            .filter_map(|(peer, heartbeat)| {
-                heartbeat.stalled_entry_points.contains(peer).then_some(peer)
-            })
-            .filter(has_delivered_body);
-        let max_delay =
-            Duration::from_millis(self.config.suspicion_timeout_ms) * STALL_REPORT_TIMEOUTS;
-        let own_id = (self.get_forwarding_delay() >= max_delay).then_some(self.id);
-        self.bodies.stalled_entry_points = peers.chain(own_id).collect();
-    }
-
-    /// Asks the entry points whose bodies are late to answer behind all that they have queued. A body
-    /// was sent before its header could arrive, so one that is still missing then is lost.
-    fn request_body_fences(&mut self) {
-        let (now, interval) = (self.get_now(), self.peers.get_resend_interval());
-        let late_entry_points = self.bodies.held_items.iter().filter_map(|(.., item)| match item {
-            StreamItem::Header(header) if now - header.received_at >= interval => {
-                Some(header.entry_point)
-            }
-            _ => None,
-        });
-        let entry_points: Vec<ReplicaId> = (self.peers.get_linked().iter())
-            .filter(|&peer| {
-                self.bodies.slow_entry_points.contains(peer)
-                    || late_entry_points.clone().any(|replica| replica == peer)
-            })
-            .collect();
-        if !entry_points.is_empty() && self.bodies.fence_timer.poll_due(now, interval) {
-            let fence = BodyFence { boot_id: self.boot_id, requested_at: now };
-            for entry_point in entry_points {
-                self.send_to_replica(entry_point, Payload::RequestBodyFence(fence));
-            }
-        }
-    }
-
     pub(in crate::replica) fn handle_body_fence(
         &mut self,
+        context: &StepContext,
         entry_point: ReplicaId,
         fence: BodyFence,
     ) {
-        if fence.boot_id != self.boot_id {
+        if fence.boot_id != context.boot_id {
             return;
         }
-        self.drop_lost_checksums(entry_point, fence.requested_at);
-        if self.get_now() - fence.requested_at < self.peers.get_timeout() {
+        self.body_receipts.drop_lost_checksums(entry_point, fence.requested_at);
+        if context.get_now() - fence.requested_at < context.peers.get_timeout() {
             let slow_entry_points = &mut self.bodies.slow_entry_points;
             *slow_entry_points =
                 slow_entry_points.iter().filter(|&replica| replica != entry_point).collect();

@@ -11,9 +11,9 @@ use std::collections::VecDeque;
 
 use crate::message::{BodyReceipt, ForwardedRequest, Message, Payload};
 use crate::quorum::MAX_REPLICA_COUNT;
-use crate::replica::Replica;
-use crate::replica::action::TraceEvent;
-use crate::replica::context::create_context;
+use crate::replica::action::{Actions, TraceEvent};
+use crate::replica::context::StepContext;
+use crate::replica::replication::BodyDistribution;
 use crate::replica::replication::backoff_period::BackoffPeriod;
 use crate::replica::replication::bodies::MAX_WAIT_TIMEOUTS;
 use crate::types::{Instant, ReplicaId, ReplicaSet};
@@ -28,40 +28,17 @@ pub(in crate::replica) struct BodyReceipts {
     received_tokens: [[u64; MAX_REPLICA_COUNT]; MAX_REPLICA_COUNT],
 }
 
-impl Replica {
+impl BodyReceipts {
     /// Records that the header of an entry has waited too long for a body from `entry_point`.
-    pub(super) fn record_late_body(&mut self, entry_point: ReplicaId) {
-        let (now, timeout) = (self.get_now(), self.peers.get_timeout());
-        self.body_receipts.periods[entry_point.to_index()].start_period(now, timeout);
-    }
-
-    /// Returns the entry points for whose bodies this replica sends receipts.
-    pub(in crate::replica) fn get_late_sources(&self) -> ReplicaSet {
-        let is_late = |replica: ReplicaId| {
-            self.body_receipts.periods[replica.to_index()].is_active(self.get_now())
-        };
-        self.iter_other_replicas().filter(|&replica| is_late(replica)).collect()
-    }
-
-    /// Handles a `ForwardedRequest`, or a checksum, a bundle or a fence from the same stream, in the current view.
-    pub(in crate::replica) fn handle_forwarded_message(&mut self, message: Message) {
-        let entry_point = message.sender;
-        if self.consensus.is_primary() {
-            self.hold_forwarded_message(message);
-            self.release_forwarded_messages(entry_point);
-        } else if let Payload::ForwardedRequest(fields, body) = message.payload {
-            if self.get_late_sources().contains(entry_point) {
-                let receipt = BodyReceipt { token: fields.token, entry_point, reserved: [0; 7] };
-                self.send_to_replica(self.consensus.get_primary(), Payload::BodyReceipt(receipt));
-            }
-            self.store_body(entry_point, &fields, body);
-        }
+    pub(super) fn record_late_body(&mut self, context: &StepContext, entry_point: ReplicaId) {
+        let (now, timeout) = (context.get_now(), context.peers.get_timeout());
+        self.periods[entry_point.to_index()].start_period(now, timeout);
     }
 
     /// Appends `message` to its stream, unless it has the body for an earlier checksum (see `client_copies`).
-    fn hold_forwarded_message(&mut self, message: Message) {
-        let now = self.get_now();
-        let held_messages = &mut self.body_receipts.held_messages[message.sender.to_index()];
+    fn hold_forwarded_message(&mut self, context: &StepContext, message: Message) {
+        let now = context.get_now();
+        let held_messages = &mut self.held_messages[message.sender.to_index()];
         if let Payload::ForwardedRequest(ForwardedRequest { token, .. }, body) = &message.payload {
             for (_, Message { payload, .. }) in
                 held_messages.iter_mut().filter(|(_, held)| held.view == message.view)
@@ -77,8 +54,79 @@ impl Replica {
         held_messages.push_back((now, message));
     }
 
+    /// Drops the checksums from `entry_point` whose bodies were asked for at `requested_at`, and have not arrived.
+    pub(super) fn drop_lost_checksums(&mut self, entry_point: ReplicaId, requested_at: Instant) {
+        self.held_messages[entry_point.to_index()].retain(|(arrived_at, message)| {
+            *arrived_at > requested_at || !matches!(message.payload, Payload::ForwardedChecksum(..))
+        });
+    }
+
+    /// Returns the backups whose receipt for a request is missing, if no quorum forms without them.
+    fn find_late_recipients(
+        &self,
+        context: &StepContext,
+        entry_point: ReplicaId,
+        fields: &ForwardedRequest,
+    ) -> Option<ReplicaSet> {
+        let tokens = &self.received_tokens[entry_point.to_index()];
+        let late_recipients: ReplicaSet = (context.peers.iter_heard())
+            .filter(|(backup, heartbeat)| {
+                heartbeat.late_sources.contains(entry_point)
+                    && fields.recipients.contains(*backup)
+                    && tokens[backup.to_index()] < fields.token
+            })
+            .map(|(backup, _)| backup)
+            .collect();
+        let others =
+            context.peers.get_heard().iter().filter(|&replica| !late_recipients.contains(replica));
+        let is_awaited = late_recipients != ReplicaSet::default()
+            && !context
+                .consensus
+                .get_membership()
+                .find_replicated_value(others.chain([context.id]).map(|replica| (replica, true)));
+        is_awaited.then_some(late_recipients)
+    }
+}
+
+impl BodyDistribution {
+    /// Returns the entry points for whose bodies this replica sends receipts.
+    pub(in crate::replica) fn get_late_sources(&self, context: &StepContext) -> ReplicaSet {
+        let is_late = |replica: ReplicaId| {
+            self.body_receipts.periods[replica.to_index()].is_active(context.get_now())
+        };
+        context.iter_other_replicas().filter(|&replica| is_late(replica)).collect()
+    }
+
+    /// Handles a `ForwardedRequest`, or a checksum, a bundle or a fence from the same stream, in the current view.
+    pub(in crate::replica) fn handle_forwarded_message(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        message: Message,
+    ) {
+        let entry_point = message.sender;
+        if context.consensus.is_primary() {
+            self.body_receipts.hold_forwarded_message(context, message);
+        } else if let Payload::ForwardedRequest(fields, body) = message.payload {
+            if self.get_late_sources(context).contains(entry_point) {
+                let receipt = BodyReceipt { token: fields.token, entry_point, reserved: [0; 7] };
+                context.send_to_replica(
+                    actions,
+                    context.consensus.get_primary(),
+                    Payload::BodyReceipt(receipt),
+                );
+            }
+            self.bodies.store_body(context, actions, entry_point, &fields, body);
+        }
+    }
+
     /// Joins a checksum at the front of the stream of `entry_point` to its copy. Returns whether it still waits.
-    fn poll_copy_awaited(&mut self, entry_point: ReplicaId) -> bool {
+    fn poll_copy_awaited(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        entry_point: ReplicaId,
+    ) -> bool {
         let index = entry_point.to_index();
         let Some(&(
             arrived_at,
@@ -87,31 +135,18 @@ impl Replica {
         else {
             return false;
         };
-        if let Some(body) =
-            self.client_copies.take_client_copy(&mut self.actions, &fields, &checksum.clone())
+        if let Some(body) = self.client_copies.take_client_copy(actions, &fields, &checksum.clone())
         {
             self.body_receipts.held_messages[index][0].1.payload =
                 Payload::ForwardedRequest(fields, body);
             return false;
         }
-        let is_awaited =
-            view == self.consensus.get_view() && self.peers.get_linked().contains(entry_point);
+        let is_awaited = view == context.consensus.get_view()
+            && context.peers.get_linked().contains(entry_point);
         if is_awaited {
-            self.client_copies.request_late_bodies(
-                &create_context!(self),
-                &mut self.actions,
-                entry_point,
-                arrived_at,
-            );
+            self.client_copies.request_late_bodies(context, actions, entry_point, arrived_at);
         }
         is_awaited
-    }
-
-    /// Drops the checksums from `entry_point` whose bodies were asked for at `requested_at`, and have not arrived.
-    pub(super) fn drop_lost_checksums(&mut self, entry_point: ReplicaId, requested_at: Instant) {
-        self.body_receipts.held_messages[entry_point.to_index()].retain(|(arrived_at, message)| {
-            *arrived_at > requested_at || !matches!(message.payload, Payload::ForwardedChecksum(..))
-        });
     }
 
     pub(in crate::replica) fn handle_body_receipt(
@@ -123,27 +158,27 @@ impl Replica {
         tokens.into_iter().for_each(|tokens| tokens[backup.to_index()] = receipt.token);
     }
 
-    pub(in crate::replica) fn advance_body_receipts(&mut self) {
-        for index in 0..MAX_REPLICA_COUNT {
-            self.release_forwarded_messages(ReplicaId(index as u8));
-        }
-    }
-
-    fn release_forwarded_messages(&mut self, entry_point: ReplicaId) {
+    /// Returns the next message of `entry_point` that the primary may admit.
+    pub(in crate::replica) fn poll_forwarded_message(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        entry_point: ReplicaId,
+    ) -> Option<Payload> {
         let index = entry_point.to_index();
-        while !self.poll_copy_awaited(entry_point)
+        while !self.poll_copy_awaited(context, actions, entry_point)
             && let Some((arrived_at, message)) = self.body_receipts.held_messages[index].front()
         {
-            let is_current = message.view == self.consensus.get_view();
+            let is_current = message.view == context.consensus.get_view();
             let late_recipients = match &message.payload {
                 Payload::ForwardedRequest(fields, _) if is_current => {
-                    self.find_late_recipients(entry_point, fields)
+                    self.body_receipts.find_late_recipients(context, entry_point, fields)
                 }
                 _ => None,
             };
-            let max_wait = self.peers.get_timeout() * MAX_WAIT_TIMEOUTS;
-            if late_recipients.is_some() && self.get_now() - *arrived_at < max_wait {
-                return;
+            let max_wait = context.peers.get_timeout() * MAX_WAIT_TIMEOUTS;
+            if late_recipients.is_some() && context.get_now() - *arrived_at < max_wait {
+                return None;
             }
             let (_, message) =
                 self.body_receipts.held_messages[index].pop_front().expect("it exists");
@@ -151,43 +186,18 @@ impl Replica {
                 _ if !is_current => {}
                 Payload::ForwardedRequest(mut fields, body) => {
                     if let Some(late_recipients) = late_recipients {
-                        self.trace_event(TraceEvent::SentLateBody);
+                        actions.trace_event(TraceEvent::SentLateBody);
                         let recipients = fields.recipients.iter();
                         fields.recipients = recipients
                             .filter(|&replica| !late_recipients.contains(replica))
                             .collect();
                     }
-                    self.handle_forwarded_request(entry_point, fields, body)
+                    self.bodies.store_body(context, actions, entry_point, &fields, body.clone());
+                    return Some(Payload::ForwardedRequest(fields, body));
                 }
-                Payload::Submissions(_, body) => self.handle_bundle(entry_point, &body),
-                Payload::ForwardingFence(fence) => self.queue_fence(entry_point, fence.token),
-                _ => {}
+                payload => return Some(payload),
             }
         }
-    }
-
-    /// Returns the backups whose receipt for a request is missing, if no quorum forms without them.
-    fn find_late_recipients(
-        &self,
-        entry_point: ReplicaId,
-        fields: &ForwardedRequest,
-    ) -> Option<ReplicaSet> {
-        let tokens = &self.body_receipts.received_tokens[entry_point.to_index()];
-        let late_recipients: ReplicaSet = (self.peers.iter_heard())
-            .filter(|(backup, heartbeat)| {
-                heartbeat.late_sources.contains(entry_point)
-                    && fields.recipients.contains(*backup)
-                    && tokens[backup.to_index()] < fields.token
-            })
-            .map(|(backup, _)| backup)
-            .collect();
-        let others =
-            self.peers.get_heard().iter().filter(|&replica| !late_recipients.contains(replica));
-        let is_awaited = late_recipients != ReplicaSet::default()
-            && !self
-                .consensus
-                .get_membership()
-                .find_replicated_value(others.chain([self.id]).map(|replica| (replica, true)));
-        is_awaited.then_some(late_recipients)
+        None
     }
 }

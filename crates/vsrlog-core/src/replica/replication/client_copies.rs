@@ -16,11 +16,12 @@ use crate::message::{
     RequestCopy, Submission,
 };
 use crate::quorum::MAX_REPLICA_COUNT;
+use crate::replica::ResendTimer;
 use crate::replica::action::{Action, Actions, TraceEvent};
 use crate::replica::context::StepContext;
+use crate::replica::replication::BodyDistribution;
 use crate::replica::replication::backoff_period::BackoffPeriod;
 use crate::replica::replication::bodies::MAX_WAIT_TIMEOUTS;
-use crate::replica::{Replica, ResendTimer};
 use crate::types::{ClientAddress, ClientRole, Instant, ReplicaId, ReplicaSet};
 
 /// The limits of the copies that the primary holds for all clients.
@@ -112,36 +113,45 @@ impl ClientCopies {
     }
 }
 
-impl Replica {
-    /// Sends the primary the bodies of the unconfirmed requests of which it has got only the checksums. `fence`
+impl BodyDistribution {
+    /// Sends the primary the bodies of the `unconfirmed` requests of which it has got only the checksums. `fence`
     /// follows them, and ends the primary's wait for any that is lost.
-    pub(in crate::replica) fn handle_request_bodies(&mut self, fence: BodyFence) {
-        let (now, primary) = (self.get_now(), self.consensus.get_primary());
-        self.client_copies.pause.start_period(now, self.peers.get_timeout());
-        for Forwarded { token, identity, submission } in self.entry_point.stream.revoke_copies() {
+    pub(in crate::replica) fn handle_request_bodies(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        fence: BodyFence,
+        unconfirmed: Vec<Forwarded>,
+    ) {
+        let (now, primary) = (context.get_now(), context.consensus.get_primary());
+        self.client_copies.pause.start_period(now, context.peers.get_timeout());
+        for Forwarded { token, identity, submission } in unconfirmed {
             if let Submission::Request(request, body) = submission {
-                self.trace_event(TraceEvent::ReplacedClientCopy);
-                let recipients = [self.id, primary].into_iter().collect();
+                actions.trace_event(TraceEvent::ReplacedClientCopy);
+                let recipients = [context.id, primary].into_iter().collect();
                 let fields = ForwardedRequest::new(token, identity, request, recipients);
-                self.send_to_replica(primary, Payload::ForwardedRequest(fields, body));
+                context.send_to_replica(actions, primary, Payload::ForwardedRequest(fields, body));
             }
         }
-        self.send_to_replica(primary, Payload::BodyFence(fence));
+        context.send_to_replica(actions, primary, Payload::BodyFence(fence));
     }
 
     /// Returns `request` without its `copy_recipients` if this entry point declines copies, and then tells
     /// `client`.
     pub(in crate::replica) fn filter_copy_recipients(
         &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        is_backlogged: bool,
         client: ClientAddress,
         request: Request,
     ) -> Request {
         if request.copy_recipients != ReplicaSet::default()
-            && let Some(pause) = (self.client_copies.pause.find_remaining_time(self.get_now()))
-                .or_else(|| self.is_backlogged().then_some(BACKLOG_PAUSE))
+            && let Some(pause) = (self.client_copies.pause.find_remaining_time(context.get_now()))
+                .or(is_backlogged.then_some(BACKLOG_PAUSE))
         {
             let declined = CopyDeclined { pause_ms: pause.as_millis() as u64 + 1 };
-            self.send_to_client(client.connection, Payload::CopyDeclined(declined));
+            context.send_to_client(actions, client.connection, Payload::CopyDeclined(declined));
             return Request { copy_recipients: ReplicaSet::default(), ..request };
         }
         request

@@ -1,7 +1,36 @@
+//! The way of new entries and their bodies to the backups, and that of the acknowledgements.
+
 pub(super) mod acknowledgements;
 mod backoff_period;
 pub(super) mod batch_timer;
 pub(super) mod bodies;
-pub(super) mod body_receipts;
-pub(super) mod client_copies;
-pub(super) mod forwarding;
+mod body_receipts;
+mod client_copies;
+
+use crate::entry::Body;
+use crate::message::RequestCopy;
+use crate::replica::context::StepContext;
+use crate::replica::replication::bodies::Bodies;
+use crate::replica::replication::body_receipts::BodyReceipts;
+use crate::replica::replication::client_copies::ClientCopies;
+use crate::types::ClientAddress;
+
+/// The bodies of large requests, which travel apart from their headers.
+#[derive(Clone, Debug, Default)]
+pub(super) struct BodyDistribution {
+    bodies: Bodies,
+    body_receipts: BodyReceipts,
+    client_copies: ClientCopies,
+}
+
+impl BodyDistribution {
+    pub(super) fn handle_request_copy(
+        &mut self,
+        context: &StepContext,
+        client: ClientAddress,
+        fields: RequestCopy,
+        body: Body,
+    ) {
+        self.client_copies.handle_request_copy(context, client, fields, body);
+    }
+}

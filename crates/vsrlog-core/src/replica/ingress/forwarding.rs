@@ -19,12 +19,16 @@ use crate::entry::EntryRange;
 use crate::message::{
     BundleWriter, Forwarded, ForwardingFence, NoFields, Payload, RecoveryState, Submission,
 };
-use crate::replica::action::TraceEvent;
-use crate::replica::context::create_context;
+use crate::replica::ResendTimer;
+use crate::replica::action::{Actions, TraceEvent};
+use crate::replica::context::StepContext;
+use crate::replica::ingress::admission::Admission;
 use crate::replica::ingress::drain_window::DrainWindow;
+use crate::replica::ingress::entry_point::EntryPoint;
 use crate::replica::ingress::fair_queue::Charge;
+use crate::replica::replication::BodyDistribution;
 use crate::replica::replication::batch_timer::BatchTimer;
-use crate::replica::{Replica, ResendTimer};
+use crate::replica::state::StateManager;
 use crate::types::{BootId, ClientIdentity, Epoch, Instant, OpNumber, ReplicaSet, View};
 
 /// The time for which a submission may wait for the primary and its link, beyond the round trips.
@@ -148,83 +152,107 @@ impl ForwardingStream {
     }
 }
 
-impl Replica {
-    /// Returns the most that one entry point may have in the primary's queue.
-    pub(in crate::replica) fn get_max_window_bytes(&self) -> usize {
-        self.config.max_queue_bytes.div_ceil(self.consensus.get_membership().get_members().len())
-    }
-
+impl EntryPoint {
     /// Confirms the submissions up to the last one that the primary has put into `entries`.
-    pub(super) fn confirm_submissions(&mut self, entries: &EntryRange) {
-        if let Some(token) = self.entry_point.find_last_token(entries) {
-            let is_primary = self.consensus.get_primary() == self.id;
-            let stream = &mut self.entry_point.stream;
+    pub(in crate::replica) fn confirm_submissions(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        entries: &EntryRange,
+    ) {
+        if let Some(token) = self.find_last_token(entries) {
+            let is_primary = context.consensus.get_primary() == context.id;
+            let stream = &mut self.stream;
             stream
                 .unreplicated
                 .extend(is_primary.then(|| (entries.get_last_op(), stream.confirmed_token)));
             stream.confirmed_token = stream.confirmed_token.max(token.min(stream.next_token - 1));
-            self.has_new_events |= self.entry_point.has_queued_submissions();
+            if self.has_queued_submissions() {
+                actions.request_step();
+            }
         }
     }
 
-    pub(in crate::replica) fn handle_primary_response(&mut self, response: Payload) {
+    /// Returns the op that `response` shows to be committed, if any.
+    pub(in crate::replica) fn handle_primary_response(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        response: Payload,
+    ) -> Option<OpNumber> {
         match response {
-            Payload::FenceCommitted(fence) => self.handle_fence_committed(fence),
+            Payload::FenceCommitted(fence) => return self.handle_fence_committed(actions, fence),
             Payload::ForwardedRejection(rejection) => {
-                self.handle_forwarded_rejection(rejection.token, rejection.reason)
+                self.handle_forwarded_rejection(context, actions, rejection.token, rejection.reason)
             }
-            Payload::ForwardedRegistration(registration) => {
-                self.handle_forwarded_registration(registration.token, registration.registered)
-            }
+            Payload::ForwardedRegistration(registration) => self.handle_forwarded_registration(
+                context,
+                actions,
+                registration.token,
+                registration.registered,
+            ),
             _ => {}
         }
+        None
     }
 
-    fn handle_fence_committed(&mut self, fence: ForwardingFence) {
-        let stream = &mut self.entry_point.stream;
+    fn handle_fence_committed(
+        &mut self,
+        actions: &mut Actions,
+        fence: ForwardingFence,
+    ) -> Option<OpNumber> {
+        let stream = &mut self.stream;
         if fence.token < stream.next_token {
             // A later one would never be reached by an executor that stays behind.
             stream.committed_fence.get_or_insert(fence);
-            self.has_new_events = true;
-            self.consensus.learn_commit(fence.op);
+            actions.request_step();
+            return Some(fence.op);
         }
+        None
     }
 
-    pub(in crate::replica) fn advance_forwarding(&mut self) {
-        if self.consensus.get_recovery_state() != RecoveryState::Verified
-            || self.consensus.find_view_start().is_none()
+    pub(in crate::replica) fn advance_forwarding(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        distribution: &mut BodyDistribution,
+        state: &StateManager,
+        mut admission: Option<&mut Admission>,
+    ) {
+        if context.consensus.get_recovery_state() != RecoveryState::Verified
+            || context.consensus.find_view_start().is_none()
         {
             return;
         }
         let (position, sent_op) = (
-            (self.consensus.get_membership().get_epoch(), self.consensus.get_view()),
-            self.state.get_apply_feed().get_sent_op(),
+            (context.consensus.get_membership().get_epoch(), context.consensus.get_view()),
+            state.get_apply_feed().get_sent_op(),
         );
-        let stream = &mut self.entry_point.stream;
+        let stream = &mut self.stream;
         if std::mem::replace(&mut stream.position, position) != position {
             (stream.window, stream.confirmed_token, stream.committed_fence) = Default::default();
             stream.revoke_copies();
             stream.unreplicated.clear();
             if std::mem::replace(&mut stream.next_token, stream.first_token) > stream.first_token {
-                self.trace_event(TraceEvent::ResentSubmissions);
+                actions.trace_event(TraceEvent::ResentSubmissions);
             }
         } else if let Some(fence) = stream.committed_fence.take_if(|fence| fence.op <= sent_op) {
-            self.end_lost_submissions(fence.token);
+            self.end_lost_submissions(context, actions, fence.token);
         }
-        self.update_forwarding_window();
-        self.forward_submissions();
-        self.send_forwarding_fence();
+        self.update_forwarding_window(context);
+        self.forward_submissions(context, actions, distribution, admission.as_deref_mut());
+        self.send_forwarding_fence(context, actions, admission);
     }
 
-    fn update_forwarding_window(&mut self) {
-        let target_latency = self.peers.get_resend_interval() + TARGET_QUEUE_DELAY;
-        let max_bytes = self.get_max_window_bytes();
-        let quorum_op = create_context!(self).find_quorum_op();
+    fn update_forwarding_window(&mut self, context: &StepContext) {
+        let target_latency = context.peers.get_resend_interval() + TARGET_QUEUE_DELAY;
+        let max_bytes = context.get_max_window_bytes();
+        let quorum_op = context.find_quorum_op();
         let min_bytes = max_bytes.min(match quorum_op {
-            Some(_) => self.config.max_range_bytes.div_ceil(OWN_WINDOW_DIVISOR),
-            None => MIN_WINDOW_RANGE_COUNT * self.config.max_range_bytes,
+            Some(_) => context.config.max_range_bytes.div_ceil(OWN_WINDOW_DIVISOR),
+            None => MIN_WINDOW_RANGE_COUNT * context.config.max_range_bytes,
         });
-        let (now, stream) = (self.get_now(), &mut self.entry_point.stream);
+        let (now, stream) = (context.get_now(), &mut self.stream);
         stream.unreplicated.retain(|&(op, _)| quorum_op.is_some_and(|quorum_op| quorum_op < op));
         let token = stream.unreplicated.front().map_or(stream.confirmed_token, |&(_, token)| token);
         let token = OpNumber(token.max(stream.first_token - 1));
@@ -232,38 +260,45 @@ impl Replica {
     }
 
     /// Returns for how long the first submission has been sent and unconfirmed, in this view and earlier ones.
-    pub(super) fn get_forwarding_delay(&self) -> Duration {
-        let stream = &self.entry_point.stream;
+    pub(in crate::replica) fn get_forwarding_delay(&self, context: &StepContext) -> Duration {
+        let stream = &self.stream;
         match stream.slots.front() {
             Some(&Some(Slot { first_sent_at: Some(time), .. }))
                 if stream.confirmed_token < stream.first_token =>
             {
-                self.get_now() - time
+                context.get_now() - time
             }
             _ => Duration::ZERO,
         }
     }
 
-    fn forward_submissions(&mut self) {
-        let (now, primary) = (self.get_now(), self.consensus.get_primary());
-        let stream = &self.entry_point.stream;
+    fn forward_submissions(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        distribution: &mut BodyDistribution,
+        mut admission: Option<&mut Admission>,
+    ) {
+        let (now, primary) = (context.get_now(), context.consensus.get_primary());
+        let stream = &self.stream;
         let available_bytes =
             stream.window.get_limit_bytes().saturating_sub(stream.window.get_unconfirmed_bytes());
-        let has_items =
-            stream.next_token < stream.get_end_token() || self.entry_point.has_queued_submissions();
+        let has_items = stream.next_token < stream.get_end_token() || self.has_queued_submissions();
         // The primary batches its own submissions together with all others.
         if !has_items
             || available_bytes == 0
-            || primary != self.id && !self.poll_batch_due(stream.batch_timer)
+            || primary != context.id && !stream.batch_timer.poll_due(context, actions)
         {
             return;
         }
         let (mut bundle, mut sent_bytes) = (BundleWriter::default(), 0);
         while sent_bytes < available_bytes {
-            let Some(item) = self.entry_point.stream.take_unsent_item(now).cloned() else {
+            let Some(item) = self.stream.take_unsent_item(now).cloned() else {
                 // A submission is charged with more bytes than its entry, and may wait in the primary's queue.
-                let outstanding_bytes = self.entry_point.get_outstanding_bytes();
-                if outstanding_bytes < 2 * self.config.max_pipeline_bytes && self.extend_stream() {
+                let outstanding_bytes = self.get_outstanding_bytes();
+                if outstanding_bytes < 2 * context.config.max_pipeline_bytes
+                    && self.extend_stream(context)
+                {
                     continue;
                 }
                 break;
@@ -271,54 +306,83 @@ impl Replica {
             let size = item.submission.get_size();
             sent_bytes += size;
             match item.submission {
-                _ if primary == self.id => self.queue_forwarded(primary, item),
+                _ if primary == context.id => {
+                    if let Some(admission) = &mut admission {
+                        admission.queue_forwarded(
+                            now,
+                            context.get_max_window_bytes(),
+                            primary,
+                            item,
+                        );
+                    }
+                }
                 Submission::Request(request, body)
-                    if body.get_bytes().len() >= self.config.large_request_bytes =>
+                    if body.get_bytes().len() >= context.config.large_request_bytes =>
                 {
-                    self.send_bundle(&mut bundle);
-                    self.forward_large_request(item.token, item.identity, request, body);
+                    send_bundle(context, actions, &mut bundle);
+                    distribution.forward_large_request(
+                        context,
+                        actions,
+                        item.token,
+                        item.identity,
+                        request,
+                        body,
+                    );
                 }
                 _ => {
-                    if bundle.get_size() + size > self.config.max_range_bytes {
-                        self.send_bundle(&mut bundle);
+                    if bundle.get_size() + size > context.config.max_range_bytes {
+                        send_bundle(context, actions, &mut bundle);
                     }
                     bundle.push_item(&item);
                 }
             }
         }
-        self.send_bundle(&mut bundle);
+        send_bundle(context, actions, &mut bundle);
         if sent_bytes > 0 {
-            let stream = &mut self.entry_point.stream;
+            let stream = &mut self.stream;
             stream.window.record_sent(now, OpNumber(stream.next_token - 1), sent_bytes);
-            stream.batch_timer = BatchTimer::start(&self.clock, BUNDLE_INTERVAL);
+            stream.batch_timer = BatchTimer::start(context.clock, BUNDLE_INTERVAL);
         }
     }
 
-    fn send_bundle(&mut self, bundle: &mut BundleWriter) {
-        if let Some(body) = bundle.take_body() {
-            self.send_to_replica(
-                self.consensus.get_primary(),
-                Payload::Submissions(NoFields {}, body),
-            );
-        }
-    }
-
-    fn send_forwarding_fence(&mut self) {
-        let (now, interval) = (self.get_now(), self.peers.get_resend_interval());
-        let stream = &mut self.entry_point.stream;
+    fn send_forwarding_fence(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        admission: Option<&mut Admission>,
+    ) {
+        let (now, interval) = (context.get_now(), context.peers.get_resend_interval());
+        let stream = &mut self.stream;
         let Some(Some(first)) = stream.slots.front() else { return };
         if first.item.token < stream.next_token
             && now - first.sent_at >= interval
             && stream.committed_fence.is_none()
             && stream.fence_timer.poll_due(now, interval)
         {
-            let (token, primary) = (stream.next_token - 1, self.consensus.get_primary());
-            if primary == self.id {
-                self.queue_fence(primary, token);
-            } else {
+            let (token, primary) = (stream.next_token - 1, context.consensus.get_primary());
+            if let Some(admission) = admission {
+                admission.queue_fence(primary, token);
+            } else if primary != context.id {
                 let fence = ForwardingFence { token, op: OpNumber(0) };
-                self.send_to_replica(primary, Payload::ForwardingFence(fence));
+                context.send_to_replica(actions, primary, Payload::ForwardingFence(fence));
             }
         }
+    }
+}
+
+impl StepContext<'_> {
+    /// Returns the most that one entry point may have in the primary's queue.
+    pub(in crate::replica) fn get_max_window_bytes(&self) -> usize {
+        self.config.max_queue_bytes.div_ceil(self.consensus.get_membership().get_members().len())
+    }
+}
+
+fn send_bundle(context: &StepContext, actions: &mut Actions, bundle: &mut BundleWriter) {
+    if let Some(body) = bundle.take_body() {
+        context.send_to_replica(
+            actions,
+            context.consensus.get_primary(),
+            Payload::Submissions(NoFields {}, body),
+        );
     }
 }
