@@ -25,8 +25,10 @@ impl Replica {
             &self.state,
             admission.as_mut(),
         );
-        if let Some(admission) = admission {
-            self.advance_admission(admission);
+        let Some(mut admission) = admission else { return };
+        self.advance_admission(&mut admission);
+        if let Some(primary) = self.consensus.find_primary_mut() {
+            primary.admission = admission;
         }
     }
 

@@ -1,3 +1,4 @@
+mod append;
 pub(super) mod boots;
 pub(super) mod candidate;
 pub(super) mod continuation;

@@ -18,29 +18,29 @@ use std::time::Duration;
 
 use crate::checkpoint::ChunkId;
 use crate::config::ProtocolConfig;
-use crate::entry::{
-    Body, ENTRY_HEADER_SIZE, Entry, EntryContent, EntryKind, EntryRange, LogHead,
-    MEMORY_REFUSAL_CODE,
-};
+use crate::entry::{Body, EntryContent, EntryKind, MEMORY_REFUSAL_CODE};
 use crate::executor::{ExecutorCommand, FailedRead};
 use crate::message::{
     BundleReader, Forwarded, ForwardedRegistration, ForwardedRejection, ForwardedRequest,
     ForwardingFence, Payload, Submission, ValidationQuery, ValidationResult,
 };
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
-use crate::replica::Replica;
-use crate::replica::action::{Action, TraceEvent};
-use crate::replica::context::create_context;
+use crate::replica::action::{Action, Actions, TraceEvent};
+use crate::replica::context::StepContext;
+use crate::replica::ingress::evaluation::CheckedRequest;
 use crate::replica::ingress::peer_validation::PeerValidation;
 use crate::replica::ingress::prefetch::Prefetches;
 use crate::replica::ingress::sessions::Sessions;
 use crate::replica::ingress::validation::{Validation, ValidationStep, Verdict};
+use crate::replica::ingress::validation_service::ValidationService;
 use crate::replica::replication::batch_timer::BatchTimer;
+use crate::replica::state::StateManager;
 use crate::replica::state::checkpoint_schedule::CheckpointSchedule;
-use crate::replica::time::log_time::NextTimestamp;
-use crate::replica::time::timers::TimerSchedule;
+use crate::replica::time::log_time::LogTime;
+use crate::replica::time::timers::{TimerEntry, TimerSchedule};
 use crate::replica::window::ByteWindow;
 use crate::session::SessionSummary;
+use crate::state_machine::RequestValidator;
 use crate::types::{Checksum, Instant, OpNumber, ReplicaId, ReplicaSet, SessionId, Timestamp};
 
 /// The shortest time between two admissions under a high load.
@@ -278,13 +278,31 @@ impl Admission {
     }
 }
 
-/// The entries of the next `Prepare`.
-struct Batch {
-    entries: Vec<Entry>,
-    bytes: usize,
-    head: LogHead,
-    timestamp: Timestamp,
-    entry_points: ReplicaSet,
+/// The functions of the state machine that evaluate a request without its state.
+#[derive(Clone, Copy, Debug)]
+pub(in crate::replica) struct RequestRules {
+    pub(in crate::replica) validator: Option<RequestValidator>,
+    pub(in crate::replica) frees_space: fn(&[u8]) -> bool,
+}
+
+/// The state of the admissions of one step.
+#[derive(Default)]
+pub(in crate::replica) struct AdmissionRound {
+    due_tick: Option<Duration>,
+    due_timer_entry: Option<TimerEntry>,
+    is_checkpoint_due: bool,
+    last_allowed_op: OpNumber,
+    max_pipeline_bytes: usize,
+    /// Whether the first queued request waits for a `Validate` command.
+    needs_validation: bool,
+}
+
+/// The outcome of one submission, or an entry of the primary's own.
+pub(in crate::replica) enum AdmittedItem {
+    /// `content` is the next entry, if there is one. The entry point `waiter` awaits the commit of the log up to it.
+    Accepted { content: Option<EntryContent>, waiter: Option<ReplicaId> },
+    /// The entry point gets the rejection at once.
+    Rejected(ReplicaId, ForwardedRejection),
 }
 
 /// Returns the entry for an invalid `request`, which holds only its checksum. The session then stays in
@@ -301,221 +319,216 @@ fn refuse_for_memory(request: EntryContent) -> EntryContent {
     EntryContent { body, ..refusal }
 }
 
-impl Replica {
-    /// Advances `admission`, which was taken from the primary, and puts it back.
-    pub(in crate::replica) fn advance_admission(&mut self, mut admission: Admission) {
-        let (has_clock_quorum, view) =
-            (create_context!(self).has_clock_quorum(), self.consensus.get_view());
-        let Some(primary) = self.consensus.find_primary() else { return };
-        if !admission.has_requested_sessions
-            && self.state.get_apply_feed().get_sent_op() >= primary.start.view_start_op
-        {
-            admission.has_requested_sessions = true;
-            self.actions.push_back(Action::Execute(ExecutorCommand::LoadSessions { view }));
+impl Admission {
+    /// Takes the progress of the executor, and issues the commands and queries that admissions wait for.
+    pub(in crate::replica) fn begin_step(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        state: &StateManager,
+        validation_service: &ValidationService,
+    ) {
+        let Some(primary) = context.consensus.find_primary() else { return };
+        let (now, view, feed) =
+            (context.get_now(), context.consensus.get_view(), state.get_apply_feed());
+        if !self.has_requested_sessions && feed.get_sent_op() >= primary.start.view_start_op {
+            self.has_requested_sessions = true;
+            actions.push_back(Action::Execute(ExecutorCommand::LoadSessions { view }));
         }
-        self.advance_peer_validation(&mut admission);
-        admission
-            .pipeline
-            .release_through(self.state.get_apply_feed().get_processed_op(&create_context!(self)));
-        admission.unapplied_state.release_through(self.state.get_apply_feed().get_applied_op());
-        if !admission.validation.has_pending_command() {
-            admission.check_start = (self.get_now(), self.state.get_apply_feed().get_sent_op());
+        self.advance_peer_validation(context, actions, validation_service);
+        self.pipeline.release_through(feed.get_processed_op(context));
+        self.unapplied_state.release_through(feed.get_applied_op());
+        if !self.validation.has_pending_command() {
+            self.check_start = (now, feed.get_sent_op());
         }
-        if admission.validation.prefetches.finish_queries(self.get_now()) {
-            admission.held.requeue_items(&mut admission.queue);
-        }
-        if has_clock_quorum {
-            self.repeat_data_check(&mut admission);
-            self.admit_submissions(&mut admission);
-        }
-        self.send_committed_responses(&mut admission);
-        if let Some(primary) = self.consensus.find_primary_mut() {
-            primary.admission = admission;
+        if self.validation.prefetches.finish_queries(now) {
+            self.held.requeue_items(&mut self.queue);
         }
     }
 
-    fn repeat_data_check(&mut self, admission: &mut Admission) {
-        if let Admission { sessions: Some(sessions), validation, .. } = admission {
-            let parameters = (sessions.active_version, self.consensus.get_head().timestamp);
-            let command = validation.poll_repeated_check(parameters, self.get_now());
-            self.actions.extend(command.map(Action::Execute));
-        }
-    }
-
-    fn send_committed_responses(&mut self, admission: &mut Admission) {
-        let commit = self.consensus.get_commit();
-        while let Some((_, entry_point, response)) =
-            admission.responses.pop_front_if(|(op, ..)| *op <= commit)
-        {
-            if matches!(response, Payload::FenceCommitted(_)) {
-                admission.has_fence[entry_point.to_index()] = false;
-            }
-            if !admission.queue.is_empty() {
-                self.actions.request_step();
-            }
-            self.send_response(entry_point, response);
-        }
-    }
-
-    fn advance_peer_validation(&mut self, admission: &mut Admission) {
-        let Admission { sessions: Some(sessions), queue, held, peer_validation, .. } = admission
-        else {
+    fn advance_peer_validation(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        validation_service: &ValidationService,
+    ) {
+        let Admission { sessions: Some(sessions), queue, held, peer_validation, .. } = self else {
             return;
         };
         let requests = held.items.iter().chain(&*queue).filter_map(|(_, item)| item.find_body());
-        let peers = self.validation_service.list_peer_validators(&create_context!(self));
+        let peers = validation_service.list_peer_validators(context);
         if let Some((body, receivers)) = peer_validation.poll_query(
             requests,
             &peers,
-            self.consensus.get_membership(),
-            self.get_now(),
+            context.consensus.get_membership(),
+            context.get_now(),
         ) {
             let query = ValidationQuery { version: sessions.active_version };
             for receiver in receivers.iter() {
-                self.send_to_replica(receiver, Payload::ValidationQuery(query, body.clone()));
+                context.send_to_replica(
+                    actions,
+                    receiver,
+                    Payload::ValidationQuery(query, body.clone()),
+                );
             }
         }
     }
 
-    fn send_response(&mut self, entry_point: ReplicaId, response: Payload) {
-        if entry_point == self.id {
-            self.handle_primary_response(response);
-        } else {
-            self.send_to_replica(entry_point, response);
+    pub(in crate::replica) fn repeat_data_check(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+    ) {
+        if let Admission { sessions: Some(sessions), validation, .. } = self {
+            let parameters = (sessions.active_version, context.consensus.get_head().timestamp);
+            let command = validation.poll_repeated_check(parameters, context.get_now());
+            actions.extend(command.map(Action::Execute));
         }
     }
 
-    fn admit_submissions(&mut self, admission: &mut Admission) {
+    /// Returns a round if an entry may be due. `entry_points` are the recommended ones.
+    pub(in crate::replica) fn begin_round(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        state: &StateManager,
+        log_time: &mut LogTime,
+        entry_points: ReplicaSet,
+    ) -> Option<AdmissionRound> {
         let Admission {
-            sessions: Some(sessions),
+            sessions,
             queue,
-            held,
-            queued_bytes,
             batch_timer,
             timer_schedule,
-            responses,
-            pipeline,
-            unapplied_state,
             checkpoint_schedule,
-            validation,
             next_membership,
             is_reconfiguring,
             is_epoch_confirmed,
-            peer_validation,
             ..
-        } = admission
-        else {
-            return;
-        };
-        sessions.scan_idle_sessions(&create_context!(self), &self.state);
-        let mut due_tick = sessions.find_due_session_tick(&create_context!(self), &self.state);
-        let has_space = self.state.get_disk_space().has_space()
-            && self.state.get_disk_space().find_space_refusal().is_none();
-        let mut due_timer_entry = timer_schedule.find_due_timer_entry(
-            &create_context!(self),
-            &mut self.actions,
-            &mut self.log_time,
-            self.state.get_apply_feed(),
+        } = self;
+        let sessions = sessions.as_mut()?;
+        sessions.scan_idle_sessions(context, state);
+        let due_tick = sessions.find_due_session_tick(context, state);
+        let has_space = state.get_disk_space().has_space()
+            && state.get_disk_space().find_space_refusal().is_none();
+        let due_timer_entry = timer_schedule.find_due_timer_entry(
+            context,
+            actions,
+            log_time,
+            state.get_apply_feed(),
             has_space,
         );
-        let entry_points =
-            self.recommendation.describe_entry_points(&create_context!(self)).replicas;
         let is_checkpoint_due = !*is_reconfiguring
-            && self.state.poll_checkpoint_due(
-                &create_context!(self),
-                &mut self.actions,
-                entry_points,
-                checkpoint_schedule,
-            );
-        if (queue.is_empty() || !batch_timer.poll_due(&create_context!(self), &mut self.actions))
+            && state.poll_checkpoint_due(context, actions, entry_points, checkpoint_schedule);
+        if (queue.is_empty() || !batch_timer.poll_due(context, actions))
             && sessions.idle_ids.is_empty()
             && due_tick.is_none()
             && due_timer_entry.is_none()
             && !is_checkpoint_due
             && next_membership.is_none()
             && !*is_epoch_confirmed
-            && !self.log_time.is_time_reset_due(&create_context!(self))
+            && !log_time.is_time_reset_due(context)
         {
-            return;
+            return None;
         }
-        sessions.expiring.retain(|_, op| *op > self.consensus.get_commit());
-        let head = self.consensus.get_head();
-        let (timestamp, time_step) = match self.log_time.compute_timestamp(
-            &create_context!(self),
-            &mut self.actions,
-            head.timestamp,
-        ) {
-            NextTimestamp::Continuous(timestamp) => (timestamp, None),
-            NextTimestamp::Step(timestamp) => (head.timestamp, Some(timestamp)),
-        };
-        let (entries, entry_points) = Default::default();
-        let mut batch = Batch { entries, bytes: 0, head, timestamp, entry_points };
-        // It is exempt from the limits, because it is what frees a full log.
-        if is_checkpoint_due {
-            self.push_entry(
-                &mut batch,
-                EntryContent::new(EntryKind::Checkpoint, Body::new(Vec::new())),
-                pipeline,
-            );
-            checkpoint_schedule.record_checkpoint(batch.head.op);
-        }
-        if let Some(membership) = next_membership.take() {
-            let content = EntryContent::new(EntryKind::Reconfigure, Body::new(membership.encode()));
-            self.push_entry(&mut batch, content, pipeline);
-        }
-        if std::mem::take(is_epoch_confirmed) {
-            let content = EntryContent::new(EntryKind::EpochStart, Body::new(Vec::new()));
-            self.push_entry(&mut batch, content, pipeline);
+        sessions.expiring.retain(|_, op| *op > context.consensus.get_commit());
+        Some(AdmissionRound { due_tick, due_timer_entry, is_checkpoint_due, ..Default::default() })
+    }
+
+    /// Returns the next entry that is exempt from the limits, which gets `op`. A `Checkpoint` entry is one, because it
+    /// is what frees a full log.
+    pub(in crate::replica) fn poll_exempt_entry(
+        &mut self,
+        context: &StepContext,
+        round: &mut AdmissionRound,
+        op: OpNumber,
+    ) -> Option<EntryContent> {
+        let sessions = self.sessions.as_mut()?;
+        if std::mem::take(&mut round.is_checkpoint_due) {
+            self.checkpoint_schedule.record_checkpoint(op);
+            Some(EntryContent::new(EntryKind::Checkpoint, Body::new(Vec::new())))
+        } else if let Some(membership) = self.next_membership.take() {
+            Some(EntryContent::new(EntryKind::Reconfigure, Body::new(membership.encode())))
+        } else if std::mem::take(&mut self.is_epoch_confirmed) {
             sessions.active_version =
-                sessions.active_version.max(self.consensus.get_membership().get_version());
-            *is_reconfiguring = false;
+                sessions.active_version.max(context.consensus.get_membership().get_version());
+            self.is_reconfiguring = false;
+            Some(EntryContent::new(EntryKind::EpochStart, Body::new(Vec::new())))
+        } else {
+            None
         }
-        if let Some(timestamp) =
-            time_step.filter(|_| !*is_reconfiguring && self.state.get_disk_space().has_space())
-        {
-            batch.timestamp = timestamp;
-            self.push_entry(&mut batch, EntryContent::new_time_step(head.timestamp), pipeline);
-            self.log_time.record_time_step(
-                &create_context!(self),
-                &mut self.actions,
-                batch.head.op,
-            );
-        }
-        let last_allowed_op = self.state.get_apply_feed().get_processed_op(&create_context!(self))
-            + self.config.max_pipeline_ops as u64;
-        let stored_op = self.consensus.get_commit().min(self.consensus.get_log().get_synced_op());
-        let max_pipeline_bytes = (pipeline.count_bytes_through(stored_op))
-            .saturating_add(self.state.get_disk_space().get_max_in_flight_bytes())
-            .min(self.config.max_pipeline_bytes);
-        validation.begin_step(ValidationStep {
-            now: self.get_now(),
+    }
+
+    /// Sets the limits of `round` for [`Self::poll_item`]. Its entries have at least `min_timestamp`.
+    pub(in crate::replica) fn begin_items(
+        &mut self,
+        context: &StepContext,
+        state: &StateManager,
+        round: &mut AdmissionRound,
+        min_timestamp: Timestamp,
+    ) {
+        let Some(sessions) = &self.sessions else { return };
+        round.last_allowed_op = state.get_apply_feed().get_processed_op(context)
+            + context.config.max_pipeline_ops as u64;
+        let stored_op =
+            context.consensus.get_commit().min(context.consensus.get_log().get_synced_op());
+        round.max_pipeline_bytes = (self.pipeline.count_bytes_through(stored_op))
+            .saturating_add(state.get_disk_space().get_max_in_flight_bytes())
+            .min(context.config.max_pipeline_bytes);
+        self.validation.begin_step(ValidationStep {
+            now: context.get_now(),
             version: sessions.active_version,
-            min_timestamp: batch.head.timestamp,
-            other_members: self.iter_other_replicas().collect(),
+            min_timestamp,
+            other_members: context.iter_other_replicas().collect(),
         });
-        let mut needs_validation = false;
+    }
+
+    /// Returns the next item within the limits. Its entry gets `op`, after entries of `batch_bytes` that are not appended yet.
+    pub(in crate::replica) fn poll_item(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        state: &StateManager,
+        rules: RequestRules,
+        round: &mut AdmissionRound,
+        (op, batch_bytes): (OpNumber, usize),
+    ) -> Option<AdmittedItem> {
+        let Admission {
+            sessions,
+            queue,
+            held,
+            queued_bytes,
+            timer_schedule,
+            responses,
+            pipeline,
+            checkpoint_schedule,
+            validation,
+            is_reconfiguring,
+            peer_validation,
+            ..
+        } = self;
+        let sessions = sessions.as_mut()?;
         while !*is_reconfiguring
-            && batch.head.op < last_allowed_op
+            && op <= round.last_allowed_op
             && held.items.len() < MAX_HELD_COUNT
-            && responses.len() < self.config.max_pipeline_ops
-            && pipeline.get_bytes() + batch.bytes < max_pipeline_bytes
-            && batch.bytes < create_context!(self).get_admissible_bytes()
-            && self.state.can_admit_entry(&create_context!(self), checkpoint_schedule)
+            && responses.len() < context.config.max_pipeline_ops
+            && pipeline.get_bytes() + batch_bytes < round.max_pipeline_bytes
+            && batch_bytes < context.get_admissible_bytes()
+            && state.can_admit_entry(context, checkpoint_schedule)
             && (queue.front().and_then(|(_, item)| item.find_body()))
                 .is_none_or(|request| peer_validation.find_verdict(request).is_some())
         {
-            let op = batch.head.op + 1;
             let mut waiter = None;
-            let content = if let Some(elapsed_time) = due_tick.take() {
-                Some(sessions.create_tick(elapsed_time, self.get_now(), op))
-            } else if let Some(entry) = due_timer_entry.take() {
-                Some(timer_schedule.create_entry(entry, op, self.get_now()))
+            let content = if let Some(elapsed_time) = round.due_tick.take() {
+                Some(sessions.create_tick(elapsed_time, context.get_now(), op))
+            } else if let Some(entry) = round.due_timer_entry.take() {
+                Some(timer_schedule.create_entry(entry, op, context.get_now()))
             } else if let Some((entry_point, item)) = queue.pop_front() {
-                let selector = self.state.get_apply_feed().get_request_selector();
+                let selector = state.get_apply_feed().get_request_selector();
                 let verdict = if held.blocks_item(&item) {
                     Verdict::Blocked
                 } else if let Some(body) = item.find_next_body(sessions) {
-                    validation.evaluate_body(self.request_validator, selector, body)
+                    validation.evaluate_body(rules.validator, selector, body)
                 } else {
                     Verdict::Valid
                 };
@@ -528,154 +541,146 @@ impl Replica {
                     continue;
                 } else if verdict == Verdict::NeedsValidation {
                     queue.push_front((entry_point, item));
-                    needs_validation = true;
+                    round.needs_validation = true;
                     break;
                 }
                 if let QueueItem::Submission(item) = &item {
                     queued_bytes[entry_point.to_index()] -= item.submission.get_size();
                 }
-                let (content, response) =
-                    self.evaluate_item(sessions, entry_point, item, verdict, op);
-                let last_op = if content.is_some() { op } else { batch.head.op };
+                let (content, response) = match evaluate_item(
+                    context,
+                    actions,
+                    state,
+                    rules,
+                    sessions,
+                    (item, verdict),
+                    op,
+                ) {
+                    Ok(outcome) => outcome,
+                    Err(rejection) => return Some(AdmittedItem::Rejected(entry_point, rejection)),
+                };
+                let last_op = if content.is_some() { op } else { op - 1 };
                 waiter = response.is_none().then_some(entry_point);
                 responses.extend(response.map(|response| (last_op, entry_point, response)));
                 if verdict == Verdict::Valid { content } else { content.map(refuse_request) }
             } else if let Some(id) = sessions.idle_ids.pop() {
-                let content = sessions.expire_idle_session(id, self.get_now(), op);
-                content.inspect(|_| self.trace_event(TraceEvent::ExpiredSession))
+                let content = sessions.expire_idle_session(id, context.get_now(), op);
+                content.inspect(|_| actions.trace_event(TraceEvent::ExpiredSession))
             } else {
                 break;
             };
-            if let Some(mut content) = content {
-                if content.kind == EntryKind::Request
-                    && peer_validation.find_verdict(&content.body) == Some(false)
-                {
-                    content = refuse_request(content);
-                }
-                if !self.state.get_memory_limits().reserve_state_bytes(
-                    &content,
-                    op,
-                    unapplied_state,
-                ) {
-                    content = refuse_for_memory(content);
-                }
-                let (estimator, body) =
-                    (self.state.get_memory_limits().estimator, content.body.get_bytes());
-                checkpoint_schedule
-                    .record_entry(estimator.count_interval_bytes(content.kind, body));
-                self.push_entry(&mut batch, content, pipeline);
-            }
-            waiter.inspect(|&entry_point| batch.entry_points.insert(entry_point));
+            let content = content.map(|content| self.finish_entry(state, content, op));
+            return Some(AdmittedItem::Accepted { content, waiter });
         }
-        if needs_validation || held.first_unchecked_index.is_some() {
+        None
+    }
+
+    /// Replaces `content` with a refusal if the peers or the memory limits require that, and counts it.
+    fn finish_entry(
+        &mut self,
+        state: &StateManager,
+        mut content: EntryContent,
+        op: OpNumber,
+    ) -> EntryContent {
+        if content.kind == EntryKind::Request
+            && self.peer_validation.find_verdict(&content.body) == Some(false)
+        {
+            content = refuse_request(content);
+        }
+        if !state.get_memory_limits().reserve_state_bytes(&content, op, &mut self.unapplied_state) {
+            content = refuse_for_memory(content);
+        }
+        let (estimator, body) = (state.get_memory_limits().estimator, content.body.get_bytes());
+        self.checkpoint_schedule.record_entry(estimator.count_interval_bytes(content.kind, body));
+        content
+    }
+
+    pub(in crate::replica) fn finish_round(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        state: &StateManager,
+        round: AdmissionRound,
+        has_appended: bool,
+    ) {
+        let Admission { queue, held, batch_timer, validation, .. } = self;
+        if round.needs_validation || held.first_unchecked_index.is_some() {
             let held_items = &held.items[held.first_unchecked_index.unwrap_or(held.items.len())..];
             let bodies = held_items.iter().chain(&*queue).filter_map(|(_, item)| item.find_body());
-            self.actions.extend(validation.create_command(bodies).map(Action::Execute));
+            actions.extend(validation.create_command(bodies).map(Action::Execute));
         } else if queue.is_empty()
             && held.items.is_empty()
-            && self.state.get_apply_feed().get_request_selector().is_some()
+            && state.get_apply_feed().get_request_selector().is_some()
         {
             validation.clear_results();
         }
-        if batch.head.op > head.op {
-            *batch_timer = BatchTimer::start(&self.clock, ADMISSION_INTERVAL);
-        }
-        self.flush_batch(&mut batch, pipeline);
-    }
-
-    fn push_entry(&mut self, batch: &mut Batch, content: EntryContent, pipeline: &mut ByteWindow) {
-        let size = ENTRY_HEADER_SIZE + content.body.get_bytes().len();
-        if batch.bytes + size > self.config.max_range_bytes {
-            self.flush_batch(batch, pipeline);
-        }
-        let entry = Entry::new(
-            &batch.head,
-            self.consensus.get_membership().get_epoch(),
-            self.consensus.get_view(),
-            batch.timestamp,
-            content,
-        );
-        batch.head = entry.get_header().to_head();
-        batch.bytes += size;
-        batch.entries.push(entry);
-    }
-
-    fn flush_batch(&mut self, batch: &mut Batch, pipeline: &mut ByteWindow) {
-        let entry_points = std::mem::take(&mut batch.entry_points);
-        if batch.entries.is_empty() {
-            // They have sent requests that the log holds already.
-            self.acknowledgements.send_commit_of(
-                &create_context!(self),
-                &mut self.actions,
-                batch.head.op,
-                entry_points,
-            );
-        } else {
-            pipeline.push_range(batch.head.op, std::mem::take(&mut batch.bytes));
-            let entries = EntryRange::new(std::mem::take(&mut batch.entries));
-            let entries = entries.expect("each entry was created from its parent");
-            self.log_time.record_timestamp_used(&create_context!(self));
-            self.consensus.append_own_entries(entries.clone(), &mut self.actions);
-            self.send_prepare(&entries, entry_points);
+        if has_appended {
+            *batch_timer = BatchTimer::start(context.clock, ADMISSION_INTERVAL);
         }
     }
 
-    /// Returns the entry for `item` at `op`, and the answer that is due when the log up to it has committed.
-    fn evaluate_item(
+    pub(in crate::replica) fn record_appended(&mut self, last_op: OpNumber, bytes: usize) {
+        self.pipeline.push_range(last_op, bytes);
+    }
+
+    pub(in crate::replica) fn is_reconfiguring(&self) -> bool {
+        self.is_reconfiguring
+    }
+
+    /// Returns the next response that is due at `commit`, and its entry point.
+    pub(in crate::replica) fn pop_committed_response(
         &mut self,
-        sessions: &mut Sessions,
-        entry_point: ReplicaId,
-        item: QueueItem,
-        verdict: Verdict,
-        op: OpNumber,
-    ) -> (Option<EntryContent>, Option<Payload>) {
-        let Forwarded { token, identity, submission } = match item {
-            QueueItem::Submission(forwarded) => forwarded,
-            QueueItem::Fence { token } => {
-                return (
-                    None,
-                    Some(Payload::FenceCommitted(ForwardingFence { token, op: op - 1 })),
-                );
-            }
-        };
-        let result = match submission {
-            Submission::Register(register) => sessions
-                .evaluate_registration(
-                    &create_context!(self),
-                    &mut self.actions,
-                    &self.state,
-                    identity,
-                    register,
-                    op,
-                )
-                .map(|(content, session)| {
-                    let registered =
-                        sessions.create_registered(&create_context!(self), register, session);
-                    let response = ForwardedRegistration { token, registered };
-                    (content, Some(Payload::ForwardedRegistration(response)))
-                }),
-            Submission::Request(request, body) => sessions
-                .evaluate_request(
-                    &create_context!(self),
-                    &mut self.actions,
-                    &self.state,
-                    self.frees_space,
-                    identity,
-                    request,
-                    body,
-                    verdict,
-                    op,
-                )
-                .map(|content| (content, None)),
-            Submission::Close(close) => {
-                let is_owner = sessions.find_owned(close.session, identity).is_some();
-                Ok((is_owner.then(|| sessions.remove_session(close.session, op)).flatten(), None))
-            }
-        };
-        result.unwrap_or_else(|reason| {
-            let rejection = ForwardedRejection { token, reason };
-            self.send_response(entry_point, Payload::ForwardedRejection(rejection));
-            (None, None)
-        })
+        actions: &mut Actions,
+        commit: OpNumber,
+    ) -> Option<(ReplicaId, Payload)> {
+        let (_, entry_point, response) = self.responses.pop_front_if(|(op, ..)| *op <= commit)?;
+        if matches!(response, Payload::FenceCommitted(_)) {
+            self.has_fence[entry_point.to_index()] = false;
+        }
+        if !self.queue.is_empty() {
+            actions.request_step();
+        }
+        Some((entry_point, response))
     }
+}
+
+/// Returns the entry for `item` at `op`, and the answer that is due when the log up to it has committed.
+fn evaluate_item(
+    context: &StepContext,
+    actions: &mut Actions,
+    state: &StateManager,
+    rules: RequestRules,
+    sessions: &mut Sessions,
+    (item, verdict): (QueueItem, Verdict),
+    op: OpNumber,
+) -> Result<(Option<EntryContent>, Option<Payload>), ForwardedRejection> {
+    let Forwarded { token, identity, submission } = match item {
+        QueueItem::Submission(forwarded) => forwarded,
+        QueueItem::Fence { token } => {
+            return Ok((
+                None,
+                Some(Payload::FenceCommitted(ForwardingFence { token, op: op - 1 })),
+            ));
+        }
+    };
+    let result = match submission {
+        Submission::Register(register) => sessions
+            .evaluate_registration(context, actions, state, identity, register, op)
+            .map(|(content, session)| {
+                let registered = sessions.create_registered(context, register, session);
+                let response = ForwardedRegistration { token, registered };
+                (content, Some(Payload::ForwardedRegistration(response)))
+            }),
+        Submission::Request(request, body) => {
+            let request = CheckedRequest { identity, request, body, verdict };
+            sessions
+                .evaluate_request(context, actions, state, rules.frees_space, request, op)
+                .map(|content| (content, None))
+        }
+        Submission::Close(close) => {
+            let is_owner = sessions.find_owned(close.session, identity).is_some();
+            Ok((is_owner.then(|| sessions.remove_session(close.session, op)).flatten(), None))
+        }
+    };
+    result.map_err(|reason| ForwardedRejection { token, reason })
 }

@@ -13,6 +13,14 @@ use crate::session::{Registration, SessionSummary};
 use crate::state_machine::is_deletion;
 use crate::types::{ClientIdentity, ClientRole, OpNumber, SessionId};
 
+/// A request, and the result of its validation.
+pub(super) struct CheckedRequest {
+    pub(super) identity: ClientIdentity,
+    pub(super) request: Request,
+    pub(super) body: Body,
+    pub(super) verdict: Verdict,
+}
+
 impl Sessions {
     pub(super) fn create_registered(
         &self,
@@ -74,10 +82,7 @@ impl Sessions {
         actions: &mut Actions,
         state: &StateManager,
         frees_space: fn(&[u8]) -> bool,
-        identity: ClientIdentity,
-        request: Request,
-        body: Body,
-        verdict: Verdict,
+        CheckedRequest { identity, request, body, verdict }: CheckedRequest,
         op: OpNumber,
     ) -> Result<Option<EntryContent>, RejectionReason> {
         let Request { session: id, number, acknowledged, .. } = request;

@@ -158,7 +158,7 @@ impl StateManager {
 
     /// Returns whether the primary appends a `Checkpoint` entry now. A full log or disk needs one early.
     pub(in crate::replica) fn poll_checkpoint_due(
-        &mut self,
+        &self,
         context: &StepContext,
         actions: &mut Actions,
         entry_points: ReplicaSet,

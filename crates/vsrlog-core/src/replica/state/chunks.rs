@@ -210,6 +210,55 @@ impl ChunkFetcher {
             );
         }
     }
+
+    /// Sends the requests that the window has room for. The chunks belong to the checkpoint at `op`.
+    pub(super) fn request_chunks(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        op: OpNumber,
+        window_bytes: usize,
+    ) {
+        let now = context.get_now();
+        if let Some(id) = self.poll_reread(now, context.peers.get_timeout()) {
+            actions.push_back(Action::Chunk(ChunkCommand::Reread { id }));
+        }
+        self.fill_window(window_bytes, now);
+        let ids: Vec<ChunkId> = self.requests.keys().copied().collect();
+        for id in ids {
+            let mut request = self.requests[&id];
+            if let RequestState::Sent { source, deadline } = request.state
+                && (now >= deadline || !context.peers.get_linked().contains(source))
+            {
+                request.fail_source(source, now);
+            }
+            if matches!(request.state, RequestState::Unassigned(time) if now >= time) {
+                if let Some(source) = choose_chunk_source(context, self, request.failed_sources, op)
+                {
+                    let deadline = self.compute_deadline(now, context.peers.get_timeout());
+                    request.state = RequestState::Sent { source, deadline };
+                    context.send_to_replica(
+                        actions,
+                        source,
+                        Payload::RequestChunk(ChunkRequest { id }),
+                    );
+                } else if request.failed_sources != ReplicaSet::default() {
+                    request = Request {
+                        state: RequestState::Unassigned(now + context.peers.get_timeout()),
+                        failed_sources: ReplicaSet::default(),
+                    };
+                    // A chunk that nobody has must not keep the others out of the window.
+                    if let Some(next_id) = self.queue.pop_front() {
+                        self.requests.remove(&id);
+                        self.requests.insert(next_id, request);
+                        self.queue.push_back(id);
+                        continue;
+                    }
+                }
+            }
+            self.requests.insert(id, request);
+        }
+    }
 }
 
 impl StateManager {
@@ -238,14 +287,12 @@ impl StateManager {
         actions: &mut Actions,
     ) {
         if self.chunk_repair.count_missing() > 0 {
-            let mut fetcher = std::mem::take(&mut self.chunk_repair);
-            context.request_chunks(
+            self.chunk_repair.request_chunks(
+                context,
                 actions,
-                &mut fetcher,
                 context.consensus.get_log().get_checkpoint().head.op,
                 context.config.transfer_window_bytes,
             );
-            self.chunk_repair = fetcher;
         }
     }
 
@@ -359,57 +406,6 @@ impl StateManager {
             replica,
             body.map_or(Payload::ChunkUnavailable(request), |body| Payload::Chunk(request, body)),
         );
-    }
-}
-
-impl StepContext<'_> {
-    /// Sends the requests that `fetcher` has room for. Its chunks belong to the checkpoint at `op`.
-    pub(super) fn request_chunks(
-        &self,
-        actions: &mut Actions,
-        fetcher: &mut ChunkFetcher,
-        op: OpNumber,
-        window_bytes: usize,
-    ) {
-        let now = self.get_now();
-        if let Some(id) = fetcher.poll_reread(now, self.peers.get_timeout()) {
-            actions.push_back(Action::Chunk(ChunkCommand::Reread { id }));
-        }
-        fetcher.fill_window(window_bytes, now);
-        let ids: Vec<ChunkId> = fetcher.requests.keys().copied().collect();
-        for id in ids {
-            let mut request = fetcher.requests[&id];
-            if let RequestState::Sent { source, deadline } = request.state
-                && (now >= deadline || !self.peers.get_linked().contains(source))
-            {
-                request.fail_source(source, now);
-            }
-            if matches!(request.state, RequestState::Unassigned(time) if now >= time) {
-                if let Some(source) = choose_chunk_source(self, fetcher, request.failed_sources, op)
-                {
-                    let deadline = fetcher.compute_deadline(now, self.peers.get_timeout());
-                    request.state = RequestState::Sent { source, deadline };
-                    self.send_to_replica(
-                        actions,
-                        source,
-                        Payload::RequestChunk(ChunkRequest { id }),
-                    );
-                } else if request.failed_sources != ReplicaSet::default() {
-                    request = Request {
-                        state: RequestState::Unassigned(now + self.peers.get_timeout()),
-                        failed_sources: ReplicaSet::default(),
-                    };
-                    // A chunk that nobody has must not keep the others out of the window.
-                    if let Some(next_id) = fetcher.queue.pop_front() {
-                        fetcher.requests.remove(&id);
-                        fetcher.requests.insert(next_id, request);
-                        fetcher.queue.push_back(id);
-                        continue;
-                    }
-                }
-            }
-            fetcher.requests.insert(id, request);
-        }
     }
 }
 

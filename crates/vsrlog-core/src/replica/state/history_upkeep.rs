@@ -407,9 +407,9 @@ fn advance_fetcher(
         actions.trace_event(TraceEvent::AbandonedHistoryFetch);
         return false;
     }
-    context.request_chunks(
+    fetcher.request_chunks(
+        context,
         actions,
-        fetcher,
         context.consensus.get_log().get_checkpoint().head.op,
         window_bytes,
     );

@@ -234,9 +234,9 @@ impl StateManager {
             let is_yielding = context.consensus.get_log().contains_entry(&transfer.checkpoint.head)
                 && repair.is_filling_log_gap(context);
             let window_bytes = if is_yielding { 1 } else { context.config.transfer_window_bytes };
-            context.request_chunks(
+            transfer.fetcher.request_chunks(
+                context,
                 actions,
-                &mut transfer.fetcher,
                 transfer.checkpoint.head.op,
                 window_bytes,
             );
