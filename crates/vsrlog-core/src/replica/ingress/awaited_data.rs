@@ -46,12 +46,7 @@ pub(in crate::replica) struct AwaitedData {
 
 impl AwaitedData {
     /// Records that `member` lacks `chunk`. That report is valid until `deadline`.
-    pub(in crate::replica) fn record_absence(
-        &mut self,
-        chunk: ChunkId,
-        member: ReplicaId,
-        deadline: Instant,
-    ) {
+    pub(super) fn record_absence(&mut self, chunk: ChunkId, member: ReplicaId, deadline: Instant) {
         if !self.requests.is_empty() {
             self.absence_deadlines.insert((chunk, member), deadline);
         }

@@ -18,7 +18,7 @@ pub(in crate::replica) struct DrainWindow {
 }
 
 impl DrainWindow {
-    pub(in crate::replica) fn get_unconfirmed_bytes(&self) -> usize {
+    pub(super) fn get_unconfirmed_bytes(&self) -> usize {
         self.unconfirmed.get_bytes()
     }
 

@@ -109,12 +109,12 @@ impl EntryPoint {
     }
 
     /// Returns the size of what has left the queue and is not applied.
-    pub(in crate::replica) fn get_outstanding_bytes(&self) -> usize {
+    pub(super) fn get_outstanding_bytes(&self) -> usize {
         self.stream.get_bytes() + self.executing_bytes
     }
 
     /// Returns the token of the last of `entries` that was forwarded from here.
-    pub(in crate::replica) fn find_last_token(&self, entries: &EntryRange) -> Option<u64> {
+    pub(super) fn find_last_token(&self, entries: &EntryRange) -> Option<u64> {
         let keys = entries.iter().rev().filter_map(|entry| find_keys(entry.get_header()));
         keys.flat_map(|keys| self.pending.range(keys)).find_map(|(_, pending)| pending.token)
     }
@@ -304,7 +304,7 @@ impl EntryPoint {
     }
 
     /// Moves the next submission from the fair queue to the stream. Returns whether there was one.
-    pub(in crate::replica) fn extend_stream(&mut self, context: &StepContext) -> bool {
+    pub(super) fn extend_stream(&mut self, context: &StepContext) -> bool {
         let now = context.get_now();
         let EntryPoint { pending, queue, stream, .. } = self;
         while let Some(((arrival_index, identity, submission), charge)) = queue.pop_item() {
@@ -364,7 +364,7 @@ impl EntryPoint {
         }
     }
 
-    pub(in crate::replica) fn handle_forwarded_rejection(
+    pub(super) fn handle_forwarded_rejection(
         &mut self,
         context: &StepContext,
         actions: &mut Actions,
@@ -376,7 +376,7 @@ impl EntryPoint {
         }
     }
 
-    pub(in crate::replica) fn handle_forwarded_registration(
+    pub(super) fn handle_forwarded_registration(
         &mut self,
         context: &StepContext,
         actions: &mut Actions,
@@ -390,7 +390,7 @@ impl EntryPoint {
 
     /// Ends the submissions up to `last_token`, which will get no entry. A client resends all requests from
     /// the first lost one on, so it is told only of that.
-    pub(in crate::replica) fn end_lost_submissions(
+    pub(super) fn end_lost_submissions(
         &mut self,
         context: &StepContext,
         actions: &mut Actions,

@@ -87,7 +87,7 @@ impl<T> FairQueue<T> {
     }
 
     /// Appends `item`, which has `size` bytes, while the pipeline holds `pipeline_bytes`.
-    pub(in crate::replica) fn push_item(
+    pub(super) fn push_item(
         &mut self,
         now: Instant,
         connection: ConnectionId,

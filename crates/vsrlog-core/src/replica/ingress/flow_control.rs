@@ -193,7 +193,7 @@ fn find_flow_control<'a>(context: &StepContext<'a>) -> Option<&'a FlowControl> {
 impl StepContext<'_> {
     /// Returns the last op that a replication quorum has received, if this replica is a primary whose link also
     /// carries the headers of other entry points' requests.
-    pub(in crate::replica) fn find_quorum_op(&self) -> Option<OpNumber> {
+    pub(super) fn find_quorum_op(&self) -> Option<OpNumber> {
         find_flow_control(self)
             .filter(|flow_control| flow_control.has_sent_headers)
             .map(|flow_control| flow_control.quorum_op)

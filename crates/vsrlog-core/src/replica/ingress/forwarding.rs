@@ -80,16 +80,16 @@ impl ForwardingStream {
         self.total_bytes
     }
 
-    pub(in crate::replica) fn find_first_token(&self) -> Option<u64> {
+    pub(super) fn find_first_token(&self) -> Option<u64> {
         (!self.slots.is_empty()).then_some(self.first_token)
     }
 
-    pub(in crate::replica) fn find_item(&self, token: u64) -> Option<&Forwarded> {
+    pub(super) fn find_item(&self, token: u64) -> Option<&Forwarded> {
         Some(&self.slots.get(self.find_index(token)?)?.as_ref()?.item)
     }
 
     /// Appends a submission, and returns its token.
-    pub(in crate::replica) fn push_item(
+    pub(super) fn push_item(
         &mut self,
         identity: ClientIdentity,
         submission: Submission,
@@ -102,10 +102,7 @@ impl ForwardingStream {
         token
     }
 
-    pub(in crate::replica) fn remove_item(
-        &mut self,
-        token: u64,
-    ) -> Option<(Forwarded, Option<Charge>)> {
+    pub(super) fn remove_item(&mut self, token: u64) -> Option<(Forwarded, Option<Charge>)> {
         let Slot { item, charge, .. } = self.slots.get_mut(self.find_index(token)?)?.take()?;
         self.total_bytes -= item.submission.get_size();
         while self.slots.pop_front_if(|slot| slot.is_none()).is_some() {
@@ -211,7 +208,7 @@ impl EntryPoint {
         None
     }
 
-    pub(in crate::replica) fn advance_forwarding(
+    pub(super) fn advance_forwarding(
         &mut self,
         context: &StepContext,
         actions: &mut Actions,

@@ -101,7 +101,7 @@ impl StepContext<'_> {
     }
 
     /// Returns the time until this backup suspects the primary, if that is still to come.
-    pub(in crate::replica) fn find_time_to_suspicion(&self) -> Option<Duration> {
+    pub(super) fn find_time_to_suspicion(&self) -> Option<Duration> {
         let backup = self.consensus.find_backup()?;
         let deadline = backup.primary_heard_at + self.peers.get_timeout();
         (deadline > self.get_now()).then(|| deadline - self.get_now())

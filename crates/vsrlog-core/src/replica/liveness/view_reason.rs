@@ -31,7 +31,7 @@ impl ViewReason {
     }
 
     /// Records that this replica leaves its view for `view`.
-    pub(in crate::replica) fn record_view_reason(
+    pub(super) fn record_view_reason(
         &mut self,
         context: &StepContext,
         actions: &mut Actions,

@@ -21,7 +21,7 @@ pub(in crate::replica) struct Salvage {
 
 impl Salvage {
     /// Returns whether `entries` end with the expected entry, and thus belong to the log.
-    pub(in crate::replica) fn is_expected(&self, entries: &EntryRange) -> bool {
+    pub(super) fn is_expected(&self, entries: &EntryRange) -> bool {
         self.expected_checksum == Some(entries.get_head().checksum)
     }
 }

@@ -87,7 +87,7 @@ pub(in crate::replica) struct LocalReads {
 }
 
 impl Queries {
-    pub(in crate::replica) fn handle_stale_read(
+    pub(super) fn handle_stale_read(
         &mut self,
         context: &StepContext,
         actions: &mut Actions,
@@ -112,7 +112,7 @@ impl Queries {
         }
     }
 
-    pub(in crate::replica) fn handle_request_entries(
+    pub(super) fn handle_request_entries(
         &mut self,
         context: &StepContext,
         actions: &mut Actions,
@@ -128,7 +128,7 @@ impl Queries {
         }
     }
 
-    pub(in crate::replica) fn handle_check_op(
+    pub(super) fn handle_check_op(
         &mut self,
         context: &StepContext,
         actions: &mut Actions,

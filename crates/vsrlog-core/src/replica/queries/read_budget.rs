@@ -43,11 +43,7 @@ impl ReadBudget {
         has_capacity
     }
 
-    pub(in crate::replica) fn release_read(
-        &mut self,
-        connection: Option<ConnectionId>,
-        query_bytes: usize,
-    ) {
+    pub(super) fn release_read(&mut self, connection: Option<ConnectionId>, query_bytes: usize) {
         let usage = self.usages.get_mut(&connection).expect("the read was reserved");
         usage.read_count -= 1;
         usage.size_bytes -= HEADER_SIZE + query_bytes;

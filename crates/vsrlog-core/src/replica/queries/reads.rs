@@ -59,7 +59,7 @@ impl Reads {
         }
     }
 
-    pub(in crate::replica) fn handle_request_read_index(
+    pub(super) fn handle_request_read_index(
         &mut self,
         context: &StepContext,
         budget: &mut ReadBudget,
@@ -71,7 +71,7 @@ impl Reads {
         }
     }
 
-    pub(in crate::replica) fn handle_confirm_view_ok(
+    pub(super) fn handle_confirm_view_ok(
         &mut self,
         sender: ReplicaId,
         confirmation: ViewConfirmation,
@@ -207,7 +207,7 @@ impl StepContext<'_> {
             && budget.reserve_read(connection, query_bytes, self.config.max_queue_bytes)
     }
 
-    pub(in crate::replica) fn handle_confirm_view(
+    pub(super) fn handle_confirm_view(
         &self,
         actions: &mut Actions,
         sender: ReplicaId,
@@ -222,7 +222,7 @@ impl StepContext<'_> {
 }
 
 impl Queries {
-    pub(in crate::replica) fn handle_read(
+    pub(super) fn handle_read(
         &mut self,
         context: &StepContext,
         actions: &mut Actions,

@@ -125,7 +125,7 @@ pub(in crate::replica) struct Bodies {
 }
 
 impl Bodies {
-    pub(in crate::replica) fn store_body(
+    pub(super) fn store_body(
         &mut self,
         context: &StepContext,
         actions: &mut Actions,

@@ -109,7 +109,7 @@ impl Checkpoints {
     }
 
     /// Returns the digest of the saved checkpoint, or zero if that is still being restored.
-    pub(in crate::replica) fn get_checkpoint_digest(&self, context: &StepContext) -> u64 {
+    pub(super) fn get_checkpoint_digest(&self, context: &StepContext) -> u64 {
         let (saved, checkpoints) = (context.consensus.get_log().get_checkpoint(), self);
         match checkpoints.adopted_digest {
             _ if checkpoints.captured == Some(*saved) => checkpoints.captured_digest,

@@ -78,7 +78,7 @@ pub(in crate::replica) struct ChunkFetcher {
 }
 
 impl ChunkFetcher {
-    pub(in crate::replica) fn count_missing(&self) -> usize {
+    pub(super) fn count_missing(&self) -> usize {
         self.missing.len()
     }
 
@@ -262,7 +262,7 @@ impl ChunkFetcher {
 }
 
 impl StateManager {
-    pub(in crate::replica) fn report_damaged_chunk(
+    pub(super) fn report_damaged_chunk(
         &mut self,
         context: &StepContext,
         actions: &mut Actions,

@@ -81,12 +81,12 @@ impl DiskSpace {
         self.own.is_log_full
     }
 
-    pub(in crate::replica) fn get_own_in_flight_bytes(&self) -> u64 {
+    pub(super) fn get_own_in_flight_bytes(&self) -> u64 {
         self.own.max_in_flight_bytes
     }
 
     /// Returns the value for [`Heartbeat::max_checkpoint_interval_bytes`].
-    pub(in crate::replica) fn get_reported_interval_bytes(&self) -> u64 {
+    pub(super) fn get_reported_interval_bytes(&self) -> u64 {
         if self.is_full() { 0 } else { self.own.max_checkpoint_interval_bytes }
     }
 

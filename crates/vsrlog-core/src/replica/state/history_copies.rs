@@ -17,7 +17,7 @@ const COMPUTATION_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl StateManager {
     /// Returns the summary for this replica's heartbeat.
-    pub(in crate::replica) fn describe_history(&self, context: &StepContext) -> HistorySummary {
+    pub(super) fn describe_history(&self, context: &StepContext) -> HistorySummary {
         let summary = self.history.summary;
         // Unless the history is unknown, this boot has itself written the segments after `summary`.
         let is_complete = summary.is_complete || summary.lineage.segment_count == 0;

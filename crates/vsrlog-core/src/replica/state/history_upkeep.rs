@@ -417,7 +417,7 @@ fn advance_fetcher(
 }
 
 impl StepContext<'_> {
-    pub(super) fn iter_peer_histories(&self) -> impl Iterator<Item = (ReplicaId, HistorySummary)> {
+    fn iter_peer_histories(&self) -> impl Iterator<Item = (ReplicaId, HistorySummary)> {
         self.peers.iter_linked().map(|(replica, heartbeat)| (replica, heartbeat.history.into()))
     }
 

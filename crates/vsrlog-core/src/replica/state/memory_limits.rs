@@ -37,11 +37,11 @@ impl MemoryLimits {
         Self { estimator, own, max_peer_unsaved_bytes: u64::MAX, max_peer_state_bytes: u64::MAX }
     }
 
-    pub(in crate::replica) fn get_reported_unsaved_limit(&self) -> u64 {
+    pub(super) fn get_reported_unsaved_limit(&self) -> u64 {
         encode_limit(self.own.max_unsaved_bytes)
     }
 
-    pub(in crate::replica) fn get_reported_state_limit(&self) -> u64 {
+    pub(super) fn get_reported_state_limit(&self) -> u64 {
         encode_limit(self.own.max_state_bytes)
     }
 

@@ -202,7 +202,7 @@ impl StateManager {
         false
     }
 
-    pub(in crate::replica) fn describe_replay(&self, context: &StepContext) -> ReplayReport {
+    pub(super) fn describe_replay(&self, context: &StepContext) -> ReplayReport {
         ReplayReport {
             uncaptured_op: self.get_reported_uncaptured_op(context),
             compared_op: self.checkpoints.find_uncompared().unwrap_or_default().0.head.op,

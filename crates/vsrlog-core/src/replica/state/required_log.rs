@@ -49,7 +49,7 @@ impl RequiredLog {
     }
 
     /// Precedes a reset. Until storage has completed that, it has the required ops whether or not it preserves them.
-    pub(in crate::replica) fn expect_preserved_log(&mut self, context: &StepContext) {
+    pub(super) fn expect_preserved_log(&mut self, context: &StepContext) {
         if self.must_preserve_log(context, &get_committed_ops(context)) {
             self.pending_preserved_ops.push(get_committed_ops(context));
             self.pending_unconfirmed_ops.push(get_uncommitted_ops(context));
@@ -65,7 +65,7 @@ impl RequiredLog {
         ranges.find(|ops| !self.must_preserve_log(context, ops)).map(|ops| *ops.start())
     }
 
-    pub(in crate::replica) fn has_required_log(&self, context: &StepContext) -> bool {
+    pub(super) fn has_required_log(&self, context: &StepContext) -> bool {
         self.contains_required_op(context, &get_committed_ops(context))
     }
 

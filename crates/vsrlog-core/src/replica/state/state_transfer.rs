@@ -89,7 +89,7 @@ impl StateTransfer {
         self.transfer.is_some()
     }
 
-    pub(in crate::replica) fn get_pinned_checkpoint(&self) -> CheckpointDescriptor {
+    pub(super) fn get_pinned_checkpoint(&self) -> CheckpointDescriptor {
         self.transfer.as_ref().map(|transfer| transfer.checkpoint).unwrap_or_default()
     }
 
@@ -130,7 +130,7 @@ impl StateTransfer {
     }
 
     /// Returns whether the checkpoint that is being transferred will replace the log.
-    pub(in crate::replica) fn is_awaiting_reset(&self, context: &StepContext) -> bool {
+    pub(super) fn is_awaiting_reset(&self, context: &StepContext) -> bool {
         (self.transfer.as_ref()).is_some_and(|transfer| {
             !context.consensus.get_log().contains_entry(&transfer.checkpoint.head)
         })

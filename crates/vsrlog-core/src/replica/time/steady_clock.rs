@@ -81,7 +81,7 @@ impl ClockSample {
         self.readings.iter().flatten()
     }
 
-    pub(super) fn count_readings(&self) -> usize {
+    fn count_readings(&self) -> usize {
         self.iter_readings().count()
     }
 
