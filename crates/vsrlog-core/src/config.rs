@@ -41,8 +41,10 @@ pub struct ProtocolConfig {
     /// The idle time after which a session expires.
     pub session_timeout_ms: u64,
     /// How far the primary's wall clock may be from the cluster's time and still give the timestamps.
+    #[serde(skip)]
     pub max_clock_offset_ms: u64,
     /// How long a majority of the wall clocks must keep a jump before log time follows it.
+    #[serde(skip)]
     pub clock_jump_delay_ms: u64,
     /// The running time after an outage or a jump of log time before that counts toward the age of
     /// data. Wrong clocks that are corrected within it delete nothing.
@@ -62,6 +64,7 @@ pub struct ProtocolConfig {
     /// The largest number of sessions. Operators may register 16 more.
     pub max_sessions: usize,
     /// The largest number of requests that a session may have in flight.
+    #[serde(skip)]
     pub max_requests_in_flight: u16,
     /// The total size of the replies that are retained for retries.
     pub max_retained_reply_bytes: usize,
@@ -85,8 +88,10 @@ pub struct ProtocolConfig {
     pub max_range_bytes: usize,
     /// The size of the requested, committed entries that may be in flight to one replica. For
     /// uncommitted ones it is `max_queue_bytes`.
+    #[serde(skip)]
     pub repair_window_bytes: usize,
     /// The size of the chunks that a replica has requested and not yet stored.
+    #[serde(skip)]
     pub transfer_window_bytes: usize,
     /// The size of the entries between two checkpoints.
     pub checkpoint_interval_bytes: usize,

@@ -3,21 +3,27 @@
 use toml::de::{DeTable, DeValue};
 
 /// The names of each key's table and of the key.
-const REMOVED_KEYS: &[(&str, &str)] = &[
+pub(super) const REMOVED_KEYS: &[(&str, &str)] = &[
     ("network", "udp_payload_bytes"),
     ("protocol", "batching_ops_per_s"),
     ("protocol", "checkpoint_interval_ops"),
     ("protocol", "checkpoint_lease_ms"),
+    ("protocol", "clock_jump_delay_ms"),
     ("protocol", "idle_checkpoint_interval_ms"),
     ("protocol", "large_request_bytes"),
     ("protocol", "light_load_ops_per_s"),
     ("protocol", "max_checkpoint_overrun_bytes"),
+    ("protocol", "max_clock_offset_ms"),
     ("protocol", "max_history_views"),
     ("protocol", "max_pipeline_bytes"),
     ("protocol", "max_pipeline_ops"),
     ("protocol", "max_range_bytes"),
+    ("protocol", "max_requests_in_flight"),
     ("protocol", "promotion_delay_ms"),
     ("protocol", "relays_in_zones"),
+    ("protocol", "repair_window_bytes"),
+    ("protocol", "transfer_window_bytes"),
+    ("storage", "chunk_read_thread_count"),
     ("storage", "uses_restart_record"),
 ];
 

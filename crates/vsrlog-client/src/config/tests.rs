@@ -44,6 +44,18 @@ fn removed_keys_are_ignored_and_errors_keep_their_line_number() {
 }
 
 #[test]
+fn each_removed_key_loads_and_has_no_effect() {
+    for (table, key) in super::removed_keys::REMOVED_KEYS {
+        let text = format!("{VALID_FILE}[{table}]\n{key} = 3\n");
+        let (config, _) = load_bytes(&text).unwrap();
+        assert_eq!((config.protocol, config.storage, config.network), Default::default());
+        // Otherwise a saved file could have the key, and the next load would drop its value.
+        let error = toml::from_str::<Config>(&text).unwrap_err().to_string();
+        assert!(error.contains(&format!("unknown field `{key}`")), "{error}");
+    }
+}
+
+#[test]
 fn host_names_and_ipv6_addresses_resolve() {
     let (config, _) = load_bytes(VALID_FILE).unwrap();
     let expected: [SocketAddr; 2] = ["127.0.0.1:7000", "[::1]:7001"].map(|a| a.parse().unwrap());

@@ -32,7 +32,8 @@ pub struct StorageConfig {
     pub transfer_rate_mib_s: u64,
     /// The fixed rate of the reads at a start. A restore is not paced while the log is idle.
     pub restore_rate_mib_s: u64,
-    /// The number of threads that help with one `Checkpoint::read_ranges` call.
+    /// The number of threads that help with one `Checkpoint::read_ranges` call. A configuration file does not store it.
+    #[serde(skip)]
     pub chunk_read_thread_count: usize,
     /// The memory that a replica may use. The default is the limit of its control group, or else the machine's memory.
     pub memory_limit_mib: Option<u64>,
