@@ -3,16 +3,18 @@
 A review of `da86d9a9` found that one `Replica` object owns everything, that `StateMachine` and the crate's root
 are too wide, and that many identifiers are metaphors. About 36 fixed bugs had come from an earlier fix.
 
-**The consensus state has one owner. Most other parts still share `Replica`.**
+**Each directory of `replica/` owns its state. Only `consensus/` and the files that connect the owners use `Replica`.**
 
-| | `da86d9a9` | With the new features | After this work | Goal |
-|---|---|---|---|---|
-| Fields of `Replica` | 55 | 63 | 58 | Divided among owners |
-| Methods of `Replica` | 499 | 570 | 507 | |
-| Invariants that are checked after each step | 0 | 0 | 13 | |
-| Methods of `StateMachine` (required) | 24 (5) | 31 (5) | 31 (5) | A wrapper cannot omit one |
-| Documented root exports of `vsrlog` | 117 | 93 | 51 | 50 |
-| Configuration keys | 64 | 72 | 61 | 30 |
+| | `da86d9a9` | With the new features | With `ConsensusState` | With all owners | Goal |
+|---|---|---|---|---|---|
+| Fields of `Replica` | 55 | 63 | 58 | 31 | Divided among owners |
+| Methods of `Replica` | 499 | 570 | 508 | 189 | |
+| Files that implement it | 48 | | 59 | 21 | |
+| Directories that use it, of eight | | | 8 | 1 | 1 |
+| Invariants that are checked after each step | 0 | 0 | 13 | 13 | |
+| Methods of `StateMachine` (required) | 24 (5) | 31 (5) | 31 (5) | | A wrapper cannot omit one |
+| Documented root exports of `vsrlog` | 117 | 93 | 51 | | 50 |
+| Configuration keys | 64 | 72 | 61 | 55 | 30 |
 
 Root exports are the names in `pub use`, including those of `vsrlog-client`, without modules and hidden names. The
 counts of keys omit those that are accepted and ignored.
@@ -31,6 +33,46 @@ Log time, health, view reasons, reads, acknowledgements and client copies take a
 action queue. `&ConsensusState` alone was not enough, because they also read the clock, the peers' heartbeats and
 the configuration. The context comes from a macro, because a method would borrow the whole replica. Each of these
 steps left the digests of seeds 0 to 499 unchanged.
+
+## The other owners
+
+| Step | Owners | Fields of `Replica` | Methods |
+|---|---|---|---|
+| Before | | 58 | 508 |
+| `time/`, `log_repair/`, `state/`, `queries/` | `LogTime`, `Repair`, `RangeServer`, `Scrubber`, `StateManager`, `Queries` | 42 | 332 |
+| `liveness/`, `replication/`, most of `ingress/` | `Liveness`, `BodyDistribution`, `EntryPoint`, `FlowControl`, `Sessions` | 32 | 193 |
+| The loop of admissions | `Admission` | 31 | 189 |
+
+Of the remaining methods, 115 are in `consensus/`. The others dispatch messages and events, order the step and
+collect the status. Each of the five commits left the digests of seeds 0 to 499 unchanged; the last two were compared
+together. Rust lets a module use its ancestors' private fields, so `tests/ownership.rs` checks that no other directory
+names `Replica`.
+
+The earlier guess was that the election, admission and state transfer needed a redesign. Their reads of other parts
+only needed parameters, which a script derived from the call graph. The calls that *changed* another part were
+inverted one by one:
+
+- **A part returns what is due, and the caller does it.** `Liveness` reports that a proposal is due, and cannot enter a
+  view. `StateManager` returns the checkpoint to which the log must be reset. `BodyDistribution` and `Admission` are
+  polled for their next message or entry. The code that appends, resets the log or raises the commit number is thus all
+  in `consensus/`. Three such rules had been elsewhere.
+- **Requests for a heartbeat or a step belong to the action queue.** They were three fields that most files wrote.
+- **`LogContext` adds the log's reads, repairs and checkpoint writes** to `StepContext`. Passing `&mut Log` beside a
+  context does not compile, because the context borrows the consensus state that contains the log.
+- **One callback remains.** The entry point's routes must precede each `Apply` command.
+
+The costs:
+
+- The core has about 2,460 more lines, mostly parameters and arguments on lines of their own.
+- `state/` writes 22 fields of the heartbeat and `liveness/` 16, each over the result of the previous one. `Heartbeat`
+  therefore has a default, and the compiler no longer reports a field that nobody sets. Nested structs would restore that
+  check, but reorder the wire format and so change the digests.
+- The primary's `Admission` and `FlowControl` stay in its phase, so that they cannot outlive the view. Each step takes
+  them out and puts them back.
+- `StepContext` has about 55 read-only methods.
+
+`planted-bugs/run.sh --check` only shows that a patch applies. One patch applied and no longer compiled, because an
+import had gone. All 195 patches of the core were therefore compiled after the steps, in batches of disjoint files.
 
 ## Wrappers
 
@@ -65,8 +107,14 @@ client. Each got all 878 records once and in order, at most 79 ms after the appe
 The root's rustdoc lists 51 names. The released ones that moved into modules in this step remain as hidden aliases,
 because breaking their imports would gain users nothing.
 
-Eleven internal limits are no longer keys of the file. Of the remaining 61, 16 name addresses, paths and the archive.
-Most others are settings that operators need, or timeouts and sizes that fault tests pass to replica processes.
+Seventeen internal limits are no longer keys of the file. The goal of 30 is missed. Of the remaining 55:
+
+- 16 name addresses, paths and the archive.
+- 11 are values that tests and the audit pass to replica processes, and that users hardly need: `heartbeat_interval_ms`,
+  `handover_interval_ms`, `clock_jump_grace_ms`, `log_cache_bytes`, `checkpoint_interval_bytes`, both keys of the scrubber,
+  `segment_size_mib`, `spare_segment_count`, `restore_rate_mib_s` and `socket_buffer_bytes`. Removing them would change
+  what those tests run, and moving them to an undocumented table would only hide them.
+- 28 are limits, timeouts and rates that depend on the workload or the machines, or an operator's consent.
 
 ## Directories and names
 
@@ -106,8 +154,8 @@ Two proposed names failed. `EntryRange` already named another type, and `synced_
 
 ## Not done
 
-- **Most directories still add methods to `Replica`,** and share one heartbeat. The election, admission, checkpoints
-  and state transfer each read many other parts, so they need a redesign and not a move.
+- **`consensus/` still takes the whole `Replica`,** `Heartbeat` is one flat struct, and `messages.rs` names most kinds
+  of message, because it checks their view and epoch first.
 - **Other code for old programs stays.** Replay needs `LegacyDelete`, so refusing it from live clients adds code.
   Merging the branches for formats 4 and 5 changes how entries apply, and saves two constants. The order of writes
   in `catalog_copies.rs` costs only a comment and a test. Deleting `prune_backups`, the `_with_archive` functions
