@@ -13,10 +13,10 @@ use vsrlog_core::{DiskStatus, ReplicaStatus, WaitReason};
 
 use crate::replica::lifecycle::Lifecycle;
 
-/// Lets a transfer or a read of the log overtake the log, at any load.
+/// Lets a transfer or a read of the log overtake the log, at any load. It also lets a checkpoint of up to
+/// twice the size of the checkpoint interval finish within one interval. A larger one becomes urgent.
 const LOG_RATE_MULTIPLE: u64 = 2;
-/// A checkpoint of up to the size of the checkpoint interval finishes within one interval, at any load.
-/// A larger one becomes urgent.
+/// A checkpoint adds less to its base rate, which suffices while the log is slower than that.
 const CHECKPOINT_LOG_RATE_MULTIPLE: u64 = 1;
 /// Multiplies the rate while clients may be waiting for the work.
 const URGENT_RATE_FACTOR: u64 = 4;
@@ -176,6 +176,8 @@ impl RateMeter {
 pub(in crate::replica) struct Pacer {
     base_bytes_per_s: u64,
     log_rate_multiple: u64,
+    /// The unthrottled rate is at least this multiple of the log's rate.
+    min_log_rate_multiple: u64,
     is_urgent: fn(&DiskLoad) -> bool,
     load: Arc<DiskLoad>,
     next_start: Instant,
@@ -187,6 +189,7 @@ impl Pacer {
         Self {
             base_bytes_per_s,
             log_rate_multiple: LOG_RATE_MULTIPLE,
+            min_log_rate_multiple: 0,
             is_urgent: |_| false,
             load: Arc::clone(load),
             next_start,
@@ -208,6 +211,7 @@ impl Pacer {
     pub(super) fn for_checkpoint(base_mib_s: u64, load: &Arc<DiskLoad>) -> Self {
         Self {
             log_rate_multiple: CHECKPOINT_LOG_RATE_MULTIPLE,
+            min_log_rate_multiple: LOG_RATE_MULTIPLE,
             is_urgent: |load| load.is_checkpoint_urgent.load(Ordering::Relaxed),
             ..Self::new(base_mib_s, load)
         }
@@ -238,7 +242,8 @@ impl Pacer {
     /// Returns the current rate in bytes per second.
     fn compute_rate(&self) -> u64 {
         let log_rate = self.load.log_bytes_per_s.load(Ordering::Relaxed);
-        let full_rate = self.base_bytes_per_s + self.log_rate_multiple * log_rate;
+        let full_rate = (self.base_bytes_per_s + self.log_rate_multiple * log_rate)
+            .max(self.min_log_rate_multiple * log_rate);
         if (self.is_urgent)(&self.load) {
             return full_rate * URGENT_RATE_FACTOR;
         }
@@ -307,7 +312,7 @@ mod tests {
         load.set_bulk_share(0.125);
         assert_eq!(compute_rates(0), [32, 1024, 8]);
         assert_eq!(compute_rates(4), [16, 128, 16]);
-        assert_eq!(compute_rates(100), [132, 200, 200]);
+        assert_eq!(compute_rates(100), [200, 200, 200]);
         load.is_checkpoint_urgent.store(true, Ordering::Relaxed);
         assert_eq!(compute_rates(4), [144, 128, 16]);
     }
