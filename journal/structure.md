@@ -70,6 +70,10 @@ The costs:
 - The primary's `Admission` and `FlowControl` stay in its phase, so that they cannot outlive the view. Each step takes
   them out and puts them back.
 - `StepContext` has about 55 read-only methods.
+- A value that is passed must be computed even if it goes unused. `poll_action` took 1.65 billion instructions in seeds 0
+  to 11 before the steps (callgrind, release build), and 1.93 billion after them. It takes 1.68 billion since only a primary
+  describes itself for its offer, the quorum is counted only for an expired poll, and empty queues of entry points are skipped.
+  With that, the digests of seeds 0 to 1,999 equal those from before the first step.
 
 `planted-bugs/run.sh --check` only shows that a patch applies. One patch applied and no longer compiled, because an
 import had gone. All 195 patches of the core were therefore compiled after the steps, in batches of disjoint files.

@@ -6,7 +6,6 @@ use crate::entry::Body;
 use crate::message::{
     MAX_BODY_SIZE, Message, Payload, PrefetchQuery, PrefetchResult, ValidationResult,
 };
-use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::Replica;
 use crate::replica::context::create_context;
 use crate::replica::replication::bodies::StreamEvent;
@@ -45,8 +44,8 @@ impl Replica {
     }
 
     pub(super) fn advance_body_receipts(&mut self) {
-        for index in 0..MAX_REPLICA_COUNT {
-            self.release_forwarded_messages(ReplicaId(index as u8));
+        for entry_point in self.distribution.find_waiting_entry_points().iter() {
+            self.release_forwarded_messages(entry_point);
         }
     }
 

@@ -61,14 +61,7 @@ impl Replica {
                 &self.state,
                 self.continuation.reconfigure_op,
             );
-            let has_quorum = self.find_quorum_wait().is_none();
-            self.queries.advance_local_reads(
-                &mut create_log_context!(self),
-                &mut self.actions,
-                &self.repair,
-                &self.state,
-                has_quorum,
-            );
+            self.advance_local_reads();
             self.commit_common_prefix();
             self.repair.advance_repair(
                 &mut create_log_context!(self),
@@ -107,6 +100,23 @@ impl Replica {
                 self.entry_point.route_replies(context, actions, state, entries)
             },
         );
+    }
+
+    fn advance_local_reads(&mut self) {
+        self.queries.advance_local_reads(
+            &mut create_log_context!(self),
+            &mut self.actions,
+            &self.repair,
+            &self.state,
+        );
+        if self.queries.has_expired_polls(self.get_now()) {
+            let has_quorum = self.find_quorum_wait().is_none();
+            self.queries.reject_expired_polls(
+                &create_context!(self),
+                &mut self.actions,
+                has_quorum,
+            );
+        }
     }
 
     fn advance_checkpoints(&mut self) {
@@ -169,15 +179,15 @@ impl Replica {
                 self.record_interruption(silence);
             }
             self.liveness.update_view_change_timer(&create_context!(self));
-            let own_heartbeat = self.describe_self();
+            let own_heartbeat = self.consensus.is_primary().then(|| self.describe_self());
             self.liveness.update_offer(
                 &create_context!(self),
                 &mut self.actions,
                 &self.state,
-                &own_heartbeat,
+                own_heartbeat.as_ref(),
             );
             if create_context!(self).find_named_successor() == Some(self.id)
-                && own_heartbeat.can_lead
+                && self.describe_self().can_lead
             {
                 self.trace_event(TraceEvent::AcceptedHandover);
                 self.propose_view();

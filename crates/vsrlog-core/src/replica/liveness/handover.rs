@@ -91,18 +91,20 @@ impl Liveness {
     ) {
         let deadline = context.get_now() + context.peers.get_timeout() * SHUTDOWN_TIMEOUTS;
         self.handover.shutdown_deadline = Some(deadline);
-        self.update_offer(context, actions, state, own_heartbeat);
+        self.update_offer(context, actions, state, Some(own_heartbeat));
         actions.request_heartbeat();
     }
 
+    /// Only a primary needs `own_heartbeat`.
     pub(in crate::replica) fn update_offer(
         &mut self,
         context: &StepContext,
         actions: &mut Actions,
         state: &StateManager,
-        own_heartbeat: &Heartbeat,
+        own_heartbeat: Option<&Heartbeat>,
     ) {
-        let Some(primary) = context.consensus.find_primary() else {
+        let Some((primary, own_heartbeat)) = context.consensus.find_primary().zip(own_heartbeat)
+        else {
             return self.handover.outranked_since = None;
         };
         let (now, started_at) = (context.get_now(), primary.started_at);

@@ -189,7 +189,6 @@ impl Queries {
         actions: &mut Actions,
         repair: &Repair,
         state: &StateManager,
-        has_quorum: bool,
     ) {
         if can_serve_polls(&context.to_read_only()) {
             if state.get_replay_check().is_finished() {
@@ -232,12 +231,28 @@ impl Queries {
                 );
             }
         }
+    }
+
+    pub(in crate::replica) fn has_expired_polls(&self, now: Instant) -> bool {
+        let LocalReads { stale_reads, entry_requests, stored_entry_requests, .. } =
+            &self.local_reads;
+        [stale_reads, entry_requests, stored_entry_requests]
+            .iter()
+            .any(|queue| queue.polls.front().is_some_and(|poll| poll.expiry_time <= now))
+    }
+
+    pub(in crate::replica) fn reject_expired_polls(
+        &mut self,
+        context: &StepContext,
+        actions: &mut Actions,
+        has_quorum: bool,
+    ) {
         let now = context.get_now();
         while let Some(poll) = (self.local_reads.stale_reads.pop_expired(now))
             .or_else(|| self.local_reads.entry_requests.pop_expired(now))
             .or_else(|| self.local_reads.stored_entry_requests.pop_expired(now))
         {
-            self.reject_poll(&context.to_read_only(), actions, has_quorum, &poll);
+            self.reject_poll(context, actions, has_quorum, &poll);
         }
     }
 

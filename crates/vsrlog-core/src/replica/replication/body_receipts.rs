@@ -158,6 +158,12 @@ impl BodyDistribution {
         tokens.into_iter().for_each(|tokens| tokens[backup.to_index()] = receipt.token);
     }
 
+    /// Returns the entry points that have a held message.
+    pub(in crate::replica) fn find_waiting_entry_points(&self) -> ReplicaSet {
+        let queues = (0..).map(ReplicaId).zip(&self.body_receipts.held_messages);
+        queues.filter(|(_, messages)| !messages.is_empty()).map(|(id, _)| id).collect()
+    }
+
     /// Returns the next message of `entry_point` that the primary may admit.
     pub(in crate::replica) fn poll_forwarded_message(
         &mut self,
