@@ -117,3 +117,24 @@ The p99 of `mission` shows no gain beyond the noise. The first version had a med
 At full length, `million` may have regressed. Its three runs had a p99 of 52, 1,478 and 2,447 ms, and the one run of `da86d9a9` had 85 ms. The only pair on one machine
 differed too much in steal time to decide that. In memory, `peak` had twice the p99 of `da86d9a9`, in one pair of which only this version was pinned.
 `late_ids_restart` had a gap of 10.2 s, where an earlier commit had 5.7 s on another machine.
+
+## The second series
+
+These runs followed the changes to apply, checkpoints, catch-up and the commit path. The method is the same, and all runs were verified.
+
+| Machine | Commit | Scenario | Duration | Cores | Steal | p50 (ms) | p99 (ms) | Gap (ms) | Write (ms) | Other results |
+|---|---|---|---|---|---|---|---|---|---|---|
+| H | `f79b2854` | `disk_loss` | Full | pinned | 0.02 | 4.9 | 7.7 | 77 | 0.13 | Catch-up in 12.4 s |
+| H | `f79b2854` | `backup_restore` | 60 s | pinned | 0.42 | 4.7 | **13.9** | 23 | 0.18 | |
+| H | `f79b2854` | `corruption` | 30 s | pinned | 0.46 | 10.1 | 35 | 34 | 0.25 | |
+| H | `f79b2854` | `single_transfers` | 30 s | pinned | 1.24 | 1,873 | **4,977** | 5 | 0.16 | **90% of the rate** |
+| H | `f79b2854` | `flapping_backup` | 35 s | pinned | 0.01 | 4.9 | 9.2 | 21 | 0.12 | Catch-up in 0.2 s |
+| H | `f79b2854` | `many_clients_failover` | 30 s | pinned | 1.02 | 6,701 | 9,961 | **106** | 0.14 | **74% of the rate** |
+| H | `f79b2854` | `peak_gigabit` | 30 s | pinned | 2.88 | 76 | **5,796** | 49 | 0.55 | **94% of the rate** |
+| H | `f79b2854` | `small_mtu` | 30 s | pinned | 0.13 | 5.0 | 8.7 | 9 | 0.13 | |
+| H | `f79b2854` | `far_zone` | 30 s | pinned | 0.39 | 5.3 | **12.1** | 201 | 0.13 | |
+| H | `f79b2854` | `loss_30` | 30 s | pinned | 0.02 | 17.9 | 49 | 18 | 0.11 | |
+
+Nine scenarios also ran at `f79b2854` on an oversubscribed machine, in memory and with a million accounts. That checks their answers and not their speed.
+All were verified: both `book_of_record` scenarios with 13.6 million transfers, `link_overload`, `mtu_drop`, `replace_all`, `restart_during_zone_loss`,
+`rolling_upgrade`, `sustained_overload_links` and `zone_then_primary`.
