@@ -97,7 +97,7 @@ impl PeerLoop {
     /// Waits for packets, a timer of a connection, the transport's [`Waker`] or `deadline`, and then passes
     /// what has arrived to the sink. It does not wait if `has_work` returns true, which must check every
     /// queue whose producers call the waker.
-    pub fn receive_events(&mut self, deadline: Instant, has_work: impl FnOnce() -> bool) {
+    pub fn receive_events(&mut self, deadline: Instant, has_work: impl Fn() -> bool) {
         self.take_arrivals();
         let timers = self.peers.iter().filter_map(|peer| match peer.next_step {
             NextStep::Wait(deadline) => deadline,

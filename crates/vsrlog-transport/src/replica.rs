@@ -32,6 +32,7 @@ use crate::link::{
 };
 use crate::mailbox::{Command, Mailbox, PendingSends};
 use crate::peer_loop::{PeerInbox, PeerLoop};
+use crate::polling::PollingWindow;
 use crate::profile::{NetworkOptions, Profile};
 use crate::routing::{BULK_ROUTE, RoutingTable};
 use crate::socket::{PacketSocket, select_dial_address};
@@ -196,7 +197,7 @@ pub struct ReplicaTransport {
 
 impl ReplicaTransport {
     /// Binds the port and starts the threads. They and the returned loop call `sink` concurrently; it must
-    /// not block. `waker` becomes that of the loop.
+    /// not block. `waker` becomes that of the loop, and the accepting threads share its polling window.
     pub fn start(
         config: ReplicaTransportConfig,
         waker: Waker,
@@ -207,14 +208,15 @@ impl ReplicaTransport {
         let (replica, client_driver_count) = (config.replica_id, config.client_thread_count);
         let routing_table = RoutingTable { replica, client_driver_count };
         let sockets = routing_table.bind_sockets(config.listen_address, config.network)?;
-        let workers: Vec<_> =
-            (0..=client_driver_count).map(|_| Worker::new()).collect::<Result<_, _>>()?;
+        let workers: Vec<_> = (0..=client_driver_count)
+            .map(|_| Worker::new(waker.get_polling_window().clone()))
+            .collect::<Result<_, _>>()?;
         let peer_mailboxes = (0..replica.0).map(|_| Mailbox::for_thread(&waker));
         let acceptors =
             peer_mailboxes.chain(workers.iter().map(|worker| worker.mailbox.clone())).collect();
         let (peer_loop, peer_inbox) =
             PeerLoop::start(config.sender_thread_count.into(), waker, &sink)?;
-        let mut bulk_dialer = Worker::new()?;
+        let mut bulk_dialer = Worker::new(PollingWindow::default())?;
         let bulk_mailbox = bulk_dialer.mailbox.clone();
         let location = compute_location(sockets[0].get_local_address());
         let process = ReplicaProcess {

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 
 use crate::error::TransportError;
+use crate::polling::PollingWindow;
 use crate::socket::PacketSocket;
 
 /// Wakes one thread. It makes a system call only if that thread sleeps.
@@ -17,19 +18,35 @@ pub struct Waker(Arc<WakerState>);
 struct WakerState {
     is_sleeping: AtomicBool,
     event: OwnedFd,
+    polling_window: PollingWindow,
 }
 
 impl Waker {
     /// Creates the waker of a thread that has not begun to wait.
     pub fn new() -> Result<Self, TransportError> {
+        Self::with_polling_window(PollingWindow::default())
+    }
+
+    pub(crate) fn with_polling_window(
+        polling_window: PollingWindow,
+    ) -> Result<Self, TransportError> {
         let event = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)
             .map_err(|error| TransportError::Thread(error.into()))?;
-        Ok(Self(Arc::new(WakerState { is_sleeping: AtomicBool::new(false), event })))
+        Ok(Self(Arc::new(WakerState {
+            is_sleeping: AtomicBool::new(false),
+            event,
+            polling_window,
+        })))
+    }
+
+    /// Returns the window during which the thread polls before it sleeps.
+    pub fn get_polling_window(&self) -> &PollingWindow {
+        &self.0.polling_window
     }
 
     /// Call it after queueing work for the thread.
     pub fn wake_thread(&self) {
-        let WakerState { is_sleeping, event } = &*self.0;
+        let WakerState { is_sleeping, event, .. } = &*self.0;
         // Either the thread sees the work before it sleeps, or this sees that it sleeps.
         fence(Ordering::SeqCst);
         if is_sleeping.load(Ordering::Relaxed) && is_sleeping.swap(false, Ordering::Relaxed) {
@@ -44,9 +61,9 @@ impl Waker {
         &self,
         sockets: impl Iterator<Item = &'a PacketSocket> + Clone,
         deadline: Option<Instant>,
-        has_work: impl FnOnce() -> bool,
+        has_work: impl Fn() -> bool,
     ) -> u32 {
-        let WakerState { is_sleeping, event } = &*self.0;
+        let WakerState { is_sleeping, event, polling_window } = &*self.0;
         let mut descriptors = vec![PollFd::new(event, PollFlags::IN)];
         let udp_sockets = sockets.clone().flat_map(PacketSocket::iter_udp_sockets);
         descriptors.extend(udp_sockets.map(|(socket, is_send_blocked)| {
@@ -54,6 +71,11 @@ impl Waker {
             interest.set(PollFlags::OUT, is_send_blocked);
             PollFd::new(socket, interest)
         }));
+        polling_window.poll_work(|| {
+            let is_due = deadline.is_some_and(|deadline| deadline <= Instant::now());
+            (is_due || has_work() || poll(&mut descriptors, Some(&Timespec::default())) != Ok(0))
+                .then_some(())
+        });
         is_sleeping.store(true, Ordering::Relaxed);
         fence(Ordering::SeqCst);
         let timeout = if has_work() {

@@ -7,6 +7,7 @@ use std::thread::{self, JoinHandle};
 use crate::driver::{Driver, NextStep};
 use crate::error::TransportError;
 use crate::mailbox::{Command, Mailbox};
+use crate::polling::PollingWindow;
 use crate::replica::{ReplicaEvent, Sink};
 use crate::waker::Waker;
 
@@ -30,8 +31,8 @@ pub(crate) struct Worker {
 
 impl Worker {
     /// Creates the mailbox. Commands accumulate in it until [`Self::spawn_thread`].
-    pub(crate) fn new() -> Result<Self, TransportError> {
-        let waker = Waker::new()?;
+    pub(crate) fn new(polling_window: PollingWindow) -> Result<Self, TransportError> {
+        let waker = Waker::with_polling_window(polling_window)?;
         Ok(Self { mailbox: Mailbox::for_thread(&waker), waker, thread: None })
     }
 

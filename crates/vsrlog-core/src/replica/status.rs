@@ -266,10 +266,10 @@ pub enum WaitReason {
     RequiredPeer { replica: ReplicaId, peer: ReplicaId },
 }
 
-/// The result of [`Replica::find_primary_progress`].
+/// The result of [`Replica::get_log_progress`].
 #[derive(Clone, Copy, Debug)]
 pub struct LogProgress {
-    /// The primary's view.
+    /// The replica's view.
     pub view: View,
     /// The last op of its log.
     pub head_op: OpNumber,
@@ -280,11 +280,16 @@ pub struct LogProgress {
 impl Replica {
     /// Returns the progress of the log if this replica is the primary. It is cheap enough for every step.
     pub fn find_primary_progress(&self) -> Option<LogProgress> {
-        self.consensus.is_primary().then(|| LogProgress {
+        self.consensus.is_primary().then(|| self.get_log_progress())
+    }
+
+    /// Returns the progress of the log in any role.
+    pub fn get_log_progress(&self) -> LogProgress {
+        LogProgress {
             view: self.consensus.get_view(),
             head_op: self.consensus.get_head().op,
             commit_op: self.consensus.get_commit(),
-        })
+        }
     }
 
     /// Returns a snapshot of the replica's state.

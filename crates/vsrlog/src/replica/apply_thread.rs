@@ -277,8 +277,9 @@ pub(super) fn run_executor(
     };
     let result = catch_unwind(AssertUnwindSafe(|| {
         let mut queue = CommandQueue::new(commands);
+        let can_respond = |connection_id| clients.can_respond(connection_id);
         while let Some(Task { command, is_expired, start_time }) =
-            queue.wait_for_task(|connection_id| clients.can_respond(connection_id))
+            queue.wait_for_task(protocol.waker.get_polling_window(), can_respond)
             && !lifecycle.is_stopping()
         {
             if let ExecutorCommand::Restore(checkpoint) = &command {

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use vsrlog_core::ExecutorCommand;
 use vsrlog_core::entry::Entry;
 use vsrlog_core::types::ConnectionId;
+use vsrlog_transport::PollingWindow;
 
 use super::command_lookahead::CommandLookahead;
 use super::read_queue::ReadQueue;
@@ -54,6 +55,7 @@ impl<'a> CommandQueue<'a> {
     /// Ends the last task, and waits for the next. Returns `None` when the channel is closed.
     pub(super) fn wait_for_task(
         &mut self,
+        polling_window: &PollingWindow,
         can_respond: impl Fn(ConnectionId) -> bool,
     ) -> Option<Task> {
         let mut now = Instant::now();
@@ -65,7 +67,9 @@ impl<'a> CommandQueue<'a> {
             }
             let command = match self.reads.get_deadline(now) {
                 Some(deadline) => self.commands.recv_timeout(deadline - now),
-                None => self.commands.recv().map_err(RecvTimeoutError::from),
+                None => polling_window
+                    .poll_work(|| self.commands.try_recv().ok())
+                    .map_or_else(|| self.commands.recv().map_err(RecvTimeoutError::from), Ok),
             };
             now = Instant::now();
             match command {

@@ -77,7 +77,10 @@ pub(super) fn run_writer(
                 (false, true) => SEALED_POLL_INTERVAL,
                 (false, false) => SEAL_DELAY,
             };
-            match commands.recv_timeout(timeout) {
+            let deadline = Instant::now() + timeout;
+            let command =
+                protocol.waker.get_polling_window().poll_work(|| commands.try_recv().ok());
+            match command.map_or_else(|| commands.recv_timeout(deadline - Instant::now()), Ok) {
                 Ok(command) => queue.push_back(command),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => break,
