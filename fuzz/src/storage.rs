@@ -1,6 +1,6 @@
 //! The WAL and the superblock: a valid data directory is patched, opened, read and written.
 //!
-//! The offsets are those of `docs/disk-format.md`.
+//! The offsets are those of `RecordHeader` and of the superblock's `Header` in `vsrlog-storage`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, LazyLock};

@@ -1,7 +1,7 @@
 //! Lets one QUIC packet span several UDP datagrams, so that the cost of a packet is paid once per 32 KiB.
 //!
 //! Fragments are not authenticated. QUIC authenticates the reassembled packet, so a wrong fragment only loses
-//! it. `docs/wire-format.md` has the format, and `path_mtu::fragment_policy` decides when it is used.
+//! it. Each starts with a `FragmentHeader`, and `path_mtu::fragment_policy` decides when they are used.
 
 use std::net::SocketAddr;
 
