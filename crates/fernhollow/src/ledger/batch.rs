@@ -75,8 +75,8 @@ pub(super) struct TransferBatch {
     pub(super) lacks_accounts: bool,
     /// The largest number of transfers that these buffers have held.
     pub(super) max_transfer_count: usize,
-    /// Set at `row % len` for each limited account that the batch debits.
-    debit_filter: Vec<bool>,
+    /// Set at `row % len` for each limited account that the batch debits, and each whose balance bounds an amount.
+    balance_filter: Vec<bool>,
     found_accounts: Vec<Option<FoundAccount>>,
     /// One more than the index of a transfer, or zero.
     id_slots: Vec<u16>,
@@ -136,6 +136,29 @@ impl TransferBatch {
         self.items[item_index].to_transfer(&self.account_ids).with_optional_words(words)
     }
 
+    /// Returns a transfer that has only the optional fields of the one at `item_index`.
+    #[inline(always)]
+    pub(super) fn get_optional_fields(&self, item_index: usize) -> Transfer {
+        Transfer::default()
+            .with_optional_words(self.optional_words.get(item_index).copied().unwrap_or_default())
+    }
+
+    /// Returns whether each account id of the transfer at `item_index` is zero, or that of its element of `rows`.
+    #[inline(always)]
+    pub(super) fn names_no_other_accounts(&self, item_index: usize, rows: [AccountRow; 2]) -> bool {
+        let indexes = self.items[item_index].account_indexes.map(usize::from);
+        indexes.into_iter().zip(rows).all(|(index, row)| {
+            self.found_accounts[index]
+                .map_or_else(|| self.account_ids[index] == 0, |account| account.row == row)
+        })
+    }
+
+    /// Returns false only if neither a debit limit nor a balancing transfer reads the totals of `row`.
+    #[inline(always)]
+    pub(super) fn may_read_balance(&self, row: AccountRow) -> bool {
+        self.balance_filter[row as usize & (self.balance_filter.len() - 1)]
+    }
+
     #[inline]
     pub(super) fn is_extended(&self) -> bool {
         !self.optional_words.is_empty()
@@ -146,11 +169,22 @@ impl TransferBatch {
     /// These conditions are unpredictable, so every entry is written and only some are kept.
     fn list_dependent_transfers(&mut self) {
         let row_mask = (FILTER_ENTRIES_PER_TRANSFER * self.items.len()).next_power_of_two() - 1;
-        self.debit_filter.clear();
-        self.debit_filter.resize(row_mask + 1, false);
-        let filter = &mut self.debit_filter[..];
+        self.balance_filter.clear();
+        self.balance_filter.resize(row_mask + 1, false);
+        let filter = &mut self.balance_filter[..];
         for TransferAccounts { rows, are_deciding } in &self.accounts {
             filter[rows[DEBIT] as usize & row_mask] |= are_deciding[DEBIT];
+        }
+        for (item, accounts) in
+            self.items.iter().zip(&self.accounts).take(self.optional_words.len())
+        {
+            for (side, flag) in
+                [(DEBIT, Transfer::BALANCING_DEBIT), (CREDIT, Transfer::BALANCING_CREDIT)]
+            {
+                if item.flags & flag != 0 {
+                    filter[accounts.rows[side] as usize & row_mask] = true;
+                }
+            }
         }
         self.dependent_indexes.resize(self.items.len(), 0);
         let mut dependent_count = 0;

@@ -45,11 +45,11 @@ impl Ledger {
         self.check_ids(context, &mut results, &mut first_amounts);
         self.effects.clear();
         let needs_tables = self.needs_tables();
-        let (total_amount, fields) = (self.counters.total_amount, self.accounts.get_fields());
+        let total_amount = self.counters.total_amount;
         let Self { batch, totals, tables, effects, .. } = self;
         if needs_tables {
             let mut executor =
-                TableExecutor::new(context, batch, fields, totals, tables, total_amount, effects);
+                TableExecutor::new(context, batch, totals, tables, total_amount, effects);
             decide_transfers(&mut executor, &batch.items, 0..item_count, &mut results);
         } else {
             let indexes = batch.dependent_indexes.iter().map(|&index| index.into());
@@ -159,7 +159,7 @@ impl Ledger {
         } else {
             self.insert_records(op, |batch, _, index| build_plain_record(batch, index));
         }
-        if self.effects.is_empty() { self.post_transfers() } else { self.count_effects() }
+        if self.effects.is_empty() { self.post_transfers() } else { self.complete_effects() }
     }
 
     #[inline(always)]
@@ -185,17 +185,6 @@ impl Ledger {
             build_full_record(batch, effects, record.item_index.into()).1
         });
         size_estimate.add_invalid_count(invalid_count);
-    }
-
-    /// Adds the successful transfers of a batch that needed the tables to the counters.
-    fn count_effects(&mut self) {
-        let (counters, outcomes) =
-            (&mut self.counters, self.effects.iter().zip(&self.batch.results));
-        for (effect, _) in outcomes.filter(|(_, result)| **result == TransferResult::Ok) {
-            counters.total_amount += u128::from(effect.amounts.posted);
-            counters.balance_digest = counters.balance_digest.wrapping_add(effect.digest_term);
-            counters.ok_transfer_count = counters.ok_transfer_count.saturating_add(1);
-        }
     }
 
     /// Adds the successful transfers to the counters, and to the totals that decided nothing.

@@ -1,34 +1,42 @@
 //! The rules of transfers that depend on the [tables](super::tables), in the order of `docs/ledger.md`.
 //!
-//! A batch needs them if it is extended, or names an account with a status. Each of its transfers then updates
-//! both totals at once, and nothing but its record is left until after the reply.
+//! A batch needs them if it is extended, or names an account with a status. Before its reply, it changes the holds, the
+//! references, and only the *deciding* accounts, whose totals or statuses a rule may read. The others follow in
+//! [`Ledger::complete_effects`].
 
 use std::ops::Range;
 use std::time::Duration;
 
 use vsrlog::{ApplyContext, Deadline};
 
-use super::account_fields::FieldTable;
+use super::Ledger;
 use super::accounts::AccountRow;
 use super::batch::TransferBatch;
 use super::chains::TransferExecutor;
 use super::digest::compute_transfer_term;
 use super::tables::{AccountStatus, OpenHold, Tables};
-use super::totals::{CREDIT, DEBIT, TotalTable, locate_total};
+use super::totals::{CREDIT, DEBIT, Posting, TotalTable, locate_total};
 use crate::records::{AccountControls, Amounts, Transfer};
 use crate::results::TransferResult;
+use crate::wire::TransferItem;
 
 /// The transfers whose cache lines are loaded together.
 const PREFETCH_GROUP_SIZE: usize = 64;
+/// With one of these flags, the posted amount or the accounts can differ from those of the prepared digest term.
+const COMPUTED_TERM_FLAGS: u16 = Transfer::COMPUTED_AMOUNT_FLAGS | Transfer::PENDING;
+const RELEASE_FLAGS: u16 = Transfer::POST_PENDING | Transfer::VOID_PENDING;
 
 /// What a successful transfer did.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Effect {
     pub(super) amounts: Amounts,
-    pub(super) digest_term: u64,
     /// For a post or a void, these two are those of the hold.
     pub(super) rows: [AccountRow; 2],
     pub(super) code: u16,
+    /// 1 if it has opened a hold, and -1 if it has closed one.
+    hold_count_change: i8,
+    /// Whether each account is deciding, and therefore already changed.
+    are_deciding: [bool; 2],
 }
 
 /// What reverts one successful transfer of the current chain, beside its [`Effect`].
@@ -37,28 +45,93 @@ struct Reversal {
     has_reference: bool,
 }
 
-impl Tables {
-    /// Replaces a hold, updates the pending totals of its accounts, and returns the previous version. One of
-    /// the two may be a tombstone.
-    pub(super) fn replace_hold(&mut self, hold: OpenHold) -> OpenHold {
-        let previous = self.holds.set_hold(hold);
-        let count_holds = |hold: &OpenHold| u64::from(hold.rows[DEBIT] != hold.rows[CREDIT]);
-        let rows = if count_holds(&hold) == 0 { previous.rows } else { hold.rows };
-        for side in [DEBIT, CREDIT] {
-            let mut status = self.statuses.get_status(rows[side]);
-            status.pending[side] += u128::from(hold.remaining_amount);
-            status.pending[side] -= u128::from(previous.remaining_amount);
-            status.hold_count = status.hold_count + count_holds(&hold) - count_holds(&previous);
-            self.statuses.set_status(status);
-        }
-        previous
+impl Effect {
+    fn changes_status(&self) -> bool {
+        (self.amounts.held != self.amounts.released) | (self.hold_count_change != 0)
     }
+
+    fn get_pending_change(&self) -> i128 {
+        i128::from(self.amounts.held) - i128::from(self.amounts.released)
+    }
+
+    fn get_posting(&self, side: usize) -> Posting {
+        (locate_total(self.rows[side], side), self.amounts.posted)
+    }
+}
+
+impl Ledger {
+    /// Adds the successful transfers of the batch to the counters, and to the accounts that decided nothing.
+    pub(super) fn complete_effects(&mut self) {
+        let Self { batch, effects, counters, tables, totals, postings, .. } = self;
+        let fields = self.accounts.get_fields();
+        tables.holds.update_deadlines();
+        postings.resize(postings.len().max(2 * effects.len()), Posting::default());
+        let mut posting_count = 0;
+        for start in (0..effects.len()).step_by(PREFETCH_GROUP_SIZE) {
+            let indexes = start..effects.len().min(start + PREFETCH_GROUP_SIZE);
+            let is_ok = |index: usize| batch.results[index] == TransferResult::Ok;
+            let hold_indexes = select_indexes(indexes.clone(), |index| {
+                is_ok(index) & effects[index].changes_status()
+            });
+            let computed_indexes = select_indexes(indexes.clone(), |index| {
+                is_ok(index)
+                    & (batch.items[index].flags & COMPUTED_TERM_FLAGS != 0)
+                    & (effects[index].amounts.posted != 0)
+            });
+            for row in computed_indexes.clone().flat_map(|index| effects[index].rows) {
+                fields.prefetch_fields(row);
+            }
+            let hold_rows = hold_indexes.clone().flat_map(|index| effects[index].rows);
+            tables.statuses.prefetch_statuses(hold_rows.clone());
+            for index in indexes.filter(|&index| is_ok(index)) {
+                let effect = &effects[index];
+                counters.total_amount += u128::from(effect.amounts.posted);
+                counters.ok_transfer_count = counters.ok_transfer_count.saturating_add(1);
+                let has_prepared_term = batch.items[index].flags & COMPUTED_TERM_FLAGS == 0;
+                let term = batch.digest_terms[index] * u64::from(has_prepared_term);
+                counters.balance_digest = counters.balance_digest.wrapping_add(term);
+                for side in [DEBIT, CREDIT] {
+                    postings[posting_count] = effect.get_posting(side);
+                    posting_count +=
+                        usize::from(!effect.are_deciding[side] & (effect.amounts.posted != 0));
+                }
+            }
+            tables.statuses.prefetch_changes(hold_rows);
+            for Effect { rows, amounts, .. } in computed_indexes.map(|index| &effects[index]) {
+                let term = compute_transfer_term(
+                    rows.map(|row| fields.get_fields(row).id),
+                    amounts.posted,
+                );
+                counters.balance_digest = counters.balance_digest.wrapping_add(term);
+            }
+            for effect in hold_indexes.map(|index| &effects[index]) {
+                for side in [DEBIT, CREDIT].into_iter().filter(|&side| !effect.are_deciding[side]) {
+                    let (row, amount) = (effect.rows[side], effect.get_pending_change());
+                    tables.statuses.add_pending(row, side, amount, effect.hold_count_change);
+                }
+            }
+        }
+        totals.add_postings(&postings[..posting_count]);
+    }
+}
+
+/// Yields those of a group of `indexes` that satisfy `is_selected`, without an unpredictable branch.
+#[inline(always)]
+fn select_indexes(
+    indexes: Range<usize>,
+    is_selected: impl Fn(usize) -> bool,
+) -> impl Iterator<Item = usize> + Clone {
+    let (mut offsets, mut count, start) = ([0; PREFETCH_GROUP_SIZE], 0, indexes.start);
+    for index in indexes {
+        offsets[count] = (index - start) as u8;
+        count += usize::from(is_selected(index));
+    }
+    (0..count).map(move |position| start + usize::from(offsets[position]))
 }
 
 pub(super) struct TableExecutor<'a> {
     context: &'a ApplyContext,
     batch: &'a TransferBatch,
-    fields: &'a FieldTable,
     totals: &'a mut TotalTable,
     tables: &'a mut Tables,
     total_amount: u128,
@@ -83,14 +156,18 @@ impl TransferExecutor for TableExecutor<'_> {
     }
 
     fn revert_transfers(&mut self, indexes: Range<usize>) {
-        for &Effect { amounts, rows, .. } in self.effects[indexes].iter().rev() {
+        for effect in self.effects[indexes].iter().rev() {
             let reversal = self.reversals.pop().expect("each linked transfer has added one");
-            self.total_amount -= u128::from(amounts.posted);
-            for side in [DEBIT, CREDIT] {
-                self.totals.revert_posting((locate_total(rows[side], side), amounts.posted));
+            self.total_amount -= u128::from(effect.amounts.posted);
+            for side in [DEBIT, CREDIT].into_iter().filter(|&side| effect.are_deciding[side]) {
+                self.totals.revert_posting(effect.get_posting(side));
+                if effect.changes_status() {
+                    let (row, amount) = (effect.rows[side], -effect.get_pending_change());
+                    self.tables.statuses.add_pending(row, side, amount, -effect.hold_count_change);
+                }
             }
             if let Some(hold) = reversal.previous_hold {
-                self.tables.replace_hold(hold);
+                self.tables.holds.set_hold(hold);
             }
             if reversal.has_reference {
                 self.tables.references.remove_last_reference();
@@ -103,7 +180,6 @@ impl<'a> TableExecutor<'a> {
     pub(super) fn new(
         context: &'a ApplyContext,
         batch: &'a TransferBatch,
-        fields: &'a FieldTable,
         totals: &'a mut TotalTable,
         tables: &'a mut Tables,
         total_amount: u128,
@@ -113,7 +189,6 @@ impl<'a> TableExecutor<'a> {
         Self {
             context,
             batch,
-            fields,
             totals,
             tables,
             total_amount,
@@ -127,71 +202,91 @@ impl<'a> TableExecutor<'a> {
     fn prefetch_group(&self, indexes: Range<usize>) {
         let Self { batch, tables, .. } = self;
         let select_transfers = |flags: u16| {
-            let (mut selected, mut count) = ([0; PREFETCH_GROUP_SIZE], 0);
-            for index in indexes.clone() {
-                selected[count] = index as u16;
-                count += usize::from(batch.items[index].flags & flags != 0);
-            }
-            (0..count).map(move |position| usize::from(selected[position]))
+            select_indexes(indexes.clone(), move |index| batch.items[index].flags & flags != 0)
         };
-        let mut rows = [[0; 2]; PREFETCH_GROUP_SIZE];
-        for (rows, accounts) in rows.iter_mut().zip(&batch.accounts[indexes.clone()]) {
-            *rows = accounts.rows;
-        }
-        for index in select_transfers(Transfer::POST_PENDING | Transfer::VOID_PENDING) {
-            if let Some(hold) = tables.holds.find_hold(batch.get_transfer(index).pending_id) {
-                rows[index - indexes.start] = hold.rows;
+        let (mut rows, mut row_count) = ([0; 4 * PREFETCH_GROUP_SIZE], 0);
+        let mut add_rows = |account_rows: [AccountRow; 2]| {
+            for row in account_rows {
+                rows[row_count] = row;
+                row_count += usize::from(self.is_deciding(row));
             }
+        };
+        batch.accounts[indexes.clone()].iter().for_each(|accounts| add_rows(accounts.rows));
+        for index in select_transfers(RELEASE_FLAGS) {
+            tables.holds.preload_entry(batch.get_optional_fields(index).pending_id);
         }
         for index in select_transfers(Transfer::PENDING) {
-            std::hint::black_box(tables.holds.find_hold(batch.items[index].id).is_some());
+            tables.holds.preload_entry(batch.items[index].id);
         }
         for index in select_transfers(Transfer::UNIQUE_REFERENCE) {
-            let Transfer { ledger, reference, .. } = batch.get_transfer(index);
-            tables.references.preload_slot(ledger, reference);
+            let reference = batch.get_optional_fields(index).reference;
+            tables.references.preload_slot(batch.items[index].ledger, reference);
         }
-        for index in select_transfers(Transfer::POST_PENDING | Transfer::VOID_PENDING) {
-            rows[index - indexes.start].iter().for_each(|&row| self.fields.prefetch_fields(row));
+        for index in select_transfers(RELEASE_FLAGS) {
+            if let Some(hold) = tables.holds.find_hold(batch.get_optional_fields(index).pending_id)
+            {
+                add_rows(hold.rows);
+            }
         }
-        let rows = rows[..indexes.len()].as_flattened();
-        rows.iter().for_each(|&row| self.totals.prefetch_totals(row));
-        tables.statuses.prefetch_statuses(rows.iter().copied());
+        rows[..row_count].iter().for_each(|&row| self.totals.prefetch_totals(row));
+        tables.statuses.prefetch_statuses(rows[..row_count].iter().copied());
+    }
+
+    /// No transfer changes the result.
+    #[inline(always)]
+    fn is_deciding(&self, row: AccountRow) -> bool {
+        self.batch.may_read_balance(row) | self.tables.statuses.is_restricted(row)
     }
 
     /// Changes nothing unless it succeeds.
+    #[inline(always)]
     fn try_transfer(&mut self, index: usize) -> Result<(), TransferResult> {
-        let mut transfer = self.batch.get_transfer(index);
-        let mut resolved_hold = None;
-        if transfer.has_flag(Transfer::POST_PENDING | Transfer::VOID_PENDING) {
-            resolved_hold = Some(self.resolve_hold(&mut transfer)?);
+        let TransferItem { id, amount, ledger, code, flags, .. } = self.batch.items[index];
+        let mut transfer =
+            Transfer { id, amount, ledger, code, flags, ..self.batch.get_optional_fields(index) };
+        let (mut rows, mut resolved_hold) = (self.batch.accounts[index].rows, None);
+        if transfer.has_flag(RELEASE_FLAGS) {
+            let hold = resolved_hold.insert(self.resolve_hold(index, &transfer)?);
+            (rows, transfer.ledger, transfer.code) = (hold.rows, hold.ledger, hold.code);
         }
-        let Transfer { id, ledger, code, reference, .. } = transfer;
+        let Transfer { ledger, code, reference, .. } = transfer;
         let has_reference = transfer.has_flag(Transfer::UNIQUE_REFERENCE);
         if has_reference && self.tables.references.find_transfer_id(ledger, reference).is_some() {
             return Err(TransferResult::DuplicateReference);
         }
-        let rows = resolved_hold.map_or(self.batch.accounts[index].rows, |hold| hold.rows);
-        let statuses = rows.map(|row| self.tables.statuses.get_status(row));
-        if !transfer.has_flag(Transfer::VOID_PENDING) {
-            check_controls(&statuses)?;
+        let are_restricted = rows.map(|row| self.tables.statuses.is_restricted(row));
+        if are_restricted != [false; 2] && !transfer.has_flag(Transfer::VOID_PENDING) {
+            check_controls(&rows.map(|row| self.tables.statuses.get_status(row)))?;
         }
         let (amounts, new_hold) = match resolved_hold {
             Some(hold) => plan_release(&transfer, hold),
-            None => self.plan_transfer(&transfer, &statuses),
+            None => self.plan_transfer(&transfer, rows),
         };
         let total_amount = (self.total_amount.checked_add(amounts.posted.into()))
             .ok_or(TransferResult::Overflow)?;
-        if resolved_hold.is_none() && !transfer.has_flag(Transfer::ALLOW_OVERDRAFT) {
+        if !transfer.has_flag(RELEASE_FLAGS | Transfer::ALLOW_OVERDRAFT) {
             let has_debit_limit = self.batch.accounts[index].are_deciding[DEBIT];
-            self.check_account_limits(&statuses, has_debit_limit, amounts.posted + amounts.held)?;
+            self.check_account_limits(rows, has_debit_limit, amounts.posted + amounts.held)?;
         }
         self.check_table_limits(&transfer)?;
 
         self.total_amount = total_amount;
-        for side in [DEBIT, CREDIT] {
-            self.totals.add_posting((locate_total(rows[side], side), amounts.posted));
+        let hold_count = self.tables.holds.count_holds();
+        let previous_hold = new_hold.map(|hold| self.tables.holds.set_hold(hold));
+        let hold_count_change = self.tables.holds.count_holds().wrapping_sub(hold_count) as i8;
+        let are_deciding = rows.map(|row| self.is_deciding(row));
+        let effect = Effect { amounts, rows, code, hold_count_change, are_deciding };
+        for side in [DEBIT, CREDIT].into_iter().filter(|&side| are_deciding[side]) {
+            self.totals.add_posting(effect.get_posting(side));
+            if effect.changes_status() {
+                self.tables.statuses.add_pending(
+                    rows[side],
+                    side,
+                    effect.get_pending_change(),
+                    hold_count_change,
+                );
+            }
         }
-        let previous_hold = new_hold.map(|hold| self.tables.replace_hold(hold));
         if has_reference {
             self.tables.references.append_reference(
                 ledger,
@@ -203,33 +298,30 @@ impl<'a> TableExecutor<'a> {
         if transfer.has_flag(Transfer::LINKED) {
             self.reversals.push(Reversal { previous_hold, has_reference });
         }
-        let account_ids = [transfer.debit_account_id, transfer.credit_account_id];
-        let digest_term = compute_transfer_term(account_ids, amounts.posted);
-        self.effects[index] = Effect { amounts, digest_term, rows, code };
+        self.effects[index] = effect;
         Ok(())
     }
 
-    /// Returns the hold of a post or a void, after filling the fields that `transfer` inherits from it.
-    fn resolve_hold(&self, transfer: &mut Transfer) -> Result<OpenHold, TransferResult> {
+    /// Returns the hold of the post or void at `index`. A field of zero stands for that of the hold.
+    #[inline(always)]
+    fn resolve_hold(&self, index: usize, transfer: &Transfer) -> Result<OpenHold, TransferResult> {
         // An expired hold stays in the table until a timer releases it.
         let hold = (self.tables.holds.find_hold(transfer.pending_id))
             .filter(|hold| {
                 hold.deadline_ns == 0 || !self.context.has_reached(Deadline(hold.deadline_ns))
             })
             .ok_or(TransferResult::PendingNotOpen)?;
-        let pending = hold.to_transfer(self.fields);
-        *transfer = transfer.inherit_fields(&pending);
-        let get_fields = |transfer: &Transfer| {
-            (transfer.debit_account_id, transfer.credit_account_id, transfer.ledger, transfer.code)
-        };
         let is_partial_void = transfer.has_flag(Transfer::VOID_PENDING)
-            && ![0, pending.amount, Transfer::WHOLE_AMOUNT].contains(&transfer.amount);
+            && ![0, hold.remaining_amount, Transfer::WHOLE_AMOUNT].contains(&transfer.amount);
         require_that(
-            get_fields(transfer) == get_fields(&pending) && !is_partial_void,
+            self.batch.names_no_other_accounts(index, hold.rows)
+                && [0, hold.ledger].contains(&transfer.ledger)
+                && [0, hold.code].contains(&transfer.code)
+                && !is_partial_void,
             TransferResult::PendingHasDifferentFields,
         )?;
         require_that(
-            transfer.amount <= pending.amount || transfer.amount == Transfer::WHOLE_AMOUNT,
+            transfer.amount <= hold.remaining_amount || transfer.amount == Transfer::WHOLE_AMOUNT,
             TransferResult::ExceedsPendingAmount,
         )?;
         Ok(hold)
@@ -245,17 +337,19 @@ impl<'a> TableExecutor<'a> {
     }
 
     /// Returns the amounts of a transfer that is neither a post nor a void, and the hold that it opens.
+    #[inline(always)]
     fn plan_transfer(
         &self,
         transfer: &Transfer,
-        statuses: &[AccountStatus; 2],
+        rows: [AccountRow; 2],
     ) -> (Amounts, Option<OpenHold>) {
         let &Transfer { id, mut amount, ledger, code, timeout_s, .. } = transfer;
         for (side, flag) in
             [(DEBIT, Transfer::BALANCING_DEBIT), (CREDIT, Transfer::BALANCING_CREDIT)]
         {
             if transfer.has_flag(flag) {
-                let balance = self.compute_headroom(&statuses[side], side, 0).unwrap_or(0);
+                let status = self.tables.statuses.get_status(rows[side]);
+                let balance = self.compute_headroom(&status, side, 0).unwrap_or(0);
                 amount = balance.min(amount.into()) as u64;
             }
         }
@@ -266,27 +360,31 @@ impl<'a> TableExecutor<'a> {
             0 => 0,
             _ => self.context.compute_deadline(Duration::from_secs(timeout_s.into())).0,
         };
-        let rows = statuses.map(|status| status.row);
         let hold =
             OpenHold { id, remaining_amount: amount, deadline_ns, rows, ledger, code, reserved: 0 };
         (Amounts { held: amount, ..Amounts::default() }, Some(hold))
     }
 
+    #[inline(always)]
     fn check_account_limits(
         &self,
-        statuses: &[AccountStatus; 2],
+        rows: [AccountRow; 2],
         has_debit_limit: bool,
         amount: u64,
     ) -> Result<(), TransferResult> {
         let has_headroom = |side: usize| {
-            let margin = statuses[side].controls.overdraft_limit;
-            self.compute_headroom(&statuses[side], side, margin) >= Some(amount.into())
+            let status = self.tables.statuses.get_status(rows[side]);
+            self.compute_headroom(&status, side, status.controls.overdraft_limit)
+                >= Some(amount.into())
         };
         require_that(!has_debit_limit || has_headroom(DEBIT), TransferResult::ExceedsCredits)?;
-        let has_credit_limit = statuses[CREDIT].has_credit_limit != 0;
+        let (statuses, row) = (&self.tables.statuses, rows[CREDIT]);
+        let has_credit_limit =
+            statuses.is_restricted(row) && statuses.get_status(row).has_credit_limit != 0;
         require_that(!has_credit_limit || has_headroom(CREDIT), TransferResult::ExceedsDebits)
     }
 
+    #[inline(always)]
     fn check_table_limits(&self, transfer: &Transfer) -> Result<(), TransferResult> {
         let (Tables { holds, references, .. }, limits) = (&*self.tables, self.tables.get_limits());
         require_that(

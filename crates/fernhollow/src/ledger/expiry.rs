@@ -33,8 +33,12 @@ impl Ledger {
         }
         let id_time_ms = window_move.now_ms.clamp(time.window_start_ms, time.window_end_ms);
         for hold in &expired_holds {
-            self.tables.replace_hold(OpenHold::create_tombstone(hold.id));
+            self.tables.holds.set_hold(OpenHold::create_tombstone(hold.id));
+            for (side, row) in hold.rows.into_iter().enumerate() {
+                self.tables.statuses.add_pending(row, side, -i128::from(hold.remaining_amount), -1);
+            }
         }
+        self.tables.holds.update_deadlines();
         let first_number = self.tables.expired_hold_count;
         self.tables.expired_hold_count += expired_holds.len() as u64;
         self.size_estimate.add_extended_count(expired_holds.len());

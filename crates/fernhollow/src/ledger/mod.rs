@@ -389,6 +389,7 @@ impl StateMachine for Ledger {
     }
 
     fn find_next_deadline(&self) -> Option<Deadline> {
+        self.assert_finished();
         self.tables.find_next_deadline()
     }
 

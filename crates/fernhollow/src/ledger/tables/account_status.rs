@@ -52,6 +52,8 @@ impl StoredRow for AccountStatus {
 pub(in crate::ledger) struct StatusTable {
     /// A bit for each row, set if it has a status.
     presence: Vec<u64>,
+    /// A bit for each row, set if it is frozen, closed or has a credit limit. It ends after the last that ever was.
+    restrictions: Vec<u64>,
     /// For each word of `presence`, the statuses of its bits in their order.
     lists: Vec<Vec<(AccountStatus, ChangeNumber)>>,
     status_count: u64,
@@ -67,6 +69,12 @@ impl StatusTable {
     #[inline(always)]
     pub(in crate::ledger) fn has_status(&self, row: AccountRow) -> bool {
         self.presence.get(row as usize / 64).is_some_and(|word| word >> (row % 64) & 1 != 0)
+    }
+
+    /// Returns whether a rule can refuse a transfer because of the status of `row`, apart from its pending debits.
+    #[inline(always)]
+    pub(in crate::ledger) fn is_restricted(&self, row: AccountRow) -> bool {
+        self.restrictions.get(row as usize / 64).is_some_and(|word| word >> (row % 64) & 1 != 0)
     }
 
     /// Returns the index of the list for `row`, which must exist, and the index in that list.
@@ -108,11 +116,33 @@ impl StatusTable {
         }
     }
 
+    /// Starts loading what a change of the statuses of `rows` overwrites.
+    #[inline]
+    pub(in crate::ledger) fn prefetch_changes(&self, rows: impl Iterator<Item = AccountRow>) {
+        for entry in rows.filter_map(|row| self.find_entry(row)) {
+            self.changes.prefetch_change(entry.1);
+        }
+    }
+
     /// Returns the statuses that the table has of `rows`.
     pub(in crate::ledger) fn list_statuses(&self, rows: Range<AccountRow>) -> Vec<AccountStatus> {
         let lists =
             self.lists.iter().take((rows.end as usize).div_ceil(64)).skip(rows.start as usize / 64);
         lists.flatten().map(|entry| entry.0).filter(|status| rows.contains(&status.row)).collect()
+    }
+
+    /// Changes the pending total on `side` of the account at `row`, and the number of its holds.
+    pub(in crate::ledger) fn add_pending(
+        &mut self,
+        row: AccountRow,
+        side: usize,
+        amount: i128,
+        hold_count: i8,
+    ) {
+        let mut status = self.get_status(row);
+        status.pending[side] = status.pending[side].wrapping_add_signed(amount);
+        status.hold_count = status.hold_count.wrapping_add_signed(hold_count.into());
+        self.set_status(status);
     }
 
     /// Replaces the status of `status.row`.
@@ -130,6 +160,10 @@ impl StatusTable {
         if row as usize / 64 >= self.lists.len() {
             self.lists.resize_with(row as usize / 64 + 1, Vec::new);
             self.presence.resize(self.lists.len(), 0);
+        }
+        if self.is_restricted(row) != (status.controls.flags | status.has_credit_limit != 0) {
+            self.restrictions.resize(self.restrictions.len().max(row as usize / 64 + 1), 0);
+            self.restrictions[row as usize / 64] ^= 1 << (row % 64);
         }
         let (was_present, is_present) = (self.has_status(row), !status.is_tombstone());
         let (list_index, index) = self.locate_status(row);

@@ -15,6 +15,7 @@ use crate::ledger::accounts::AccountRow;
 use crate::ledger::checkpoint::{Group, TableGroup};
 use crate::ledger::digest::mix_bits;
 use crate::records::Transfer;
+use crate::table::prefetch;
 
 /// Bounds the memory of a merge.
 pub(super) const GROUP_COUNT: usize = 16;
@@ -81,6 +82,8 @@ pub(in crate::ledger) struct HoldTable {
     hasher: RandomState,
     hold_count: u64,
     deadlines: BTreeSet<(Deadline, u128)>,
+    /// The elements that `deadlines` has yet to gain (true) or to lose, in order.
+    deadline_changes: Vec<((Deadline, u128), bool)>,
     total_amount: u128,
     changes: ChangeLog<OpenHold>,
 }
@@ -99,6 +102,16 @@ impl HoldTable {
     fn hash_id(&self, id: u128) -> (usize, u64) {
         let hash = self.hasher.hash_one(id);
         ((hash >> 32) as usize % SHARD_COUNT, hash)
+    }
+
+    /// Loads the part of the table in which a search for `id` begins, and starts loading its likely entry.
+    #[inline(always)]
+    pub(in crate::ledger) fn preload_entry(&self, id: u128) {
+        let (index, hash) = self.hash_id(id);
+        if let Some(entry) = self.shards.get(index).and_then(|shard| shard.find(hash, |_| true)) {
+            prefetch(&raw const entry.0);
+            prefetch(&raw const entry.1);
+        }
     }
 
     /// Also starts loading what a replacement of the hold needs.
@@ -120,13 +133,25 @@ impl HoldTable {
     }
 
     /// Replaces the hold with `hold.id`, and returns the previous one. Either may be a tombstone.
+    /// The deadlines change only in [`HoldTable::update_deadlines`], for which no reply needs to wait.
     pub(in crate::ledger) fn set_hold(&mut self, hold: OpenHold) -> OpenHold {
         self.replace_entry(hold, |changes, previous| changes.record_change(previous, hold))
+    }
+
+    pub(in crate::ledger) fn update_deadlines(&mut self) {
+        for (element, is_added) in self.deadline_changes.drain(..) {
+            if is_added {
+                self.deadlines.insert(element)
+            } else {
+                self.deadlines.remove(&element)
+            };
+        }
     }
 
     /// Adds a hold that a checkpoint already has.
     pub(super) fn store_hold(&mut self, hold: OpenHold) {
         self.replace_entry(hold, |_, _| ChangeNumber::default());
+        self.update_deadlines();
     }
 
     fn replace_entry(
@@ -154,10 +179,10 @@ impl HoldTable {
         self.hold_count -= u64::from(previous.is_some());
         let previous = previous.unwrap_or(OpenHold::create_tombstone(hold.id));
         if previous.deadline_ns != 0 {
-            self.deadlines.remove(&(Deadline(previous.deadline_ns), hold.id));
+            self.deadline_changes.push(((Deadline(previous.deadline_ns), hold.id), false));
         }
         if hold.deadline_ns != 0 {
-            self.deadlines.insert((Deadline(hold.deadline_ns), hold.id));
+            self.deadline_changes.push(((Deadline(hold.deadline_ns), hold.id), true));
         }
         self.total_amount += u128::from(hold.remaining_amount);
         self.total_amount -= u128::from(previous.remaining_amount);
