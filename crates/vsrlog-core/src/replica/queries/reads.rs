@@ -7,8 +7,12 @@
 //!
 //! That op is at most the primary's head when the round began. It is lower if the confirmations show
 //! that too few replicas held the head, so reads do not wait for requests that cannot commit.
+//!
+//! Rounds overlap, so a read need not wait for the end of one before its own begins. An answer to a round also
+//! counts for the earlier ones, because it was given after they began.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -23,7 +27,11 @@ use crate::replica::queries::Queries;
 use crate::replica::queries::read_budget::ReadBudget;
 use crate::replica::state::StateManager;
 use crate::replica::{Phase, ResendTimer};
-use crate::types::{ConnectionId, OpNumber, ReplicaId, ReplicaSet, SessionId};
+use crate::types::{ConnectionId, Instant, OpNumber, ReplicaId, ReplicaSet, SessionId};
+
+/// The least time between the beginnings of overlapping rounds, which bounds the rate of their messages.
+const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_OPEN_ROUND_COUNT: usize = 8;
 
 #[derive(Clone, Debug)]
 enum PendingRead {
@@ -33,6 +41,8 @@ enum PendingRead {
 
 #[derive(Clone, Debug)]
 struct Round {
+    number: u64,
+    start_time: Instant,
     reads: Vec<PendingRead>,
     /// At the primary: the op that covers every reply sent before the round began.
     op: OpNumber,
@@ -43,8 +53,9 @@ struct Round {
 #[derive(Clone, Debug, Default)]
 pub(in crate::replica) struct Reads {
     waiting: Vec<PendingRead>,
-    round: Option<Round>,
-    /// The number of the current or last round. Never reused within a boot.
+    /// Their numbers are consecutive.
+    open_rounds: VecDeque<Round>,
+    /// The number of the last round. Never reused within a boot.
     round_number: u64,
     /// Reads of finished rounds, with the round's number and op.
     confirmed: VecDeque<(u64, OpNumber, Vec<PendingRead>)>,
@@ -53,10 +64,12 @@ pub(in crate::replica) struct Reads {
 }
 
 impl Reads {
-    fn finish_round(&mut self, op: OpNumber) {
-        if let Some(round) = self.round.take() {
-            self.confirmed.push_back((self.round_number, op, round.reads));
-        }
+    /// Returns how many open rounds an answer to the round with `number` counts for. It is 0 unless that one is open.
+    fn count_answered_rounds(&self, number: u64) -> usize {
+        self.open_rounds
+            .iter()
+            .position(|round| round.number == number)
+            .map_or(0, |index| index + 1)
     }
 
     pub(super) fn handle_request_read_index(
@@ -80,9 +93,8 @@ impl Reads {
         if confirmation.round > latest.round {
             *latest = confirmation;
         }
-        if let Some(round) = &mut self.round
-            && confirmation.round == self.round_number
-        {
+        let round_count = self.count_answered_rounds(confirmation.round);
+        for round in self.open_rounds.range_mut(..round_count) {
             round.confirmed.insert(sender);
         }
     }
@@ -95,11 +107,11 @@ impl Reads {
         actions: &mut Actions,
         budget: &mut ReadBudget,
     ) {
-        let Reads { waiting, round, confirmed, confirmations, .. } = self;
+        let Reads { waiting, open_rounds, confirmed, confirmations, .. } = self;
         // In its stored view, a replica may have received answers to the rounds of an earlier boot.
         *confirmations = Default::default();
         let reads: Vec<PendingRead> = (confirmed.drain(..).flat_map(|(.., reads)| reads))
-            .chain(round.take().into_iter().flat_map(|round| round.reads))
+            .chain(open_rounds.drain(..).flat_map(|round| round.reads))
             .chain(waiting.drain(..))
             .collect();
         for read in reads {
@@ -140,8 +152,13 @@ impl Reads {
     }
 
     fn begin_round(&mut self, context: &StepContext) {
-        if self.round.is_none()
-            && !self.waiting.is_empty()
+        let start_time = context.get_now();
+        if !self.waiting.is_empty()
+            && self.open_rounds.len() < MAX_OPEN_ROUND_COUNT
+            && self
+                .open_rounds
+                .back()
+                .is_none_or(|last| start_time >= last.start_time + MIN_ROUND_INTERVAL)
             && context.consensus.get_recovery_state() == RecoveryState::Verified
             && context.consensus.find_view_start().is_some()
             && !context.consensus.is_epoch_pending()
@@ -152,22 +169,36 @@ impl Reads {
             let reads = std::mem::take(&mut self.waiting);
             let confirmed = [context.id].into_iter().collect();
             self.round_number += 1;
-            self.round = Some(Round { reads, op, confirmed, resend_timer: ResendTimer::default() });
+            let (number, resend_timer) = (self.round_number, ResendTimer::default());
+            self.open_rounds.push_back(Round {
+                number,
+                start_time,
+                reads,
+                op,
+                confirmed,
+                resend_timer,
+            });
         }
     }
 
-    fn finish_confirmed_round(&mut self, context: &StepContext) {
-        if let (Phase::Primary(_), Some(round)) = (context.consensus.get_phase(), &self.round)
-            && context.consensus.get_membership().compute_weight(round.confirmed.iter())
-                >= context.consensus.get_membership().get_replication_quorum()
+    fn finish_confirmed_rounds(&mut self, context: &StepContext) {
+        let membership = context.consensus.get_membership();
+        let is_confirmed = |round: &mut Round| {
+            membership.compute_weight(round.confirmed.iter()) >= membership.get_replication_quorum()
+        };
+        while let Phase::Primary(_) = context.consensus.get_phase()
+            && let Some(round) = self.open_rounds.pop_front_if(is_confirmed)
         {
-            self.finish_round(round.op);
+            self.confirmed.push_back((round.number, round.op, round.reads));
         }
     }
 
+    /// Sends or repeats the last round, whose answers finish all others too.
     fn send_round(&mut self, context: &StepContext, actions: &mut Actions, boots: &Boots) {
         let (now, interval) = (context.get_now(), context.peers.get_resend_interval());
-        let Some(Round { confirmed, resend_timer, .. }) = &mut self.round else { return };
+        let Some(Round { confirmed, resend_timer, .. }) = self.open_rounds.back_mut() else {
+            return;
+        };
         if !resend_timer.poll_due(now, interval) {
             return;
         }
@@ -255,18 +286,19 @@ impl Queries {
         }
     }
 
-    /// Returns whether `index` is the response to the current round, so that its op is committed.
+    /// Returns whether `index` is the response to an open round, so that its op is committed.
     pub(in crate::replica) fn handle_read_index(
         &mut self,
         context: &StepContext,
         index: ReadIndex,
     ) -> bool {
-        let is_current = index.request
-            == (RequestReadIndex { boot_id: context.boot_id, round: self.reads.round_number });
-        if is_current {
-            self.reads.finish_round(index.op);
+        if index.request.boot_id != context.boot_id {
+            return false;
         }
-        is_current
+        let round_count = self.reads.count_answered_rounds(index.request.round);
+        let rounds = self.reads.open_rounds.drain(..round_count);
+        self.reads.confirmed.extend(rounds.map(|round| (round.number, index.op, round.reads)));
+        round_count > 0
     }
 
     pub(in crate::replica) fn advance_reads(
@@ -277,10 +309,10 @@ impl Queries {
         state: &StateManager,
         reconfigure_op: OpNumber,
     ) {
-        self.reads.finish_confirmed_round(context);
+        self.reads.finish_confirmed_rounds(context);
         self.reads.begin_round(context);
         // With a replication quorum of one, a round is confirmed as it begins.
-        self.reads.finish_confirmed_round(context);
+        self.reads.finish_confirmed_rounds(context);
         self.reads.send_round(context, actions, boots);
         let sent_op = state.get_apply_feed().get_sent_op();
         while let Some(&(round, op, _)) = self.reads.confirmed.front()
