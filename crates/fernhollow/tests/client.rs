@@ -677,3 +677,18 @@ async fn export_of_many_pages_needs_the_capacity_of_only_one_call() {
     assert_eq!(transfers.len(), BATCH_COUNT * MAX_BATCH_SIZE);
     assert!(transfers.is_sorted_by(|a, b| (a.op, a.item_index) < (b.op, b.item_index)));
 }
+
+#[tokio::test]
+async fn statement_cursor_with_any_changed_byte_is_refused() {
+    let (_cluster, client) = start_cluster(LedgerLimits::default()).await;
+    client.create_transfers(&[1, 2].map(|amount| build_transfer([1, 2], amount))).await.unwrap();
+    let query = fernhollow::StatementQuery { account_id: 1, ..Default::default() };
+    let cursor = client.get_statement(query, 1).await.unwrap().cursor.unwrap();
+    for index in 0..size_of_val(&cursor) {
+        let mut damaged_cursor = cursor;
+        zerocopy::IntoBytes::as_mut_bytes(&mut damaged_cursor)[index] ^= 1;
+        let result = client.continue_statement(damaged_cursor, 1).await;
+        assert!(matches!(result, Err(LedgerError::DamagedCursor)), "byte {index}: {result:?}");
+    }
+    assert_eq!(client.continue_statement(cursor, 1).await.unwrap().rows[0].totals.debits, 3);
+}

@@ -81,6 +81,9 @@ pub enum LedgerError {
         /// Its id.
         account_id: u128,
     },
+    /// The bytes of a [`StatementCursor`] have changed since it was returned.
+    #[error("the cursor of the statement has a wrong checksum")]
+    DamagedCursor,
     /// The time of [`LedgerClient::delete_history_before_time`] or [`LedgerClient::find_op_at_time`] has not come.
     #[error(
         "the time {timestamp_ns} ns is in the future, and the latest write was before {max_timestamp_ns} ns; the call had no effect"
@@ -193,6 +196,7 @@ impl LedgerError {
             | Self::LogUnavailable { .. }
             | Self::UnconfirmedOps { .. }
             | Self::NoImportSpace { .. }
+            | Self::DamagedCursor
             | Self::Reply(ReplyError::Refused(_)) => Execution::NotExecuted,
             Self::OldIdLookup { .. }
             | Self::UnfinishedDeletion { .. }

@@ -1,6 +1,8 @@
 //! Statements: the successful transfers of one account, each with the totals after it.
 
+use twox_hash::XxHash3_128;
 use vsrlog::{CallError, ClientError, OpNumber};
+use zerocopy::IntoBytes;
 
 use super::{LedgerClient, LedgerError, check_batch_size, start_call};
 use crate::decisions::ExportedTransfer;
@@ -32,9 +34,11 @@ define_records! {
         /// The ops that have further rows.
         ops: ExportRange,
         /// The rows of the next op that were returned.
-        skipped_count: u64,
+        skipped_count: u32,
         /// 1 if the statement descends, else 0.
-        is_newest_first: u64,
+        is_newest_first: u32,
+        /// Covers the other fields, whose damage would cause wrong rows or totals.
+        checksum: u64,
     }
 }
 
@@ -96,7 +100,7 @@ impl LedgerClient {
         start_call(async move { client.read_first_page(query, max_row_count).await })
     }
 
-    /// Returns the next rows of a statement.
+    /// Returns the next rows of a statement, or [`LedgerError::DamagedCursor`].
     pub fn continue_statement(
         &self,
         cursor: StatementCursor,
@@ -105,6 +109,9 @@ impl LedgerClient {
         let client = self.clone();
         start_call(async move {
             check_batch_size(max_row_count)?;
+            if cursor != cursor.update_checksum() {
+                return Err(LedgerError::DamagedCursor);
+            }
             // A restore may have discarded ops that the totals include.
             client.client.resolve_position(OpNumber(cursor.ops.last_op.saturating_add(1))).await?;
             let (_, reply) = client.search_account(&cursor, cursor.ops, max_row_count).await?;
@@ -178,9 +185,13 @@ impl LedgerClient {
         row_count: usize,
     ) -> Result<(LedgerTime, AccountTransfers), LedgerError> {
         let (account_id, min_count) =
-            (cursor.account_id, cursor.skipped_count.saturating_add(row_count as u64 + 1));
-        let search =
-            AccountSearch { account_id, ops, min_count, is_descending: cursor.is_newest_first };
+            (cursor.account_id, u64::from(cursor.skipped_count) + row_count as u64 + 1);
+        let search = AccountSearch {
+            account_id,
+            ops,
+            min_count,
+            is_descending: cursor.is_newest_first.into(),
+        };
         let reply = self
             .start_read(encode_request(Operation::ListAccountTransfers, &[search]), None)
             .await?;
@@ -226,13 +237,18 @@ impl LedgerClient {
             opening_totals: if cursor.is_newest_first != 0 { cursor.totals } else { first_totals },
             rows,
             last_op,
-            cursor: has_more_rows.then_some(cursor),
+            cursor: has_more_rows.then(|| cursor.update_checksum()),
             first_available_op,
         })
     }
 }
 
 impl StatementCursor {
+    fn update_checksum(self) -> Self {
+        let checksum = XxHash3_128::oneshot(Self { checksum: 0, ..self }.as_bytes()) as u64;
+        Self { checksum, ..self }
+    }
+
     /// Moves past `exported`, which is the next transfer, and returns its row.
     fn advance_over(&mut self, exported: &ExportedTransfer) -> StatementRow {
         let (is_newest_first, previous_totals) = (self.is_newest_first != 0, self.totals);

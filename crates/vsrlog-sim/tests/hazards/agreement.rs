@@ -535,6 +535,35 @@ fn a15_read_at_the_primary_sees_the_reply_of_a_backup() {
 }
 
 #[test]
+fn a15_answer_to_a_read_round_counts_for_earlier_rounds_only() {
+    let (mut cluster, client) = start_cluster();
+    let old_answer = cluster.commit_request(client);
+    let first_index = cluster.drop_packets(match_packets!(Payload::ReadIndex(_)));
+    let first_read = cluster.start_read(client, F);
+    cluster.wait_for_packet(first_index);
+    cluster.remove_rule(first_index);
+    let later_indexes = cluster.drop_packets(match_packets!(Payload::ReadIndex(_)));
+    let second_round = cluster
+        .copy_packets(match_packets!(Payload::RequestReadIndex(request), |_p| request.round == 2));
+    let entries = cluster.drop_entries_to(&[F]);
+    let answer = cluster.commit_request(client);
+    let second_read = cluster.start_read(client, F);
+    cluster.wait_for_packet(second_round);
+
+    cluster.replay_packets(first_index);
+    assert_eq!(cluster.wait_for_reply(first_read).state, old_answer.state);
+    cluster.run_for(cluster.get_suspicion_timeout() / 4);
+    assert_eq!(cluster.get_result(second_read), None);
+
+    cluster.drop_packets(match_packets!(Payload::ReadIndex(index), |_p| index.request.round == 2));
+    cluster.remove_rule(later_indexes);
+    cluster.remove_rule(entries);
+    let third_read = cluster.start_read(client, F);
+    let states = [second_read, third_read].map(|read| cluster.wait_for_reply(read).state);
+    assert_eq!(states, [answer.state; 2]);
+}
+
+#[test]
 fn a16_entry_received_beyond_a_gap_counts_neither_as_a_copy_nor_in_a_vote() {
     let (mut cluster, client) = start_cluster();
     let (_, gap) = cluster.commit_on(&[A, B, C], client);
