@@ -3,14 +3,13 @@
 //! A full chunk has the same packed bytes in memory as in a checkpoint. A clone of the table is a
 //! snapshot, so deferred reads take no lock that `apply` could wait for.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use vsrlog::{Bytes, Checkpoint, CheckpointError, CheckpointWriter, MAX_CHUNK_SIZE};
 
 use super::accounts::{AccountFields, AccountRow};
 use super::checkpoint::{ChunkKind, Group, Layout, build_format_error};
-use crate::table::prefetch;
+use crate::table::prefetch_values;
 
 pub(super) const CHUNK_ACCOUNTS: usize = 40_000;
 
@@ -122,15 +121,17 @@ impl FieldTable {
         }
     }
 
-    /// Starts loading the fields of `row`.
+    /// Starts loading the fields of `rows`.
     #[inline(always)]
-    pub(super) fn prefetch_fields(&self, row: AccountRow) {
-        if let Some(chunk) = self.full_chunks.get(row as usize / CHUNK_ACCOUNTS) {
-            let index = row as usize % CHUNK_ACCOUNTS;
-            let Range { start, end } = chunk.layout.locate_rows(index..index + 1);
-            prefetch(chunk.get_rows().as_ptr().wrapping_add(start));
-            prefetch(chunk.get_rows().as_ptr().wrapping_add(end));
-        }
+    pub(super) fn prefetch_rows(&self, rows: impl Iterator<Item = AccountRow>) {
+        prefetch_values(rows.filter_map(|row| {
+            let (chunk, index) = (
+                self.full_chunks.get(row as usize / CHUNK_ACCOUNTS)?,
+                row as usize % CHUNK_ACCOUNTS,
+            );
+            let offset = chunk.layout.locate_rows(index..index + 1).start;
+            Some(chunk.get_rows().as_ptr().wrapping_add(offset).cast::<AccountFields>())
+        }));
     }
 
     /// Returns the fields of an account that exists.

@@ -78,9 +78,7 @@ impl Ledger {
                     & (batch.items[index].flags & COMPUTED_TERM_FLAGS != 0)
                     & (effects[index].amounts.posted != 0)
             });
-            for row in computed_indexes.clone().flat_map(|index| effects[index].rows) {
-                fields.prefetch_fields(row);
-            }
+            fields.prefetch_rows(computed_indexes.clone().flat_map(|index| effects[index].rows));
             let hold_rows = hold_indexes.clone().flat_map(|index| effects[index].rows);
             tables.statuses.prefetch_statuses(hold_rows.clone());
             for index in indexes.filter(|&index| is_ok(index)) {
@@ -212,16 +210,16 @@ impl<'a> TableExecutor<'a> {
             }
         };
         batch.accounts[indexes.clone()].iter().for_each(|accounts| add_rows(accounts.rows));
-        for index in select_transfers(RELEASE_FLAGS) {
-            tables.holds.preload_entry(batch.get_optional_fields(index).pending_id);
-        }
-        for index in select_transfers(Transfer::PENDING) {
-            tables.holds.preload_entry(batch.items[index].id);
-        }
-        for index in select_transfers(Transfer::UNIQUE_REFERENCE) {
-            let reference = batch.get_optional_fields(index).reference;
-            tables.references.preload_slot(batch.items[index].ledger, reference);
-        }
+        let get_hold_id = |index: usize| match batch.get_optional_fields(index).pending_id {
+            0 => batch.items[index].id,
+            pending_id => pending_id,
+        };
+        tables
+            .holds
+            .prefetch_holds(select_transfers(RELEASE_FLAGS | Transfer::PENDING).map(get_hold_id));
+        let get_key =
+            |index: usize| (batch.items[index].ledger, batch.get_optional_fields(index).reference);
+        tables.references.prefetch_slots(select_transfers(Transfer::UNIQUE_REFERENCE).map(get_key));
         for index in select_transfers(RELEASE_FLAGS) {
             if let Some(hold) = tables.holds.find_hold(batch.get_optional_fields(index).pending_id)
             {

@@ -79,10 +79,8 @@ impl Ledger {
         ids: impl Iterator<Item = u128>,
     ) -> impl Iterator<Item = Option<(AccountRow, AccountState)>> {
         let (rows, fields) = (self.find_account_rows(ids), self.accounts.get_fields());
-        for &row in rows.iter().flatten() {
-            self.totals.prefetch_totals(row);
-            fields.prefetch_fields(row);
-        }
+        rows.iter().flatten().for_each(|&row| self.totals.prefetch_totals(row));
+        fields.prefetch_rows(rows.iter().flatten().copied());
         self.tables.statuses.prefetch_statuses(rows.iter().flatten().copied());
         rows.into_iter().map(|row| {
             row.map(|row| {

@@ -1,5 +1,6 @@
 //! In-memory tables that grow without a pause. They contain no ledger rules.
 
+mod burst;
 mod column;
 mod hash_index;
 mod intrinsics;
@@ -10,6 +11,7 @@ mod prefault;
 mod row_map;
 mod row_pool;
 
+pub(crate) use burst::{prefetch_buckets, prefetch_values};
 pub(crate) use column::Column;
 pub(crate) use hash_index::{HashIndex, IdHash, IdHasher, IndexPool};
 pub(crate) use intrinsics::{CACHE_LINE_BYTES, prefetch, prefetch_slice};

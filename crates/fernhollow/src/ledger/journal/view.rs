@@ -96,10 +96,7 @@ pub(in crate::ledger) fn resolve_records(
     };
     let mut transfers = Vec::with_capacity(records.len());
     for records in records.chunks(BURST_SIZE) {
-        for (record, _) in records {
-            fields.prefetch_fields(record.rows[0]);
-            fields.prefetch_fields(record.rows[1]);
-        }
+        fields.prefetch_rows(records.iter().flat_map(|(record, _)| record.rows));
         transfers.extend(records.iter().map(resolve_record));
     }
     transfers

@@ -1,5 +1,6 @@
 //! What only some accounts have: pending totals, controls, and a limit on the credit side.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -8,7 +9,7 @@ use super::change_log::{ChangeLog, ChangeNumber, StoredRow};
 use crate::ledger::accounts::AccountRow;
 use crate::ledger::checkpoint::{GROUP_ACCOUNTS, Group, TableGroup};
 use crate::records::AccountControls;
-use crate::table::prefetch;
+use crate::table::{prefetch, prefetch_values};
 
 #[derive(Clone, Copy, Default, PartialEq, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -108,20 +109,19 @@ impl StatusTable {
             prefetch(self.presence.as_ptr().wrapping_add(row as usize / 64));
             prefetch(self.lists.as_ptr().wrapping_add(row as usize / 64));
         }
-        for row in rows.filter(|&row| (row as usize / 64) < self.lists.len()) {
+        prefetch_values(rows.filter(|&row| (row as usize / 64) < self.lists.len()).map(|row| {
             let (list_index, index) = self.locate_status(row);
-            let entry = self.lists[list_index].as_ptr().wrapping_add(index);
-            prefetch(entry);
-            prefetch(entry.wrapping_add(1).wrapping_byte_sub(1));
-        }
+            // Whether a row has a status is unpredictable, and any cached address serves one that has none.
+            let (entry, cached) =
+                (self.lists[list_index].as_ptr().wrapping_add(index), self.lists.as_ptr());
+            select_unpredictable(self.has_status(row), entry, cached.cast())
+        }));
     }
 
     /// Starts loading what a change of the statuses of `rows` overwrites.
     #[inline]
     pub(in crate::ledger) fn prefetch_changes(&self, rows: impl Iterator<Item = AccountRow>) {
-        for entry in rows.filter_map(|row| self.find_entry(row)) {
-            self.changes.prefetch_change(entry.1);
-        }
+        prefetch_values(rows.filter_map(|row| self.changes.locate_change(self.find_entry(row)?.1)));
     }
 
     /// Returns the statuses that the table has of `rows`.

@@ -9,7 +9,6 @@ use vsrlog::{Bytes, Checkpoint, CheckpointError, CheckpointWriter, MAX_CHUNK_SIZ
 use zerocopy::{FromBytes, Immutable, IntoBytes, Unalign};
 
 use crate::ledger::checkpoint::{Group, build_format_error, select_first_merged_run};
-use crate::table::prefetch;
 
 /// The log grows by this many changes at a time, so that no append copies it.
 const BLOCK_SIZE: usize = 4_096;
@@ -54,14 +53,11 @@ impl<R: StoredRow> ChangeLog<R> {
         ChangeNumber(first_number + index as u64)
     }
 
-    /// Starts loading the change with `number`.
+    /// Returns the address of the change with `number`.
     #[inline]
-    pub(super) fn prefetch_change(&self, number: ChangeNumber) {
-        if let Some(index) = number.0.checked_sub(self.captured_slot_count + 1) {
-            let change = &self.blocks[index as usize / BLOCK_SIZE][index as usize % BLOCK_SIZE];
-            prefetch(&raw const change.0);
-            prefetch(&raw const change.1);
-        }
+    pub(super) fn locate_change(&self, number: ChangeNumber) -> Option<*const (Unalign<R>, bool)> {
+        let index = number.0.checked_sub(self.captured_slot_count + 1)? as usize;
+        Some(self.blocks[index / BLOCK_SIZE].as_ptr().wrapping_add(index % BLOCK_SIZE))
     }
 
     fn allocate_slot(&mut self, change: (Unalign<R>, bool)) -> usize {

@@ -15,7 +15,7 @@ use crate::ledger::accounts::AccountRow;
 use crate::ledger::checkpoint::{Group, TableGroup};
 use crate::ledger::digest::mix_bits;
 use crate::records::Transfer;
-use crate::table::prefetch;
+use crate::table::{prefetch, prefetch_buckets};
 
 /// Bounds the memory of a merge.
 pub(super) const GROUP_COUNT: usize = 16;
@@ -104,14 +104,11 @@ impl HoldTable {
         ((hash >> 32) as usize % SHARD_COUNT, hash)
     }
 
-    /// Loads the part of the table in which a search for `id` begins, and starts loading its likely entry.
+    /// Starts loading the holds with `ids`, or the buckets that they would get.
     #[inline(always)]
-    pub(in crate::ledger) fn preload_entry(&self, id: u128) {
-        let (index, hash) = self.hash_id(id);
-        if let Some(entry) = self.shards.get(index).and_then(|shard| shard.find(hash, |_| true)) {
-            prefetch(&raw const entry.0);
-            prefetch(&raw const entry.1);
-        }
+    pub(in crate::ledger) fn prefetch_holds(&self, ids: impl Iterator<Item = u128>) {
+        let hashes = ids.map(|id| self.hash_id(id));
+        prefetch_buckets(hashes.filter_map(|(index, hash)| Some((self.shards.get(index)?, hash))));
     }
 
     /// Also starts loading what a replacement of the hold needs.
@@ -119,7 +116,7 @@ impl HoldTable {
     pub(in crate::ledger) fn find_hold(&self, id: u128) -> Option<OpenHold> {
         let (index, hash) = self.hash_id(id);
         let &(hold, number) = self.shards.get(index)?.find(hash, |entry| entry.0.id == id)?;
-        self.changes.prefetch_change(number);
+        self.changes.locate_change(number).into_iter().for_each(prefetch);
         Some(hold)
     }
 

@@ -14,7 +14,7 @@ use vsrlog::{Bytes, Checkpoint, CheckpointError, CheckpointWriter, Deadline};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::ledger::checkpoint::{TableGroup, build_format_error};
-use crate::table::run_in_parallel;
+use crate::table::{prefetch_buckets, run_in_parallel};
 
 /// The index has the low 32 bits of a number.
 pub(in crate::ledger) const MAX_REFERENCE_COUNT: u64 = 1 << 31;
@@ -119,13 +119,13 @@ impl ReferenceTable {
         }
     }
 
-    /// Loads the part of the index in which a search for `reference` begins.
+    /// Starts loading the slots of `keys`, each of which is a ledger and a reference.
     #[inline(always)]
-    pub(in crate::ledger) fn preload_slot(&self, ledger: u32, reference: u128) {
-        let (index, hash) = self.hash_key(ledger, reference);
-        if let Some(shard) = self.shards.get(index) {
-            std::hint::black_box(shard.find(widen_hash(hash), |_| true));
-        }
+    pub(in crate::ledger) fn prefetch_slots(&self, keys: impl Iterator<Item = (u32, u128)>) {
+        let hashes = keys.map(|(ledger, reference)| self.hash_key(ledger, reference));
+        prefetch_buckets(
+            hashes.filter_map(|(index, hash)| Some((self.shards.get(index)?, widen_hash(hash)))),
+        );
     }
 
     /// Returns the id of the transfer that has a remembered reference.
