@@ -7,6 +7,7 @@ use fernhollow::{DeletionBound, LedgerClient};
 use vsrlog::OpNumber;
 use vsrlog_cli::{ClientArguments, convert_later_error};
 
+use super::output::{Cell, FormatArguments};
 use super::parse_time;
 
 #[derive(clap::Args)]
@@ -17,6 +18,8 @@ pub(crate) struct Arguments {
     /// the id window: new ones are refused, and deleted ones no longer get their first answer.
     #[arg(long)]
     shorten_id_window: bool,
+    #[command(flatten)]
+    format: FormatArguments,
     #[command(flatten)]
     client: ClientArguments,
 }
@@ -53,22 +56,24 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Ok(outcome)
     })?;
     let first_op = outcome.first_retained_op;
-    if outcome.has_deleted_transfers {
+    let (text, result) = if outcome.has_deleted_transfers {
         if !arguments.shorten_id_window {
             let _ = writeln!(
                 std::io::stderr(),
                 "note: transfers keep their disk space while their ids are in the id window; see --shorten-id-window"
             );
         }
-        let suffix = if outcome.is_result_known {
-            ""
+        let (suffix, result) = if outcome.is_result_known {
+            ("", "deleted")
         } else {
-            ", if there were any; their records are unreadable"
+            (", if there were any; their records are unreadable", "unknown")
         };
-        writeln!(std::io::stdout(), "Deleted the transfers before op {first_op}{suffix}")?;
+        (format!("Deleted the transfers before op {first_op}{suffix}"), result)
     } else {
-        writeln!(std::io::stdout(), "Nothing was deleted; the history begins at op {first_op}")?;
-    }
+        (format!("Nothing was deleted; the history begins at op {first_op}"), "nothing_deleted")
+    };
+    let cells = [Cell::Name(result), Cell::Number(first_op.0)];
+    arguments.format.print_result(&text, &["result", "first_retained_op"], &cells)?;
     if let Some(earlier_op) = outcome.earlier_op {
         let message = format!(
             "op {earlier_op} has a timestamp before --before-time, but is kept: log time was reset, and a \

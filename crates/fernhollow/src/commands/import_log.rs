@@ -1,6 +1,5 @@
 //! `fernhollow import-log`, and the same import in the background of a replica that finds one pending.
 
-use std::io::Write;
 use std::ops::RangeInclusive;
 use std::sync::Once;
 use std::thread;
@@ -11,6 +10,8 @@ use vsrlog::op_ranges::parse_op_range;
 use vsrlog::{CallError, ClientError, Config, OpNumber, ReplicaId};
 use vsrlog_cli::ClientArguments;
 
+use super::output::{Cell, FormatArguments};
+
 /// Each replica waits this much longer than the one before, so that normally only one does the work.
 pub(super) const REPLICA_DELAY: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -19,6 +20,8 @@ const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
+    #[command(flatten)]
+    format: FormatArguments,
     #[command(flatten)]
     client: ClientArguments,
     /// Omit these ops for ever if no member returns them. `verify` lists a replica's damaged ops.
@@ -30,7 +33,11 @@ pub(crate) fn run_command(arguments: &Arguments) -> anyhow::Result<()> {
     (arguments.client).run_with_operator(async |client| {
         Ok(LedgerClient::new(client.clone()).import_log_skipping(&arguments.skip_ops).await?)
     })?;
-    Ok(writeln!(std::io::stdout(), "The log of release 0.1.0 is imported")?)
+    Ok(arguments.format.print_result(
+        "The log of release 0.1.0 is imported",
+        &["result"],
+        &[Cell::Name("ok")],
+    )?)
 }
 
 /// Makes `ledger`, which replica `id` of `config` runs, start the import when it finds one pending.

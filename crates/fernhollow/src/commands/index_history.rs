@@ -12,6 +12,7 @@ use vsrlog::{Config, ReplicaId, Wait};
 use vsrlog_cli::ClientArguments;
 
 use super::import_log::{REPLICA_DELAY, is_transient};
+use super::output::{Cell, FormatArguments};
 
 /// With 40 million accounts, a run of the index then has nearly two entries for each.
 const MAX_MEMORY_BYTES: usize = 512 << 20;
@@ -24,6 +25,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     #[command(flatten)]
+    format: FormatArguments,
+    #[command(flatten)]
     client: ClientArguments,
 }
 
@@ -35,7 +38,7 @@ pub(crate) fn run_command(arguments: &Arguments) -> anyhow::Result<()> {
         }
         Ok(())
     })?;
-    Ok(writeln!(std::io::stdout(), "The history is indexed")?)
+    Ok(arguments.format.print_result("The history is indexed", &["result"], &[Cell::Name("ok")])?)
 }
 
 /// Makes `ledger`, which replica `id` of `config` runs, index the transfers of earlier releases when it finds some.

@@ -155,3 +155,20 @@ fn export_that_follows_an_idle_ledger_ends_if_its_output_fails() {
     let mut command = cluster.build_client_command("export --follow");
     expect_error(command.stdout(File::create("/dev/full").unwrap()), "No space left");
 }
+
+#[test]
+fn operator_commands_print_json() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    let run_command = |command: &str| -> serde_json::Value {
+        serde_json::from_str(&cluster.run_client(&format!("{command} --json"))).unwrap()
+    };
+    run_command("create-account 1");
+    run_command("create-account 2");
+    let end_op = run_command("transfer --from 1 --to 2 --amount 5")["op"].as_u64().unwrap() + 1;
+    for result in ["deleted", "nothing_deleted"] {
+        let expected = serde_json::json!({"result": result, "first_retained_op": end_op});
+        assert_eq!(run_command(&format!("delete-history --before-op {end_op}")), expected);
+    }
+    assert_eq!(run_command("import-log")["result"], "ok");
+}

@@ -77,7 +77,7 @@ fn replicas_index_the_history_of_each_release_in_the_background() {
                 let status = IndexPage::decode(&reply.body).unwrap().status;
                 (status.first_indexed_op == 1 && status.last_part.is_last != 0).then_some(())
             });
-            assert_eq!(cluster.run_client("index-history").trim(), "The history is indexed");
+            assert_eq!(cluster.run_client("index-history --json").trim(), r#"{"result":"ok"}"#);
             let lines = parse_lines(&cluster.read_expected_output("transfers.jsonl"));
             for account_id in 1..=5 {
                 let expected_ids =
