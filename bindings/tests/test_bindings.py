@@ -67,8 +67,10 @@ def test_go(clusters, monkeypatch):
     run_command("go", "mod", "init", "example")
     run_command("go", "mod", "edit", "-require=vsrlog@v0.0.0", f"-replace=vsrlog=./{module}")
     run_command("go", "vet", "-trimpath", ".", "vsrlog/...")
-    run_command("go", "run", "-trimpath", ".")
-    run_command("go", "run", "-trimpath", "vsrlog/cmd/benchmark", *BENCHMARK_ARGUMENTS)
+    # `go run` would reuse a cached executable that was linked with an earlier libvsrlog_c.a.
+    run_command("go", "build", "-trimpath", "-o", ".", ".", "vsrlog/cmd/benchmark")
+    run_command("./example")
+    run_command("./benchmark", *BENCHMARK_ARGUMENTS)
     run_command("go", "test", "-trimpath", "-c", "vsrlog")
     run_failover_test(clusters, monkeypatch, ["./vsrlog.test"])
 
