@@ -4,6 +4,7 @@
 
 use std::any::type_name;
 
+use postcard::ser_flavors::Slice;
 use serde::Serialize;
 
 #[inline]
@@ -15,6 +16,8 @@ pub(super) fn is_byte<T>() -> bool {
 #[inline]
 pub(super) fn extract_byte(element: impl Serialize) -> u8 {
     let mut buffer = [0];
-    postcard::to_slice(&element, &mut buffer).expect("postcard encodes a u8 as itself");
+    // `postcard::to_slice` is not `#[inline]`, and can stay a call for each byte in a build without LTO.
+    let mut serializer = postcard::Serializer { output: Slice::new(&mut buffer) };
+    element.serialize(&mut serializer).expect("postcard encodes a u8 as itself");
     buffer[0]
 }
