@@ -10,7 +10,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use aws_lc_rs::{hkdf, hmac};
 use foldhash::HashMap;
 use quinn_proto::{
     ClientConfig, ConnectionHandle, ConnectionIdGenerator, DatagramEvent, Endpoint, EndpointConfig,
@@ -36,6 +35,7 @@ use crate::random::generate_bytes;
 use crate::routing::{RoutedIdGenerator, RoutingTable, read_route};
 use crate::socket::{Packet, PacketSocket, convert_address_family};
 use crate::statistics::Counters;
+use crate::tls::ResetKey;
 
 /// Unauthenticated peers can make a driver hold this many handshakes, and as many first packets.
 const MAX_HANDSHAKE_COUNT: usize = 1024;
@@ -143,7 +143,7 @@ impl Driver {
     pub(crate) fn new(socket: PacketSocket, config: DriverConfig) -> Self {
         let DriverConfig { profile, options, route, mailbox, counters, acceptor, body_pool } =
             config;
-        let reset_key = hmac::Key::new(hmac::HMAC_SHA256, &generate_bytes::<32>());
+        let reset_key = ResetKey::new(&generate_bytes::<32>());
         let mut endpoint_config = EndpointConfig::new(Arc::new(reset_key));
         endpoint_config
             .cid_generator(move || Box::new(RoutedIdGenerator(route)))
@@ -154,10 +154,7 @@ impl Driver {
         let server_config = acceptor.as_ref().map(|acceptor| {
             let credentials = &acceptor.owner.credentials;
             endpoint_config.reset_key(credentials.reset_key.clone());
-            let token_key =
-                hkdf::Salt::new(hkdf::HKDF_SHA256, &[]).extract(&generate_bytes::<32>());
-            let mut server_config =
-                ServerConfig::new(credentials.acceptor_tls.clone(), Arc::new(token_key));
+            let mut server_config = ServerConfig::with_crypto(credentials.acceptor_tls.clone());
             server_config
                 .migration(false)
                 .max_incoming(MAX_HANDSHAKE_COUNT)

@@ -39,6 +39,7 @@ mod scheduling;
 mod socket;
 mod statistics;
 mod thread_pool;
+mod tls;
 mod waker;
 mod worker;
 

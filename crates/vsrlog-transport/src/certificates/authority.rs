@@ -14,9 +14,10 @@ use rustls::pki_types::{CertificateDer, UnixTime};
 use vsrlog_core::types::Checksum;
 
 use super::pem_file::WARNING_PERIOD;
-use super::validation::{CredentialFiles, build_provider};
+use super::validation::CredentialFiles;
 use super::{ANY_REPLICA_NAME, Certificate, CertificateError, Credentials, Identity, PemFile};
 use crate::random::generate_bytes;
+use crate::tls::build_provider;
 
 /// A certificate and its private key.
 #[derive(Clone)]

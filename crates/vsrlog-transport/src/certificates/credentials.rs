@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use aws_lc_rs::hmac;
-use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use rustls::client::Resumption;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::version::TLS13;
@@ -14,8 +13,9 @@ use rustls::{ClientConfig, ServerConfig};
 use vsrlog_core::CertificateExpiry;
 
 use super::reload::ReloadedState;
-use super::validation::{CredentialFiles, build_provider};
+use super::validation::CredentialFiles;
 use super::{CertificateError, Identity};
+use crate::tls::{ResetKey, TlsConfig, build_provider};
 
 const APPLICATION_PROTOCOL: &[u8] = b"vsrlog";
 
@@ -24,11 +24,11 @@ const APPLICATION_PROTOCOL: &[u8] = b"vsrlog";
 pub struct Credentials {
     identity: Identity,
     state: Arc<ReloadedState>,
-    pub(crate) dialer_tls: Arc<QuicClientConfig>,
-    pub(crate) acceptor_tls: Arc<QuicServerConfig>,
+    pub(crate) dialer_tls: Arc<TlsConfig<ClientConfig>>,
+    pub(crate) acceptor_tls: Arc<TlsConfig<ServerConfig>>,
     /// Signs stateless resets. It derives from the private key, so a restarted replica can prove
     /// to its peers that their connections are gone.
-    pub(crate) reset_key: Arc<hmac::Key>,
+    pub(crate) reset_key: Arc<ResetKey>,
 }
 
 impl Credentials {
@@ -76,7 +76,7 @@ impl Credentials {
         Ok(Self::new(ReloadedState::create_constant(files.validate()?), derive_reset_key(files)?))
     }
 
-    fn new(state: Arc<ReloadedState>, reset_key: hmac::Key) -> Self {
+    fn new(state: Arc<ReloadedState>, reset_key: ResetKey) -> Self {
         let provider = Arc::new(build_provider());
         let mut dialer = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])
@@ -98,8 +98,8 @@ impl Credentials {
         Self {
             identity: state.get_current().identity.clone(),
             state,
-            dialer_tls: Arc::new(dialer.try_into().expect("the provider has AES-128-GCM")),
-            acceptor_tls: Arc::new(acceptor.try_into().expect("the provider has AES-128-GCM")),
+            dialer_tls: Arc::new(TlsConfig(dialer.into())),
+            acceptor_tls: Arc::new(TlsConfig(acceptor.into())),
             reset_key: Arc::new(reset_key),
         }
     }
@@ -111,8 +111,8 @@ impl fmt::Debug for Credentials {
     }
 }
 
-fn derive_reset_key(files: &CredentialFiles) -> Result<hmac::Key, CertificateError> {
+fn derive_reset_key(files: &CredentialFiles) -> Result<ResetKey, CertificateError> {
     let key =
         hmac::Key::new(hmac::HMAC_SHA256, files.private_key.parse_private_key()?.secret_der());
-    Ok(hmac::Key::new(hmac::HMAC_SHA256, hmac::sign(&key, b"vsrlog reset").as_ref()))
+    Ok(ResetKey::new(hmac::sign(&key, b"vsrlog reset").as_ref()))
 }

@@ -9,7 +9,6 @@ use rustls::RootCertStore;
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::CryptoProvider;
-use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
 use rustls::pki_types::{ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
@@ -17,6 +16,7 @@ use rustls::sign::CertifiedKey;
 use vsrlog_core::CertificateExpiry;
 
 use super::{ANY_REPLICA_NAME, Certificate, CertificateError, Identity, PemFile};
+use crate::tls::build_provider;
 
 #[derive(PartialEq, Eq)]
 pub(super) struct CredentialFiles {
@@ -132,13 +132,4 @@ fn find_first_to_expire<'a>(
     first_intermediate
         .filter(|certificate| certificate.expiry_time < chain[0].expiry_time)
         .unwrap_or(&chain[0])
-}
-
-/// With X25519 alone, each flight of the handshake fits one packet, which matters under loss.
-pub(super) fn build_provider() -> CryptoProvider {
-    CryptoProvider {
-        cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
-        kx_groups: vec![kx_group::X25519],
-        ..default_provider()
-    }
 }
