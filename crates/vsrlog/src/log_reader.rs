@@ -113,7 +113,7 @@ impl LogReader {
         restore_state: impl FnOnce(&Checkpoint) -> Result<(), CheckpointError>,
     ) {
         let disk = self.metadata.chunks.clone();
-        self.metadata.chunks = add_embedded_store(disk.clone(), data_directory);
+        self.metadata.chunks = add_embedded_store(disk.clone(), data_directory, Arc::default());
         if let Some(checkpoint) = self.open_checkpoint()
             && checkpoint
                 .get_manifest()

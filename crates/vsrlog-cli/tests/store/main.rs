@@ -1,5 +1,6 @@
 //! Tests of state machines in an embedded store.
 
+mod catch_up;
 mod cluster;
 mod damage;
 mod events;

@@ -51,6 +51,8 @@ pub type StoreOpener = fn(&Path) -> io::Result<Arc<dyn KeyValueStore>>;
 type StoreProvider =
     dyn Fn(StoreOpener, &ChunkSources) -> io::Result<Arc<dyn KeyValueStore>> + Send + Sync;
 
+type TaskRunner = dyn Fn(&(dyn Fn() + Sync)) + Send + Sync;
+
 /// A [`ChunkStore`] that also reads the external chunks of the checkpoints that this process has written or restored.
 pub struct ExternalChunkStore {
     disk: Arc<dyn ChunkStore>,
@@ -58,6 +60,7 @@ pub struct ExternalChunkStore {
     store: OnceLock<Arc<dyn KeyValueStore>>,
     sources: ChunkSources,
     pub(crate) create_spill_file: Option<SpillFileFactory>,
+    pub(crate) run_task: Option<Box<TaskRunner>>,
 }
 
 impl ExternalChunkStore {
@@ -75,6 +78,7 @@ impl ExternalChunkStore {
             store: OnceLock::new(),
             sources: ChunkSources::default(),
             create_spill_file: None,
+            run_task: None,
         }
     }
 
@@ -84,6 +88,14 @@ impl ExternalChunkStore {
         create_file: impl Fn() -> io::Result<Box<dyn SpillFile>> + Send + Sync + 'static,
     ) -> Self {
         Self { create_spill_file: Some(Arc::new(create_file)), ..self }
+    }
+
+    /// Lets `run_task` speed up a checkpoint's hashing. It may call its argument on any number of threads, or on none.
+    pub fn with_task_runner(
+        self,
+        run_task: impl Fn(&(dyn Fn() + Sync)) + Send + Sync + 'static,
+    ) -> Self {
+        Self { run_task: Some(Box::new(run_task)), ..self }
     }
 
     pub(crate) fn open_store(&self, opener: StoreOpener) -> io::Result<Arc<dyn KeyValueStore>> {

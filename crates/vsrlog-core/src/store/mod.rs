@@ -17,6 +17,7 @@ mod changes;
 mod events;
 mod key;
 mod page;
+mod page_update;
 mod restore;
 mod shared;
 mod spill;

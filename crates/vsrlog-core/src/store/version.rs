@@ -16,11 +16,9 @@ use zerocopy::little_endian::U64;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::StoreSnapshot;
-use super::block::BlockIndex;
 use super::changes::Changes;
-use super::page::{
-    Change, MergedEntries, Page, compute_chunk_ids, decode_entries, encode_entry, iter_page_entries,
-};
+use super::page::{Page, encode_entry};
+use super::page_update::PageUpdater;
 use super::restore::import_pages;
 use super::shared::{Digest, MARKER_KEY, SharedStore, convert_error};
 use crate::checkpoint::{
@@ -31,10 +29,6 @@ use crate::checkpoint::{
 pub(super) const HEADER_KEY: u128 = 0;
 pub(super) const INDEX_KEY: u128 = 1 << 64;
 pub(super) const CHANGES_KEY: u128 = 2 << 64;
-
-/// A checkpoint reads and hashes each page with a change, and a page costs about 300 bytes of memory. A page is split
-/// at twice this size, and joins the next one below a quarter of it. All replicas must use the same value.
-const PAGE_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -97,7 +91,8 @@ impl Version {
     ) -> Result<Arc<Self>, CheckpointError> {
         let chunks = writer.get_previous().get_store();
         let snapshot = self.update_store(chunks)?;
-        let pages = self.update_pages(&*snapshot, &changes, chunks)?;
+        let pages = PageUpdater { version: self, snapshot: &*snapshot, changes: &changes, chunks }
+            .update_pages()?;
         let index = encode_index(&pages);
         let header = Header {
             number: self.header.number + 1,
@@ -134,53 +129,6 @@ impl Version {
             return Err(CheckpointError::from_cause(cause));
         }
         writer.open_snapshot()
-    }
-
-    /// Returns the pages of this state with `changes`. `snapshot` holds this state.
-    fn update_pages(
-        &self,
-        snapshot: &dyn StoreSnapshot,
-        changes: &Changes,
-        chunks: &dyn ChunkStore,
-    ) -> Result<Vec<Page>, CheckpointError> {
-        let mut pages = Vec::with_capacity(self.pages.len());
-        // The first key and the encoding of the previous pages, if they are too small for a page.
-        let mut remainder: Option<(Bytes, Vec<u8>)> = None;
-        let mut next_change =
-            changes.iter_all().and_then(|mut all| all.take_entry()).map_err(convert_error)?;
-        for (index, page) in self.pages.iter().enumerate() {
-            let end_key = get_end_key(&self.pages, index);
-            if remainder.is_none() && next_change.as_ref().is_none_or(|(key, _)| *key >= end_key) {
-                pages.push(page.clone());
-                continue;
-            }
-            drop(next_change);
-            chunks.check_active()?;
-            // The verification keeps damage out of the checkpoint.
-            let bytes = self.read_page(snapshot, &[], index).map_err(convert_error)?;
-            let (first_key, bytes) = match remainder.take() {
-                Some((first_key, earlier)) => (first_key, [&earlier, &bytes[..]].concat().into()),
-                None => (page.first_key.clone(), bytes),
-            };
-            // The entries may exceed memory, so they are read once for their size, and then again.
-            let iter_entries = || {
-                let sources = changes.iter_sources(&page.first_key, &end_key);
-                MergedEntries::from_sources(sources.chain([decode_entries(bytes.clone())]))
-                    .map(|entries| entries.filter(|entry| !matches!(entry, Ok((_, None)))))
-                    .map_err(convert_error)
-            };
-            let sizes = iter_entries()?.map(|entry| entry.map(|entry| compute_entry_size(&entry)));
-            let size = sizes.sum::<io::Result<usize>>().map_err(convert_error)?;
-            if size < PAGE_BYTES / 4 && index + 1 < self.pages.len() {
-                remainder = Some((first_key, encode_next_page(&mut iter_entries()?, size)?));
-            } else if size > 0 || pages.is_empty() {
-                split_entries(first_key, iter_entries()?, size, changes, chunks, &mut pages)?;
-            }
-            let later_changes = changes.iter_range(&end_key, &Bytes::from_static(MARKER_KEY));
-            next_change =
-                later_changes.and_then(|mut later| later.take_entry()).map_err(convert_error)?;
-        }
-        Ok(pages)
     }
 
     /// Returns the verified encoding of the page at `index`. `snapshot` with `layers` holds this state.
@@ -258,50 +206,6 @@ fn write_change_chunks(
         bytes.drain(..bytes.len() / MAX_CHUNK_SIZE * MAX_CHUNK_SIZE);
     }
     if bytes.is_empty() { Ok(()) } else { writer.write_chunk(chunk_key, &bytes) }
-}
-
-/// Encodes the next of `entries` until the result has `min_size` bytes.
-fn encode_next_page(
-    entries: &mut impl Iterator<Item = io::Result<Change>>,
-    min_size: usize,
-) -> Result<Vec<u8>, CheckpointError> {
-    let mut bytes = Vec::with_capacity(min_size);
-    while bytes.len() < min_size
-        && let Some((key, value)) = entries.next().transpose().map_err(convert_error)?
-    {
-        encode_entry(&key, value.as_deref(), &mut bytes);
-    }
-    Ok(bytes)
-}
-
-fn compute_entry_size((key, value): &Change) -> usize {
-    2 * size_of::<u32>() + key.len() + value.as_ref().map_or(0, Bytes::len)
-}
-
-/// Adds `entries`, which have `size` bytes, to `pages`. Without external chunks, `chunks` gets their content.
-fn split_entries(
-    first_key: Bytes,
-    mut entries: impl Iterator<Item = io::Result<Change>>,
-    size: usize,
-    changes: &Changes,
-    chunks: &dyn ChunkStore,
-    pages: &mut Vec<Page>,
-) -> Result<(), CheckpointError> {
-    let page_size = size.div_ceil((size / PAGE_BYTES).max(1));
-    let mut first_key = Some(first_key);
-    loop {
-        chunks.check_active()?;
-        let bytes = encode_next_page(&mut entries, page_size)?;
-        let copy_first_key = || Some(Bytes::copy_from_slice(iter_page_entries(&bytes).next()?.0));
-        let Some(first_key) = first_key.take().or_else(copy_first_key) else { return Ok(()) };
-        let ids = compute_chunk_ids(&bytes);
-        if chunks.find_external_store().is_none() {
-            (ids.iter().zip(bytes.chunks(MAX_CHUNK_SIZE)))
-                .try_for_each(|(&id, part)| chunks.write_chunk(id, part))?;
-        }
-        let block_index = Arc::new(BlockIndex::new(&bytes, changes).map_err(convert_error)?.into());
-        pages.push(Page { first_key, chunks: ids, block_index });
-    }
 }
 
 struct PageSource {

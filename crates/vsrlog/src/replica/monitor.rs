@@ -16,6 +16,7 @@ use super::clock_log::ClockLog;
 use super::lifecycle::{Lifecycle, ThreadGroup};
 use super::memory_plan::release_memory_near_limit;
 use super::shared_status::SharedStatus;
+use crate::store::CatchUp;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A shorter wait, such as a view change, is routine.
@@ -95,6 +96,7 @@ pub(super) fn run_monitor(
     trace_events: &Receiver<TraceEvent>,
     view_changes: &Receiver<ViewChangeReport>,
     memory_limit: Option<u64>,
+    catch_up: &CatchUp,
 ) {
     let _guard = StopGuard { lifecycle, workers: Some(workers) };
     let replica = lifecycle.replica.0;
@@ -109,6 +111,7 @@ pub(super) fn run_monitor(
         }
         log_view_changes(replica, view_changes);
         let status = shared_status.get_status();
+        catch_up.record_progress(&previous, &status);
         log_changes(&previous, &status);
         log_checkpoint_changes(&previous, &status);
         log_history_changes(&previous, &status);

@@ -1,5 +1,6 @@
 //! State machines whose state is in an embedded key-value store. `docs/embedded-store.md` has an example.
 
+mod catch_up;
 mod offline_chunks;
 mod page_socket;
 #[cfg(feature = "redb")]
@@ -17,6 +18,7 @@ pub use vsrlog_core::store::{
     Transaction,
 };
 
+pub(crate) use self::catch_up::CatchUp;
 pub(crate) use self::offline_chunks::{OfflineChunks, catch_store_panic};
 pub(crate) use self::page_socket::PageClient;
 use self::page_socket::PageServer;
@@ -29,6 +31,7 @@ const DIRECTORY_NAME: &str = "store";
 pub(crate) fn add_embedded_store(
     chunks: Arc<dyn ChunkStore>,
     data_directory: &Path,
+    catch_up: Arc<CatchUp>,
 ) -> Arc<dyn ChunkStore> {
     let directory = data_directory.join(DIRECTORY_NAME);
     let page_server = OnceLock::new();
@@ -50,6 +53,7 @@ pub(crate) fn add_embedded_store(
             io::Error::new(error.kind(), format!("cannot open {}: {error}", directory.display()))
         })
     });
+    let chunks = chunks.with_task_runner(move |task| catch_up.run_task(task));
     let data_directory = data_directory.to_owned();
     Arc::new(chunks.with_spill_files(move || spill_file::create_spill_file(&data_directory)))
 }
