@@ -78,3 +78,21 @@ On the idle machine, three runs of eight phases gave ratios of the median rates 
 and was the fastest each time, by 8% to 27%. The example now warms up, and reports the geometric mean over rounds of four shorter phases.
 Four runs on 12 cores of a busy machine gave 1.019, 0.966, 0.939 and 1.065, with standard errors of 0.04 to 0.05, and together 0.99 with 0.02. In the last one, the
 apply threads' CPU time had a ratio of 1.01 with 0.04. So the cost is probably below 5%, but the new method has not run on an idle machine.
+
+## An independent trial
+
+A model that had written none of this built a store with timers, watches and a `Wrapper`, and a program with three competing log writers. It used only the manual,
+the compiler's messages and a git dependency on `f79b2854`. Six runs of 100 to 200 s killed, paused, shut down and erased the three replica processes,
+mostly with memory limits of 64 or 128 MiB. Every reply to about 90,000 requests and as many reads matched a model. Every event arrived once and in order, also across
+an outage of 80 s, and no timer fired early. The log held all 1,438,329 confirmed records of 314 writers, without a hole or an interleaving.
+
+| Finding | Outcome |
+|---|---|
+| `ClientConfig::builder()` panicked with `ring`. | [Fixed](tls-provider.md), except with the feature `cloud` |
+| A replica caught up slowly. | [Improved](store-catch-up.md) |
+| A limit of 64 MiB was exceeded by up to 104 MiB. | The manual states the minimum. |
+| Without LTO, encoding a `Vec<u8>` made a call for each byte, which was two thirds of the apply thread's time. | It now uses only inlined functions. The gain was not measured. |
+
+On an idle machine with 32 vCPUs, three runs of `measure_store watches 10000 10 10` then gave ratios of 1.068, 1.026 and 1.119, with standard errors of 0.033, 0.029 and 0.063.
+Nine phases of `point_reads 2000000 64` with 256 readers gave 170,000 to 212,000 reads a second. Ten restarts after a crash took 0.43 to 0.64 s.
+Three after a shutdown took 1.26, 0.26 and 1.25 s. Sixteen shutdowns with 100 MB of state did not show that additional second, and its cause is unknown.

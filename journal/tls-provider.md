@@ -21,4 +21,8 @@ The tests connect them to quinn's adapter and rustls's provider, on both sides, 
 The transport already used one cipher suite and one key exchange. It now also refuses the draft versions of QUIC, Retry packets and ML-DSA keys, none of which it ever
 sent or documented.
 
+In three alternating pairs of `transport_bench throughput small` on an idle machine, replication had 1,260 to 1,598 MB/s before and 1,186 to 1,744 after, and bulk traffic
+1,458 to 1,790 and 1,276 to 1,413. Pipelined small requests had 1.19 to 1.52 and 1.30 to 1.53 million a second. Each packet takes the same calls of `aws-lc-rs` as before,
+so the lower bulk rate is probably noise, but three pairs do not show that.
+
 The feature `cloud` still enables `aws_lc_rs`, through `object_store` and `reqwest`. An object store may need TLS 1.2 or other curves, which would double the provider.
