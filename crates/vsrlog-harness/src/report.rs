@@ -1,5 +1,5 @@
 //! The result of a run: metrics, their comparison with `[expect]`, and the text summary.
-//! `docs/scenarios.md` describes the JSON form.
+//! `docs/scenarios.md` defines the main metrics exactly.
 
 use std::collections::BTreeMap;
 use std::fmt;
