@@ -18,11 +18,11 @@ every page. The load follows the primary's checkpoints, and the replica writes t
 
 | Run | Before | After |
 |---|---|---|
-| 12 reserved vCPUs for the cluster | 42,000 of 76,000 ops were left after 80 s. | It was current after 32 s. |
+| 12 reserved vCPUs for the cluster | 42,000 of 76,000 ops were left after 80 s. | It was current after 25, 28 and 32 s. |
 | 6 reserved vCPUs, and `malloc_trim` only in the later build's run | 30,000 ops were left after 70 s. | 27,000 were left. |
 | A machine with a load average of about 80 on 32 vCPUs | 72 s | 66 s |
 
-So it needs idle processors. It raised the peak of the replica's memory from 124 to 149 MiB, probably because each thread fills redb's cache from its own arena.
+So it needs idle processors. On the busy machine, a load of large values also left a restarted replica behind for over 40 s. It raised the peak of the replica's memory from 124 to 149 MiB, probably because each thread fills redb's cache from its own arena.
 
 ## Memory
 
