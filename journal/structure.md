@@ -77,6 +77,8 @@ The costs:
 
 `planted-bugs/run.sh --check` only shows that a patch applies. One patch applied and no longer compiled, because an
 import had gone. All 195 patches of the core were therefore compiled after the steps, in batches of disjoint files.
+The 41 that had changed were also run, and 40 were caught. `overload-catches-up-from-primary` survived 12,000 seeds. With it
+applied, 500 digests are the same before and after the steps, so they are not the cause. It now names a test that catches it.
 
 ## Wrappers
 
