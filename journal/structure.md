@@ -8,7 +8,7 @@ are too wide, and that many identifiers are metaphors. About 36 fixed bugs had c
 | | `da86d9a9` | With the new features | With `ConsensusState` | With all owners | Goal |
 |---|---|---|---|---|---|
 | Fields of `Replica` | 55 | 63 | 58 | 31 | Divided among owners |
-| Methods of `Replica` | 499 | 570 | 508 | 189 | |
+| Methods of `Replica` | 499 | 570 | 508 | 190 | |
 | Files that implement it | 48 | | 59 | 21 | |
 | Directories that use it, of eight | | | 8 | 1 | 1 |
 | Invariants that are checked after each step | 0 | 0 | 13 | 13 | |
