@@ -39,4 +39,3 @@ The parts were not measured separately on real processes. Each has a planted bug
 ## Not done
 
 - The gap has one source at a time, so a replica cannot catch up while the log is faster than any one peer's spare uplink.
-- A backup that stores the log in time and applies it too slowly is not paced for. It stays a copy and a vote until its log is full.

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use vsrlog_core::message::{Payload, TrafficClass};
 use vsrlog_core::types::ReplicaId;
-use vsrlog_sim::{A, Bottleneck, CallOptions, ClientId, Cluster, ClusterOptions, D, E, F, Packet};
+use vsrlog_sim::{
+    A, Bottleneck, CallOptions, ClientId, Cluster, ClusterOptions, D, E, F, Packet, Stage,
+};
 
 use crate::script::*;
 
@@ -140,4 +142,16 @@ fn slow_zone_or_faulty_replicas_do_not_slow_admission() {
         assert!(share > 0.99, "the committed share is {share} with {percents:?}");
         assert!(compute_lag_s(&cluster, F) > 3.0, "{cluster}");
     }
+}
+
+#[test]
+fn admission_slows_for_voters_of_two_zones_that_store_in_time_and_apply_slowly() {
+    let (mut cluster, client) = start_with_short_log(REQUEST_BYTES);
+    // An entry then takes about 7 ms.
+    [D, F].into_iter().for_each(|replica| cluster.slow_stage(replica, Stage::Apply, 900));
+
+    let share = offer_load(&mut cluster, client, 30);
+
+    assert!((0.6..0.9).contains(&share), "the committed share is {share}: {cluster}");
+    assert_eq!([D, F].map(|replica| cluster.get_status(replica).transfer_count), [0, 0]);
 }

@@ -1,8 +1,8 @@
 //! Slows admission before healthy members fall out of the retained log.
 //!
-//! A member *lags* if its log is a checkpoint interval behind the primary's. Once per period, the primary compares
-//! the rate of each such member with the *reference rate*, which is the highest recent rate of its log without
-//! pacing. It then admits a little less than one member's rate, so that this member gains:
+//! A member *lags* if what it has stored and applied is a checkpoint interval behind the primary's log. Once per
+//! period, the primary compares the rate of each such member with the *reference rate*, which is the highest recent
+//! rate of its log without pacing. It then admits a little less than one member's rate, so that this member gains:
 //!
 //! - If members of several failure domains lag, the quorum is faster than the cluster. The second slowest domain
 //!   then sets the rate, provided that it has half of the reference rate.
@@ -40,7 +40,7 @@ const MAX_POSITION_COUNT: usize = 64 * POSITIONS_PER_INTERVAL as usize;
 struct Member {
     id: ReplicaId,
     domain: usize,
-    commit: OpNumber,
+    processed_op: OpNumber,
 }
 
 /// The average rate of a lagging member.
@@ -125,9 +125,9 @@ impl LagPacing {
         // With a short checkpoint interval, the entries in transit alone can exceed it.
         let min_position = start_position.min(self.head_position.saturating_sub(max_lag_bytes));
         let (previous_samples, mut rates) = (std::mem::take(&mut self.lagging_members), Vec::new());
-        for &Member { id, domain, commit } in members {
+        for &Member { id, domain, processed_op } in members {
             let Some(position) =
-                self.find_position(commit).filter(|&position| position < min_position)
+                self.find_position(processed_op).filter(|&position| position < min_position)
             else {
                 continue;
             };
@@ -172,7 +172,7 @@ impl LagPacing {
             .map(|(id, heartbeat)| Member {
                 id,
                 domain: get_failure_domain(context, id),
-                commit: heartbeat.commit,
+                processed_op: heartbeat.processed_op,
             })
             .collect();
         let max_lag_bytes = context.config.checkpoint_interval_bytes as u64;
