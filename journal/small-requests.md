@@ -187,3 +187,11 @@ on two cores is now 20,000, which gave a p50 of 16 and 24 ms on that machine.
 - **A backup's progress as news only to the primary** would halve the heartbeats under load. Four scripts, three of them of placement and
   handover, failed with it. Two of them failed again without it (see above), so it is not proven to be the cause.
 - **Padding packets to one size**, for longer GSO batches, was estimated at 0.4 cores. quinn pads only to the MTU.
+
+## Third pass: a profile
+
+3,000 clients sent 45,000 requests/s on 12 cores, which uses each connection as often as `single_transfers` does. A request took 61 µs on the clients' threads,
+49 µs on the entry point's network threads, 12 µs in the emulator, and 7 to 10 µs on each protocol thread.
+
+On both ends the kernel has 11 µs, quinn 9 to 10, the transport 7 to 8, and C code, which is mostly encryption, copies and the allocator, 8 to 10. No function has more than 5%, and
+trivial ones that touch a connection first are among the largest. So no local change can give a third. That takes fewer connections, or fewer cache lines in each.

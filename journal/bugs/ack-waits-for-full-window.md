@@ -31,3 +31,4 @@ A smaller forwarding window, twice the credit, a fixed congestion window and a f
 by the processor, and show nothing.
 
 **What remains.** The five connections of one uplink still advance at different rates. A backup at the end of a slow one applies late, which holds back its own clients' credit.
+[Saturated uplinks](../saturated-uplinks.md) addresses that.

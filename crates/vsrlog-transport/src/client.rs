@@ -265,6 +265,7 @@ impl ClientTransport {
         };
         let ClientTransportConfig { cluster_id, credentials, .. } = config;
         let owner = Arc::new(LinkOwner {
+            uplink: Default::default(),
             cluster_id,
             process: None,
             credentials,

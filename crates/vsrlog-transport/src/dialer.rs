@@ -292,6 +292,7 @@ mod tests {
     fn client_probes_often_only_after_activity() {
         let authority = CertificateAuthority::generate().unwrap();
         let owner = Arc::new(LinkOwner {
+            uplink: Default::default(),
             cluster_id: 1.into(),
             process: None,
             credentials: authority.issue_credentials(&Identity::Client("test".into())).unwrap(),

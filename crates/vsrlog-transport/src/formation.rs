@@ -194,7 +194,13 @@ async fn dial_replica(
 
 fn create_owner(credentials: &Credentials) -> LinkOwner {
     let (cluster_id, credentials) = (ClusterId::UNASSIGNED, credentials.clone());
-    LinkOwner { cluster_id, process: None, credentials, sink: Box::new(|_, _| {}) }
+    LinkOwner {
+        cluster_id,
+        process: None,
+        credentials,
+        uplink: Default::default(),
+        sink: Box::new(|_, _| {}),
+    }
 }
 
 fn open_endpoint(

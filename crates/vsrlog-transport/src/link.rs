@@ -11,6 +11,7 @@ use vsrlog_core::types::{Checksum, ClientIdentity, ClusterId, Epoch, ReplicaId, 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::certificates::{Credentials, Identity};
+use crate::congestion::Uplink;
 use crate::connection::MessageBatch;
 use crate::error::{ConnectionError, TransportError};
 
@@ -87,6 +88,8 @@ pub(crate) struct LinkOwner {
     /// Absent for a client.
     pub(crate) process: Option<ReplicaProcess>,
     pub(crate) credentials: Credentials,
+    /// Only connections of [`Profile::Replica`](crate::profile::Profile::Replica) use it.
+    pub(crate) uplink: Uplink,
     /// Called on the driver's thread.
     pub(crate) sink: Box<dyn Fn(LinkId, LinkEvent<'_>) + Send + Sync>,
 }

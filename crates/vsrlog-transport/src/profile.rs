@@ -182,7 +182,7 @@ impl Profile {
         config
     }
 
-    fn is_between_replicas(self) -> bool {
+    pub(crate) fn is_between_replicas(self) -> bool {
         matches!(self, Self::Replica | Self::Bulk)
     }
 }

@@ -21,6 +21,7 @@ use vsrlog_core::types::{
 
 use crate::body_pool::BodyPool;
 use crate::certificates::{Credentials, Identity};
+use crate::congestion::Uplink;
 use crate::connection::MessageBatch;
 use crate::dial_requests::{DialRequests, RequestAction};
 use crate::driver::{Acceptor, AdmitPeer, Driver, DriverConfig};
@@ -226,8 +227,10 @@ impl ReplicaTransport {
             removal_epoch: [0; 4],
         };
         let dial_requests = Arc::default();
-        let create_owner =
-            |profile| create_owner(&config, process, profile, &sink, &bulk_mailbox, &dial_requests);
+        let uplink = Uplink::default();
+        let create_owner = |profile| {
+            create_owner(&config, process, profile, &sink, &bulk_mailbox, &dial_requests, &uplink)
+        };
         let dial_settings = DialSettings {
             local_address: select_dial_address(&config.replica_addresses, config.has_host_names),
             options: config.network,
@@ -339,6 +342,7 @@ impl ReplicaTransport {
         let requested_address = EncodedAddress::encode_address(own_address);
         let mailbox = self.bulk_dialer.mailbox.clone();
         let owner = Arc::new(LinkOwner {
+            uplink: Default::default(),
             cluster_id,
             process: process.map(|process| ReplicaProcess { requested_address, ..process }),
             credentials: self.credentials.clone(),
@@ -367,6 +371,7 @@ impl ReplicaTransport {
         let LinkOwner { cluster_id, process, .. } = *self.dial_owners[1];
         let (removal_epoch, mailbox) = (epoch.0.to_le_bytes(), self.bulk_dialer.mailbox.clone());
         let owner = Arc::new(LinkOwner {
+            uplink: Default::default(),
             cluster_id,
             process: process.map(|process| ReplicaProcess { removal_epoch, ..process }),
             credentials: self.credentials.clone(),
@@ -596,6 +601,7 @@ fn create_owner(
     sink: &Sink,
     bulk_mailbox: &Arc<Mailbox>,
     dial_requests: &Arc<Mutex<DialRequests>>,
+    uplink: &Uplink,
 ) -> Arc<LinkOwner> {
     let dial_requests = dial_requests.clone();
     let (sink, bulk_mailbox, own_id) = (sink.clone(), bulk_mailbox.clone(), config.replica_id);
@@ -638,6 +644,7 @@ fn create_owner(
         cluster_id,
         process: Some(process),
         credentials,
+        uplink: uplink.clone(),
         sink: Box::new(handle_event),
     })
 }

@@ -23,6 +23,10 @@ impl SendCredit {
         self.awaited.map(|(_, resend_time)| resend_time)
     }
 
+    pub(super) fn is_grant_awaited(&self) -> bool {
+        self.awaited.is_some()
+    }
+
     /// Handles a message of the entry point. Returns whether it has the awaited grant, and ignores any other.
     pub(super) fn handle_credit(&mut self, credit: Credit) -> bool {
         let is_awaited = self.awaited.take_if(|(id, _)| *id == credit.id).is_some();

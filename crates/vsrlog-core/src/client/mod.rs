@@ -438,6 +438,9 @@ impl Client {
             Payload::ViewNotification(notification)
                 if notification.entry_points.replicas.count_replicas() > 0 =>
             {
+                if notification.has_spare_capacity && self.requests.is_waiting_only_for_credit() {
+                    context.router.handle_spare_capacity(message.sender);
+                }
                 self.follow_router();
                 self.follow_recommendation(message.view);
             }

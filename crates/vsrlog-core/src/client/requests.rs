@@ -440,6 +440,10 @@ impl RequestPipeline {
         !self.numbered.is_empty()
     }
 
+    pub(super) fn is_waiting_only_for_credit(&self) -> bool {
+        self.numbered.is_empty() && !self.waiting.is_empty() && self.credit.is_grant_awaited()
+    }
+
     fn is_idle(&self) -> bool {
         self.waiting.is_empty() && self.numbered.is_empty()
     }

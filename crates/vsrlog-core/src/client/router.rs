@@ -8,6 +8,9 @@
 //! The replicas report most failures (see `replica::recommendation`). What only this client sees, such as a
 //! broken link, is found by probes after a retry timeout. A client then leaves only for a replica that has
 //! answered such a probe, so it stays where it is during an outage. A wrong choice costs only time.
+//!
+//! A client that has nothing in flight, and waits for credit at a backlogged entry point, moves to a replica that
+//! has drained its own backlog. No uplink then idles at the end of an overload. The client returns afterwards.
 
 use std::num::NonZero;
 use std::time::Duration;
@@ -57,6 +60,8 @@ pub(super) struct Router {
     responsive: (Instant, ReplicaSet),
     /// Whether the entry point's last notification reported a backlog.
     is_backlogged: bool,
+    /// The replica that the client has left for lack of credit, until it reports no backlog.
+    overloaded_replica: Option<ReplicaId>,
     /// By replica: the nonzero `session_timeout_ms` of its last notification.
     session_timeouts_ms: [Option<NonZero<u32>>; MAX_REPLICA_COUNT],
     /// The entry point that the transport last reported as silent, and the time of that report.
@@ -90,6 +95,7 @@ impl Router {
             unprobed: ReplicaSet::default(),
             responsive: Default::default(),
             is_backlogged: false,
+            overloaded_replica: None,
             session_timeouts_ms: [None; MAX_REPLICA_COUNT],
             last_silence: None,
             suspected: ReplicaSet::default(),
@@ -206,6 +212,7 @@ impl Router {
         if now >= self.suspected_until {
             self.unprobed.0 |= self.suspected.0;
         }
+        self.overloaded_replica.into_iter().for_each(|replica| self.unprobed.insert(replica));
         if now - self.query_targets.0 >= QUERY_CONNECTION_TIMEOUT {
             self.query_targets = (now, [ReplicaSet::default(), self.query_targets.1[0]]);
         }
@@ -299,6 +306,19 @@ impl Router {
         }
     }
 
+    /// Handles a report that `replica` would grant credit at once, while the client only waits for credit.
+    pub(super) fn handle_spare_capacity(&mut self, replica: ReplicaId) {
+        if self.is_backlogged
+            && replica != self.entry_point
+            && self.is_connected(replica)
+            && !self.suspected.contains(replica)
+            && self.get_recommended_replicas().contains(replica)
+        {
+            self.overloaded_replica = Some(std::mem::replace(&mut self.entry_point, replica));
+            self.is_backlogged = false;
+        }
+    }
+
     fn suspect_others(&mut self, now: Instant, responsive: ReplicaSet) {
         self.suspected = ReplicaSet(self.connected.0 & !responsive.0);
         self.suspected_until = now + SUSPICION_DURATION;
@@ -330,6 +350,8 @@ impl Router {
         if sender == self.entry_point {
             self.is_backlogged = notification.is_backlogged;
         }
+        self.overloaded_replica
+            .take_if(|replica| *replica == sender && !notification.is_backlogged);
         if notification.entry_points.replicas.count_replicas() > 0 {
             self.topology.record_entry_points(view, notification.entry_points);
             if notification.echo >= self.responsive.0 {
@@ -412,8 +434,9 @@ impl Router {
         let order = [self.entry_point, self.preferred];
         let order = if may_return { [order[1], order[0]] } else { order };
         let candidates = order.into_iter().chain(self.spare).chain(self.connected.iter());
-        self.entry_point =
-            candidates.min_by_key(|&replica| rate(self, replica)).expect("there are candidates");
+        self.entry_point = candidates
+            .min_by_key(|&replica| (rate(self, replica), self.overloaded_replica == Some(replica)))
+            .expect("there are candidates");
         if !self.is_connected(self.entry_point) {
             self.entry_point = self.preferred;
         }
@@ -446,7 +469,8 @@ mod tests {
             entry_points,
             primary: ReplicaId(0),
             is_backlogged: false,
-            reserved: [0; 2],
+            has_spare_capacity: false,
+            reserved: [0; 1],
             session_timeout_ms: 0,
         }
     }

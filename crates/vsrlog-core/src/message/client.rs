@@ -325,8 +325,10 @@ define_wire_struct! {
         primary: ReplicaId,
         /// Whether the sender has a queue of requests that moves. A long wait is then no sign of a fault.
         is_backlogged: bool,
+        /// Whether the sender has drained its own backlog, and would grant credit at once.
+        has_spare_capacity: bool,
         /// Zero.
-        reserved: [u8; 2],
+        reserved: [u8; 1],
         /// The sender's `session_timeout_ms`, which applies once it is the primary, or zero if that exceeds the field.
         session_timeout_ms: u32,
     }

@@ -166,7 +166,8 @@ fn c05_higher_view_of_an_isolated_replica_does_not_divert_the_client() {
         entry_points,
         primary: C,
         is_backlogged: false,
-        reserved: [0; 2],
+        has_spare_capacity: false,
+        reserved: [0; 1],
         session_timeout_ms: 0,
     };
     packet.message.payload = Payload::ViewNotification(notification);

@@ -165,3 +165,35 @@ fn backlog_uses_the_uplinks_of_all_entry_points() {
     println!("{answered_count} of {capacity} requests were answered");
     assert!(answered_count >= capacity * 85 / 100, "{answered_count} of {capacity}");
 }
+
+#[test]
+fn longest_backlog_spreads_over_drained_entry_points_without_resends_and_its_clients_return() {
+    let mut options = create_options(&[0, 0, 1, 1, 2, 2]);
+    let get_round_trip = |a, b| Duration::from_millis(if a == b { 0 } else { 2 });
+    options.network.set_zone_round_trips(&options.zones, get_round_trip);
+    let mut cluster = Cluster::start(options);
+    let replicas = [B; 12].into_iter().chain(ALL.into_iter().skip(2));
+    let clients: Vec<ClientId> =
+        replicas.map(|replica| cluster.add_client_at(ClientLocation::At(replica))).collect();
+    cluster.run_for(Duration::from_secs(1));
+    clients.iter().for_each(|&client| _ = cluster.commit_request(client));
+    for replica in ALL {
+        cluster.set_bandwidth(Bottleneck::Egress(replica.into()), Some(LINK_BYTES_PER_S));
+    }
+    let requests = cluster.copy_packets(match_packets!(Payload::Request(..)));
+    let senders =
+        clients[..12].iter().cycle().take(160).chain(clients[12..].iter().cycle().take(100));
+    let calls: Vec<CallId> = senders.map(|&client| submit_batch(&mut cluster, client)).collect();
+
+    // The uplink of B alone needs 16 s for five copies.
+    cluster.run_for(Duration::from_secs(13));
+
+    let answered_count = calls.iter().filter(|&&call| cluster.get_result(call).is_some()).count();
+    assert_eq!(answered_count, calls.len());
+    assert_eq!(cluster.get_matched_packets(requests).len(), calls.len());
+    for _ in 0..10 {
+        cluster.run_for(Duration::from_secs(1));
+        clients.iter().for_each(|&client| _ = cluster.commit_request(client));
+    }
+    assert!(clients[..10].iter().all(|&client| cluster.get_client(client).get_entry_point() == B));
+}

@@ -6,7 +6,9 @@ use vsrlog_core::entry::EntryKind;
 use vsrlog_core::message::{BundleReader, Payload};
 use vsrlog_core::types::{ReplicaId, View};
 use vsrlog_core::{ProtocolConfig, TraceEvent};
-use vsrlog_sim::{A, B, C, CallOptions, ClientId, ClientLocation, Cluster, ClusterOptions, D, E};
+use vsrlog_sim::{
+    A, B, C, CallOptions, ClientId, ClientLocation, Cluster, ClusterOptions, D, E, F,
+};
 use vsrlog_sim::{LinkState, Packet, RuleId, Stage};
 
 use crate::script::*;
@@ -223,6 +225,30 @@ fn third_slow_entry_point_is_excluded_once_it_is_a_health_timeout_behind() {
 
     let exclusion_count = cluster.count_event(TraceEvent::ExcludedEntryPoint) - initial_count;
     assert_eq!(exclusion_count, 3 * ALL.len() as u64);
+}
+
+#[test]
+fn overload_shortens_the_hold_time_of_an_excluded_entry_point() {
+    let (mut cluster, client) = start_with_protocol(configure_single_entry_ranges());
+    let clients = [A, B, C, D, E].map(|replica| add_settled_client(&mut cluster, replica));
+    let is_recommended =
+        |cluster: &Cluster| cluster.get_client(client).get_recommended_replicas().contains(F);
+    // The fourth exclusion has a hold time of 8 s.
+    for _ in 0..4 {
+        while !is_recommended(&cluster) {
+            cluster.run_for(Duration::from_millis(100));
+        }
+        cluster.stall_stage(F, Stage::Apply);
+        run_load(&mut cluster, client, 2 * FAILOVER_BUDGET);
+        cluster.resume_stage(F, Stage::Apply);
+        assert!(!is_recommended(&cluster));
+    }
+    ALL.into_iter().for_each(|replica| cluster.slow_stage(replica, Stage::Apply, 400));
+
+    (0..1_800).for_each(|index| _ = cluster.submit_request(clients[index % clients.len()]));
+    cluster.run_for(Duration::from_secs(3));
+
+    assert!(is_recommended(&cluster));
 }
 
 /// Overloads the state machines, checks the recommendations and the clients' moves, and returns the number of

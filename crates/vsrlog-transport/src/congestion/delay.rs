@@ -29,6 +29,9 @@ use crate::profile::STREAM_WINDOW_BYTES;
 
 const MIN_WINDOW: u64 = 16 << 10;
 const MAX_WINDOW: u64 = STREAM_WINDOW_BYTES as u64;
+/// A connection's share of its uplink exceeds its own window by at most this factor, because the path may have a
+/// narrower bottleneck of its own.
+const MAX_SHARING_FACTOR: u64 = 4;
 /// The growth just after a reduction. It is per time, so that a competitor's queue does not slow it.
 const MIN_GROWTH_BYTES_PER_S: f64 = 750e3;
 
@@ -153,7 +156,7 @@ impl DelayController {
         if sent < self.changed_at {
             return;
         }
-        let is_window_used = self.in_flight_bytes + bytes >= self.window / 2;
+        let is_window_used = self.in_flight_bytes + bytes >= self.get_shared_window() / 2;
         if now >= *self.sampling_starts_at.get_or_insert(now + rtt) {
             self.sample.is_window_used |= is_window_used;
             self.sample.has_seen_empty_queue |= rtt - self.base_rtt < MAX_EMPTY_QUEUE_DELAY;
@@ -235,6 +238,14 @@ impl DelayController {
         self.experiment = Some(Experiment::Delay { window });
     }
 
+    /// Returns the window that limits the sender (see `uplink`).
+    fn get_shared_window(&self) -> u64 {
+        match self.signals.shared_window.load(Relaxed) {
+            0 => self.window,
+            share => share.clamp(MIN_WINDOW, self.window * MAX_SHARING_FACTOR),
+        }
+    }
+
     /// A lower RTT is within the noise of the hosts.
     fn get_base_rtt_s(&self) -> f64 {
         self.base_rtt.as_secs_f64().max(0.001)
@@ -305,6 +316,7 @@ impl Controller for DelayController {
         self.in_flight_bytes = in_flight;
         if let Some((sent, bytes)) = self.current_ack.take() {
             self.handle_ack(now, sent, bytes);
+            self.signals.own_window.store(self.window, Relaxed);
         }
     }
 
@@ -324,13 +336,13 @@ impl Controller for DelayController {
     }
 
     fn window(&self) -> u64 {
+        let window = self.get_shared_window();
         // quinn paces by the smoothed RTT, which one scheduling delay inflates for many round trips.
-        let is_unpaced = self.in_flight_bytes + MAX_BATCH_BYTES <= self.window
+        let is_unpaced = self.in_flight_bytes + MAX_BATCH_BYTES <= window
             && !self.signals.is_congested.load(Relaxed);
         // The packet of an ACK is filled with data, so the excess over the window needs a limit.
-        let is_exempt =
-            self.signals.is_ack_due.load(Relaxed) && self.in_flight_bytes < 2 * self.window;
-        if is_unpaced || is_exempt { UNLIMITED_WINDOW } else { self.window }
+        let is_exempt = self.signals.is_ack_due.load(Relaxed) && self.in_flight_bytes < 2 * window;
+        if is_unpaced || is_exempt { UNLIMITED_WINDOW } else { window }
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {

@@ -2,6 +2,7 @@
 //! its progress, and can send one packet past a full window.
 
 mod delay;
+mod uplink;
 
 use std::any::Any;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::delay::DelayConfig;
 use self::delay::DelayController;
+pub(crate) use self::uplink::{Uplink, UplinkShare};
 
 /// quinn applies no pacing to a window above `u32::MAX`.
 const UNLIMITED_WINDOW: u64 = 1 << 40;
@@ -61,6 +63,9 @@ pub(crate) struct PathSignals {
     pub(crate) is_ack_due: AtomicBool,
     /// Whether the sender has recently overloaded the path.
     pub(crate) is_congested: AtomicBool,
+    /// The window of a [`DelayController`], and its share of an [`Uplink`]. Zero stands for none.
+    pub(crate) own_window: AtomicU64,
+    pub(crate) shared_window: AtomicU64,
     pub(crate) last_sent_packet: AtomicU64,
     pub(crate) largest_acknowledged_packet: AtomicU64,
     /// The bytes of the largest packet that was acknowledged since the connection last reset this.

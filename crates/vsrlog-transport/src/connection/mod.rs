@@ -41,7 +41,7 @@ use vsrlog_core::types::ClientIdentity;
 
 use crate::body_pool::BodyPool;
 use crate::certificates::Identity;
-use crate::congestion::{get_path_signals, has_open_window};
+use crate::congestion::{UplinkShare, get_path_signals, has_open_window};
 use crate::dial_requests::REQUEST_PING_INTERVAL;
 use crate::error::ConnectionError;
 use crate::link::{DialTarget, LinkEvent, LinkId, LinkOwner, ReplicaProcess};
@@ -121,6 +121,8 @@ pub(crate) struct Connection {
     /// Each large request holds a clone until it is acknowledged.
     request_guard: Arc<()>,
     prober: Prober,
+    /// Present while a connection of [`Profile::Replica`] is established.
+    uplink_share: Option<UplinkShare>,
     pub(crate) packet_sizer: PacketSizer,
     /// Whether the next packet holds a heartbeat or a probe, which a full window must not delay.
     is_next_packet_urgent: bool,
@@ -151,6 +153,7 @@ impl Connection {
         let ping_at = now + profile.get_max_probe_interval();
         Self {
             prober: Prober::new(get_path_signals(&quic), profile, now),
+            uplink_share: None,
             packet_sizer: PacketSizer::new(config, &quic, now),
             first_authority_generation: owner.credentials.get_authority_generation(),
             quic,
@@ -215,6 +218,8 @@ impl Connection {
 
     pub(crate) fn establish(&mut self, link: LinkId, peer: &Identity, window_bytes: Option<u32>) {
         self.receiver.window_bytes = window_bytes;
+        self.uplink_share =
+            self.is_replica_link.then(|| UplinkShare::new(self.owner.uplink.clone()));
         window_bytes.inspect(|&window| self.quic.set_receive_window(window.into()));
         self.phase = Phase::Established { link, peer: peer.to_client_identity() };
         if self.target.is_none() {
@@ -227,7 +232,7 @@ impl Connection {
         let (code, reason) = hello::encode_close(error, &self.owner);
         self.quic.close(now, code, reason);
         (self.phase, self.response_stall_deadline) = (Phase::Closed, None);
-        (self.writers, self.receiver, self.overflow_timer) = Default::default();
+        (self.writers, self.receiver, self.overflow_timer, self.uplink_share) = Default::default();
         self.is_next_packet_urgent = true;
     }
 
@@ -369,6 +374,9 @@ impl Connection {
             self.writers.iter_mut().filter(|writer| writer.traffic_class != TrafficClass::Responses)
         {
             writer.write_queue(&mut self.quic, usize::MAX);
+        }
+        if let Some(share) = &mut self.uplink_share {
+            self.prober.share_window(share);
         }
         // A probe that is filled with data could otherwise be lost for ever, and no loss be detected.
         let can_fragment = socket.can_send_fragments() && !self.prober.has_unanswered_probe();

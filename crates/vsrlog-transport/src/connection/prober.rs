@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 use quinn_proto::{ConnectionStats, Transmit};
 
 use super::host_silence::HostSilence;
-use crate::congestion::PathSignals;
+use crate::congestion::{PathSignals, UplinkShare};
 use crate::profile::Profile;
 
 /// A peer is given up after this much silence and [`MIN_UNANSWERED_PROBE_COUNT`] probes. The count
@@ -45,6 +45,8 @@ const MAX_LOSSY_AWAITING_COUNT: u32 = 128;
 const MAX_PROBES_PER_RTT: u32 = 8;
 /// With a smoothed RTT this far above its minimum, loss is attributed to an overflowing queue.
 const MAX_LOSSY_QUEUE_DELAY: Duration = Duration::from_millis(100);
+/// That minimum counts as at most this, because a connection that starts behind a full queue never sees it empty.
+const MAX_BASE_RTT: Duration = Duration::from_millis(150);
 
 const LOSS_SAMPLE_PACKET_COUNT: usize = 16;
 const LOSSY_RATIO: f32 = 0.02;
@@ -61,6 +63,7 @@ pub(super) struct Prober {
     /// Whether the host had exceeded the limits of silence at the last unanswered probe.
     was_host_silent: bool,
     max_interval: Duration,
+    is_client_link: bool,
     pub(super) ack_delay: Duration,
     /// The last packet that must be acknowledged, unless it or a later one has been.
     awaited_packet: Option<u64>,
@@ -98,6 +101,7 @@ impl Prober {
             host: None,
             was_host_silent: false,
             max_interval: profile.get_max_probe_interval(),
+            is_client_link: !profile.is_between_replicas(),
             ack_delay: profile.get_expected_ack_delay(),
             awaited_packet: None,
             is_next_packet_awaited: false,
@@ -113,13 +117,19 @@ impl Prober {
             sample_packet_count: 0,
             sample_weight: 0.0,
             loss_ratio: 0.0,
-            min_rtt: Duration::MAX,
+            min_rtt: MAX_BASE_RTT,
             queue_delay: Duration::ZERO,
         }
     }
 
     pub(super) fn set_window_bypassed(&self, is_bypassed: bool) {
         self.signals.is_window_bypassed.store(is_bypassed, Relaxed);
+    }
+
+    pub(super) fn share_window(&self, share: &mut UplinkShare) {
+        let PathSignals { own_window, shared_window, is_congested, .. } = &*self.signals;
+        let window = is_congested.load(Relaxed).then(|| own_window.load(Relaxed));
+        shared_window.store(share.update_window(window, self.min_rtt).unwrap_or(0), Relaxed);
     }
 
     pub(super) fn set_ack_due(&self, is_due: bool) {
@@ -220,7 +230,12 @@ impl Prober {
         let interval = (silence / 4).max(min_interval).min(max_interval);
         let excess_count =
             self.awaiting_connection_count.saturating_sub(MAX_UNTHROTTLED_AWAITING_COUNT);
-        Some(self.last_sent_at + interval.max(INTERVAL_PER_AWAITING_CONNECTION * excess_count))
+        let deadline =
+            self.last_sent_at + interval.max(INTERVAL_PER_AWAITING_CONNECTION * excess_count);
+        // On a narrow link with a full queue, the ACKs of many clients' early probes would keep it full.
+        let is_deferred = self.is_client_link && !self.is_lossy();
+        let min_silence = if is_deferred { rtt.min(MIN_REPORTED_SILENCE) } else { Duration::ZERO };
+        Some(deadline.max(self.silent_since + min_silence))
     }
 
     pub(super) fn poll_action(&mut self, now: Instant, rtt: Duration) -> Option<ProbeAction> {
@@ -357,6 +372,17 @@ mod tests {
             path.prober.handle_received(path.now, &path.statistics);
             assert_eq!(path.send_batch(1), expected);
         }
+    }
+
+    #[test]
+    fn client_link_that_starts_behind_a_full_queue_gets_no_copies_and_no_early_probe() {
+        let mut path = LossyPath::new();
+        path.prober = Prober::new(Arc::default(), Profile::ClientDialer, path.now);
+        (path.prober.loss_ratio, path.statistics.path.rtt) = (0.3, Duration::from_millis(400));
+        path.prober.handle_received(path.now, &path.statistics);
+        assert_eq!(path.send_batch(1), (1, 400_000));
+        path.now += path.statistics.path.rtt;
+        assert_eq!(path.send_batch(1), (1, 50_000), "the first packet is overdue");
     }
 
     #[test]

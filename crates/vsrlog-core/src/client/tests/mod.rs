@@ -114,7 +114,8 @@ impl Fixture {
             entry_points: EntryPoints { replicas: ReplicaSet(entry_points), version: 1 },
             primary: ReplicaId(((view - 1) % 3) as u8),
             is_backlogged: false,
-            reserved: [0; 2],
+            has_spare_capacity: false,
+            reserved: [0; 1],
             session_timeout_ms: 0,
         };
         self.deliver_from(sender, view, Payload::ViewNotification(notification));
@@ -392,6 +393,7 @@ fn idle_session_is_replaced_after_a_replica_announces_a_lower_timeout() {
         entry_points,
         primary,
         is_backlogged,
+        has_spare_capacity: false,
         reserved,
         session_timeout_ms,
     };

@@ -273,6 +273,15 @@ impl EntryPoint {
         self.credit.is_backlogged(context.get_now())
     }
 
+    /// Returns whether this entry point has drained a recent backlog, and is current. One that had no backlog
+    /// attracts no clients, because their requests would lengthen the queue before a bottleneck that all share.
+    pub(super) fn has_spare_capacity(&self, context: &StepContext) -> bool {
+        let commit = context.consensus.get_commit();
+        self.is_backlogged(context)
+            && !self.credit.is_limited()
+            && context.find_primary_heartbeat().is_none_or(|heartbeat| heartbeat.commit <= commit)
+    }
+
     /// Without this lookup the retry is still forwarded, and a fence makes the client repeat it.
     fn queue_retry(&mut self, context: &StepContext, state: &StateManager, retry: Retry) {
         let EntryPoint { retries, retry_count, .. } = self;

@@ -37,6 +37,8 @@ const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(40);
 const MIN_WINDOW_RANGE_COUNT: usize = 2;
 /// The primary's own window holds at least one such range, divided by this.
 const OWN_WINDOW_DIVISOR: usize = 4;
+/// A burst reopens the window in steps. As a whole, it would leave the link idle until its last confirmation.
+const WINDOW_STEPS_PER_RANGE: usize = 8;
 /// The shortest time between two bundles under a high load.
 const BUNDLE_INTERVAL: Duration = Duration::from_micros(500);
 
@@ -288,7 +290,7 @@ impl EntryPoint {
         {
             return;
         }
-        let (mut bundle, mut sent_bytes) = (BundleWriter::default(), 0);
+        let (mut bundle, mut sent_bytes, mut step_bytes) = (BundleWriter::default(), 0, 0);
         while sent_bytes < available_bytes {
             let Some(item) = self.stream.take_unsent_item(now).cloned() else {
                 // A submission is charged with more bytes than its entry, and may wait in the primary's queue.
@@ -301,7 +303,11 @@ impl EntryPoint {
                 break;
             };
             let size = item.submission.get_size();
-            sent_bytes += size;
+            (sent_bytes, step_bytes) = (sent_bytes + size, step_bytes + size);
+            if step_bytes >= context.config.max_range_bytes / WINDOW_STEPS_PER_RANGE {
+                self.stream.window.record_sent(now, OpNumber(item.token), step_bytes);
+                step_bytes = 0;
+            }
             match item.submission {
                 _ if primary == context.id => {
                     if let Some(admission) = &mut admission {
@@ -335,9 +341,11 @@ impl EntryPoint {
             }
         }
         send_bundle(context, actions, &mut bundle);
+        let stream = &mut self.stream;
+        if step_bytes > 0 {
+            stream.window.record_sent(now, OpNumber(stream.next_token - 1), step_bytes);
+        }
         if sent_bytes > 0 {
-            let stream = &mut self.stream;
-            stream.window.record_sent(now, OpNumber(stream.next_token - 1), sent_bytes);
             stream.batch_timer = BatchTimer::start(context.clock, BUNDLE_INTERVAL);
         }
     }

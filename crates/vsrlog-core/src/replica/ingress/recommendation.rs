@@ -7,7 +7,10 @@
 //! Two rules keep clients from moving back and forth. Slow replicas are excluded only while they are a
 //! minority, backlogged ones included, so overload moves few clients. Only a lag of the health timeout excludes a
 //! replica regardless. And a replica returns only after it has been fit for a hold time,
-//! which doubles if it fails again soon. Nothing here affects safety.
+//! which doubles if it fails again soon.
+//!
+//! While half of the replicas are backlogged, clients wait anyway and every uplink is needed. A replica then returns
+//! once its lag has been below a quarter of the health timeout for half of that timeout. Nothing here affects safety.
 
 use std::time::Duration;
 
@@ -95,21 +98,23 @@ impl Recommendation {
         let was_adopted = self.view == context.consensus.get_view();
         let Recommendation { entry_points, records, .. } = self;
         let (mut working, mut slow) = (ReplicaSet::default(), ReplicaSet::default());
-        let (mut backlogged, mut far_behind) = (ReplicaSet::default(), ReplicaSet::default());
+        let mut far_behind = ReplicaSet::default();
         let heartbeats = (context.peers.iter_linked().chain([(context.id, &own_heartbeat)]))
             .filter(|(_, heartbeat)| heartbeat.recovery_state == RecoveryState::Verified);
         let refusing = heartbeats
             .clone()
             .filter(|(_, heartbeat)| state.get_determinism().is_sender_refusing(heartbeat));
         let refusing: ReplicaSet = refusing.map(|(replica, _)| replica).collect();
+        let backlogged = heartbeats.clone().filter(|(_, heartbeat)| heartbeat.is_backlogged);
+        let backlogged: ReplicaSet = backlogged.map(|(replica, _)| replica).collect();
+        let is_overloaded = 2 * backlogged.count_replicas() >= heartbeats.clone().count();
+        let health_timeout = context.config.get_health_timeout();
         let mut ops: Vec<OpNumber> =
             heartbeats.clone().map(|(_, heartbeat)| heartbeat.processed_op).collect();
         ops.sort_unstable();
         let median_op = ops[ops.len() / 2];
         // The primary measures the lag, because a replica that receives nothing does not know of its own.
-        for (replica, &Heartbeat { processed_op, is_lagging, is_backlogged, replay, .. }) in
-            heartbeats
-        {
+        for (replica, &Heartbeat { processed_op, is_lagging, replay, .. }) in heartbeats {
             if replay.stage != ReplayStage::Finished {
                 continue;
             }
@@ -117,21 +122,21 @@ impl Recommendation {
             mark.take_if(|&mut (op, _)| op <= processed_op || !was_adopted);
             *mark = mark.or((processed_op < median_op).then_some((median_op, now)));
             working.insert(replica);
-            if is_backlogged {
-                backlogged.insert(replica);
-            }
             // Half of the timeout for a return, so that a lag near the limit causes no repetition.
             let max_lag = context.peers.get_round_trip(replica)
                 + if entry_points.replicas.contains(replica) { timeout } else { timeout / 2 };
-            if is_lagging || mark.is_some_and(|(_, time)| now - time >= max_lag) {
+            let max_lag = if is_overloaded { max_lag.max(health_timeout / 4) } else { max_lag };
+            if is_lagging && !is_overloaded || mark.is_some_and(|(_, time)| now - time >= max_lag) {
                 slow.insert(replica);
             }
-            if mark.is_some_and(|(_, time)| now - time >= context.config.get_health_timeout()) {
+            if mark.is_some_and(|(_, time)| now - time >= health_timeout) {
                 far_behind.insert(replica);
             }
         }
+        let max_hold_time = if is_overloaded { health_timeout / 2 } else { Duration::MAX };
         let is_held = |replica: ReplicaId, record: &Record| {
-            !entry_points.replicas.contains(replica) && now - record.changed_at < record.hold_time
+            !entry_points.replicas.contains(replica)
+                && now - record.changed_at < record.hold_time.min(max_hold_time)
         };
         // Those that are excluded already count too, or one after another could be.
         let impaired = working.iter().filter(|&replica| {
@@ -205,7 +210,8 @@ impl Recommendation {
                 .find_view_start()
                 .map_or(CLIENT, |_| context.consensus.get_primary()),
             is_backlogged: entry_point.is_backlogged(context),
-            reserved: [0; 2],
+            has_spare_capacity: entry_point.has_spare_capacity(context),
+            reserved: [0; 1],
             session_timeout_ms: context.config.session_timeout_ms.try_into().unwrap_or(0),
         })
     }

@@ -251,3 +251,14 @@ fn due_ack_passes_pacing_and_the_window_until_twice_that_is_in_flight() {
     controller.on_sent(now, MIN_WINDOW, 2);
     assert_eq!(controller.window(), MIN_WINDOW);
 }
+
+#[test]
+fn share_of_the_uplink_replaces_the_window_up_to_four_times_its_size() {
+    let now = Instant::now();
+    let mut controller = create_controller(DelayConfig::INTERACTIVE, now);
+    controller.set_window(now, 50_000, true);
+    for (share, expected) in [(0, 50_000), (1, MIN_WINDOW), (80_000, 80_000), (900_000, 200_000)] {
+        controller.signals.shared_window.store(share, Relaxed);
+        assert_eq!(controller.window(), expected);
+    }
+}

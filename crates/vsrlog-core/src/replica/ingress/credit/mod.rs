@@ -119,6 +119,11 @@ impl CreditIssuer {
         now < self.backlogged_until
     }
 
+    /// Returns whether the demand exceeds the limit.
+    pub(super) fn is_limited(&self) -> bool {
+        self.limited_since.is_some()
+    }
+
     /// Gives the client of a new session a window, so that its first batch needs no grant.
     pub(super) fn handle_registration(&mut self, now: Instant, connection: ConnectionId) {
         self.raise_window(now, connection, self.limits.batch_bytes, MIN_IDLE_TIME_FOR_REGISTRATION);
