@@ -1,4 +1,4 @@
-# Ten consumers on 3 Mbit/s get a small part of it (open)
+# Ten consumers on 3 Mbit/s get a small part of it
 
 **Found by.** A variant of the reproduction of [datapath-1](datapath-1-copies-fill-link.md), after its fix.
 
@@ -37,4 +37,19 @@ probes, which explain a quarter, and fragments, which explain nothing. Keeping t
 second rollback between that batch and its check must not go unnoticed. At 3 Mbit/s both releases print at most 2.6 MB and a consumer sometimes times out;
 0.2.0 printed nothing in five of eight runs, and `da86d9a9` something in all seven.
 
-**Test.** `reproductions/datapath/subscription_collapses_on_narrow_link.py`.
+**Fix.** There were two causes. A reply held at least one op, here about 1 MB, and was of no use until it was complete. And 60 idle connections kept the queue
+full: each probed eight times per round trip, and got three copies of each ACK, because a connection that starts behind a full queue takes the loss for random.
+
+| Change, cumulative; one run each | Share that was printed |
+|---|---|
+| None | 0% |
+| A fetch asks for what the link carried in 1 s, and may end within an op | 22% and 17% |
+| A client's connection does not probe before an ACK could have arrived | 37% |
+| No copies above a round trip of 250 ms | 50% |
+
+`next_batch` still returns whole ops, because a consumer may store only the op. `tail` uses `next_partial_batch`.
+
+**Cost.** A new subscription starts with 32 KiB and quadruples that, so it needs two or three more round trips to reach a whole block.
+
+**Tests.** `reproductions/datapath/subscription_collapses_on_narrow_link.py`, `large_op_arrives_in_parts_and_only_a_partial_batch_ends_within_it` and
+`client_link_that_starts_behind_a_full_queue_gets_no_copies_and_no_early_probe`.

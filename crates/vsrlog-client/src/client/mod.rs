@@ -4,6 +4,7 @@ mod coalescer;
 mod connector;
 mod driver;
 mod error;
+mod fetch_size;
 mod local_link;
 mod long_poll;
 mod membership;

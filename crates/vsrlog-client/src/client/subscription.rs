@@ -9,6 +9,7 @@ use std::fmt;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Instant;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,7 @@ use vsrlog_core::entry::{EntryKind, EntryRange};
 use vsrlog_core::typed::EncodingError;
 use vsrlog_core::types::{OpNumber, ReplicaId, Timestamp};
 
+use super::fetch_size::FetchSize;
 use super::poller::{PollTarget, Poller, TimeLimit};
 use super::{Client, ClientError, RollbackCheck};
 
@@ -78,23 +80,23 @@ pub struct Record {
 /// How a subscription fetches its records.
 #[derive(Clone, Copy)]
 pub(crate) struct Source {
-    /// Asks for the records from the op of a position on.
-    pub(crate) create_poll_target: fn(Position) -> PollTarget,
-    /// Appends the records in the reply to that question, and returns the last op that it covers.
-    pub(crate) decode_reply: fn(Reply, &mut Vec<Record>) -> Result<OpNumber, ClientError>,
+    /// Asks for the records from a position on, with a suggested limit of their size.
+    pub(crate) create_poll_target: fn(Position, usize) -> PollTarget,
+    /// Appends the records in the reply to that question, and returns the first position that it does not cover.
+    pub(crate) decode_reply: fn(Reply, &mut Vec<Record>) -> Result<Position, ClientError>,
     /// Whether a position stays valid when only ops without records are trimmed after it.
     pub(crate) skips_trimmed_ops: bool,
 }
 
 impl Source {
     pub(super) const REQUESTS: Self = Self {
-        create_poll_target: |position| PollTarget::Entries { first_op: position.op },
+        create_poll_target: |position, _| PollTarget::Entries { first_op: position.op },
         decode_reply: decode_requests,
         skips_trimmed_ops: false,
     };
 }
 
-fn decode_requests(reply: Reply, records: &mut Vec<Record>) -> Result<OpNumber, ClientError> {
+fn decode_requests(reply: Reply, records: &mut Vec<Record>) -> Result<Position, ClientError> {
     let entries = EntryRange::decode(reply.body).map_err(|error| EncodingError {
         message: format!("the reply is not a range of entries: {error}"),
         execution: Execution::NotExecuted,
@@ -105,7 +107,7 @@ fn decode_requests(reply: Reply, records: &mut Vec<Record>) -> Result<OpNumber, 
         timestamp: entry.get_header().timestamp,
         body: entry.get_body().clone(),
     }));
-    Ok(entries.get_last_op())
+    Ok((entries.get_last_op() + 1).into())
 }
 
 /// Committed records in log order, each once, from any replica and across failovers.
@@ -129,6 +131,9 @@ pub struct Subscription {
     consumed_position: Position,
     rollback_check: RollbackCheck,
     buffer: VecDeque<Record>,
+    fetch_size: FetchSize,
+    /// Since when the consumer has waited for the current fetch.
+    wait_start_time: Option<Instant>,
 }
 
 impl Subscription {
@@ -140,6 +145,8 @@ impl Subscription {
             consumed_position: from.max(OpNumber(1).into()),
             rollback_check: RollbackCheck::new(from.max(OpNumber(1).into())),
             buffer: VecDeque::new(),
+            fetch_size: FetchSize::default(),
+            wait_start_time: None,
         }
     }
 
@@ -178,54 +185,80 @@ impl Subscription {
         poll_fn(|context| self.poll_record(context)).await
     }
 
-    /// Waits for the next record, and returns it with all that were fetched together with it.
+    /// Waits for the next record, and returns it with all that were fetched together with it. The batch ends with
+    /// the last record of an op.
     pub async fn next_batch(&mut self) -> Result<Vec<Record>, ClientError> {
-        poll_fn(|context| self.poll_buffer(context)).await?;
-        self.consumed_position =
-            (self.buffer.back().expect("it is not empty").position.op + 1).into();
-        Ok(std::mem::take(&mut self.buffer).into())
+        while self.buffer.is_empty() || self.fetch_position.index > 0 {
+            poll_fn(|context| self.poll_fetch(context)).await?;
+        }
+        Ok(self.take_buffer())
+    }
+
+    /// Like [`Subscription::next_batch`], but the batch may end within an op. On a slow link it returns sooner.
+    pub async fn next_partial_batch(&mut self) -> Result<Vec<Record>, ClientError> {
+        while self.buffer.is_empty() {
+            poll_fn(|context| self.poll_fetch(context)).await?;
+        }
+        Ok(self.take_buffer())
+    }
+
+    fn take_buffer(&mut self) -> Vec<Record> {
+        let records = Vec::from(std::mem::take(&mut self.buffer));
+        self.update_consumed_position(records.last().expect("it is not empty").position.op);
+        records
     }
 
     fn poll_record(&mut self, context: &mut Context<'_>) -> Poll<Result<Record, ClientError>> {
-        ready!(self.poll_buffer(context))?;
+        while self.buffer.is_empty() {
+            ready!(self.poll_fetch(context))?;
+        }
         let record = self.buffer.pop_front().expect("it is not empty");
-        let (op, next_position) =
-            (record.position.op, self.buffer.front().map(|record| record.position));
-        self.consumed_position =
-            next_position.filter(|position| position.op == op).unwrap_or((op + 1).into());
+        self.update_consumed_position(record.position.op);
         Poll::Ready(Ok(record))
     }
 
-    /// Is ready when the buffer is not empty.
-    fn poll_buffer(&mut self, context: &mut Context<'_>) -> Poll<Result<(), ClientError>> {
+    /// `op` is that of the last returned record.
+    fn update_consumed_position(&mut self, op: OpNumber) {
+        let next_position =
+            self.buffer.front().map_or(self.fetch_position, |record| record.position);
+        self.consumed_position = next_position.min((op + 1).into());
+    }
+
+    /// Is ready after one reply, whose new records it appends to the buffer.
+    fn poll_fetch(&mut self, context: &mut Context<'_>) -> Poll<Result<(), ClientError>> {
         let Source { create_poll_target, decode_reply, .. } = self.source;
-        while self.buffer.is_empty() {
-            let (check, next_position) = (&mut self.rollback_check, self.fetch_position);
-            let position = check.get_request_position(next_position);
-            let reply = ready!(self.poller.poll_reply(context, &create_poll_target(position)));
-            if reply.is_ok()
-                && !check.accept_reply(next_position, self.poller.get_connection_number())
-            {
-                continue;
+        let (check, next_position) = (&mut self.rollback_check, self.fetch_position);
+        let position = check.get_request_position(next_position);
+        let poll_target = create_poll_target(position, self.fetch_size.get_max_bytes());
+        let wait_start_time = *self.wait_start_time.get_or_insert_with(Instant::now);
+        let reply = ready!(self.poller.poll_reply(context, &poll_target));
+        if let Ok(Reply { body, .. }) = &reply {
+            self.fetch_size.record_reply(body.len(), wait_start_time.elapsed());
+            self.wait_start_time = None;
+            if !check.accept_reply(next_position, self.poller.get_connection_number()) {
+                return Poll::Ready(Ok(()));
             }
-            let mut records = Vec::new();
-            let end = match reply.and_then(|reply| decode_reply(reply, &mut records)) {
-                Ok(last_op) => (last_op + 1).into(),
-                Err(error) if check.ignore_error(next_position, &error) => continue,
-                Err(error) => position.skip_gap(error)?,
-            };
-            let items = records.iter().map(|record| (record.position, record.timestamp));
-            check.compare_items(next_position, items, end)?;
-            self.fetch_position = next_position.max(end);
-            self.buffer = records.into();
-            self.buffer
-                .drain(..self.buffer.partition_point(|record| record.position < next_position));
-            if let Some(record) = self.buffer.back() {
-                check.record_item(record.position, record.timestamp);
-            }
-            let position = check.get_request_position(self.fetch_position);
-            self.poller.start_poll(&create_poll_target(position));
         }
+        let mut records = Vec::new();
+        let end = match reply.and_then(|reply| decode_reply(reply, &mut records)) {
+            Ok(end) => end,
+            Err(error) if check.ignore_error(next_position, &error) => return Poll::Ready(Ok(())),
+            Err(error) => position.skip_gap(error)?,
+        };
+        let items = records.iter().map(|record| (record.position, record.timestamp));
+        check.compare_items(next_position, items, end)?;
+        self.fetch_position = next_position.max(end);
+        records.drain(..records.partition_point(|record| record.position < next_position));
+        if let Some(record) = records.last() {
+            check.record_item(record.position, record.timestamp);
+        }
+        if self.buffer.is_empty() {
+            self.buffer = records.into();
+        } else {
+            self.buffer.extend(records);
+        }
+        let position = check.get_request_position(self.fetch_position);
+        self.poller.start_poll(&create_poll_target(position, self.fetch_size.get_max_bytes()));
         Poll::Ready(Ok(()))
     }
 }

@@ -30,9 +30,9 @@ use crate::config::Config;
 static APPEND_HEADER: LazyLock<Vec<u8>> = LazyLock::new(|| encode_message(&Request::Append, &[]));
 
 const RECORDS: Source = Source {
-    create_poll_target: |position| PollTarget::StaleRead {
-        min_op: position.op,
-        query: encode_message(&Query::Fetch(position), &[]).into(),
+    create_poll_target: |from, max_bytes| PollTarget::StaleRead {
+        min_op: from.op,
+        query: encode_message(&Query::LimitedFetch { from, max_bytes }, &[]).into(),
     },
     decode_reply: decode_records,
     skips_trimmed_ops: true,
@@ -219,20 +219,23 @@ fn encode_records(records: impl IntoIterator<Item: AsRef<[u8]>>) -> (Vec<u8>, us
     (bytes, record_count)
 }
 
-fn decode_records(reply: Reply, records: &mut Vec<Record>) -> Result<OpNumber, ClientError> {
+fn decode_records(reply: Reply, records: &mut Vec<Record>) -> Result<Position, ClientError> {
+    let Some((Response::Frames { mut first_index, is_truncated }, mut frames)) =
+        decode_message(&reply.body)
+    else {
+        return Err(convert_failure(&reply.body));
+    };
     // Without a frame, no op up to the applied one has a record.
-    let (mut frames, mut last_op) = (decode_success(&reply.body)?, reply.op);
+    let mut position = Position::from(reply.op);
     while let Some(mut frame) = Frame::take_from(&mut frames) {
-        let Frame { op, timestamp, .. } = frame;
-        let bodies = std::iter::from_fn(|| take_record(&mut frame.records));
-        records.extend(bodies.zip(0..).map(|(body, index)| Record {
-            position: Position { op, index },
-            timestamp,
-            body: reply.body.slice_ref(body),
-        }));
-        last_op = op;
+        position = Position { op: frame.op, index: std::mem::take(&mut first_index) };
+        while let Some(body) = take_record(&mut frame.records) {
+            let (timestamp, body) = (frame.timestamp, reply.body.slice_ref(body));
+            records.push(Record { position, timestamp, body });
+            position = position.to_next();
+        }
     }
-    Ok(last_op)
+    Ok(if is_truncated { position } else { (position.op + 1).into() })
 }
 
 /// Returns the payload of a successful reply.

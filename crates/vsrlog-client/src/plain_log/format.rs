@@ -73,6 +73,11 @@ pub enum Query {
     ListOffsets {
         consumer: Option<String>,
     },
+    /// Like `Fetch`, without the records before `from`. Only the first record may exceed `max_bytes`.
+    LimitedFetch {
+        from: Position,
+        max_bytes: usize,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -104,6 +109,12 @@ pub enum Response {
     },
     Offsets(BTreeMap<String, Position>),
     InvalidOffset(OffsetError),
+    /// The reply to a `LimitedFetch`. The first frame starts at `first_index`. If `is_truncated`, the last
+    /// frame lacks the last records of its op.
+    Frames {
+        first_index: u32,
+        is_truncated: bool,
+    },
 }
 
 pub fn encode_message(message: &impl Serialize, payload: &[u8]) -> Vec<u8> {

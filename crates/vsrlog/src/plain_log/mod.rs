@@ -8,6 +8,7 @@ mod blocks;
 mod fence;
 #[cfg(test)]
 mod fence_tests;
+mod limited_fetch;
 mod migration;
 mod offsets;
 mod record_index;

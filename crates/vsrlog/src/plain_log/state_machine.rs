@@ -21,6 +21,7 @@ use super::format::{
     FRAME_HEADER_SIZE, Frame, MAX_APPEND_BYTES, Query, Request, Response, WriterToken,
     decode_message, encode_message, take_record,
 };
+use super::limited_fetch::encode_limited_frames;
 use super::migration::list_first_format_spans;
 use super::offsets::Offsets;
 use super::record_index::{IndexCache, RecordIndex, RecordRead};
@@ -243,8 +244,8 @@ impl PlainLog {
             .then(|| position.op.max(self.summary.trimmed_op + 1))
     }
 
-    /// Answers a fetch, or with a `max_count` a read, from the blocks in memory.
-    fn read_from_memory(&self, position: Position, max_count: Option<u32>) -> Vec<u8> {
+    /// Answers a fetch or a read from the blocks in memory.
+    fn read_from_memory(&self, position: Position, limit: ReadLimit) -> Vec<u8> {
         let Summary { trimmed_op, last_op, .. } = self.summary;
         let Some(first_op) = self.find_fetched_op(position) else {
             return encode_trimmed(trimmed_op + 1);
@@ -258,7 +259,9 @@ impl PlainLog {
         if is_record_trimmed(frames, position, first_op, previous_end) {
             return encode_trimmed(first_op);
         }
-        let Some(max_count) = max_count else { return encode_frames(frames, first_op) };
+        let ReadLimit::Count(max_count) = limit else {
+            return encode_frames(frames, position.max(first_op.into()), limit);
+        };
         let read = RecordRead { from: position.max(first_op.into()), max_count, last_op };
         if first_op > last_op {
             encode_message(&Response::Records { next_op: None }, &[])
@@ -299,9 +302,31 @@ fn encode_trimmed(first_op: OpNumber) -> Vec<u8> {
     encode_message(&Response::Trimmed { first_op }, &[])
 }
 
-/// Returns the reply with those of `frames` that are not before `first_op`.
-fn encode_frames(frames: &[u8], first_op: OpNumber) -> Vec<u8> {
-    encode_message(&Response::Done, split_frames(frames, first_op).1)
+/// Returns the reply to a fetch of `frames` that starts at `from`.
+fn encode_frames(frames: &[u8], from: Position, limit: ReadLimit) -> Vec<u8> {
+    let frames = split_frames(frames, from.op).1;
+    match limit {
+        ReadLimit::Bytes(max_bytes) => encode_limited_frames(frames, from, max_bytes),
+        _ => encode_message(&Response::Done, frames),
+    }
+}
+
+/// What ends the reply to a query for records.
+#[derive(Clone, Copy)]
+enum ReadLimit {
+    Block,
+    Bytes(usize),
+    Count(u32),
+}
+
+/// Returns the first position and the limit of `query`, if it asks for records.
+fn decode_record_query(query: &[u8]) -> Option<(Position, ReadLimit)> {
+    match decode_message(query)? {
+        (Query::Fetch(from), []) => Some((from, ReadLimit::Block)),
+        (Query::LimitedFetch { from, max_bytes }, []) => Some((from, ReadLimit::Bytes(max_bytes))),
+        (Query::Read { from, max_count }, []) => Some((from, ReadLimit::Count(max_count))),
+        _ => None,
+    }
 }
 
 impl StateMachine for PlainLog {
@@ -408,18 +433,17 @@ impl StateMachine for PlainLog {
         query: &[u8],
         checkpoint: &Checkpoint,
     ) -> Result<Option<ReadJob>, CheckpointError> {
-        let (position, max_count) = match decode_message(query) {
-            Some((Query::Fetch(position), [])) => (position, None),
-            Some((Query::Read { from, max_count }, [])) => (from, Some(max_count)),
-            _ => return Ok(None),
-        };
+        let Some((position, limit)) = decode_record_query(query) else { return Ok(None) };
         let Some(first_op) = self.find_fetched_op(position).filter(|&op| op <= self.stored_op)
         else {
             return Ok(None);
         };
         let (checkpoint, index_cache) = (checkpoint.clone(), self.index_cache.clone());
         let (from, last_op) = (position.max(first_op.into()), self.summary.last_op);
-        let read = max_count.map(|max_count| RecordRead { from, max_count, last_op });
+        let read = match limit {
+            ReadLimit::Count(max_count) => Some(RecordRead { from, max_count, last_op }),
+            ReadLimit::Block | ReadLimit::Bytes(_) => None,
+        };
         Ok(Some(Box::new(move || {
             let mut frames = Vec::new();
             if read.is_none() || position.op < first_op {
@@ -430,18 +454,17 @@ impl StateMachine for PlainLog {
                     Ok(encode_trimmed(first_op))
                 }
                 Some(read) => index_cache.answer_stored_read(&checkpoint, read),
-                None => Ok(encode_frames(&frames, first_op)),
+                None => Ok(encode_frames(&frames, from, limit)),
             }
         })))
     }
 
     fn read(&self, query: &[u8]) -> Vec<u8> {
+        if let Some((position, limit)) = decode_record_query(query) {
+            return self.read_from_memory(position, limit);
+        }
         let Summary { trimmed_op, last_op, retention } = self.summary;
         let response = match decode_message(query) {
-            Some((Query::Fetch(position), [])) => return self.read_from_memory(position, None),
-            Some((Query::Read { from, max_count }, [])) => {
-                return self.read_from_memory(from, Some(max_count));
-            }
             Some((Query::FindLastPosition, [])) => {
                 Response::LastPosition(self.find_last_position())
             }

@@ -223,3 +223,26 @@ async fn empty_batch_does_not_return_the_position_of_another_call() {
     }
     assert!(positions.is_sorted_by(|earlier, later| earlier < later), "{positions:?}");
 }
+
+#[tokio::test]
+async fn large_op_arrives_in_parts_and_only_a_partial_batch_ends_within_it() {
+    const RECORD_COUNT: usize = 2_000;
+    let (mut cluster, log) = start_log().await;
+    let first = log.append_batch((0..RECORD_COUNT).map(create_record)).await.unwrap();
+
+    assert_eq!(log.subscribe(first).next_batch().await.unwrap().len(), RECORD_COUNT);
+
+    let mut subscription = log.subscribe(first);
+    let records = subscription.next_partial_batch().await.unwrap();
+    let last = records.last().unwrap();
+    assert!(records.len() < RECORD_COUNT);
+    assert_eq!(subscription.get_position(), last.position.to_next());
+    cluster.stop_all_replicas().unwrap();
+    cluster.start_stopped_replicas().unwrap();
+    let resumed = log.subscribe(last.position).skip_consumed_record(last.timestamp);
+    for mut subscription in [log.subscribe(subscription.get_position()), resumed, subscription] {
+        let positions = receive_records(&mut subscription, records.len()..RECORD_COUNT).await;
+        assert_eq!(positions.last(), Some(&Position { index: RECORD_COUNT as u32 - 1, ..first }));
+        assert_eq!(subscription.get_position(), (first.op + 1).into());
+    }
+}

@@ -140,14 +140,19 @@ async fn print_records(
     }
 }
 
-/// Fails unless the first batch of `reader` has a record at `position` whose timestamp is `time`, to the microsecond.
+/// Fails unless `reader` has a record at `position` whose timestamp is `time`, to the microsecond.
 async fn check_consumed_record(
     mut reader: RangeReader,
     position: Position,
     time: SystemTime,
 ) -> anyhow::Result<()> {
     let expected = (position, time.duration_since(UNIX_EPOCH)?.as_micros());
-    let records = reader.read_batch().await?.unwrap_or_default();
+    let records = loop {
+        let records = reader.read_batch().await?.unwrap_or_default();
+        if records.is_empty() || reader.subscription.get_position() > position {
+            break records;
+        }
+    };
     let has_record = records
         .iter()
         .any(|record| (record.position, u128::from(record.timestamp.0 / 1_000)) == expected);
@@ -171,7 +176,7 @@ impl RangeReader {
             return Ok(None);
         }
         let mut records = loop {
-            match self.subscription.next_batch().await {
+            match self.subscription.next_partial_batch().await {
                 Err(error) if error.is_answer_in_transit() => {}
                 result => break result?,
             }
