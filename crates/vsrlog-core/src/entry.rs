@@ -458,6 +458,17 @@ impl EntryRange {
         Self { indexes: 0..self.len(), entries: entries.collect() }
     }
 
+    /// Returns the longest prefix of at most `max_bytes`, or the first entry if that is larger.
+    pub(crate) fn slice_prefix(mut self, max_bytes: usize) -> Self {
+        let mut total_bytes = 0;
+        let fitting_entries = self.iter().take_while(|entry| {
+            total_bytes += entry.get_encoded_size();
+            total_bytes <= max_bytes
+        });
+        self.indexes.end = self.indexes.start + fitting_entries.count().max(1);
+        self
+    }
+
     /// Returns the entries from `first_op` to `last_op` inclusive, if the range has any of them.
     pub fn slice_ops(&self, first_op: OpNumber, last_op: OpNumber) -> Option<Self> {
         let first_op = first_op.max(self.get_first_op());

@@ -16,8 +16,8 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(5);
 const REQUESTS_PER_S: u64 = 200;
 const LOG_BYTES_PER_S: u64 = REQUESTS_PER_S * REQUEST_BYTES as u64;
 
-/// Starts a cluster that takes a checkpoint, and retains its log, for 1.3 s of the load.
-fn start_with_short_log(max_range_bytes: usize) -> (Cluster, ClientId) {
+/// Describes a cluster that takes a checkpoint, and retains its log, for 1.3 s of the load.
+fn create_short_log_options(max_range_bytes: usize) -> ClusterOptions {
     let mut options = ClusterOptions::default();
     options.protocol.checkpoint_interval_bytes = 2 << 20;
     (options.protocol.max_range_bytes, options.protocol.repair_window_bytes) =
@@ -25,7 +25,11 @@ fn start_with_short_log(max_range_bytes: usize) -> (Cluster, ClientId) {
     options.protocol.max_pipeline_bytes = 1 << 20;
     (options.storage.log_retention, options.storage.segment_size) = (2 << 20, 1 << 20);
     options.network.encode_probability = 0.0;
-    start_with_options(options)
+    options
+}
+
+fn start_with_short_log(max_range_bytes: usize) -> (Cluster, ClientId) {
+    start_with_options(create_short_log_options(max_range_bytes))
 }
 
 /// Offers [`LOG_BYTES_PER_S`] for `duration_s`, and returns the share of those requests that committed.
@@ -109,6 +113,27 @@ fn replica_catches_up_although_its_window_per_round_trip_is_below_the_load() {
     assert_eq!(cluster.get_status(F).transfer_count, 0);
     let ranges = cluster.get_matched_packets(ranges);
     assert!(is_bulk(&ranges[0]) && !ranges.iter().all(is_bulk));
+}
+
+#[test]
+fn replica_catches_up_although_one_message_per_disk_read_is_below_the_load() {
+    let mut options = create_short_log_options(RANGE_BYTES);
+    options.protocol.log_cache_bytes = 4 * RANGE_BYTES;
+    // A message holds three requests, and four arrive during a read.
+    options.delays.read = 2 * REQUEST_INTERVAL..=2 * REQUEST_INTERVAL;
+    let (mut cluster, client) = start_with_options(options);
+    cluster.isolate_replicas(&[F]);
+    offer_load(&mut cluster, client, 1);
+    cluster.restore_links();
+    let ranges = cluster.copy_packets(is_requested_by_f);
+
+    offer_load(&mut cluster, client, 2);
+
+    assert!(compute_lag_s(&cluster, F) < 0.1, "{cluster}");
+    for packet in cluster.get_matched_packets(ranges) {
+        let Payload::Prepare(_, entries) = &packet.message.payload else { unreachable!() };
+        assert!(entries.compute_encoded_size() <= RANGE_BYTES);
+    }
 }
 
 /// Limits the ingress of each replica in `percents`. Returns the cluster and the committed share of the load.

@@ -102,10 +102,15 @@ impl RangeServer {
                 self.transfers.get_mut(&(replica, slot)).filter(|t| is_ready(t))
             {
                 let (reader, op) = (Reader::Peer { replica, slot }, transfer.next_op);
+                // Other transfers read one message at a time, which delays the log's writes less.
+                let window_bytes =
+                    if transfer.is_urgent { transfer.window.get_limit_bytes() } else { 0 };
+                let free_bytes = window_bytes.saturating_sub(transfer.in_flight.get_bytes());
                 match context.consensus.get_log_mut().load_entries(
                     reader,
                     op,
                     transfer.last_op,
+                    free_bytes,
                     actions,
                 ) {
                     Load::Ready(entries) => {
@@ -136,10 +141,11 @@ impl RangeServer {
         entries: &EntryRange,
     ) {
         let now = context.get_now();
-        if let Some(transfer) = self.transfers.get_mut(&(replica, slot))
-            && entries.get_first_op() <= transfer.next_op
+        let Some(transfer) = self.transfers.get_mut(&(replica, slot)) else { return };
+        while entries.get_first_op() <= transfer.next_op
             && let Some(entries) = entries.slice_ops(transfer.next_op, transfer.last_op)
         {
+            let entries = entries.slice_prefix(context.config.max_range_bytes);
             let (last_op, bytes) = (entries.get_last_op(), entries.compute_encoded_size());
             let prepare = Prepare {
                 is_urgent: transfer.is_urgent,

@@ -192,15 +192,14 @@ impl StateManager {
             && !self.is_apply_out_of_memory()
         {
             let next_op = self.apply_feed.sent_op + 1;
-            context.consensus.get_log_mut().size_executor_read(
-                context.config.max_queue_bytes - self.apply_feed.window.get_bytes(),
-            );
+            let free_bytes = context.config.max_queue_bytes - self.apply_feed.window.get_bytes();
             let entries = match self.apply_feed.held_entries.take() {
                 Some(entries) => entries,
                 None => match context.consensus.get_log_mut().load_entries(
                     Reader::Executor,
                     next_op,
                     commit,
+                    free_bytes,
                     actions,
                 ) {
                     Load::Ready(entries) => entries,

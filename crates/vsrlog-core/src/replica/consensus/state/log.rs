@@ -20,9 +20,9 @@ use crate::storage::{DurableState, ReadCommand, ReadOutcome, StoredState};
 use crate::storage::{WriteCommand, WriteOperation};
 use crate::types::{Epoch, OpNumber, ReplicaId, View};
 
-/// The most messages' worth of entries in one read for the executor, which prepares a range's later requests
-/// while it applies the earlier ones.
-const EXECUTOR_READ_RANGE_COUNT: usize = 4;
+/// The most messages' worth of entries in one read. The executor prepares a range's later requests while it
+/// applies the earlier ones, and the rate of a transfer to a peer is at most one read per disk latency.
+const MAX_READ_RANGE_COUNT: usize = 4;
 
 /// What a write changes once it is synced.
 #[derive(Clone, Debug)]
@@ -92,7 +92,6 @@ pub(in crate::replica) struct Log {
     generation: u64,
     cache_bytes: usize,
     max_range_bytes: usize,
-    executor_read_bytes: usize,
     max_history_views: usize,
 }
 
@@ -127,7 +126,6 @@ impl Log {
             generation: 0,
             cache_bytes: config.log_cache_bytes,
             max_range_bytes: config.max_range_bytes,
-            executor_read_bytes: config.max_range_bytes,
             max_history_views: config.max_history_views,
         }
     }
@@ -431,12 +429,13 @@ impl Log {
     }
 
     /// Returns one message's worth of entries from `first_op` on if they are cached, and otherwise
-    /// starts to read them.
+    /// starts to read them, with the following ones that fit in the reader's `free_bytes`.
     pub(in crate::replica) fn load_entries(
         &mut self,
         reader: Reader,
         first_op: OpNumber,
         last_op: OpNumber,
+        free_bytes: usize,
         actions: &mut Actions,
     ) -> Load {
         if self.is_reading(reader) {
@@ -446,11 +445,12 @@ impl Log {
             return Load::Ready(entries);
         }
         let last_uncached_op = self.cache.get_first_op().map_or(self.head.op, |op| op - 1);
-        if self.start_read(reader, first_op, last_op.min(last_uncached_op), actions) {
-            Load::Pending
-        } else {
-            Load::Unavailable
-        }
+        let Some(ops) = self.find_readable_ops(first_op, last_op.min(last_uncached_op)) else {
+            return Load::Unavailable;
+        };
+        let max_bytes = self.max_range_bytes.saturating_mul(MAX_READ_RANGE_COUNT);
+        self.push_read(reader, ops, free_bytes.clamp(self.max_range_bytes, max_bytes), actions);
+        Load::Pending
     }
 
     /// Returns one message's worth of committed entries from `first_op` on, if they are cached.
@@ -460,12 +460,6 @@ impl Log {
     ) -> Option<EntryRange> {
         assert!(first_op <= self.commit);
         self.cache.find_entries(first_op, self.commit, self.max_range_bytes)
-    }
-
-    /// Sizes the next read for the executor, whose queue has room for `free_bytes`.
-    pub(in crate::replica) fn size_executor_read(&mut self, free_bytes: usize) {
-        let max_bytes = self.max_range_bytes.saturating_mul(EXECUTOR_READ_RANGE_COUNT);
-        self.executor_read_bytes = free_bytes.clamp(self.max_range_bytes, max_bytes);
     }
 
     pub(in crate::replica) fn is_reading(&self, reader: Reader) -> bool {
@@ -480,13 +474,20 @@ impl Log {
         last_op: OpNumber,
         actions: &mut Actions,
     ) -> bool {
+        let Some(ops) = self.find_readable_ops(first_op, last_op) else { return false };
+        self.push_read(reader, ops, self.max_range_bytes, actions);
+        true
+    }
+
+    /// Returns the longest prefix of the ops that is retained, intact and synced, unless it is empty.
+    fn find_readable_ops(
+        &self,
+        first_op: OpNumber,
+        last_op: OpNumber,
+    ) -> Option<RangeInclusive<OpNumber>> {
         let last_intact_op = self.find_damage_after(first_op - 1).map_or(last_op, |op| op - 1);
         let last_op = last_op.min(last_intact_op).min(self.synced_op);
-        if first_op > last_op || first_op <= self.trimmed_op {
-            return false;
-        }
-        self.issue_read(reader, first_op, last_op, actions);
-        true
+        (first_op <= last_op && first_op > self.trimmed_op).then_some(first_op..=last_op)
     }
 
     /// Starts a disk read of synced ops, damaged or not.
@@ -497,12 +498,18 @@ impl Log {
         last_op: OpNumber,
         actions: &mut Actions,
     ) {
+        self.push_read(reader, first_op..=last_op, self.max_range_bytes, actions);
+    }
+
+    fn push_read(
+        &mut self,
+        reader: Reader,
+        ops: RangeInclusive<OpNumber>,
+        max_bytes: usize,
+        actions: &mut Actions,
+    ) {
         self.read_count += 1;
-        let max_bytes = match reader {
-            Reader::Executor => self.executor_read_bytes,
-            _ => self.max_range_bytes,
-        };
-        let id = self.read_count;
+        let (id, (first_op, last_op)) = (self.read_count, ops.into_inner());
         self.pending_reads.insert(id, PendingRead { reader, generation: self.generation });
         actions.push_back(Action::Read(ReadCommand { id, first_op, last_op, max_bytes }));
     }
