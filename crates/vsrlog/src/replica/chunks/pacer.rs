@@ -13,11 +13,11 @@ use vsrlog_core::{DiskStatus, ReplicaStatus, WaitReason};
 
 use crate::replica::lifecycle::Lifecycle;
 
-/// Lets a transfer or a read of the log overtake the log, at any load. It also lets a checkpoint of up to
-/// twice the size of the checkpoint interval finish within one interval. A larger one becomes urgent.
+/// Lets a transfer or a read of the log overtake the log, at any load.
 const LOG_RATE_MULTIPLE: u64 = 2;
-/// A checkpoint adds less to its base rate, which suffices while the log is slower than that.
-const CHECKPOINT_LOG_RATE_MULTIPLE: u64 = 1;
+/// Up to this rate of the log, a checkpoint adds that rate once. Above it, the multiple grows in proportion, because
+/// encoding takes a growing share of the interval, and leaves less of it for the writes.
+const FAST_LOG_BYTES_PER_S: u64 = 40 << 20;
 /// Multiplies the rate while clients may be waiting for the work.
 const URGENT_RATE_FACTOR: u64 = 4;
 /// Throttling leaves this rate, so that no request for a chunk times out.
@@ -175,9 +175,8 @@ impl RateMeter {
 /// Schedules one sequence of disk operations.
 pub(in crate::replica) struct Pacer {
     base_bytes_per_s: u64,
-    log_rate_multiple: u64,
-    /// The unthrottled rate is at least this multiple of the log's rate.
-    min_log_rate_multiple: u64,
+    /// Maps the log's rate to the rate that is added to `base_bytes_per_s`.
+    compute_added_rate: fn(u64) -> u64,
     is_urgent: fn(&DiskLoad) -> bool,
     load: Arc<DiskLoad>,
     next_start: Instant,
@@ -188,8 +187,7 @@ impl Pacer {
         let (base_bytes_per_s, next_start) = (base_mib_s << 20, Instant::now());
         Self {
             base_bytes_per_s,
-            log_rate_multiple: LOG_RATE_MULTIPLE,
-            min_log_rate_multiple: 0,
+            compute_added_rate: |log_rate| LOG_RATE_MULTIPLE * log_rate,
             is_urgent: |_| false,
             load: Arc::clone(load),
             next_start,
@@ -204,14 +202,15 @@ impl Pacer {
     /// Creates the pacer of a restore or a replay. It does not add the log's rate, which is highest while a replica
     /// catches up.
     pub(in crate::replica) fn for_restore(mib_s: u64, load: &Arc<DiskLoad>) -> Self {
-        Self { log_rate_multiple: 0, ..Self::new(mib_s, load) }
+        Self { compute_added_rate: |_| 0, ..Self::new(mib_s, load) }
     }
 
     /// Creates the pacer of a checkpoint, which accelerates while the checkpoint is urgent.
     pub(super) fn for_checkpoint(base_mib_s: u64, load: &Arc<DiskLoad>) -> Self {
         Self {
-            log_rate_multiple: CHECKPOINT_LOG_RATE_MULTIPLE,
-            min_log_rate_multiple: LOG_RATE_MULTIPLE,
+            compute_added_rate: |log_rate| {
+                log_rate.max(log_rate.saturating_pow(2) / FAST_LOG_BYTES_PER_S)
+            },
             is_urgent: |load| load.is_checkpoint_urgent.load(Ordering::Relaxed),
             ..Self::new(base_mib_s, load)
         }
@@ -242,8 +241,7 @@ impl Pacer {
     /// Returns the current rate in bytes per second.
     fn compute_rate(&self) -> u64 {
         let log_rate = self.load.log_bytes_per_s.load(Ordering::Relaxed);
-        let full_rate = (self.base_bytes_per_s + self.log_rate_multiple * log_rate)
-            .max(self.min_log_rate_multiple * log_rate);
+        let full_rate = self.base_bytes_per_s + (self.compute_added_rate)(log_rate);
         if (self.is_urgent)(&self.load) {
             return full_rate * URGENT_RATE_FACTOR;
         }
@@ -279,10 +277,12 @@ mod tests {
             assert_eq!(((delay + MAX_CREDIT).as_secs_f64() * 1e3).round(), expected_ms);
         };
         assert_delay(10, 1000.0);
-        load.set_log_rate(64 << 20);
-        assert_delay(20, 500.0);
+        load.set_log_rate(16 << 20);
+        assert_delay(20, 800.0);
+        load.set_log_rate(80 << 20);
+        assert_delay(30, 286.0);
         load.is_checkpoint_urgent.store(true, Ordering::Relaxed);
-        assert_delay(30, 125.0);
+        assert_delay(40, 71.0);
     }
 
     #[test]
