@@ -28,10 +28,6 @@ fn create_short_log_options(max_range_bytes: usize) -> ClusterOptions {
     options
 }
 
-fn start_with_short_log(max_range_bytes: usize) -> (Cluster, ClientId) {
-    start_with_options(create_short_log_options(max_range_bytes))
-}
-
 /// Offers [`LOG_BYTES_PER_S`] for `duration_s`, and returns the share of those requests that committed.
 fn offer_load(cluster: &mut Cluster, client: ClientId, duration_s: u64) -> f64 {
     let (initial_commit, request_count) = (cluster.get_commit(), duration_s * REQUESTS_PER_S);
@@ -51,8 +47,8 @@ fn limit_ingress(cluster: &mut Cluster, replica: ReplicaId, percent: u64) {
 }
 
 /// Returns a cluster in which F has just returned from an outage of `duration_s` under load.
-fn start_after_outage(duration_s: u64, max_range_bytes: usize) -> (Cluster, ClientId) {
-    let (mut cluster, client) = start_with_short_log(max_range_bytes);
+fn start_after_outage(duration_s: u64, options: ClusterOptions) -> (Cluster, ClientId) {
+    let (mut cluster, client) = start_with_options(options);
     cluster.isolate_replicas(&[F]);
     offer_load(&mut cluster, client, duration_s);
     cluster.restore_links();
@@ -75,7 +71,7 @@ fn compute_lag_s(cluster: &Cluster, replica: ReplicaId) -> f64 {
 
 #[test]
 fn transfer_ends_once_although_its_log_is_slower_than_the_load() {
-    let (mut cluster, client) = start_after_outage(6, RANGE_BYTES);
+    let (mut cluster, client) = start_after_outage(6, create_short_log_options(RANGE_BYTES));
     let is_requested_fence =
         match_packets!(Payload::BulkFence(fence) | Payload::ReplicationFence(fence), |_p| fence
             .transfer_id
@@ -101,7 +97,7 @@ fn transfer_ends_once_although_its_log_is_slower_than_the_load() {
 
 #[test]
 fn replica_catches_up_although_its_window_per_round_trip_is_below_the_load() {
-    let (mut cluster, client) = start_after_outage(1, REQUEST_BYTES);
+    let (mut cluster, client) = start_after_outage(1, create_short_log_options(REQUEST_BYTES));
     let get_round_trip =
         |first, second| Duration::from_millis(if first == second { 0 } else { 50 });
     cluster.get_network_options_mut().set_zone_round_trips(&[0, 0, 0, 0, 0, 1], get_round_trip);
@@ -121,10 +117,7 @@ fn replica_catches_up_although_one_message_per_disk_read_is_below_the_load() {
     options.protocol.log_cache_bytes = 4 * RANGE_BYTES;
     // A message holds three requests, and four arrive during a read.
     options.delays.read = 2 * REQUEST_INTERVAL..=2 * REQUEST_INTERVAL;
-    let (mut cluster, client) = start_with_options(options);
-    cluster.isolate_replicas(&[F]);
-    offer_load(&mut cluster, client, 1);
-    cluster.restore_links();
+    let (mut cluster, client) = start_after_outage(1, options);
     let ranges = cluster.copy_packets(is_requested_by_f);
 
     offer_load(&mut cluster, client, 2);
@@ -136,9 +129,36 @@ fn replica_catches_up_although_one_message_per_disk_read_is_below_the_load() {
     }
 }
 
+#[test]
+fn replica_leaves_a_slow_source_that_is_itself_behind() {
+    let (mut cluster, client) = start_after_outage(1, create_short_log_options(RANGE_BYTES));
+    let ranges = cluster.copy_packets(|p| is_requested_by_f(p) && p.message.sender != A);
+    while cluster.get_matched_packets(ranges).is_empty() {
+        cluster.commit_request(client);
+    }
+    let source = cluster.get_matched_packets(ranges)[0].message.sender;
+    let is_log_traffic = |p: &Packet| {
+        matches!(
+            p.message.payload,
+            Payload::Prepare(..) | Payload::BulkFence(_) | Payload::ReplicationFence(_)
+        )
+    };
+    cluster.hold_packets(move |p| p.destination == source && is_log_traffic(p));
+    let missed_op = cluster.get_commit();
+
+    // The source delivers one window per iteration, and so less than half of the missed ops.
+    for _ in 0..10 {
+        let rule = cluster.hold_packets(move |p| p.message.sender == source && is_log_traffic(p));
+        run_load(&mut cluster, client, Duration::from_millis(200));
+        cluster.remove_rule(rule);
+    }
+
+    assert!(cluster.get_status(F).commit > missed_op, "{cluster}");
+}
+
 /// Limits the ingress of each replica in `percents`. Returns the cluster and the committed share of the load.
 fn run_with_slow_replicas(percents: &[(ReplicaId, u64)]) -> (Cluster, f64) {
-    let (mut cluster, client) = start_with_short_log(RANGE_BYTES);
+    let (mut cluster, client) = start_with_options(create_short_log_options(RANGE_BYTES));
     percents.iter().for_each(|&(replica, percent)| limit_ingress(&mut cluster, replica, percent));
     let share = offer_load(&mut cluster, client, 30);
     (cluster, share)

@@ -172,13 +172,7 @@ impl Repair {
             // The window stays where it is until the disk has caught up.
             self.restart_timeout(context, source, request);
         } else if first_op > request.first_op {
-            let is_primary = |replica| replica == context.consensus.get_primary();
-            if is_primary(source)
-                && first_op <= context.consensus.get_known_commit()
-                && self
-                    .select_source(context, slot, &demand)
-                    .is_some_and(|(replica, _)| !is_primary(replica))
-            {
+            if self.has_better_source(context, slot, &demand, source) {
                 self.start_transfer(context, actions, slot, &demand);
             } else {
                 self.continue_transfer(
@@ -234,6 +228,35 @@ impl Repair {
         *is_stalled = wait.duration >= context.peers.get_timeout() * timeout_count;
     }
 
+    /// Returns the op below which a source counts as behind: halfway through the demand, or for an urgent fetch
+    /// halfway to the commit number.
+    fn get_middle_op(&self, context: &StepContext, demand: &Demand) -> OpNumber {
+        let (first_op, mut last_op) = demand.ops.clone().into_inner();
+        if self.catch_up.is_urgent() {
+            last_op = last_op.max(context.consensus.get_known_commit());
+        }
+        first_op + last_op.count_since(first_op) / 2
+    }
+
+    /// Returns whether a transfer of committed entries leaves `source` although it makes progress. It leaves the
+    /// primary for any backup. An urgent one also leaves a backup that is itself far behind, and so probably slow.
+    fn has_better_source(
+        &self,
+        context: &StepContext,
+        slot: usize,
+        demand: &Demand,
+        source: ReplicaId,
+    ) -> bool {
+        let (primary, middle_op) =
+            (context.consensus.get_primary(), self.get_middle_op(context, demand));
+        let is_source_behind = self.catch_up.is_urgent()
+            && demand.sources.iter().any(|&(replica, op)| replica == source && op < middle_op);
+        *demand.ops.start() <= context.consensus.get_known_commit()
+            && self.select_source(context, slot, demand).is_some_and(|(replica, op)| {
+                replica != primary && (source == primary || is_source_behind && op >= middle_op)
+            })
+    }
+
     /// Prefers a source that has most of the range, then spares the primary and the links between zones.
     /// Committed entries take the primary's link only as a last resort, because new ones need it.
     fn select_source(
@@ -244,7 +267,7 @@ impl Repair {
     ) -> Option<(ReplicaId, OpNumber)> {
         let (first_op, failed_sources) = (*demand.ops.start(), self.fetches[slot].failed_sources);
         let is_committed = first_op <= context.consensus.get_known_commit();
-        let middle_op = first_op + demand.ops.end().count_since(first_op) / 2;
+        let middle_op = self.get_middle_op(context, demand);
         let compute_rank = |&(replica, op): &(ReplicaId, OpNumber)| {
             let is_primary = replica == context.consensus.get_primary();
             (
