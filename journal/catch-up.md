@@ -36,6 +36,8 @@ data in memory. Both builds ran at the same time, once. It caught up in 10.1 s b
 
 The parts were not measured separately on real processes. Each has a planted bug and a script in `hazards/catch_up.rs`.
 
+[Six machines](six-machines.md#after-the-changes-to-apply-checkpoints-and-catch-up) showed two more causes: the size of a source's reads, and a slow source.
+
 ## Not done
 
 - The gap has one source at a time, so a replica cannot catch up while the log is faster than any one peer's spare uplink.

@@ -42,3 +42,28 @@ Four groups at a time gave 14.3, 29.7 and 10.9 ms, and one group gave 10.6, 17.1
 
 **Question.** The apply thread now takes 12% less than that of `da86d9a9`, and repair keeps up under jitter. One machine cannot give six replicas 8 cores
 and a disk each. Do six machines now sustain 3,000,000/s without a state transfer, which thread or device is the next limit, and does an erased replica catch up?
+
+**Answer: 3,000,000/s is sustained unless the hosts take cores away, but with a p99 of seconds. 5,000,000/s is not.** The machines were as above.
+In every run, at least one replica lost two or more of its eight cores to steal time for seconds, and the slow seconds were mostly those.
+
+| Set | Build | Offered | Sustained | p50 / p99 | State transfers |
+|---|---|---|---|---|---|
+| Third | `99c59471` | 3,000,000/s for 60 s | All | 17 ms / 6.3 s | 0 |
+| Third | The same | The same | All | 21 ms / 1.5 s | 0 |
+| Fourth | Checkpoints at twice the log's rate | 3,000,000/s for 90 s, with one replica erased | 2,550,000/s | 36 ms / 38 s | It started again once, and ended after 76 s. |
+| Fourth | The same | 5,000,000/s for 50 s | 2,620,000/s | 30 s / 88 s | 1 |
+| Fifth, without AVX-512 | Also larger reads for repair | 3,000,000/s for 90 s, with one replica erased | About 2,200,000/s | Not reported | The erased replica needed one, of 14 s. Two others fell behind. |
+
+The first four runs were verified. A timeout of the script ended the last one halfway through its verification.
+In the third run, the primary lost three to four cores from second 55 on. In the 35 s before that, the rate was sustained, with a p99 of 27 to 156 ms for each second.
+
+- **Pacing made every checkpoint late.** A checkpoint was 1.3 to 1.6 times its interval, and its rate was 32 MiB/s plus the log's. Each took about 3 s on every replica,
+  whatever its steal time, which gave the cause away. Replicas reported a waiting checkpoint in about a quarter of the seconds, and almost never with twice the log's rate.
+  Sampling the threads showed that the first 40% of a checkpoint still waited for the pacer, and the rest for the encoders. The multiple now grows with the log's rate above 40 MiB/s, which leaves `million` as it was.
+- **Repair read one message at a time,** and so about as fast as the log grew: the erased replica reported progress 110 times a second. With up to four messages for each read, that was 290 times, on other machines.
+- **A replica kept a starved source.** It had no steal time, yet fetched about a tenth of the log's rate for 30 s. By the order of preference its source was the replica that had lost half of its cores,
+  which is an inference. An urgent fetch now leaves a source that is itself far behind. Only a script tests that.
+
+**What remains.** After its transfer, the erased replica stored the log in time, but applied it 15 to 20 s late until the load ended, because its checkpoints were no faster than the cluster's.
+A checkpoint has a serial phase of about 0.4 s. A starved entry point that stays current keeps its clients, who then wait for seconds.
+At 3,000,000/s, the tunnels take 1.3 cores and the replica 3.0, so 5,000,000/s would need over seven of the eight.
