@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use vsrlog_core::message::{Payload, TrafficClass};
 use vsrlog_core::types::ReplicaId;
-use vsrlog_sim::{
-    A, Bottleneck, CallOptions, ClientId, Cluster, ClusterOptions, D, E, F, Packet, Stage,
-};
+use vsrlog_sim::{A, Bottleneck, CallOptions, ClientId, Cluster, ClusterOptions, D, E, F, Packet};
 
 use crate::script::*;
 
