@@ -40,6 +40,21 @@ A scan is right with any records missing, so the boot skips segments as if they 
 model compares both kinds of boot after each fault. Its seed 96 found that the second scan lost two intact entries when it used the
 superblock that the boot had written, whose history was shorter. It now uses the one that the boot found.
 
+## Six restarts on one disk
+
+In `late_ids_restart`, the gap consisted of 1 s without processes, 3 s in which the six read 7.5 GB at the disk's limit with nearly idle processors, 0.8 s of
+insertions with an idle disk, and 1.8 s of replay. The insertions waited for all chunks of fields, so that no read waited for the first touch of the hash table.
+Each chunk now goes through a channel as soon as it is read.
+
+| | Gap (s) | Recovery (s) |
+|---|---|---|
+| Before, shortened to 68 s: pinned, shared, pinned cores | 6.8, 6.7, 7.0 | 9, 8, 9 |
+| After, at full length on another host: pinned, pinned | 5.8, 5.4 | 7, 7 |
+| After, with shared cores and 4 to 9 cores of steal time | 6.3 | 14 |
+
+The change was not measured alone: the later runs also had a later checkpoint, with 18,000 instead of 29,000 ops to replay. In them, the processors were busy
+during the reads. The guess that the first checkpoint after the restart prolongs the recovery was wrong: its p99 was that of any other second.
+
 ## The cost to neighbors
 
 In a shortened `zone_loss`, two replicas restart on the machine and the disk of the four that serve. They caught up in 2.5 s, where earlier full runs took 5 to 14. But in

@@ -61,7 +61,7 @@ impl FieldChunk {
     }
 
     #[inline(always)]
-    fn iter_fields(&self) -> impl Iterator<Item = AccountFields> {
+    pub(super) fn iter_fields(&self) -> impl Iterator<Item = AccountFields> {
         (0..self.layout.count_rows()).map(|index| self.get_fields(index))
     }
 

@@ -5,6 +5,7 @@
 
 use std::thread;
 
+use crossbeam_channel::{Receiver, RecvError, Sender};
 use vsrlog::{Checkpoint, CheckpointError};
 
 use super::build_memory_error;
@@ -25,17 +26,16 @@ pub(super) fn load_accounts<T>(
     read_more: impl FnOnce() -> Result<T, CheckpointError>,
 ) -> Result<T, CheckpointError> {
     let directory = account_table.get_directory().clone();
-    let (fields_sender, fields_receiver) = std::sync::mpsc::channel::<FieldTable>();
+    let (chunk_sender, chunk_receiver) = crossbeam_channel::unbounded();
     let (fields, more) = thread::scope(|scope| {
         let finish_insertions = start_or_defer(scope, move || {
             directory.load_accounts(account_count, |loader| {
-                fields_receiver.into_iter().for_each(|fields| insert_accounts(&fields, loader));
+                insert_accounts(account_count, &chunk_receiver, loader);
             })
         });
         let finish_allocation =
             start_or_defer(scope, || total_table.begin_load(account_count, GROUP_ACCOUNTS));
-        let fields = read_fields(checkpoint, account_count);
-        let fields = fields.inspect(move |fields| drop(fields_sender.send(fields.clone())))?;
+        let fields = read_fields(checkpoint, account_count, chunk_sender)?;
         let totals = finish_allocation().map_err(build_memory_error)?;
         read_totals(checkpoint, account_count, &totals)?;
         let more = read_more()?;
@@ -46,11 +46,16 @@ pub(super) fn load_accounts<T>(
     Ok(more)
 }
 
+/// Also sends each chunk and its index to `chunk_sender` as soon as it is read.
 fn read_fields(
     checkpoint: &Checkpoint,
     account_count: usize,
+    chunk_sender: Sender<(usize, FieldChunk)>,
 ) -> Result<FieldTable, CheckpointError> {
-    let read_chunk = |(): &mut (), index| FieldChunk::read_from(checkpoint, account_count, index);
+    let read_chunk = |(): &mut (), index| {
+        FieldChunk::read_from(checkpoint, account_count, index)
+            .inspect(|chunk| drop(chunk_sender.send((index, chunk.clone()))))
+    };
     run_in_parallel(FieldTable::count_chunks(account_count), read_chunk)
         .map(FieldTable::from_chunks)
 }
@@ -65,13 +70,18 @@ fn read_totals(
     run_in_parallel(account_count.div_ceil(GROUP_ACCOUNTS), read_group).map(drop)
 }
 
-fn insert_accounts(fields: &FieldTable, loader: &RowLoader<'_, StoredAccount>) {
-    let insert_chunk = |buffer: &mut LoadBuffer<_>, index: usize| {
-        let rows =
-            index * CHUNK_ACCOUNTS..fields.count_accounts().min((index + 1) * CHUNK_ACCOUNTS);
-        let rows = rows.map(|row| row as AccountRow);
-        loader.insert_rows(rows.map(|row| StoredAccount::new(fields.get_fields(row), row)), buffer);
-        Ok::<_, std::convert::Infallible>(())
+fn insert_accounts(
+    account_count: usize,
+    chunk_receiver: &Receiver<(usize, FieldChunk)>,
+    loader: &RowLoader<'_, StoredAccount>,
+) {
+    let insert_chunk = |buffer: &mut LoadBuffer<_>, _| {
+        let (index, chunk) = chunk_receiver.recv()?;
+        let accounts = chunk.iter_fields().zip(index * CHUNK_ACCOUNTS..);
+        let accounts = accounts.map(|(fields, row)| StoredAccount::new(fields, row as AccountRow));
+        loader.insert_rows(accounts, buffer);
+        Ok::<_, RecvError>(())
     };
-    let Ok(_) = run_in_parallel(FieldTable::count_chunks(fields.count_accounts()), insert_chunk);
+    // Chunks are missing only after a failed read, which fails the restore.
+    let _ = run_in_parallel(FieldTable::count_chunks(account_count), insert_chunk);
 }
