@@ -64,9 +64,32 @@ The same with the three clusters at once, so that they meet the same load:
   times do not advance, together with a tighter prefetch loop, halved it (1,152 to 582 samples). The two were not measured apart.
 - A binary search for the millisecond in a wide run took 1,875 samples for ids that are spread over a minute. A bitmap takes 578.
 
+## More ids than the runs have room for
+
+The filter covered a period whole or not at all. With a memory limit of 768 MiB, the rate therefore fell from 800,000 to about 10,000 transfers/s at 20 million ids.
+
+| Option | Verdict |
+|---|---|
+| Cover a part of the period's hashes | Each uncovered id still reads every run, so 10% too many ids would cost 90% of the rate. Not built. |
+| Shorter values in the runs | A merge needs the memory twice, and each halving needs another representation. Not built. |
+| Merge the runs on disk | It changes the format, and each new id still costs a read. Not built. |
+| One Bloom filter of the whole budget (**chosen**) | It needs no merge, so checkpoints share it, and it degrades gradually. |
+
+It replaces the runs of all wide ids once those would take half of the budget. One run with 768 MiB on an overloaded machine had a peak of 603 MiB:
+
+| Stored ids (millions) | Processor time for each transfer (µs) |
+|---|---|
+| 20, before the change | 140 |
+| 24 to 38 | 1.0 |
+| 38 to 46 | 2.5 |
+| 46 to 51 | 5.6 |
+| 54 to 58 | 11 |
+
+A restart with 58 million ids took 11 s.
+
 ## Limits
 
-- A period with more than about 220 million ids does not fit in the filter, and each new id then reads every run of it.
+- With under 4 bits of the filter for each id, which is an estimated 130 million ids at 768 MiB, each new id reads every run of its period.
 - Old ids that are repeated in another order than their first read a page of each run. A crowded millisecond has up to one run per million ids.
 - Ids that are spread at random over a minute took 2.4 times the CPU time of current ones, and 3.2 times in a restart.
 - The hash has no key, so a client can construct ids that collide.

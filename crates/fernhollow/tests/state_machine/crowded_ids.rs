@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use fernhollow::TransferResult::{self, Exists, ExistsWithDifferentFields, IdAlreadyFailed, Ok};
 use fernhollow::{Transfer, TransferState};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 
 use crate::fixture::{DAY_MS, PERIOD_MS, START_MS, TestLedger, build_state, build_transfer};
 
@@ -64,6 +66,51 @@ fn new_ids_cost_no_read_also_after_a_restore() {
         let transfers = build_transfers(times_ms.clone(), stored_count..stored_count + 32_000);
         assert_eq!(submit_transfers(&mut ledger, &transfers, Ok), 0, "{times_ms:?}");
         submit_transfers(&mut ledger, &stored, Exists);
+    }
+}
+
+/// Runs have room for 40,000 ids. Each new id of an uncovered period would read a page of each of its runs.
+#[test]
+fn few_new_ids_cost_reads_if_their_millisecond_exceeds_the_size_of_the_filter() {
+    let mut ledger = TestLedger::new().with_id_cache_size(1_000);
+    let stored = build_dated_transfers(0..80_000);
+    for transfers in stored.chunks(8_000) {
+        submit_transfers(&mut ledger, transfers, Ok);
+        ledger.take_checkpoint();
+    }
+    for suffixes in [80_000..80_500, 80_500..81_000] {
+        let reading_count = (build_dated_transfers(suffixes).chunks(1))
+            .filter(|transfers| submit_transfers(&mut ledger, transfers, Ok) > 0)
+            .count();
+        assert!(reading_count <= 5, "{reading_count} of 500 new ids cost reads");
+        submit_transfers(&mut ledger, &stored, Exists);
+        ledger.restore_checkpoint();
+    }
+}
+
+/// Runs have room for 8,000 ids, and the Bloom filter for 64,000. It is created, extended to earlier dates, rebuilt
+/// and replaced by runs, while the dates leave the window.
+#[test]
+fn stored_ids_are_recognized_while_dates_alternate_and_expire() {
+    const HOUR_MS: u64 = 3_600_000;
+    for seed in 0..12 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let (mut ledger, mut samples) = (TestLedger::new().with_id_cache_size(200), Vec::new());
+        for index in 0..40 {
+            ledger.now_ms += random.random_range(0..=seed % 4) * HOUR_MS;
+            let time_ms = ledger.now_ms - random.random_range(0..8) * HOUR_MS;
+            let suffixes = index * 8_000..index * 8_000 + random.random_range(1..8_000);
+            let transfers = build_transfers(time_ms..time_ms + 1, suffixes);
+            submit_transfers(&mut ledger, &transfers, Ok);
+            ledger.take_checkpoint();
+            if random.random_ratio(1, 8) {
+                ledger.restore_checkpoint();
+            }
+            samples.extend(transfers.into_iter().step_by(499).map(|transfer| (time_ms, transfer)));
+            samples.retain(|(time_ms, _)| time_ms + DAY_MS > ledger.now_ms + HOUR_MS);
+            let repeated = Vec::from_iter(samples.iter().map(|&(_, transfer)| transfer));
+            submit_transfers(&mut ledger, &repeated, Exists);
+        }
     }
 }
 

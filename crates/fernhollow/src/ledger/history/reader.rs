@@ -36,7 +36,7 @@ impl SharedChunkCache {
         let (mut guard, mut empty_cache) = (self.cache.try_lock().ok(), ChunkCache::default());
         let cache = guard.as_deref_mut().unwrap_or(&mut empty_cache);
         self.limit_bytes.inspect(|&bytes| cache.set_memory_limit(bytes));
-        find_records(source, cache, journal, ids, filter.list_wide_candidates(ids.iter().copied()))
+        find_records(source, cache, journal, ids, filter.list_wide_candidates(ids))
     }
 }
 

@@ -11,7 +11,8 @@ use foldhash::HashMap;
 use rangemap::RangeSet;
 use vsrlog::{Checkpoint, CheckpointError};
 
-use super::loader::load_runs;
+use super::bloom::{BloomFilter, Coverage};
+use super::loader::StoredIds;
 use super::run::{Precision, Run, compose_key};
 use super::wide_run::WideRun;
 use super::{FilterPart, FilterRun, IdFilter};
@@ -52,6 +53,7 @@ struct NewKeys {
 pub(in crate::ledger) struct FilterBuilder {
     narrow: PartBuilder<Run>,
     wide: PartBuilder<WideRun>,
+    wide_bloom: Option<BloomFilter>,
     new_keys: NewKeys,
 }
 
@@ -71,11 +73,32 @@ impl FilterBuilder {
             late_size: size.saturating_mul(LATE_SIZE_MULTIPLE),
             late_start_period: late_start_ms.map_or(u64::MAX, |time_ms| time_ms / PERIOD_MS),
         };
+        let [narrow_ids, wide_ids] = [HashWidth::Narrow, HashWidth::Wide]
+            .map(|width| StoredIds::new(checkpoint, journal, width));
+        let periods = window.start_ms / PERIOD_MS..window.end_ms / PERIOD_MS + 1;
+        let needed_start = budget.late_start_period.max(periods.start).min(periods.end);
+        let coverage =
+            Coverage { window_periods: periods.clone(), needed_periods: needed_start..periods.end };
+        let wide_bloom = BloomFilter::derive_filter(
+            filter.wide_bloom.as_ref(),
+            budget.late_size,
+            &wide_ids,
+            coverage,
+        )?;
+        let wide = match &wide_bloom {
+            Some(bloom) => PartBuilder::create_without_runs(budget, bloom.get_periods()),
+            // The previous part has no runs for the periods that it covers.
+            None if filter.wide_bloom.is_some() => {
+                PartBuilder::new(&FilterPart::default(), budget, &wide_ids, periods.clone())?
+            }
+            None => PartBuilder::new(&filter.wide, budget, &wide_ids, periods.clone())?,
+        };
         // The parts share their growth. The wide one has priority, because its reads have no locality.
-        let wide = PartBuilder::new(&filter.wide, budget, checkpoint, journal, window)?;
-        budget.late_size = budget.late_size.saturating_sub(wide.count_words()).max(size);
-        let narrow = PartBuilder::new(&filter.narrow, budget, checkpoint, journal, window)?;
-        Ok(Self { narrow, wide, new_keys: NewKeys::default() })
+        let wide_count =
+            wide.count_words() + wide_bloom.as_ref().map_or(0, BloomFilter::count_words);
+        budget.late_size = budget.late_size.saturating_sub(wide_count).max(size);
+        let narrow = PartBuilder::new(&filter.narrow, budget, &narrow_ids, periods)?;
+        Ok(Self { narrow, wide, wide_bloom, new_keys: NewKeys::default() })
     }
 
     /// Adds the ascending `hashes` of the new ids with `id_time_ms`. The calls for one period are
@@ -89,7 +112,9 @@ impl FilterBuilder {
     ) {
         let period = id_time_ms / PERIOD_MS;
         if width == HashWidth::Wide {
-            if self.wide.filter.covered_periods.contains(&period) {
+            if let Some(bloom) = &mut self.wide_bloom {
+                bloom.insert_hashes(id_time_ms, hashes);
+            } else if self.wide.filter.covered_periods.contains(&period) {
                 let run = self.wide.new_periods.entry(period).or_default();
                 run.append_section(id_time_ms, hashes.len(), hashes);
             }
@@ -146,6 +171,7 @@ impl FilterBuilder {
         IdFilter {
             narrow: self.narrow.finish_part(journal, checkpoint_count),
             wide: self.wide.finish_part(journal, checkpoint_count),
+            wide_bloom: self.wide_bloom,
         }
     }
 }
@@ -166,12 +192,17 @@ struct PartBuilder<R> {
 }
 
 impl<R: FilterRun> PartBuilder<R> {
+    /// Creates a part whose `covered_periods` have their ids elsewhere.
+    fn create_without_runs(budget: Budget, covered_periods: Range<u64>) -> Self {
+        let filter = FilterPart { covered_periods, ..FilterPart::default() };
+        Self { filter, budget, new_periods: HashMap::default() }
+    }
+
     fn new(
         filter: &FilterPart<R>,
         budget: Budget,
-        checkpoint: &Checkpoint,
-        journal: &JournalState,
-        window: &IdWindow,
+        stored_ids: &StoredIds<'_>,
+        Range { start: first_period, end: end_period }: Range<u64>,
     ) -> Result<Self, CheckpointError> {
         let mut builder = Self {
             filter: FilterPart { periods: filter.periods.clone(), ..FilterPart::default() },
@@ -179,11 +210,9 @@ impl<R: FilterRun> PartBuilder<R> {
             new_periods: HashMap::default(),
         };
         let Range { start, end } = filter.covered_periods;
-        let (first_period, end_period) =
-            (window.start_ms / PERIOD_MS, window.end_ms / PERIOD_MS + 1);
         // The later periods have no ids yet, except at a restore or after log time has gone back.
         let later_periods = end.max(first_period).min(end_period)..end_period;
-        let loaded_start = builder.load_periods(checkpoint, journal, later_periods.clone(), 0)?;
+        let loaded_start = builder.load_periods(stored_ids, later_periods.clone(), 0)?;
         if loaded_start > later_periods.start {
             builder.set_covered_periods(loaded_start..end_period);
             return Ok(builder);
@@ -191,7 +220,7 @@ impl<R: FilterRun> PartBuilder<R> {
         let earlier_periods = first_period..start.max(first_period).min(loaded_start);
         builder.set_covered_periods(earlier_periods.end..end_period);
         builder.filter.covered_periods.start =
-            builder.load_periods(checkpoint, journal, earlier_periods, builder.count_words())?;
+            builder.load_periods(stored_ids, earlier_periods, builder.count_words())?;
         Ok(builder)
     }
 
@@ -213,8 +242,7 @@ impl<R: FilterRun> PartBuilder<R> {
     /// Loads the last of `periods`, as far as they fit beside `word_count` later words. Returns the first one.
     fn load_periods(
         &mut self,
-        checkpoint: &Checkpoint,
-        journal: &JournalState,
+        stored_ids: &StoredIds<'_>,
         periods: Range<u64>,
         word_count: usize,
     ) -> Result<u64, CheckpointError> {
@@ -223,7 +251,7 @@ impl<R: FilterRun> PartBuilder<R> {
             max_count if word_count <= max_count / 2 => max_count - word_count,
             _ => 0,
         };
-        let (start, runs) = load_runs(checkpoint, journal, periods, get_max_count)?;
+        let (start, runs) = stored_ids.load_runs(periods, get_max_count)?;
         self.filter
             .periods
             .extend(runs.into_iter().map(|(period, run)| (period, vec![Arc::new(run)])));

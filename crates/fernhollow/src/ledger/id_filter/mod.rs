@@ -6,6 +6,7 @@
 //!
 //! Each [`HashWidth`] has a part with its own periods, so current ids do not evict those of an earlier date.
 
+mod bloom;
 mod builder;
 mod loader;
 mod run;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 
+use self::bloom::BloomFilter;
 pub(super) use self::builder::{FilterBuilder, find_late_start_ms};
 use self::run::Run;
 use self::wide_run::WideRun;
@@ -94,6 +96,8 @@ impl<R> FilterPart<R> {
 pub(super) struct IdFilter {
     narrow: FilterPart<Run>,
     wide: FilterPart<WideRun>,
+    /// If present, it has the ids of the periods that `wide` covers, and `wide` has no runs.
+    wide_bloom: Option<BloomFilter>,
 }
 
 impl IdFilter {
@@ -106,10 +110,16 @@ impl IdFilter {
     #[inline]
     pub(super) fn list_candidates(&self, ids: impl Iterator<Item = u128>) -> Vec<u128> {
         let (mut candidates, mut narrow_searches, mut wide_searches) = Default::default();
-        let end_time_ms = self.get_end_time_ms();
+        let (end_time_ms, mut bloom_ids) = (self.get_end_time_ms(), Vec::new());
         for id in ids.filter(|&id| get_id_time_ms(id) < end_time_ms) {
             self.narrow.plan_searches(id, &mut narrow_searches, &mut candidates);
             self.wide.plan_searches(id, &mut wide_searches, &mut candidates);
+            if self.wide_bloom.is_some() {
+                bloom_ids.push(id);
+            }
+        }
+        if let Some(bloom) = &self.wide_bloom {
+            bloom.collect_matches(&bloom_ids, &mut candidates);
         }
         Run::collect_matches(&narrow_searches, &mut candidates);
         WideRun::collect_matches(&wide_searches, &mut candidates);
@@ -117,9 +127,12 @@ impl IdFilter {
     }
 
     /// Like [`IdFilter::list_candidates`], for the ids that the checkpoint may have with a wide hash.
-    pub(super) fn list_wide_candidates(&self, ids: impl Iterator<Item = u128>) -> Vec<u128> {
+    pub(super) fn list_wide_candidates(&self, ids: &[u128]) -> Vec<u128> {
         let (mut candidates, mut searches) = Default::default();
-        ids.for_each(|id| self.wide.plan_searches(id, &mut searches, &mut candidates));
+        ids.iter().for_each(|&id| self.wide.plan_searches(id, &mut searches, &mut candidates));
+        if let Some(bloom) = &self.wide_bloom {
+            bloom.collect_matches(ids, &mut candidates);
+        }
         WideRun::collect_matches(&searches, &mut candidates);
         candidates
     }
