@@ -18,6 +18,7 @@ committed entry, but a run ends at its first violation. Any change of the schedu
 | `f81bcf89` | 47,800 to 158,099 | 7, of which 1 is fixed |
 | With the fix of seed 91567 | 158,100 to 279,299 | 14 |
 | With the fix of seed 218840 | 0 to 11,999 | None |
+| `99c59471` | The 22 open seeds below, and 7044237, which failed at `da86d9a9` | 15, each with its listed symptom. 7044237, 635179, 760199, 11549, 310599, 990265, 29300 and 228814 pass, with other schedules. |
 
 ## Fixed
 
@@ -56,7 +57,7 @@ The scripts are expected to fail, except that of 990265.
 | 11549 (inferred from its parameters), 50449, 303049, 575299, 598949, 71949, 272599 | The check: the queue for a slow backup includes the headers of small entries, and its bound does not. The excess is about 1%. | `queue_of_small_requests_for_a_slow_backup_is_within_its_bound` |
 | 310599 | The check: a client's survey shares its link of 21 KB/s with a sample of the latency. | `latency_on_the_narrow_link_of_a_client_returns_to_normal` |
 | 990265, 60229 | The check: the driver stops every replica with an intact copy of a chunk, and still requires answers. The others correctly wait. | `quorum_waits_for_a_chunk_whose_only_intact_copy_is_on_a_stopped_replica` |
-| 18999; inferred from their parameters: 29199, 100849, 208399, 228549, 247749, 251199 | A grant counts against the entry point's limit for two target latencies while its request is in transit. With 12 to 16 clients whose requests take about 0.3 s on their own links, and exceed two ranges, the goodput is 38% to 58% of those links' rate. | `credit_saturates_the_narrow_links_of_many_clients` |
+| 18999; inferred from their parameters: 29199, 100849, 208399, 228549, 247749, 251199 | A grant counts against the entry point's limit for two target latencies while its request is in transit. With 12 to 16 clients whose requests take about 0.3 s on their own links, and exceed two ranges, the goodput is 38% to 58% of those links' rate. By Little's law, such clients together get at most two ranges in each target latency, which is about 10 MB/s with the defaults. Counting a grant for one target latency would lift that, but would also grant more than a shared narrow link carries, which the entry point cannot tell apart. | `credit_saturates_the_narrow_links_of_many_clients` |
 | 29300, 228814 | A sole voter beside demoted ones restarts with a clock that is ahead, and starts a view before it hears them. Log time follows that clock, although it is no majority of the configured voters. Guarantee 4 states this limit for a total outage. | `wrong_clocks_of_the_only_restarted_half_do_not_advance_log_time`, with three voters |
 | 247299 | With several entry points, the admitted bytes exceed the bound of the check by 0.8%, which is one of 105 requests. Three entry points trail the primary by up to 31 ops, or 0.5 s, so their committed requests still count as admitted. That is inferred to be the cause. | None |
 

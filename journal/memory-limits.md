@@ -48,6 +48,31 @@ The first two limits are the manual's. The peaks are those of the control group,
 | 4 million | 30 million at 300,000/s | 1,700 | 1,141 |
 | 4 million | 30 million at 300,000/s | 3,500 | 1,565 |
 
+## The heap again
+
+The release at 7/8 did not suffice. Each figure is the peak resident size in MiB of one run with one replica and two accounts, on an overloaded machine.
+It includes 26 MiB of the executable. "Lookups" are 200 clients that write and look up full batches, and "late ids" are spread over a day.
+
+| Allocator, with a limit of 768 MiB | Lookups | Late ids |
+|---|---|---|
+| Releases at 7/8 | 784 after 11 million | 718 after 21 million |
+| Purges at once | Not run | 636 after 18 million |
+| Also without huge pages | 649 after 30 million | 722, 766 and 780 after 25 to 31 million |
+| Also without mimalloc's large pages (**chosen**) | 526 after 30 million | 617 after 26 million, and 608 after 32 million |
+| Also without its medium pages | Not run | 594 after 26 million |
+| glibc's, which maps blocks from 64 KiB on | Not run | 575 after 21 million |
+
+The guess that the excess was only freed memory that is released too late was wrong. With immediate purges, the heap still had 450 MiB, where a profile
+showed 265 MB in use. It grew once ids fell outside the filter, and 16 threads read whole chunks for the cache. mimalloc takes a block of 84 to 512 KiB
+from a page of 4 MiB for that thread and size class, and frees only whole pages. `MI_ENABLE_LARGE_PAGES=0` would avoid that, but the crate has no
+feature for it, so the ledger pads such blocks to just over 512 KiB. Two reading threads (674 after 23 million) and more frequent collection (684) gained less.
+
+The first version did all this only below a limit of 2 GiB. At 2,048 MiB, late ids then reached 2,310. The release at 7/8 now also ends the use of both kinds
+of pages, which gave 1,862 after 80 million ids, against 1,563 with a limit of 2,047. The purge delay cannot change while threads run.
+
+The price below 2 GiB is page faults. With 20 million late ids, the replica took 64 s of processor time instead of 54. The cost of small pages for large
+tables of accounts was not measured.
+
 ## What remains
 
 - The pools of records never shrink, so a ledger that has been busy refuses accounts earlier than one that has just started.

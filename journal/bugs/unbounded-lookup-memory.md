@@ -10,5 +10,4 @@ of its records. That lowered the peak under 200 clients that write and look up f
 
 **Test.** `scattered_stored_ids_are_read_in_bounded_calls`.
 
-**What remains.** Ids that are up to a day late reached 816 MiB after 24 million in one run, and 1,007 MiB after 17 million in another. With an allocator that
-retains nothing and uses no huge pages, they reached 703 MiB, so the excess is probably freed memory that is released too late. The machine was overloaded.
+**The rest** was [the allocator](allocator-exceeds-memory-limit.md).

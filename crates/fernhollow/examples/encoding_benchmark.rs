@@ -63,7 +63,7 @@ fn measure_batch(transfers: &[Transfer]) -> anyhow::Result<(usize, Duration, Dur
 }
 
 fn main() -> anyhow::Result<()> {
-    allocator::configure_allocators();
+    allocator::configure_allocators(None);
     let random = &mut SmallRng::seed_from_u64(rand::random());
     let workloads: [(&str, (TransferIds, AccountIds, f64)); 6] = [
         ("ULID, scattered, uniform", (generate_ulid, scatter_account, 0.0)),

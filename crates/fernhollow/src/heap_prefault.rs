@@ -10,7 +10,7 @@ use libmimalloc_sys::{mi_free, mi_malloc};
 use rustix::mm::{Advice, madvise};
 use vsrlog::resources::ThreadClass;
 
-use crate::allocator::HAS_RELEASED_MEMORY;
+use crate::allocator::IS_MEMORY_SCARCE;
 
 /// The free memory of the heap that is committed in advance.
 const HEAP_LEAD_BYTES: usize = 64 << 20;
@@ -25,7 +25,7 @@ pub(crate) fn start_heap_prefaulting() {
     let run_thread = || {
         ThreadClass::Compute.assign_current_thread();
         let mut previous_bytes = 0;
-        while !HAS_RELEASED_MEMORY.load(Ordering::Relaxed)
+        while !IS_MEMORY_SCARCE.load(Ordering::Relaxed)
             && let Some(bytes) = read_resident_bytes()
         {
             if bytes

@@ -8,6 +8,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use fernhollow::Ledger;
+use vsrlog::resources::find_memory_limit;
 use vsrlog_cli::{OperatorCommand, report_error};
 
 use self::commands::{
@@ -79,7 +80,6 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    allocator::configure_allocators();
     run_command(CommandLine::parse().command).unwrap_or_else(|error| {
         let exit_code = report_error(&error);
         // Shells report a command that SIGINT ended with this code.
@@ -92,16 +92,20 @@ fn main() -> ExitCode {
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    let replica = match &command {
+        Command::Operator(command) => command.load_started_replica()?,
+        _ => None,
+    };
+    allocator::configure_allocators(
+        replica.as_ref().and_then(|(config, _)| find_memory_limit(config)),
+    );
     let result = match command {
-        Command::Operator(command) => {
-            let replica = command.load_started_replica()?;
-            command.run_command(|| {
-                let (config, id) = replica.expect("only `start` creates a ledger");
-                heap_prefault::start_heap_prefaulting();
-                let ledger = import_log::import_when_pending(Ledger::new()?, config.clone(), id);
-                Ok(index_history::index_when_pending(ledger, config, id))
-            })
-        }
+        Command::Operator(command) => command.run_command(|| {
+            let (config, id) = replica.expect("only `start` creates a ledger");
+            heap_prefault::start_heap_prefaulting();
+            let ledger = import_log::import_when_pending(Ledger::new()?, config.clone(), id);
+            Ok(index_history::index_when_pending(ledger, config, id))
+        }),
         Command::CreateAccount(arguments) => create_account::run_command(arguments),
         Command::Transfer(arguments) => transfer::run_command(arguments),
         Command::UpdateAccount(arguments) => update_account::run_command(arguments),

@@ -321,7 +321,7 @@ fn format_peak_memory() -> String {
 }
 
 fn main() -> anyhow::Result<()> {
-    allocator::configure_allocators();
+    allocator::configure_allocators(None);
     let arguments = Arguments::parse();
     let directory = tempfile::tempdir_in(&arguments.directory)?;
     let interval_bytes = (arguments.checkpoint_interval_mib as usize) << 20;

@@ -6,6 +6,7 @@ use fernhollow::wire::ReplyError;
 use fernhollow::{
     Account, LedgerClient, LedgerError, Refusal, Transfer, TransferResult, generate_transfer_id,
 };
+use tokio::task::JoinSet;
 use vsrlog::Client;
 use vsrlog_harness::launcher::ReplicaProcesses;
 
@@ -33,8 +34,8 @@ async fn create_accounts(
     Ok(())
 }
 
-/// Commits batches whose requests are much smaller than their records.
-async fn create_transfers(ledger: &LedgerClient, batch_count: i128) {
+/// Builds a batch whose request is much smaller than its records.
+fn build_batch() -> Vec<Transfer> {
     let build_transfer = |_| Transfer {
         id: generate_transfer_id(),
         debit_account_id: 1,
@@ -43,9 +44,12 @@ async fn create_transfers(ledger: &LedgerClient, batch_count: i128) {
         ledger: 1,
         ..Transfer::default()
     };
+    Vec::from_iter((0..BATCH_SIZE).map(build_transfer))
+}
+
+async fn create_transfers(ledger: &LedgerClient, batch_count: i128) {
     for _ in 0..batch_count {
-        let transfers = Vec::from_iter((0..BATCH_SIZE).map(build_transfer));
-        let reply = ledger.create_transfers(&transfers).await.unwrap();
+        let reply = ledger.create_transfers(&build_batch()).await.unwrap();
         assert!(reply.results.iter().all(|&result| result == TransferResult::Ok));
     }
 }
@@ -68,6 +72,36 @@ async fn transfers_and_their_replay_stay_within_the_memory_limit() {
     assert_eq!(cluster.get_balance("2"), 100 + 1_000 * BATCH_SIZE as i128);
     let replay_peak_mib = read_process_status(&processes, 0, "VmHWM:") >> 10;
     assert!(load_peak_mib.max(replay_peak_mib) < LIMIT_MIB, "{load_peak_mib}, {replay_peak_mib}");
+}
+
+/// The kernel's memory for the process counts toward the limit of a control group too, so an eighth must stay free.
+#[tokio::test(flavor = "multi_thread")]
+async fn many_clients_that_write_and_look_up_full_batches_stay_within_the_memory_limit() {
+    const LIMIT_MIB: u64 = 768;
+    let mut cluster = TestCluster::create(1);
+    cluster.edit_config(|config| config.storage.memory_limit_mib = Some(LIMIT_MIB));
+    let processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    let mut ledgers = Vec::new();
+    for _ in 0..200 {
+        ledgers.push(cluster.connect_ledger().await);
+    }
+
+    let run_client = |ledger: LedgerClient| async move {
+        for _ in 0..3 {
+            let transfers = build_batch();
+            let ids = Vec::from_iter(transfers.iter().map(|transfer| transfer.id));
+            ledger.create_transfers(&transfers).await.unwrap();
+            ledger.lookup_transfers(&ids).await.unwrap();
+        }
+    };
+    JoinSet::from_iter(ledgers.into_iter().map(run_client)).join_all().await;
+
+    let peak_mib = read_process_status(&processes, 0, "VmHWM:") >> 10;
+    assert!(
+        peak_mib < LIMIT_MIB / 8 * 7,
+        "the peak is {peak_mib} MiB with a limit of {LIMIT_MIB} MiB"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

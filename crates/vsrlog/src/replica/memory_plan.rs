@@ -8,7 +8,7 @@ use vsrlog_core::entry::MAX_PAYLOAD_SIZE;
 use vsrlog_core::memory::MemoryBudget;
 use vsrlog_core::state_machine::StateMachine;
 use vsrlog_core::types::ReplicaId;
-use vsrlog_transport::{NetworkOptions, read_resident_bytes};
+use vsrlog_transport::{NetworkOptions, read_memory_limit, read_resident_bytes};
 
 /// The program, stacks, queues, connections and the segments that a checkpoint is writing.
 const BASE_BYTES: u64 = 256 << 20;
@@ -18,6 +18,12 @@ const MAX_CHUNK_COPY_BYTES: u64 = 128 << 20;
 const MIN_UNSAVED_BYTES: u64 = 24 << 20;
 
 static RELEASE_HOOK: OnceLock<fn()> = OnceLock::new();
+
+/// Returns the memory limit in bytes of a replica with `config` in this process: `storage.memory_limit_mib`, or else the
+/// limit of its control group or the memory of its machine.
+pub fn find_memory_limit(config: &crate::Config) -> Option<u64> {
+    (config.storage.memory_limit_mib.map(|limit_mib| limit_mib << 20)).or_else(read_memory_limit)
+}
 
 /// Sets the function that makes the global allocator return its free memory to the kernel. Replicas call it on a
 /// background thread while the process is near their memory limit. Only the first call has an effect.
