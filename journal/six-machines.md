@@ -67,3 +67,6 @@ In the third run, the primary lost three to four cores from second 55 on. In the
 **What remains.** After its transfer, the erased replica stored the log in time, but applied it 15 to 20 s late until the load ended, because its checkpoints were no faster than the cluster's.
 A checkpoint has a serial phase of about 0.4 s. A starved entry point that stays current keeps its clients, who then wait for seconds.
 At 3,000,000/s, the tunnels take 1.3 cores and the replica 3.0, so 5,000,000/s would need over seven of the eight.
+
+One replica on 8 cores of a busy machine was offered 5,500,000 transfers/s for 26 s, in three alternating pairs of unverified runs. With twice the log's rate it completed 9, 11 and 10 checkpoints,
+and with the growing multiple 9, 15 and 12. Only the run with 15 kept up, at about 5,200,000/s.

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use vsrlog_core::message::{Payload, TrafficClass};
 use vsrlog_core::types::ReplicaId;
-use vsrlog_sim::{A, Bottleneck, CallOptions, ClientId, Cluster, ClusterOptions, D, E, F, Packet};
+use vsrlog_sim::{
+    A, Bottleneck, CallOptions, ClientId, Cluster, ClusterOptions, D, E, F, Packet, Stage,
+};
 
 use crate::script::*;
 
@@ -189,7 +191,7 @@ fn slow_zone_or_faulty_replicas_do_not_slow_admission() {
 
 #[test]
 fn admission_slows_for_voters_of_two_zones_that_store_in_time_and_apply_slowly() {
-    let (mut cluster, client) = start_with_short_log(REQUEST_BYTES);
+    let (mut cluster, client) = start_with_options(create_short_log_options(REQUEST_BYTES));
     // An entry then takes about 7 ms.
     [D, F].into_iter().for_each(|replica| cluster.slow_stage(replica, Stage::Apply, 900));
 
