@@ -50,6 +50,8 @@ The passes were timed in a separate program; the whole encoder with 112 bytes an
 
 The search for repeated accounts takes 136 µs of that. The guess was a chain of dependent loads and stores, but four passes without such a chain took 128 to 137 µs.
 `bench` reports the encoding as `encoding_p50_ms`.
+That is about 0.53 ms, because its buffers are cold, and because it includes the conversion from the harness's records. Slots that hold a side instead of a list index,
+in three or four passes, gained nothing either: 99 to 101 µs against 98 in a separate program.
 
 ## What it costs elsewhere
 

@@ -33,6 +33,7 @@ because a page spans two blocks. Decoding needs about 20 µs. The reads are now 
 5. **A thread prefaults the heap.** At full size, `clear_page` took 22% of the apply threads' time, about 10 ms for each huge page that the virtual machine had never touched.
    The thread allocates and frees 64 MiB to learn where the heap will grow, and commits that range. In a run with 2.5 million accounts, page clearing then vanished from the
    apply threads' profile, and fell from 26% to 5% of the checkpoint threads'. That run's latency was worse (p99 166 ms against 51), with three times the steal time, so it shows no gain in latency.
+   [A later run](mission-tail.md#the-thread-that-prefaults-the-heap) had fewer pauses of apply with it.
 
 The gains of the first three changes were not measured separately.
 

@@ -1,7 +1,7 @@
 //! Lets the threads of a replica's commit path poll for work before they sleep.
 //!
 //! Waking a thread on an idle core takes 40 to 60 µs, and a request passes ten wake-ups. Polling avoids them at the
-//! cost of a core for each thread, so it is allowed only for short periods. See `journal/serial-requests.md`.
+//! cost of a core for each thread, so it is allowed only for short periods. See `journal/polling.md`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -9,9 +9,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 /// A thread that has found no work for this long sleeps, even if the window stays open.
-const MAX_POLL_DURATION: Duration = Duration::from_micros(1_500);
-/// An attempt that takes this long shows that another thread needs the core.
-const MIN_PREEMPTION: Duration = Duration::from_millis(1);
+const MAX_POLL_DURATION: Duration = Duration::from_millis(3);
+/// An attempt that takes this long shows that another thread needs whole time slices of the core.
+const MIN_PREEMPTION: Duration = Duration::from_micros(2_500);
 /// A polling thread cannot preempt another, as a woken one does. So polling pauses for this multiple of a preemption.
 const PAUSE_FACTOR: u32 = 100;
 
@@ -99,8 +99,8 @@ mod tests {
     fn polling_ends_with_work_the_window_or_the_maximum_duration() {
         let window = PollingWindow::default();
         assert_eq!(count_attempts(&window, 0, 100), 0);
-        window.set_end_time(window.0.origin + Duration::from_millis(3));
-        assert_eq!([0, 2, 3].map(|start_ms| count_attempts(&window, start_ms, 100)), [15, 10, 0]);
+        window.set_end_time(window.0.origin + Duration::from_millis(5));
+        assert_eq!([0, 4, 5].map(|start_ms| count_attempts(&window, start_ms, 100)), [30, 10, 0]);
         let mut results = [None, None, Some(1), Some(2)].into_iter();
         assert_eq!(window.poll_with_clock(|| window.0.origin, || results.next()?), Some(1));
     }
@@ -109,7 +109,7 @@ mod tests {
     fn preemption_pauses_polling_for_all_clones() {
         let window = PollingWindow::default();
         window.set_end_time(window.0.origin + Duration::from_secs(1));
-        assert_eq!(count_attempts(&window.clone(), 0, 1_000), 1);
-        assert_eq!([100, 101].map(|start_ms| count_attempts(&window, start_ms, 100)), [0, 15]);
+        assert_eq!(count_attempts(&window.clone(), 0, 2_500), 1);
+        assert_eq!([252, 253].map(|start_ms| count_attempts(&window, start_ms, 100)), [0, 30]);
     }
 }
