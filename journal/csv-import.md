@@ -20,3 +20,8 @@ A declined id never succeeds, and an unused one leaves the window, so those rows
 has in flight. A row is therefore submitted with the id of each attempt in turn, and moves on only after `id_already_failed` or `id_out_of_window`.
 
 That alone would pay a row twice if it succeeded in a second attempt, and `reset-time` then brought the first attempt's time back into the window. A run therefore first looks up the ids of the later attempts, and drops the rows that succeeded.
+
+## Speed
+
+An import of 10 million rows with a date and a text reference took 41 s, of which the command used 30 s of CPU time. That is one run against three replicas with 1 million accounts and their directories
+in memory, on a busy machine. The trial balance then equalled the sum of the file.

@@ -45,10 +45,36 @@ With the first three changes, one run of 30 s at full size was verified. It had 
 |---|---|---|---|---|---|---|---|
 | 12.8 ms | **47 ms** | 100% | **91 ms** | 80 ms | 14 | 6,800/s, 130 MB/s | 6.7 GiB |
 
-Both latencies still miss their bounds of 10 and 20 ms. The last two changes have no run at full size here.
+Both latencies missed their bounds of 10 and 20 ms.
+
+## What the tail waited for
+
+Probes timed each command of the apply thread, the queues of reads, and each read at its client. At full size, a read took 12 ms at the median, of which the replica's threads had 1.4.
+Most of the rest was the confirmation: rounds were serial, so a backup's read waited for the backup's current round and then for its own, and each of those for up to two rounds of the primary.
+
+*Small* runs had three replicas, 10 million accounts and half of the reads, in memory on 12 cores of a busy machine. *Full* runs had a 32-vCPU machine to themselves.
+Apply times are medians for 400 kB of requests, about one full batch. The runs were not alternated.
+
+| Change | Before | After |
+|---|---|---|
+| Read rounds overlap, at most one each millisecond and eight at a time | Read p50 11.7 ms, p99 30 (one small run with 1.6 cores of steal time) | p50 7.2 ms in one small run, p99 13 to 16 in four |
+| Only deciding accounts change before the reply. Other totals, statuses, deadlines and the digest follow it. | 6.4 ms until the reply, 7.5 in all (one full run) | 3.3 and 3.6 ms, 6.1 in all (two full runs) |
+| Addresses are computed first, and prefetched in a loop of their own | 3.5 ms, 5.8 in all (one small run) | 2.9 to 3.1 ms, 5.1 to 5.3 in all (three small runs with less steal time, so the gain is uncertain) |
+| The prefaulting thread also commits the range that a checkpoint's allocations have skipped | 25 page faults of three apply threads in 20 s (one small run) | 10 (one small run) |
+
+Overlapping rounds cost about 5% of a core more on a backup's protocol thread in the small runs. Giving the query threads the priority of the apply thread did not shorten their queue
+(a p99 of about 5 ms either way), and was dropped.
+
+With all four changes, one verified run at full length, with its failover and the probes, had 0.04 cores of steal time:
+
+| Median | p99 | Reads answered | Read p99 | Longest gap | View changes | Busy cores | Memory |
+|---|---|---|---|---|---|---|---|
+| 7.0 ms | **14.2 ms** | 100% | 16.1 ms | 74 ms | 1 | 13 | 7.5 GiB |
 
 ## What remains
 
-In that run, a transfer took about 0.5 µs in the tables, so a batch of 8,000 delays its reply and all reads behind it by 4 ms, and `mission` already uses 9 of the 10 ms.
-The lookups of holds and references could move to the threads that prepare a batch. Balance reads take 0.4 µs for each account on the apply thread.
-Statements run at a lower priority than commits, and their threads waited about 1 ms for a core for each statement.
+The p99 of writes misses its bound. A full batch waits 2.9 ms for its decision and occupies the apply thread for 5.7, so two close ones exceed 10 ms, of which `mission` already uses 9.
+The largest items of the profile are page walks and cache misses in the tables of references, holds and statuses. The threads that prepare a batch could do those lookups, if the tables were shared.
+The harness adds to the tail too: at the 99th percentile, its generator was 1.7 ms late and its emulator 1.0.
+
+The cache of the index starts cold, so statements take 0.2 to 1.6 s in the first seconds of this load. A shortened run has a shorter warm-up, and measures those seconds: one of 40 s had a read p99 of 947 ms.

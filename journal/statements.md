@@ -41,6 +41,9 @@ the previous one. Any client can therefore resume after the last accepted entry,
 The first version lost the parts that were accepted before the first checkpoint with an index, because it wrote them before that checkpoint had set the boundary.
 `tests/old_index.rs` found that. Samples of totals are not added to old history.
 
+One replica of `da86d9a9` stored 30 million transfers among 4 million accounts, in memory. After the upgrade it was killed three times, each 5 to 6.5 s after its start. It then indexed a span of
+128 MiB, or 8 million transfers, in 5 to 6 s, and the history grew from 699 to 808 MiB. The statements of 31 accounts, with 3.5 million rows, had the same bytes before and after.
+
 ## Running balances
 
 A cursor carries the totals. Otherwise each page of a busy account would start from a past balance, which reads all of its transfers up to the next copy of the totals.
@@ -68,7 +71,8 @@ accounts and 60 million transfers, on a disk that other programs used. Each row 
 | The search by time reads parts of a chunk | 2.7 to 4.5 | 99 | 4 to 18 |
 | Unsaved blocks outside the ops are skipped | 3.1 to 5.2 | 8.4 | 6.9 to 11.0 |
 
-A run with 500 million transfers reached its time limit while it was still loading them.
+A later run had 40 million accounts and 500 million transfers in 16 GB, on one idle replica with its directory in memory, so it includes no disk latency. All 1,600 pages were right. The medians
+were 3.2 to 4.0 ms, and the p99 5.2 to 6.9 ms. One account's slowest page took 100 ms, and those of the others 5.7 to 9.1. `trial-balance` of the latest op took 3.2 s there.
 
 ## All accounts at one op
 
