@@ -25,4 +25,12 @@ In three alternating pairs of `transport_bench throughput small` on an idle mach
 1,458 to 1,790 and 1,276 to 1,413. Pipelined small requests had 1.19 to 1.52 and 1.30 to 1.53 million a second. Each packet takes the same calls of `aws-lc-rs` as before,
 so the lower bulk rate is probably noise, but three pairs do not show that.
 
+## Cost
+
+Three pairs of `transport_bench throughput` suggested a loss of bulk throughput. In ten more runs each of builds that differ only in the provider, bulk had
+1,651 to 2,558 MB/s against 1,788 to 2,748 before, on a busy machine. Callgrind counted 33,268 instructions to protect and open a packet, against 33,048,
+with slightly different packet sizes. Both builds call the same AES-GCM routine in place, through two virtual calls.
+
+## Object stores
+
 The feature `cloud` still enables `aws_lc_rs`, through `object_store` and `reqwest`. An object store may need TLS 1.2 or other curves, which would double the provider.

@@ -35,7 +35,7 @@ use crate::random::generate_bytes;
 use crate::routing::{RoutedIdGenerator, RoutingTable, read_route};
 use crate::socket::{Packet, PacketSocket, convert_address_family};
 use crate::statistics::Counters;
-use crate::tls::ResetKey;
+use crate::tls::{QUIC_VERSION, ResetKey};
 
 /// Unauthenticated peers can make a driver hold this many handshakes, and as many first packets.
 const MAX_HANDSHAKE_COUNT: usize = 1024;
@@ -146,6 +146,7 @@ impl Driver {
         let reset_key = ResetKey::new(&generate_bytes::<32>());
         let mut endpoint_config = EndpointConfig::new(Arc::new(reset_key));
         endpoint_config
+            .supported_versions(vec![QUIC_VERSION])
             .cid_generator(move || Box::new(RoutedIdGenerator(route)))
             // After a restart every peer needs a reset. One is smaller than the packet it answers.
             .min_reset_interval(Duration::ZERO)

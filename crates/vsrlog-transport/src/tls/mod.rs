@@ -12,4 +12,4 @@ mod tests;
 
 pub(crate) use self::packet_protection::ResetKey;
 pub(crate) use self::provider::build_provider;
-pub(crate) use self::session::TlsConfig;
+pub(crate) use self::session::{QUIC_VERSION, TlsConfig};

@@ -15,6 +15,8 @@ use rustls::{ClientConfig, ServerConfig};
 use super::packet_protection::DerivedKey;
 use super::provider::CIPHER_SUITE;
 
+pub(crate) const QUIC_VERSION: u32 = 1;
+
 /// A `ClientConfig` or `ServerConfig` for TLS 1.3 with an application protocol, with the interface of quinn.
 pub(crate) struct TlsConfig<C>(pub(crate) Arc<C>);
 
@@ -28,7 +30,7 @@ struct Session {
 }
 
 fn check_version(version: u32) -> Result<Version, UnsupportedVersion> {
-    (version == 1).then_some(Version::V1).ok_or(UnsupportedVersion)
+    (version == QUIC_VERSION).then_some(Version::V1).ok_or(UnsupportedVersion)
 }
 
 fn encode_parameters(parameters: &TransportParameters) -> Vec<u8> {

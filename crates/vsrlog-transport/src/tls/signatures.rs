@@ -10,6 +10,7 @@ use rustls::pki_types::{PrivateKeyDer, SubjectPublicKeyInfoDer};
 use rustls::sign::{Signer, SigningKey};
 use rustls::{Error, SignatureAlgorithm, SignatureScheme};
 use webpki::aws_lc_rs as algorithms;
+use zeroize::Zeroizing;
 
 pub(super) static VERIFICATION_ALGORITHMS: WebPkiSupportedAlgorithms = WebPkiSupportedAlgorithms {
     all: webpki::ALL_VERIFICATION_ALGS,
@@ -59,6 +60,7 @@ fn parse_key_pair(der: &[u8]) -> Option<(KeyPair, SignatureScheme)> {
 
 impl KeyProvider for KeyParser {
     fn load_private_key(&self, key: PrivateKeyDer<'static>) -> Result<Arc<dyn SigningKey>, Error> {
+        let key = Zeroizing::new(key);
         let (key_pair, scheme) = parse_key_pair(key.secret_der()).ok_or_else(|| {
             Error::General("the private key is not a supported ECDSA, Ed25519 or RSA key".into())
         })?;

@@ -1,5 +1,8 @@
 //! The negotiation of the protocol version, with peers of other releases.
 
+use std::net::UdpSocket;
+use std::time::Duration;
+
 use quinn_proto::{ConnectionError, Event};
 use vsrlog_core::message::{PROTOCOL_VERSION, PROTOCOL_VERSIONS};
 
@@ -40,4 +43,24 @@ fn release_without_a_common_version_is_told_the_supported_ones() {
             true
         });
     }
+}
+
+#[test]
+fn version_negotiation_offers_only_quic_version_1() {
+    let cluster = Cluster::new();
+    let replica = cluster.start_replica(0, &[]);
+    let socket = UdpSocket::bind(ANY_PORT).unwrap();
+    socket.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+    let (reserved_version, destination_id) = ([0x0a; 4], [CLIENT_ROUTE; 9]);
+    let mut packet = [&[0xc0][..], &reserved_version, &[9], &destination_id].concat();
+    packet.resize(1200, 0);
+
+    let (mut response, mut response_size) = ([0; 1200], 0);
+    wait_until(|| {
+        socket.send_to(&packet, replica.get_address()).unwrap();
+        socket.recv(&mut response).map(|size| response_size = size).is_ok()
+    });
+
+    // The header has 7 bytes beside the id, and a reserved version follows it.
+    assert_eq!(response[7 + destination_id.len() + 4..response_size], 1u32.to_be_bytes());
 }
