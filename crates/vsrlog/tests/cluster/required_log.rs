@@ -367,8 +367,11 @@ async fn backups_drop_an_unconfirmed_suffix_of_an_earlier_view_before_a_gap() {
     let mut cluster = create_without_idle_checkpoints(1, RequestCounter::default);
     cluster.get_config_mut().storage.log_retention_mib = 0;
     cluster.start_stopped_replicas().unwrap();
-    submit_requests(&cluster, &cluster.connect_client().await.unwrap()).await;
+    let client = cluster.connect_client().await.unwrap();
+    submit_requests(&cluster, &client).await;
     cluster.stop_all_replicas().unwrap();
+    // A `CloseSession` entry that races with the stop could be stored without its commit.
+    drop(client);
     let directory = cluster.get_data_directory(ReplicaId(0)).to_owned();
     let divergent_directory = directory.with_extension("divergent");
     let mut copy = std::process::Command::new("cp");
