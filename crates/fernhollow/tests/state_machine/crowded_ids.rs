@@ -78,11 +78,14 @@ fn few_new_ids_cost_reads_if_their_millisecond_exceeds_the_size_of_the_filter() 
         submit_transfers(&mut ledger, transfers, Ok);
         ledger.take_checkpoint();
     }
-    for suffixes in [80_000..80_500, 80_500..81_000] {
-        let reading_count = (build_dated_transfers(suffixes).chunks(1))
-            .filter(|transfers| submit_transfers(&mut ledger, transfers, Ok) > 0)
-            .count();
-        assert!(reading_count <= 5, "{reading_count} of 500 new ids cost reads");
+    for suffixes in [80_000..80_050, 80_050..80_100] {
+        // The chunk cache would soon hide the reads, so each id follows a checkpoint, which empties it.
+        let has_read = |transfers: &&[Transfer]| {
+            ledger.take_checkpoint();
+            submit_transfers(&mut ledger, transfers, Ok) > 0
+        };
+        let reading_count = build_dated_transfers(suffixes).chunks(1).filter(has_read).count();
+        assert!(reading_count <= 1, "{reading_count} of 50 new ids cost reads");
         submit_transfers(&mut ledger, &stored, Exists);
         ledger.restore_checkpoint();
     }
