@@ -59,7 +59,7 @@ The scripts are expected to fail, except that of 990265.
 | 990265, 60229 | The check: the driver stops every replica with an intact copy of a chunk, and still requires answers. The others correctly wait. | `quorum_waits_for_a_chunk_whose_only_intact_copy_is_on_a_stopped_replica` |
 | 18999; inferred from their parameters: 29199, 100849, 208399, 228549, 247749, 251199 | A grant counts against the entry point's limit for two target latencies while its request is in transit. With 12 to 16 clients whose requests take about 0.3 s on their own links, and exceed two ranges, the goodput is 38% to 58% of those links' rate. By Little's law, such clients together get at most two ranges in each target latency, which is about 10 MB/s with the defaults. Counting a grant for one target latency would lift that, but would also grant more than a shared narrow link carries, which the entry point cannot tell apart. | `credit_saturates_the_narrow_links_of_many_clients` |
 | 29300, 228814 | A sole voter beside demoted ones restarts with a clock that is ahead, and starts a view before it hears them. Log time follows that clock, although it is no majority of the configured voters. Guarantee 4 states this limit for a total outage. | `wrong_clocks_of_the_only_restarted_half_do_not_advance_log_time`, with three voters |
-| 247299 | With several entry points, the admitted bytes exceed the bound of the check by 0.8%, which is one of 105 requests. Three entry points trail the primary by up to 31 ops, or 0.5 s, so their committed requests still count as admitted. That is inferred to be the cause. | None |
+| 247299 | When the congestion of several entry points ends for a moment, each grant doubles its client's window. In a trace, the windows grew to 102 KB each, on links that commit 391 KB/s for 12 clients. With the seed's parameters, 43 of 200 schedules exceed the bound on admitted bytes, by up to 17%. The earlier guess, that entry points which trail the primary cause it, was wrong: they trailed by at most 15 of 122 requests. | `windows_do_not_admit_a_backlog_at_several_entry_points` |
 
 ## Planted bugs
 

@@ -450,6 +450,14 @@ mod tests {
         check_schedules(overload, 4_781, THREE_ZONES, 20);
     }
 
+    /// When the congestion of all entry points ends for a moment, each client's window doubles three times.
+    #[test]
+    #[should_panic(expected = "bytes are admitted")]
+    fn windows_do_not_admit_a_backlog_at_several_entry_points() {
+        let overload = Overload { capacity: 391_244, request_bytes: 6_283, ..ENTRY_POINTS };
+        check_schedules(overload, 7_318, SIX_REPLICAS, 100);
+    }
+
     /// A probe round of the client delays one sample of the final measurement.
     #[test]
     #[should_panic(expected = "overload: the latency is")]
