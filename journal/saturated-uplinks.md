@@ -48,7 +48,18 @@ The second change was measured in its rejected form in both tables. The first tw
 
 A larger minimum congestion window, and other sizes of the primary's own window, showed no gain beyond the noise.
 
+| With all four changes | Result |
+|---|---|
+| `link_saturation`, in full | Recovery in 7 and 5 s. Before, it did not recover on this host. |
+| `sustained_overload_links`, for 30 s | **338,000** transfers/s, where the bound is 360,000, with no view change or state transfer. Without the fourth change it had 348,000. |
+| `mission`, for 12 s, alternately with `99c59471` | A p99 of 16, 18 and 11 ms against 25, 16 and 11 |
+| `loss_30`, likewise | 60, 53 and 56 ms against 59, 64 and 51 |
+
+The last two rows also differ in other changes.
+
 ## What remains
 
-With all four changes, the six links are about 97% busy. With 1,000,000 accounts they then carry about 365,000 transfers/s, where `sustained_overload_links` assumes 400,000.
-Heartbeats take about 4% of each link. Fewer of them were not tried, because an overflowing queue already drops some.
+The gain of the fourth change is not established: it showed in two short pairs, and not in the longer runs. No test fails without it.
+
+In one short run with 1,000,000 accounts, the six links were about 97% busy at about 365,000 transfers/s, where `sustained_overload_links` assumes a capacity of 400,000.
+Heartbeats take an estimated 4% of each link. Fewer of them were not tried, because an overflowing queue already drops some.

@@ -46,6 +46,7 @@ full: each probed eight times per round trip, and got three copies of each ACK, 
 | A fetch asks for what the link carried in 1 s, and may end within an op | 22% and 17% |
 | A client's connection does not probe before an ACK could have arrived | 37% |
 | No copies above a round trip of 250 ms | 50% |
+| A slow fetch shrinks the next one to as little as an eighth, instead of half | 57% and 55% |
 
 `next_batch` still returns whole ops, because a consumer may store only the op. `tail` uses `next_partial_batch`.
 
