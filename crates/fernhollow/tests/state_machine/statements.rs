@@ -395,3 +395,18 @@ fn invalid_index_parts_change_nothing_and_wrong_entries_change_no_search() {
     assert_eq!(ledger.read_index_page(0).status.first_indexed_op, 1);
     ledger.check_searches(rng, 1, &[1, 10_000]);
 }
+
+/// No chunk of the journal ends with the last unindexed op, because that op creates accounts.
+#[test]
+fn search_of_unindexed_ops_repeats_no_indexed_transfer() {
+    let (mut ledger, rng) = (TestLedger::new(), &mut SmallRng::seed_from_u64(8));
+    ledger.format = CURRENT_FORMAT - 1;
+    create_numbered_accounts(&mut ledger, 10);
+    ledger.add_skewed_batch(rng, 10, 30);
+    create_numbered_accounts(&mut ledger, 11);
+    ledger.take_checkpoint();
+    ledger.format = CURRENT_FORMAT;
+    ledger.add_skewed_batch(rng, 10, 30);
+    ledger.take_checkpoint();
+    ledger.check_searches(rng, 1, &Vec::from_iter(1..=10));
+}

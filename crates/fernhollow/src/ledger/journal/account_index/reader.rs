@@ -71,11 +71,15 @@ impl AccountScan {
             }
             let ops = self.ops.first_op.max(bounds.start)..=self.ops.last_op.min(bounds.end - 1);
             let final_op = self.get_final_op(&ops);
+            // The first chunk that reaches the end of a region can belong to the next one, which will read it again.
+            let region_ops = ExportRange { first_op: *ops.start(), last_op: *ops.end() };
+            let all_ops = std::mem::replace(&mut self.ops, region_ops);
             let covered_op = match region {
                 Region::Unindexed => self.search_chunks(view, ops)?,
                 Region::Indexed => self.search_index(view, ops)?,
                 Region::Unsaved => self.search_unsaved(&mut unsaved).then_some(final_op),
             };
+            self.ops = all_ops;
             let op = covered_op.unwrap_or_else(|| self.records[self.records.len() - 1].0.op);
             match self.is_descending {
                 true => self.ops.last_op = op - 1,
