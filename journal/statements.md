@@ -25,6 +25,18 @@ The keys begin with the group and then the op, so that a query lists only its ow
 
 Unsaved records first had a Bloom filter for each page. [`payments-day.md`](payments-day.md) describes the index that replaced it, and the cache of the stored index.
 
+## The cost of the index
+
+One build ran with and without the writing of index runs and samples, alternately. Each run took 14 s on three replicas with 4 million accounts and three or four checkpoints, in memory, on 12 cores of a busy machine.
+All reached their rate. The index costs about 7% of the replicas' CPU time. The latencies vary too much to show whether it stays within the goal of 3%.
+
+| Scenario | Index | p50 (ms) | p99 (ms) | Cores of the replicas |
+|---|---|---|---|---|
+| `mission` | On | 4.30, 4.83, 4.38 | 9.5, 10.5, 10.4 | 0.70, 0.85, 0.74 |
+| `mission` | Off | 4.02, 4.41, 4.59 | 9.6, 7.8, 11.1 | 0.65, 0.73, 0.75 |
+| `million` | On | 3.79, 3.79, 3.54 | 7.1, 11.5, 8.5 | 3.93, 4.35, 3.84 |
+| `million` | Off | 3.65, 3.78, 3.79 | 9.3, 8.7, 8.8 | 3.92, 3.97, 3.41 |
+
 ## History from before the index
 
 Those ops are scanned in bounded steps, which is slow but complete, until they are indexed.
