@@ -34,3 +34,4 @@ with slightly different packet sizes. Both builds call the same AES-GCM routine 
 ## Object stores
 
 The feature `cloud` still enables `aws_lc_rs`, through `object_store` and `reqwest`. An object store may need TLS 1.2 or other curves, which would double the provider.
+The tutorial therefore adds `vsrlog-cli` without its default features. The default stays, because `cargo install` builds the `vsrlog` binary from the same package.
