@@ -70,3 +70,7 @@ At 3,000,000/s, the tunnels take 1.3 cores and the replica 3.0, so 5,000,000/s w
 
 One replica on 8 cores of a busy machine was offered 5,500,000 transfers/s for 26 s, in three alternating pairs of unverified runs. With twice the log's rate it completed 9, 11 and 10 checkpoints,
 and with the growing multiple 9, 15 and 12. Only the run with 15 kept up, at about 5,200,000/s.
+
+## The final commit path
+
+**Question.** Clients that wait for credit now move to their spare, and the three changes above are combined. Does that end the waits of seconds at 3,000,000/s, and is 4,000,000/s sustained?
