@@ -1,14 +1,17 @@
 //! The ledgers of earlier releases open whole. A failure means that existing data would no longer open, or would
 //! change its meaning.
 
+use std::process::Command;
+
 use fernhollow::wire::old_index::IndexPage;
 use fernhollow::wire::{Operation, encode_request};
 use fernhollow::{MAX_BATCH_SIZE, StatementQuery, Transfer, TransferResult};
 use serde_json::Value;
 use vsrlog::Wait;
+use vsrlog_harness::SmallFileSystem;
 
 use crate::disk_format::parse_lines;
-use crate::fixture::{TestCluster, expect_error, wait_until};
+use crate::fixture::{TestCluster, expect_error, expect_success, wait_until};
 use crate::release_fixture::{Layout, extract_releases};
 
 /// Returns the transfer of an exported `line`, and the result of its repetition.
@@ -93,4 +96,38 @@ fn replicas_index_the_history_of_each_release_in_the_background() {
             }
         }
     }
+}
+
+#[test]
+fn history_is_indexed_only_while_each_disk_has_space() {
+    let mut cluster = extract_releases("fernhollow", Layout::Killed).next().unwrap();
+    let (disk, operator_key) =
+        (SmallFileSystem::mount(128).unwrap(), cluster.config.operator_key.clone());
+    cluster.edit_config(|config| {
+        let (directory, copy) =
+            (&mut config.replicas[1].data_directory, disk.get_path().join("data"));
+        expect_success(Command::new("cp").arg("--recursive").args([&*directory, &copy]));
+        *directory = copy;
+        config.operator_key.set_extension("absent");
+    });
+    let _processes = cluster.start_replicas();
+    cluster.edit_config(|config| config.operator_key = operator_key);
+    let is_space_low = || {
+        let disk = &cluster.get_status()["replicas"][1]["status"]["disk"];
+        Some(disk["available_bytes"].as_u64()? < disk["total_bytes"].as_u64()? / 10)
+    };
+    let fill_disk = || {
+        wait_until("replica 1 lacks space", || {
+            disk.fill().unwrap();
+            is_space_low()?.then_some(())
+        })
+    };
+    fill_disk();
+    expect_error(&mut cluster.build_client_command("index-history"), "the disk of replica 1");
+
+    disk.remove_filler().unwrap();
+    wait_until("replica 1 has space", || (!is_space_low()?).then_some(()));
+    assert_eq!(cluster.run_client("index-history").trim(), "The history is indexed");
+    fill_disk();
+    assert_eq!(cluster.run_client("index-history").trim(), "The history is indexed");
 }
