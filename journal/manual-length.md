@@ -7,11 +7,11 @@ One reader (a model that had not seen the source) made both checks and the edits
 
 | Words by `wc -w`, with code and table markup | At `252d3a8a` | After |
 |---|--:|--:|
-| The user's pages | 27,232 | 26,774 |
-| Benchmarks and comparison | 1,933 | 2,116 |
+| The user's pages | 27,232 | 26,841 |
+| Benchmarks and comparison | 1,933 | 2,114 |
 | The three formats | 12,089 | 7,617 |
-| Other internals | 14,435 | 13,214 |
-| All of `docs/` | 55,689 | 49,721 |
+| Other internals | 14,435 | 13,271 |
+| All of `docs/` | 55,689 | 49,843 |
 
 Nearly all of the gain came from text that restated the source: byte layouts of `repr(C)` structures, the fields of the benchmark's report,
 the documentation of `StateMachine`, and tables of commands that `--help` prints. Such copies also go stale. The table of the ledger's
@@ -20,6 +20,7 @@ chunks lacked kind 0. Upgrade steps moved to the changelog. Commit `252d3a8a` ha
 The guess that the user's pages repeat each other at length was wrong. A comparison of all pairs of sentences on different pages, by the
 cosine of their weighted words, found no repeated section among the 70 closest pairs. Those were single sentences, such as a warning
 beside the command that needs it, or unrelated. `guarantees.md` grew, because its compressed sentences were written out.
+`known-issues.md` now has one item for each bug, where a table cell had up to six.
 
 | Further cut | Why it was not made |
 |---|---|
@@ -32,6 +33,7 @@ beside the command that needs it, or unrelated. `guarantees.md` grew, because it
 
 The reader followed both in a new clone of `252d3a8a`, with four build jobs and with the tutorial's data on tmpfs. It read both pages before
 any source. The tutorial, the README's example, the demo and both installations worked as written. The README's command for all tests was not run.
+The tutorial passed again at `010daad7`, where it adds `vsrlog-cli` without default features.
 Every shell example of `ledger.md`, `payments.md`, `operations.md` and `configuration.md` also succeeded. These gaps are corrected:
 
 - The tutorial stated no disk space. Its three data directories took 1.2 GB after two requests.
