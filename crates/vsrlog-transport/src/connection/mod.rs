@@ -408,7 +408,10 @@ impl Connection {
             let is_dialing = self.is_opening() && self.target.is_some() && self.is_peer_heard();
             let copy_count = self.prober.handle_sent(now, &transmit, &statistics);
             let copy_count = copy_count.max(1 + usize::from(is_dialing));
-            if !is_offloaded {
+            // An end that sends only ACKs cannot detect dropped batches, so the ACK of a PING joins no batch.
+            let is_probe_response =
+                self.prober.poll_received_ping(&statistics) && transmit.size <= datagram_size;
+            if !is_offloaded || is_probe_response {
                 (0..copy_count).for_each(|_| socket.send_batch(&transmit, buffer));
             } else if transmit.segment_size.unwrap_or(transmit.size) > datagram_size {
                 socket.send_fragments(&transmit, buffer, datagram_size);

@@ -80,6 +80,7 @@ pub(super) struct Prober {
     ack_frame_count: u64,
     reliable_frame_count: u64,
     ping_frame_count: u64,
+    received_ping_count: u64,
     sampled_lost_count: u64,
     /// The number and the total weight of the packets since the last sample of the loss.
     sample_packet_count: usize,
@@ -113,6 +114,7 @@ impl Prober {
             ack_frame_count: 0,
             reliable_frame_count: 0,
             ping_frame_count: 0,
+            received_ping_count: 0,
             sampled_lost_count: 0,
             sample_packet_count: 0,
             sample_weight: 0.0,
@@ -205,6 +207,12 @@ impl Prober {
             }
         }
         copy_count
+    }
+
+    /// Returns whether a PING has arrived since the last call.
+    pub(super) fn poll_received_ping(&mut self, statistics: &ConnectionStats) -> bool {
+        let ping_count = statistics.frame_rx.ping;
+        mem::replace(&mut self.received_ping_count, ping_count) != ping_count
     }
 
     pub(super) fn is_awaiting_ack(&self) -> bool {
