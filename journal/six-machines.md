@@ -74,3 +74,10 @@ and with the growing multiple 9, 15 and 12. Only the run with 15 kept up, at abo
 ## The final commit path
 
 **Question.** Clients that wait for credit now move to their spare, and the three changes above are combined. Does that end the waits of seconds at 3,000,000/s, and is 4,000,000/s sustained?
+
+**Answer: no, and nearly.** Two verified runs of `75c72988` used a sixth set of machines. The hosts' contention decides more than the build does.
+
+| Offered | Sustained | p50 / p99 | Longest gap | View changes | Steal time of the replicas, in periods of 5 s |
+|---|---|---|---|---|---|
+| 3,000,000/s for 60 s | 2,570,000/s | 1.5 s / 18 s | 584 ms | 1 | Three lost 30 to 50% for about half of the run. |
+| 4,000,000/s for 45 s | 3,850,000/s | 0.7 s / 10 s | 23 ms | 0 | Mostly under 10%, and at most 31% |
