@@ -13,7 +13,31 @@ use webpki::aws_lc_rs as algorithms;
 use zeroize::Zeroizing;
 
 pub(super) static VERIFICATION_ALGORITHMS: WebPkiSupportedAlgorithms = WebPkiSupportedAlgorithms {
-    all: webpki::ALL_VERIFICATION_ALGS,
+    // `webpki::ALL_VERIFICATION_ALGS` prefers `ring` if the program enables it, and `ring` accepts fewer keys.
+    all: &[
+        algorithms::ECDSA_P256_SHA256,
+        algorithms::ECDSA_P256_SHA384,
+        algorithms::ECDSA_P256_SHA512,
+        algorithms::ECDSA_P384_SHA256,
+        algorithms::ECDSA_P384_SHA384,
+        algorithms::ECDSA_P384_SHA512,
+        algorithms::ECDSA_P521_SHA256,
+        algorithms::ECDSA_P521_SHA384,
+        algorithms::ECDSA_P521_SHA512,
+        algorithms::ED25519,
+        algorithms::ML_DSA_44,
+        algorithms::ML_DSA_65,
+        algorithms::ML_DSA_87,
+        algorithms::RSA_PKCS1_2048_8192_SHA256,
+        algorithms::RSA_PKCS1_2048_8192_SHA256_ABSENT_PARAMS,
+        algorithms::RSA_PKCS1_2048_8192_SHA384,
+        algorithms::RSA_PKCS1_2048_8192_SHA384_ABSENT_PARAMS,
+        algorithms::RSA_PKCS1_2048_8192_SHA512,
+        algorithms::RSA_PKCS1_2048_8192_SHA512_ABSENT_PARAMS,
+        algorithms::RSA_PSS_2048_8192_SHA256_LEGACY_KEY,
+        algorithms::RSA_PSS_2048_8192_SHA384_LEGACY_KEY,
+        algorithms::RSA_PSS_2048_8192_SHA512_LEGACY_KEY,
+    ],
     mapping: &[
         (SignatureScheme::ECDSA_NISTP256_SHA256, &[algorithms::ECDSA_P256_SHA256]),
         (SignatureScheme::ECDSA_NISTP384_SHA384, &[algorithms::ECDSA_P384_SHA384]),
