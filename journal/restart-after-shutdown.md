@@ -17,5 +17,8 @@ The extra checkpoint in steps 1 and 3 is inferred from `replay_check.rs`, becaus
 | No wait | 24 | 1.37 s | Repeatedly, from the first replica that fell behind |
 | `status --wait-s 30` | 24 | 0.54 s | None |
 
-Nothing was changed. Either the peers would have to delay their shutdown for a replica that is still checking its replay, or that replica would have to skip
+Readiness does not rule it out. With 500 to 720 MB and the same wait, 1 of 24 restarts took 1.33 s, with a transfer, and the others at most 0.39 s.
+That replica, the first to get the signal, had also exited before the final `Checkpoint` entry. The reason for that exit is unknown.
+
+Nothing was changed. Either the peers would have to delay their shutdown until every replica has the final checkpoint, or that replica would have to skip
 checkpoints that it cannot compare. Both change the protocol, and neither was built.
