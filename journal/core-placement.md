@@ -34,3 +34,4 @@ another process uses. Most of this is a gain of the harness and not of the produ
 **Many small requests.** Their twelve client threads did not fit the harness's eight cores, which the emulator needs too. `single_transfers`
 reached 90% of its rate and `many_clients_failover` 74%, with the generator 5 and 10 s late while each replica used two of its four cores.
 A load with more client threads than cores for them now shares all cores.
+On another machine and a later commit, both then reached their full rate, and `many_clients_failover` met its bounds.

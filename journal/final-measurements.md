@@ -87,7 +87,7 @@ steal covers the loading of the accounts too. Bold values miss a bound.
 | G | `334aa97a` | `gray_primary` | 55 s | pinned | 0.02 | 5.3 | 11.0 | 77 | 0.13 | Four view changes |
 | G | `334aa97a` | `link_saturation` | Full | pinned | 0.01 | 497 | 10,142 | 141 | 0.12 | **Recovery in 17 s** |
 
-[The manual](../docs/benchmarks.md) has a sweep from machine E, and [the comparison](../docs/comparison.md) ran on D. The figures that these replace,
+[The manual](../docs/benchmarks.md) has a sweep from machine E, and the comparison of that version (`git show f79b2854:docs/comparison.md`) ran on D. The figures that these replace,
 with those of restarts and of long histories, are in `git show 334aa97a:docs/benchmarks.md`.
 
 ## The misses
@@ -134,7 +134,34 @@ These runs followed the changes to apply, checkpoints, catch-up and the commit p
 | H | `f79b2854` | `small_mtu` | 30 s | pinned | 0.13 | 5.0 | 8.7 | 9 | 0.13 | |
 | H | `f79b2854` | `far_zone` | 30 s | pinned | 0.39 | 5.3 | **12.1** | 201 | 0.13 | |
 | H | `f79b2854` | `loss_30` | 30 s | pinned | 0.02 | 17.9 | 49 | 18 | 0.11 | |
+| I | `9b9a8190` | `link_saturation` | Full | pinned | 0.01 | 200 | 5,775 | 115 | 0.11 | Recovery in 5 s |
+| I | `9b9a8190` | `sustained_overload_links` | 20 s | pinned | 0.01 | 17,465 | 35,095 | 170 | 0.12 | **321,000 transfers/s** |
+| I | `9b9a8190` | `single_transfers` | 20 s | shared | 0.06 | 9.6 | **109** | 5 | 0.13 | |
+| I | `9b9a8190` | `many_clients_failover` | 30 s | shared | 0.08 | 30 | 297 | 96 | 0.19 | Recovery in 0 s |
+| I | `9b9a8190` | `far_behind` | Full | shared | 0.78 | 8.6 | **50** | 12 | 0.18 | Catch-up in 36 s; **one checkpoint during the transfer, instead of two** |
+| I | `9b9a8190` | `replace_all` | 130 s | pinned | 0.01 | 3.9 | **11.5** | **53** | 0.17 | The last replacement outlasted the measurement |
+| I | `9b9a8190` | `rolling_upgrade` | 70 s | pinned | 0.02 | 5.2 | 12.6 | **39** | 0.19 | |
+| I | `9b9a8190` | `loss_30` | 15 s | pinned | 0.01 | 18.5 | 60 | 18 | 0.14 | |
+| I | `9b9a8190` | `mission_export` | 30 s | pinned | 0.00 | 5.8 | 8.5 | 12 | 0.14 | **An export of 1,460,000 transfers/s** |
+| J | `010daad7` | `mission` | Full | pinned | 0.01 | 5.8 | **10.3** | 73 | 0.21 | The slowest batches are in seconds 13 to 19 |
+| J | `010daad7` | `million` | Full | pinned | 0.24 | 8.0 | **165** | 96 | 0.51 | **A p99.9 of 773 ms** |
+| J | `da86d9a9` | `million` | Full | pinned | 0.02 | 8.1 | **74** | 162 | 0.35 | **A p99.9 of 293 ms** |
+| J | `010daad7` | `mission` | 45 s | pinned | 0.01 | 5.8 | 8.3 | 10 | 0.14 | |
+| J | `da86d9a9` | `mission` | 45 s | pinned | 0.00 | 6.6 | 8.8 | 9 | 0.15 | |
+| J | `010daad7` | `mission` | 45 s | shared | 0.01 | 6.4 | 9.4 | 10 | 0.13 | |
+| J | `da86d9a9` | `mission` | 45 s | shared | 3.96 | 22 | **127** | 126 | 0.83 | |
+| J | `38787416` | `mission` | 15 s | shared | 19.37 | 78 | **252** | 168 | 2.03 | |
+| J | `010daad7` | `million` | 25 s | shared | 18.73 | 1,398 | **19,972** | 2,609 | 2.31 | **82% of the rate**; **a p99.9 of 22,020 ms**; **two checkpoints** |
 
 Nine scenarios also ran at `f79b2854` on an oversubscribed machine, in memory and with a million accounts. That checks their answers and not their speed.
 All were verified: both `book_of_record` scenarios with 13.6 million transfers, `link_overload`, `mtu_drop`, `replace_all`, `restart_during_zone_loss`,
 `rolling_upgrade`, `sustained_overload_links` and `zone_then_primary`.
+`zone_after_zone` and `gray_primary` were verified in the same way at `27259247`.
+
+[The comparison](../docs/comparison.md) ran on J, after the full runs. That host then became contended, and the remaining rounds were cancelled.
+
+- **`million`** writes 482 MB/s against 437 in `da86d9a9`, and the device's mean write took 0.51 ms against 0.35. The median second had a p99 of 20 ms against 16.
+  This is the second full pair in which the newer version has the worse tail, and again it had more steal time. A regression is likely and not proven.
+- **`mission`** has a slowest batch of 7.2 ms in its median second. Seven of its eight worst seconds are among the first twenty after the accounts are loaded.
+- **`backup_restore`** had five of its eight worst seconds near the ends of its two backups, which copy the log in synced files of 8 MiB. Smaller files were not tried, because they would enlarge the catalog.
+- **`single_transfers` and `many_clients_failover`** on H were limited by [the harness's pinning](core-placement.md).
