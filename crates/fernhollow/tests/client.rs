@@ -178,10 +178,14 @@ async fn scattered_old_ids_are_prefetched_in_steps_before_later_writes_only_if_t
     };
     let deposits = build_deposits();
     let reply = client.create_transfers(&deposits).await.unwrap();
-    let is_saved = |(_, replica): (_, &Replica)| replica.get_status().checkpoint.head.op > reply.op;
+    // A replica evicts records after it reports their checkpoint, and before it captures the next one.
     // These writes add no id, because the filter has room for only 1,000.
-    while !cluster.iter_replicas().all(is_saved) {
-        client.create_accounts(&[limited]).await.unwrap();
+    for _ in 0..2 {
+        let op = client.create_accounts(&[limited]).await.unwrap().op;
+        let is_saved = |(_, replica): (_, &Replica)| replica.get_status().checkpoint.head.op > op;
+        while !cluster.iter_replicas().all(is_saved) {
+            client.create_accounts(&[limited]).await.unwrap();
+        }
     }
     assert_eq!(client.create_transfers(&build_deposits()[..200]).await.unwrap().results, [Ok; 200]);
     assert_eq!(count_prefetches().await, 0);
