@@ -7,7 +7,7 @@ use crate::Position;
 /// if any remains, and truncates only the frame of that record.
 pub(super) fn encode_limited_frames(frames: &[u8], from: Position, max_bytes: usize) -> Vec<u8> {
     let mut remainder = frames;
-    let (mut frame, first_index) = loop {
+    let (frame, first_index) = loop {
         let Some(mut frame) = Frame::take_from(&mut remainder) else {
             return encode_message(&Response::Frames { first_index: 0, is_truncated: false }, &[]);
         };
@@ -19,6 +19,17 @@ pub(super) fn encode_limited_frames(frames: &[u8], from: Position, max_bytes: us
             break (frame, first_index);
         }
     };
+    encode_limited_reply(frame, first_index, remainder, max_bytes)
+}
+
+/// Returns the reply that starts with `frame`, whose first record has `first_index`, and continues with the frames in
+/// `remainder`. The input may end anywhere after both its first record and its first `max_bytes`.
+pub(super) fn encode_limited_reply(
+    mut frame: Frame<'_>,
+    first_index: u32,
+    remainder: &[u8],
+    max_bytes: usize,
+) -> Vec<u8> {
     let size = frame.records.len();
     if size > max_bytes {
         let mut later_records = frame.records;

@@ -1,15 +1,19 @@
 //! Finds a few records in a block without reading or scanning all of it.
 //!
-//! An index is built at the first read of its block, and is only cached. So it works for the blocks of every release,
-//! and a log that is never read this way has none. `journal/plain-log-writer.md` has the figures.
+//! An index is built at the first partial read of its block, and is only cached. So it works for the blocks of every
+//! release, and a log that is never read this way has none. `journal/plain-log-writer.md` has the figures.
 
 use std::sync::Arc;
 
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointError};
+use vsrlog_core::history_store::HistoryChunk;
 use vsrlog_core::types::{OpNumber, Timestamp};
 
 use super::blocks::{NANOSECONDS_PER_MS, compose_key, read_block};
-use super::format::{FRAME_HEADER_SIZE, LocatedRecord, Response, encode_message, take_record};
+use super::format::{
+    FRAME_HEADER_SIZE, Frame, LocatedRecord, Response, encode_message, take_record,
+};
+use super::limited_fetch::encode_limited_reply;
 use crate::Position;
 
 /// An index has 1% of the size of its block.
@@ -80,11 +84,11 @@ impl RecordIndex {
         }
     }
 
-    /// Returns the cursors between which the block has the records of `read`.
-    fn find_range(&self, read: RecordRead) -> (Cursor, Cursor) {
+    /// Returns the cursors between which the block has the first `max_count` records from `from` on.
+    fn find_range(&self, from: Position, max_count: u32) -> (Cursor, Cursor) {
         let get_cursor = |index| self.cursors.get(index).copied().unwrap_or(self.end);
-        let next_index = self.cursors.partition_point(|cursor| cursor.position <= read.from);
-        let end_count = get_cursor(next_index).record_count.saturating_add(read.max_count) - 1;
+        let next_index = self.cursors.partition_point(|cursor| cursor.position <= from);
+        let end_count = get_cursor(next_index).record_count.saturating_add(max_count) - 1;
         let end_index = self.cursors.partition_point(|cursor| cursor.record_count < end_count);
         let start = self.cursors[..next_index].last().copied().unwrap_or_default();
         (start, get_cursor(end_index.max(next_index)))
@@ -92,7 +96,7 @@ impl RecordIndex {
 
     /// Returns the reply to `read` from all `frames` of the block.
     pub(super) fn answer_read(&self, read: RecordRead, frames: &[u8]) -> Vec<u8> {
-        let (start, end) = self.find_range(read);
+        let (start, end) = self.find_range(read.from, read.max_count);
         self.encode_reply(read, start, &frames[start.offset as usize..end.offset as usize])
     }
 
@@ -123,7 +127,7 @@ impl IndexCache {
         self.0.get(&key).unwrap_or_else(|| self.add_index(frames))
     }
 
-    fn add_index(&self, frames: &[u8]) -> Arc<RecordIndex> {
+    pub(super) fn add_index(&self, frames: &[u8]) -> Arc<RecordIndex> {
         let mut index = RecordIndex::default();
         index.extend_to(frames);
         let key = compose_key(index.end.position.op, index.end.timestamp.0 / NANOSECONDS_PER_MS);
@@ -132,25 +136,63 @@ impl IndexCache {
         index
     }
 
+    /// Returns the stored block that covers `op`, if it is a single chunk and its index is cached.
+    fn find_indexed_chunk(
+        &self,
+        checkpoint: &Checkpoint,
+        op: OpNumber,
+    ) -> Result<Option<(HistoryChunk, Arc<RecordIndex>)>, CheckpointError> {
+        let history = checkpoint.get_history();
+        let chunk = history.iter_chunks(compose_key(op, 0)..=u128::MAX).next().transpose()?;
+        Ok(chunk.and_then(|chunk| {
+            let index = self.0.get(&chunk.get_key())?;
+            (index.first_op? <= op && index.end.offset as usize == chunk.get_size())
+                .then_some((chunk, index))
+        }))
+    }
+
+    /// Returns the reply to a limited fetch, for which it reads about `max_bytes` of a block of `checkpoint`. Returns
+    /// `None` if the caller must read the whole block.
+    pub(super) fn answer_stored_fetch(
+        &self,
+        checkpoint: &Checkpoint,
+        from: Position,
+        max_bytes: usize,
+    ) -> Result<Option<Vec<u8>>, CheckpointError> {
+        let Some((chunk, index)) = self.find_indexed_chunk(checkpoint, from.op)? else {
+            return Ok(None);
+        };
+        let (mut cursor, end) = index.find_range(from, 1);
+        let end_offset = (end.offset as usize + 1).saturating_add(max_bytes).min(chunk.get_size());
+        let range = (chunk, cursor.offset as usize..end_offset);
+        let bytes = checkpoint.get_history().read_ranges(&[range])?.swap_remove(0);
+        let mut remainder = &bytes[..];
+        let first_record = std::iter::from_fn(|| cursor.take_record(&mut remainder))
+            .find(|record| record.position >= from);
+        Ok(first_record.map(|LocatedRecord { position, timestamp, body }| {
+            let record_size = size_of::<u32>() + body.len();
+            let bytes = &bytes[bytes.len() - remainder.len() - record_size..];
+            let frame_size = record_size + (cursor.frame_end - cursor.offset) as usize;
+            let (records, later_frames) = bytes.split_at(frame_size.min(bytes.len()));
+            let frame = Frame { op: position.op, timestamp, records };
+            encode_limited_reply(frame, position.index, later_frames, max_bytes)
+        }))
+    }
+
     /// Returns the reply to `read` from a block of `checkpoint`. It may wait for peers or for the archive.
     pub(super) fn answer_stored_read(
         &self,
         checkpoint: &Checkpoint,
         read: RecordRead,
     ) -> Result<Vec<u8>, CheckpointError> {
-        let (history, op) = (checkpoint.get_history(), read.from.op);
-        if let Some(chunk) =
-            history.iter_chunks(compose_key(op, 0)..=u128::MAX).next().transpose()?
-            && let Some(index) = self.0.get(&chunk.get_key())
-            && index.first_op.is_some_and(|first_op| first_op <= op)
-            && index.end.offset as usize == chunk.get_size()
-        {
-            let (start, end) = index.find_range(read);
+        let history = checkpoint.get_history();
+        if let Some((chunk, index)) = self.find_indexed_chunk(checkpoint, read.from.op)? {
+            let (start, end) = index.find_range(read.from, read.max_count);
             let ranges =
                 history.read_ranges(&[(chunk, start.offset as usize..end.offset as usize)])?;
             return Ok(index.encode_reply(read, start, &ranges[0]));
         }
-        let frames = read_block(checkpoint, op)?;
+        let frames = read_block(checkpoint, read.from.op)?;
         Ok(self.add_index(&frames).answer_read(read, &frames))
     }
 }

@@ -445,9 +445,19 @@ impl StateMachine for PlainLog {
             ReadLimit::Block | ReadLimit::Bytes(_) => None,
         };
         Ok(Some(Box::new(move || {
+            if let ReadLimit::Bytes(max_bytes) = limit
+                && position.op == first_op
+                && let Some(reply) =
+                    index_cache.answer_stored_fetch(&checkpoint, from, max_bytes)?
+            {
+                return Ok(reply);
+            }
             let mut frames = Vec::new();
             if read.is_none() || position.op < first_op {
                 frames = read_block(&checkpoint, first_op)?;
+            }
+            if matches!(limit, ReadLimit::Bytes(max_bytes) if max_bytes < frames.len()) {
+                index_cache.add_index(&frames);
             }
             match read {
                 _ if is_record_trimmed(&frames, position, first_op, None) => {

@@ -1,8 +1,14 @@
 //! What the plain log stores: its migration from the first format, and the size of its state.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-use vsrlog_core::checkpoint::{Checkpoint, CheckpointWriter, ChunkId, MemoryChunkStore};
+use bytes::Bytes;
+use vsrlog_core::checkpoint::{
+    Checkpoint, CheckpointError, CheckpointWriter, ChunkId, ChunkStore, MemoryChunkStore,
+};
 use vsrlog_core::format::{CURRENT_FORMAT, FIRST_FORMAT};
 use vsrlog_core::state_machine::{ApplyContext, StateMachine};
 use vsrlog_core::types::{OpNumber, Timestamp};
@@ -282,4 +288,73 @@ fn fetch_of_a_block_that_a_wrapper_has_replaced_fails() {
     let job = driver.log.defer_read(&query, &driver.checkpoint).unwrap().unwrap();
     let error = job().map(drop).unwrap_err().to_string();
     assert!(error.contains("no block with op 2"), "{error}");
+}
+
+#[derive(Default)]
+struct CountingStore {
+    store: MemoryChunkStore,
+    read_bytes: AtomicUsize,
+}
+
+impl ChunkStore for CountingStore {
+    fn contains_chunk(&self, id: ChunkId) -> bool {
+        self.store.contains_chunk(id)
+    }
+
+    fn write_chunk(&self, id: ChunkId, bytes: &[u8]) -> Result<(), CheckpointError> {
+        self.store.write_chunk(id, bytes)
+    }
+
+    fn read_ranges(
+        &self,
+        ranges: &[(ChunkId, Range<usize>)],
+    ) -> Result<Vec<Bytes>, CheckpointError> {
+        let size = ranges.iter().map(|(_, range)| range.len()).sum();
+        self.read_bytes.fetch_add(size, Ordering::Relaxed);
+        self.store.read_ranges(ranges)
+    }
+
+    fn sync_chunks(&self) -> Result<(), CheckpointError> {
+        self.store.sync_chunks()
+    }
+
+    fn retain_chunks(&self, retained: &BTreeSet<ChunkId>) -> Result<(), CheckpointError> {
+        self.store.retain_chunks(retained)
+    }
+}
+
+#[test]
+fn limited_fetches_read_a_stored_block_whole_only_once() {
+    let (store, mut driver) =
+        (Arc::new(CountingStore::default()), Driver::new(CURRENT_FORMAT, true));
+    driver.checkpoint = Checkpoint::new(store.clone());
+    let mut positions = Vec::new();
+    for record_count in [100, 1, 2, 60] {
+        let op = driver.op + 1;
+        let sizes = [0, 9, 700, 4092, 9000].into_iter().cycle().take(record_count);
+        let records: Vec<_> = sizes.flat_map(|size| create_record(op, size)).collect();
+        driver.apply_request(&Request::Append, &records);
+        positions.extend((0..=record_count as u32).map(|index| Position { op, index }));
+    }
+    // The block has no record from the last position on.
+    positions.pop();
+    let queries = positions.into_iter().flat_map(|from| {
+        [0, 13, 4096, 9004, 20_000, 1 << 20].map(|max_bytes| {
+            let query = encode_message(&Query::LimitedFetch { from, max_bytes }, &[]);
+            (driver.log.read(&query), query, from, max_bytes)
+        })
+    });
+    let queries: Vec<_> = queries.collect();
+    driver.take_checkpoint();
+
+    for (index, (expected, query, from, max_bytes)) in queries.into_iter().enumerate() {
+        let job = driver.log.defer_read(&query, &driver.checkpoint).unwrap().unwrap();
+
+        assert!(job().unwrap() == expected, "from {from}, max_bytes {max_bytes}");
+        let read_bytes = store.read_bytes.swap(0, Ordering::Relaxed);
+        assert!(
+            index == 0 || read_bytes <= max_bytes + (32 << 10),
+            "from {from}, max_bytes {max_bytes}: read {read_bytes} bytes"
+        );
+    }
 }
