@@ -6,6 +6,7 @@ use fernhollow::wire::history::{
     DeletionBound, ExportPage, ExportRange, HistoryCut, Import, LaterTotals, SummedAccount,
     decode_step, encode_query_at,
 };
+use fernhollow::wire::old_index::{IndexPage, IndexPart, PartHeader};
 use fernhollow::wire::{
     Operation, Write, decode_reply, decode_results, encode_request, encode_transfers,
 };
@@ -36,6 +37,7 @@ pub fn check_ledger_wire(input: &[u8]) -> bool {
         let _ = decode_reply(&body, item_count, |item: u128| Some(item));
         let _ = decode_step::<LaterTotals>(&body, item_count);
         let _ = ExportPage::decode(&body);
+        let _ = IndexPage::decode(&body);
 
         let write = Write::decode(&body);
         if let Ok(Write::CreateTransfers(packed)) = &write {
@@ -110,7 +112,7 @@ fn encode_accounts() -> Vec<u8> {
 }
 
 fn build_body(input: &mut Input<'_>) -> Vec<u8> {
-    let mut body = match input.take_index(10) {
+    let mut body = match input.take_index(12) {
         0 => input.take_slice().to_vec(),
         1 => encode_accounts(),
         2 => encode_request(Operation::LookupAccounts, &[1_u128, 9]),
@@ -123,6 +125,7 @@ fn build_body(input: &mut Input<'_>) -> Vec<u8> {
             encode_transfers(&transfers)
         }
         5 | 6 => build_history_body(input),
+        7 | 8 => build_index_body(input),
         _ => encode_transfers(&[build_transfer(input), build_transfer(input)]),
     };
     (0..input.take_index(4)).for_each(|_| input.patch_bytes(&mut body));
@@ -163,6 +166,20 @@ fn build_history_body(input: &mut Input<'_>) -> Vec<u8> {
             );
             Import { ops, transfers: vec![transfer] }.encode()
         }
+    }
+}
+
+/// Returns a query, a reply or a request of the index of old history.
+fn build_index_body(input: &mut Input<'_>) -> Vec<u8> {
+    let (kind, entry_count) = (input.take_index(4), input.take_index(4));
+    let mut take_word = || [0, 1, 2, 3, 5, 8, u64::MAX][input.take_index(7)];
+    let ops = ExportRange { first_op: take_word(), last_op: take_word() };
+    let header = PartHeader { ops, part_index: take_word(), is_last: take_word() };
+    let entries = (0..entry_count).map(|_| [(); 3].map(|()| take_word())).collect();
+    match kind {
+        0 => encode_request(Operation::ListIndexEntries, &[ops.last_op]),
+        1 => IndexPage { entries, ..IndexPage::default() }.encode(Default::default()),
+        _ => IndexPart { header, entries }.encode(),
     }
 }
 

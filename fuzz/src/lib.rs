@@ -13,6 +13,7 @@ mod ledger;
 mod manifest;
 mod membership;
 mod message;
+mod plain_log;
 mod replicas;
 mod storage;
 #[cfg(test)]
@@ -24,6 +25,7 @@ pub use ledger::{check_ledger, check_ledger_wire};
 pub use manifest::check_manifest;
 pub use membership::check_membership;
 pub use message::{check_message, check_packed_entries};
+pub use plain_log::check_plain_log;
 pub use replicas::check_replicas;
 pub use storage::{check_superblock, check_wal};
 

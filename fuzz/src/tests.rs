@@ -85,6 +85,11 @@ fn ledger_survives_random_inputs() {
 }
 
 #[test]
+fn plain_log_survives_random_inputs() {
+    run_seeds(check_plain_log, 3000);
+}
+
+#[test]
 #[should_panic(expected = "allocated 2000 bytes, above 1000")]
 fn allocation_above_the_limit_is_reported() {
     limit_allocation(1000, || std::hint::black_box(vec![0_u8; 2000]));
