@@ -140,3 +140,34 @@ and 6 erasures, with 39 million exported transfers, 203,000 holds, 746 statement
 Seeds 800 to 803, 807, 811 and 813 passed wholly. Seeds 901 and 906 formed a plain log in place, with two concurrent `bootstrap` commands and a kill. Both failed the check for unexpected errors
 with `LostHistoryError`, and were not repeated. The load draws start positions from op 1, and such a cluster refuses those below its random first op, as documented. So their reads from random past positions were not checked.
 Timers, watches, the embedded store and a ledger formed in place were not covered.
+
+## The check of release 0.2.0
+
+Another independent tester (a model) ran the checkers on 49 ledgers and 8 plain logs, about half of each on six replicas. No record shows a loss or a wrong answer,
+no replica stopped by itself, and `verify` passed on every directory.
+
+| Commit | Records checked | Violations | Runs with a recovery above 20 s |
+|---|---|---|---|
+| `27259247` and `75c72988` | 40 | 0 | 12, of which four had a replica that was still not ready after 90 s |
+| `0d027c23` | 17 | 0 | 0; the longest of 105 recoveries took 15.8 s |
+
+In those 12 runs, the checkpoint threads waited for a core 5 to 71 times as long as they ran, at a load average of up to 310. That is the known issue of oversubscribed processors.
+
+The runs had 531 kills, 130 further kills of several replicas, 293 during a start, 73 reboots, 48 power losses, 350 pauses, 45 rollbacks, 27 erasures, 24 replacements and 113 bursts of overload.
+The records have 285 million exported transfers, 1.8 million holds, 2 million answered reads and 423,000 log records. New schedules aimed at the latest changes.
+
+| Change | Check |
+|---|---|
+| Overlapping read rounds | Clients kept up to 250 reads in flight on chosen replicas. The primary was isolated 252 times, messages to reading backups were delayed 180 times, and 105 members were demoted and promoted. With a planted bug, in which an answer also finishes later rounds, one short run showed three stale reads. |
+| Replies before all accounts change | Besides the model of holds, a seventh of the accounts on each replica was compared with the export. |
+| The pipelined restore | Some ledgers had 1.5 million accounts, and 20 starts followed random damage to the file of chunks. |
+| Larger repair reads and the choice of their source | In 22 catch-ups, one or two backups lagged, while possible sources restarted or had link faults. |
+| The Bloom filter of crowded ids | Two runs stored 36 million ids of seven milliseconds under 768 MiB, with kills and erasures. All 108,000 repeated ids were recognized and found. |
+| The check for a necessary zone | All five sequences of changes were refused. `member remove` of both demoted voters of a zone removes the first before it refuses the second, and says that it may have executed in part. |
+| Outdated memberships | A former one of at most two voters was erased or rolled back, and isolated with a removed replica. In all 16 runs it answered no read, and recovered when the links did. |
+
+A removed replica does not store its removal. After its restart, an erased voter that reaches no member therefore still adopts its outdated membership, until it reaches one. No harm from that was found.
+
+Timers, watches, the embedded store, wrong clocks, full disks, archives, backups and clusters formed in place were not covered.
+
+The tester read the change of a test in `06b4ff6e`, and did not run it. It is as strict: its assertions are unchanged, and the count of ten prefetches still proves that the old ids are on disk.
