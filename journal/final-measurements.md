@@ -152,6 +152,11 @@ These runs followed the changes to apply, checkpoints, catch-up and the commit p
 | J | `da86d9a9` | `mission` | 45 s | shared | 3.96 | 22 | **127** | 126 | 0.83 | |
 | J | `38787416` | `mission` | 15 s | shared | 19.37 | 78 | **252** | 168 | 2.03 | |
 | J | `010daad7` | `million` | 25 s | shared | 18.73 | 1,398 | **19,972** | 2,609 | 2.31 | **82% of the rate**; **a p99.9 of 22,020 ms**; **two checkpoints** |
+| K | `010daad7` | `mission` | 45 s | pinned | 0.01 | 5.7 | 8.3 | 15 | 0.14 | |
+| K | `da86d9a9` | `mission` | 45 s | pinned | 0.00 | 6.8 | 9.2 | 10 | 0.15 | |
+| K | `38787416` | `mission` | 15 s | shared | 0.22 | 12.0 | **18.3** | 19 | 0.20 | |
+| K | `010daad7` | `mission` | 45 s | pinned | 0.03 | 5.8 | 8.6 | 10 | 0.15 | |
+| K | `da86d9a9` | `mission` | 45 s | pinned | 0.02 | 7.5 | **10.9** | 14 | 0.19 | The host reported 0.66 cores of steal for the whole machine |
 
 Nine scenarios also ran at `f79b2854` on an oversubscribed machine, in memory and with a million accounts. That checks their answers and not their speed.
 All were verified: both `book_of_record` scenarios with 13.6 million transfers, `link_overload`, `mtu_drop`, `replace_all`, `restart_during_zone_loss`,
@@ -159,9 +164,10 @@ All were verified: both `book_of_record` scenarios with 13.6 million transfers, 
 `zone_after_zone` and `gray_primary` were verified in the same way at `27259247`.
 
 [The comparison](../docs/comparison.md) ran on J, after the full runs. That host then became contended, and the remaining rounds were cancelled.
+K repeated the log with five replicas, because its closed loop had reached only 790,000 records/s on J, directly after `million`. It reached 2,483,000.
 
 - **`million`** writes 482 MB/s against 437 in `da86d9a9`, and the device's mean write took 0.51 ms against 0.35. The median second had a p99 of 20 ms against 16.
-  This is the second full pair in which the newer version has the worse tail, and again it had more steal time. A regression is likely and not proven.
+  This is the second full pair in which the newer version has the worse tail, and again it had more steal time, even allowing for the eight cores. A regression is likely and not proven.
 - **`mission`** has a slowest batch of 7.2 ms in its median second. Seven of its eight worst seconds are among the first twenty after the accounts are loaded.
 - **`backup_restore`** had five of its eight worst seconds near the ends of its two backups, which copy the log in synced files of 8 MiB. Smaller files were not tried, because they would enlarge the catalog.
 - **`single_transfers` and `many_clients_failover`** on H were limited by [the harness's pinning](core-placement.md).
