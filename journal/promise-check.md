@@ -168,6 +168,7 @@ The records have 285 million exported transfers, 1.8 million holds, 2 million an
 
 A removed replica does not store its removal. After its restart, an erased voter that reaches no member therefore still adopts its outdated membership, until it reaches one. No harm from that was found.
 
+Four later runs passed too, and are not in these counts: one on `0d027c23`, and shorter ones of two plain logs and a ledger on `74fcacdb`.
 Timers, watches, the embedded store, wrong clocks, full disks, archives, backups and clusters formed in place were not covered.
 
-The tester read the change of a test in `06b4ff6e`, and did not run it. It is as strict: its assertions are unchanged, and the count of ten prefetches still proves that the old ids are on disk.
+The tester read the changes of a test in `06b4ff6e` and `e73d0fc7`, and did not run it. It is as strict: its assertions are unchanged, and the count of ten prefetches still proves that the old ids are on disk.
