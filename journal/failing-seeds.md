@@ -69,3 +69,20 @@ Of 195 planted bugs, 191 ran at several commits from `89db5e66` on, with a limit
 With more seeds, the last three were caught after 2,489, 3,950 and 7,134.
 The first two now name a script. The first had become harmless, because the checksum of the boot records also refuses a response to an
 earlier boot, so its patch now removes that check too. The second only delays a client, and its script bounds that delay.
+
+## After the last change to the protocol
+
+The first 200,000 seeds ran at `75c72988`, and those below failed. Seed 80099 has the topology and nearly the parameters of 247299, so it is inferred to have that cause.
+The other seeds with admitted bytes are attributed to it by their message alone.
+
+| Seed | Failure |
+|---|---|
+| 18999 | `overload: the goodput is 184889 bytes in 1s, expected 386554` |
+| 29199 | `overload: the goodput is 194320 bytes in 1s, expected 450725` |
+| 50449 | `overload: replica 0 has queued 332070 bytes for a link, over 330540` |
+| 71949 | `overload: replica 0 has queued 530160 bytes for a link, over 528941` |
+| 80099 | `overload: 707436 bytes are admitted, over 693030` |
+| 100849 | `overload: the goodput is 262380 bytes in 1s, expected 452967` |
+| 108749 | `overload: 523216 bytes are admitted, over 517675` |
+| 142999 | `overload: 796600 bytes are admitted, over 789087` |
+| 169899 | `overload: 577248 bytes are admitted, over 560517` |

@@ -171,3 +171,17 @@ K repeated the log with five replicas, because its closed loop had reached only 
 - **`mission`** has a slowest batch of 7.2 ms in its median second. Seven of its eight worst seconds are among the first twenty after the accounts are loaded.
 - **`backup_restore`** had five of its eight worst seconds near the ends of its two backups, which copy the log in synced files of 8 MiB. Smaller files were not tried, because they would enlarge the catalog.
 - **`single_transfers` and `many_clients_failover`** on H were limited by [the harness's pinning](core-placement.md).
+
+## Restarts and zones on the release's code
+
+Each scenario ran once at `cdcc8bf9`, pinned, and was verified and within its bounds. `loss_30` was slower than before the fix for batched ACKs, when its p99 was 60 ms
+on another machine. The two were not alternated.
+
+| Scenario | Duration | p50 (ms) | p99 (ms) | Gap (ms) | Steal | Other results |
+|---|---|---|---|---|---|---|
+| `full_restart` | Full | 5.0 | 4,514 | 5,028 | 0.06 | |
+| `gray_primary` | Full | 4.8 | 7.2 | 80 | 0.02 | Four view changes |
+| `late_ids_restart` | Full | 6.6 | 4,346 | 4,969 | 0.25 | Recovery in 6 s |
+| `loss_30` | 20 s | 19.5 | 99 | 82 | 0.10 | |
+| `restart_during_zone_loss` | Full | 6.0 | 456 | 1,067 | 0.40 | |
+| `zone_after_zone` | Full | 5.2 | 10.9 | 72 | 0.03 | Catch-up in 7.6 s |
