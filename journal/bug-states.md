@@ -259,7 +259,7 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | values-5 | hang | `reordered_fields_in_set_stop_replicas` | [Fixed](bugs/values-5-reordered-fields-in-set.md) |
 | values-6 | other | `borrowed_cow_is_refused` | [Fixed](bugs/values-6-borrowed-cow-is-refused.md) |
 | values-7 | other | `fixed_hasher_is_refused` | [Fixed](bugs/values-7-fixed-hasher-is-refused.md) |
-| datapath-1b | other | `subscription_collapses_on_narrow_link` | [Fixed](bugs/datapath-1b-low-goodput-on-narrowest-links.md) |
+| datapath-1b | other | `subscription_collapses_on_narrow_link` | [Partly fixed](bugs/datapath-1b-low-goodput-on-narrowest-links.md) |
 | consumers-1 | wrong | `python_second_task_returns_none` | [Fixed](bugs/consumers-1-second-task-returns-none.md) |
 | consumers-2 | wrong | `lookup_returns_partial_chain` | [Fixed](bugs/consumers-2-lookup-mixes-ops.md) |
 | consumers-3 | hang | `shared_link_clients_get_no_reply` | [Fixed](bugs/overflow-disconnects-slow-link.md) |

@@ -54,3 +54,6 @@ full: each probed eight times per round trip, and got three copies of each ACK, 
 
 **Tests.** `reproductions/datapath/subscription_collapses_on_narrow_link.py`, `large_op_arrives_in_parts_and_only_a_partial_batch_ends_within_it` and
 `client_link_that_starts_behind_a_full_queue_gets_no_copies_and_no_early_probe`.
+
+**Reopened.** The script passed in two full test runs with that fix, and failed in the third: the consumers got 49.6% of the link's rate, but one of the ten failed.
+The cause is not diagnosed. The script and its limits are unchanged, and it is a known issue again.
