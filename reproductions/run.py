@@ -4,6 +4,7 @@
 Each script runs once, in its own network, mount and process namespaces. It exits with 1 if its bug
 shows, with 0 if it does not, and with 2 if its setup failed. The script of a fixed bug must pass.
 That of a known issue must reach a verdict; it may pass, because most bugs depend on timing.
+A script with the tag `manual` runs only if the command line names its id.
 """
 
 import argparse
@@ -12,6 +13,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
@@ -21,16 +23,25 @@ PROJECT_DIRECTORY = SCRIPT_DIRECTORY.parent
 TARGET_DIRECTORY = PROJECT_DIRECTORY / os.environ.get("CARGO_TARGET_DIR", "target")
 OUTPUT_DIRECTORY = TARGET_DIRECTORY / "reproductions"
 EXAMPLE_DIRECTORY = TARGET_DIRECTORY / "release/examples"
-TIMEOUT_S = 300
-TAGS = {"known-issue", "old-release"}
+RELEASES_DIRECTORY = Path(os.environ.get("RELEASES_DIR", OUTPUT_DIRECTORY / "releases")).resolve()
+TIMEOUT_S = 900
+TAGS = {"known-issue", "manual"}
 OUTCOMES = {0: "passed", 1: "failed"}
 ISOLATION = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
-OLD_BINARY_DIRECTORY = os.environ.get("OLD_BIN_DIR", f"{OUTPUT_DIRECTORY}/a1dde4d")
+# Replicas keep their restart records in /dev/shm.
+NAMESPACE_SETUP = "ip link set lo up && mount -t tmpfs tmpfs /dev/shm"
 SCRIPT_ENVIRONMENT = {
-    **{name: os.environ[name] for name in os.environ.keys() - {"CONTROL", "OLD_BIN_DIR"}},
+    **{name: os.environ[name] for name in os.environ.keys() - {"CONTROL"}},
     "BIN_DIR": f"{TARGET_DIRECTORY}/release",
     "EXAMPLE_DIR": str(EXAMPLE_DIRECTORY),
-    "MANY": f"{EXAMPLE_DIRECTORY}/many_clients",
+    "RELEASES_DIR": str(RELEASES_DIRECTORY),
+    "OLD_BIN_DIR": f"{RELEASES_DIRECTORY}/a1dde4d",
+    "CHECKOUT": str(PROJECT_DIRECTORY),
+    "BINDINGS_PREFIX": f"{OUTPUT_DIRECTORY}/bindings",
+    "CC": "cc",
+    "GOCACHE": f"{OUTPUT_DIRECTORY}/go-cache",
+    "GOFLAGS": "-buildvcs=false",
+    "GOTOOLCHAIN": "local",
     "PYTHON": f"{OUTPUT_DIRECTORY}/venv/bin/python",
     "PYTHONDONTWRITEBYTECODE": "1",
     "PYTHONUNBUFFERED": "1",
@@ -45,6 +56,10 @@ class Reproduction(NamedTuple):
     script: str
     tags: set[str]
 
+    @property
+    def area(self) -> str:
+        return self.bug_id.partition("-")[0]
+
 
 def parse_row(line: str) -> Reproduction:
     """Parse a line of list.tsv: an id, a class, a path and any number of tags."""
@@ -54,19 +69,25 @@ def parse_row(line: str) -> Reproduction:
     return Reproduction(bug_id, bug_class, script, set(tags))
 
 
+def is_selected(reproduction: Reproduction, selectors: list[str]) -> bool:
+    """Return whether the ids and areas in `selectors` include the row. The default is all areas."""
+    is_in_area = not selectors or reproduction.area in selectors
+    return reproduction.bug_id in selectors or (is_in_area and "manual" not in reproduction.tags)
+
+
 def run_script(reproduction: Reproduction, is_control: bool) -> str:
     """Run one script, print its outcome and its last line, and return the outcome."""
-    bug_id, _, script, tags = reproduction
+    bug_id, _, script, _ = reproduction
     environment = SCRIPT_ENVIRONMENT | ({"CONTROL": "1"} if is_control else {})
-    if "old-release" in tags:
-        environment["OLD_BIN_DIR"] = OLD_BINARY_DIRECTORY
     interpreter = environment["PYTHON"] if script.endswith(".py") else "bash"
     # Process 1 ignores signals without a handler, so the shell keeps that role.
-    command = [*ISOLATION, "bash", "-c", 'ip link set lo up || exit 2; "$@"; exit $?', "bash"]
+    command = [*ISOLATION, "bash", "-c", f'{NAMESPACE_SETUP} || exit 2; "$@"; exit $?', "bash"]
     log_path = OUTPUT_DIRECTORY / f"{bug_id}{'-control' * is_control}.log"
     start_time = time.monotonic()
     with (
-        tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as data_directory,
+        tempfile.TemporaryDirectory(
+            prefix=f"{bug_id}.", ignore_cleanup_errors=True
+        ) as data_directory,
         log_path.open("w") as log_file,
     ):
         try:
@@ -97,15 +118,18 @@ def has_expected_outcome(reproduction: Reproduction, is_control: bool) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("ids", nargs="*", help="ids of list.tsv; default: all")
+    parser.add_argument("ids", nargs="*", help="ids (ledger-1) or areas (ledger); default: all")
     parser.add_argument("--control", action="store_true", help="omit each trigger; expect a pass")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3))
     arguments = parser.parse_args()
     lines = (SCRIPT_DIRECTORY / "list.tsv").read_text().splitlines()
     rows = [parse_row(line) for line in lines]
-    if unknown_ids := set(arguments.ids) - {row.bug_id for row in rows}:
-        parser.error(f"list.tsv has no id {sorted(unknown_ids)}")
-    rows = [row for row in rows if not arguments.ids or row.bug_id in arguments.ids]
+    row_counts = Counter(row.bug_id for row in rows)
+    if repeated_ids := [bug_id for bug_id, row_count in row_counts.items() if row_count > 1]:
+        sys.exit(f"list.tsv has several rows for {repeated_ids}")
+    if unknown_ids := set(arguments.ids) - set(row_counts) - {row.area for row in rows}:
+        parser.error(f"list.tsv has no id or area {sorted(unknown_ids)}")
+    rows = [row for row in rows if is_selected(row, arguments.ids)]
     with ThreadPoolExecutor(arguments.jobs) as pool:
         results = pool.map(lambda row: has_expected_outcome(row, arguments.control), rows)
     unexpected_ids = [row.bug_id for row, result in zip(rows, results, strict=True) if not result]

@@ -1,6 +1,6 @@
 """Adding an archive must end the full disks of a ledger, as docs/operations.md ("Full disks") says.
 
-Run as root: ${PYTHON:-python3} added_archive_leaves_full_ledger_stopped.py. It needs the `vsrlog` wheel and
+It needs the `vsrlog` wheel and
 numpy, and uses its own mount namespace.
 
 1. Three `fernhollow` replicas on file systems of 48 MiB get transfers until the disks are full.

@@ -1,6 +1,6 @@
-"""A hung directory archive must stop no commit, shutdown or start (P111, P128).
+"""A hung directory archive must stop no commit, shutdown or start.
 
-Run as root: ${PYTHON:-python3} hung_archive_blocks_exit.py. It needs /dev/fuse, and uses its own mount namespace.
+It needs /dev/fuse, and uses its own mount namespace.
 
 1. A plain log frees part of its history. A FUSE file system that never answers is then mounted on the archive
    (with CONTROL=1, on another directory).

@@ -1,6 +1,6 @@
-"""A running member with the last copies of the history must stay, also just after its restart (P104, P73).
+"""A running member with the last copies of the history must stay, also just after its restart.
 
-Run: ${PYTHON:-python3} restarted_member_loses_last_history_copies.py. It needs the `vsrlog` wheel and numpy. The
+It needs the `vsrlog` wheel and numpy. The
 rates of transfers and restores are low at replica 0, so that a small ledger takes several seconds for each. Replica 1
 has the default rates, because its transfer rate also limits the verification before the removal.
 

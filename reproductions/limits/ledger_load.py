@@ -1,0 +1,1 @@
+../storage/ledger_load.py

@@ -1,0 +1,1 @@
+../storage/storage_cluster.py
