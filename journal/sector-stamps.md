@@ -1,5 +1,7 @@
 # One write for each commit
 
+Release 0.2.0 committed with one write. That was [a mistake](#the-second-write-is-back), and every commit takes two ordered writes again.
+
 ## Problem
 
 The [sync marker](bugs/limits-5-damaged-last-write.md) lets recovery distinguish a damaged acknowledged record from a torn
@@ -96,3 +98,29 @@ The following lost nothing and restarted unattended:
 
 **The hazard test.** The changed expectation of `s05_lost_rewrite_does_not_restore_a_truncated_suffix` is justified. The hazard is that the truncated suffix returns. Without a later write,
 the test still requires that the log ends at the common op, that the replica does not hold the old entry, and that the commit survives. The previous expectation remains, in the new case with a seal.
+
+## The second write is back
+
+The review above accepted two weaker cases for 0.3 to 0.5 ms, and the fault model, a fault test and the simulator's accounting were changed to fit them. A later tester showed
+both on real processes: [a lost commit](bugs/caveats-7-dropped-last-write.md), even with an intact third copy, and [a cluster that never restarts](bugs/caveats-8-unfinished-write-stops-cluster.md).
+Calling the first a rollback hid that it had been detected before. The review's verdict on the hazard test was wrong for the same reason.
+
+| Option | Result |
+|---|---|
+| Keep one write, and wait for more voters after a power loss | Helps six replicas with a third holder, but neither one nor three, and not the garbage sector |
+| Keep the trailer, and add the sync marker | The trailer is what makes a garbage sector count as damage, so only the first bug is fixed |
+| One write as an option | Keeps the code that tracks stamped space, for a mode that loses commits. Not built |
+| Records without stamps, as in format 3 | Saves 1.6% of the log, but only fixtures would then exercise the layout of existing directories |
+| **A sync marker after every record, in the layout of format 4** | Chosen |
+
+The format is still 4, because 0.2.0 wrote the same sync markers in unstamped space. Recovery still honors trailers: 0.2.0 may have acknowledged such a record, so
+discarding it would lose a commit. The first start after a crash of 0.2.0 therefore has that release's two weaker cases, and no later start has.
+The tests build a trailer from a sync marker. Against the old writer, the helper produced identical bytes in 1,000 runs.
+
+The tracking of stamped space is deleted. A boot no longer fills recycled segments again, and no write is padded to 256 KiB.
+
+### Cost
+
+One more synchronous write of 4 KiB before each acknowledgement. The latency of `mission`, with the two builds run alternately:
+
+Not measured yet.

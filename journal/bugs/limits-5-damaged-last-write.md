@@ -10,7 +10,7 @@
   `s03_cluster_waits_for_a_commit_that_is_damaged_in_the_last_write_of_two_sources`.
 - **Cost:** one more synchronous write of 4 KiB per group commit, before the acknowledgement, and disk format version 3.
   The marker takes no space. Wrong bytes in both the record and its marker still count as a rollback.
-  [Sector stamps](../sector-stamps.md) later removed the second write from most commits.
+  [Sector stamps](../sector-stamps.md) removed the second write in release 0.2.0, which [brought a part of this bug back](caveats-7-dropped-last-write.md).
 - **Rejected:** counting each discarded tail as a rollback in the view change. With two damaged holders of three
   replicas, all votes look the same as after two torn writes, so the cluster would either lose the commit or hang after
   a power loss.

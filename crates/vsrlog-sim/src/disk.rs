@@ -24,7 +24,7 @@ use zerocopy::IntoBytes;
 
 use crate::random::RngExt;
 
-/// The byte of a record header that is 1 in a sync marker, and 2 in a trailer.
+/// The byte of a record header that is 1 in a sync marker.
 const MARKER_KIND_OFFSET: usize = 205;
 /// The bytes of a sector of the log before its stamp.
 const SECTOR_CONTENT_SIZE: usize = SECTOR_SIZE - 8;
@@ -68,7 +68,7 @@ struct Observations {
     last_record: (String, Range<u64>),
     /// Whether the last log record is damaged. The next record makes that detectable.
     is_last_record_damaged: bool,
-    /// The file and the block of the sync marker or trailer after the last record, while it is intact.
+    /// The file and the block of the sync marker after the last record, while that marker is intact.
     intact_sync_marker: Option<(String, u64)>,
     /// Whether any file may be an old version of itself.
     may_be_stale: bool,
@@ -93,10 +93,6 @@ fn iter_content(block: &Block) -> impl Iterator<Item = &[u8]> {
 
 fn has_content(block: &Block) -> bool {
     iter_content(block).any(|content| content != [0; SECTOR_CONTENT_SIZE])
-}
-
-fn is_trailer(block: &Block) -> bool {
-    block.0[16..].starts_with(b"vsrlogWR") && block.0[MARKER_KIND_OFFSET] == 2
 }
 
 pub(crate) fn is_log_file(name: &str) -> bool {
@@ -281,8 +277,7 @@ impl SimulatedDisk {
     }
 
     /// Returns whether a fault since the last call can look like a torn write or an intact disk:
-    /// damage to both the last record and its marker, which one lost write with a trailer causes, a lost
-    /// superblock write, or a restored file.
+    /// damage to both the last record and its sync marker, a lost superblock write, or a restored file.
     pub(crate) fn take_undetectable_fault(&self) -> bool {
         let observations = &mut *self.lock_observations();
         let is_last_write_lost = observations.intact_sync_marker.is_none()
@@ -411,12 +406,11 @@ impl Disk for SimulatedDisk {
                 observations.intact_sync_marker = Some((name.to_owned(), first_block));
             }
         } else if result.is_ok() {
-            // The terminator or the trailer is not part of the record.
-            let is_in_record = |block: &&Block| has_content(block) && !is_trailer(block);
-            let end = first_block + blocks.iter().take_while(is_in_record).count() as u64;
-            let has_intact_trailer = !is_silent_fault && blocks.last().is_some_and(is_trailer);
-            observations.intact_sync_marker = has_intact_trailer.then(|| (name.to_owned(), end));
-            for content in blocks.iter().filter(|block| !is_trailer(block)).flat_map(iter_content) {
+            observations.intact_sync_marker = None;
+            // The terminator is not part of the record.
+            let end =
+                first_block + blocks.iter().take_while(|block| has_content(block)).count() as u64;
+            for content in blocks.iter().flat_map(iter_content) {
                 observations.written_bytes.extend_from_slice(content);
             }
             observations.last_record = (name.to_owned(), first_block..end);

@@ -3,13 +3,12 @@
 //! The first write to newly allocated space also commits file system metadata, and takes several
 //! times as long as an overwrite. So a trimmed segment is *recycled*: its first block is zeroed and
 //! it is renamed, which invalidates its records because each header names its segment. Only when
-//! there is none is a new one allocated. Blocks that this boot has not written are filled with zeros and
-//! [stamps](crate::stamp). Only latency depends on doing this ahead of the writer, which takes the next
-//! segment in whatever state it is.
+//! there is none is a new one allocated and zero-filled. Only latency depends on doing this ahead of
+//! the writer, which takes the next segment in whatever state it is.
 //!
 //! When [space](crate::space) is short, trimmed segments are deleted instead of being kept for recycling.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -30,11 +29,9 @@ const POISON_MESSAGE: &str = "a thread panicked while it prepared a segment";
 struct Spares {
     /// The segment that the writer takes next.
     next_segment: u32,
-    /// For each spare from `next_segment` on, the blocks that may have no stamps. The range ends at
+    /// For each spare from `next_segment` on, the blocks that were never written. The range ends at
     /// the end of the file.
     unwritten_blocks: VecDeque<Range<u32>>,
-    /// For each segment that the writer has taken in this boot, the number of leading blocks with stamps.
-    stamped_block_counts: BTreeMap<u32, u32>,
 }
 
 pub(crate) struct SegmentPool {
@@ -57,11 +54,8 @@ impl SegmentPool {
         segments: impl Iterator<Item = u32>,
         current_segment: u32,
     ) -> Result<Self, StorageError> {
-        let spares = Spares {
-            next_segment: current_segment + 1,
-            unwritten_blocks: VecDeque::new(),
-            stamped_block_counts: BTreeMap::new(),
-        };
+        let spares =
+            Spares { next_segment: current_segment + 1, unwritten_blocks: VecDeque::new() };
         let pool = Self {
             disk: space.reserve.clone(),
             space: Arc::clone(space),
@@ -98,15 +92,9 @@ impl SegmentPool {
         }
     }
 
-    /// Returns the number of the next segment, and its blocks that may have no stamps, which end at the end of
-    /// the file. It exists durably, starts with a block without content and has at least `min_block_count` blocks.
-    ///
-    /// The stamps of the previous segment end at block `previous_stamped_end`.
-    pub(crate) fn take_segment(
-        &self,
-        min_block_count: u32,
-        previous_stamped_end: u32,
-    ) -> Result<(u32, Range<u32>), StorageError> {
+    /// Returns the number and the size of the next segment, which exists durably, starts with a
+    /// block without content and has at least `min_block_count` blocks.
+    pub(crate) fn take_segment(&self, min_block_count: u32) -> Result<(u32, u32), StorageError> {
         let mut spares = self.lock_spares();
         if spares.unwritten_blocks.is_empty() {
             self.add_spare(&mut spares, true)?;
@@ -118,13 +106,9 @@ impl SegmentPool {
             self.record_resize(block_count.into(), new_block_count.into());
             block_count = new_block_count;
         }
-        let stamped_end = spares.unwritten_blocks[0].start;
         spares.unwritten_blocks.pop_front();
         spares.next_segment += 1;
-        let counts = &mut spares.stamped_block_counts;
-        counts.entry(segment - 1).and_modify(|count| *count = previous_stamped_end);
-        counts.insert(segment, stamped_end);
-        Ok((segment, stamped_end..block_count))
+        Ok((segment, block_count))
     }
 
     fn lock_spares(&self) -> MutexGuard<'_, Spares> {
@@ -143,10 +127,7 @@ impl SegmentPool {
     fn add_spare(&self, spares: &mut Spares, is_waiting: bool) -> Result<(), StorageError> {
         let segment = spares.next_segment + spares.unwritten_blocks.len() as u32;
         let unwritten_blocks = match self.recycle_segment(segment, is_waiting)? {
-            Some((source, block_count)) => {
-                spares.stamped_block_counts.remove(&source).unwrap_or(0).min(block_count)
-                    ..block_count
-            }
+            Some(block_count) => block_count..block_count,
             None => 0..self.create_segment(segment, is_waiting)?,
         };
         spares.unwritten_blocks.push_back(unwritten_blocks);
@@ -176,24 +157,23 @@ impl SegmentPool {
 
     /// Deletes one file that is neither in the log nor a spare, and returns whether there was one.
     fn delete_unused_segment(&self) -> Result<bool, StorageError> {
-        let mut spares = self.lock_spares();
+        let _spares = self.lock_spares();
         let Some(segment) = self.lock_unused_segments().last().copied() else { return Ok(false) };
         let name = format_segment_name(segment);
         let block_count = count_blocks(&*self.disk, &name)?;
         delete_if_present(&*self.disk, &name).map_err(StorageError::from_io("delete", &name))?;
         self.lock_unused_segments().remove(&segment);
-        spares.stamped_block_counts.remove(&segment);
         self.record_resize(block_count, 0);
         Ok(true)
     }
 
-    /// Turns an unused file, if there is one, into `segment`, and returns its previous segment number and
-    /// its number of blocks. May be repeated after an error.
+    /// Turns an unused file, if there is one, into `segment`, and returns its number of blocks. May
+    /// be repeated after an error.
     fn recycle_segment(
         &self,
         segment: u32,
         may_use_reserve: bool,
-    ) -> Result<Option<(u32, u32)>, StorageError> {
+    ) -> Result<Option<u32>, StorageError> {
         loop {
             let unused = self.lock_unused_segments();
             let Some(&source) = unused.get(&segment).or(unused.first()) else { return Ok(None) };
@@ -216,7 +196,7 @@ impl SegmentPool {
             }
             sync_directory(&*self.disk)?;
             self.lock_unused_segments().remove(&segment);
-            return Ok(Some((source, block_count)));
+            return Ok(Some(block_count));
         }
     }
 
@@ -283,7 +263,7 @@ impl SegmentPool {
     }
 }
 
-/// Recycles or allocates, and fills, spare segments, and keeps the reserve, in steps that the
+/// Recycles, or allocates and zero-fills, spare segments, and keeps the reserve, in steps that the
 /// caller paces.
 pub struct SegmentPreparer {
     pool: Arc<SegmentPool>,

@@ -1,11 +1,13 @@
 //! A record is one write to the WAL: a header, consecutive entries of one view, and zero padding up
-//! to a block boundary. The same write fills the block at which the next record will start, so that damage
-//! to a completed write differs from a torn write:
+//! to a block boundary. The same write puts a *terminator*, a block without content, where the next record will start.
 //!
-//! - If the record overwrites only [stamped](crate::stamp) sectors, that block is a *trailer*: a header without
-//!   entries. It proves that the record was synced, unless an old stamp shows that the record is torn.
-//! - Otherwise it is a *terminator*, which has no content. A second write replaces it with a *sync marker*, a
-//!   header without entries that proves the same unconditionally. Only then is the write complete.
+//! Once a record with entries is synced, a second write replaces its terminator with a *sync marker*: a header without
+//! entries, which the next record overwrites. Only then is the write complete. The order of the two writes is what tells
+//! damage from a torn write: with one write, a record that the device dropped equals one that never started, and a sector
+//! that a power loss garbled equals one that was damaged after the acknowledgement.
+//!
+//! Release 0.2.0 wrote a *trailer* in the record's own write instead. It counts as a sync marker, unless an old
+//! [stamp](crate::stamp) shows that the record is torn.
 //!
 //! A record is issued only when all earlier ones are synced, so a valid header proves that
 //! everything before its position was durable. The header's checksum covers only the header:
@@ -134,22 +136,6 @@ impl RecordHeader {
     /// Returns whether this is a sync marker or a trailer.
     pub(crate) fn is_marker(&self) -> bool {
         self.marker_kind != 0
-    }
-
-    /// Returns the trailer of this record.
-    pub(crate) fn create_trailer(&self) -> Self {
-        Self {
-            position: self.get_end(),
-            previous_head: self.head,
-            first_op: OpNumber(0),
-            last_entry_checksum: Checksum::default(),
-            view: View(0),
-            payload_size: 0,
-            marker_kind: TRAILER_KIND,
-            record_block: self.position.block,
-            record_tag: self.compute_tag(),
-            ..*self
-        }
     }
 
     /// Returns whether this is a trailer, and a sector of its record on `disk` has the stamp of another write.

@@ -1,8 +1,10 @@
-//! Distinguishes a torn write from damage without a second write.
+//! The sector layout of format version 4, which tells whether a record with a [trailer](crate::record) is torn.
 //!
 //! Every sector that is written to a segment ends with a *stamp*: the tag of its write, and a check value. A power
 //! loss leaves each sector old or new, so a torn record has a sector with a valid stamp of another write. Bit flips,
-//! zeros, read errors and misplaced sectors produce no valid stamp. `journal/sector-stamps.md` has the limits.
+//! zeros, read errors and misplaced sectors produce no valid stamp.
+//!
+//! A record with a sync marker does not depend on its stamps. `journal/sector-stamps.md` has the reasons.
 
 use std::ops::Range;
 

@@ -27,7 +27,7 @@ use crate::record::{
     RECORD_HEADER_SIZE, RECORD_MAGIC, RecordHeader, SYNC_MARKER_KIND, count_record_blocks,
 };
 use crate::scrubber::RewriteRequests;
-use crate::segment::{Position, ZERO_WRITE_BLOCK_COUNT, format_segment_name};
+use crate::segment::{Position, format_segment_name};
 use crate::space::LogTail;
 use crate::stamp::Layout;
 use crate::superblock::{Superblock, SuperblockFiles, SyncPoint};
@@ -55,8 +55,6 @@ pub struct LogWriter {
     saved_position: Position,
     /// Whether the last change is followed by a record that proves it was synced.
     is_sealed: bool,
-    /// The blocks of the current segment from the sync point's position up to this one have stamps.
-    stamped_end: u32,
     /// The trimmed op on disk.
     saved_trimmed_op: OpNumber,
     saved_first_segment: u32,
@@ -97,7 +95,6 @@ impl LogWriter {
             superblock_files,
             is_superblock_dirty: false,
             is_sealed: true,
-            stamped_end: 0,
             has_unsaved_commit: false,
             overtaking_state: None,
             promised_write_id: 0,
@@ -182,7 +179,7 @@ impl LogWriter {
         };
     }
 
-    /// Makes the end of the log independent of its last trailer or sync marker, and returns whether it
+    /// Makes the end of the log independent of its last sync marker, and returns whether it
     /// wrote anything. Call it, until it returns false, when no command has arrived for a while.
     ///
     /// The first step appends a record without entries. The second moves the superblock's sync point.
@@ -203,8 +200,8 @@ impl LogWriter {
         })
     }
 
-    /// Returns whether the next idle step has no seal to write. Until then, a write that the device has
-    /// silently dropped can look like a torn one.
+    /// Returns whether the next idle step has no seal to write. Until then, damage to both the last record
+    /// and its sync marker looks like a torn write.
     pub fn is_sealed(&self) -> bool {
         self.is_sealed || self.count_free_blocks() == 0
     }
@@ -601,16 +598,14 @@ impl LogWriter {
     fn ensure_free_blocks(&mut self, min_block_count: u32) -> Result<(), StorageError> {
         if self.count_free_blocks() < min_block_count {
             let finished_block_count = self.count_segment_blocks()?;
-            let (segment, unstamped_blocks) =
-                self.pool.take_segment(min_block_count, self.stamped_end)?;
+            let (segment, block_count) = self.pool.take_segment(min_block_count)?;
             let sync_point = &mut self.superblock.sync_point;
             if sync_point.position.segment > 0 {
                 let mut index = self.reader.index.lock_exclusive();
                 index.finish_segment(sync_point.position.segment, finished_block_count);
             }
             sync_point.position = Position { segment, block: 0 };
-            (self.stamped_end, sync_point.segment_block_count) =
-                (unstamped_blocks.start, unstamped_blocks.end);
+            sync_point.segment_block_count = block_count;
             // The superblock names the last segment, so that its loss is detected.
             self.start_generation();
         }
@@ -707,7 +702,7 @@ impl LogWriter {
         is_readable(&mut self.reader)
     }
 
-    /// Appends a record with `entries`, after which the log has `head` and `commit`, and its trailer or sync marker.
+    /// Appends a record with `entries`, after which the log has `head` and `commit`, and then its sync marker.
     fn write_record(
         &mut self,
         entries: &[&Entry],
@@ -719,18 +714,10 @@ impl LogWriter {
         let sync_point = &mut self.superblock.sync_point;
         header.describe_entries(entries);
         assert!(header.get_end().block <= sync_point.segment_block_count && commit <= head.op);
-        let (start, end) = (header.position.block, header.get_end().block);
-        let has_old_stamps = end <= self.stamped_end;
-        let has_trailer =
-            has_old_stamps && end < sync_point.segment_block_count && !entries.is_empty();
-        // A small write to blocks without stamps also stamps those of the next records.
-        let min_end = if has_old_stamps { 0 } else { start + ZERO_WRITE_BLOCK_COUNT };
-        let write_end = (end + 1).max(min_end).min(sync_point.segment_block_count);
-        let blocks = reserve_blocks(&mut self.buffer, (write_end - start) as usize);
+        let has_terminator = header.get_end().block < sync_point.segment_block_count;
+        let block_count = header.count_blocks() as usize + usize::from(has_terminator);
+        let blocks = reserve_blocks(&mut self.buffer, block_count);
         let extents = header.encode_record(entries, blocks);
-        if has_trailer {
-            header.create_trailer().encode_record(&[], &mut blocks[(end - start) as usize..]);
-        }
         let name = format_segment_name(sync_point.position.segment);
         (self.reader.disk)
             .write_blocks(&name, sync_point.position.block.into(), blocks)
@@ -740,14 +727,14 @@ impl LogWriter {
         (sync_point.position, sync_point.head, sync_point.commit) =
             (header.get_end(), head, commit);
         self.reader.index.lock_exclusive().insert_extents(&extents, head.op);
-        (self.is_sealed, self.stamped_end) = (entries.is_empty(), self.stamped_end.max(write_end));
+        self.is_sealed = entries.is_empty();
         let entry_bytes: u64 = extents.iter().map(|extent| u64::from(extent.size)).sum();
         self.set_tail(LogTail {
             entry_bytes: self.tail.entry_bytes + entry_bytes,
             stored_bytes: self.tail.stored_bytes
                 + u64::from(header.count_blocks()) * BLOCK_SIZE as u64,
         });
-        if has_trailer || entries.is_empty() { Ok(()) } else { self.write_sync_marker() }
+        if entries.is_empty() { Ok(()) } else { self.write_sync_marker() }
     }
 }
 

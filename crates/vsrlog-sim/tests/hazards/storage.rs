@@ -187,11 +187,7 @@ fn s05_lost_rewrite_does_not_restore_a_truncated_suffix() {
         cluster.restart_replica(D);
 
         let (status, lost_op_count) = (cluster.get_status(D), x.op.count_since(common_op));
-        // The trailer is lost with its record, so only a later write reveals the loss.
-        let expected = match has_later_write || has_seal {
-            true => (x.op + u64::from(has_later_write), lost_op_count),
-            false => (common_op, 0),
-        };
+        let expected = (x.op + u64::from(has_later_write), lost_op_count);
         assert_eq!((status.head.op, status.damaged_op_count), expected);
         assert_eq!(cluster.list_replicas_with_entry(x), [A]);
         let answer = cluster.commit_request(client);

@@ -123,8 +123,6 @@ fn live_scan_does_not_end_at_a_damaged_record_header() {
 fn append_can_be_repeated_after_its_sync_marker_found_no_space() {
     let mut fixture = Fixture::new(create_options());
     fixture.append_entries(1, &[10]);
-    // The first record of a boot gets no trailer.
-    fixture.restart_storage();
     fixture.disk.schedule_write_fault(1, WriteFault::NoSpace);
     assert!(fixture.replace_entries(1, 1, &[10, 10], 3).unwrap_err().is_retryable());
     fixture.replace_entries(1, 1, &[10, 10], 3).unwrap();
@@ -187,8 +185,6 @@ fn s5_truncated_suffix_stays_removed_when_the_rewrite_is_lost() {
         let mut fixture = Fixture::new(create_options());
         fixture.append_entries(1, &[10, 10]);
         fixture.append_entries(old_view, &[10, 10, 10]);
-        // The first record of a boot gets a sync marker.
-        fixture.restart_storage();
         fixture.disk.schedule_write_fault(2, WriteFault::Lost);
         fixture.replace_entries(2, new_view, &[20], 0).unwrap();
 

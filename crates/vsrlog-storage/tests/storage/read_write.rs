@@ -18,7 +18,7 @@ fn create_append(entries: EntryRange) -> WriteOperation {
 }
 
 #[test]
-fn consecutive_appends_take_one_write_and_a_state_change_takes_two() {
+fn consecutive_appends_take_two_writes_and_so_does_a_state_change() {
     let mut fixture = Fixture::new(create_options());
     fixture.append_entries(1, &[0]);
     let entries = create_entries(get_head(&fixture.log), 1, &[64; 11]);
@@ -27,7 +27,7 @@ fn consecutive_appends_take_one_write_and_a_state_change_takes_two() {
         .collect();
     operations.insert(10, WriteOperation::SaveState(DurableState::default()));
     let mut queue = create_queue(operations);
-    for (expected_id, expected_count) in [(Some(10), 1), (Some(11), 2), (Some(12), 1), (None, 0)] {
+    for (expected_id, expected_count) in [(Some(10), 2), (Some(11), 2), (Some(12), 2), (None, 0)] {
         let operation_count = fixture.disk.get_operation_count();
         assert_eq!(fixture.storage.writer.write_batch(&mut queue).unwrap(), expected_id);
         assert_eq!(fixture.disk.get_operation_count() - operation_count, expected_count);

@@ -1,13 +1,16 @@
-//! Records that one write completes: stamps distinguish damage to them from a torn write.
+//! The last record in stamped space: with a sync marker, and with the trailer that release 0.2.0 wrote instead.
 
 use fastrand::Rng;
-use vsrlog_core::types::OpNumber;
+use vsrlog_core::types::{Checksum, OpNumber};
 use vsrlog_storage::memory_disk::{MemoryDisk, SECTOR_SIZE, WriteFault};
 use vsrlog_storage::{BLOCK_SIZE, Block, Disk, EntryLocation, LogIterator, StorageOptions};
 
 use crate::fixture::*;
 
 const MAX_BODY_SIZE: usize = 39_000;
+const MARKER_KIND_OFFSET: usize = 205;
+const RECORD_BLOCK_OFFSET: usize = 216;
+const RECORD_HEADER_SIZE: usize = 224;
 
 fn prepare_segments(fixture: &mut Fixture) {
     while fixture.storage.preparer.run_step().unwrap().is_some() {}
@@ -31,12 +34,27 @@ fn create_stamped_fixture(rng: &mut Rng) -> Fixture {
     fixture
 }
 
-/// Appends an entry with one write, and returns its op.
+/// Appends an entry, replaces its sync marker with a trailer, and returns its op.
 fn append_with_trailer(fixture: &mut Fixture, body_size: usize) -> u64 {
-    let write_count = fixture.disk.get_write_count();
     fixture.append_entries(1, &[body_size]);
-    assert_eq!(fixture.disk.get_write_count(), write_count + 1);
-    fixture.log.len() as u64
+    let op = fixture.log.len() as u64;
+    let EntryLocation { file_name, byte_range } = fixture.locate_entry(op);
+    let (first_block, end_block) =
+        (byte_range.start / BLOCK_SIZE, byte_range.end.div_ceil(BLOCK_SIZE));
+    let record = read_block(&fixture.disk, &file_name, first_block);
+    let tag = &record[0].0[SECTOR_SIZE - 8..][..4];
+    let mut marker = read_block(&fixture.disk, &file_name, end_block);
+    let header = &mut marker[0].0[..RECORD_HEADER_SIZE];
+    header[MARKER_KIND_OFFSET] = 2;
+    header[RECORD_BLOCK_OFFSET..]
+        .copy_from_slice(&[&(first_block as u32).to_le_bytes(), tag].concat());
+    let segment: u64 = file_name.strip_prefix("wal-").unwrap().parse().unwrap();
+    let (checksum, fields) = header.split_at_mut(size_of::<Checksum>());
+    checksum.copy_from_slice(
+        &Checksum::compute_salted(fixture.options.salt.unwrap() + segment, fields).0,
+    );
+    fixture.disk.write_blocks(&file_name, end_block as u64, &marker).unwrap();
+    op
 }
 
 fn read_block(disk: &MemoryDisk, name: &str, index: usize) -> Vec<Block> {
@@ -129,29 +147,35 @@ fn power_loss_leaves_no_damage_in_partly_stamped_segments() {
 }
 
 #[test]
-fn lost_write_with_a_trailer_is_detected_from_the_next_record_or_the_seal_on() {
-    let append_record = |fixture: &mut Fixture| fixture.append_entries(1, &[10]);
-    let write_seal = |fixture: &mut Fixture| {
-        assert!(fixture.storage.writer.run_idle_step().unwrap());
-    };
-    for write_next in [append_record, write_seal] {
-        let mut fixture = Fixture::new(create_options());
-        fixture.append_entries(1, &[10]);
+fn dropped_last_write_is_reported_as_damaged() {
+    run_seeds(|seed| {
+        let rng = &mut Rng::with_seed(seed);
+        let mut fixture = create_stamped_fixture(rng);
         fixture.disk.schedule_write_fault(0, WriteFault::Lost);
-        append_with_trailer(&mut fixture, 9000);
-        let copy = fixture.open_copy(MemoryDisk::clone(&fixture.disk));
-        assert_eq!(copy.storage.stored_state.head.op, OpNumber(1), "it counts as a rollback");
-        write_next(&mut fixture);
-        assert_eq!(fixture.restart_and_compare().damaged_ranges, [to_op_range(2..=2)]);
-    }
+        fixture.append_entries(1, &[rng.usize(1..MAX_BODY_SIZE)]);
+        let op = fixture.log.len() as u64;
+        assert_eq!(fixture.restart_and_compare().damaged_ranges, [to_op_range(op..=op)]);
+    });
 }
 
 #[test]
-fn small_record_stamps_the_blocks_of_the_next_ones() {
-    let mut fixture = Fixture::new(StorageOptions { segment_size: 1 << 20, ..create_options() });
-    fixture.append_entries(1, &[10]);
-    let disk = ObservedDisk::attach_to(&mut fixture);
-    disk.take_writes();
-    (0..65).for_each(|_| fixture.append_entries(1, &[10]));
-    assert_eq!(disk.take_writes(), [&[64, 1][..], &[2; 63], &[2]].concat());
+fn unfinished_write_with_a_random_or_unreadable_block_is_discarded() {
+    run_seeds(|seed| {
+        let rng = &mut Rng::with_seed(seed);
+        let mut fixture = create_stamped_fixture(rng);
+        // Only the first write of the append reaches the disk.
+        fixture.disk.schedule_write_fault(1, WriteFault::Lost);
+        fixture.append_entries(1, &[rng.usize(1..MAX_BODY_SIZE)]);
+        let EntryLocation { file_name, byte_range } =
+            fixture.locate_entry(fixture.log.len() as u64);
+        let index = (rng.usize(byte_range.start..byte_range.end - 32) / BLOCK_SIZE) as u64;
+        match rng.bool() {
+            true => fixture.disk.corrupt_block(&file_name, index),
+            false => fixture.disk.mark_unreadable(&file_name, index),
+        }
+        fixture.log.pop();
+        for _ in 0..2 {
+            assert!(fixture.restart_and_compare().damaged_ranges.is_empty());
+        }
+    });
 }

@@ -107,8 +107,7 @@ fn recycling_writes_one_block_and_opening_reads_no_trimmed_segment() {
         let disk = ObservedDisk::attach_to(&mut fixture);
         disk.take_writes();
         while fixture.storage.preparer.run_step().unwrap().is_some() {}
-        // A boot does not know which blocks have stamps.
-        assert_eq!(disk.take_writes(), [1, 1, 16, 16]);
+        assert_eq!(disk.take_writes(), [1, 1]);
     }
 }
 
