@@ -48,4 +48,20 @@ A second model tried to refute the argument, also by reasoning, and failed:
 | Refuse an `untagged` enum with two variants of one type | A decoding stops at the first variant that fits, so it never shows the second. |
 
 If every reachable state has a NaN, `PartialEq` is constantly false, and says nothing. What remains is whether `apply_request` or `answer_query` can ever
-depend on the lost data, which is undecidable. The case is therefore in the fault model.
+depend on the lost data, which is undecidable. The case was therefore put in the fault model at first.
+
+## The refusal
+
+That argument shows only that a check must treat a cache and a balance alike. Losing the balance is worse than stopping for the cache, so both are now
+[refused](bugs/caveats-4-nan-lets-checkpoint-lose-data.md). The first rejected option then works in the other direction: it cannot prove that a
+field is lost, but it can prove that none is.
+
+| Option | Result |
+|---|---|
+| Refuse every state with a NaN | It also stops a struct of a mean and a count, or a map of floats. |
+| An option that accepts the weaker check | It is a change of the code like `total_cmp`, which gives the full check. |
+| Sizes from the decoder alone | It does not see `serialize_with`, which can round a value. |
+| Sizes from the serializer alone | It gets the elements of a collection as opaque references, without their size. |
+| **Field sizes from the serializer, and struct sizes from the decoder** | Chosen. A field on the serializer's own stack is a computed value, and is refused too. |
+
+The state with the fixed hasher above has a custom `Serialize`, so it needs `total_cmp` again. Its iterator is still recognized in replies.

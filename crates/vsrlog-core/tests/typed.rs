@@ -48,7 +48,7 @@ enum Either<A, B> {
     Second(B),
 }
 
-#[derive(Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Terms<T> {
     limit: T,
 }
@@ -619,13 +619,15 @@ impl<T: Value + Clone + Send + 'static> TypedStateMachine for Register<T> {
     type Request = T;
     type Reply = T;
     type Query = ();
-    type Answer = ();
+    type Answer = T;
 
     fn apply_request(&mut self, _: &ApplyContext, value: T) -> T {
         std::mem::replace(&mut self.0, value)
     }
 
-    fn answer_query(&self, (): ()) {}
+    fn answer_query(&self, (): ()) -> T {
+        self.0.clone()
+    }
 }
 
 /// Returns whether `value` is accepted as a state, a request and a reply, which must agree.
@@ -693,6 +695,11 @@ fn input_with_a_nan_is_refused() {
     assert!(is_transferable((f64::INFINITY, -0.0_f32, Either::<u64, u64>::First(5))));
 }
 
+/// Returns what a client decodes if a replica answers with `value`.
+fn transfer_answer<T: Value + Clone + Send + 'static>(value: T) -> Option<T> {
+    decode_output(&Register(value).read(&encode_input(&()).unwrap())).ok()
+}
+
 /// Returns whether `value` is accepted as a state and as a reply, which must agree.
 fn is_storable<T: Value + Clone + Send + 'static>(value: T) -> bool {
     let checkpoint = write_checkpoint(&value, CURRENT_FORMAT);
@@ -710,8 +717,9 @@ fn is_storable<T: Value + Clone + Send + 'static>(value: T) -> bool {
 
 #[test]
 fn stored_value_with_a_nan_is_compared_by_its_serialization() {
-    assert!(is_storable((f64::NAN, SortedQueue(create_entries("ab")))));
-    assert!(is_storable(Order { hops: f32::NAN, labels: create_entries::<BTreeMap<_, _>>("ab") }));
+    assert!(transfer_answer((f64::NAN, SortedQueue(create_entries("ab")))).is_some());
+    let order = Order { hops: f32::NAN, labels: create_entries::<BTreeMap<_, _>>("ab") };
+    assert!(transfer_answer(order).is_some());
     assert!(!is_storable((f64::NAN, SortedQueue(create_entries("ba")))));
     assert!(!is_storable((f64::NAN, Either::<u32, u64>::Second(1))));
     let result = write_checkpoint(&(f64::NAN, SortedQueue(create_entries("ba"))), CURRENT_FORMAT);
@@ -719,7 +727,83 @@ fn stored_value_with_a_nan_is_compared_by_its_serialization() {
 }
 
 #[test]
-fn nan_is_storable_beside_the_iterator_of_a_map_with_a_fixed_hasher() {
+fn state_with_a_nan_is_refused_if_it_may_have_data_that_is_not_serialized() {
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
+    struct Skipping(u64, #[serde(skip)] u64);
+    /// It has the same size without its skipped field.
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
+    struct Padded {
+        total: u64,
+        count: u8,
+        #[serde(skip)]
+        is_closed: bool,
+    }
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
+    #[serde(transparent)]
+    struct Transparent(Vec<Terms<u64>>, #[serde(skip)] u64);
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
+    enum Variant {
+        Unit(#[serde(skip)] u64),
+        Tuple(u64, #[serde(skip)] u64),
+    }
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
+    struct Rounded(#[serde(serialize_with = "serialize_rounded")] u64);
+    fn serialize_rounded<S: Serializer>(cents: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_u64(cents / 100 * 100)
+    }
+    #[derive(Clone, PartialEq, Deserialize)]
+    struct Computed(u64);
+    impl Serialize for Computed {
+        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+            serializer.serialize_newtype_struct("Computed", &(self.0 / 100 * 100))
+        }
+    }
+    #[track_caller]
+    fn assert_all_refused<T: Value + Clone>(lossy: T) {
+        for format in [FIRST_FORMAT, CURRENT_FORMAT] {
+            for result in [
+                write_checkpoint(&(f64::NAN, lossy.clone()), format),
+                write_checkpoint(&Terms { limit: (vec![Some(lossy.clone())], f32::NAN) }, format),
+                write_checkpoint(
+                    &BTreeMap::from([(1, (f64::NAN, Box::new(lossy.clone())))]),
+                    format,
+                ),
+                write_checkpoint(&Ok::<_, ()>((f64::NAN, [lossy.clone()])), format),
+            ] {
+                let message = result.err().expect("the checkpoint loses data").to_string();
+                assert!(message.contains("may have data that it does not serialize"), "{message}");
+            }
+        }
+    }
+    assert_all_refused(Skipping(1, 500));
+    assert_all_refused(Padded { total: 1, count: 2, is_closed: true });
+    assert_all_refused(Either::<u64, u64>::Second(5));
+    assert_all_refused(Transparent(Vec::new(), 500));
+    assert_all_refused(Variant::Unit(500));
+    assert_all_refused(Variant::Tuple(1, 500));
+    assert_all_refused(Rounded(150));
+    assert_all_refused(Computed(150));
+}
+
+#[test]
+fn state_with_a_nan_is_stored_if_all_of_it_is_serialized() {
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
+    struct Statistics {
+        mean: f64,
+        counts: (u32, bool),
+        name: Option<String>,
+    }
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
+    struct Pair(Box<Statistics>, Result<Statistics, u8>);
+    let statistics = Statistics { mean: f64::NAN, counts: (1, true), name: None };
+    let pair = Pair(Box::new(statistics.clone()), Ok(statistics.clone()));
+    assert!(is_storable(BTreeMap::from([(1_u8, vec![f32::NAN])])));
+    assert!(is_storable(statistics));
+    assert!(is_storable(Terms { limit: BTreeMap::from([(1_u8, vec![Some(pair), None])]) }));
+}
+
+#[test]
+fn answer_may_have_a_nan_beside_the_iterator_of_a_map_with_a_fixed_hasher() {
     #[derive(Clone, Debug, PartialEq, Deserialize)]
     #[serde(from = "Vec<(u64, u64)>")]
     struct Pairs<const HAS_ADAPTER: bool>(HashMap<u64, u64, BuildHasherDefault<DefaultHasher>>);
@@ -740,13 +824,11 @@ fn nan_is_storable_beside_the_iterator_of_a_map_with_a_fixed_hasher() {
         // The decoded map has a lower capacity, and so another order.
         let mut pairs = Pairs::<HAS_ADAPTER>((0..300).map(|key| (key, key)).collect());
         pairs.0.retain(|&key, _| key < 50);
-        let checkpoint = write_checkpoint(&(f64::NAN, pairs.clone()), CURRENT_FORMAT).unwrap();
-        let (_, restored): (f64, Pairs<HAS_ADAPTER>) = checkpoint.read_value().unwrap();
+        let (_, restored) = transfer_answer((f64::NAN, pairs.clone())).unwrap();
         assert_eq!(restored, pairs);
         assert!(restored.0.keys().ne(pairs.0.keys()));
 
-        let reordered_state = (f64::NAN, pairs, SortedQueue(create_entries("ba")));
-        assert!(write_checkpoint(&reordered_state, CURRENT_FORMAT).is_err());
+        assert!(transfer_answer((f64::NAN, pairs, SortedQueue(create_entries("ba")))).is_none());
     }
     check_pairs::<false>();
     check_pairs::<true>();

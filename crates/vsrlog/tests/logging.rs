@@ -65,8 +65,6 @@ async fn events_are_logged_and_repeated_ones_are_limited() {
         client.submit(vec![0; 256 << 10]).await.unwrap();
     }
     assert_eq!(count_errors(), 1);
-    let nan_warning_count = count_lines(&["WARN", "f64 does not equal itself"]);
-    assert!((1..=3).contains(&nan_warning_count), "{nan_warning_count} warnings from 3 replicas");
     assert!(count_lines(&["DEBUG", "wrote a checkpoint", "replica=0", "written_bytes="]) > 0);
     wait_until("the checkpoint is logged", || count_lines(&["DEBUG", "saved a checkpoint"]) > 0)
         .await;

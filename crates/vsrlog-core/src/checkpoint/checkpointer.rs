@@ -51,7 +51,6 @@ pub struct CheckpointerEvent {
 pub struct Checkpointer {
     /// The last job, until it is finished or replaced.
     job: Option<CheckpointJob>,
-    incomparable_type: Option<&'static str>,
 }
 
 impl Checkpointer {
@@ -59,7 +58,6 @@ impl Checkpointer {
     pub fn handle_job(&mut self, mut job: CheckpointJob) -> CheckpointerEvent {
         let mut writer = CheckpointWriter::new(&job.previous);
         let result = job.snapshot.write_to(&mut writer);
-        self.incomparable_type = writer.incomparable_type;
         let result = result.and_then(|()| writer.finish_checkpoint());
         let result = result.map(|(checkpoint, manifest)| {
             (CheckpointDescriptor { manifest, ..job.descriptor }, checkpoint.manifest)
@@ -67,12 +65,6 @@ impl Checkpointer {
         let job_id = job.id;
         self.job = Some(job);
         CheckpointerEvent { job_id, result: Some(result) }
-    }
-
-    /// Returns the type of the last job's value if that does not equal itself, as with a NaN. Only the
-    /// serialization of such a value is verified.
-    pub fn find_incomparable_type(&self) -> Option<&'static str> {
-        self.incomparable_type
     }
 
     /// Performs [`Action::ResumeCheckpointer`](crate::Action): attempts the failed job again.

@@ -58,7 +58,6 @@ impl CheckpointWriter<'_> {
         value: &T,
         set_encoding: SetEncoding,
     ) -> Result<(), CheckpointError> {
-        self.incomparable_type = T::ne(value, value).then(type_name::<T>);
         self.write_verified(Section::Value, value, set_encoding, verify_comparable_state)
     }
 

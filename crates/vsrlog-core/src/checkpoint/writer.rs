@@ -50,8 +50,6 @@ pub struct CheckpointWriter<'a> {
     pub(super) manifest: Manifest,
     pub(crate) history: HistoryWriter,
     format: u32,
-    /// The type of a written value that does not equal itself.
-    pub(super) incomparable_type: Option<&'static str>,
     pub(super) comparison: StateComparison,
     /// The digests of the value that `write_value` has written.
     pub(super) value_digests: Option<StateDigests>,
@@ -66,7 +64,6 @@ impl<'a> CheckpointWriter<'a> {
             manifest: Manifest::clone(&previous.manifest),
             history,
             format: CURRENT_FORMAT,
-            incomparable_type: None,
             comparison: StateComparison::default(),
             value_digests: None,
         }
@@ -89,7 +86,8 @@ impl<'a> CheckpointWriter<'a> {
 
     /// Replaces the checkpoint's value, which may have any size. It is stored with the names of its
     /// fields and variants, and is deserialized once to prove that it restores to an equal value.
-    /// So the `PartialEq` of `T` must ignore a cache that has `#[serde(skip)]`.
+    /// So the `PartialEq` of `T` must ignore a cache that has `#[serde(skip)]`, and should compare floats with
+    /// `total_cmp`: a value with a NaN is refused unless its layout proves that all of it is serialized.
     pub fn write_value<T: PartialEq + Serialize + DeserializeOwned>(
         &mut self,
         value: &T,

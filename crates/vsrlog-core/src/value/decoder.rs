@@ -1,6 +1,7 @@
 //! Reads a value, and refuses every conversion that would drop or reinterpret stored data.
 
 use std::any::type_name;
+use std::collections::BTreeMap;
 
 use serde::de::value::BorrowedStrDeserializer;
 use serde::de::{self, DeserializeSeed, Deserializer as _, Visitor};
@@ -56,6 +57,7 @@ pub(super) struct Decoder<'de> {
     name_trace: Option<NameTrace>,
     /// An offset, and the name that is read instead of the one there.
     replacement: Option<(usize, Name)>,
+    struct_sizes: Option<BTreeMap<Name, usize>>,
 }
 
 impl<'de> Decoder<'de> {
@@ -81,6 +83,7 @@ impl<'de> Decoder<'de> {
             trace,
             name_trace: None,
             replacement: None,
+            struct_sizes: None,
             next_fields: &[],
         }
     }
@@ -100,6 +103,22 @@ impl<'de> Decoder<'de> {
     ) -> Option<NameTrace> {
         self.replacement = Some((offset, name));
         self.decode_exactly::<T>().err().and(self.name_trace)
+    }
+
+    /// Decodes a `T`, and returns the size of each struct in it by the name of its type.
+    pub(super) fn trace_struct_sizes<T: Deserialize<'de>>(
+        mut self,
+    ) -> Result<BTreeMap<Name, usize>> {
+        self.struct_sizes = Some(BTreeMap::new());
+        self.decode_exactly::<T>()?;
+        Ok(self.struct_sizes.unwrap_or_default())
+    }
+
+    #[inline]
+    fn record_struct_size<T>(&mut self) {
+        if let Some(sizes) = &mut self.struct_sizes {
+            sizes.insert(type_name::<T>(), size_of::<T>());
+        }
     }
 
     pub(super) fn count_remaining_bytes(&self) -> usize {
@@ -366,6 +385,7 @@ impl<'de> de::Deserializer<'de> for &mut Decoder<'de> {
     }
 
     fn deserialize_newtype_struct<V: Visitor<'de>>(self, _: Name, visitor: V) -> Result<V::Value> {
+        self.record_struct_size::<V::Value>();
         visitor.visit_newtype_struct(self)
     }
 
@@ -375,6 +395,7 @@ impl<'de> de::Deserializer<'de> for &mut Decoder<'de> {
         fields: &'static [Name],
         visitor: V,
     ) -> Result<V::Value> {
+        self.record_struct_size::<V::Value>();
         self.next_fields = fields;
         self.trace.matched_offsets.push(self.get_offset());
         self.decode_strictly(&[tag::STRUCT, tag::MAP], visitor)
@@ -390,6 +411,7 @@ impl<'de> de::Deserializer<'de> for &mut Decoder<'de> {
         length: usize,
         visitor: V,
     ) -> Result<V::Value> {
+        self.record_struct_size::<V::Value>();
         self.deserialize_tuple(length, visitor)
     }
 

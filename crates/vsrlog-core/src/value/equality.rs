@@ -6,6 +6,7 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::coverage::check_coverage;
 use super::decoder::{Decoder, DecodingTrace};
 use super::order::OrderCheck;
 use super::{
@@ -40,7 +41,7 @@ pub(crate) fn encode_message<T: Serialize + DeserializeOwned + PartialEq>(
 
 /// Like [`encode_message`], and also fails for a value that no comparison can verify.
 ///
-/// A state or a reply with a NaN results from a committed request, so only an input can be refused for it.
+/// A reply with a NaN results from a committed request, so only an input can be refused for it.
 pub(crate) fn encode_comparable_message<T: Serialize + DeserializeOwned + PartialEq>(
     value: &T,
 ) -> Result<Vec<u8>, ValueError> {
@@ -58,6 +59,14 @@ pub(crate) fn verify_comparable_state<T: Serialize + DeserializeOwned + PartialE
     state: &T,
     bytes: Vec<u8>,
 ) -> Result<Vec<u8>, ValueError> {
+    if T::ne(state, state) {
+        check_coverage(state, &bytes).map_err(|cause| {
+            ValueError::new(format_args!(
+                "the value does not equal itself, as with a NaN, so its decoding cannot be verified, and \
+                 {cause}; store `None` instead of a NaN, or implement `PartialEq` with `total_cmp`"
+            ))
+        })?;
+    }
     verify_encoding(state, bytes, Limits::NONE)
 }
 

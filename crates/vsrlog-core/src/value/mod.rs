@@ -8,6 +8,7 @@
 mod aliases;
 mod byte_sequence;
 mod comparison;
+mod coverage;
 mod decoder;
 mod digest;
 mod document;

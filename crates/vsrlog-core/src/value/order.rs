@@ -29,7 +29,12 @@ pub(super) enum OrderCheck {
 
 /// Returns the name of `T` without its path and its parameters.
 pub(super) fn get_base_name<T>() -> &'static str {
-    let path = type_name::<T>().split('<').next().unwrap_or_default();
+    strip_path(type_name::<T>())
+}
+
+/// Does the same for the type `name`.
+pub(super) fn strip_path(name: &str) -> &str {
+    let path = name.split('<').next().unwrap_or_default();
     // The name of a slice or an array begins with that of its elements.
     if path.contains('[') { "" } else { path.rsplit(':').next().unwrap_or_default() }
 }

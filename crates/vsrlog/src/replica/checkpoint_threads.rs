@@ -4,7 +4,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::Receiver;
-use std::sync::{Arc, Mutex, Once};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use vsrlog_core::checkpoint::{CheckpointJob, Checkpointer, ChunkCommand, ChunkStore, ChunkWorker};
@@ -34,7 +34,6 @@ pub(super) fn run_checkpointer(
 ) -> Result<(), ReplicaError> {
     let mut checkpointer = Checkpointer::default();
     let mut op = OpNumber(0);
-    let nan_warning = Once::new();
     for command in commands.iter().take_while(|_| !lifecycle.is_stopping()) {
         let event = catch_unwind(AssertUnwindSafe(|| match command {
             CheckpointerCommand::Write(job) => {
@@ -51,16 +50,6 @@ pub(super) fn run_checkpointer(
             op,
             message: describe_panic(&*panic),
         })?;
-        if let Some(type_name) = checkpointer.find_incomparable_type() {
-            nan_warning.call_once(|| {
-                tracing::warn!(
-                    op = op.0,
-                    "the checkpoint's {type_name} does not equal itself, as with a NaN, so the loss of a \
-                     `#[serde(skip)]` field or of an `untagged` variant cannot be detected; implement \
-                     `PartialEq` with `total_cmp`"
-                );
-            });
-        }
         if let Some(event) = event {
             protocol.send_event(Event::Checkpointer(event));
         }
