@@ -4,7 +4,9 @@
 Each script runs once, in its own network, mount and process namespaces. It exits with 1 if its bug
 shows, with 0 if it does not, and with 2 if its setup failed. The script of a fixed bug must pass.
 That of a known issue must reach a verdict; it may pass, because most bugs depend on timing.
-A script with the tag `manual` runs only if the command line names its id.
+
+The scripts run concurrently, the longest in durations.tsv first. Those with the tag `exclusive`
+follow, one at a time. A script with the tag `manual` runs only if it is named by its id.
 """
 
 import argparse
@@ -24,8 +26,9 @@ TARGET_DIRECTORY = PROJECT_DIRECTORY / os.environ.get("CARGO_TARGET_DIR", "targe
 OUTPUT_DIRECTORY = TARGET_DIRECTORY / "reproductions"
 EXAMPLE_DIRECTORY = TARGET_DIRECTORY / "release/examples"
 RELEASES_DIRECTORY = Path(os.environ.get("RELEASES_DIR", OUTPUT_DIRECTORY / "releases")).resolve()
-TIMEOUT_S = 900
-TAGS = {"known-issue", "manual"}
+TIMEOUT_S = 600
+LOG_EXCERPT_LINE_COUNT = 40
+TAGS = {"exclusive", "known-issue", "manual"}
 OUTCOMES = {0: "passed", 1: "failed"}
 ISOLATION = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 # Replicas keep their restart records in /dev/shm.
@@ -75,6 +78,17 @@ def is_selected(reproduction: Reproduction, selectors: list[str]) -> bool:
     return reproduction.bug_id in selectors or (is_in_area and "manual" not in reproduction.tags)
 
 
+def sort_by_duration(rows: list[Reproduction]) -> list[Reproduction]:
+    """Return `rows` with the longest first. A script without a duration counts as longest."""
+    lines = (SCRIPT_DIRECTORY / "durations.tsv").read_text().splitlines()
+    durations_s = {bug_id: int(duration_s) for bug_id, duration_s in map(str.split, lines)}
+    return sorted(rows, key=lambda row: durations_s.get(row.bug_id, TIMEOUT_S), reverse=True)
+
+
+def get_log_path(bug_id: str, is_control: bool) -> Path:
+    return OUTPUT_DIRECTORY / f"{bug_id}{'-control' * is_control}.log"
+
+
 def run_script(reproduction: Reproduction, is_control: bool) -> str:
     """Run one script, print its outcome and its last line, and return the outcome."""
     bug_id, _, script, _ = reproduction
@@ -82,7 +96,7 @@ def run_script(reproduction: Reproduction, is_control: bool) -> str:
     interpreter = environment["PYTHON"] if script.endswith(".py") else "bash"
     # Process 1 ignores signals without a handler, so the shell keeps that role.
     command = [*ISOLATION, "bash", "-c", f'{NAMESPACE_SETUP} || exit 2; "$@"; exit $?', "bash"]
-    log_path = OUTPUT_DIRECTORY / f"{bug_id}{'-control' * is_control}.log"
+    log_path = get_log_path(bug_id, is_control)
     start_time = time.monotonic()
     with (
         tempfile.TemporaryDirectory(
@@ -116,11 +130,18 @@ def has_expected_outcome(reproduction: Reproduction, is_control: bool) -> bool:
     return outcome == "passed" or (outcome == "failed" and may_fail)
 
 
+def list_unexpected_ids(rows: list[Reproduction], is_control: bool, job_count: int) -> list[str]:
+    """Run `job_count` scripts at a time, and return the ids that lack their expected outcome."""
+    with ThreadPoolExecutor(job_count) as pool:
+        results = pool.map(lambda row: has_expected_outcome(row, is_control), rows)
+    return [row.bug_id for row, result in zip(rows, results, strict=True) if not result]
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("ids", nargs="*", help="ids (ledger-1) or areas (ledger); default: all")
     parser.add_argument("--control", action="store_true", help="omit each trigger; expect a pass")
-    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3))
+    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2))
     arguments = parser.parse_args()
     lines = (SCRIPT_DIRECTORY / "list.tsv").read_text().splitlines()
     rows = [parse_row(line) for line in lines]
@@ -129,10 +150,15 @@ def main() -> int:
         sys.exit(f"list.tsv has several rows for {repeated_ids}")
     if unknown_ids := set(arguments.ids) - set(row_counts) - {row.area for row in rows}:
         parser.error(f"list.tsv has no id or area {sorted(unknown_ids)}")
-    rows = [row for row in rows if is_selected(row, arguments.ids)]
-    with ThreadPoolExecutor(arguments.jobs) as pool:
-        results = pool.map(lambda row: has_expected_outcome(row, arguments.control), rows)
-    unexpected_ids = [row.bug_id for row, result in zip(rows, results, strict=True) if not result]
+    rows = sort_by_duration([row for row in rows if is_selected(row, arguments.ids)])
+    concurrent_rows = [row for row in rows if "exclusive" not in row.tags]
+    exclusive_rows = [row for row in rows if "exclusive" in row.tags]
+    unexpected_ids = list_unexpected_ids(concurrent_rows, arguments.control, arguments.jobs)
+    unexpected_ids += list_unexpected_ids(exclusive_rows, arguments.control, 1)
+    for bug_id in unexpected_ids:
+        log_path = get_log_path(bug_id, arguments.control)
+        log_lines = log_path.read_text(errors="replace").splitlines()
+        print(f"---- end of {log_path}", *log_lines[-LOG_EXCERPT_LINE_COUNT:], sep="\n")
     print(f"{len(rows)} reproductions ran; unexpected outcomes: {unexpected_ids or 'none'}")
     return 1 if unexpected_ids else 0
 
