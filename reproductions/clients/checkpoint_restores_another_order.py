@@ -12,17 +12,22 @@ Expected: the replicas stop instead of saving the checkpoint, or all return the 
 
 import json
 
-from cluster_fixture import IS_CONTROL, Cluster, find_example, run_reproduction
+from cluster_fixture import IS_CONTROL, Cluster, SetupError, find_example, run_reproduction
 from typed_fixture import read_state, take_checkpoint
 
 
 def find_fault():
     with Cluster(find_example("typed_services"), 24540, SERVICE="queue") as cluster:
         cluster.start_all()
-        cluster.run_command(
-            "submit", *(json.dumps([name, 1]) for name in ("abc" if IS_CONTROL else "cab"))
-        )
-        expected = read_state(cluster)
+        requests = [json.dumps([name, 1]) for name in ("abc" if IS_CONTROL else "cab")]
+        try:
+            cluster.run_command("submit", *requests)
+            expected = read_state(cluster)
+        except SetupError:
+            # An idle checkpoint can precede the explicit one.
+            if IS_CONTROL or not cluster.list_stopped_replicas():
+                raise
+            return None
         if not take_checkpoint(cluster):
             return None
         cluster.stop_replica(2)

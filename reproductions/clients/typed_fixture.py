@@ -17,7 +17,7 @@ def list_checkpoint_ops(cluster):
 
 def take_checkpoint(cluster):
     """Return whether every running replica has written a new checkpoint."""
-    previous_op = max(list_checkpoint_ops(cluster))
+    previous_op = max(list_checkpoint_ops(cluster), default=0)
     cluster.run_command("checkpoint", check=False)
 
     def is_finished():
