@@ -5,8 +5,8 @@
 2. The archive now answers every request correctly, after LATENCY_S seconds (default 2).
 3. One client with default options opens SUBSCRIPTION_COUNT subscriptions (default 32) at op 1, and reads for 75 s.
 
-Expected: together they receive at least 15 batches. A single subscription receives about 20.
-CONTROL=1 opens 4 subscriptions.
+Expected: together they receive at least 100 batches. A single subscription receives about 20.
+CONTROL=1 opens 4 subscriptions, and expects 15 batches.
 """
 
 import os
@@ -69,7 +69,8 @@ def test():
     time.sleep(75)
     client.close()
     summary = f"{len(batch_sizes)} batches and {len(errors)} errors in 75 s, while the archive answered {archive.request_count - first_request_count} requests"
-    if len(batch_sizes) < 15:
+    print(*set(map(str, errors)), sep="\n")
+    if len(batch_sizes) < (15 if IS_CONTROL else 100):
         raise ProductFault(summary)
     print(summary)
 

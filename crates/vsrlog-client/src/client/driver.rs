@@ -13,8 +13,8 @@ use std::time::Duration;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::{Notify, SetOnce, oneshot};
 use vsrlog_core::client::{
-    CallError, CallId, Client as CoreClient, ClientAction, Execution, PollRequest, PollStatus,
-    RandomSource, ReadTarget, Reply,
+    CallError, CallId, Client as CoreClient, ClientAction, Execution, PollRequest, PollResponder,
+    PollStatus, RandomSource, ReadTarget, Reply,
 };
 use vsrlog_core::entry::Body;
 use vsrlog_core::message::{CLIENT, HEADER_SIZE, Message, Payload, StatusQuery};
@@ -253,7 +253,7 @@ impl Driver {
         self.lock_state().core.get_poll_status(self.clock.read_monotonic(), id, request, start_time)
     }
 
-    pub(super) fn take_poll_responder(&self, id: CallId) -> Option<ReplicaId> {
+    pub(super) fn take_poll_responder(&self, id: CallId) -> Option<PollResponder> {
         self.lock_state().core.take_poll_responder(id)
     }
 

@@ -28,7 +28,7 @@ impl FetchSize {
         self.max_bytes
     }
 
-    /// Records a reply of `size` bytes for which the consumer has waited for `wait_duration`.
+    /// Records a reply of `size` bytes for whose transfer the consumer has waited for `wait_duration`.
     pub(super) fn record_reply(&mut self, size: usize, wait_duration: Duration) {
         let factor = TARGET_DURATION.div_duration_f64(wait_duration).min(MAX_GROWTH_FACTOR);
         // A reply that is small or timely shows only a lower bound of the rate, because the log may have been idle.

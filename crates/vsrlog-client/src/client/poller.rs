@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::task::JoinHandle;
-use vsrlog_core::client::{CallError, Execution, PollKind, PollRequest, ReadTarget, Reply};
+use vsrlog_core::client::{
+    CallError, Execution, PollKind, PollRequest, PollResponder, ReadTarget, Reply,
+};
 use vsrlog_core::types::{Instant, OpNumber, ReplicaId};
 
 use super::driver::{CallKind, Driver};
@@ -50,7 +52,7 @@ pub(super) struct Poller {
     target: ReadTarget,
     time_limit: TimeLimit,
     /// The sender of the last reply.
-    last_replica: Option<ReplicaId>,
+    last_responder: Option<PollResponder>,
     pending_poll: Option<PendingPoll>,
     wait_start_time: Option<Instant>,
     /// Replicas may trim more during a wait, so all are asked once more before it fails with `Trimmed`. This is
@@ -67,12 +69,12 @@ impl Poller {
         time_limit: TimeLimit,
     ) -> Self {
         let target = pinned_replica.map_or(ReadTarget::Any, ReadTarget::Replica);
-        let (last_replica, pending_poll, wait_start_time, refresh, timer) = Default::default();
+        let (last_responder, pending_poll, wait_start_time, refresh, timer) = Default::default();
         Self {
             client,
             target,
             time_limit,
-            last_replica,
+            last_responder,
             pending_poll,
             wait_start_time,
             refresh,
@@ -86,7 +88,13 @@ impl Poller {
 
     /// Returns the number of the connection that delivered the last reply, or of a later one to the same replica.
     pub(super) fn get_connection_number(&self) -> u64 {
-        self.last_replica.map_or(0, |replica| self.get_driver().get_connection_number(replica))
+        self.last_responder
+            .map_or(0, |responder| self.get_driver().get_connection_number(responder.replica))
+    }
+
+    /// Returns the time for which the last reply was in transit, if its sender has reported its progress.
+    pub(super) fn get_transfer_duration(&self) -> Option<Duration> {
+        self.last_responder?.transfer_duration
     }
 
     fn get_driver(&self) -> &Driver {
@@ -112,7 +120,7 @@ impl Poller {
             op,
             target: self.target,
             is_subscription: self.time_limit == TimeLimit::Silence,
-            preferred_replica: self.last_replica,
+            preferred_replica: self.last_responder.map(|responder| responder.replica),
             is_broadcast: self.refresh.is_some(),
             timeout: self.client.timeout,
         };
@@ -172,7 +180,7 @@ impl Poller {
         let id = call.find_id();
         let result = ready!(Pin::new(call).poll(context));
         poll.call = None;
-        self.last_replica = id.and_then(|id| self.get_driver().take_poll_responder(id));
+        self.last_responder = id.and_then(|id| self.get_driver().take_poll_responder(id));
         Poll::Ready(result)
     }
 

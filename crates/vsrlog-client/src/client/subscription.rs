@@ -9,7 +9,7 @@ use std::fmt;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -233,7 +233,10 @@ impl Subscription {
         let wait_start_time = *self.wait_start_time.get_or_insert_with(Instant::now);
         let reply = ready!(self.poller.poll_reply(context, &poll_target));
         if let Ok(Reply { body, .. }) = &reply {
-            self.fetch_size.record_reply(body.len(), wait_start_time.elapsed());
+            // A smaller fetch would not shorten the replica's part of the wait, such as a read of the archive.
+            let transfer_duration = self.poller.get_transfer_duration().unwrap_or(Duration::MAX);
+            self.fetch_size
+                .record_reply(body.len(), wait_start_time.elapsed().min(transfer_duration));
             self.wait_start_time = None;
             if !check.accept_reply(next_position, self.poller.get_connection_number()) {
                 return Poll::Ready(Ok(()));

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::poll_router::PollRouter;
+use super::polls::PollResponder;
 use super::router::Router;
 use super::silence::SilenceTracker;
 use super::{CallError, CallId, ClientAction, ClientConfig, RandomSource, Reply, Topology};
@@ -45,7 +46,7 @@ pub(super) struct Context {
     pub(super) router: Router,
     pub(super) poll_router: PollRouter,
     /// The sender of each poll's reply, until the driver takes it.
-    pub(super) poll_responders: BTreeMap<CallId, ReplicaId>,
+    pub(super) poll_responders: BTreeMap<CallId, PollResponder>,
     /// The highest op of a reply to any call.
     pub(super) committed_op: OpNumber,
     pub(super) actions: VecDeque<ClientAction>,

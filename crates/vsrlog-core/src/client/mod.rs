@@ -34,7 +34,7 @@ use bytes::Bytes;
 use self::context::{Budget, Call, Context};
 pub use self::error::{CallError, Execution};
 use self::polls::PollState;
-pub use self::polls::{PollKind, PollRequest, PollStatus};
+pub use self::polls::{PollKind, PollRequest, PollResponder, PollStatus};
 use self::queries::{QueryKind, QueryQueue};
 pub use self::random::RandomSource;
 use self::requests::RequestPipeline;
@@ -247,7 +247,7 @@ impl Client {
     }
 
     /// Returns the replica whose reply has completed the poll `id`.
-    pub fn take_poll_responder(&mut self, id: CallId) -> Option<ReplicaId> {
+    pub fn take_poll_responder(&mut self, id: CallId) -> Option<PollResponder> {
         self.context.poll_responders.remove(&id)
     }
 

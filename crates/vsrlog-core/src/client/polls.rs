@@ -78,6 +78,16 @@ impl PollStatus {
     }
 }
 
+/// The sender of a poll's reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PollResponder {
+    /// Its id.
+    pub replica: ReplicaId,
+    /// The time from its last report on the poll to the reply, which therefore excludes the time that it took to
+    /// compute the reply. It reports a running job repeatedly, and a large reply just before sending it.
+    pub transfer_duration: Option<Duration>,
+}
+
 #[derive(Clone, Copy, Debug)]
 struct Attempt {
     start_time: Instant,
@@ -268,7 +278,9 @@ impl Query {
         let is_overdue = (self.poll.attempts.get(&sender))
             .is_some_and(|attempt| context.now - attempt.start_time >= MIN_ATTEMPT_TIMEOUT);
         context.poll_router.record_reply(is_overdue && self.receiver != Some(sender));
-        context.poll_responders.insert(self.call.id, sender);
+        let transfer_duration = self.reports.get(&sender).map(|&(_, time)| context.now - time);
+        let responder = PollResponder { replica: sender, transfer_duration };
+        context.poll_responders.insert(self.call.id, responder);
     }
 
     /// Returns whether a replica has declined the last attempt, or has trimmed the op. Such a poll may never end.

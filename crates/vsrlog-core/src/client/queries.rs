@@ -57,7 +57,7 @@ pub(super) struct Query {
     /// The replicas that have an attempt and have not rejected it.
     pub(super) pending_receivers: ReplicaSet,
     /// The reason and the time of each replica's last report that named this query.
-    reports: BTreeMap<ReplicaId, (RejectionReason, Instant)>,
+    pub(super) reports: BTreeMap<ReplicaId, (RejectionReason, Instant)>,
     /// The time of the first attempt, or of the first one after a connection has changed. For a poll, that of
     /// the last attempt.
     pub(super) start_time: Instant,

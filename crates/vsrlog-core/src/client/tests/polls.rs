@@ -88,7 +88,25 @@ fn late_reply_completes_a_poll_and_names_its_sender() {
     fixture.deliver_poll_reply(first_attempt);
 
     assert!(fixture.results[&id].is_ok());
-    assert_eq!(fixture.client.take_poll_responder(id), Some(ReplicaId(0)));
+    let expected = PollResponder { replica: ReplicaId(0), transfer_duration: None };
+    assert_eq!(fixture.client.take_poll_responder(id), Some(expected));
+}
+
+#[test]
+fn transfer_duration_excludes_the_job() {
+    for last_report in [RejectionReason::ReadRunning, RejectionReason::AnswerInTransit] {
+        let (mut fixture, id, attempt) = start_subscription();
+        let report_interval = Duration::from_millis(100);
+        for reason in [RejectionReason::ReadRunning; 20].into_iter().chain([last_report]) {
+            fixture.deliver_poll_rejection(attempt, reason);
+            fixture.advance_time(report_interval);
+        }
+
+        fixture.deliver_poll_reply(attempt);
+
+        let responder = fixture.client.take_poll_responder(id).unwrap();
+        assert_eq!(responder.transfer_duration, Some(report_interval));
+    }
 }
 
 #[test]
