@@ -6,4 +6,4 @@
 - **Fix:** A first attempt omits no segment.
 - **Test:** `restore_with_allowed_loss_recomputes_a_segment_from_an_earlier_checkpoint`. No test covers `force-new-cluster`.
 - **Cost:** If that attempt fails, the copy is repeated.
-- **Not covered:** If another segment is lost for good, both are omitted, because a replay from the earlier checkpoint might wait for the lost one.
+- **Not covered:** Another segment that is lost for good; see `caveats-12-allowed-loss-omits-recomputable-segment.md`.

@@ -96,6 +96,9 @@ pub struct RestoreArguments {
     /// Omit the damaged segments of the history, and the ops that await an import and cannot be kept.
     #[arg(long)]
     allow_history_loss: bool,
+    /// Also omit the damaged segments that a longer replay can recompute. Use it if that replay needs a lost segment.
+    #[arg(long, requires = "allow_history_loss")]
+    omit_recomputable_segments: bool,
 }
 
 pub(crate) fn run_command<S: StateMachine>(
@@ -120,6 +123,9 @@ pub(crate) fn run_restore<S: StateMachine>(arguments: &RestoreArguments) -> anyh
     let mut repository = Repository::open(&repository.location)?.with_state_machine::<S>();
     if arguments.allow_history_loss {
         repository = repository.with_history_loss_allowed();
+    }
+    if arguments.omit_recomputable_segments {
+        repository = repository.with_recomputable_segments_omitted();
     }
     let previous = repository.load_config()?;
     let (locations, last_op) =
@@ -257,6 +263,17 @@ fn format_ranges(repository: &Repository) -> String {
     }
     let (cluster_id, gaps) = (repository.get_cluster_id(), format_gaps(&repository.list_gaps()));
     let mut text = format!("Backups of cluster {cluster_id}\n{}{gaps}", format_table(&rows));
+    match repository.list_skipped_ops() {
+        Ok(ranges) if ranges.is_empty() => {}
+        Ok(ranges) => {
+            text += &format!("The cluster has skipped ops {}\n", format_op_ranges(&ranges));
+        }
+        Err(error) => {
+            text += &format!(
+                "The listed ops may be too high, because no checkpoint is readable: {error}\n"
+            )
+        }
+    }
     if let numbers @ [first_number, ..] = &repository.list_missing_segments()[..] {
         text += &format!(
             "The backups lack {} of the history's segments, from {first_number:012x} on; `backup verify` names the affected ops\n",
@@ -271,6 +288,9 @@ fn format_gaps(gaps: &[RangeInclusive<OpNumber>]) -> String {
     if gaps.is_empty() {
         return String::new();
     }
-    let gaps: Vec<_> = gaps.iter().map(|gap| format!("{} to {}", gap.start(), gap.end())).collect();
-    format!("The backups cannot be restored to ops {}\n", gaps.join(", "))
+    format!("The backups cannot be restored to ops {}\n", format_op_ranges(gaps))
+}
+
+fn format_op_ranges(ranges: &[RangeInclusive<OpNumber>]) -> String {
+    Vec::from_iter(ranges.iter().map(|ops| format!("{} to {}", ops.start(), ops.end()))).join(", ")
 }

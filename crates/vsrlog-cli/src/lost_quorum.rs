@@ -1,4 +1,4 @@
-//! `force-new-cluster`, over [`Survivors`]. It changes nothing that exists, and refuses while any
+//! `force-new-cluster`, over [`Survivors`]. It changes no existing data, and refuses while any
 //! replica of the old cluster answers, or while a possible loss has not been accepted.
 
 use std::collections::BTreeSet;
@@ -28,7 +28,8 @@ pub struct Arguments {
     directory: PathBuf,
     #[command(flatten)]
     config: ConfigArguments,
-    /// The data directory of a stopped replica. Repeat it for every one that is left.
+    /// The data directory of a stopped replica. Repeat it for every one that is left. Each is marked as retired, and
+    /// no replica starts on it afterwards.
     #[arg(long = "data-directory", value_name = "DIRECTORY", required = true)]
     pub(crate) data_directories: Vec<PathBuf>,
     /// Continue although acknowledged requests after this op, which a run without this option names, may
@@ -39,6 +40,12 @@ pub struct Arguments {
     /// an import and cannot be kept.
     #[arg(long)]
     allow_history_loss: bool,
+    /// Also omit the damaged segments that a longer replay can recompute. Use it if that replay needs a lost segment.
+    #[arg(long, requires = "allow_history_loss")]
+    omit_recomputable_segments: bool,
+    /// Continue if a data directory cannot be marked as retired, as on a read-only file system.
+    #[arg(long)]
+    allow_unmarked_directories: bool,
     /// Omit these ops if they await an import and are not known to be committed.
     #[arg(long, value_name = "OP|FIRST-LAST", value_delimiter = ',', value_parser = parse_op_range)]
     skip_ops: Vec<RangeInclusive<OpNumber>>,
@@ -79,6 +86,12 @@ pub(crate) fn run_command<S: StateMachine>(
     );
     if arguments.allow_history_loss {
         source_directories = source_directories.with_history_loss_allowed();
+    }
+    if arguments.omit_recomputable_segments {
+        source_directories = source_directories.with_recomputable_segments_omitted();
+    }
+    if arguments.allow_unmarked_directories {
+        source_directories = source_directories.with_unmarked_directories_allowed();
     }
     install_progress_logger();
     let new_config = source_directories
@@ -137,9 +150,18 @@ fn format_report(source_directories: &Survivors) -> String {
     } else {
         "No acknowledged request is lost, unless a directory is an old copy.".to_owned()
     };
+    let mut survivors = source_directories.get_survivors().iter();
+    let marker = survivors.find_map(|survivor| survivor.retirement_marker.as_ref());
+    let retirement = marker.map_or(String::new(), |path| {
+        format!(
+            "{} names a cluster that an earlier run has created. If that cluster has served, the new one lacks \
+             its requests.\n",
+            path.display()
+        )
+    });
     format!(
         "{}The new cluster gets the log of replica {} up to {head}, including requests that were \
-         never answered.\n{loss}\n",
+         never answered.\n{loss}\n{retirement}",
         format_table(&rows),
         selected.replica
     )

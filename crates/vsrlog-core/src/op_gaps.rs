@@ -42,6 +42,9 @@ struct StoredGap {
     /// gap. Such a gap also applies to the entries that were written before it, because they must replay as they did.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     renumbered_ops: Option<Range<OpNumber>>,
+    /// Whether [`OpGaps::resolve_op_if_enabled`] converts the ops that those entries name. Release 0.2.0 did not set it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    resolves_all_ops: bool,
 }
 
 impl StoredGap {
@@ -88,8 +91,33 @@ impl OpGaps {
         self.0.iter().rfold(stored_op, subtract_gap)
     }
 
-    /// Reverses [`OpGaps::to_original_op`].
+    /// Returns `head` with its [original op](Self::to_original_op).
+    pub fn to_original_head(&self, head: LogHead) -> LogHead {
+        LogHead { op: self.to_original_op(head.op), ..head }
+    }
+
+    /// Iterates over the gaps in ascending order.
+    pub fn iter_gaps(&self) -> impl Iterator<Item = OpGap> {
+        self.0.iter().map(StoredGap::to_gap)
+    }
+
+    /// Returns the gap that contains `op`.
+    pub fn find_gap(&self, op: OpNumber) -> Option<OpGap> {
+        self.iter_gaps().find(|gap| gap.restored_op < op && op < gap.next_op)
+    }
+
+    /// Returns the stored op of the last entry with which the cluster was created. Every replica started with that
+    /// log, so it is committed, whatever a directory records.
+    pub fn get_initial_head_op(&self) -> OpNumber {
+        self.0.last().map_or(OpNumber(0), |gap| {
+            let ops = gap.renumbered_ops.as_ref();
+            gap.next_op - 1 + ops.map_or(0, |ops| ops.end.count_since(ops.start))
+        })
+    }
+
+    /// Reverses [`OpGaps::to_original_op`]. An `op` in a gap stands for the first op after that gap.
     pub fn to_stored_op(&self, op: OpNumber) -> OpNumber {
+        let op = self.find_gap(op).map_or(op, |gap| gap.next_op);
         op + self.0.iter().filter(|gap| op <= gap.restored_op).map(StoredGap::count_ops).sum()
     }
 
@@ -138,11 +166,21 @@ impl OpGaps {
         op
     }
 
+    /// Does the same, unless release 0.2.0 has renumbered the entry at `entry_op`.
+    pub(crate) fn resolve_op_if_enabled(&self, op: OpNumber, entry_op: OpNumber) -> OpNumber {
+        match self.0.iter().rfind(|gap| gap.next_op <= entry_op) {
+            Some(gap) if gap.resolves_all_ops => self.resolve_op(op, entry_op),
+            _ => op,
+        }
+    }
+
     /// Records that the last restore has carried over the entries up to the new `stored_op`.
     pub(crate) fn record_carried_op(&mut self, stored_op: OpNumber) {
         let gap = self.0.last_mut().expect("add_gap precedes this call");
         let ops = gap.renumbered_ops.as_mut().expect("add_gap sets renumbered_ops");
         ops.end = ops.start + (stored_op.0 + 1).saturating_sub(gap.next_op.0);
+        // Replicas of different releases must write equal checkpoints in a formation, which has no entries.
+        gap.resolves_all_ops = ops.start < ops.end;
     }
 
     /// Ends the history at `stored_op`, and returns by how much all stored ops must be raised.
@@ -156,6 +194,7 @@ impl OpGaps {
             restored_op,
             next_op: first_op + shift,
             renumbered_ops: Some(first_op..first_op),
+            resolves_all_ops: false,
         });
         shift
     }
@@ -175,6 +214,7 @@ mod tests {
                 restored_op: OpNumber(restored),
                 next_op: OpNumber(next),
                 renumbered_ops: None,
+                resolves_all_ops: false,
             };
             let bytes = encode_value(&OpGaps(bounds.map(to_gap).into()), Vec::new()).unwrap();
             assert_eq!(decode_value::<OpGaps>(&bytes).is_ok(), is_valid, "{bounds:?}");
@@ -215,6 +255,28 @@ mod tests {
         }
     }
 
+    #[test]
+    fn entries_that_release_0_2_0_renumbered_keep_their_results_through_another_restore() {
+        #[derive(Serialize)]
+        struct OpGap {
+            restored_op: OpNumber,
+            next_op: OpNumber,
+            renumbered_ops: Option<Range<OpNumber>>,
+        }
+        let (restored_op, next_op) = (OpNumber(7), OpNumber(8 + MIN_GAP_OPS));
+        let gap = OpGap { restored_op, next_op, renumbered_ops: Some(OpNumber(8)..OpNumber(10)) };
+        let old_bytes = encode_value(&vec![gap], Vec::new()).unwrap();
+        let mut gaps = OpGaps(decode_value(&old_bytes).unwrap());
+        assert_eq!(encode_value(&gaps.0, Vec::new()).unwrap(), old_bytes);
+        assert_eq!(gaps.get_initial_head_op(), next_op + 1);
+
+        let second_next_op = next_op + 2 + gaps.add_gap(next_op + 1, 0);
+        gaps.record_carried_op(second_next_op + 1);
+        assert_eq!(gaps.resolve_op(OpNumber(8), next_op + 1), next_op);
+        assert_eq!(gaps.resolve_op_if_enabled(OpNumber(8), next_op + 1), OpNumber(8));
+        assert_eq!(gaps.resolve_op_if_enabled(next_op + 2, second_next_op + 1), second_next_op);
+    }
+
     /// Restores at random ops, also within carried entries, and tracks the ops in a plain list.
     #[test]
     fn kept_ops_survive_repeated_restores_and_all_others_are_refused() {
@@ -238,6 +300,7 @@ mod tests {
                     let common_op = kept_ops.iter().rfind(|&&kept_op| kept_op < op);
                     let gap = gaps.find_branch_point(op, head_op).unwrap();
                     assert_eq!(gap.restored_op, common_op.copied().unwrap_or_default());
+                    assert_eq!(gaps.to_stored_op(op), gaps.to_stored_op(gap.restored_op) + 1);
                 }
             }
         }

@@ -98,6 +98,14 @@ impl ApplyContext {
         self.op_gaps.resolve_op(op, self.op)
     }
 
+    /// Like [`resolve_op`](Self::resolve_op), but returns `op` in a cluster that release 0.2.0 has restored. It is for
+    /// the requests of the plain log and the ledger that did not resolve their ops in that release, and that must replay
+    /// as they did.
+    #[doc(hidden)]
+    pub fn resolve_op_if_enabled(&self, op: OpNumber) -> OpNumber {
+        self.op_gaps.resolve_op_if_enabled(op, self.op)
+    }
+
     /// If `op` is not of this cluster's history, returns the fields of the error
     /// [`LostHistory`](crate::client::CallError::LostHistory). A request that deletes the data before an op
     /// must refuse such an op, because it may be above data that the caller has not seen.

@@ -39,6 +39,9 @@ pub fn read_state_machine_name(
 ///
 /// Only entries of kind [`Request`](crate::EntryKind::Request) reach the state machine. No replica
 /// can start on the directory while the reader exists.
+///
+/// All ops are those that clients know. If the iteration fails with [`StorageError::UnknownOriginalOps`], the ops that
+/// a restore has kept are higher than those.
 pub struct LogReader {
     pub(crate) entries: LogIterator,
     /// `None` if the checkpoint that lists them is unreadable.
@@ -86,19 +89,26 @@ impl LogReader {
 
     /// Returns the last entry's position.
     pub fn get_head(&self) -> LogHead {
-        self.entries.get_stored_state().head
+        self.to_original_head(self.entries.get_stored_state().head)
     }
 
-    /// Returns the op before the first entry. If the iteration fails with
-    /// [`StorageError::UnknownOriginalOps`], it is numbered like the checkpoint.
-    pub fn get_trimmed_op(&self) -> OpNumber {
-        let op = self.entries.get_stored_state().trimmed_op;
+    fn to_original_head(&self, head: LogHead) -> LogHead {
+        self.op_gaps.as_ref().map_or(head, |gaps| gaps.to_original_head(head))
+    }
+
+    fn to_original_op(&self, op: OpNumber) -> OpNumber {
         self.op_gaps.as_ref().map_or(op, |gaps| gaps.to_original_op(op))
+    }
+
+    /// Returns the op before the first entry.
+    pub fn get_trimmed_op(&self) -> OpNumber {
+        self.to_original_op(self.entries.get_stored_state().trimmed_op)
     }
 
     /// Returns the latest checkpoint, which is at op 0 if there is none.
     pub fn get_checkpoint(&self) -> CheckpointDescriptor {
-        self.entries.get_stored_state().checkpoint
+        let checkpoint = self.entries.get_stored_state().checkpoint;
+        CheckpointDescriptor { head: self.to_original_head(checkpoint.head), ..checkpoint }
     }
 
     /// Returns the last segment of the checkpoint's history, if there is one and the manifest is intact.
@@ -139,7 +149,7 @@ impl LogReader {
 
     /// Returns the highest op that the log records as committed. Later entries may or may not be.
     pub fn get_commit(&self) -> OpNumber {
-        self.entries.get_stored_state().commit
+        self.to_original_op(self.entries.get_stored_state().commit)
     }
 
     /// Continues the iteration at `op`, or at the first entry if that is later.
@@ -157,7 +167,8 @@ impl LogReader {
             result.damaged_ops.iter_mut().for_each(|ops| *ops = to_original_ops(gaps, ops));
         }
         let is_whole = history.damaged_segments.is_empty() && history.uncopied_segment_count == 0;
-        let restorable_head = result.restorable_head.filter(|_| is_whole);
+        let restorable_head =
+            result.restorable_head.filter(|_| is_whole).map(|head| self.to_original_head(head));
         Ok(Verification { history, restorable_head, ..result })
     }
 
@@ -167,8 +178,8 @@ impl LogReader {
         &mut self,
         requires_external_chunks: bool,
     ) -> Result<Verification, CheckpointError> {
-        let (checkpoint, state) = (self.get_checkpoint(), self.entries.get_stored_state());
-        let metadata = &self.metadata;
+        let state = self.entries.get_stored_state();
+        let (checkpoint, metadata) = (state.checkpoint, &self.metadata);
         let (chunk_count, mut damaged_chunks) = verify_checkpoint(&*metadata.chunks, &checkpoint)?;
         let mut external_chunk_count = 0;
         if !requires_external_chunks && let Some(checkpoint) = self.open_checkpoint() {
@@ -275,7 +286,7 @@ impl Iterator for LogReader {
     fn next(&mut self) -> Option<Self::Item> {
         let entry = self.entries.next()?;
         let Some(op_gaps) = &self.op_gaps else {
-            self.entries.seek_to_op(self.get_head().op + 1);
+            self.entries.seek_to_op(self.entries.get_stored_state().head.op + 1);
             return Some(Err(StorageError::UnknownOriginalOps));
         };
         Some(match entry {

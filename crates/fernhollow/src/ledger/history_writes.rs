@@ -10,7 +10,7 @@ use super::journal::{FormatSwitch, TimeReset};
 use super::{FIFTH_FORMAT, FIRST_FORMAT, FOURTH_FORMAT, Ledger};
 use crate::results::Refusal;
 use crate::wire::begin_reply;
-use crate::wire::history::{DeletedRange, DeletionRequest, HistoryWrite, Import};
+use crate::wire::history::{DeletedRange, DeletionRequest, HistoryCut, HistoryWrite, Import};
 
 impl Ledger {
     /// Returns why `edit` is refused.
@@ -24,7 +24,9 @@ impl Ledger {
                 let op = context.resolve_op(OpNumber(*op));
                 op <= context.op && context.find_lost_history(op).is_none()
             }
-            HistoryWrite::LegacyDelete(cut) => cut.op <= context.op.0,
+            HistoryWrite::LegacyDelete(cut) => {
+                context.resolve_op_if_enabled(OpNumber(cut.op)) <= context.op
+            }
             HistoryWrite::StoreResults(_) => true,
             HistoryWrite::Import(Import { ops, .. }) => {
                 let switch_op = self
@@ -115,8 +117,9 @@ impl Ledger {
             }
             HistoryWrite::LegacyDelete(cut) => {
                 if self.edits.has_legacy_rules() {
+                    let op = context.resolve_op_if_enabled(OpNumber(cut.op)).0;
                     Arc::make_mut(&mut self.edits)
-                        .apply_legacy_cut(*cut, self.counters.timestamp_ns);
+                        .apply_legacy_cut(HistoryCut { op, ..*cut }, self.counters.timestamp_ns);
                 } else {
                     self.delete_history(context, DeletionRequest::without_plan(cut.op));
                 }

@@ -157,7 +157,10 @@ fn new_cluster_after_a_lost_quorum_is_guarded_and_keeps_the_best_log() {
     let quick = "--timeout-ms=50";
     let checksums = compute_checksums(get_directory(1));
     assert_eq!(read_new_cluster(3, &mut build_command(quick, &[1, 0])), "a\nb\nc\n");
-    assert_eq!(compute_checksums(get_directory(1)), checksums);
+    let mut new_checksums = compute_checksums(get_directory(1));
+    let marker = crate::lost_quorum::list_retirement_markers(get_directory(1)).pop().unwrap();
+    new_checksums.remove(&marker);
+    assert_eq!(new_checksums, checksums);
     expect_error(build_command(quick, &[0, 0]).arg(&new_directory), "the same replica");
     let head_op = read_log(get_directory(0)).unwrap().get_head().op;
     let option = format!("--accept-loss-after-op {head_op}");

@@ -458,6 +458,34 @@ fn restore_with_allowed_loss_recomputes_a_segment_from_an_earlier_checkpoint() {
 }
 
 #[test]
+fn restore_recomputes_a_segment_although_an_earlier_one_is_lost() {
+    let store = TestStore::create_in_directory();
+    let fixture = BackupFixture::start_cluster(&store);
+    fixture.cluster.append_lines("a", 10_000);
+    let first_op = fixture.trim_records(1) + 1;
+    expect_success(&mut fixture.build_create());
+    let mut earlier_objects = store.list_objects("history");
+    let expected = fixture.cluster.append_lines("b", 10_000);
+    fixture.trim_records(1);
+    expect_success(&mut fixture.build_create());
+    let objects = store.list_objects("history");
+    store.delete_object(objects.keys().find(|name| !earlier_objects.contains_key(*name)).unwrap());
+    store.delete_object(&earlier_objects.pop_first().unwrap().0);
+
+    let tail = format!("tail --from {first_op}");
+    for options in ["", " --omit-recomputable-segments"] {
+        let mut command = fixture.build_command(&format!("restore --allow-history-loss{options}"));
+        let restored = TestCluster::create_with(1, &mut command);
+        let _processes = restored.start_replicas();
+        if options.is_empty() {
+            assert!(restored.run_client(&tail) == expected);
+        } else {
+            expect_error(&mut restored.build_client_command(&tail), "damaged or missing");
+        }
+    }
+}
+
+#[test]
 fn list_shows_no_time_for_a_restored_initial_state() {
     let store = TestStore::create_in_directory();
     let fixture = BackupFixture::start_cluster(&store);

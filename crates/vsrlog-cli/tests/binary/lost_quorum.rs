@@ -1,7 +1,7 @@
 //! The guards of `force-new-cluster`, its checkpoint, and the members of a new cluster.
 
 use std::collections::VecDeque;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
@@ -25,6 +25,42 @@ fn build_force_command(cluster: &TestCluster, timeout_ms: u32, replicas: &[usize
         command.arg("--data-directory").arg(&cluster.config.replicas[replica].data_directory);
     }
     command
+}
+
+pub(crate) fn list_retirement_markers(directory: &Path) -> Vec<PathBuf> {
+    let entries = std::fs::read_dir(directory).unwrap().map(Result::unwrap);
+    let markers =
+        entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("retired-"));
+    markers.map(|entry| entry.path()).collect()
+}
+
+#[test]
+fn replaced_directory_does_not_start_and_remains_a_source() {
+    let cluster = TestCluster::create(1);
+    let directory = &cluster.config.replicas[0].data_directory;
+    let processes = cluster.start_replicas();
+    cluster.append_record("a");
+    terminate_replica(&processes, 0);
+    expect_error(build_force_command(&cluster, 50, &[0]).arg(cluster.get_directory()), "exists");
+    assert_eq!(list_retirement_markers(directory), Vec::<PathBuf>::new());
+
+    for _ in 0..2 {
+        assert_eq!(read_new_cluster(1, &mut build_force_command(&cluster, 50, &[0])), "a\n");
+        let (options, log) = (Default::default(), vsrlog::PlainLog::default());
+        let result = vsrlog::Replica::start(&cluster.config, vsrlog::ReplicaId(0), options, log);
+        assert!(result.is_err_and(|error| error.to_string().contains("has retired")));
+    }
+
+    // The files of the new cluster may replace the old ones beside a marker.
+    let forced = TestCluster::create_with(1, &mut build_force_command(&cluster, 50, &[0]));
+    for marker in list_retirement_markers(directory) {
+        let target = forced.config.replicas[0].data_directory.join(marker.file_name().unwrap());
+        std::fs::rename(marker, target).unwrap();
+    }
+    for cluster in [&forced, &cluster] {
+        let _processes = cluster.start_replicas();
+        assert_eq!(cluster.run_client("tail"), "a\n");
+    }
 }
 
 #[test]

@@ -169,3 +169,39 @@ fn position_after_the_last_trimmed_record_continues_also_after_a_restore() {
         cluster.expect_lost_position(&op.to_string(), &format!("first available op is {new_op}"));
     }
 }
+
+#[test]
+fn printed_ops_of_a_restored_cluster_are_those_that_restore_accepts() {
+    let original = TestCluster::create(1);
+    let _processes = original.start_replicas();
+    let first_op = original.append_record("a");
+    original.run_client("trim --before-op 1");
+    original.wait_for_checkpoint(first_op);
+    let last_op = original.append_record("b");
+    let mut restore = create_command();
+    restore.args(["restore", &format!("--to-op={last_op}")]).arg(original.create_backup());
+    let first = TestCluster::create_with(1, &mut restore);
+
+    // The cluster has not started, so its log ends before its gap.
+    let expected_text = format!("op {last_op} (");
+    let backup = first.get_directory().join("backup");
+    let output = expect_success(first.build_backup_command(0, &backup).arg("--offline"));
+    assert!(output.contains(&expected_text), "{output}");
+    let output = expect_success(&mut first.build_command("inspect --replica 0"));
+    assert!(output.contains(&expected_text), "{output}");
+
+    let _processes = first.start_replicas();
+    let new_op = first.append_record("c");
+    let output =
+        expect_success(create_command().args(["backup", "list"]).arg(first.create_backup()));
+    assert!(output.contains(&format!("has skipped ops {} to ", last_op + 1)), "{output}");
+    let listed_op = output.lines().find_map(|line| line.strip_prefix("op ")?.split(' ').next());
+    let (second, _processes) =
+        start_restored(&backup, &[format!("--to-op={}", listed_op.unwrap())]);
+    assert_eq!(second.run_client("tail"), "a\n");
+    for op in [last_op + 1, new_op - 10] {
+        let mut command = create_command();
+        command.args(["restore", &format!("--to-op={op}")]).arg(&backup);
+        expect_error(command.arg(first.get_directory().join("new")), "does not exist");
+    }
+}

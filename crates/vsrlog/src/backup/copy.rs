@@ -400,7 +400,8 @@ impl Backup<'_> {
                 .check_member_logs(|| Ok(vec![(identity.replica, Some(*ops.start() - 1))]))?;
         }
         self.check_missing_segments()?;
-        self.summary.head = self.repository.catalog.find_head().unwrap_or_default();
+        let range = self.repository.list_ranges().pop();
+        self.summary.head = range.map(|range| range.head).unwrap_or_default();
         self.summary.copied_bytes = self.progress.get_copied_bytes();
         self.summary.gaps = self.repository.list_gaps();
         Ok(())

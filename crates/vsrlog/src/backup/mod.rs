@@ -23,6 +23,8 @@ mod reply_marks;
 mod repository;
 mod required_log;
 mod restore;
+mod retirement;
+mod segment_loss;
 mod source_directories;
 mod sources;
 mod verify;
@@ -43,6 +45,7 @@ pub use self::prune::{prune_backups, prune_backups_for};
 pub use self::repository::Repository;
 pub(crate) use self::restore::write_initial_directory;
 pub use self::restore::{restore_backup, restore_backup_with_archive};
+pub(crate) use self::retirement::find_retirement_marker;
 pub use self::source_directories::{Survivor, Survivors};
 pub use self::verify::BackupVerification;
 pub use crate::objects::ObjectError;
@@ -136,6 +139,17 @@ pub enum BackupError {
         RestoreRange::format_list(ranges)
     )]
     OpNotCovered { op: OpNumber, ranges: Vec<RestoreRange> },
+    #[error(
+        "op {op} does not exist in the backup's cluster, which continues at op {next_op} after op {restored_op}; \
+         choose an op that is at most {restored_op} or at least {next_op}"
+    )]
+    OpSkipped { op: OpNumber, restored_op: OpNumber, next_op: OpNumber },
+    #[error(
+        "cannot mark {} as retired, so nothing was created: {cause}; make it writable, or pass \
+         --allow-unmarked-directories and never start a replica on it again",
+        data_directory.display()
+    )]
+    RetirementFailed { data_directory: PathBuf, cause: std::io::Error },
     #[error("{} and {} both hold the same replica", .0.display(), .1.display())]
     DuplicateReplica(PathBuf, PathBuf),
     #[error("no data directory has an intact checkpoint; restore a backup")]

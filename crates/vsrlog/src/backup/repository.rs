@@ -11,7 +11,7 @@ use std::sync::Arc;
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointDescriptor, CheckpointError};
 use vsrlog_core::entry::EntryRange;
 use vsrlog_core::history_store::SegmentId;
-use vsrlog_core::op_gaps::OpGaps;
+use vsrlog_core::op_gaps::{OpGap, OpGaps};
 use vsrlog_core::types::{ClusterId, OpNumber, StateMachineName};
 
 use super::catalog::{Catalog, ClusterMetadata, LogRange, RestoreRange};
@@ -37,6 +37,7 @@ pub struct Repository {
     pub(super) lock: Option<WriterLock>,
     pub(super) required_op_reader: Option<RequiredOpReader>,
     pub(super) allows_history_loss: bool,
+    pub(super) omits_recomputable_segments: bool,
 }
 
 impl Repository {
@@ -80,9 +81,21 @@ impl Repository {
         Ok(StateMachineName::new(&String::from_utf8_lossy(&bytes)))
     }
 
-    /// Returns what can be restored, in ascending order.
+    /// Returns what can be restored, in ascending order. A range may span [skipped ops](Self::list_skipped_ops).
     pub fn list_ranges(&self) -> Vec<RestoreRange> {
-        self.catalog.list_ranges()
+        // Without the gaps no checkpoint is intact, and `list_skipped_ops` returns that error.
+        let gaps = self.load_op_gaps().unwrap_or_default();
+        let to_original_range = |mut range: RestoreRange| {
+            range.checkpoint.head = gaps.to_original_head(range.checkpoint.head);
+            RestoreRange { head: gaps.to_original_head(range.head), ..range }
+        };
+        self.catalog.list_ranges().into_iter().map(to_original_range).collect()
+    }
+
+    /// Returns the ops that do not exist in that cluster, because its formation or a restore has skipped them.
+    pub fn list_skipped_ops(&self) -> Result<Vec<RangeInclusive<OpNumber>>, BackupError> {
+        let to_range = |gap: OpGap| gap.restored_op + 1..=gap.next_op - 1;
+        Ok(self.load_op_gaps()?.iter_gaps().map(to_range).collect())
     }
 
     /// Returns the ops before the last one at which no restore can stop, in ascending order. Their
@@ -93,17 +106,12 @@ impl Repository {
 
     /// Does the same for `usable`, a part of the catalog.
     pub(super) fn list_gaps_of(&self, usable: &Catalog) -> Vec<RangeInclusive<OpNumber>> {
-        let mut gaps = usable.list_gaps(self.catalog.find_head().unwrap_or_default().op);
-        // The first checkpoint of a restored cluster is stored above its original op.
-        if let (Some(first), Ok(op_gaps)) = (gaps.first_mut(), self.load_op_gaps()) {
-            let end_op = op_gaps.to_original_op(*first.end() + 1);
-            if end_op == OpNumber(0) {
-                gaps.remove(0);
-            } else {
-                *first = op_gaps.to_original_op(*first.start())..=end_op - 1;
-            }
-        }
-        gaps
+        let gaps = usable.list_gaps(self.catalog.find_head().unwrap_or_default().op);
+        let op_gaps = self.load_op_gaps().unwrap_or_default();
+        // The initial state of a restored cluster is stored above op 0.
+        (gaps.iter().filter(|gap| *gap.end() >= op_gaps.to_stored_op(OpNumber(0))))
+            .map(|gap| op_gaps.to_original_op(*gap.start())..=op_gaps.to_original_op(*gap.end()))
+            .collect()
     }
 
     /// Reads the ops that earlier restores made the cluster skip, which each of its checkpoints lists.
@@ -296,6 +304,7 @@ impl Repository {
             lock,
             required_op_reader: None,
             allows_history_loss: false,
+            omits_recomputable_segments: false,
         }
     }
 }

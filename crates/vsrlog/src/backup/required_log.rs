@@ -40,6 +40,12 @@ impl Repository {
         Self { allows_history_loss: true, ..self }
     }
 
+    /// Like [`Self::with_history_loss_allowed`], and also omits the damaged segments that the log after an earlier
+    /// checkpoint can recompute. Use it if that replay needs another segment that is lost.
+    pub fn with_recomputable_segments_omitted(self) -> Self {
+        Self { allows_history_loss: true, omits_recomputable_segments: true, ..self }
+    }
+
     /// Returns the last stored op that `checkpoint` requires from the log before it, or 0.
     pub(super) fn read_required_op(
         &self,
@@ -59,11 +65,15 @@ impl Repository {
         if start_op == OpNumber(0) || !self.requires_log(&checkpoint, OpNumber(0))? {
             return Ok(());
         }
-        let lowest_op = self.load_op_gaps()?.to_stored_op(OpNumber(1)) - 1;
+        let gaps = self.load_op_gaps()?;
+        let lowest_op = gaps.to_stored_op(OpNumber(1)) - 1;
         let logs = list_trimmed_ops()?.into_iter().map(|(id, op)| (op.unwrap_or(lowest_op), id));
         match logs.min() {
             Some((op, replica)) if op < start_op && op < self.read_required_op(&checkpoint)? => {
-                Err(BackupError::RequiredLogMissing { replica, last_op: start_op })
+                Err(BackupError::RequiredLogMissing {
+                    replica,
+                    last_op: gaps.to_original_op(start_op),
+                })
             }
             _ => Ok(()),
         }
@@ -155,7 +165,10 @@ pub(super) fn to_stored_ranges(
     let gaps = OpGaps::load_from(chunks, checkpoint)?;
     Ok(ranges
         .iter()
-        .map(|range| gaps.to_stored_op(*range.start())..=gaps.to_stored_op(*range.end()))
+        .map(|range| {
+            let last_op = gaps.find_gap(*range.end()).map_or(*range.end(), |gap| gap.restored_op);
+            gaps.to_stored_op(*range.start())..=gaps.to_stored_op(last_op)
+        })
         .collect())
 }
 

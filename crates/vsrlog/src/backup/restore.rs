@@ -14,6 +14,7 @@ use vsrlog_core::config::MAX_ROLLBACK_TOLERANCE;
 use vsrlog_core::entry::{EntryKind, EntryRange, LogHead};
 use vsrlog_core::executor::Rebase;
 use vsrlog_core::history_store::{SegmentId, TieredStore};
+use vsrlog_core::op_gaps::OpGap;
 use vsrlog_core::quorum::{MemberRole, Membership};
 use vsrlog_core::storage::{DurableState, StoredReplyMark, WriteCommand, WriteOperation};
 use vsrlog_core::types::{Epoch, OpNumber, ReplicaId, StateMachineName};
@@ -21,6 +22,8 @@ use vsrlog_storage::{FileDisk, ReplicaIdentity, Storage, StorageError, format_di
 
 use super::executables::Executables;
 use super::parallel::run_in_parallel;
+use super::retirement::{Markers, Retirement};
+use super::segment_loss::use_earlier_checkpoint;
 use super::sources::{find_segment_numbers, iter_segments_after, open_checkpoint};
 use super::{BackupError, Progress, Repository, RestoreRange, create_storage_error};
 use crate::create::create_cluster_with;
@@ -64,18 +67,24 @@ pub fn restore_backup_with_archive(
     let inherits_archive = archive.as_ref().map(|config| &config.url)
         == previous.archive.as_ref().map(|config| &config.url);
     previous.archive = archive;
-    let (ranges, chunks) = (repository.list_ranges(), repository.contents.to_reader());
+    let (ranges, chunks) = (repository.catalog.list_ranges(), repository.contents.to_reader());
     let (gaps, state_machine) = (repository.load_op_gaps()?, repository.read_state_machine_name()?);
     let head_op = repository.catalog.find_head().unwrap_or_default().op;
+    if let Some(op) = last_op
+        && let Some(OpGap { restored_op, next_op }) = gaps.find_gap(op)
+    {
+        return Err(BackupError::OpSkipped { op, restored_op, next_op });
+    }
     let op = last_op.map_or(head_op, |op| gaps.to_stored_op(op));
-    let common_op = repository.catalog.first_unconfirmed_op.map_or(op, |first| op.min(first - 1));
+    let common_op = (repository.catalog.first_unconfirmed_op)
+        .map_or(op, |first| op.min(gaps.get_initial_head_op().max(first - 1)));
     // A replica rounds its retention up to whole segments, and also keeps that of its checkpoint.
     let retained_bytes = match crate::storage_options::create_storage_options(&previous.storage) {
         options if options.log_retention == 0 => 0,
         options => options.log_retention.saturating_add(2 * options.segment_size),
     };
     let roles = repository.load_layout()?.select_roles(locations);
-    let mut usable = ranges.clone();
+    let mut usable = ranges;
     usable.retain(|range| (range.checkpoint.head.op..=range.head.op).contains(&op));
     let read_log = |ops: RangeInclusive<OpNumber>| -> BoxedLog {
         let log_ranges = repository.catalog.get_log_ranges_after(*ops.start() - 1).iter();
@@ -98,7 +107,7 @@ pub fn restore_backup_with_archive(
                 inherits_archive,
                 omits_damaged_segments,
             };
-            state.create_cluster(&previous, directory.as_ref(), locations, &roles)
+            state.create_cluster(&previous, directory.as_ref(), locations, &roles, None)
         };
         let select_log = |size| find_trimmed_op(repository, checkpoint.head, size);
         let start_op = repository.catalog.find_log_start(checkpoint.head.op);
@@ -132,13 +141,23 @@ pub fn restore_backup_with_archive(
         }
         result
     };
+    let restore_last_intact = |omits_damaged_segments| {
+        use_last_intact(repository, &usable, |&checkpoint| {
+            restore_checkpoint(checkpoint, omits_damaged_segments)
+        })
+    };
     // An earlier checkpoint may recompute a damaged segment, so the first attempt omits none.
-    let mut result =
-        use_last_intact(repository, &usable, |&checkpoint| restore_checkpoint(checkpoint, false));
-    if repository.allows_history_loss && matches!(result, Some(Err(_))) {
-        result = use_last_intact(repository, &usable, |&checkpoint| {
+    let mut result = restore_last_intact(repository.omits_recomputable_segments);
+    if repository.allows_history_loss
+        && !repository.omits_recomputable_segments
+        && matches!(&result, Some(Err(error)) if !matches!(error, BackupError::Create(_)))
+    {
+        let checkpoints = Vec::from_iter(usable.iter().map(|range| range.checkpoint));
+        result = use_earlier_checkpoint(&chunks, &checkpoints, |checkpoint| {
             restore_checkpoint(checkpoint, true)
-        });
+        })?
+        .map(Ok)
+        .or_else(|| restore_last_intact(true));
     }
     if let Some(Err(BackupError::Checkpoint(CheckpointError::Unavailable(_)))) = result
         && let Some(current) = repository.reopen_if_pruned()?
@@ -147,9 +166,11 @@ pub fn restore_backup_with_archive(
         let archive = previous.archive;
         return restore_backup_with_archive(&current, last_op, directory, locations, archive);
     }
-    let (config, head) =
-        result.ok_or(BackupError::OpNotCovered { op: last_op.unwrap_or(op), ranges })??;
-    Ok((config, LogHead { op: gaps.to_original_op(head.op), ..head }))
+    let (config, head) = result.ok_or_else(|| BackupError::OpNotCovered {
+        op: gaps.to_original_op(op),
+        ranges: repository.list_ranges(),
+    })??;
+    Ok((config, gaps.to_original_head(head)))
 }
 
 /// Returns the op after which `repository` has an intact log up to `checkpoint`. It goes back only
@@ -269,15 +290,17 @@ pub(super) struct State<'a, Log> {
 }
 
 impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
+    /// Writes the markers of `retirement` before the configuration file, so no complete cluster lacks them.
     pub(super) fn create_cluster(
         self,
         previous: &Config,
         directory: &Path,
         locations: &[ReplicaLocation],
         roles: &[MemberRole],
+        retirement: Option<&Retirement>,
     ) -> Result<(Config, LogHead), BackupError> {
         let voter_count = roles.iter().filter(|role| **role == MemberRole::Voter).count();
-        let mut head = LogHead::default();
+        let (mut head, mut markers) = (LogHead::default(), Markers::default());
         let config = create_cluster_with(directory, locations, voter_count, |config| {
             config.protocol = previous.protocol.clone();
             limit_rollback_tolerance(config);
@@ -286,6 +309,9 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
             let archive = configure_archive(config, previous, self.inherits_archive)?;
             let result = self.write_directories(config, roles, archive.as_ref()).and_then(|head| {
                 archive.iter().try_for_each(|archive| archive.write_marker())?;
+                if let Some(retirement) = retirement {
+                    markers = retirement.write_markers(previous.cluster_id, config.cluster_id)?;
+                }
                 Ok(head)
             });
             if let (Err(_), Some(archive)) = (&result, archive) {
@@ -294,6 +320,7 @@ impl<Log: Iterator<Item = Result<EntryRange, BackupError>>> State<'_, Log> {
             }
             result.map(|last_entry| head = last_entry)
         })?;
+        markers.keep_files();
         Ok((config, head))
     }
 
@@ -609,8 +636,13 @@ mod tests {
             omits_damaged_segments: false,
         };
 
-        let result =
-            state.create_cluster(&previous, &join_path("new"), &locations, &[MemberRole::Voter]);
+        let result = state.create_cluster(
+            &previous,
+            &join_path("new"),
+            &locations,
+            &[MemberRole::Voter],
+            None,
+        );
 
         let error = result.map(drop).unwrap_err().to_string();
         assert!(error.contains("unmounted or replaced"), "{error}");

@@ -12,7 +12,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use vsrlog_core::checkpoint::{Checkpoint, CheckpointError, ChunkStore};
+use vsrlog_core::checkpoint::{Checkpoint, CheckpointDescriptor, CheckpointError, ChunkStore};
 use vsrlog_core::entry::LogHead;
 use vsrlog_core::op_gaps::OpGaps;
 use vsrlog_core::quorum::Membership;
@@ -29,6 +29,8 @@ use super::required_log::{
     RequiredOpReader, assume_required_op, check_unconfirmed_ops, is_log_required, to_stored_ranges,
 };
 use super::restore::{State, lacks_space};
+use super::retirement::{Retirement, find_retirement_marker};
+use super::segment_loss::use_earlier_checkpoint;
 use super::sources::{read_directories, require_archive_marker};
 use super::{BackupError, check_cluster, create_storage_error};
 use crate::log_reader::{refuse_restore, verify_checkpoint};
@@ -48,20 +50,26 @@ pub struct Survivor {
     pub restorable_head: Option<LogHead>,
     /// Whether the directories together can restore everything that its replica acknowledged.
     pub is_complete: bool,
+    /// The file with which an earlier [`Survivors::create_cluster`] has retired it. Its name ends with the id of the new
+    /// cluster.
+    pub retirement_marker: Option<PathBuf>,
 }
 
-/// The verified data directories of stopped replicas. They stay locked, and are never changed.
+/// The verified data directories of stopped replicas. They stay locked, and their data is never changed.
 pub struct Survivors {
     config: Config,
     source_directories: Vec<Survivor>,
     readers: Vec<LogReader>,
     log: MergedLog,
+    gaps: OpGaps,
     /// The latest one that a directory has.
     membership: Membership,
     /// Those of later epochs that the logs propose. They may have been committed.
     proposed_memberships: Vec<Membership>,
     required_op_reader: Option<RequiredOpReader>,
     allows_history_loss: bool,
+    omits_recomputable_segments: bool,
+    allows_unmarked_directories: bool,
     skipped_ops: Vec<RangeInclusive<OpNumber>>,
 }
 
@@ -113,6 +121,8 @@ impl Survivors {
                 replica,
                 restorable_head: verification.restorable_head,
                 is_complete: !verification.is_empty,
+                retirement_marker: find_retirement_marker(path, config.cluster_id)
+                    .map_err(to_error)?,
             });
             // An empty directory may have only a placeholder.
             memberships.push((membership, verification.is_empty));
@@ -122,7 +132,7 @@ impl Survivors {
         let kept_op = readers.iter().map(|reader| reader.metadata.verdict.kept_op).max();
         let mut checkpoints = Vec::new();
         for (source_directory, reader) in source_directories.iter().zip(&readers) {
-            let checkpoint = reader.get_checkpoint();
+            let checkpoint = reader.entries.get_stored_state().checkpoint;
             let is_usable = source_directory.restorable_head.is_some()
                 || verify_checkpoint(&*chunks, &checkpoint)?.1.is_empty();
             let is_superseded = Some(reader.metadata.verdict.kept_op) < kept_op;
@@ -134,10 +144,14 @@ impl Survivors {
             proposed_memberships.extend(entry.find_membership());
         })?;
         let log = log.ok_or(BackupError::NoUsableSurvivor)?;
+        let checkpoint = log.checkpoints.last().expect("a selected log has a checkpoint");
+        let gaps = OpGaps::load_from(chunks, checkpoint)?;
         // As in a view change, a log has every committed entry of a log with a lower viewstamp.
         for (source_directory, reader) in source_directories.iter_mut().zip(&readers) {
             source_directory.is_complete &=
-                reader.get_head().get_viewstamp() <= log.head.get_viewstamp();
+                reader.entries.get_stored_state().head.get_viewstamp() <= log.head.get_viewstamp();
+            source_directory.restorable_head =
+                source_directory.restorable_head.map(|head| gaps.to_original_head(head));
         }
         let latest = memberships
             .into_iter()
@@ -149,10 +163,13 @@ impl Survivors {
             source_directories,
             readers,
             log,
+            gaps,
             membership,
             proposed_memberships,
             required_op_reader: None,
             allows_history_loss: false,
+            omits_recomputable_segments: false,
+            allows_unmarked_directories: false,
             skipped_ops: Vec::new(),
         })
     }
@@ -167,6 +184,17 @@ impl Survivors {
     /// cannot keep.
     pub fn with_history_loss_allowed(self) -> Self {
         Self { allows_history_loss: true, ..self }
+    }
+
+    /// Does the same as [`Repository::with_recomputable_segments_omitted`](super::Repository::with_recomputable_segments_omitted).
+    pub fn with_recomputable_segments_omitted(self) -> Self {
+        Self { allows_history_loss: true, omits_recomputable_segments: true, ..self }
+    }
+
+    /// Lets [`create_cluster`](Self::create_cluster) succeed although it cannot mark a directory as retired, as on a
+    /// read-only file system. The caller must make sure that no replica starts on that directory again.
+    pub fn with_unmarked_directories_allowed(self) -> Self {
+        Self { allows_unmarked_directories: true, ..self }
     }
 
     /// Lets a new cluster omit the required ops among `skipped_ops` that it cannot keep. Only this permits it for those
@@ -196,7 +224,10 @@ impl Survivors {
 
     /// Returns the last entry that a new cluster gets, and a directory that has it.
     pub fn get_selected(&self) -> (&Survivor, LogHead) {
-        (&self.source_directories[self.log.head_source_index], self.log.head)
+        (
+            &self.source_directories[self.log.head_source_index],
+            self.gaps.to_original_head(self.log.head),
+        )
     }
 
     /// Returns the number of complete directories of voters that are certain to hold every acknowledged request
@@ -222,6 +253,9 @@ impl Survivors {
 
     /// Creates a cluster with the selected log in `directory`, like
     /// [`restore_backup`](super::restore_backup). Its history comes from all directories and the archive.
+    ///
+    /// It marks the directories as retired, so that no replica starts on them. They remain valid arguments of another
+    /// call.
     pub fn create_cluster(
         mut self,
         directory: impl AsRef<Path>,
@@ -231,17 +265,51 @@ impl Survivors {
             (directory.as_ref(), SegmentObjects::open_archive(&self.config)?);
         let directories = self.readers.iter().map(|reader| &reader.metadata);
         let chunks = read_directories(directories, archive.clone())?;
+        self.create_retirement().check_directories()?;
+        let checkpoints = self.log.checkpoints.clone();
+        let marked_chunks = require_archive_marker(chunks.clone(), archive.clone());
+        if self.omits_recomputable_segments {
+            return self.create_from_chunks(
+                directory,
+                locations,
+                &checkpoints,
+                marked_chunks,
+                true,
+            );
+        }
         // An earlier checkpoint may recompute a damaged segment, so the first attempt omits none.
-        match (self.create_from_chunks(directory, locations, chunks.clone(), false), &archive) {
-            (Err(_), _) if self.allows_history_loss => {
-                let chunks = require_archive_marker(chunks, archive);
-                self.create_from_chunks(directory, locations, chunks, true)
+        match (self.create_from_chunks(directory, locations, &checkpoints, chunks, false), &archive)
+        {
+            (Err(error), _)
+                if self.allows_history_loss && !matches!(error, BackupError::Create(_)) =>
+            {
+                let mut create_from = |checkpoints: &[CheckpointDescriptor]| {
+                    self.create_from_chunks(
+                        directory,
+                        locations,
+                        checkpoints,
+                        marked_chunks.clone(),
+                        true,
+                    )
+                };
+                use_earlier_checkpoint(&marked_chunks, &checkpoints, |checkpoint| {
+                    create_from(&[checkpoint])
+                })?
+                .map_or_else(|| create_from(&checkpoints), Ok)
             }
             (Err(error @ BackupError::DamagedSegment { .. }), Some(archive)) => {
                 archive.require_marker()?;
                 Err(error)
             }
             (result, _) => result,
+        }
+    }
+
+    fn create_retirement(&self) -> Retirement {
+        let paths = self.source_directories.iter().map(|source| source.data_directory.clone());
+        Retirement {
+            data_directories: paths.collect(),
+            allows_failure: self.allows_unmarked_directories,
         }
     }
 
@@ -252,15 +320,19 @@ impl Survivors {
         directories.filter(move |metadata| Some(metadata.verdict.kept_op) == kept_op)
     }
 
-    /// Uses the latest checkpoint for which `chunks` has the necessary segments.
+    /// Uses the last of `checkpoints` for which `chunks` has the necessary segments.
     fn create_from_chunks(
         &mut self,
         directory: &Path,
         locations: &[ReplicaLocation],
+        checkpoints: &[CheckpointDescriptor],
         chunks: Arc<dyn ChunkStore>,
         omits_damaged_segments: bool,
     ) -> Result<Config, BackupError> {
-        let common_op = if self.may_lose_requests() { self.log.commit } else { self.log.head.op };
+        let common_op = match self.may_lose_requests() {
+            true => self.log.commit.max(self.gaps.get_initial_head_op()).min(self.log.head.op),
+            false => self.log.head.op,
+        };
         let mut names = self.readers.iter().map(|reader| reader.metadata.state_machine);
         let state_machine = names.find(|name| !name.is_empty()).unwrap_or_default();
         let reply_marks =
@@ -269,6 +341,7 @@ impl Survivors {
         for directory in self.iter_kept_directories() {
             executables.add_record(directory.executable, self.log.head.op);
         }
+        let retirement = self.create_retirement();
         let mut sources = list_sources(&self.source_directories, &mut self.readers);
         let roles = Layout::new(&self.config, Some(&self.membership)).select_roles(locations);
         let absent_member = (self.membership.iter_replicas())
@@ -280,7 +353,7 @@ impl Survivors {
         }
         let mut result = Err(BackupError::NoUsableSurvivor);
         // An earlier checkpoint may name deleted segments, but does not need the latest ones.
-        for &checkpoint in self.log.checkpoints.iter().rev() {
+        for &checkpoint in checkpoints.iter().rev() {
             let reader = self.required_op_reader.unwrap_or(assume_required_op);
             let trimmed_op = self.log.get_trimmed_op();
             let is_required =
@@ -314,7 +387,7 @@ impl Survivors {
                 && !self.allows_history_loss
                 && is_required(op)?
             {
-                let op = OpGaps::load_from(chunks, &checkpoint)?.to_original_op(op);
+                let op = self.gaps.to_original_op(op);
                 return Err(BackupError::RequiredOpOmitted { data_directory: path.to_owned(), op });
             }
             if let (Some(replica), Some(reader)) = (absent_member, self.required_op_reader)
@@ -322,10 +395,9 @@ impl Survivors {
                 && trimmed_op > OpNumber(0)
                 && is_log_required(reader, chunks.clone(), &checkpoint, OpNumber(0))?
             {
-                let gaps = OpGaps::load_from(chunks.clone(), &checkpoint)?;
                 // The log of a restored cluster starts at the stored op of its original op 1.
-                if trimmed_op > gaps.to_stored_op(OpNumber(1)) - 1 {
-                    let last_op = gaps.to_original_op(trimmed_op);
+                if trimmed_op > self.gaps.to_stored_op(OpNumber(1)) - 1 {
+                    let last_op = self.gaps.to_original_op(trimmed_op);
                     return Err(BackupError::RequiredLogUnknown { replica, last_op });
                 }
             }
@@ -343,7 +415,7 @@ impl Survivors {
                     inherits_archive: true,
                     omits_damaged_segments,
                 };
-                state.create_cluster(&self.config, directory, locations, &roles)
+                state.create_cluster(&self.config, directory, locations, &roles, Some(&retirement))
             };
             let mut trimmed_op = trimmed_op;
             result = create_cluster(&earlier_logs, trimmed_op);

@@ -238,6 +238,15 @@ impl PlainLog {
         (op > OpNumber(0)).then(|| Position { op, index: record_count - 1 })
     }
 
+    /// Returns whether the request of `context` names the last record with `expected`.
+    fn is_last_position(&self, context: &ApplyContext, expected: Option<Position>) -> bool {
+        let resolve_position = |position: Position| Position {
+            op: context.resolve_op_if_enabled(position.op),
+            ..position
+        };
+        expected.map(resolve_position) == self.find_last_position()
+    }
+
     /// Returns the op whose block answers a fetch from `position`, unless a record from there on is known to be removed.
     fn find_fetched_op(&self, position: Position) -> Option<OpNumber> {
         (self.removed_op.is_none_or(|op| position > op.into()))
@@ -380,7 +389,9 @@ impl StateMachine for PlainLog {
             Some((Request::Append | Request::AppendAfter(_), _)) if self.fence.is_some() => {
                 Response::Fenced
             }
-            Some((Request::AppendAfter(expected), _)) if expected != self.find_last_position() => {
+            Some((Request::AppendAfter(expected), _))
+                if !self.is_last_position(context, expected) =>
+            {
                 Response::PositionMismatch { last: self.find_last_position() }
             }
             Some((Request::Append | Request::AppendAfter(_), records)) => {

@@ -37,6 +37,13 @@ pub enum ReplicaError {
          directory if it is a copy"
     )]
     Duplicate { replica: ReplicaId },
+    /// The file `marker` says that a forced cluster has replaced this one.
+    #[error(
+        "force-new-cluster has retired this data directory; start the new cluster, whose id ends the name of {}. \
+         Only if that cluster has never served and never will, delete that file to use this directory again",
+        marker.display()
+    )]
+    Retired { marker: PathBuf },
     /// The replica has no data, and its peers have another state machine.
     #[error("this program cannot join the cluster: {0}")]
     WrongProgram(ConnectionError),

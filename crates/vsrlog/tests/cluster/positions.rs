@@ -9,11 +9,12 @@ use vsrlog::{
     CallError, Client, ClientError, Config, Connector, LogClient, OpNumber, PlainLog, Position,
     Replica, ReplicaId, ReplicaLocation,
 };
+use vsrlog_core::checkpoint::{ChunkStore, Manifest};
 use vsrlog_core::entry::{Body, Entry, EntryContent, EntryKind, EntryRange};
 use vsrlog_core::session::Registration;
 use vsrlog_core::storage::{WriteCommand, WriteOperation};
 use vsrlog_core::types::{RequestNumber, SessionId};
-use vsrlog_storage::{FileDisk, Storage};
+use vsrlog_storage::{DirectoryMetadata, FileDisk, Storage};
 
 use crate::data_directories::copy_directory;
 use crate::fixture::{
@@ -192,6 +193,75 @@ async fn restore_keeps_a_trim_whose_bound_is_in_its_gap() {
         let first_op = log.get_bounds().await.unwrap().first_op;
         let record = log.subscribe(first_op).next_record().await.unwrap();
         assert_eq!(record.body, if is_commit_recorded { "d" } else { "c" });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn renumbered_conditional_appends_keep_their_results_through_two_restores() {
+    let mut cluster = TestCluster::start(1, PlainLog::default).unwrap();
+    let first = LogClient::new(cluster.connect_client().await.unwrap()).append("a").await.unwrap();
+    cluster.stop_all_replicas().unwrap();
+    let directory = cluster.get_data_directory(ReplicaId(0)).to_owned();
+    let old_directory = directory.with_extension("old");
+    copy_directory(&directory, &old_directory);
+    cluster.start_stopped_replicas().unwrap();
+    let log = LogClient::new(cluster.connect_client().await.unwrap());
+    let second = log.append_after(Some(first), ["b"]).await.unwrap();
+    log.append_after(Some(second), ["c"]).await.unwrap();
+    log.append_after(Some(second), ["refused"]).await.unwrap_err();
+    cluster.stop_all_replicas().unwrap();
+    append_unconfirmed_entries(&directory, &old_directory);
+
+    let restore_directory = |config: &Config, source: &Path, name: &str| {
+        let backup = cluster.get_directory().join(format!("{name}-backup"));
+        create_backup(config, source, &backup, &Default::default()).unwrap();
+        let (repository, target) =
+            (Repository::open(backup).unwrap(), cluster.get_directory().join(name));
+        restore_backup(&repository, None, target, &create_locations(3)).unwrap().0
+    };
+    let restored = restore_directory(cluster.get_config(), &old_directory, "restored");
+    let source = [restored.replicas[0].data_directory.with_extension("lagging")];
+    copy_without_commit(&restored.replicas[0].data_directory, &source[0]);
+    let restored_twice = restore_directory(&restored, &source[0], "restored-twice");
+    let forced = (Survivors::read_directories(&restored, &source).unwrap())
+        .create_cluster(cluster.get_directory().join("forced"), &create_locations(1))
+        .unwrap();
+    let mut expected_positions = None;
+    for config in [restored, restored_twice, forced] {
+        let start_log = |id| Replica::start(&config, id, Default::default(), PlainLog::default());
+        let _replicas = Vec::from_iter(config.iter_replica_ids().map(|id| start_log(id).unwrap()));
+        let log = LogClient::new(connect_client(&config).await);
+        let records = log.read_records(first, 9).await.unwrap();
+        assert_eq!(Vec::from_iter(records.iter().map(|record| &record.body)), ["a", "b", "c"]);
+        let positions = Vec::from_iter(records.iter().map(|record| record.position));
+        assert_eq!(*expected_positions.get_or_insert(positions.clone()), positions);
+    }
+}
+
+/// Gives `target` the checkpoint and the log of `source`, like a replacement that has recorded no later commit.
+fn copy_without_commit(source: &Path, target: &Path) {
+    let disk = Arc::new(FileDisk::open_read_only(source).unwrap());
+    let DirectoryMetadata { identity, checkpoint, chunks, .. } =
+        DirectoryMetadata::read_from(disk.clone()).unwrap();
+    let log = vsrlog_storage::LogIterator::open(disk).unwrap();
+    let (identity, state) = (identity.unwrap(), log.get_stored_state().durable_state);
+    let disk = FileDisk::open(target).unwrap();
+    vsrlog_storage::format_directory(&disk, &identity, state).unwrap();
+    let mut storage = Storage::open(Arc::new(disk), &identity, &Default::default()).unwrap();
+    for id in Manifest::load_from(&*chunks, checkpoint.manifest).unwrap().iter_chunks() {
+        storage.chunks.write_chunk(id, &chunks.read_chunk(id).unwrap()).unwrap();
+    }
+    storage.chunks.sync_chunks().unwrap();
+    let entries =
+        log.map(Result::unwrap).filter(|entry| entry.get_header().op > checkpoint.head.op);
+    let entries = EntryRange::new(Vec::from_iter(entries)).unwrap();
+    for operation in [
+        WriteOperation::ResetLog(checkpoint),
+        WriteOperation::SaveCheckpoint(checkpoint),
+        WriteOperation::Append { entries, commit: checkpoint.head.op },
+    ] {
+        let mut queue = [WriteCommand { id: 1, operation }].into();
+        while storage.writer.write_batch(&mut queue).unwrap().is_none() {}
     }
 }
 

@@ -512,6 +512,9 @@ async fn replica_with_a_damaged_preserved_log_file_starts_and_keeps_that_log() {
     let result = force_new_cluster(&cluster, &[0, 1, 2], false);
     assert!(matches!(result, Err(BackupError::RequiredOpOmitted { .. })), "{result:?}");
     force_new_cluster(&cluster, &[0, 1, 2], true).unwrap();
+    for id in cluster.get_config().iter_replica_ids() {
+        crate::survivors::remove_retirement_markers(cluster.get_data_directory(id));
+    }
 
     last_required_op.store(0, Ordering::SeqCst);
     let replicas = start_replicas();

@@ -31,6 +31,7 @@ async fn create_clusters(directory: &Path) {
     };
     let range = restore_cluster("restored", None);
 
+    crate::survivors::remove_retirement_markers(&source);
     cluster.start_stopped_replicas_with(|_| Total::default()).unwrap();
     cluster.connect_client().await.unwrap().submit(vec![50]).await.unwrap();
     create_backup(cluster.get_config(), source, &location, &BackupOptions::default()).unwrap();

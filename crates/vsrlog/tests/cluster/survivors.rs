@@ -85,6 +85,15 @@ fn read_source_directories(cluster: &Cluster, ids: [u8; 2]) -> Survivors {
     Survivors::read_directories(cluster.get_config(), &paths).unwrap()
 }
 
+/// Lets a replica start again on a `directory` from which a cluster was forced.
+pub(crate) fn remove_retirement_markers(directory: &Path) {
+    for entry in std::fs::read_dir(directory).unwrap().map(Result::unwrap) {
+        if entry.file_name().to_string_lossy().starts_with("retired-") {
+            std::fs::remove_file(entry.path()).unwrap();
+        }
+    }
+}
+
 /// Commits three requests, and waits until every running replica has synced them and knows that they are committed.
 pub(crate) async fn submit_requests(cluster: &Cluster, client: &Client) -> Vec<(OpNumber, String)> {
     let mut requests = Vec::new();
@@ -128,6 +137,7 @@ async fn new_clusters_retain_the_log_before_the_checkpoint() {
     let source_directories = Survivors::read_directories(&forced, &paths).unwrap();
     let forced_twice =
         source_directories.create_cluster(join_path("twice"), &create_locations(3)).unwrap();
+    remove_retirement_markers(&paths[0]);
     for config in [restored.unwrap().0, forced, forced_twice] {
         let _replicas =
             Vec::from_iter(config.iter_replica_ids().map(|id| start_replica(&config, id)));
