@@ -1,6 +1,7 @@
 //! Replicas on redb files: restarts, state transfers, damage, divergence and backups.
 
-use std::fs;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -121,6 +122,19 @@ impl Fixture {
             replica.shutdown().unwrap();
         }
     }
+}
+
+#[test]
+fn only_the_owner_can_enter_a_new_or_existing_store_directory() {
+    let mut fixture = Fixture::start(1);
+    let directory = fixture.get_store_path(0).with_file_name("");
+    let read_mode = || directory.metadata().unwrap().permissions().mode() & 0o777;
+    assert_eq!(read_mode(), 0o700);
+    fixture.cluster.stop_all_replicas().unwrap();
+    fs::set_permissions(&directory, Permissions::from_mode(0o755)).unwrap();
+    fixture.cluster.start_stopped_replicas().unwrap();
+    fixture.check_replica(0);
+    assert_eq!(read_mode(), 0o700);
 }
 
 #[test]

@@ -7,8 +7,9 @@ mod page_socket;
 mod redb_store;
 mod spill_file;
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
@@ -38,6 +39,8 @@ pub(crate) fn add_embedded_store(
     let chunks = ExternalChunkStore::new(chunks, move |open_store, sources| {
         let open_directory = || {
             fs::create_dir_all(&directory)?;
+            // The store chooses the modes of its files, and release 0.2.0 left the directory open to all users.
+            fs::set_permissions(&directory, Permissions::from_mode(0o700))?;
             let store = open_store(&directory)?;
             directory.ancestors().take(2).try_for_each(|path| File::open(path)?.sync_all())?;
             match PageServer::start_thread(&directory, sources.clone()) {

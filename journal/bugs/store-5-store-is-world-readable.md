@@ -1,0 +1,8 @@
+# store-5: every local user could read the embedded store
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** With the umask 022, `store/state.redb` had the mode 0644 in a directory with 0755.
+- **Cause:** The directory had the default mode, and a store chooses the modes of its own files.
+- **Fix:** Each start sets the directory's mode to 0700, which covers every `KeyValueStore`, the backup's socket, and directories of release 0.2.0.
+- **Test:** `only_the_owner_can_enter_a_new_or_existing_store_directory`, and the reproduction `store-5`.
+- **Cost:** A backup of a store must run as the replica's user, as the manual already said.
