@@ -1,4 +1,5 @@
-//! The commands that need an operator's certificate. A client may repeat one, so each is idempotent.
+//! The commands for one replica. All but [`OperatorCommand::MarkTime`] need an operator's certificate. A client may
+//! repeat one, so each is idempotent.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,8 @@ pub enum OperatorCommand {
     TakeCheckpoint,
     /// Ends a divergence: every other replica adopts the state of the receiver.
     KeepState,
+    /// Asks the primary to append an entry once log time has reached this timestamp, unless its log has such an entry.
+    MarkTime(Timestamp),
 }
 
 /// The members of the next epoch.
@@ -153,6 +156,8 @@ pub enum OperatorReply {
         /// The op of the kept checkpoint.
         op: OpNumber,
     },
+    /// The primary appends the entry, unless its view ends first or it is asked for another timestamp.
+    MarkTime,
 }
 
 /// Why a replica refuses an [`OperatorCommand`].
@@ -193,6 +198,8 @@ pub enum OperatorError {
     OutvotedState { replica: ReplicaId },
     #[error("replica {replica} has no complete checkpoint of its state at op {min_op} or later")]
     CheckpointRequired { replica: ReplicaId, min_op: OpNumber },
+    #[error("the cluster cannot record that the time has passed, because its disks are full")]
+    NoSpaceForTimeMark,
 }
 
 /// The answer to an [`OperatorCommand`].

@@ -9,6 +9,7 @@ mod local_link;
 mod long_poll;
 mod membership;
 mod operator;
+mod passed_time;
 mod poller;
 mod process;
 mod rollback_check;

@@ -1,7 +1,7 @@
 //! Passes each command of an operator to the part that executes it.
 
 use crate::entry::Body;
-use crate::message::{Payload, StatusQuery};
+use crate::message::{Payload, RejectionReason, StatusQuery};
 use crate::operator::{
     OperatorCommand, OperatorError, OperatorReply, OperatorResult, decode_command, encode_result,
 };
@@ -17,6 +17,7 @@ impl Replica {
         command: &Body,
     ) {
         let result = match decode_command(command.get_bytes()) {
+            Ok(OperatorCommand::MarkTime(timestamp)) => self.request_time_mark(timestamp),
             _ if client.identity.get_role() < ClientRole::Operator => {
                 Err(OperatorError::NotPermitted)
             }
@@ -52,6 +53,17 @@ impl Replica {
         };
         primary.admission.checkpoint_schedule.request_checkpoint();
         Ok(OperatorReply::TakeCheckpoint)
+    }
+
+    fn request_time_mark(&mut self, timestamp: Timestamp) -> OperatorResult {
+        let (replica, view) = (self.id, self.consensus.get_view());
+        let primary =
+            self.consensus.find_primary_mut().ok_or(OperatorError::NotPrimary { replica, view })?;
+        if self.state.get_disk_space().find_space_refusal() == Some(RejectionReason::DiskFull) {
+            return Err(OperatorError::NoSpaceForTimeMark);
+        }
+        primary.admission.timer_schedule.request_mark(timestamp);
+        Ok(OperatorReply::MarkTime)
     }
 
     fn request_time_reset(&mut self, operator_time: Timestamp) -> OperatorResult {

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use vsrlog_core::entry::EntryKind;
-use vsrlog_core::types::Instant;
-use vsrlog_sim::{A, B, C, CallOptions, ClientId, Cluster, ClusterOptions};
+use vsrlog_core::types::{Instant, ReplicaId};
+use vsrlog_sim::{A, B, C, CallOptions, ClientId, Cluster, ClusterOptions, Stage};
 
 use crate::script::*;
 
@@ -98,6 +98,98 @@ fn wrong_monotonic_clock_of_the_primary_does_not_move_a_timer() {
         let started_at = start_timer(&mut cluster, client);
         cluster.set_clock_rate(cluster.find_primary().unwrap(), rate_percent);
         assert_firing_time(&mut cluster, started_at, SECOND * 2);
+    }
+}
+
+/// Starts a timer, lets `run_outage` stop all commits for twice its delay, and expects the rest of the delay afterwards.
+#[track_caller]
+fn assert_outage_extends_timer(run_outage: impl FnOnce(&mut Cluster, ClientId, &[ReplicaId])) {
+    let (mut cluster, client) = start_cluster(Some(DELAY));
+    start_timer(&mut cluster, client);
+    let primary = cluster.find_primary().unwrap();
+    let backups = Vec::from_iter(cluster.iter_replicas().filter(|&replica| replica != primary));
+    run_outage(&mut cluster, client, &backups);
+    let ended_at = cluster.get_time();
+    cluster.run_for(DELAY / 2);
+    assert!(!cluster.have_timers_fired(), "the outage has counted as running time");
+    assert!(cluster.run_until(DELAY, Cluster::have_timers_fired), "{cluster}");
+    // The first second of a commit counts, and an idle primary starts one only after a second.
+    let remaining_time = cluster.get_time() - ended_at;
+    let expected_range = DELAY - SECOND * 5 / 2..DELAY + SECOND * 2;
+    assert!(expected_range.contains(&remaining_time), "{remaining_time:?}");
+}
+
+#[test]
+fn time_without_a_quorum_does_not_count_toward_a_timer() {
+    assert_outage_extends_timer(|cluster, _, backups| {
+        backups.iter().for_each(|&replica| cluster.pause_replica(replica));
+        cluster.run_for(DELAY * 2);
+        backups.iter().for_each(|&replica| cluster.resume_replica(replica));
+    });
+}
+
+#[test]
+fn one_way_partitions_do_not_count_toward_a_timer() {
+    for is_inbound in [false, true] {
+        assert_outage_extends_timer(|cluster, _, backups| {
+            let primary = [cluster.find_primary().unwrap()];
+            let sources = if is_inbound { backups } else { &primary };
+            cluster.cut_links(sources, &[A, B, C]);
+            cluster.cut_links(backups, backups);
+            cluster.run_for(DELAY * 2);
+            cluster.restore_links();
+        });
+    }
+}
+
+#[test]
+fn time_with_hung_disks_does_not_count_toward_a_timer() {
+    assert_outage_extends_timer(|cluster, client, _| {
+        cluster.iter_replicas().for_each(|replica| cluster.stall_stage(replica, Stage::Write));
+        cluster.submit_request(client);
+        cluster.run_for(DELAY * 2);
+        cluster.iter_replicas().for_each(|replica| cluster.resume_stage(replica, Stage::Write));
+    });
+}
+
+#[test]
+fn entries_that_are_appended_during_an_outage_add_no_running_time() {
+    let (mut cluster, client) = start_cluster(None);
+    let op = cluster.commit_request(client).op;
+    cluster.iter_replicas().for_each(|replica| cluster.stall_stage(replica, Stage::Write));
+    let mut calls = Vec::new();
+    for _ in 0..50 {
+        calls.push(cluster.submit_request(client));
+        cluster.run_for(SECOND / 10);
+    }
+    cluster.iter_replicas().for_each(|replica| cluster.resume_stage(replica, Stage::Write));
+    calls.into_iter().for_each(|call| _ = cluster.wait_for_reply(call));
+    cluster.commit_request(client);
+    cluster.wait_for_convergence();
+    let age = cluster.get_entry_age(op);
+    assert!(age < SECOND * 3 / 2, "{age:?}");
+    let step_count = cluster.count_committed_entries(EntryKind::TimeStep);
+    assert!(step_count <= 10, "{step_count}");
+}
+
+#[test]
+fn small_steps_of_wall_clocks_do_not_fire_a_timer_early() {
+    for (affects_all, first_offset_ms, second_offset_ms) in
+        [(true, -1_000, 0), (true, 0, 300), (false, -450, 450), (false, 0, 100)]
+    {
+        let (mut cluster, client) = start_cluster(Some(DELAY));
+        let primary = cluster.find_primary().unwrap();
+        let set_offsets = |cluster: &mut Cluster, offset_ms| {
+            for replica in cluster.iter_replicas().filter(|&id| affects_all || id == primary) {
+                cluster.set_wall_clock_offset(replica, offset_ms);
+            }
+        };
+        set_offsets(&mut cluster, first_offset_ms);
+        cluster.run_for(SECOND * 2);
+        let started_at = start_timer(&mut cluster, client);
+        cluster.run_for(SECOND / 2);
+        set_offsets(&mut cluster, second_offset_ms);
+        assert_firing_time(&mut cluster, started_at, SECOND * 3 / 2);
     }
 }
 

@@ -4,7 +4,7 @@ use crate::entry::{ENTRY_HEADER_SIZE, Entry, EntryContent, EntryRange, LogHead};
 use crate::message::Payload;
 use crate::replica::Replica;
 use crate::replica::context::create_context;
-use crate::replica::ingress::admission::{Admission, AdmittedItem};
+use crate::replica::ingress::admission::{Admission, AdmittedItem, compute_last_allowed_op};
 use crate::replica::time::log_time::NextTimestamp;
 use crate::types::{ReplicaId, ReplicaSet, Timestamp};
 
@@ -50,7 +50,9 @@ impl Replica {
         let (timestamp, time_step) =
             match self.log_time.compute_timestamp(&context, &mut self.actions, head.timestamp) {
                 NextTimestamp::Continuous(timestamp) => (timestamp, None),
-                NextTimestamp::Step(timestamp) => (head.timestamp, Some(timestamp)),
+                NextTimestamp::Step { time, mark_time } => {
+                    (head.timestamp, Some((time, mark_time)))
+                }
             };
         let (entries, entry_points) = Default::default();
         let mut batch = Batch { entries, bytes: 0, head, timestamp, entry_points };
@@ -59,11 +61,22 @@ impl Replica {
         {
             self.push_entry(&mut batch, content, admission);
         }
-        if let Some(timestamp) = time_step
-            .filter(|_| !admission.is_reconfiguring() && self.state.get_disk_space().has_space())
-        {
+        let context = create_context!(self);
+        // Steps must not fill the log during an outage. No request is admitted beyond that op either.
+        let can_step = batch.head.op < compute_last_allowed_op(&context, &self.state)
+            && !admission.is_reconfiguring()
+            && self.state.get_disk_space().has_space();
+        if let Some((timestamp, mark_time)) = time_step.filter(|_| can_step) {
+            if let Some(mark_time) = mark_time
+                && let Some(content) =
+                    admission.poll_time_mark(&context, &self.state, &mut round, batch.head.op + 1)
+            {
+                batch.timestamp = mark_time;
+                self.push_entry(&mut batch, content, admission);
+            }
+            let parent_time = batch.head.timestamp;
             batch.timestamp = timestamp;
-            self.push_entry(&mut batch, EntryContent::new_time_step(head.timestamp), admission);
+            self.push_entry(&mut batch, EntryContent::new_time_step(parent_time), admission);
             self.log_time.record_time_step(
                 &create_context!(self),
                 &mut self.actions,
@@ -139,7 +152,8 @@ impl Replica {
             admission.record_appended(batch.head.op, std::mem::take(&mut batch.bytes));
             let entries = EntryRange::new(std::mem::take(&mut batch.entries));
             let entries = entries.expect("each entry was created from its parent");
-            self.log_time.record_timestamp_used(&create_context!(self));
+            let has_changed = batch.head.timestamp != self.consensus.get_head().timestamp;
+            self.log_time.record_timestamp_used(&create_context!(self), has_changed);
             self.consensus.append_own_entries(entries.clone(), &mut self.actions);
             self.send_prepare(&entries, entry_points);
         }

@@ -338,10 +338,13 @@ impl Replica {
             max_retained_reply_bytes: self.config.max_retained_reply_bytes as u64,
         };
         let content = EntryContent::new(EntryKind::ViewStart, Body::new(parameters.encode()));
-        let (NextTimestamp::Continuous(timestamp) | NextTimestamp::Step(timestamp)) = self
-            .log_time
-            .compute_timestamp(&create_context!(self), &mut self.actions, head.timestamp);
-        self.log_time.record_timestamp_used(&create_context!(self));
+        let (NextTimestamp::Continuous(timestamp) | NextTimestamp::Step { time: timestamp, .. }) =
+            self.log_time.compute_timestamp(
+                &create_context!(self),
+                &mut self.actions,
+                head.timestamp,
+            );
+        self.log_time.record_timestamp_used(&create_context!(self), true);
         let entry = Entry::new(
             head,
             self.consensus.get_membership().get_epoch(),

@@ -117,7 +117,7 @@ pub(in crate::replica) struct Admission {
     /// When each entry point's last submission arrived.
     arrival_times: [Instant; MAX_REPLICA_COUNT],
     batch_timer: BatchTimer,
-    timer_schedule: TimerSchedule,
+    pub(in crate::replica) timer_schedule: TimerSchedule,
     /// The answers that wait for the commit of an op, in ascending order, and their entry points.
     responses: VecDeque<(OpNumber, ReplicaId, Payload)>,
     /// The entry points that have a fence in `queue` or `responses`.
@@ -138,6 +138,14 @@ pub(in crate::replica) struct Admission {
     /// Whether the `EpochStart` entry may be appended.
     is_epoch_confirmed: bool,
     peer_validation: PeerValidation,
+}
+
+/// Returns the highest op that the pipeline's limit allows.
+pub(in crate::replica) fn compute_last_allowed_op(
+    context: &StepContext,
+    state: &StateManager,
+) -> OpNumber {
+    state.get_apply_feed().get_processed_op(context) + context.config.max_pipeline_ops as u64
 }
 
 impl Admission {
@@ -459,6 +467,22 @@ impl Admission {
         }
     }
 
+    /// Returns the due `TimeMark` entry, so that it gets `op` and precedes a `TimeStep` entry. The pipeline must be empty,
+    /// because the limits of `round` are not set yet.
+    pub(in crate::replica) fn poll_time_mark(
+        &mut self,
+        context: &StepContext,
+        state: &StateManager,
+        round: &mut AdmissionRound,
+        op: OpNumber,
+    ) -> Option<EntryContent> {
+        let has_capacity = op == state.get_apply_feed().get_processed_op(context) + 1
+            && state.can_admit_entry(context, &self.checkpoint_schedule);
+        let entry = round.due_timer_entry.take_if(|_| has_capacity)?;
+        let content = self.timer_schedule.create_entry(entry, op, context.get_now());
+        Some(self.finish_entry(state, content, op))
+    }
+
     /// Sets the limits of `round` for [`Self::poll_item`]. Its entries have at least `min_timestamp`.
     pub(in crate::replica) fn begin_items(
         &mut self,
@@ -468,8 +492,7 @@ impl Admission {
         min_timestamp: Timestamp,
     ) {
         let Some(sessions) = &self.sessions else { return };
-        round.last_allowed_op = state.get_apply_feed().get_processed_op(context)
-            + context.config.max_pipeline_ops as u64;
+        round.last_allowed_op = compute_last_allowed_op(context, state);
         let stored_op =
             context.consensus.get_commit().min(context.consensus.get_log().get_synced_op());
         round.max_pipeline_bytes = (self.pipeline.count_bytes_through(stored_op))

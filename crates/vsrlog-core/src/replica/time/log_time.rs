@@ -3,8 +3,8 @@
 //! A timestamp is limited by the primary's [steady clock](crate::replica::time::steady_clock), so that a jump of the
 //! wall clocks does not reach the log at once, by the wall clocks, so that fast monotonic clocks do not
 //! advance it, and by the clocks of a quorum, so that fewer replicas
-//! cannot advance it. Where timestamps advance by more than the primary's running time, or an operator
-//! sets them back, a `TimeStep` entry says so, and ages (`age.rs`) leave that difference out.
+//! cannot advance it. Where timestamps advance by more than the primary's [service time](super::service_time),
+//! or an operator sets them back, a `TimeStep` entry says so, and ages (`age.rs`) leave that difference out.
 
 use std::time::Duration;
 
@@ -16,12 +16,16 @@ use crate::quorum::MAX_REPLICA_COUNT;
 use crate::replica::action::{Action, Actions, TraceEvent};
 use crate::replica::context::StepContext;
 use crate::replica::time::clock::Clock;
+use crate::replica::time::service_time::{MonotonicSample, ServiceTime, StallCause};
 use crate::replica::time::steady_clock::{ClockReading, ClockSample, SteadyClock};
 use crate::types::{Instant, OpNumber, ReplicaId, Timestamp, View};
 
 const NANOSECONDS_PER_MS: i128 = 1_000_000;
 /// How far the operator's clock may be from the replicas' for a reset. It covers the call's retries.
 const MAX_OPERATOR_OFFSET_NS: u64 = 60_000_000_000;
+
+/// How far a continuous timestamp may advance beyond the service time. It covers the jitter of reading several clocks.
+const MAX_CLOCK_JITTER_NS: u64 = 25_000_000;
 
 /// How a replica's clocks relate to those of the cluster. An offset is positive if it is ahead.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,6 +98,9 @@ pub(in crate::replica) struct LogTime {
     sampled_at: Instant,
     /// The running time at which this replica created its last entry.
     stamped_at: Instant,
+    service_time: ServiceTime,
+    /// The clocks at the last call of [`LogTime::compute_timestamp`].
+    last_sample: MonotonicSample,
     reset: Option<(View, Reset)>,
     /// The round trip to the farthest voter that a majority of the clocks may need, as of the last tick.
     majority_round_trip: Duration,
@@ -105,7 +112,11 @@ pub(in crate::replica) enum NextTimestamp {
     /// It follows from the previous one and the running time since then.
     Continuous(Timestamp),
     /// Only a `TimeStep` or `ViewStart` entry may introduce it.
-    Step(Timestamp),
+    Step {
+        time: Timestamp,
+        /// A continuous timestamp for a `TimeMark` entry before the step, with which timers keep the service time.
+        mark_time: Option<Timestamp>,
+    },
 }
 
 fn convert_to_ns(duration: Duration) -> u64 {
@@ -219,10 +230,18 @@ impl LogTime {
         self.sampled_at = context.get_now();
         self.majority_round_trip = context.compute_majority_round_trip();
         let (sample, now) = (self.sample_precise_clocks(context), context.clock.get_elapsed_time());
+        let jump_delay = Duration::from_millis(context.config.clock_jump_delay_ms);
+        // The peers adopt the same jump at about the same time.
+        if self
+            .steady_clock
+            .find_pending_jump()
+            .is_some_and(|(_, duration)| duration >= jump_delay / 2)
+        {
+            self.service_time.discard_peer_time();
+        }
         if self.steady_clock.follow_peers(now, &sample) {
             actions.push_back(Action::Trace(TraceEvent::CorrectedSteadyClock));
         }
-        let jump_delay = Duration::from_millis(context.config.clock_jump_delay_ms);
         if self.steady_clock.follow_wall_clocks(now, &sample, step, jump_delay) {
             actions.push_back(Action::Trace(TraceEvent::AdoptedClockJump));
         }
@@ -236,9 +255,21 @@ impl LogTime {
         }
     }
 
-    /// Returns the cluster's time, as far as the clocks of the heard voters support it.
-    fn find_cluster_time(&self, context: &StepContext) -> Option<u64> {
-        let sample = self.sample_clocks(context, Duration::MAX);
+    /// Records whether this replica is a primary that cannot commit. Call it at every tick.
+    pub(in crate::replica) fn track_outage(&mut self, context: &StepContext) {
+        let commit = context.consensus.get_commit();
+        let cause = if !context.consensus.is_primary() {
+            None
+        } else if !context.has_clock_quorum() {
+            Some(StallCause::NoQuorum)
+        } else {
+            (context.consensus.get_head().op > commit).then_some(StallCause::UncommittedEntry)
+        };
+        self.service_time.record_progress(context.clock.get_elapsed_time(), commit, cause);
+    }
+
+    /// Returns the cluster's time, as far as the clocks of the heard voters in `sample` support it.
+    fn find_cluster_time(&self, context: &StepContext, sample: &ClockSample) -> Option<u64> {
         let steady_ns = self.find_steady_time(context).or_else(|| sample.find_start_time())?;
         Some(steady_ns.min(sample.find_supported_time()?))
     }
@@ -250,22 +281,37 @@ impl LogTime {
         actions: &mut Actions,
         head_time: Timestamp,
     ) -> NextTimestamp {
-        let Some(cluster_ns) = self.find_cluster_time(context) else {
+        let (sample, now) =
+            (self.sample_clocks(context, Duration::MAX), context.clock.get_elapsed_time());
+        self.last_sample =
+            MonotonicSample { elapsed_time: now, peer_steady_ns: sample.find_peer_steady_time() };
+        let Some(cluster_ns) = self.find_cluster_time(context, &sample) else {
             return NextTimestamp::Continuous(head_time);
         };
         let mut time = context.clock.get_machine_time().wall;
-        if time.0.abs_diff(cluster_ns) > context.config.max_clock_offset_ms * 1_000_000 {
+        let max_offset_ns = context.config.max_clock_offset_ms * 1_000_000;
+        if time.0.abs_diff(cluster_ns) > max_offset_ns {
             actions.push_back(Action::Trace(TraceEvent::CorrectedClock));
             time = Timestamp(cluster_ns);
         }
         if self.is_time_reset_due(context) {
-            return NextTimestamp::Step(time);
+            return NextTimestamp::Step { time, mark_time: None };
         }
         // Two correct clocks may differ by this much.
         let slack_ns = 2 * self.get_clock_tolerance_ns(context);
         let running_ns = convert_to_ns(context.get_now() - self.stamped_at);
-        if time.0.saturating_sub(head_time.0) > running_ns.saturating_add(slack_ns) {
-            return NextTimestamp::Step(time);
+        let advance_ns = time.0.saturating_sub(head_time.0);
+        if advance_ns > running_ns.saturating_add(slack_ns) {
+            return NextTimestamp::Step { time, mark_time: None };
+        }
+        // Otherwise every batch of an outage would need a step.
+        if self.service_time.is_in_outage(now) && advance_ns <= max_offset_ns {
+            return NextTimestamp::Continuous(head_time);
+        }
+        let service_ns = convert_to_ns(self.service_time.compute_duration(self.last_sample));
+        if advance_ns > service_ns.saturating_add(MAX_CLOCK_JITTER_NS) {
+            let mark_time = Timestamp(head_time.0 + service_ns);
+            return NextTimestamp::Step { time, mark_time: (service_ns > 0).then_some(mark_time) };
         }
         NextTimestamp::Continuous(time.max(head_time))
     }
@@ -283,9 +329,19 @@ impl LogTime {
             > running_ns.saturating_add(self.get_clock_tolerance_ns(context))
     }
 
-    /// Records that the primary has created entries with the result of [`Self::compute_timestamp`].
-    pub(in crate::replica) fn record_timestamp_used(&mut self, context: &StepContext) {
+    /// Records that the primary has created entries after [`Self::compute_timestamp`], and whether the timestamp has changed.
+    pub(in crate::replica) fn record_timestamp_used(
+        &mut self,
+        context: &StepContext,
+        has_changed: bool,
+    ) {
         self.stamped_at = context.get_now();
+        // An outage must remain known until a step has covered it.
+        if has_changed
+            || self.service_time.find_outage_duration(self.last_sample.elapsed_time).is_none()
+        {
+            self.service_time.set_origin(self.last_sample);
+        }
     }
 
     /// Records that the primary has created a `TimeStep` entry at `op`.
@@ -346,7 +402,7 @@ impl LogTime {
             log_time_lead_ms: passed_ns
                 .map_or(0, |passed_ns| compute_offset_ms(head_ns, passed_ns)),
             log_time_ms: self
-                .find_cluster_time(context)
+                .find_cluster_time(context, &self.sample_clocks(context, Duration::MAX))
                 .map(|cluster_ns| cluster_ns.max(head_ns) / 1_000_000),
             is_resetting: self.find_reset(context).is_some_and(|reset| match reset {
                 Reset::Announced => true,

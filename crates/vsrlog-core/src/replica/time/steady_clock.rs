@@ -118,6 +118,12 @@ impl ClockSample {
         [time_ns, self.clamp_to_wall_clocks(u64::MAX)?].into_iter().find(is_agreed)
     }
 
+    /// Returns the median of the peers' steady clocks that are set.
+    pub(super) fn find_peer_steady_time(&self) -> Option<u64> {
+        let peers = self.iter_readings().filter(|reading| !reading.is_own && reading.steady_ns > 0);
+        SortedTimes::new(peers.map(|reading| reading.steady_ns)).find_lower_median()
+    }
+
     /// Returns the best state of the peers' steady clocks.
     pub(super) fn get_peer_state(&self) -> SteadyState {
         let peers = self.iter_readings().filter(|reading| !reading.is_own);

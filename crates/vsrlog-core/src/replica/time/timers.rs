@@ -2,11 +2,12 @@
 //!
 //! Safety does not depend on this file: an executor ignores a `Timer` entry that has not reached the deadline.
 //!
-//! At most one such entry is unapplied, and the next waits at least as long as that one took. Timers therefore get at
+//! At most one such entry is unapplied, and the next waits at least as long as that one took from its commit on. Timers therefore get at
 //! most half of the apply thread, and 100 entries a second.
 //!
 //! The time from the last entry to a view change is not running time. So while a deadline is pending, an idle primary
-//! appends `TimeMark` entries, which bound what a failover adds to it. See `journal/timers.md`.
+//! appends `TimeMark` entries, which bound what a failover adds to it. See `journal/timers.md`. A client can also
+//! ask for one, as proof that log time has passed a timestamp.
 
 use std::time::Duration;
 
@@ -33,12 +34,14 @@ const MAX_MARK_INTERVAL: Duration = Duration::from_secs(600);
 #[derive(Clone, Copy, Debug, Default)]
 pub(in crate::replica) struct TimerSchedule {
     next_check_at: Instant,
-    /// The op of the last entry and the time of its creation, until it is applied.
+    /// The op of the last entry and the last time at which it was uncommitted, until it is applied.
     unapplied_entry: Option<(OpNumber, Instant)>,
     /// The deadline of the last `Timer` entry, and the time of the first entry for it.
     last_firing: Option<(Deadline, Instant)>,
     /// When that deadline may fire again.
     backoff_end: Instant,
+    /// The earliest timestamp for which a client has requested a `TimeMark` entry, until the log has reached it.
+    requested_mark_time: Option<Timestamp>,
 }
 
 /// An entry that the primary should append now.
@@ -49,18 +52,25 @@ pub(in crate::replica) enum TimerEntry {
 }
 
 impl TimerSchedule {
-    fn record_applied(&mut self, applied_op: OpNumber, now: Instant) {
-        if let Some((_, created_at)) = self.unapplied_entry.take_if(|(op, _)| *op <= applied_op) {
-            self.next_check_at = now + (now - created_at).max(MIN_ENTRY_INTERVAL);
+    fn record_applied(&mut self, commit: OpNumber, applied_op: OpNumber, now: Instant) {
+        if let Some((_, started_at)) = self.unapplied_entry.take_if(|(op, _)| *op <= applied_op) {
+            self.next_check_at = now + (now - started_at).max(MIN_ENTRY_INTERVAL);
+        } else if let Some((_, started_at)) =
+            self.unapplied_entry.as_mut().filter(|(op, _)| *op > commit)
+        {
+            *started_at = now;
         }
     }
 
-    /// Returns whether the rate limits allow an entry for `deadline`.
-    fn allows_entry(&self, deadline: Deadline, now: Instant) -> bool {
-        let is_repeated = self.last_firing.is_some_and(|(last, _)| last == deadline);
-        self.unapplied_entry.is_none()
-            && now >= self.next_check_at
-            && (!is_repeated || now >= self.backoff_end)
+    /// Requests a `TimeMark` entry at `timestamp`. Clients repeat their requests, so it keeps only the earliest.
+    pub(in crate::replica) fn request_mark(&mut self, timestamp: Timestamp) {
+        self.requested_mark_time =
+            Some(self.requested_mark_time.unwrap_or(timestamp).min(timestamp));
+    }
+
+    /// Returns whether `deadline` has fired too recently to fire again.
+    fn is_backing_off(&self, deadline: Deadline, now: Instant) -> bool {
+        self.last_firing.is_some_and(|(last, _)| last == deadline) && now < self.backoff_end
     }
 
     /// Returns the content of `entry`, which gets `op`.
@@ -93,23 +103,33 @@ impl TimerSchedule {
         has_space: bool,
     ) -> Option<TimerEntry> {
         let now = context.get_now();
-        self.record_applied(apply_feed.get_applied_op(), now);
-        let timer = apply_feed.find_pending_timer()?;
-        if !self.allows_entry(timer.deadline, now) || !has_space {
+        self.record_applied(context.consensus.get_commit(), apply_feed.get_applied_op(), now);
+        let head_time = context.consensus.get_head().timestamp;
+        self.requested_mark_time.take_if(|mark_time| *mark_time <= head_time);
+        let timer = apply_feed
+            .find_pending_timer()
+            .filter(|timer| !self.is_backing_off(timer.deadline, now));
+        if (timer.is_none() && self.requested_mark_time.is_none())
+            || self.unapplied_entry.is_some()
+            || now < self.next_check_at
+            || !has_space
+        {
             return None;
         }
-        let head_time = context.consensus.get_head().timestamp;
-        // The `TimeStep` entry that precedes the mark moves `due_time`.
+        // The `TimeStep` entry that accompanies the mark moves `due_time`.
         let NextTimestamp::Continuous(time) =
             log_time.compute_timestamp(context, actions, head_time)
         else {
             return Some(TimerEntry::TimeMark);
         };
-        if time >= timer.due_time {
+        if let Some(timer) = timer.filter(|timer| time >= timer.due_time) {
             return Some(TimerEntry::Firing(timer.deadline));
         }
-        if is_mark_due(timer, head_time, time)
-            || log_time.is_time_step_near(context, head_time, time)
+        if self.requested_mark_time.is_some_and(|mark_time| time >= mark_time)
+            || timer.is_some_and(|timer| {
+                is_mark_due(timer, head_time, time)
+                    || log_time.is_time_step_near(context, head_time, time)
+            })
         {
             return Some(TimerEntry::TimeMark);
         }

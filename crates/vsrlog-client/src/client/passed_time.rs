@@ -1,0 +1,62 @@
+//! Asks the cluster whether log time has passed a timestamp.
+//!
+//! Only a committed entry proves that, because a clock or an uncommitted entry does not bind the next primary.
+
+use std::time::{Duration, Instant};
+
+use vsrlog_core::operator::{OperatorCommand, OperatorError};
+use vsrlog_core::types::Timestamp;
+
+use super::membership::RETRY_INTERVAL;
+use super::{Client, ClientError};
+
+impl Client {
+    /// Returns whether an entry with `timestamp` or a later one has committed. If so, a linearizable read sees every op
+    /// with an earlier timestamp that will ever commit, unless an operator resets log time.
+    ///
+    /// An idle primary appends such an entry, also for a reader's certificate. The call returns `false` unless log time
+    /// reaches `timestamp` within `max_delay`.
+    pub async fn confirm_time_passed(
+        &self,
+        timestamp: Timestamp,
+        max_delay: Duration,
+    ) -> Result<bool, ClientError> {
+        let (start_time, mut awaited_entry) = (Instant::now(), None);
+        loop {
+            let status = self.find_current_status().await?;
+            let (primary, view, elapsed_time) = (status.id, status.view, start_time.elapsed());
+            awaited_entry.take_if(|(entry_view, _)| *entry_view != view);
+            if status.head.timestamp >= timestamp {
+                if status.commit >= awaited_entry.get_or_insert((view, status.head.op)).1 {
+                    return Ok(true);
+                }
+            } else if let Some(log_time_ms) = status.clock.log_time_ms {
+                let delay_ms = (timestamp.0 / 1_000_000).saturating_sub(log_time_ms);
+                let max_delay = max_delay.saturating_sub(elapsed_time) + RETRY_INTERVAL;
+                if Duration::from_millis(delay_ms) > max_delay {
+                    return Ok(false);
+                }
+                match self
+                    .send_operator_command(primary, &OperatorCommand::MarkTime(timestamp))
+                    .await
+                {
+                    // The next status shows whether the command had an effect.
+                    Ok(_)
+                    | Err(
+                        ClientError::Call(_)
+                        | ClientError::Operator(OperatorError::NotPrimary { .. }),
+                    ) => {}
+                    // Release 0.2.0 checks the role before it decodes the command.
+                    Err(ClientError::Operator(OperatorError::NotPermitted)) => {
+                        return Err(OperatorError::InvalidEncoding.into());
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+            if elapsed_time >= self.timeout.saturating_add(max_delay) {
+                return Err(ClientError::NoQuorum { primary, view, timeout: self.timeout });
+            }
+            self.sleep_for(RETRY_INTERVAL).await;
+        }
+    }
+}
