@@ -1,14 +1,15 @@
 //! The typed client against replicas in this process.
 
-use std::task::{Context, Waker};
+use std::task::{Context, Poll, Waker};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use fernhollow::TransferResult::*;
 use fernhollow::wire::Operation::PrefetchTransfers;
 use fernhollow::{
-    Account, BatchReply, ExportedTransfer, Ledger, LedgerClient, LedgerError, LedgerLimits,
-    MAX_BATCH_SIZE, Transfer, TransferExport, TransferResult, TransferState, WriteBatch,
-    compose_transfer_id, generate_transfer_id, get_id_time_ms,
+    Account, AccountControls, AccountUpdate, BatchReply, ExportedTransfer, Ledger, LedgerClient,
+    LedgerError, LedgerLimits, MAX_BATCH_SIZE, StatementQuery, Transfer, TransferExport,
+    TransferResult, TransferState, WriteBatch, compose_transfer_id, generate_transfer_id,
+    get_id_time_ms,
 };
 use tokio::time::timeout;
 use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
@@ -487,11 +488,12 @@ fn start_emulated_cluster() -> (TestCluster<Ledger>, Emulator) {
     (cluster, emulator)
 }
 
-#[tokio::test]
-async fn isolated_replica_does_not_deny_an_account_that_the_quorum_has_created() {
-    let (cluster, mut emulator) = start_emulated_cluster();
-    let client = LedgerClient::new(cluster.connect_client().await.unwrap());
-    let op = client.create_accounts(&[build_account(1, 0)]).await.unwrap().op;
+/// Cuts a backup off from its peers once it has applied every write, and returns it with a client that reads from it.
+async fn isolate_backup(
+    cluster: &TestCluster<Ledger>,
+    emulator: &mut Emulator,
+    client: &LedgerClient,
+) -> (ReplicaId, LedgerClient) {
     let replica = ReplicaId((cluster.wait_until_ready().unwrap().0 + 1) % 3);
     let reader = client.with_read_replica(Some(replica));
     reader.get_summary().await.unwrap();
@@ -501,6 +503,15 @@ async fn isolated_replica_does_not_deny_an_account_that_the_quorum_has_created()
         rules.get_link_mut(node, other).is_cut = true;
     }
     emulator.set_rules(&rules).unwrap();
+    (replica, reader)
+}
+
+#[tokio::test]
+async fn isolated_replica_does_not_deny_an_account_that_the_quorum_has_created() {
+    let (cluster, mut emulator) = start_emulated_cluster();
+    let client = LedgerClient::new(cluster.connect_client().await.unwrap());
+    let op = client.create_accounts(&[build_account(1, 0)]).await.unwrap().op;
+    let (replica, reader) = isolate_backup(&cluster, &mut emulator, &client).await;
     let creation_op = client.create_accounts(&[build_account(2, 0)]).await.unwrap().op;
 
     let states = reader.lookup_accounts_at(op, &[2, 3]).await.unwrap().results;
@@ -508,6 +519,21 @@ async fn isolated_replica_does_not_deny_an_account_that_the_quorum_has_created()
     assert!(cluster.get_replica(replica).get_status().applied_op < creation_op);
     let ids: Vec<_> = states.iter().map(|state| state.map(|state| state.account.id)).collect();
     assert_eq!(ids, [Some(2), None]);
+}
+
+#[tokio::test]
+async fn past_balance_from_an_isolated_replica_has_the_current_controls() {
+    let (cluster, mut emulator) = start_emulated_cluster();
+    let client = LedgerClient::new(cluster.connect_client().await.unwrap());
+    let op = client.create_accounts(&[build_account(1, 0)]).await.unwrap().op;
+    let (_, reader) = isolate_backup(&cluster, &mut emulator, &client).await;
+    let flags = AccountControls::DEBITS_FROZEN;
+    let update = AccountUpdate { id: 1, flags, ..AccountUpdate::default() };
+    client.update_accounts(&[update]).await.unwrap();
+
+    let state = reader.lookup_accounts_at(op, &[1]).await.unwrap().results[0].unwrap();
+
+    assert_eq!((state.controls.flags, state.controls.version), (flags, 1));
 }
 
 #[tokio::test]
@@ -570,6 +596,51 @@ async fn search_by_time_refuses_a_future_time() {
     assert_eq!(client.find_op_at_time(timestamp_ns + 1).await.unwrap(), reply.op + 1);
     let result = client.find_op_at_time(timestamp_ns + HOUR_MS * 1_000_000).await;
     assert!(matches!(result, Err(LedgerError::FutureTime { .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn statement_whose_bound_passes_during_the_call_has_exactly_the_rows_of_its_period() {
+    let (_cluster, client) = start_cluster(LedgerLimits::default()).await;
+    for poll_count in 0..4 {
+        let delay = Duration::from_millis(500);
+        let time_ns = (UNIX_EPOCH.elapsed().unwrap() + delay).as_nanos() as u64;
+        let query = StatementQuery { account_id: 2, ..StatementQuery::default() };
+        let mut earlier = Box::pin(
+            client.get_statement(StatementQuery { to_time_ns: Some(time_ns), ..query }, 100),
+        );
+        let mut later = Box::pin(
+            client.get_statement(StatementQuery { from_time_ns: Some(time_ns), ..query }, 100),
+        );
+        // A call starts its first read at once, and each other one only while it is polled.
+        let mut results = [None, None];
+        for _ in 0..poll_count {
+            client.get_summary().await.unwrap();
+            for (call, result) in [&mut earlier, &mut later].into_iter().zip(&mut results) {
+                if result.is_none()
+                    && let Poll::Ready(page) =
+                        call.as_mut().poll(&mut Context::from_waker(Waker::noop()))
+                {
+                    *result = Some(page);
+                }
+            }
+        }
+        tokio::time::sleep(delay).await;
+        let write = client.create_transfers(&[build_transfer([1, 2], 1)]).await.unwrap();
+        let [earlier_result, later_result] = results;
+        let earlier = match earlier_result {
+            Some(page) => page,
+            None => earlier.await,
+        }
+        .unwrap();
+        let later = match later_result {
+            Some(page) => page,
+            None => later.await,
+        }
+        .unwrap();
+        assert!(earlier.rows.iter().all(|row| row.exported.timestamp_ns < time_ns), "{earlier:?}");
+        let includes_write = later.last_op >= write.op && write.time.timestamp_ns >= time_ns;
+        assert_eq!(later.rows.len(), usize::from(includes_write), "{later:?}");
+    }
 }
 
 #[tokio::test]

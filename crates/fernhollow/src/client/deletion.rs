@@ -6,7 +6,7 @@
 
 use vsrlog::{CallError, ClientError, Execution, OpNumber};
 
-use super::history::{check_past_time, read_local_time_ns};
+use super::history::read_local_time_ns;
 use super::import::is_import_blocked;
 use super::{LedgerClient, LedgerError, start_call};
 use crate::results::Refusal;
@@ -204,7 +204,9 @@ impl LedgerClient {
         let max_timestamp_ns = time.timestamp_ns.saturating_add(1);
         let future_time = LedgerError::FutureTime { timestamp_ns, max_timestamp_ns };
         // The ledger compares the time with log time, which can itself be ahead.
-        check_past_time(timestamp_ns, &time, local_time_ns)?;
+        if timestamp_ns > local_time_ns.max(max_timestamp_ns) {
+            return Err(future_time);
+        }
         let (plan, lacks_import) = self.plan_deletion(DeletionBound::Time { timestamp_ns }).await?;
         let logged_op = match lacks_import {
             true => self.find_logged_op_at_time(timestamp_ns).await?,

@@ -1,8 +1,8 @@
 //! Past balances, the search by time, and the first answers of old ids.
 
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
-use vsrlog::{CallError, ClientError, ClientRole, OpNumber};
+use vsrlog::{CallError, ClientError, ClientRole, OpNumber, Timestamp};
 
 use super::{BatchReply, LedgerClient, LedgerError, check_batch_size, start_call};
 use crate::decisions::TransferState;
@@ -12,6 +12,20 @@ use crate::wire::history::{
     LaterTotals, Progress, SummedAccount, TransferSums, decode_step, encode_query_at,
 };
 use crate::wire::{LedgerTime, Operation, ReplyError, ReplyItem, decode_reply, encode_request};
+
+/// How long a call waits for log time to reach a time that has passed on the caller's clock.
+const MAX_CLOCK_LEAD: Duration = Duration::from_secs(1);
+
+/// The result of a search by time.
+#[derive(Clone, Copy)]
+pub(super) struct TimeBound {
+    /// The first op from that time on.
+    pub(super) op: u64,
+    /// The ledger's time at the search.
+    pub(super) time: LedgerTime,
+    /// Whether the log has reached that time, so that no later transfer can be earlier.
+    pub(super) is_final: bool,
+}
 
 /// Returns an error unless the history is whole from `first_op` on.
 pub(super) fn check_progress(progress: &Progress, first_op: u64) -> Result<(), LedgerError> {
@@ -27,19 +41,6 @@ pub(super) fn check_progress(progress: &Progress, first_op: u64) -> Result<(), L
 
 pub(super) fn read_local_time_ns() -> u64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64
-}
-
-/// Returns an error if `timestamp_ns` is after both `local_time_ns` and the latest write of `time`.
-pub(super) fn check_past_time(
-    timestamp_ns: u64,
-    time: &LedgerTime,
-    local_time_ns: u64,
-) -> Result<(), LedgerError> {
-    let max_timestamp_ns = time.timestamp_ns.saturating_add(1);
-    if timestamp_ns > local_time_ns.max(max_timestamp_ns) {
-        return Err(LedgerError::FutureTime { timestamp_ns, max_timestamp_ns });
-    }
-    Ok(())
 }
 
 /// Returns the result of `transfer`, which was outside the id window at `op`, given the `state` of its id.
@@ -127,19 +128,17 @@ impl LedgerClient {
             [time.write_op, time.timestamp_ns] =
                 decode_reply(&reply.body, 1, Some::<[u64; 2]>)?.1[0];
         }
-        // A replica that lags behind has neither the deletions nor the accounts after its last op.
+        // A replica that lags behind lacks the deletions, the accounts and the controls after its last op.
         let first_retained_op = self.read_first_retained_op().await?;
         check_progress(&Progress { first_retained_op, ..Progress::default() }, op.0 + 1)?;
-        let mut missing: Vec<_> =
-            ids.iter().zip(&mut results).filter(|(_, result)| result.is_none()).collect();
-        for missing in missing.chunks_mut(self.count_max_query_items::<u128>()) {
-            let ids: Vec<_> = missing.iter().map(|(id, _)| **id).collect();
-            let reply = self.with_read_replica(None).lookup_accounts(&ids).await?;
-            for ((_, result), state) in missing.iter_mut().zip(reply.results) {
-                **result = state.map(|state| AccountState {
+        let max_count = self.count_max_query_items::<u128>();
+        for (ids, results) in ids.chunks(max_count).zip(results.chunks_mut(max_count)) {
+            let reply = self.with_read_replica(None).lookup_accounts(ids).await?;
+            for (result, state) in results.iter_mut().zip(reply.results) {
+                *result = state.map(|state| AccountState {
                     account: state.account,
                     controls: state.controls,
-                    ..AccountState::default()
+                    ..result.unwrap_or_default()
                 });
             }
         }
@@ -225,14 +224,28 @@ impl LedgerClient {
     /// If some of those may be deleted, the op is too. If release 0.1.0 did not keep the timestamps that
     /// would tell, the op is an earlier one.
     ///
-    /// It fails with [`LedgerError::FutureTime`] if neither a transfer nor the present has reached that time.
+    /// It fails with [`LedgerError::FutureTime`] if log time has not reached that time. If the caller's clock has, it
+    /// first waits for up to a second.
     pub fn find_op_at_time(
         &self,
         timestamp_ns: u64,
     ) -> impl Future<Output = Result<OpNumber, LedgerError>> + Send + use<> {
         let client = self.clone();
         start_call(async move {
-            client.search_time(Operation::FindOpAtTime, timestamp_ns, |op| op).await.map(OpNumber)
+            let bound = client.search_past_time(Operation::FindOpAtTime, timestamp_ns).await?;
+            Ok(OpNumber(bound.op))
+        })
+    }
+
+    /// Like [`LedgerClient::find_op_at_time`], but accepts a future time. An export from the op can then begin with
+    /// earlier transfers, which the caller must skip.
+    pub fn find_export_start(
+        &self,
+        timestamp_ns: u64,
+    ) -> impl Future<Output = Result<OpNumber, LedgerError>> + Send + use<> {
+        let client = self.clone();
+        start_call(async move {
+            Ok(OpNumber(client.search_time(Operation::FindOpAtTime, timestamp_ns).await?.op))
         })
     }
 
@@ -246,33 +259,50 @@ impl LedgerClient {
     ) -> impl Future<Output = Result<OpNumber, LedgerError>> + Send + use<> {
         let client = self.clone();
         start_call(async move {
-            match client
-                .search_time(Operation::FindTimeBoundary, timestamp_ns, |item: [u64; 2]| item[0])
-                .await?
-            {
-                [next_op, 0] => Ok(OpNumber(next_op.saturating_sub(1))),
-                [first_op, _] => {
-                    Err(LedgerError::FirstFormatHistory { first_op: OpNumber(first_op) })
-                }
-            }
+            let bound = client.search_past_time(Operation::FindTimeBoundary, timestamp_ns).await?;
+            Ok(OpNumber(bound.op.saturating_sub(1)))
         })
     }
 
-    /// Returns the item of the reply to `operation`, from which `get_op` takes the op that was found.
-    async fn search_time<T: ReplyItem>(
+    /// Like [`LedgerClient::search_time`], but fails unless the result is final. The caller's clock only selects how long
+    /// the call waits for log time.
+    pub(super) async fn search_past_time(
         &self,
         operation: Operation,
         timestamp_ns: u64,
-        get_op: fn(T) -> u64,
-    ) -> Result<T, LedgerError> {
-        self.try_import_log().await?;
-        let local_time_ns = read_local_time_ns();
-        let reply = self.start_read(encode_request(operation, &[timestamp_ns]), None).await?;
-        let (time, items) = decode_reply(&reply.body, 1, Some::<T>)?;
-        if get_op(items[0]) > time.write_op {
-            check_past_time(timestamp_ns, &time, local_time_ns)?;
+    ) -> Result<TimeBound, LedgerError> {
+        let bound = self.search_time(operation, timestamp_ns).await?;
+        if bound.is_final {
+            return Ok(bound);
         }
-        Ok(items[0])
+        let max_delay =
+            if timestamp_ns <= read_local_time_ns() { MAX_CLOCK_LEAD } else { Duration::ZERO };
+        if !self.client.confirm_time_passed(Timestamp(timestamp_ns), max_delay).await? {
+            let max_timestamp_ns = bound.time.timestamp_ns.saturating_add(1);
+            return Err(LedgerError::FutureTime { timestamp_ns, max_timestamp_ns });
+        }
+        Ok(TimeBound { is_final: true, ..self.search_time(operation, timestamp_ns).await? })
+    }
+
+    /// `operation` is [`Operation::FindOpAtTime`] or [`Operation::FindTimeBoundary`].
+    pub(super) async fn search_time(
+        &self,
+        operation: Operation,
+        timestamp_ns: u64,
+    ) -> Result<TimeBound, LedgerError> {
+        self.try_import_log().await?;
+        let reply = self.start_read(encode_request(operation, &[timestamp_ns]), None).await?;
+        let (time, items) = match operation {
+            Operation::FindOpAtTime => decode_reply(&reply.body, 1, |op: u64| Some([op, 0]))?,
+            _ => decode_reply(&reply.body, 1, Some::<[u64; 2]>)?,
+        };
+        match items[0] {
+            [op, 0] => {
+                let is_final = op <= time.write_op || timestamp_ns <= time.timestamp_ns;
+                Ok(TimeBound { op, time, is_final })
+            }
+            [first_op, _] => Err(LedgerError::FirstFormatHistory { first_op: OpNumber(first_op) }),
+        }
     }
 
     /// Submits an operator's request whose reply has no items.

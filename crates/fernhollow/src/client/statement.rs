@@ -4,6 +4,7 @@ use twox_hash::XxHash3_128;
 use vsrlog::{CallError, ClientError, OpNumber};
 use zerocopy::IntoBytes;
 
+use super::history::read_local_time_ns;
 use super::{LedgerClient, LedgerError, check_batch_size, start_call};
 use crate::decisions::ExportedTransfer;
 use crate::records::{Account, AccountTotals, define_records};
@@ -91,6 +92,9 @@ pub(super) fn check_availability(
 impl LedgerClient {
     /// Returns the first 1 to [`MAX_BATCH_SIZE`](crate::MAX_BATCH_SIZE) rows of a statement, which ends with the latest write
     /// before the call. It fails with [`CallError::Trimmed`] if it has a start, and transfers from then on are deleted.
+    ///
+    /// If `to_time_ns` has passed on the caller's clock, the statement has its whole period, or fails as
+    /// [`LedgerClient::find_op_before_time`] does.
     pub fn get_statement(
         &self,
         query: StatementQuery,
@@ -119,14 +123,6 @@ impl LedgerClient {
         })
     }
 
-    /// Returns the first op of a statement from `timestamp_ns` on, or an op that has not been written.
-    async fn find_bound(&self, timestamp_ns: u64) -> Result<u64, LedgerError> {
-        match self.find_op_before_time(timestamp_ns).await {
-            Err(LedgerError::FutureTime { .. }) => Ok(u64::MAX),
-            result => Ok(result?.0 + 1),
-        }
-    }
-
     async fn read_first_page(
         &self,
         query: StatementQuery,
@@ -135,10 +131,20 @@ impl LedgerClient {
         check_batch_size(max_row_count)?;
         let mut ops = ExportRange { first_op: 0, last_op: u64::MAX };
         if let Some(timestamp_ns) = query.to_time_ns {
-            ops.last_op = self.find_bound(timestamp_ns).await?.saturating_sub(1);
+            // A caller for whom the period has ended must not get only a part of it.
+            let bound = match timestamp_ns <= read_local_time_ns() {
+                true => self.search_past_time(Operation::FindTimeBoundary, timestamp_ns).await?,
+                false => self.search_time(Operation::FindTimeBoundary, timestamp_ns).await?,
+            };
+            ops.last_op = bound.op.saturating_sub(1);
         }
         if let Some(timestamp_ns) = query.from_time_ns {
-            ops.first_op = self.find_bound(timestamp_ns).await?;
+            let bound = self.search_time(Operation::FindTimeBoundary, timestamp_ns).await?;
+            ops.first_op = bound.op.max(1);
+            if !bound.is_final {
+                // A later write can be on either side of `timestamp_ns`.
+                ops.last_op = ops.last_op.min(bound.time.write_op);
+            }
         }
         let mut cursor = StatementCursor {
             account_id: query.account_id,

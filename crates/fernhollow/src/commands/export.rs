@@ -93,13 +93,7 @@ fn fetch_transfers(
         let write_op = if follow { u64::MAX } else { client.get_summary().await?.time.write_op };
         let last_op = OpNumber(write_op.min(to_op.unwrap_or(u64::MAX)));
         let mut export = client.export_transfers(match from_time {
-            Some(timestamp_ns) => {
-                let next_op = OpNumber(client.get_summary().await?.time.write_op + 1);
-                match client.find_op_at_time(timestamp_ns).await {
-                    Err(LedgerError::FutureTime { .. }) => next_op,
-                    result => result?,
-                }
-            }
+            Some(timestamp_ns) => client.find_export_start(timestamp_ns).await?,
             None => OpNumber(from_op),
         });
         if allow_incomplete {

@@ -1,5 +1,7 @@
 //! `fernhollow statement`: the successful transfers of an account, each with the balance after it.
 
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
 use fernhollow::{ExportedTransfer, MAX_BATCH_SIZE, StatementQuery, StatementRow, Transfer};
 use vsrlog::ReplicaId;
 use vsrlog_cli::ClientArguments;
@@ -62,6 +64,13 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let (client, mut output) =
             (client.with_read_replica(replica.map(ReplicaId)), format.create_writer(COLUMNS));
         let mut remaining_count = limit.map_or(usize::MAX, |limit| limit as usize);
+        if to_time
+            .is_some_and(|time_ns| UNIX_EPOCH + Duration::from_nanos(time_ns) > SystemTime::now())
+        {
+            eprintln!(
+                "warning: --to-time is in the future, so later transfers can still fall into this period"
+            );
+        }
         let mut page = client.get_statement(query, remaining_count.min(MAX_BATCH_SIZE)).await?;
         if from_time.is_none() && page.first_available_op.0 > 1 {
             eprintln!(

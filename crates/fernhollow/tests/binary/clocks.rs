@@ -77,6 +77,42 @@ fn statement_and_past_balance_include_the_transfers_after_a_reset() {
 }
 
 #[test]
+fn time_that_has_passed_only_on_the_callers_clock_is_refused() {
+    let (cluster, clock) = (TestCluster::create(1), OffsetClock::create());
+    let _processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    clock.set_offset(2 * YEAR_S);
+    let time = format!("{}000000000", UNIX_EPOCH.elapsed().unwrap().as_secs() + YEAR_S as u64);
+    for command in [
+        "trial-balance --at-time",
+        "export-accounts --at-time",
+        "balance 2 --at-time",
+        "statement 2 --to-time",
+    ] {
+        let command = cluster.build_client_command(&format!("{command} {time}"));
+        expect_error(&mut clock.attach_to(command), "in the future");
+    }
+}
+
+#[test]
+fn reader_gets_the_totals_of_a_time_after_the_last_entry_of_an_idle_ledger() {
+    let cluster = TestCluster::create(3);
+    let _processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    expect_success(&mut cluster.build_command("certificate issue --reader reports"));
+    for _ in 0..5 {
+        let time_ns = UNIX_EPOCH.elapsed().unwrap().as_nanos();
+        let arguments = format!("trial-balance --json --at-time {time_ns}");
+        let mut command = cluster.build_misconfigured_command(&arguments, |config| {
+            config.client_certificate.set_file_name("reader-reports.pem");
+            config.client_key.set_file_name("reader-reports.key");
+        });
+        let totals: serde_json::Value = expect_success(&mut command).parse().unwrap();
+        assert_eq!(totals["credits"], "100");
+    }
+}
+
+#[test]
 fn deletion_after_log_time_is_refused_although_the_operator_clock_is_ahead() {
     let (cluster, clock) = (TestCluster::create(1), OffsetClock::create());
     let _processes = cluster.start_replicas();
