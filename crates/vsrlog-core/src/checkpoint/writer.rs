@@ -1,5 +1,7 @@
 //! Write access to the next checkpoint, for state machines.
 
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -53,6 +55,15 @@ pub struct CheckpointWriter<'a> {
     pub(super) comparison: StateComparison,
     /// The digests of the value that `write_value` has written.
     pub(super) value_digests: Option<StateDigests>,
+    /// The keys that only one snapshot may change, and the chunks that it has left there.
+    reservations: Vec<(RangeInclusive<u128>, ChunkIds)>,
+}
+
+type ChunkIds = BTreeMap<u128, ChunkId>;
+
+fn list_chunk_ids(manifest: &Manifest, keys: &RangeInclusive<u128>) -> ChunkIds {
+    let entries = (Section::Chunks, *keys.start())..=(Section::Chunks, *keys.end());
+    manifest.entries.range(entries).map(|(&(_, key), &id)| (key, id)).collect()
 }
 
 impl<'a> CheckpointWriter<'a> {
@@ -66,6 +77,7 @@ impl<'a> CheckpointWriter<'a> {
             format: CURRENT_FORMAT,
             comparison: StateComparison::default(),
             value_digests: None,
+            reservations: Vec::new(),
         }
     }
 
@@ -123,8 +135,42 @@ impl<'a> CheckpointWriter<'a> {
         self.manifest.entries.remove(&(Section::Chunks, key));
     }
 
+    /// Lets only `write_chunks` change the chunks under `key_ranges`. Any other change there fails the checkpoint.
+    pub(crate) fn write_reserved_chunks(
+        &mut self,
+        key_ranges: &[RangeInclusive<u128>],
+        write_chunks: impl FnOnce(&mut Self) -> Result<(), CheckpointError>,
+    ) -> Result<(), CheckpointError> {
+        for keys in key_ranges {
+            self.check_reservation(keys, &list_chunk_ids(&self.previous.manifest, keys))?;
+        }
+        write_chunks(self)?;
+        let reserve_keys =
+            |keys: &RangeInclusive<u128>| (keys.clone(), list_chunk_ids(&self.manifest, keys));
+        self.reservations.extend(key_ranges.iter().map(reserve_keys));
+        Ok(())
+    }
+
+    fn check_reservation(
+        &self,
+        keys: &RangeInclusive<u128>,
+        expected: &ChunkIds,
+    ) -> Result<(), CheckpointError> {
+        let actual = list_chunk_ids(&self.manifest, keys);
+        match actual.keys().chain(expected.keys()).find(|key| actual.get(key) != expected.get(key))
+        {
+            Some(key) => Err(CheckpointError::Fatal(format!(
+                "a wrapper has changed the chunk under the key {key:#x}, but the inner state machine reserves the keys {:#x} to {:#x}",
+                keys.start(),
+                keys.end()
+            ))),
+            None => Ok(()),
+        }
+    }
+
     /// Stores the manifest, makes every chunk durable, and returns the checkpoint and its root.
     pub fn finish_checkpoint(mut self) -> Result<(Checkpoint, ChunkId), CheckpointError> {
+        self.reservations.iter().try_for_each(|(keys, ids)| self.check_reservation(keys, ids))?;
         let store = Arc::clone(&self.previous.store);
         self.apply_comparison();
         self.manifest.history = self.history.finish_history()?;

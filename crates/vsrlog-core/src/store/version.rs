@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -29,6 +30,9 @@ use crate::checkpoint::{
 pub(super) const HEADER_KEY: u128 = 0;
 pub(super) const INDEX_KEY: u128 = 1 << 64;
 pub(super) const CHANGES_KEY: u128 = 2 << 64;
+/// A wrapper may use all other keys.
+const RESERVED_KEYS: [RangeInclusive<u128>; 2] =
+    [HEADER_KEY..=HEADER_KEY, INDEX_KEY..=CHANGES_KEY + u64::MAX as u128];
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -99,15 +103,18 @@ impl Version {
             digest: compute_digest(&index, &pages),
             previous_digest: self.header.digest,
         };
-        for (key, _) in writer.get_previous().iter_chunks(0..=u128::MAX) {
-            writer.remove_chunk(key);
-        }
-        for (first_key, bytes) in [(HEADER_KEY, header.as_bytes()), (INDEX_KEY, &index)] {
-            for (key, part) in (first_key..).zip(bytes.chunks(MAX_CHUNK_SIZE)) {
-                writer.write_chunk(key, part)?;
+        writer.write_reserved_chunks(&RESERVED_KEYS, |writer| {
+            let previous = writer.get_previous();
+            for (key, _) in RESERVED_KEYS.into_iter().flat_map(|keys| previous.iter_chunks(keys)) {
+                writer.remove_chunk(key);
             }
-        }
-        write_change_chunks(&changes, writer)?;
+            for (first_key, bytes) in [(HEADER_KEY, header.as_bytes()), (INDEX_KEY, &index)] {
+                for (key, part) in (first_key..).zip(bytes.chunks(MAX_CHUNK_SIZE)) {
+                    writer.write_chunk(key, part)?;
+                }
+            }
+            write_change_chunks(&changes, writer)
+        })?;
         writer.set_external_chunks(pages.iter().flat_map(|page| &page.chunks).copied());
         Ok(Self { store: self.store.clone(), header, pages, snapshot, changes }.attach_to(chunks))
     }

@@ -1,0 +1,9 @@
+# store-7: a checkpoint of the embedded store removed a wrapper's chunks
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** A wrapper wrote a setting only after a change. After the next checkpoint and a restart, the confirmed value was gone.
+- **Cause:** The store removed every chunk of the previous checkpoint before it wrote its own.
+- **Fix:** It removes only the keys of its index and its changes. It also reserves its keys in the writer, so that a wrapper's chunk under one of them fails the checkpoint
+  instead of being overwritten, or damaging the index.
+- **Test:** `later_checkpoints_keep_the_chunks_of_a_wrapper`, `chunk_of_a_wrapper_under_a_key_of_the_store_fails_the_checkpoint`, and the reproduction `store-7`.
+- **Cost:** None.
