@@ -12,7 +12,7 @@ use vsrlog_harness::SmallFileSystem;
 
 use crate::disk_format::parse_lines;
 use crate::fixture::{TestCluster, expect_error, expect_success, wait_until};
-use crate::release_fixture::{Layout, extract_releases};
+use crate::release_fixture::{EARLY_RELEASE_COUNT, Layout, extract_releases};
 
 /// Returns the transfer of an exported `line`, and the result of its repetition.
 fn parse_transfer(line: &Value) -> (Transfer, TransferResult) {
@@ -68,10 +68,68 @@ fn stopped_ledger_opens_with_its_deletion_and_backup() {
     check_ledgers(Layout::Stopped);
 }
 
+/// Asserts that the JSON Lines `text` have the lines and the fields of `expected_text`. They may have more fields.
+#[track_caller]
+fn assert_fields(text: &str, expected_text: &str) {
+    let (lines, expected_lines) = (parse_lines(text), parse_lines(expected_text));
+    assert!(!lines.is_empty() && lines.len() == expected_lines.len(), "{text}");
+    for (line, expected_line) in lines.iter().zip(&expected_lines) {
+        for (name, expected) in expected_line.as_object().unwrap() {
+            assert_eq!(&line[name], expected, "{name} of {expected_line}");
+        }
+    }
+}
+
+#[test]
+fn payments_open_with_their_holds_references_controls_and_imports() {
+    let layouts = [Layout::Killed, Layout::Stopped].into_iter();
+    for mut cluster in layouts.flat_map(|layout| extract_releases("payments", layout)) {
+        let [transfers, accounts, holds] = ["transfers.jsonl", "accounts.jsonl", "holds.jsonl"]
+            .map(|name| cluster.read_expected_output(name));
+        let (transfer_lines, hold_lines) = (parse_lines(&transfers), parse_lines(&holds));
+        let hold_ids = Vec::from_iter(hold_lines.iter().map(|line| line["hold"].as_str().unwrap()));
+        let check_ledger = |cluster: &TestCluster| {
+            let export = format!("export --json --from-op {}", transfer_lines[0]["op"]);
+            assert_fields(&cluster.run_client(&export), &transfers);
+            assert_fields(&cluster.run_client("export-accounts --json"), &accounts);
+            let lookup = format!("lookup-hold --json {}", hold_ids.join(" "));
+            assert_fields(&cluster.run_client(&lookup), &holds);
+        };
+        cluster.check_directories_and_backup(check_ledger);
+        cluster.replace_release_log(|cluster| _ = cluster.run_client("create-account 1"));
+        let _processes = cluster.start_replicas();
+        check_ledger(&cluster);
+
+        let balance_command = "balance 1 2 3 12 13 22 23 32 33";
+        let balances = cluster.run_client(balance_command);
+        for round in 0..4 {
+            let payment = "transfer --from 1 --to 2 --amount 1 --unique-reference";
+            let mut command = cluster.build_client_command(&format!("{payment} {}", 100 + round));
+            expect_error(&mut command, "reference");
+        }
+        // Each file has a declined row, so its repetition fails whether or not it is submitted.
+        for round in 0..4 {
+            let options = format!("--name payroll-{round} --decimals 2 --control-sum 4.50");
+            let mut command = cluster.build_client_command(&format!("import transfers {options}"));
+            command.arg(cluster.get_directory().join(format!("payroll-{round}.csv")));
+            assert_eq!(command.output().unwrap().status.code(), Some(1));
+        }
+        assert_eq!(cluster.run_client(balance_command), balances);
+        for hold_id in &hold_ids {
+            cluster.run_client(&format!("post {hold_id}"));
+        }
+        let account = &parse_lines(&cluster.run_client("balance --json 33"))[0];
+        assert_eq!(
+            (&account["credits"], &account["credits_pending"]),
+            (&"105".into(), &"0".into())
+        );
+    }
+}
+
 #[test]
 fn replicas_index_the_history_of_each_release_in_the_background() {
     for layout in [Layout::Killed, Layout::Stopped] {
-        for cluster in extract_releases("fernhollow", layout) {
+        for cluster in extract_releases("fernhollow", layout).take(EARLY_RELEASE_COUNT) {
             let _processes = cluster.start_replicas();
             let ledger = cluster.connect_ledger().wait();
             wait_until("the history is indexed", || {

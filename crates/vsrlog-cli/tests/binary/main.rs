@@ -22,6 +22,9 @@ mod fixture;
 mod flooder;
 mod flooding;
 mod full_disk;
+#[expect(dead_code, reason = "the tests use only its state machine")]
+#[path = "../../examples/job_queue.rs"]
+mod job_queue;
 mod log_fixture;
 mod lost_quorum;
 mod member;

@@ -4,11 +4,15 @@
 use std::path::Path;
 use std::process::Command;
 
-use vsrlog::{ArchiveConfig, read_log};
+use vsrlog::{ArchiveConfig, Config, read_log};
 
 use crate::fixture::{TestCluster, create_command, expect_success, wait_until};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
+const RELEASES: [&str; 3] = ["a31b98e", "da86d9a9", "e037aad9"];
+
+/// The number of releases before 0.2.0, which have an earlier disk format and no index of statements.
+pub(crate) const EARLY_RELEASE_COUNT: usize = 2;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Layout {
@@ -18,16 +22,19 @@ pub(crate) enum Layout {
     Stopped,
 }
 
-/// Returns, for each release, a stopped cluster with the data that its `program` wrote.
-pub(crate) fn extract_releases(program: &str, layout: Layout) -> impl Iterator<Item = TestCluster> {
-    let entries = std::fs::read_dir(FIXTURE_DIRECTORY).unwrap();
-    let releases: Vec<_> =
-        entries.map(|result| result.unwrap().path()).filter(|path| path.is_dir()).collect();
-    assert!(releases.len() >= 2, "{FIXTURE_DIRECTORY} has only {releases:?}");
-    releases.into_iter().map(move |release| match layout {
-        Layout::Killed => extract_cluster(&release.join(format!("{program}-killed.tar.xz")), 3),
-        Layout::Stopped => extract_cluster(&release.join(format!("{program}-stopped.tar.xz")), 1),
-    })
+/// Returns, for each release that has the `workload`, a stopped cluster with its data. The oldest format is first.
+pub(crate) fn extract_releases(
+    workload: &str,
+    layout: Layout,
+) -> impl Iterator<Item = TestCluster> {
+    let (suffix, replica_count) = match layout {
+        Layout::Killed => ("killed", 3),
+        Layout::Stopped => ("stopped", 1),
+    };
+    let name = format!("{workload}-{suffix}.tar.xz");
+    let paths = RELEASES.map(|release| Path::new(FIXTURE_DIRECTORY).join(release).join(&name));
+    let first_index = paths.iter().position(|path| path.exists()).expect("a release has it");
+    paths.into_iter().skip(first_index).map(move |path| extract_cluster(&path, replica_count))
 }
 
 fn extract_cluster(path: &Path, replica_count: usize) -> TestCluster {
@@ -46,6 +53,11 @@ fn extract_cluster(path: &Path, replica_count: usize) -> TestCluster {
     cluster
 }
 
+/// Lets this build replay the restored requests that another executable is recorded to have executed.
+pub(crate) fn accept_executable(config: &mut Config) {
+    config.protocol.accepted_executable_op = i64::MAX.cast_unsigned();
+}
+
 impl TestCluster {
     /// Returns the output `name` of the release that wrote this cluster.
     pub(crate) fn read_expected_output(&self, name: &str) -> String {
@@ -56,11 +68,16 @@ impl TestCluster {
     /// that the backup restores after this build has extended it.
     pub(crate) fn check_directories_and_backup(&self, check: impl Fn(&Self)) {
         let backup = self.get_directory().join("backup");
+        let names_executable =
+            std::fs::read(backup.join("catalog")).unwrap().starts_with(b"vsrlog backup 4");
         let check_backup = || {
             expect_success(create_command().args(["backup", "verify"]).arg(&backup));
             let mut command = create_command();
-            let restored =
+            let mut restored =
                 Self::create_with(1, command.args(["restore", "--no-archive"]).arg(&backup));
+            if names_executable {
+                restored.edit_config(accept_executable);
+            }
             let _processes = restored.start_replicas();
             check(&restored);
         };

@@ -1,13 +1,25 @@
 //! The plain logs and typed services of earlier releases open whole. A failure means that existing data would no
 //! longer open, or would change its meaning.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use vsrlog::{ApplyContext, Replica, TypedClient, TypedStateMachine, Wait};
+use vsrlog::backup::{Repository, restore_backup};
+use vsrlog::store::Stored;
+use vsrlog::testing::find_free_address;
+use vsrlog::{
+    ApplyContext, ClientOptions, Config, Connector, Replica, ReplicaLocation, TypedClient,
+    TypedStateMachine, Wait,
+};
 use vsrlog_harness::launcher::ReplicaProcesses;
 
-use crate::fixture::{TestCluster, compute_checksums, create_command, expect_success, wait_until};
-use crate::release_fixture::{Layout, extract_releases};
+use crate::fixture::{
+    TIMEOUT, TestCluster, compute_checksums, create_command, expect_error, expect_success,
+    wait_until,
+};
+use crate::job_queue::{JobQueue, Reply, Request};
+use crate::release_fixture::{EARLY_RELEASE_COUNT, Layout, accept_executable, extract_releases};
 
 fn parse_records(text: &str) -> Vec<Value> {
     text.lines().map(|line| line.parse().unwrap()).collect()
@@ -45,8 +57,28 @@ fn stopped_plain_log_opens_with_its_trim_and_backup() {
 }
 
 #[test]
+fn fenced_log_opens_with_its_fence_offsets_and_conditional_appends() {
+    let layouts = [Layout::Killed, Layout::Stopped].into_iter();
+    for mut cluster in layouts.flat_map(|layout| extract_releases("fenced_log", layout)) {
+        let records = parse_records(&cluster.read_expected_output("records.jsonl"));
+        let offsets = cluster.read_expected_output("offsets.txt");
+        let check_log = |cluster: &TestCluster| {
+            expect_error(&mut cluster.build_client_command("append unfenced"), "writer");
+            assert_eq!(parse_records(&cluster.run_client("tail --json")), records);
+            assert_eq!(cluster.run_client("offset"), offsets);
+        };
+        cluster.check_directories_and_backup(check_log);
+        cluster.replace_release_log(|cluster| _ = cluster.run_client("trim --before-op 1"));
+        let _processes = cluster.start_replicas();
+        check_log(&cluster);
+        cluster.run_client("append --fence next-writer");
+        assert!(cluster.run_client("tail").ends_with("last-of-writer\nnext-writer\n"));
+    }
+}
+
+#[test]
 fn directory_is_unchanged_until_a_compatible_peer_runs() {
-    for cluster in extract_releases("vsrlog", Layout::Killed) {
+    for cluster in extract_releases("vsrlog", Layout::Killed).take(EARLY_RELEASE_COUNT) {
         let directory = &cluster.config.replicas[0].data_directory;
         let expected_checksums = compute_checksums(directory);
         let build_command = |replica| cluster.build_command(&format!("start --replica {replica}"));
@@ -115,5 +147,41 @@ fn typed_service_opens_with_its_checkpoint_and_later_requests() {
             assert_eq!(client.read(&()).wait().unwrap().value, expected.trim_end());
             client.submit(&(0, 0, String::new())).wait().unwrap();
         }
+    }
+}
+
+/// Checks that the queue of the stopped cluster `config` has exactly the jobs with `payloads`, in order, and leases them.
+fn check_jobs(config: &Config, payloads: &str) {
+    let start_replica =
+        |id| Replica::start(config, id, Default::default(), Stored::<JobQueue>::default()).unwrap();
+    let _replicas: Vec<_> = config.iter_replica_ids().map(start_replica).collect();
+    let options =
+        ClientOptions { timeout: TIMEOUT, connect_timeout: TIMEOUT, ..Default::default() };
+    let client = Connector::new(config, options).unwrap().connect().wait().unwrap();
+    let client = TypedClient::<Stored<JobQueue>>::new(client);
+    let request = Request::Claim(Duration::from_secs(86_400));
+    let claim_job = || client.submit(&request).wait().unwrap();
+    for expected in payloads.lines() {
+        assert!(matches!(claim_job().value, Reply::Claimed(_, payload) if payload == expected));
+    }
+    let last_reply = claim_job();
+    assert_eq!(last_reply.value, Reply::Empty);
+    for replica in config.iter_replica_ids() {
+        let answer = client.read_at(Some(replica), last_reply.op, &()).wait().unwrap();
+        assert_eq!(answer.value, payloads.lines().count() as u64, "replica {replica}");
+    }
+}
+
+#[test]
+fn embedded_store_opens_with_its_backup() {
+    let layouts = [Layout::Killed, Layout::Stopped].into_iter();
+    for cluster in layouts.flat_map(|layout| extract_releases("job_queue", layout)) {
+        let repository = Repository::open(cluster.get_directory().join("backup")).unwrap();
+        let locations = [ReplicaLocation::new(find_free_address().unwrap(), 0)];
+        let directory = cluster.get_directory().join("restored");
+        let (mut config, _) = restore_backup(&repository, None, directory, &locations).unwrap();
+        accept_executable(&mut config);
+        check_jobs(&config, &cluster.read_expected_output("backup-jobs.txt"));
+        check_jobs(&cluster.config, &cluster.read_expected_output("jobs.txt"));
     }
 }
