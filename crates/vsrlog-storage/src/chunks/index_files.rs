@@ -6,7 +6,7 @@
 //!
 //! Two invalid copies may be wrong reads, so such a page is *quarantined*: neither it nor a block that it may
 //! list is overwritten until a copy is valid again, or every needed chunk is durable elsewhere. So are the pages of
-//! zeros if the other pages lack a chunk of the checkpoint.
+//! zeros if the other pages may lack a chunk of the checkpoint.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

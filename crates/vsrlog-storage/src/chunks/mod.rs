@@ -106,7 +106,7 @@ impl DiskChunkStore {
             && stored_state
                 .checkpoint
                 .find_manifest()
-                .is_some_and(|chunk_id| store.has_unlisted_chunk(chunk_id))
+                .is_some_and(|chunk_id| store.may_have_unlisted_chunk(chunk_id))
         {
             store.lock_files().index.quarantine_zero_pages(&store.table);
         }
@@ -115,12 +115,12 @@ impl DiskChunkStore {
         Ok(store)
     }
 
-    /// Returns whether the index is found to lack a chunk of the manifest `root`.
-    fn has_unlisted_chunk(&self, root: ChunkId) -> bool {
+    /// Returns whether the index lacks a chunk of the manifest `root`, or that manifest cannot be read.
+    fn may_have_unlisted_chunk(&self, root: ChunkId) -> bool {
         let is_unlisted = |id| self.table.lock_shared().find_chunk(id).is_none();
         match Manifest::load_from(self, root) {
             Ok(manifest) => manifest.iter_stored_chunks().any(is_unlisted),
-            Err(error) => matches!(error, CheckpointError::Unavailable(id) if is_unlisted(id)),
+            Err(error) => matches!(error, CheckpointError::Unavailable(_)),
         }
     }
 

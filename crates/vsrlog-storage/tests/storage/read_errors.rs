@@ -317,6 +317,36 @@ fn index_page_that_is_misread_as_zeros_keeps_the_chunks_of_the_checkpoint() {
 }
 
 #[test]
+fn index_page_that_is_misread_as_zeros_keeps_its_chunks_while_the_manifest_is_unreadable() {
+    let mut fixture = create_directory();
+    let root_content = create_checkpoint(&fixture.log).head.checksum.0.to_vec();
+    let root = ChunkId::compute(&root_content);
+    // These fill the first page of the index, which has the root, and a part of the second.
+    let contents = Vec::from_iter((0..100).map(|seed| create_bytes(seed, 100)));
+    for content in [&root_content].into_iter().chain(&contents) {
+        fixture.storage.chunks.write_chunk(ChunkId::compute(content), content).unwrap();
+    }
+    fixture.storage.chunks.sync_chunks().unwrap();
+    fixture.save_checkpoint(fixture.log.len()).unwrap();
+    let mut page = Block::allocate_zeroed(1);
+    fixture.disk.read_blocks(CHUNK_INDEX_FILE_NAMES[0], 1, &mut page).unwrap();
+    for name in CHUNK_INDEX_FILE_NAMES {
+        fixture.disk.write_blocks(name, 1, &Block::allocate_zeroed(1)).unwrap();
+    }
+    fixture.disk.mark_unreadable(CHUNK_FILE_NAME, fixture.storage.chunks.locate_chunk(root)[0]);
+    fixture.restart_storage();
+    assert!(!fixture.storage.chunks.locate_chunk(root).is_empty(), "the root is listed");
+    fixture.storage.chunks.write_chunk(ChunkId::compute(&[8; 9000]), &[8; 9000]).unwrap();
+    fixture.storage.chunks.sync_chunks().unwrap();
+
+    fixture.disk.write_blocks(CHUNK_INDEX_FILE_NAMES[0], 1, &page).unwrap();
+    fixture.restart_storage();
+    for content in contents {
+        assert_eq!(fixture.storage.chunks.read_chunk(ChunkId::compute(&content)).unwrap(), content);
+    }
+}
+
+#[test]
 fn damaged_index_page_frees_its_blocks_once_its_chunks_are_stored_again() {
     let fixture = create_misread_index();
     let (chunks, id) = (&fixture.storage.chunks, ChunkId::compute(CHUNK));
