@@ -12,4 +12,13 @@
   A copy that overwrites the superblock in place keeps its fingerprint, and needs `sync`.
 - **Rejected:** `syncfs` at every start would make a restart wait for the dirty pages of other programs. A sync of each segment
   would make it depend on the size of the history.
-- **Tests:** `history_of_a_copied_directory_is_durable_after_opening` and `fingerprint_survives_writes_and_differs_in_a_copy`.
+- **Tests:** `history_of_a_copied_directory_is_durable_after_opening`.
+
+## A copy over the same files
+
+- **Found by:** A model, which read the limit above. An independent tester did not reproduce it on ext4; the storage test does, once its copy keeps the identity of the files.
+- **Symptom:** A copy that overwrites the files in place keeps the fingerprint, so the history and the embedded store stayed unsynced.
+- **Fix:** The fingerprint is deleted. Every start of a directory that has had a checkpoint calls `syncfs`, which the first fix had rejected.
+- **Rejected:** Each cheaper sign of a copy misses one tool. `cp -r` leaves equal change and modification times, `rsync --inplace` skips a file that only a copy would rewrite, and
+  cached pages of the superblock can be evicted during a long copy.
+- **Cost:** A start waits for the dirty pages of other programs on the same file system. One such call took 0.35 s beside nine parallel builds.

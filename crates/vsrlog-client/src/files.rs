@@ -1,7 +1,7 @@
 //! Durable replacement of ordinary files.
 
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use atomic_write_file::AtomicWriteFile;
@@ -14,14 +14,6 @@ pub fn replace_file(path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
     let mut file = AtomicWriteFile::options().mode(mode).open(path)?;
     file.write_all(content)?;
     file.commit()
-}
-
-/// Durably creates `path` and its missing ancestors, which only their owner can read.
-pub fn create_private_directory(path: &Path) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    let missing: Vec<_> = path.ancestors().take_while(|path| !path.exists()).collect();
-    std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
-    missing.iter().filter_map(|path| path.parent()).try_for_each(sync_directory)
 }
 
 /// Makes the names in the directory `path` durable.

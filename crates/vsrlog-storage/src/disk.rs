@@ -118,12 +118,6 @@ pub trait Disk: Send + Sync {
     /// list the files in subdirectories.
     fn sync_all_files(&self) -> io::Result<()>;
 
-    /// Returns a hash that distinguishes the file `name` from its copies. Writes do not change it.
-    fn get_file_fingerprint(&self, name: &str) -> io::Result<u32> {
-        let _ = name;
-        Ok(0)
-    }
-
     /// Returns the size of the file system, by default an unlimited one. The log is sized from it.
     fn measure_space(&self) -> io::Result<DiskSpace> {
         Ok(DiskSpace { total_bytes: u64::MAX, available_bytes: u64::MAX })

@@ -17,6 +17,7 @@ use rustix::fs::{AtFlags, FallocateFlags, Mode, OFlags};
 use rustix::io::Errno;
 use zerocopy::IntoBytes;
 
+use crate::directories::create_directory;
 use crate::disk::{BLOCK_SIZE, Block, Disk, DiskSpace};
 use crate::error::StorageError;
 use crate::file_identity::FileIdentity;
@@ -51,10 +52,10 @@ impl Deref for OpenFile {
 }
 
 impl FileDisk {
-    /// Opens and exclusively locks the directory `path`, and creates it if it is missing.
+    /// Opens and exclusively locks the directory `path`, and creates it if it is missing. Its name is then durable.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, StorageError> {
         let path = path.as_ref();
-        create_directory(path)
+        create_directory(path, 0o777)
             .map_err(StorageError::from_io("create data directory", &path.to_string_lossy()))?;
         Self::lock_directory(path, OFlags::RDWR, File::try_lock)
     }
@@ -176,15 +177,6 @@ impl Drop for FileDisk {
         // always release the lock. If unlocking fails, closing still does so eventually.
         let _ = self.directory.unlock();
     }
-}
-
-/// Creates `path` and its missing ancestors, and makes their names durable.
-fn create_directory(path: &Path) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-    fs::create_dir_all(&path)?;
-    let mut parents = path.ancestors().skip(1).take(missing_count);
-    parents.try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
 /// Makes the error of an `fsync` fatal, even `ENOSPC`. Linux reports it only once, so a repeated call
@@ -333,10 +325,6 @@ impl Disk for FileDisk {
 
     fn sync_all_files(&self) -> io::Result<()> {
         rustix::fs::syncfs(&self.directory).map_err(|errno| convert_sync_error(errno.into()))
-    }
-
-    fn get_file_fingerprint(&self, name: &str) -> io::Result<u32> {
-        Ok(self.open_file(name, OFlags::empty())?.identity.compute_fingerprint())
     }
 
     fn check_files(&self) -> io::Result<()> {

@@ -9,8 +9,6 @@ use std::path::Path;
 
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::io::Errno;
-use vsrlog_core::types::Checksum;
-use zerocopy::IntoBytes;
 
 /// The device, the inode and its creation time, which tells a reused inode number from its predecessor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,13 +18,6 @@ impl FileIdentity {
     /// Returns the identity of the open `file`.
     pub fn from_file(file: impl AsFd) -> io::Result<Self> {
         Ok(Self::query(file, Path::new(""), AtFlags::EMPTY_PATH)?)
-    }
-
-    /// Returns a hash without the device number, which can change at a reboot.
-    pub(crate) fn compute_fingerprint(self) -> u32 {
-        let Self(_, inode, (seconds, nanoseconds)) = self;
-        let hash = Checksum::compute([inode, seconds as u64, nanoseconds.into()].as_bytes());
-        u128::from_le_bytes(hash.0) as u32
     }
 
     /// Fails unless `path` names this file. The error is fatal, also for a read.

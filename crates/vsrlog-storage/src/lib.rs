@@ -39,6 +39,7 @@
 #![forbid(unsafe_code)]
 
 mod chunks;
+mod directories;
 mod disk;
 mod error;
 mod file_disk;
@@ -70,6 +71,7 @@ mod usage;
 mod writer;
 
 pub use chunks::{CHUNK_FILE_NAME, CHUNK_INDEX_FILE_NAMES, DiskChunkStore};
+pub use directories::{create_directory, sync_ancestors};
 pub use disk::{BLOCK_SIZE, Block, Disk, DiskSpace};
 pub use error::StorageError;
 pub use file_disk::FileDisk;

@@ -114,8 +114,6 @@ struct DiskState {
     power_loss_operation: Option<u64>,
     /// Keyed by the value of `write_count`.
     write_faults: BTreeMap<u64, WriteFault>,
-    /// The fingerprint of every file.
-    copy_count: u32,
 }
 
 impl DiskState {
@@ -192,7 +190,6 @@ impl MemoryDisk {
             write_count: 0,
             power_loss_operation: None,
             write_faults: BTreeMap::new(),
-            copy_count: 0,
         };
         Self { state: Mutex::new(state) }
     }
@@ -330,10 +327,9 @@ impl MemoryDisk {
         self.lock_state().files.insert(name.to_owned(), file);
     }
 
-    /// Returns a copy like that of `cp`: its files are new, and neither their names nor their blocks are durable.
+    /// Returns a copy like that of `cp`: neither the names nor the blocks of its files are durable.
     pub fn copy_without_sync(&self) -> Self {
         let mut state = self.lock_state().clone();
-        state.copy_count += 1;
         for file in state.files.values_mut() {
             file.unsynced_blocks = (0..file.blocks.len()).map(|index| (index, None)).collect();
             file.durable_name = None;
@@ -505,13 +501,15 @@ impl Disk for MemoryDisk {
         })
     }
 
-    fn get_file_fingerprint(&self, _name: &str) -> io::Result<u32> {
-        Ok(self.lock_state().copy_count)
-    }
-
     fn sync_all_files(&self) -> io::Result<()> {
-        self.list_files()?.iter().try_for_each(|name| self.sync_file(name))?;
-        self.sync_directory()
+        self.run_operation(|state, is_interrupted| {
+            state.begin_sync(is_interrupted)?;
+            for (name, file) in &mut state.files {
+                file.unsynced_blocks.clear();
+                file.durable_name = Some(name.clone());
+            }
+            Ok(())
+        })
     }
 
     fn sync_directory(&self) -> io::Result<()> {

@@ -23,7 +23,6 @@ use crate::rescan::{BootLog, Rescan};
 use crate::scrubber::Scrubber;
 use crate::segment::{Position, parse_segment_name, write_zeros};
 use crate::space::SpaceBudget;
-use crate::superblock::read_file_fingerprint;
 use crate::superblock::{SUPERBLOCK_FILE_NAMES, Superblock, SuperblockFiles, SyncPoint};
 use crate::writer::LogWriter;
 
@@ -44,7 +43,6 @@ pub fn format_directory(
         state_machine: Default::default(),
         state,
         salt: 0,
-        file_fingerprint: 0,
         sync_point: SyncPoint::default(),
     };
     SuperblockFiles::default().write_copies(disk, &superblock)
@@ -130,12 +128,9 @@ impl Storage {
             let supported = options.max_rollback_tolerance;
             return Err(StorageError::RollbackToleranceTooHigh { stored, supported });
         }
-        // The history of a copied directory may be only in the page cache, although its inventory lists it as held.
-        // A directory in generation 0 has never been opened, and has no history.
-        let file_fingerprint = read_file_fingerprint(&*disk)?;
-        if superblock.as_ref().is_some_and(|superblock| {
-            superblock.sync_point.generation > 0 && superblock.file_fingerprint != file_fingerprint
-        }) {
+        // A copy may have left the history and the embedded store in the page cache, and a copy over the same files
+        // leaves no trace. Both exist only with a checkpoint, whose manifest is in the chunk file.
+        if file_names.iter().any(|name| name == CHUNK_FILE_NAME) {
             disk.sync_all_files().map_err(StorageError::from_io("sync", "the file system"))?;
         }
         let stored_name =
@@ -172,17 +167,14 @@ impl Storage {
             .unwrap_or_else(|| getrandom::u64().expect("the system has a random number generator"));
         let (Position { segment, block }, first_segment) =
             (log.sync_point.position, log.sync_point.start.first_segment);
-        let mut superblock = Superblock {
+        let superblock = Superblock {
             identity: stored,
             state_machine,
             state: log.state,
             salt,
             sync_point: log.sync_point,
-            file_fingerprint,
         };
         superblock_files.write_copies(&*disk, &superblock)?;
-        // That write creates the file if it was missing.
-        superblock.file_fingerprint = read_file_fingerprint(&*disk)?;
         if log.has_discarded_tail {
             // The next boot would otherwise report the same torn write again.
             write_zeros(&*disk, segment, block..block + 1)?;

@@ -155,10 +155,6 @@ impl Disk for Reserve {
         self.disk.sync_all_files()
     }
 
-    fn get_file_fingerprint(&self, name: &str) -> io::Result<u32> {
-        self.disk.get_file_fingerprint(name)
-    }
-
     fn sync_directory(&self) -> io::Result<()> {
         self.disk.sync_directory()
     }

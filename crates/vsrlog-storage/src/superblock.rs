@@ -75,8 +75,8 @@ struct Header {
     shared_op: OpNumber,
     record_id: BootId,
     boot_record_count: u32,
-    /// Arbitrary before version 4.
-    file_fingerprint: u32,
+    /// Written as zero. Earlier releases stored arbitrary values.
+    unused: u32,
     /// Zero before version 4.
     shutdown_marker: DiskEvidence,
     executable_id: u64,
@@ -127,23 +127,12 @@ pub(crate) struct Superblock {
     pub(crate) state: DurableState,
     pub(crate) salt: u64,
     pub(crate) sync_point: SyncPoint,
-    /// The result of [`read_file_fingerprint`] when the directory was last opened.
-    pub(crate) file_fingerprint: u32,
-}
-
-/// Returns the fingerprint of the first superblock file, or zero if that file is missing.
-pub(crate) fn read_file_fingerprint(disk: &dyn Disk) -> Result<u32, StorageError> {
-    let [name, _] = SUPERBLOCK_FILE_NAMES;
-    match disk.get_file_fingerprint(name) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(0),
-        result => result.map_err(StorageError::from_io("identify", name)),
-    }
 }
 
 impl Superblock {
     /// Returns one copy, padded to whole blocks.
     pub(crate) fn encode_copy(&self, sequence: u64) -> Result<Vec<Block>, StorageError> {
-        let Self { identity, state_machine, state, salt, sync_point, file_fingerprint } = self;
+        let Self { identity, state_machine, state, salt, sync_point } = self;
         let run_count = sync_point.history.get_runs().len();
         let membership = identity.membership.encode();
         let last_record =
@@ -163,7 +152,7 @@ impl Superblock {
             generation: sync_point.generation,
             cluster: identity.cluster,
             salt: *salt,
-            file_fingerprint: *file_fingerprint,
+            unused: 0,
             position: sync_point.position,
             segment_block_count: sync_point.segment_block_count,
             view: state.view,
@@ -252,7 +241,6 @@ impl Superblock {
                 shutdown_marker: header.shutdown_marker,
             },
             salt,
-            file_fingerprint: header.file_fingerprint,
             sync_point: SyncPoint {
                 position,
                 segment_block_count,

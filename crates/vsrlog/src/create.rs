@@ -17,7 +17,6 @@ use crate::config::{
     ArchiveConfig, CERTIFICATE_DIRECTORY, CONFIG_FILE_NAME, Config, ConfigError, ReplicaConfig,
     ReplicaLocation,
 };
-use crate::files::create_private_directory;
 use crate::objects::{Location, ObjectError, SegmentObjects};
 
 /// Why [`create_cluster`] or [`mark_archive`] failed. It has removed whatever it had created.
@@ -89,7 +88,8 @@ fn create_archive_directory(archive: &ArchiveConfig) -> Result<(), CreateError> 
     if let Location::Directory(path) =
         archive.parse_location().map_err(ConfigError::InvalidValue)?
     {
-        create_private_directory(&path).map_err(|cause| CreateError::Io { path, cause })?;
+        vsrlog_storage::create_directory(&path, 0o700)
+            .map_err(|cause| CreateError::Io { path, cause })?;
     }
     Ok(())
 }
@@ -224,8 +224,7 @@ impl CreatedPaths {
     fn create_missing_ancestors(&mut self, path: &Path) -> Result<(), CreateError> {
         self.ancestors =
             path.ancestors().take_while(|path| !path.exists()).map(Path::to_owned).collect();
-        fs::create_dir_all(path).map_err(create_io_error(path))?;
-        self.ancestors.iter().filter_map(|path| path.parent()).try_for_each(sync_directory)
+        vsrlog_storage::create_directory(path, 0o777).map_err(create_io_error(path))
     }
 
     fn create_directory(&mut self, path: &Path) -> Result<(), CreateError> {

@@ -145,7 +145,7 @@ fn issue_certificate(arguments: IssueArguments) -> anyhow::Result<()> {
     let issued = authority.issue_certificate(&identity)?;
     let directory =
         arguments.output_directory.unwrap_or(config.authority_certificate.with_file_name(""));
-    std::fs::create_dir_all(&directory)
+    vsrlog_storage::create_directory(&Path::new(".").join(&directory), 0o777)
         .with_context(|| format!("cannot create {}", directory.display()))?;
     let [path, key_path] =
         ["pem", "key"].map(|suffix| directory.join(format!("{file_stem}.{suffix}")));

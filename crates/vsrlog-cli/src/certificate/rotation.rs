@@ -84,6 +84,7 @@ pub(super) fn add_authority(config: &Config) -> anyhow::Result<()> {
     // Unlike a rename, this keeps the owner and the mode of `key_path`.
     copy_key(&new_key_path, key_path)?;
     std::fs::remove_file(&new_key_path)
+        .and_then(|()| vsrlog::files::sync_directory(&new_key_path.with_file_name(".")))
         .with_context(|| format!("cannot delete {}", new_key_path.display()))?;
     Ok(writeln!(
         std::io::stdout(),

@@ -122,10 +122,6 @@ impl<D: Disk> Disk for DelayedDisk<D> {
         self.inner.sync_all_files()
     }
 
-    fn get_file_fingerprint(&self, name: &str) -> io::Result<u32> {
-        self.inner.get_file_fingerprint(name)
-    }
-
     fn sync_directory(&self) -> io::Result<()> {
         self.delay.wait_for_duration();
         self.inner.sync_directory()

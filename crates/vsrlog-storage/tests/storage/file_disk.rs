@@ -66,21 +66,15 @@ fn s6_changed_short_and_missing_files_are_damaged_ranges() {
 }
 
 #[test]
-fn fingerprint_survives_writes_and_differs_in_a_copy() {
+fn copy_of_a_directory_opens() {
     let (original, copy) = (create_directory(), create_directory());
-    let read_fingerprint =
-        |path| FileDisk::open(path).unwrap().get_file_fingerprint("superblock-a").unwrap();
     let entries = write_log(original.path());
-    let fingerprint = read_fingerprint(original.path());
     for entry in fs::read_dir(original.path()).unwrap().map(Result::unwrap) {
         fs::copy(entry.path(), copy.path().join(entry.file_name())).unwrap();
     }
 
     assert_opened_log(&mut open_storage(original.path()), &entries);
     assert_opened_log(&mut open_storage(copy.path()), &entries);
-
-    assert_eq!(read_fingerprint(original.path()), fingerprint);
-    assert_ne!(read_fingerprint(copy.path()), fingerprint);
 }
 
 #[test]

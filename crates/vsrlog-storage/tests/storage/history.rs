@@ -134,7 +134,6 @@ fn opening_takes_as_many_disk_calls_after_many_segments_as_after_one() {
         for number in 0..checkpoint_count {
             checkpoint = write_checkpoint(&checkpoint, number).unwrap().0;
         }
-        // Only the first opening of a copy syncs its history.
         let disk = Arc::new(disk.copy_without_sync());
         open_store(&disk);
         let first_count = disk.get_operation_count();

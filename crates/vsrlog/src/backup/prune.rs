@@ -85,8 +85,10 @@ fn delete_other_contents(
         storage.delete_staged_files(&prefix, |_| true)?;
         let mut names = storage.list_children(&prefix)?;
         names.retain(|name| !retained.contains(name) && parse_generation(name) < generation);
-        storage.delete_objects(&names, &|| repository.confirm_lock())
+        storage.delete_objects(&names, &|| repository.confirm_lock())?;
+        Ok(storage.sync_deletions(&prefix)?)
     })?;
+    storage.sync_deletions(CHUNK_PREFIX)?;
     contents.segments.delete_before(first_segment_number, &|| repository.confirm_lock())?;
     Ok(())
 }

@@ -35,7 +35,6 @@ pub(crate) use self::lock::WriterLock;
 use self::redaction::redact_secrets;
 use self::root_identity::RootIdentity;
 pub(crate) use self::segments::SegmentObjects;
-use crate::files::create_private_directory;
 pub(crate) use vsrlog_client::location::Location;
 
 /// The limit of a call, including its retries.
@@ -169,7 +168,17 @@ impl ObjectStorage {
     /// Creates a missing directory, which only its owner can read. A bucket must exist.
     pub(crate) fn create_directory(&self) -> Result<(), ObjectError> {
         let Location::Directory(path) = &self.location else { return Ok(()) };
-        create_private_directory(path).map_err(|error| self.create_error("create", "", error))
+        vsrlog_storage::create_directory(path, 0o700)
+            .map_err(|error| self.create_error("create", "", error))
+    }
+
+    /// Makes the names durable that lead to an existing directory.
+    fn sync_root_ancestors(&self) -> Result<(), ObjectError> {
+        let Location::Directory(root) = self.location.clone() else { return Ok(()) };
+        self.run_attempt("sync", "", TIMEOUT, |_, _| async move {
+            let task = tokio::task::spawn_blocking(move || vsrlog_storage::sync_ancestors(&root));
+            task.await?.map_err(convert_io_error)
+        })
     }
 
     /// Creates or replaces an object.
@@ -182,13 +191,30 @@ impl ObjectStorage {
     /// Makes the existing object or prefix `name` durable, with the directories that lead to it. A writer that
     /// was interrupted leaves them visible but unsynced. A bucket shows only durable objects.
     pub(crate) fn sync_object(&self, name: &str) -> Result<(), ObjectError> {
+        self.sync_paths(name, Err)
+    }
+
+    /// Makes the deletions directly below `prefix` durable, also those of an interrupted process. A deletion removes
+    /// the directories that it leaves empty, so `prefix` may be missing.
+    pub(crate) fn sync_deletions(&self, prefix: &str) -> Result<(), ObjectError> {
+        self.sync_paths(prefix, staged_files::ignore_missing)
+    }
+
+    /// Syncs `name` and each directory from there up to the root, and passes each error to `handle_error`.
+    fn sync_paths(
+        &self,
+        name: &str,
+        handle_error: fn(std::io::Error) -> std::io::Result<()>,
+    ) -> Result<(), ObjectError> {
         let Location::Directory(root) = &self.location else { return Ok(()) };
         let paths =
             Vec::from_iter(std::path::Path::new(name).ancestors().map(|path| root.join(path)));
-        let sync_paths =
-            move || paths.iter().try_for_each(|path| std::fs::File::open(path)?.sync_all());
-        self.run_call("sync", name, TIMEOUT, |_, _| async move {
-            tokio::task::spawn_blocking(sync_paths).await?.map_err(convert_io_error)
+        let sync_path = move |path: &PathBuf| {
+            std::fs::File::open(path).and_then(|file| file.sync_all()).or_else(handle_error)
+        };
+        self.run_call("sync", name, TIMEOUT, move |_, _| async move {
+            let task = tokio::task::spawn_blocking(move || paths.iter().try_for_each(sync_path));
+            task.await?.map_err(convert_io_error)
         })
     }
 
@@ -238,7 +264,7 @@ impl ObjectStorage {
     }
 
     /// Deletes those of `names` that exist. `confirm` is called before each attempt, so that the repetition of a
-    /// throttled deletion does not outlive the [`WriterLock`] of its caller.
+    /// throttled deletion does not outlive the [`WriterLock`] of its caller. [`Self::sync_deletions`] makes them durable.
     pub(crate) fn delete_objects<E: From<ObjectError>>(
         &self,
         names: &[String],

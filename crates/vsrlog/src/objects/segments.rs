@@ -67,6 +67,7 @@ impl SegmentObjects {
     }
 
     pub(crate) fn write_marker(&self) -> Result<(), ObjectError> {
+        self.storage.sync_root_ancestors()?;
         self.storage.write_object(&self.get_marker_name(), Bytes::new())
     }
 
@@ -94,7 +95,7 @@ impl SegmentObjects {
         self.read_content(id)?.map(drop).ok_or_else(error)
     }
 
-    /// Deletes the segments whose numbers are below `number`, in ascending order. `confirm` is called
+    /// Durably deletes the segments whose numbers are below `number`, in ascending order. `confirm` is called
     /// before each deletion.
     pub(crate) fn delete_before<E: From<ObjectError>>(
         &self,
@@ -112,9 +113,12 @@ impl SegmentObjects {
                 let objects = self.list_below(&second, "", 12, number)?;
                 let names: Vec<_> = objects.into_iter().map(|(name, _)| name).collect();
                 self.storage.delete_objects(&names, confirm)?;
+                self.storage.sync_deletions(&second)?;
             }
+            // An interrupted call may have removed a directory, which is then no longer listed.
+            self.storage.sync_deletions(&first)?;
         }
-        Ok(())
+        Ok(self.storage.sync_deletions(&self.prefix)?)
     }
 
     /// Returns the children of `prefix` whose `digit_count` digits, after `parent_digits`, start a number

@@ -125,10 +125,6 @@ impl Disk for PacedDisk {
         self.inner.sync_all_files()
     }
 
-    fn get_file_fingerprint(&self, name: &str) -> io::Result<u32> {
-        self.inner.get_file_fingerprint(name)
-    }
-
     fn sync_directory(&self) -> io::Result<()> {
         self.inner.sync_directory()
     }

@@ -76,10 +76,6 @@ impl Disk for FaultyDisk {
         self.inner.sync_all_files()
     }
 
-    fn get_file_fingerprint(&self, name: &str) -> io::Result<u32> {
-        self.inner.get_file_fingerprint(name)
-    }
-
     fn get_block_count(&self, name: &str) -> io::Result<u64> {
         self.inner.get_block_count(name)
     }
