@@ -8,7 +8,7 @@
 - **Fix:** one peer's deletion suffices if full disks stop the cluster, the reserve is exhausted, the checkpoint is blocked,
   the peer's checkpoint is in the replica's committed log, and no divergence is known. Resident segments stay.
 - **Test:** `trim_frees_a_replica_whose_checkpoint_does_not_fit_while_another_is_paused`.
-- **Cost:** in that state, a replica follows the wrong deletion of a nondeterministic peer whose divergence is undetected,
-  and then counts towards the quorum that deletes from the archive.
+- **Cost:** in that state, a replica follows the wrong deletion of a nondeterministic peer whose divergence is undetected.
+  [That no longer spreads](adopted-deletion-counts-toward-quorum.md).
 - **Rejected:** a state transfer needs space for the same segments as the blocked checkpoint.
 - **Still open:** the log can consume the reserve (storage-4). If no replica can write its checkpoint, nothing is freed.

@@ -1,7 +1,7 @@
 //! Which segments a replica holds, as a few ranges, and the file that remembers it.
 //!
-//! The file only saves work: it is written after what it describes, and without it the replica verifies its
-//! segments again. Opening the history therefore reads two blocks.
+//! The file only saves work: it lists a segment after that is written, and drops it before it is deleted. Without it
+//! the replica verifies its segments again. Opening the history therefore reads two blocks.
 
 use std::ops::Range;
 
@@ -33,6 +33,9 @@ pub(super) struct SegmentInventory {
     /// The first segment that a deletion up to `deleted_stamp` leaves.
     pub(super) start: Position,
     pub(super) deleted_stamp: u64,
+    /// The `deleted_stamp` that the deletions amount to which the replica has adopted from its peers.
+    #[serde(skip)]
+    pub(super) adopted_stamp: u64,
     /// The segments whose files were complete when they were last read or written, apart from lost blocks.
     #[serde(skip)]
     pub(super) local: RangeSet<Position>,
@@ -146,7 +149,12 @@ impl SegmentInventory {
         let (local, lost) = (Vec::from_iter(self.local.iter()), Vec::from_iter(self.lost.iter()));
         // These come last, so that the zero padding of an older file decodes as their defaults.
         // The flag is unused.
-        let suffix = (self.archive.local_fingerprint, false, self.archive.unverified_end);
+        let suffix = (
+            self.archive.local_fingerprint,
+            false,
+            self.archive.unverified_end,
+            self.adopted_stamp,
+        );
         let bytes = postcard::to_stdvec(&(sequence, self, local, lost, suffix))
             .expect("integers are encodable");
         let mut block = [0; BLOCK_SIZE];
@@ -164,9 +172,10 @@ impl SegmentInventory {
                 Vec<Range<u64>>,
                 _,
             ) = postcard::from_bytes(decode_block(FILE_ID, 0, block)?).ok()?;
-            let suffix: (u64, bool, u64) = suffix;
+            let suffix: (u64, bool, u64, u64) = suffix;
             let archive = &mut inventory.archive;
-            (archive.local_fingerprint, _, archive.unverified_end) = suffix;
+            (archive.local_fingerprint, _, archive.unverified_end, inventory.adopted_stamp) =
+                suffix;
             let (local, lost) = (local.into_iter().collect(), lost.into_iter().collect());
             Some((sequence, Self { local, lost, ..inventory }))
         };

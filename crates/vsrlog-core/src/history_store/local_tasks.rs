@@ -8,6 +8,7 @@ use super::segment::SegmentId;
 use super::staging::STAGED_FILE_FLAG;
 use super::store::SharedState;
 use super::worker::{HistoryWorker, MAX_PROBED_COUNT, Step, StepOutcome, Task, TaskResult};
+use crate::checkpoint::CheckpointError;
 
 /// Each step checks that this many files exist.
 const PROBED_FILE_COUNT: usize = 4;
@@ -85,6 +86,7 @@ impl HistoryWorker {
             let inventory = &self.store.lock_state().inventory;
             (inventory.start, inventory.deleted_stamp)
         };
+        let mut adopted_stamp = 0;
         if deleted_stamp != root.deleted_stamp {
             start = step.history.find_position(root.deleted_stamp, start.offset)?;
         } else if step.command.is_disk_full && deleted_end > start.number {
@@ -92,11 +94,16 @@ impl HistoryWorker {
             let first_kept = step.history.find_segment(deleted_end)?;
             start =
                 first_kept.map_or(resident_start, |entry| entry.range.start.min(resident_start));
+            if let Some(number) = start.number.checked_sub(1) {
+                let last_deleted = step.history.find_segment(number)?;
+                adopted_stamp = last_deleted.map_or(0, |entry| entry.stamp.saturating_add(1));
+            }
         } else {
             return Ok(StepOutcome::Idle);
         }
         let state = &mut *self.store.lock_state();
         (state.inventory.start, state.inventory.deleted_stamp) = (start, root.deleted_stamp);
+        state.inventory.adopted_stamp = state.inventory.adopted_stamp.max(adopted_stamp);
         state.remove_local_before(start);
         state.damaged_in_archive.retain(|&number| number >= start.number);
         if start.number > 0 {
@@ -173,6 +180,11 @@ impl HistoryWorker {
         };
         if numbers.is_empty() {
             return Ok(StepOutcome::Idle);
+        }
+        // After a crash, a missing file that the saved inventory lists is damage. A full disk needs the deletion first.
+        match self.store.save_inventory() {
+            Err(CheckpointError::DiskFull) => {}
+            result => result?,
         }
         for number in numbers.take(MAX_PROBED_COUNT) {
             if self.skip_retained_file(number) {

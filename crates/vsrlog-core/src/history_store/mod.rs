@@ -27,6 +27,8 @@ mod segment_table;
 mod staging;
 mod store;
 mod summary;
+#[cfg(test)]
+mod tests;
 mod transfer;
 mod verification;
 mod worker;

@@ -13,13 +13,15 @@ use crate::checkpoint::CheckpointError;
 pub(super) struct SegmentEntry {
     pub(super) id: SegmentId,
     pub(super) range: Range<Position>,
+    /// The highest stamp in this segment and the earlier ones.
+    pub(super) stamp: u64,
 }
 
 impl From<Item> for SegmentEntry {
-    fn from(Item { first_key, segment: id, .. }: Item) -> Self {
+    fn from(Item { first_key, segment: id, stamp, .. }: Item) -> Self {
         let start = Position { number: id.number, offset: first_key as u64 };
         let end = Position { number: id.number + 1, offset: start.offset + id.get_object_size() };
-        Self { id, range: start..end }
+        Self { id, range: start..end, stamp }
     }
 }
 

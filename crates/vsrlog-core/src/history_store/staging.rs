@@ -134,55 +134,13 @@ impl TieredStore {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
-    use std::ops::Range;
-    use std::sync::{Arc, Mutex};
+    use std::sync::Arc;
 
     use super::*;
     use crate::checkpoint::MemoryChunkStore;
     use crate::checkpoint::block::BLOCK_SIZE;
     use crate::history_store::SegmentFiles;
-
-    #[derive(Default)]
-    struct MemoryFiles(Mutex<BTreeMap<u64, Vec<u8>>>);
-
-    impl SegmentFiles for MemoryFiles {
-        fn allocate_segment(&self, number: u64, size: u64, _: bool) -> Result<(), CheckpointError> {
-            lock(&self.0).entry(number).or_default().resize(size as usize, 0);
-            Ok(())
-        }
-
-        fn read_blocks(
-            &self,
-            number: u64,
-            blocks: Range<usize>,
-        ) -> Result<Vec<u8>, CheckpointError> {
-            let mut file = lock(&self.0).get(&number).cloned().unwrap_or_default();
-            file.resize(blocks.end * BLOCK_SIZE, 0);
-            Ok(file.split_off(blocks.start * BLOCK_SIZE))
-        }
-
-        fn write_blocks(
-            &self,
-            number: u64,
-            first_block: usize,
-            bytes: &[u8],
-        ) -> Result<(), CheckpointError> {
-            if let Some(file) = lock(&self.0).get_mut(&number) {
-                file[first_block * BLOCK_SIZE..][..bytes.len()].copy_from_slice(bytes);
-            }
-            Ok(())
-        }
-
-        fn get_size(&self, number: u64) -> Result<u64, CheckpointError> {
-            Ok(lock(&self.0).get(&number).map_or(0, |file| file.len() as u64))
-        }
-
-        fn delete_segment(&self, number: u64) -> Result<(), CheckpointError> {
-            lock(&self.0).remove(&number);
-            Ok(())
-        }
-    }
+    use crate::history_store::tests::MemoryFiles;
 
     #[test]
     fn staged_file_is_kept_until_the_file_of_its_segment_is_complete() {

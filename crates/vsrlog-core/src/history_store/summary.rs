@@ -11,6 +11,8 @@ pub struct HistorySummary {
     pub lineage: Lineage,
     /// The segments below are deleted.
     pub deleted_end: u64,
+    /// Whether the sender has deleted some of those for lack of space, although its own checkpoint keeps them.
+    pub is_deletion_adopted: bool,
     /// The sender relies on the archive for the segments below. It exceeds `archived_end` while a moved archive
     /// is verified.
     pub evicted_end: u64,
@@ -32,6 +34,11 @@ pub struct HistorySummary {
 }
 
 impl HistorySummary {
+    /// Returns what the sender contributes to a quorum's deletion. An adopted one only repeats a peer, which may be wrong.
+    pub(crate) fn get_computed_deleted_end(&self) -> u64 {
+        if self.is_deletion_adopted { 0 } else { self.deleted_end }
+    }
+
     /// Returns the number below which the segments are deleted or evicted.
     pub(crate) fn get_dropped_end(&self) -> u64 {
         self.evicted_end.max(self.deleted_end)
@@ -67,7 +74,8 @@ impl From<HistorySummary> for PackedHistorySummary {
             numbers: numbers.map(|number| std::array::from_fn(|index| number.to_le_bytes()[index])),
             flags: u32::from(summary.is_complete)
                 | u32::from(summary.can_compute_segments) << 1
-                | u32::from(summary.has_lost_segments) << 2,
+                | u32::from(summary.has_lost_segments) << 2
+                | u32::from(summary.is_deletion_adopted) << 3,
         }
     }
 }
@@ -92,6 +100,7 @@ impl From<PackedHistorySummary> for HistorySummary {
             archived_end,
             archive_tag: packed.archive_tag,
             damaged_object_end,
+            is_deletion_adopted: packed.flags & 8 != 0,
             has_lost_segments: packed.flags & 4 != 0,
             is_complete: packed.flags & 1 != 0,
             can_compute_segments: packed.flags & 2 != 0,
@@ -106,7 +115,7 @@ mod tests {
     #[test]
     fn packing_keeps_every_field() {
         let mut bytes: [u8; 56] = std::array::from_fn(|index| 255 - index as u8);
-        for flags in 0..8_u32 {
+        for flags in 0..16_u32 {
             bytes[52..].copy_from_slice(flags.as_bytes());
             let packed = PackedHistorySummary::read_from_bytes(&bytes).unwrap();
             assert_eq!(PackedHistorySummary::from(HistorySummary::from(packed)), packed);

@@ -367,6 +367,7 @@ impl HistoryWorker {
         let summary = HistorySummary {
             lineage: root.last_segment.map(SegmentId::get_lineage).unwrap_or_default(),
             deleted_end: inventory.start.number,
+            is_deletion_adopted: inventory.adopted_stamp > root.deleted_stamp,
             evicted_end,
             complete_end: inventory.find_local_end(inventory.start.number.max(evicted_end)),
             archived_end: archive.archived_end.number,

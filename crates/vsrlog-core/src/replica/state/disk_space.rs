@@ -269,7 +269,9 @@ impl StateManager {
             ..=context.consensus.get_commit();
         (context.peers.iter_linked())
             .filter(|(_, heartbeat)| unsaved_ops.contains(&heartbeat.checkpoint.head.op))
-            .map(|(_, heartbeat)| HistorySummary::from(heartbeat.history).deleted_end)
+            .map(|(_, heartbeat)| {
+                HistorySummary::from(heartbeat.history).get_computed_deleted_end()
+            })
             .fold(0, u64::max)
     }
 }

@@ -311,8 +311,9 @@ impl StateManager {
             peer_damaged_object_end: (context.iter_peer_histories())
                 .map(|(_, summary)| summary.damaged_object_end)
                 .fold(0, u64::max),
-            deleted_end: (context.consensus.get_membership())
-                .find_replicated_value(deleted_ends.map(|(id, summary)| (id, summary.deleted_end))),
+            deleted_end: (context.consensus.get_membership()).find_replicated_value(
+                deleted_ends.map(|(id, summary)| (id, summary.get_computed_deleted_end())),
+            ),
             unapplied_deleted_end: self.get_unapplied_deleted_end(context),
             first_peer_number: (context.iter_peer_histories())
                 .filter(|(_, summary)| summary.complete_end > summary.get_dropped_end())
