@@ -175,6 +175,18 @@ mod tests {
         assert_eq!(refusals, [false, false, true, true, false]);
     }
 
+    /// Known bug: a read error that lasts for a second counts as a loss.
+    #[test]
+    #[should_panic(expected = "intact data is refused")]
+    fn sole_member_refuses_no_request_for_a_longer_transient_read_error() {
+        let (mut awaited, (body, failed_read)) = (AwaitedData::default(), create_request());
+        for time_s in 0..5 {
+            let now = Instant(0) + Duration::from_secs(time_s);
+            let is_lost = awaited.record_attempt(&body, failed_read, ReplicaSet::default(), now);
+            assert!(!is_lost, "intact data is refused after {time_s} s");
+        }
+    }
+
     #[test]
     fn check_is_repeated_after_its_own_duration_until_the_retries_end() {
         let (mut awaited, (body, failed_read)) = (AwaitedData::default(), create_request());
