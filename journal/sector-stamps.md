@@ -123,4 +123,12 @@ The tracking of stamped space is deleted. A boot no longer fills recycled segmen
 
 One more synchronous write of 4 KiB before each acknowledgement. The latency of `mission`, with the two builds run alternately:
 
-Not measured yet.
+| 60 s each, pinned, all verified | e037aad9: p50, p99 (steal) | cb7bd53a: p50, p99 (steal) |
+|---|---|---|
+| Warm-up | 6.2, 12.9 ms (0.01) | 6.4, 15.9 ms (0.01) |
+| 1 | 5.6, 13.8 ms (0.00) | 6.1, 8.6 ms (0.01) |
+| 2 | 6.3, 24.0 ms (0.20) | 7.1, 38.7 ms (0.16) |
+| 3 | 6.3, 11.4 ms (0.14) | 6.6, 16.2 ms (0.03) |
+
+The p50 is 0.2 to 0.8 ms higher in every pair. The p99 is higher in three pairs of four, but varies more between runs than between builds.
+The newer build also has the check of the service time, which adds no I/O.
