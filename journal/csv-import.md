@@ -25,3 +25,49 @@ That alone would pay a row twice if it succeeded in a second attempt, and `reset
 
 An import of 10 million rows with a date and a text reference took 41 s, of which the command used 30 s of CPU time. That is one run against three replicas with 1 million accounts and their directories
 in memory, on a busy machine. The trial balance then equalled the sum of the file.
+
+## The second design
+
+### Problem
+
+An independent tester (a model) reproduced 21 bugs in the design above, after several rounds of patches. They had three causes. The id of a row was a hash of its
+values, so an edit of a paid row made a new row, and nothing could list what a name had paid. `NotFound` and `id_out_of_window` counted as final, although a running
+import or a `reset-time` can change both: 600,000 rows made 1,104,000 payments. And the parser accepted files that had two readings.
+
+### Identity
+
+| Option | Why not, or why |
+|---|---|
+| Binding a name to the hash of its file | It is the least code. But corrections then need a new name, and a repetition of the old name pays the declined original beside its correction. |
+| A required column that identifies rows | Most files from banks and spreadsheets have none. |
+| Passing the previous file with each correction | People correct a file in place. |
+| An id from the attempt and the row's index | Chosen. An attempt stores its row count, so a lookup of all its ids returns what it paid, without its file. |
+
+A file is accepted only if each paid transfer has a row of its own in it. So the payments of a name are always rows of the latest accepted file, whatever was edited, and the
+stored options and the probing of ordinals are gone. One ambiguity remains: whether a row is the paid one or an equal unpaid one. It cannot cause a second payment,
+but it can hide a missing one, so such a file is refused if it is short enough to be a remainder, or if its ignored cells have changed.
+
+Opening balances keep their ids, because an account identifies its row without a guess, and because one name may cover a file for each currency.
+
+### Finality
+
+| Option | Why not, or why |
+|---|---|
+| Never leaving an unused id | An import that was interrupted for more than a day could not be resumed. |
+| Recording that an attempt has expired, and checking that before each batch | A process that is paused between the check and the batch still pays after a reset. |
+| A guard transfer that is linked to each row | It doubles the history. One guard for each batch fails with the first declined row. |
+| Deciding each unused id with a declined transfer | It needs no change of the ledger, but adds a record for each unsent row, and cannot decide an id outside the window. |
+| A batch that executes only while an account does not exist | Chosen. The next attempt creates that account. It adds no state, but needs version 2 of the ledger. |
+
+The declined transfers remain for attempts without a guard: those of release 0.2.0, and those that begin before a cluster has activated version 2. Refusing imports until
+then would stop them for as long as one member is down. For such an attempt, one case is open: its process stays paused while log time jumps by more than a day, another
+import takes over, and log time is reset.
+
+The ids of release 0.2.0 cannot be listed by lookups. An option that states that the file is unchanged would have put the guess on the user, so the import finds them with an export.
+
+One batch is in flight at a time. With four, a refused batch was followed by three that executed.
+
+### Parser
+
+Requiring `--control-sum`, and naming every unknown column, would have refused nearly every ordinary file. The parser instead refuses the signs of damage and the unknown columns that
+state a currency, a direction, a status or uniqueness. That list cannot be complete, so every other ignored column still gets a note.

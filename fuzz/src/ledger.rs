@@ -99,7 +99,9 @@ fn check_body(
         let results =
             decode_results(&reply, packed.unpack_transfers().len(), TransferResult::from_code);
         // Format 1 reserved the header's options.
-        let is_supported = context.format > 1 || body[2..4] == [0, 0];
+        // These contexts have version 1, which has no guards.
+        let is_supported =
+            (context.format > 1 || body[2..4] == [0, 0]) && packed.get_guard().is_none();
         assert_eq!(results.is_ok(), is_supported, "{:?}", results.err());
     }
     write.is_ok()

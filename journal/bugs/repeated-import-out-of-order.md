@@ -5,4 +5,4 @@
 - **Cause:** The import went through its attempts one after the other, and a new row belongs to the first. Zero balances were dropped while the file was read.
 - **Fix:** Lookups first find each row's attempt, and one pass submits all rows. Zero balances take part in those lookups. A repeated account is refused.
 - **Tests:** `import::repetition_executes_declined_and_new_rows_in_the_order_of_the_file` and `import::zero_balances_and_repeated_accounts_are_checked`.
-- **Limit:** Rows whose attempt leaves the id window during the import still follow in a second pass. In an idle ledger, the import's own first batch can move the window.
+- **Later:** [The second design](../csv-import.md#the-second-design) replaced these lookups.

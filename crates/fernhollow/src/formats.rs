@@ -11,3 +11,6 @@ pub(crate) const FOURTH_FORMAT: u32 = 4;
 pub(crate) const FIFTH_FORMAT: u32 = 5;
 /// From this format on, the index has wide hashes for the ids of crowded milliseconds.
 pub(crate) const SIXTH_FORMAT: u32 = 6;
+
+/// The [version](vsrlog::ApplyContext::version) from which a batch of transfers can have a guard.
+pub(crate) const SECOND_VERSION: u32 = 2;

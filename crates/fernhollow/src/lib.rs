@@ -35,8 +35,8 @@ pub use records::{
     TableLimits, TableUsage, Transfer, compose_transfer_id, get_id_time_ms,
 };
 pub use results::{AccountResult, Refusal, TransferResult};
-pub use wire::MAX_BATCH_SIZE;
 pub use wire::history::DeletionBound;
+pub use wire::{MAX_BATCH_SIZE, TransferGuard};
 
 /// Compiles the code in the manual. `docs/` holds links to its pages.
 #[cfg(doctest)]

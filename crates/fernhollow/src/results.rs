@@ -67,6 +67,8 @@ define_codes! {
             "a replica has no memory for more accounts, holds or references; an operator must raise its memory limit";
         LimitOutOfRange = 12, "limit_out_of_range",
             "reference_age_s is zero, or max_reference_count exceeds 2147483648";
+        GuardFailed = 13, "guard_failed",
+            "the account required_id of the guard does not exist, or the account forbidden_id exists";
     }
 }
 

@@ -39,8 +39,8 @@ use self::writer::{PendingWrite, WriteReply, Writer};
 use crate::records::{Account, AccountState, AccountUpdate, Summary, Transfer};
 use crate::results::{AccountResult, TransferResult};
 use crate::wire::{
-    LedgerTime, MAX_BATCH_SIZE, Operation, ReplyError, ReplyItem, Write, decode_reply,
-    decode_result_range, encode_request, encode_transfers,
+    LedgerTime, MAX_BATCH_SIZE, Operation, ReplyError, ReplyItem, TransferGuard, Write,
+    decode_reply, decode_result_range, encode_guarded_transfers, encode_request, encode_transfers,
 };
 
 /// The failure of a whole call. The failures of single items are results, not errors.
@@ -301,6 +301,18 @@ impl WriteBatch<TransferResult> {
     pub fn from_transfers(transfers: &[Transfer]) -> Result<Self, LedgerError> {
         check_batch_size(transfers.len())?;
         let body = encode_transfers(transfers).into();
+        Ok(Self { body, item_count: transfers.len(), decode_result: TransferResult::from_code })
+    }
+
+    /// Encodes a batch that executes `transfers` only while `guard` holds. Otherwise the ledger refuses it with
+    /// [`Refusal::GuardFailed`](crate::Refusal::GuardFailed). Until the cluster has activated version 2 of the ledger,
+    /// the refusal is [`Refusal::UnsupportedOperation`](crate::Refusal::UnsupportedOperation).
+    pub fn from_guarded_transfers(
+        guard: TransferGuard,
+        transfers: &[Transfer],
+    ) -> Result<Self, LedgerError> {
+        check_batch_size(transfers.len())?;
+        let body = encode_guarded_transfers(guard, transfers).into();
         Ok(Self { body, item_count: transfers.len(), decode_result: TransferResult::from_code })
     }
 }

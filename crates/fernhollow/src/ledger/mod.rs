@@ -62,7 +62,8 @@ use crate::results::Refusal;
 use crate::table::IdHasher;
 use crate::wire::history::HistoryWrite;
 use crate::wire::{
-    LedgerTime, MAX_BATCH_SIZE, Query, Write, begin_reply, encode_items, encode_refusal,
+    LedgerTime, MAX_BATCH_SIZE, Query, TransferGuard, Write, begin_reply, encode_items,
+    encode_refusal,
 };
 
 /// What one id of the window counts against the local disk budget. It typically takes 25 bytes, and
@@ -281,6 +282,13 @@ impl Ledger {
         }
     }
 
+    fn check_guard(&self, guard: TransferGuard) -> Result<(), Refusal> {
+        match self.find_account_rows([guard.required_id, guard.forbidden_id].into_iter())[..] {
+            [Some(_), None] => Ok(()),
+            _ => Err(Refusal::GuardFailed),
+        }
+    }
+
     fn get_time(&self) -> LedgerTime {
         let window = self.history.get_window();
         LedgerTime {
@@ -305,6 +313,10 @@ fn check_table_limits(context: &ApplyContext, limits: &TableLimits) -> Result<()
 impl StateMachine for Ledger {
     fn get_name() -> &'static str {
         crate::formats::NAME
+    }
+
+    fn get_version(&self) -> u32 {
+        SECOND_VERSION
     }
 
     fn supports_first_format() -> bool {
@@ -353,12 +365,15 @@ impl StateMachine for Ledger {
         if context.is_refused {
             return encode_refusal(self.get_time(), Refusal::DataDamaged);
         }
-        let decoded = Write::decode_supported(request, context.format);
+        let decoded = Write::decode_supported(request, context.format, context.version);
         let write = match &decoded {
             Ok(write) => write,
             Err(refusal) => return encode_refusal(self.get_time(), *refusal),
         };
         let admission = match write {
+            Write::CreateTransfers(transfers) => {
+                transfers.get_guard().map_or(Ok(()), |guard| self.check_guard(guard))
+            }
             Write::History(edit) => self.check_edit(context, edit),
             Write::SetTableLimits(limits) => check_table_limits(context, limits),
             Write::StoreIndexEntries(item) => self.store_index_part(context, item),
@@ -450,6 +465,10 @@ impl StateMachine for Ledger {
 
     fn prepare(&mut self, request: &Bytes) -> Option<Prepared> {
         let Ok(Write::CreateTransfers(transfers)) = Write::decode(request) else { return None };
+        // Only `apply` checks a guard.
+        if transfers.get_guard().is_some() {
+            return None;
+        }
         if request.len() <= MAX_SMALL_REQUEST_BYTES {
             self.queue_small_batch(&transfers);
             return None;

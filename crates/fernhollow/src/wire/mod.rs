@@ -22,7 +22,7 @@ use self::history::{HistoryQuery, HistoryWrite, decode_single_item};
 pub use self::items::ReplyItem;
 pub use self::transfers::PackedTransfers;
 pub(crate) use self::transfers::TransferItem;
-use crate::formats::{FIFTH_FORMAT, FIRST_FORMAT, SIXTH_FORMAT};
+use crate::formats::{FIFTH_FORMAT, FIRST_FORMAT, SECOND_VERSION, SIXTH_FORMAT};
 use crate::records::{
     Account, AccountUpdate, OptionalWords, TableLimits, Transfer, define_records,
 };
@@ -103,6 +103,8 @@ pub enum Operation {
     ListIndexEntries = 29,
     /// A write whose item is an [`IndexPart`](old_index::IndexPart).
     StoreIndexEntries = 30,
+    /// A write whose item is a [`TransferGuard`], followed by a whole [`Operation::CreateTransfers`] request.
+    CreateGuardedTransfers = 31,
 }
 
 define_records! {
@@ -114,6 +116,14 @@ define_records! {
         ledger: u32,
         /// Zero.
         reserved: [u32; 3],
+    }
+    /// The condition under which a batch of transfers executes. By creating an account, one client can thus fence
+    /// the batches of another, also those that are already in transit.
+    TransferGuard {
+        /// An account that must exist.
+        required_id: u128,
+        /// An account that must not exist.
+        forbidden_id: u128,
     }
 }
 
@@ -197,6 +207,12 @@ pub fn encode_transfers(transfers: &[Transfer]) -> Vec<u8> {
     body
 }
 
+/// Encodes a [`Operation::CreateGuardedTransfers`] request.
+pub fn encode_guarded_transfers(guard: TransferGuard, transfers: &[Transfer]) -> Vec<u8> {
+    [encode_request(Operation::CreateGuardedTransfers, &[guard]), encode_transfers(transfers)]
+        .concat()
+}
+
 /// Returns the number of transfers whose request has at most `max_request_bytes` in any case.
 pub(crate) fn compute_max_batch_size(max_request_bytes: usize) -> usize {
     (max_request_bytes.saturating_sub(SPARE_BYTES) / MAX_TRANSFER_BYTES).min(MAX_BATCH_SIZE)
@@ -225,11 +241,15 @@ impl<'a> Write<'a> {
     /// Validates and decodes the body of a log entry.
     #[inline]
     pub fn decode(body: &'a [u8]) -> Result<Self, Refusal> {
-        Self::decode_supported(body, SIXTH_FORMAT)
+        Self::decode_supported(body, SIXTH_FORMAT, SECOND_VERSION)
     }
 
-    /// Refuses the operations that `format` did not have, so that its entries replay with their results.
-    pub(crate) fn decode_supported(body: &'a [u8], format: u32) -> Result<Self, Refusal> {
+    /// Refuses the operations that `format` or `version` did not have, so that their entries replay with their results.
+    pub(crate) fn decode_supported(
+        body: &'a [u8],
+        format: u32,
+        version: u32,
+    ) -> Result<Self, Refusal> {
         let (header, items) = decode_request_header(body)?;
         let is_current = format >= SIXTH_FORMAT;
         if header.options != 0 && !is_current {
@@ -237,9 +257,12 @@ impl<'a> Write<'a> {
         } else if header.operation == Operation::CreateAccounts as u8 {
             decode_batch(&header, items).map(Self::CreateAccounts)
         } else if header.operation == Operation::CreateTransfers as u8 {
-            let transfers =
-                PackedTransfers::decode(items, header.check_item_count()?, header.options);
-            transfers.map(Self::CreateTransfers).ok_or(Refusal::MalformedItems)
+            decode_transfers(&header, items).map(Self::CreateTransfers)
+        } else if is_current
+            && version >= SECOND_VERSION
+            && header.operation == Operation::CreateGuardedTransfers as u8
+        {
+            decode_guarded_transfers(&header, items).map(Self::CreateTransfers)
         } else if header.operation == Operation::PrefetchTransfers as u8 {
             decode_batch(&header, items).map(Self::PrefetchTransfers)
         } else if is_current && header.operation == Operation::UpdateAccounts as u8 {
@@ -258,6 +281,29 @@ impl<'a> Write<'a> {
             Err(Refusal::UnsupportedOperation)
         }
     }
+}
+
+fn decode_transfers<'a>(
+    header: &RequestHeader,
+    items: &'a [u8],
+) -> Result<PackedTransfers<'a>, Refusal> {
+    PackedTransfers::decode(items, header.check_item_count()?, header.options)
+        .ok_or(Refusal::MalformedItems)
+}
+
+fn decode_guarded_transfers<'a>(
+    header: &RequestHeader,
+    item: &'a [u8],
+) -> Result<PackedTransfers<'a>, Refusal> {
+    if header.item_count != 1 {
+        return Err(Refusal::ItemCountOutOfRange);
+    }
+    let (guard, request) = Unalign::ref_from_prefix(item).map_err(|_| Refusal::MalformedItems)?;
+    let (header, items) = decode_request_header(request)?;
+    if header.operation != Operation::CreateTransfers as u8 {
+        return Err(Refusal::MalformedItems);
+    }
+    Ok(decode_transfers(&header, items)?.with_guard(guard))
 }
 
 /// A valid request that only reads the ledger.

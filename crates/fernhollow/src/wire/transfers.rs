@@ -9,9 +9,10 @@ use std::ops::Range;
 
 use foldhash::fast::FixedState;
 use zerocopy::little_endian::U16;
-use zerocopy::{FromBytes, IntoBytes, transmute, transmute_ref};
+use zerocopy::{FromBytes, IntoBytes, Unalign, transmute, transmute_ref};
 
 use super::MAX_BATCH_SIZE;
+use super::TransferGuard;
 use super::column::{
     Bitmap, PackedColumn, SparseColumn, encode_bitmap, encode_scanned_column, encode_sparse_column,
 };
@@ -138,6 +139,7 @@ pub struct PackedTransfers<'a> {
     flags: PackedColumn<'a>,
     options: u16,
     optional_columns: &'a [u8],
+    guard: Option<&'a Unalign<TransferGuard>>,
 }
 
 /// A transfer whose accounts are indexes into the list of its request.
@@ -206,11 +208,21 @@ impl<'a> PackedTransfers<'a> {
             flags: PackedColumn::split_from::<u16>(body, transfer_count)?,
             options,
             optional_columns: body,
+            guard: None,
         };
         for _ in iter_word_indexes(options) {
             SparseColumn::split_from(body, transfer_count)?;
         }
         (body.is_empty() && usize::from(last_reference) < account_count).then_some(transfers)
+    }
+
+    pub(super) fn with_guard(self, guard: &'a Unalign<TransferGuard>) -> Self {
+        Self { guard: Some(guard), ..self }
+    }
+
+    /// Returns the condition under which the transfers execute, if they have one.
+    pub fn get_guard(&self) -> Option<TransferGuard> {
+        self.guard.map(Unalign::get)
     }
 
     /// Returns the transfers in order.

@@ -1,28 +1,26 @@
 //! `fernhollow import`.
 
-use fernhollow::{Account, Transfer, TransferResult, generate_transfer_id, get_id_time_ms};
-
 use crate::fixture::{TestCluster, expect_error, expect_success};
 
 impl TestCluster {
-    fn build_import(
+    pub(crate) fn build_import(
         &self,
         arguments: &str,
         content: impl AsRef<[u8]>,
     ) -> (std::process::Command, tempfile::NamedTempFile) {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, content).unwrap();
-        let mut command = self.build_client_command(&format!("import {arguments}"));
+        let mut command = self.build_client_command(format!("import {arguments}").trim_end());
         command.arg(file.path());
         (command, file)
     }
 
-    fn import_file(&self, arguments: &str, content: impl AsRef<[u8]>) -> String {
+    pub(crate) fn import_file(&self, arguments: &str, content: impl AsRef<[u8]>) -> String {
         let (mut command, _file) = self.build_import(arguments, content);
         expect_success(&mut command)
     }
 
-    fn expect_import_error(&self, arguments: &str, content: &str, expected: &str) {
+    pub(crate) fn expect_import_error(&self, arguments: &str, content: &str, expected: &str) {
         let (mut command, _file) = self.build_import(arguments, content);
         let output = command.output().unwrap();
         let error = String::from_utf8(output.stderr).unwrap();
@@ -79,12 +77,9 @@ fn correction_of_a_declined_row_does_not_repeat_an_equal_row() {
         assert!(output.contains(expected), "{output}");
         assert_eq!(cluster.get_balance("3"), 300);
     }
-    // A file with two of the equal rows has one that has not succeeded.
-    for expected in ["Imported 1 rows; 3 were", "Imported 0 rows; 4 were"] {
-        let output = cluster.import_file(arguments, build_rows([1, 2]));
-        assert!(output.contains(expected), "{output}");
-        assert_eq!(cluster.get_balance("3"), 400);
-    }
+    // This file lacks one of the paid rows.
+    cluster.expect_import_error(arguments, &build_rows([1, 2]), "that this file lacks");
+    assert_eq!(cluster.get_balance("3"), 300);
 }
 
 #[test]
@@ -219,12 +214,11 @@ fn repetition_with_another_notation_pays_nothing_twice() {
     let content = "from; to; amount; date; reference\n1; \"2\"; 1.200; 01/02/2027; \"INV 1\"\n";
     let arguments = "transfers --name rent --decimals 2 --decimal-mark . --date-order mdy";
     cluster.import_file(arguments, content);
-    for (value, other_value, expected) in [
-        ("2", "1", "had --decimals 2"),
-        (".", ",", "had --decimal-mark '.'"),
-        ("mdy", "dmy", "had --date-order mdy"),
-    ] {
-        cluster.expect_import_error(&arguments.replace(value, other_value), content, expected);
+    for (value, other_value) in
+        [("2", "1"), (".", ","), ("mdy", "dmy"), ("rent", "rent --ledger 2")]
+    {
+        let arguments = arguments.replace(value, other_value);
+        cluster.expect_import_error(&arguments, content, "differs under these options");
     }
     cluster.import_file(
         "transfers --name rent --decimals 2",
@@ -238,15 +232,16 @@ fn option_that_a_repetition_adds_cannot_change_later() {
     let cluster = TestCluster::create(1);
     let _processes = cluster.start_replicas();
     cluster.import_file("accounts", "account\n1\n2\n");
-    cluster.import_file("transfers --name rent", "from;to;amount\n1;2;1\n");
+    let mut content = "from;to;amount;date\n1;2;1;\n".to_owned();
+    cluster.import_file("transfers --name rent --decimals 0", &content);
     for (row, option, other_option) in [
         ("1;2;10;01/02/2027", "--date-order dmy", "--date-order mdy"),
-        ("1;2;2.000;", "--decimal-mark .", "--decimal-mark ,"),
+        ("1;2;2.000;", "--date-order dmy --decimal-mark .", "--date-order dmy --decimal-mark ,"),
     ] {
-        let content = format!("from;to;amount;date\n{row}\n");
-        cluster.import_file(&format!("transfers --name rent {option}"), &content);
-        let arguments = format!("transfers --name rent {other_option}");
-        cluster.expect_import_error(&arguments, &content, "an earlier import with this --name had");
+        content += &format!("{row}\n");
+        cluster.import_file(&format!("transfers --name rent --decimals 0 {option}"), &content);
+        let arguments = format!("transfers --name rent --decimals 0 {other_option}");
+        cluster.expect_import_error(&arguments, &content, "differs under these options");
     }
     assert_eq!(cluster.get_balance("2"), 13);
 }
@@ -263,44 +258,4 @@ fn spaces_before_quotes_do_not_change_a_file() {
         assert!(output.contains(expected), "{output}");
     }
     assert_eq!(cluster.get_balance("2"), 123_550);
-}
-
-/// The first attempt executes one row just before its ids leave the window.
-#[tokio::test(flavor = "multi_thread")]
-async fn import_that_is_repeated_after_the_id_window_pays_nothing_twice() {
-    let cluster = TestCluster::create(1);
-    let _processes = cluster.start_replicas();
-    cluster.create_initial_balance();
-    let client = cluster.connect_ledger().await;
-    let time_ms = get_id_time_ms(generate_transfer_id()) - 86_400_000 + 5_000;
-    let id = u128::from_be_bytes(
-        *blake3::hash(b"fernhollow import 0 rent").as_bytes().first_chunk().unwrap(),
-    );
-    client
-        .create_accounts(&[Account {
-            id,
-            ledger: u32::MAX,
-            user_data: time_ms,
-            ..Account::default()
-        }])
-        .await
-        .unwrap();
-    cluster.import_file("transfers --name rent", "from,to,amount\n1,2,10\n");
-    // Only a batch of transfers moves the window.
-    loop {
-        let reply = client.create_transfers(&[Transfer::default()]).await.unwrap();
-        assert_eq!(reply.results, [TransferResult::IdOutOfWindow]);
-        if reply.time.window_start_ms > time_ms {
-            break;
-        }
-        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-    }
-    for expected in ["Imported 1 rows; 1 were", "Imported 0 rows; 2 were"] {
-        assert!(
-            cluster
-                .import_file("transfers --name rent", "from,to,amount\n1,2,7\n1,2,10\n")
-                .contains(expected)
-        );
-    }
-    assert_eq!(cluster.get_balance("2"), 117);
 }

@@ -6,12 +6,16 @@ use fernhollow::TransferResult::{
     DuplicateReference, ExceedsCredits, Exists, ExistsWithDifferentFields, IdReserved, Ok,
     PendingNotOpen,
 };
-use fernhollow::wire::{Operation, ReplyError, decode_reply, encode_request};
-use fernhollow::{
-    Account, Hold, MAX_BATCH_SIZE, Refusal, TableLimits, TableUsage, Transfer, TransferResult,
+use fernhollow::wire::{
+    Operation, ReplyError, decode_reply, decode_results, encode_guarded_transfers, encode_request,
 };
+use fernhollow::{
+    Account, Hold, MAX_BATCH_SIZE, Refusal, TableLimits, TableUsage, Transfer, TransferGuard,
+    TransferResult, compose_transfer_id,
+};
+use vsrlog::StateMachine;
 
-use crate::fixture::{DAY_MS, START_MS, TestLedger, build_account, build_transfer};
+use crate::fixture::{CURRENT_FORMAT, DAY_MS, START_MS, TestLedger, build_account, build_transfer};
 
 impl TestLedger {
     pub(crate) fn set_table_limits(&mut self, limits: TableLimits) -> Result<(), ReplyError> {
@@ -217,4 +221,41 @@ fn full_batches_with_random_optional_fields_are_stored_exactly() {
     assert!(
         ledger.export_transfers(1).unwrap().iter().map(|transfer| transfer.transfer).eq(transfers)
     );
+}
+
+#[test]
+fn guarded_batch_executes_only_in_version_2_while_its_guard_holds() {
+    let mut ledger = TestLedger::new();
+    let transfer = Transfer {
+        id: compose_transfer_id(START_MS, 1),
+        debit_account_id: 1,
+        credit_account_id: 2,
+        amount: 5,
+        ..Transfer::default()
+    };
+    let transfer = Transfer { ledger: build_account(1).ledger, ..transfer };
+    let refuse = |refusal| Err(ReplyError::Refused(refusal));
+    for (version, required_id, forbidden_id, expected) in [
+        (1, 1, 3, refuse(Refusal::UnsupportedOperation)),
+        (2, 1, 2, refuse(Refusal::GuardFailed)),
+        (2, 4, 3, refuse(Refusal::GuardFailed)),
+        (2, 1, 3, Result::Ok(vec![Ok])),
+    ] {
+        // A request of this size is otherwise prepared before its commit.
+        let mut transfers = vec![Transfer::default(); 1_000];
+        transfers[0] = transfer;
+        let request =
+            encode_guarded_transfers(TransferGuard { required_id, forbidden_id }, &transfers);
+        let request = vsrlog::Bytes::from(request);
+        ledger.op.0 += 1;
+        let mut context = ledger.create_context();
+        (context.version, context.format) = (version, CURRENT_FORMAT);
+        let prepared = ledger.ledger.prepare(&request);
+        let reply =
+            vsrlog::testing::apply_request(&mut ledger.ledger, &context, &request, prepared);
+        ledger.ledger.finish_request();
+        let results = decode_results(&reply, transfers.len(), TransferResult::from_code);
+        assert_eq!(results.map(|(_, results)| results[..1].to_vec()), expected);
+    }
+    assert_eq!(ledger.lookup_accounts(&[2])[0].credits, 5);
 }

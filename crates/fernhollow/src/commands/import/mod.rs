@@ -1,10 +1,18 @@
 //! `fernhollow import`: accounts, opening balances and transfers from CSV. It checks the whole file before it sends a row.
 
+mod attempts;
+mod batches;
+mod columns;
+mod damage;
+mod decisions;
+mod file;
+mod matching;
+mod report;
 mod submission;
 mod table;
 mod values;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use fernhollow::{Account, Transfer};
@@ -12,14 +20,21 @@ use foldhash::HashMap;
 use vsrlog_cli::ClientArguments;
 use zerocopy::IntoBytes;
 
-use self::submission::{Line, Outcome, compute_row_hash, import_accounts, import_transfers};
-use self::table::{Column, Row, read_rows};
+use self::attempts::{ImportKind, MARKER_LEDGER, Markers};
+use self::columns::{Column, Schema};
+use self::damage::DamageOptions;
+use self::file::{ImportFile, compute_row_hash};
+use self::report::{Report, print_diagnostic};
+use self::submission::{import_accounts, import_transfers};
+use self::table::{ParsedRow, Row, read_rows};
 use self::values::{Notation, compute_hash, parse_account_id, parse_reference};
 use super::balance::ACCOUNT_FLAG_NAMES;
-use super::output::{Cell, FormatArguments};
+use super::output::FormatArguments;
 use super::{parse_id, run_with_ledger};
 
-const ACCOUNT: Column = &["account", "account_id", "id"];
+const ACCOUNT: Column = &["account", "account_id"];
+/// In a file that does not list accounts, `id` would be a row number.
+const NEW_ACCOUNT: Column = &["account", "account_id", "id"];
 const FROM: Column = &["from", "debit_account_id", "debit_account"];
 const TO: Column = &["to", "credit_account_id", "credit_account"];
 const AMOUNT: Column = &["amount"];
@@ -33,6 +48,23 @@ const UNIQUE_REFERENCE: Column = &["unique_reference"];
 const VALUE_DATE: Column = &["value_date", "date"];
 const RESULT: Column = &["result"];
 const CONTROLS: Column = &["controls"];
+const OVERDRAFT_LIMIT: Column = &["overdraft_limit"];
+
+const ACCOUNT_SCHEMA: Schema = Schema {
+    required: &[NEW_ACCOUNT],
+    optional: &[LEDGER, CODE, FLAGS, USER_DATA, CONTROLS, OVERDRAFT_LIMIT],
+    amount: None,
+};
+const BALANCE_SCHEMA: Schema = Schema {
+    required: &[ACCOUNT, BALANCE],
+    optional: &[LEDGER, VALUE_DATE],
+    amount: Some(BALANCE),
+};
+const TRANSFER_SCHEMA: Schema = Schema {
+    required: &[FROM, TO, AMOUNT],
+    optional: &[LEDGER, CODE, USER_DATA, VALUE_DATE, REFERENCE, UNIQUE_REFERENCE, RESULT, FLAGS],
+    amount: Some(AMOUNT),
+};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -57,6 +89,12 @@ pub(crate) struct FileArguments {
     /// The currency of the rows that name none.
     #[arg(long, default_value_t = 1)]
     ledger: u32,
+    /// Do not read the column with this name. It can be repeated.
+    #[arg(long, value_name = "NAME")]
+    ignore_column: Vec<String>,
+    /// Accept a file that has a sign of damage, such as a last line without a line end.
+    #[arg(long)]
+    assume_intact: bool,
     #[command(flatten)]
     format: FormatArguments,
     #[command(flatten)]
@@ -78,38 +116,51 @@ pub(crate) struct TransferArguments {
 }
 
 pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
-    let (lines, TransferArguments { file, name, notation, .. }) = match command {
-        Command::Accounts(file) => {
-            let lines = read_accounts(&file.file, file.ledger)?;
-            let outcome = run_with_ledger(&file.client, async |client| {
-                import_accounts(&client, &lines).await
-            })?;
-            return report_outcome(&outcome, file.format);
+    let mut report = Report::default();
+    let (file, TransferArguments { file: arguments, name, .. }) = match command {
+        Command::Accounts(arguments) => {
+            let rows = read_accounts(&arguments)?;
+            let result = run_with_ledger(&arguments.client, async |client| {
+                import_accounts(&client, &rows, &mut report).await
+            });
+            return report.print_outcome(result, arguments.format);
         }
         Command::Balances { against, arguments } => {
-            (read_balances(&arguments, against)?, arguments)
+            (ImportFile::new(ImportKind::Balances, read_balances(&arguments, against)?), arguments)
         }
-        Command::Transfers(arguments) => (read_transfers(&arguments)?, arguments),
+        Command::Transfers(arguments) => {
+            (ImportFile::new(ImportKind::Transfers, read_transfers(&arguments)?), arguments)
+        }
     };
-    let outcome = run_with_ledger(&file.client, async |client| {
-        import_transfers(&client, &name, notation, lines).await
-    })?;
-    report_outcome(&outcome, file.format)
+    let result = run_with_ledger(&arguments.client, async |client| {
+        import_transfers(Markers { client: &client, name: &name }, &file, &mut report).await
+    });
+    report.print_outcome(result, arguments.format)
 }
 
-fn report_outcome(outcome: &Outcome, format: FormatArguments) -> anyhow::Result<()> {
-    let &Outcome { imported_count, existing_count, failed_count } = outcome;
-    let text = format!("Imported {imported_count} rows; {existing_count} were imported earlier");
-    format.print_result(
-        &text,
-        &["imported", "imported_earlier", "failed"],
-        &[imported_count, existing_count, failed_count].map(Cell::Number),
-    )?;
-    ensure!(
-        failed_count == 0,
-        "{failed_count} rows failed; repeat the command to try only those again"
-    );
-    Ok(())
+impl TransferArguments {
+    fn read_rows<T>(
+        &self,
+        schema: Schema,
+        convert_row: impl FnMut(&Row<'_>) -> anyhow::Result<T>,
+    ) -> anyhow::Result<Vec<ParsedRow<T>>> {
+        let options = DamageOptions {
+            assumes_intact: self.file.assume_intact,
+            has_control_sum: self.control_sum.is_some(),
+            decimals: self.notation.decimals.unwrap_or(0).into(),
+        };
+        read_rows(&self.file.file, schema, &self.file.ignore_column, options, convert_row)
+    }
+}
+
+/// Removes the rows for the marker accounts that an export of accounts includes. They describe the imports of another ledger.
+fn remove_markers<T>(rows: &mut Vec<ParsedRow<T>>, is_marker: impl Fn(&T) -> bool) {
+    let marker_count = rows.extract_if(.., |row| is_marker(&row.item)).count();
+    if marker_count > 0 {
+        print_diagnostic(&format!(
+            "note: {marker_count} rows are skipped, because the accounts of ledger {MARKER_LEDGER} only record imports\n"
+        ));
+    }
 }
 
 fn parse_integer<T: std::str::FromStr>(row: &Row<'_>, column: Column) -> anyhow::Result<Option<T>> {
@@ -139,27 +190,35 @@ fn parse_flags(text: &str) -> anyhow::Result<u16> {
         .with_context(|| format!("expected nothing, {}", ACCOUNT_FLAG_NAMES.join(" or ")))
 }
 
-fn read_accounts(path: &Path, default_ledger: u32) -> anyhow::Result<Vec<Line<Account>>> {
+fn read_accounts(arguments: &FileArguments) -> anyhow::Result<Vec<ParsedRow<Account>>> {
+    const CONTROLS_MESSAGE: &str =
+        "an import sets no controls; remove the column, and set them with update-account";
+    let options =
+        DamageOptions { assumes_intact: arguments.assume_intact, ..DamageOptions::default() };
     let mut lines_by_account = HashMap::default();
-    read_rows(path, &[ACCOUNT], &[LEDGER, CODE, FLAGS, USER_DATA, CONTROLS], |row| {
-        check_cell(
-            row,
-            CONTROLS,
-            "",
-            "an import sets no controls; remove the column, and set them with update-account",
-        )?;
-        let account = Account {
-            id: row.parse_required(ACCOUNT, parse_account_id)?,
-            ledger: parse_integer(row, LEDGER)?.unwrap_or(default_ledger),
-            code: parse_integer(row, CODE)?.unwrap_or(0),
-            flags: row.parse_optional(FLAGS, parse_flags)?.unwrap_or(0),
-            user_data: parse_integer(row, USER_DATA)?.unwrap_or(0),
-        };
-        if let Some(line) = lines_by_account.insert(account.id, row.line) {
-            bail!("line {line} has the same account");
-        }
-        Ok((account, row.line))
-    })
+    let mut rows =
+        read_rows(&arguments.file, ACCOUNT_SCHEMA, &arguments.ignore_column, options, |row| {
+            check_cell(row, CONTROLS, "", CONTROLS_MESSAGE)?;
+            row.parse_optional(OVERDRAFT_LIMIT, |text| {
+                text.chars()
+                    .all(|character| "0.,".contains(character))
+                    .then_some(())
+                    .context(CONTROLS_MESSAGE)
+            })?;
+            let account = Account {
+                id: row.parse_required(NEW_ACCOUNT, parse_account_id)?,
+                ledger: parse_integer(row, LEDGER)?.unwrap_or(arguments.ledger),
+                code: parse_integer(row, CODE)?.unwrap_or(0),
+                flags: row.parse_optional(FLAGS, parse_flags)?.unwrap_or(0),
+                user_data: parse_integer(row, USER_DATA)?.unwrap_or(0),
+            };
+            if let Some(line) = lines_by_account.insert(account.id, row.line) {
+                bail!("line {line} has the same account");
+            }
+            Ok(account)
+        })?;
+    remove_markers(&mut rows, |account| account.ledger == MARKER_LEDGER);
+    Ok(rows)
 }
 
 /// Returns a transfer with the ledger and the value date of `row`.
@@ -177,44 +236,36 @@ fn read_common_fields(row: &Row<'_>, arguments: &TransferArguments) -> anyhow::R
 fn read_balances(
     arguments: &TransferArguments,
     against_id: u128,
-) -> anyhow::Result<Vec<Line<Transfer>>> {
+) -> anyhow::Result<Vec<ParsedRow<Transfer>>> {
     let (mut lines_by_account, mut sum) = (HashMap::default(), 0);
-    let mut lines =
-        read_rows(&arguments.file.file, &[ACCOUNT, BALANCE], &[LEDGER, VALUE_DATE], |row| {
-            let account_id = row.parse_required(ACCOUNT, parse_account_id)?;
-            let balance =
-                row.parse_required(BALANCE, |text| arguments.notation.parse_amount(text))?;
-            if let Some(line) = lines_by_account.insert(account_id, row.line) {
-                bail!("line {line} has the same account");
-            }
-            sum += balance;
-            let (debit_account_id, credit_account_id) =
-                if balance < 0 { (account_id, against_id) } else { (against_id, account_id) };
-            let (id, amount) = (compute_hash(account_id.as_bytes()), balance.unsigned_abs() as u64);
-            let flags = Transfer::ALLOW_OVERDRAFT;
-            Ok((
-                Transfer {
-                    id,
-                    debit_account_id,
-                    credit_account_id,
-                    amount,
-                    flags,
-                    ..read_common_fields(row, arguments)?
-                },
-                row.line,
-            ))
-        })?;
+    let mut rows = arguments.read_rows(BALANCE_SCHEMA, |row| {
+        let account_id = row.parse_required(ACCOUNT, parse_account_id)?;
+        let balance = row.parse_required(BALANCE, |text| arguments.notation.parse_amount(text))?;
+        if let Some(line) = lines_by_account.insert(account_id, row.line) {
+            bail!("line {line} has the same account");
+        }
+        sum += balance;
+        let (debit_account_id, credit_account_id) =
+            if balance < 0 { (account_id, against_id) } else { (against_id, account_id) };
+        let (id, amount) = (compute_hash(account_id.as_bytes()), balance.unsigned_abs() as u64);
+        let flags = Transfer::ALLOW_OVERDRAFT;
+        Ok(Transfer {
+            id,
+            debit_account_id,
+            credit_account_id,
+            amount,
+            flags,
+            ..read_common_fields(row, arguments)?
+        })
+    })?;
     check_control_sum(arguments, sum)?;
-    lines.retain(|(transfer, _)| transfer.debit_account_id != transfer.credit_account_id);
-    Ok(lines)
+    remove_markers(&mut rows, |transfer| transfer.ledger == MARKER_LEDGER && transfer.amount == 0);
+    rows.retain(|row| row.item.debit_account_id != row.item.credit_account_id);
+    Ok(rows)
 }
 
-/// The id of a row depends on its fields and on the number of equal rows before it, so other rows can be edited.
-fn read_transfers(arguments: &TransferArguments) -> anyhow::Result<Vec<Line<Transfer>>> {
-    let mut counts_by_hash = HashMap::<[u64; 2], u32>::default();
-    let optional_columns =
-        [LEDGER, CODE, USER_DATA, VALUE_DATE, REFERENCE, UNIQUE_REFERENCE, RESULT, FLAGS];
-    let lines = read_rows(&arguments.file.file, &[FROM, TO, AMOUNT], &optional_columns, |row| {
+fn read_transfers(arguments: &TransferArguments) -> anyhow::Result<Vec<ParsedRow<Transfer>>> {
+    let rows = arguments.read_rows(TRANSFER_SCHEMA, |row| {
         check_cell(
             row,
             RESULT,
@@ -246,13 +297,10 @@ fn read_transfers(arguments: &TransferArguments) -> anyhow::Result<Vec<Line<Tran
             user_data: parse_integer(row, USER_DATA)?.unwrap_or(0),
             ..read_common_fields(row, arguments)?
         };
-        let hash = compute_row_hash(transfer);
-        let count = counts_by_hash.entry(zerocopy::transmute!(hash)).or_default();
-        *count += 1;
-        Ok((Transfer { id: hash.wrapping_add((*count).into()), ..transfer }, row.line))
+        Ok(Transfer { id: compute_row_hash(transfer), ..transfer })
     })?;
-    check_control_sum(arguments, lines.iter().map(|line| i128::from(line.0.amount)).sum())?;
-    Ok(lines)
+    check_control_sum(arguments, rows.iter().map(|row| i128::from(row.item.amount)).sum())?;
+    Ok(rows)
 }
 
 fn check_control_sum(arguments: &TransferArguments, sum: i128) -> anyhow::Result<()> {

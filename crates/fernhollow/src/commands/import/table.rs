@@ -1,22 +1,32 @@
 //! Reads the rows of a CSV file by the names in its header.
 
+use std::cmp::Reverse;
 use std::path::Path;
 
 use anyhow::{Context, anyhow, ensure};
 use csv::{ReaderBuilder, StringRecord, Trim};
+use twox_hash::XxHash3_128;
+
+use super::columns::{
+    Column, Header, Schema, describe_significant_column, is_significant_value, normalize_name,
+};
+use super::damage::{DamageDetector, DamageOptions};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// A title or other lines may precede the header.
 const MAX_HEADER_INDEX: usize = 20;
 
-/// The names that a column may have. Errors use the first one.
-pub(super) type Column = &'static [&'static str];
+pub(super) struct ParsedRow<T> {
+    pub(super) item: T,
+    pub(super) line: u64,
+    /// The hash of the cells that are not read, or zero if all of those are empty.
+    pub(super) ignored_hash: u32,
+}
 
 pub(super) struct Row<'a> {
     pub(super) line: u64,
     record: &'a StringRecord,
-    /// The first name and the index of each column that the file has.
-    indexes: &'a [(&'static str, usize)],
+    header: &'a Header,
 }
 
 impl Row<'_> {
@@ -26,8 +36,8 @@ impl Row<'_> {
         column: Column,
         parse: impl FnOnce(&str) -> anyhow::Result<T>,
     ) -> anyhow::Result<Option<T>> {
-        let index = self.indexes.iter().find(|(name, _)| *name == column[0]);
-        let text = index.and_then(|&(_, index)| self.record.get(index)).unwrap_or("");
+        let text =
+            self.header.find_index(column).and_then(|index| self.record.get(index)).unwrap_or("");
         // Banks keep a long number as text with this formula.
         let unquoted_text = text.strip_prefix("=\"").and_then(|text| text.strip_suffix('"'));
         let text = unquoted_text.filter(|value| !value.contains('"')).unwrap_or(text);
@@ -43,10 +53,6 @@ impl Row<'_> {
     ) -> anyhow::Result<T> {
         self.parse_optional(column, parse)?.with_context(|| format!("{} is empty", column[0]))
     }
-}
-
-fn normalize_name(name: &str) -> String {
-    name.to_lowercase().replace([' ', '-', '\u{a0}'], "_")
 }
 
 fn create_reader(text: &str, delimiter: u8) -> csv::Reader<&[u8]> {
@@ -100,126 +106,188 @@ fn remove_spaces_before_quotes(text: &str, delimiter: u8) -> (String, bool) {
     (output, is_quoted)
 }
 
-/// Reads up to the first row that has all `required` columns, and returns that row.
-fn read_header(reader: &mut csv::Reader<&[u8]>, required: &[Column]) -> Option<StringRecord> {
-    reader.records().take(MAX_HEADER_INDEX).map_while(Result::ok).find(|record| {
-        required
-            .iter()
-            .all(|column| record.iter().any(|name| column.contains(&&*normalize_name(name))))
-    })
+/// A file as one delimiter divides it.
+struct Table {
+    text: String,
+    ends_inside_quotes: bool,
+    delimiter: u8,
+    header: Header,
+    /// The number of records before the header.
+    title_count: usize,
+    header_line: u64,
 }
 
-/// Converts each row after the header that is not empty. The header is the first row with all `required` columns.
+fn get_offset(text: &str, record: &StringRecord) -> usize {
+    // The reader's own position is that of the empty lines before a record.
+    let offset = record.position().map_or(0, |position| position.byte() as usize);
+    text.len() - text[offset..].trim_start_matches(['\r', '\n']).len()
+}
+
+fn count_lines(text: &str) -> u64 {
+    text.matches('\n').count().max(text.matches('\r').count()) as u64
+}
+
+/// Selects the delimiter that gives the earliest header, and among those the one with the most columns that are read.
+fn find_table(text: &str, schema: Schema, ignored_names: &[String]) -> Option<Table> {
+    let tables = DELIMITERS.into_iter().filter_map(|delimiter| {
+        let (text, ends_inside_quotes) = remove_spaces_before_quotes(text, delimiter);
+        let records = create_reader(&text, delimiter).into_records().take(MAX_HEADER_INDEX);
+        let (title_count, header, offset) =
+            records.map_while(Result::ok).enumerate().find_map(|(index, record)| {
+                Some((
+                    index,
+                    Header::parse_record(&record, schema, ignored_names)?,
+                    get_offset(&text, &record),
+                ))
+            })?;
+        let header_line = 1 + count_lines(&text[..offset]);
+        Some(Table { text, ends_inside_quotes, delimiter, header, title_count, header_line })
+    });
+    tables.min_by_key(|table| (table.header_line, Reverse(table.header.indexes.len())))
+}
+
+/// Converts each row after the header that is not empty. The header is the first row with all required columns.
 pub(super) fn read_rows<T>(
     path: &Path,
-    required: &[Column],
-    optional: &[Column],
+    schema: Schema,
+    ignored_names: &[String],
+    damage_options: DamageOptions,
     mut convert_row: impl FnMut(&Row<'_>) -> anyhow::Result<T>,
-) -> anyhow::Result<Vec<T>> {
+) -> anyhow::Result<Vec<ParsedRow<T>>> {
     let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let text = encoding_rs::UTF_8.decode(&bytes).0;
-    let find_header = |delimiter| {
-        let (text, ends_inside_quotes) = remove_spaces_before_quotes(&text, delimiter);
-        read_header(&mut create_reader(&text, delimiter), required)?;
-        Some((text, ends_inside_quotes, delimiter))
-    };
-    let (text, ends_inside_quotes, delimiter) =
-        DELIMITERS.into_iter().find_map(find_header).ok_or_else(|| {
-            let names = Vec::from_iter(required.iter().map(|column| column[0])).join(", ");
-            anyhow!(
-                "the first {MAX_HEADER_INDEX} rows of {} have no header with the columns {names}",
-                path.display()
-            )
-        })?;
-    let mut reader = create_reader(&text, delimiter);
-    let header = read_header(&mut reader, required).expect("the header was found above");
-    let get_offset =
-        |record: &StringRecord| record.position().map_or(0, |position| position.byte() as usize);
-    ensure!(
-        !has_unclosed_quote(
-            text[get_offset(&header)..reader.position().byte() as usize].trim_start(),
-            delimiter
-        ),
-        "the header of {} has a quote that is not closed at the end of a field",
-        path.display()
+    let ignored_names = Vec::from_iter(ignored_names.iter().map(|name| normalize_name(name)));
+    let Table { text, ends_inside_quotes, delimiter, header, title_count, .. } = find_table(
+        &encoding_rs::UTF_8.decode(&bytes).0,
+        schema,
+        &ignored_names,
+    )
+    .ok_or_else(|| {
+        let names = Vec::from_iter(schema.required.iter().map(|column| column[0])).join(", ");
+        anyhow!(
+            "the first {MAX_HEADER_INDEX} rows of {} have no header with the columns {names}",
+            path.display()
+        )
+    })?;
+    drop(bytes);
+    let describe_line =
+        |line: u64| format!("nothing was imported: line {line} of {}", path.display());
+    let mut detector = DamageDetector::new(&header, schema, delimiter, damage_options);
+    let mut shape = RowShape::new(&header, schema, delimiter);
+    // The unknown columns in which all values so far are significant, each with whether it has a value.
+    let mut unknown_columns =
+        Vec::from_iter(header.unknown_indexes.iter().map(|&index| (index, false)));
+    let ignored_indexes = Vec::from_iter(
+        (0..header.names.len()).filter(|&index| header.find_column_name(index).is_none()),
     );
-    let mut names = Vec::from_iter(header.iter().map(normalize_name));
-    // Trailing delimiters of the header add no columns.
-    while names.pop_if(|name| name.is_empty()).is_some() {}
-    let mut indexes = Vec::new();
-    for (index, name) in names.iter().enumerate().filter(|(_, name)| !name.is_empty()) {
-        let Some(column) = required.iter().chain(optional).find(|column| column.contains(&&**name))
-        else {
-            eprintln!("note: the column {name:?} is ignored");
-            continue;
-        };
-        ensure!(
-            indexes.iter().all(|(other, _)| *other != column[0]),
-            "{} has two columns for {}",
-            path.display(),
-            column[0]
-        );
-        indexes.push((column[0], index));
-    }
-    let (mut record, mut items, mut line, mut counted_offset) =
+    let mut reader = create_reader(&text, delimiter);
+    let (mut record, mut rows, mut line, mut counted_offset) =
         (StringRecord::new(), Vec::new(), 1, 0);
-    // A delimiter inside a value moves an empty last field beyond the header, where it resembles a trailing delimiter.
-    let is_required = |index: usize| required.iter().any(|column| column.contains(&&*names[index]));
-    let is_last_column_required = is_required(names.len() - 1);
-    let mut first_row = None;
-    while reader.read_record(&mut record)? {
-        // The reader's own line is that of the empty lines before a record.
-        let start = text.len() - text[get_offset(&record)..].trim_start_matches(['\r', '\n']).len();
-        let record_text = &text[start..reader.position().byte() as usize];
-        let passed = &text[std::mem::replace(&mut counted_offset, start)..start];
-        line += passed.matches('\n').count().max(passed.matches('\r').count()) as u64;
-        if record.iter().all(str::is_empty) {
-            continue;
+    for record_index in 0.. {
+        if !reader.read_record(&mut record)? {
+            break;
         }
-        // Further fields come from a delimiter inside a value, and fewer from a file that was cut off.
-        let is_complete = indexes.iter().all(|&(_, index)| index < record.len())
-            && (record.len() >= names.len() || record_text.ends_with(['\r', '\n']))
-            && record.iter().skip(names.len()).all(str::is_empty);
-        let field_count = record.len().max(header.len());
-        let (first_line, first_field_count) = *first_row.get_or_insert((line, field_count));
+        let start = get_offset(&text, &record);
+        let record_text = &text[start..reader.position().byte() as usize];
+        line += count_lines(&text[std::mem::replace(&mut counted_offset, start)..start]);
+        let mut read_record = || {
+            if record_index < title_count {
+                return detector.check_title(&record);
+            }
+            ensure!(
+                !has_unclosed_quote(record_text, delimiter),
+                "it has a quote that is not closed at the end of a field"
+            );
+            if record_index == title_count {
+                shape.header_field_count = record.len();
+                return header.check_unknown_columns();
+            }
+            if record.iter().all(str::is_empty) {
+                return Ok(());
+            }
+            shape.check_row(line, &record, record_text)?;
+            ensure!(
+                !ends_inside_quotes || start + record_text.len() < text.len(),
+                "it has a quote that is not closed"
+            );
+            detector.check_row(line, &record, record_text)?;
+            unknown_columns.retain_mut(|(index, has_value)| {
+                let value = record.get(*index).unwrap_or("");
+                *has_value |= !value.is_empty();
+                value.is_empty() || is_significant_value(value)
+            });
+            let ignored_cells = ignored_indexes
+                .iter()
+                .filter_map(|&index| record.get(index))
+                .filter(|cell| !cell.is_empty());
+            let ignored_hash = ignored_cells.fold(0, |seed, cell| {
+                XxHash3_128::oneshot_with_seed(u64::from(seed), cell.as_bytes()) as u32
+            });
+            let item = convert_row(&Row { line, record: &record, header: &header })?;
+            rows.push(ParsedRow { item, line, ignored_hash });
+            Ok(())
+        };
+        read_record().with_context(|| describe_line(line))?;
+    }
+    ensure!(!ends_inside_quotes, "{} has a quote that is not closed", describe_line(line));
+    let result = match unknown_columns.iter().find(|(_, has_value)| *has_value) {
+        Some(&(index, _)) => Err(anyhow!(describe_significant_column(&header.names[index]))),
+        None => detector.check_file(rows.len()),
+    };
+    result.with_context(|| format!("nothing was imported from {}", path.display()))?;
+    Ok(rows)
+}
+
+/// Checks the number of fields of each row. Further fields come from a delimiter inside a value, and fewer from a file
+/// that was cut off.
+struct RowShape<'a> {
+    header: &'a Header,
+    required_indexes: Vec<usize>,
+    delimiter: u8,
+    /// It includes the empty fields at the end of the header.
+    header_field_count: usize,
+    /// The line and the field count of the first row.
+    first_row: Option<(u64, usize)>,
+}
+
+impl<'a> RowShape<'a> {
+    fn new(header: &'a Header, schema: Schema, delimiter: u8) -> Self {
+        let required_indexes =
+            schema.required.iter().filter_map(|column| header.find_index(column)).collect();
+        Self { header, required_indexes, delimiter, header_field_count: 0, first_row: None }
+    }
+
+    fn check_row(&mut self, line: u64, record: &StringRecord, text: &str) -> anyhow::Result<()> {
+        let column_count = self.header.names.len();
+        let is_complete = self.header.indexes.iter().all(|&(_, index)| index < record.len())
+            && (record.len() >= column_count || text.ends_with(['\r', '\n']))
+            && record.iter().skip(column_count).all(str::is_empty);
+        ensure!(is_complete, "it has {} fields, and the header has {column_count}", record.len());
+        // A delimiter inside a value moves an empty last field beyond the header, where it resembles a trailing delimiter.
+        let is_required = |index: usize| self.required_indexes.contains(&index);
+        if is_required(column_count - 1) {
+            return Ok(());
+        }
+        let field_count = record.len().max(self.header_field_count);
+        let (first_line, first_field_count) = *self.first_row.get_or_insert((line, field_count));
+        ensure!(
+            field_count == first_field_count,
+            "it has {} fields, and line {first_line} has {first_field_count}; quote each value that contains the delimiter",
+            record.len()
+        );
         let may_continue_number = |index: usize| {
             is_required(index - 1)
                 && !is_required(index)
                 && record[index].starts_with(|character: char| character.is_ascii_digit())
                 && record[index].parse::<f64>().is_ok()
         };
-        let item = if has_unclosed_quote(record_text, delimiter) {
-            Err(anyhow!("it has a quote that is not closed at the end of a field"))
-        } else if !is_complete {
-            Err(anyhow!("it has {} fields, and the header has {}", record.len(), names.len()))
-        } else if field_count != first_field_count && !is_last_column_required {
-            Err(anyhow!(
-                "it has {} fields, and line {first_line} has {first_field_count}; quote each value that contains the delimiter",
-                record.len()
-            ))
-        } else if delimiter == b','
-            && record.len() > header.len()
-            && !is_last_column_required
-            && (1..names.len()).any(may_continue_number)
-        {
-            Err(anyhow!(
-                "it has {} fields, and the header has {}; quote each number that contains a comma, or end the header with a comma too",
-                record.len(),
-                header.len()
-            ))
-        } else {
-            convert_row(&Row { line, record: &record, indexes: &indexes })
-        };
-        items.push(
-            item.with_context(|| {
-                format!("nothing was imported: line {line} of {}", path.display())
-            })?,
+        ensure!(
+            self.delimiter != b','
+                || record.len() <= self.header_field_count
+                || !(1..column_count).any(may_continue_number),
+            "it has {} fields, and the header has {}; quote each number that contains a comma, or end the header with a comma too",
+            record.len(),
+            self.header_field_count
         );
+        Ok(())
     }
-    ensure!(
-        !ends_inside_quotes,
-        "nothing was imported: line {line} of {} has a quote that is not closed",
-        path.display()
-    );
-    Ok(items)
 }

@@ -1,6 +1,6 @@
 //! Parses amounts, dates and references as banks and spreadsheets write them. It refuses what has two readings.
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, bail, ensure};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::commands::{parse_date, parse_id};
@@ -16,22 +16,23 @@ pub(super) enum DateOrder {
 /// How a file writes its values.
 #[derive(Clone, Copy, Default, clap::Args)]
 pub(super) struct Notation {
-    /// The digits of the smallest unit after the decimal mark: with 2, the amount 12.5 is 1250 units.
-    #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=18))]
-    decimals: u8,
+    /// The digits of the smallest unit after the decimal mark: with 2, the amount 12.5 is 1250 units. An amount with a
+    /// decimal mark needs it.
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(..=18))]
+    pub(super) decimals: Option<u8>,
     /// The decimal mark, if an amount such as 1,234 leaves it open.
     #[arg(long, value_name = "MARK", value_parser = parse_mark)]
-    pub(super) decimal_mark: Option<char>,
+    decimal_mark: Option<char>,
     /// The order of a date such as 01/02/2027.
     #[arg(long, value_name = "ORDER")]
-    pub(super) date_order: Option<DateOrder>,
+    date_order: Option<DateOrder>,
 }
 
 fn parse_mark(text: &str) -> Result<char, &'static str> {
     text.parse().ok().filter(|mark| ['.', ','].contains(mark)).ok_or("expected . or ,")
 }
 
-fn is_digits(text: &str) -> bool {
+pub(super) fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
@@ -55,36 +56,6 @@ fn join_groups(text: &str) -> Option<String> {
 }
 
 impl Notation {
-    /// Returns `decimals` in the low byte, and above it two bits for each other option, which are zero if it is absent.
-    pub(super) fn encode_options(self) -> u16 {
-        let mark = self.decimal_mark.map_or(0, |mark| 1 + u16::from(mark == ','));
-        let order = self.date_order.map_or(0, |order| 1 + u16::from(order == DateOrder::Mdy));
-        u16::from(self.decimals) | mark << 8 | order << 10
-    }
-
-    /// Fails if a row can have other values than under `earlier_options`, which [`Notation::encode_options`] returned.
-    pub(super) fn check_earlier_options(self, earlier_options: u16) -> anyhow::Result<()> {
-        let build_error = |option: &str| {
-            anyhow!(
-                "nothing was imported: an earlier import with this --name had {option}, and another value could pay its rows again"
-            )
-        };
-        let decimals = earlier_options as u8;
-        ensure!(decimals == self.decimals, build_error(&format!("--decimals {decimals}")));
-        for (shift, options) in [
-            (8, ["--decimal-mark '.'", "--decimal-mark ','"]),
-            (10, ["--date-order dmy", "--date-order mdy"]),
-        ] {
-            let [earlier, current] =
-                [earlier_options, self.encode_options()].map(|bits| bits >> shift & 3);
-            ensure!(
-                earlier == 0 || current == 0 || earlier == current,
-                build_error(options[usize::from(earlier > 1)])
-            );
-        }
-        Ok(())
-    }
-
     /// Returns a signed amount in the smallest unit.
     pub(super) fn parse_amount(self, text: &str) -> anyhow::Result<i128> {
         let negative_text =
@@ -95,21 +66,26 @@ impl Notation {
             let (whole, fraction) = number.split_once(mark).unwrap_or((number, "0"));
             let whole =
                 join_groups(if whole.is_empty() && !number.is_empty() { "0" } else { whole })?;
-            is_digits(fraction).then(|| (whole, fraction.trim_end_matches('0')))
+            is_digits(fraction)
+                .then(|| (whole, fraction.trim_end_matches('0'), number.contains(mark)))
         };
         let marks = ['.', ',']
             .into_iter()
             .filter(|&mark| self.decimal_mark.is_none_or(|character| character == mark));
         let mut readings = Vec::from_iter(marks.filter_map(read_with_mark));
         readings.dedup();
-        let (whole, fraction) = match &readings[..] {
+        let (whole, fraction, has_mark) = match &readings[..] {
             [reading] => reading,
             [] => bail!("expected a number without a currency or an exponent, such as 1234.50"),
             _ => bail!(
                 "its separator may be a decimal mark or separate thousands; pass --decimal-mark"
             ),
         };
-        let decimals = usize::from(self.decimals);
+        ensure!(
+            !has_mark || self.decimals.is_some(),
+            "it has a decimal mark; pass --decimals, such as 2 if the ledger counts cents, or 0 if it counts whole units"
+        );
+        let decimals = usize::from(self.decimals.unwrap_or(0));
         ensure!(
             fraction.len() <= decimals,
             "it has {} decimals, and --decimals is {decimals}",
@@ -203,7 +179,7 @@ mod tests {
 
     #[test]
     fn amount_has_one_reading_or_is_refused() {
-        let notation = Notation { decimals: 2, ..Notation::default() };
+        let notation = Notation { decimals: Some(2), ..Notation::default() };
         for (text, expected) in [
             ("12", 1_200),
             ("12.5", 1_250),

@@ -1,0 +1,150 @@
+//! Assigns the columns of a header to the fields of an import, and refuses to ignore one that may change a row's meaning.
+
+use anyhow::{bail, ensure};
+use csv::StringRecord;
+
+use super::report::print_diagnostic;
+
+/// The names that a column may have. An earlier name takes precedence, and errors use the first one.
+pub(super) type Column = &'static [&'static str];
+
+/// Words in the name of a column that states a currency, a direction or a status.
+const SIGNIFICANT_WORDS: &[&str] = &[
+    "currency",
+    "currencies",
+    "ccy",
+    "cur",
+    "curr",
+    "crncy",
+    "währung",
+    "waehrung",
+    "devise",
+    "moneda",
+    "divisa",
+    "ledger",
+    "direction",
+    "sign",
+    "dr",
+    "dc",
+    "drcr",
+    "crdr",
+    "cdtdbtind",
+    "status",
+];
+/// Parts of the name of a column that asks for uniqueness.
+const SIGNIFICANT_PARTS: &[&str] = &["currency", "uniq", "idempot", "dedup"];
+const SIGNIFICANT_NAMES: &[&str] =
+    &["debit", "credit", "debit_credit", "credit_debit", "d_c", "c_d", "pending", "hold"];
+/// The values of a column that states a currency, a direction or a status under any name.
+const SIGNIFICANT_VALUES: &[&str] = &[
+    "AED", "AUD", "BRL", "CAD", "CHF", "CNY", "CZK", "DKK", "EUR", "GBP", "HKD", "HUF", "IDR",
+    "ILS", "INR", "JPY", "KRW", "KWD", "MXN", "NGN", "NOK", "NZD", "PLN", "RON", "SAR", "SEK",
+    "SGD", "THB", "TRY", "TWD", "USD", "ZAR", "$", "€", "£", "¥", "debit", "credit", "DR", "CR",
+    "DBIT", "CRDT",
+];
+const IDENTIFIER_WORDS: &[&str] = &["number", "num", "no", "nr", "code"];
+
+/// The columns of one kind of import.
+#[derive(Clone, Copy)]
+pub(super) struct Schema {
+    pub(super) required: &'static [Column],
+    pub(super) optional: &'static [Column],
+    /// The required column that has an amount. The other required columns have account ids.
+    pub(super) amount: Option<Column>,
+}
+
+pub(super) fn normalize_name(name: &str) -> String {
+    name.to_lowercase().replace([' ', '-', '\u{a0}'], "_")
+}
+
+pub(super) fn is_significant_value(text: &str) -> bool {
+    SIGNIFICANT_VALUES.iter().any(|value| value.eq_ignore_ascii_case(text))
+}
+
+fn split_words(name: &str) -> impl Iterator<Item = &str> {
+    name.split(|character: char| !character.is_alphanumeric()).filter(|word| !word.is_empty())
+}
+
+fn is_significant_name(name: &str) -> bool {
+    split_words(name).any(|word| SIGNIFICANT_WORDS.contains(&word))
+        || SIGNIFICANT_PARTS.iter().any(|part| name.contains(part))
+        || SIGNIFICANT_NAMES.contains(&&*Vec::from_iter(split_words(name)).join("_"))
+}
+
+fn is_account_number(name: &str) -> bool {
+    let mut words = split_words(name);
+    name.starts_with("acc")
+        && (name.ends_with('#')
+            || words.any(|word| IDENTIFIER_WORDS.iter().any(|end| word.ends_with(end))))
+}
+
+pub(super) fn describe_significant_column(name: &str) -> String {
+    format!(
+        "its column {name:?} may change what a row means, and the import does not read it; \
+         rename it to a documented column, or pass --ignore-column {name:?}"
+    )
+}
+
+pub(super) struct Header {
+    /// Trailing delimiters of the header add no names.
+    pub(super) names: Vec<String>,
+    /// The first name and the index of each column that is read.
+    pub(super) indexes: Vec<(&'static str, usize)>,
+    /// The indexes of the columns that are not read, and that no option names.
+    pub(super) unknown_indexes: Vec<usize>,
+}
+
+impl Header {
+    /// Returns `None` unless `record` has all required columns of `schema`, apart from the normalized `ignored_names`.
+    pub(super) fn parse_record(
+        record: &StringRecord,
+        schema: Schema,
+        ignored_names: &[String],
+    ) -> Option<Self> {
+        let mut names = Vec::from_iter(record.iter().map(normalize_name));
+        while names.pop_if(|name| name.is_empty()).is_some() {}
+        let find_column = |column: &Column| {
+            let mut candidates =
+                column.iter().filter(|&name| !ignored_names.iter().any(|ignored| ignored == name));
+            Some((
+                column[0],
+                candidates.find_map(|candidate| names.iter().position(|name| name == candidate))?,
+            ))
+        };
+        let mut indexes = schema.required.iter().map(find_column).collect::<Option<Vec<_>>>()?;
+        indexes.extend(schema.optional.iter().filter_map(find_column));
+        let is_unknown = |&index: &usize| {
+            indexes.iter().all(|&(_, other)| other != index)
+                && !ignored_names.contains(&names[index])
+        };
+        let unknown_indexes = (0..names.len()).filter(is_unknown).collect();
+        Some(Self { names, indexes, unknown_indexes })
+    }
+
+    pub(super) fn find_index(&self, column: Column) -> Option<usize> {
+        self.indexes.iter().find(|(name, _)| *name == column[0]).map(|&(_, index)| index)
+    }
+
+    /// Returns the first name of the column that is read at `index`.
+    pub(super) fn find_column_name(&self, index: usize) -> Option<&'static str> {
+        self.indexes.iter().find(|&&(_, other)| other == index).map(|&(name, _)| name)
+    }
+
+    /// Fails if the name of an unknown column makes the file ambiguous, and notes the other unknown columns.
+    pub(super) fn check_unknown_columns(&self) -> anyhow::Result<()> {
+        let is_read = |name: &str| self.indexes.iter().any(|&(_, index)| self.names[index] == name);
+        for name in self
+            .unknown_indexes
+            .iter()
+            .map(|&index| &self.names[index])
+            .filter(|name| !name.is_empty())
+        {
+            ensure!(!is_read(name), "it has two columns for {name}");
+            if is_significant_name(name) || is_read("id") && is_account_number(name) {
+                bail!(describe_significant_column(name));
+            }
+            print_diagnostic(&format!("note: the column {name:?} is ignored\n"));
+        }
+        Ok(())
+    }
+}

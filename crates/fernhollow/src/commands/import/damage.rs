@@ -1,0 +1,210 @@
+//! Finds the signs of damage in a file that is still valid CSV. `--assume-intact` skips these checks, and `--control-sum`
+//! replaces those whose damage would change the sum.
+
+use anyhow::{bail, ensure};
+use csv::StringRecord;
+
+use super::columns::{Header, Schema};
+use super::values::is_digits;
+use crate::commands::parse_id;
+
+/// The length of a date in which no cut leaves another valid date.
+const FULL_DATE_LENGTH: usize = "2027-01-31".len();
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct DamageOptions {
+    pub(super) assumes_intact: bool,
+    pub(super) has_control_sum: bool,
+    pub(super) decimals: usize,
+}
+
+pub(super) struct DamageDetector<'a> {
+    header: &'a Header,
+    schema: Schema,
+    delimiter: u8,
+    options: DamageOptions,
+    amount_index: Option<usize>,
+    /// The decimal mark of the latest amount that had all decimals.
+    decimal_mark: Option<u8>,
+    /// The first row whose amount may continue in the next column, which is ignored.
+    split_amount: Option<(u64, String)>,
+    /// Whether that column has a number that cannot continue its amount, and whether it has text.
+    has_other_number: bool,
+    has_text: bool,
+}
+
+impl<'a> DamageDetector<'a> {
+    pub(super) fn new(
+        header: &'a Header,
+        schema: Schema,
+        delimiter: u8,
+        options: DamageOptions,
+    ) -> Self {
+        Self {
+            header,
+            schema,
+            delimiter,
+            options,
+            amount_index: schema.amount.and_then(|column| header.find_index(column)),
+            decimal_mark: None,
+            split_amount: None,
+            has_other_number: false,
+            has_text: false,
+        }
+    }
+
+    fn is_sum_trusted(&self) -> bool {
+        self.options.assumes_intact || self.options.has_control_sum
+    }
+
+    fn describe_override(&self) -> &'static str {
+        match self.amount_index {
+            Some(_) => "if the file is intact, pass --control-sum or --assume-intact",
+            None => "if the file is intact, pass --assume-intact",
+        }
+    }
+
+    /// Returns whether `fields` has an account id or an amount in each required column.
+    fn resembles_row(&self, fields: &[&str]) -> bool {
+        self.schema.required.iter().filter_map(|column| self.header.find_index(column)).all(
+            |index| {
+                let text = fields.get(index).map_or("", |text| text.trim_matches([' ', '"', '=']));
+                match Some(index) == self.amount_index {
+                    true => text.contains(|character: char| character.is_ascii_digit()),
+                    false => parse_id(text).is_ok(),
+                }
+            },
+        )
+    }
+
+    /// Checks a `record` that precedes the header.
+    pub(super) fn check_title(&self, record: &StringRecord) -> anyhow::Result<()> {
+        ensure!(
+            self.is_sum_trusted() || !self.resembles_row(&Vec::from_iter(record)),
+            "it resembles a row, but precedes the header; move the header above it, or, {}",
+            self.describe_override()
+        );
+        Ok(())
+    }
+
+    /// Checks the row with the fields `record` and the source `text`.
+    pub(super) fn check_row(
+        &mut self,
+        line: u64,
+        record: &StringRecord,
+        text: &str,
+    ) -> anyhow::Result<()> {
+        if !text.ends_with(['\r', '\n']) {
+            self.check_unterminated_row(record, text)?;
+        }
+        let Self { amount_index, decimal_mark, .. } = *self;
+        self.decimal_mark =
+            amount_index.and_then(|index| self.find_decimal_mark(&record[index])).or(decimal_mark);
+        if self.is_sum_trusted() {
+            return Ok(());
+        }
+        let text = text.trim_end();
+        if text.contains(['\r', '\n']) {
+            let lines = text
+                .split(['\r', '\n'])
+                .map(|line| Vec::from_iter(line.split(char::from(self.delimiter))));
+            let min_field_count = self.header.names.len().min(2);
+            ensure!(
+                lines
+                    .filter(|fields| fields.len() >= min_field_count && self.resembles_row(fields))
+                    .count()
+                    < 2,
+                "a quoted field contains lines that resemble rows; remove the stray quotes, or, {}",
+                self.describe_override()
+            );
+        }
+        self.check_split_amount(line, record, text)
+    }
+
+    /// Returns the mark in `amount` that exactly the expected number of decimals follows.
+    fn find_decimal_mark(&self, amount: &str) -> Option<u8> {
+        let (whole, fraction) = amount.rsplit_once(['.', ','])?;
+        (is_digits(fraction) && fraction.len() == self.options.decimals)
+            .then(|| amount.as_bytes()[whole.len()])
+    }
+
+    fn check_unterminated_row(&self, record: &StringRecord, text: &str) -> anyhow::Result<()> {
+        let index = record.len() - 1;
+        let Some(name) = self.header.find_column_name(index) else { return Ok(()) };
+        let is_complete = match name {
+            // A balance is not complete after its decimals, because its sign may follow them.
+            "amount"
+                if self.decimal_mark.is_some()
+                    && self.decimal_mark == self.find_decimal_mark(&record[index]) =>
+            {
+                true
+            }
+            "value_date" => record[index].len() >= FULL_DATE_LENGTH,
+            _ => self.options.has_control_sum && Some(index) == self.amount_index,
+        };
+        ensure!(
+            is_complete || self.options.assumes_intact || text.ends_with('"'),
+            "it has no line end, so the file may be cut off within its {name}; {}",
+            match Some(index) == self.amount_index {
+                true =>
+                    "if the file is complete, add a line end, or pass --control-sum or --assume-intact",
+                false => "if the file is complete, add a line end, or pass --assume-intact",
+            }
+        );
+        Ok(())
+    }
+
+    /// An unquoted `1,234.56` or `12,50` has the right number of fields in a row that omits its last column.
+    fn check_split_amount(
+        &mut self,
+        line: u64,
+        record: &StringRecord,
+        text: &str,
+    ) -> anyhow::Result<()> {
+        let Some(index) = self.amount_index.filter(|_| self.delimiter == b',') else {
+            return Ok(());
+        };
+        let Some(rest) = record.get(index + 1).filter(|rest| !rest.is_empty()) else {
+            return Ok(());
+        };
+        let digits = record[index].trim_start_matches(['-', '+']);
+        let (group, fraction) = rest.split_once('.').unwrap_or((rest, "0"));
+        let is_number = is_digits(group.trim_start_matches('-')) && is_digits(fraction);
+        let may_continue = is_number
+            && is_digits(digits)
+            && (digits.len() <= 3 && group.len() == 3 || rest.len() <= self.options.decimals)
+            && text.contains(&format!("{digits},{rest}"));
+        self.has_text |= !is_number;
+        self.has_other_number |= is_number && !may_continue;
+        if may_continue && self.split_amount.is_none() {
+            let amount = format!("{},{rest}", &record[index]);
+            match self.header.find_column_name(index + 1) {
+                None => self.split_amount = Some((line, amount)),
+                Some(_) if rest.contains('.') => bail!(self.describe_split_amount(&amount)),
+                // A whole number is an ordinary value of each column that is read.
+                Some(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn describe_split_amount(&self, amount: &str) -> String {
+        format!("{amount} may be one amount; quote it, or, {}", self.describe_override())
+    }
+
+    /// Checks what depends on all `row_count` rows.
+    pub(super) fn check_file(&self, row_count: usize) -> anyhow::Result<()> {
+        ensure!(
+            row_count > 0 || self.is_sum_trusted(),
+            "it has no row after its header; {}",
+            self.describe_override()
+        );
+        let is_column_of_numbers = self.has_other_number && !self.has_text;
+        match &self.split_amount {
+            Some((line, amount)) if !is_column_of_numbers => {
+                bail!("line {line}: {}", self.describe_split_amount(amount))
+            }
+            _ => Ok(()),
+        }
+    }
+}

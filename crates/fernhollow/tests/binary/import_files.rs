@@ -1,0 +1,170 @@
+//! The files that `fernhollow import` refuses as ambiguous or possibly damaged, and the similar ones that it accepts.
+
+use std::process::Stdio;
+
+use crate::fixture::TestCluster;
+
+/// Checks that each file is refused with its message and pays nothing, and that each accepted file pays its amount to account 2.
+fn check_transfers(refused: &[(&str, &str, &str)], accepted: &[(&str, &str, i128)]) {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    cluster.import_file("accounts", "account\n1\n2\n23\n");
+    for (options, content, expected) in refused {
+        cluster.expect_import_error(
+            &format!("transfers --name refused {options}"),
+            content,
+            expected,
+        );
+    }
+    assert_eq!(cluster.get_balance("1"), 0);
+    for (index, (options, content, expected)) in accepted.iter().enumerate() {
+        let balance = cluster.get_balance("2");
+        cluster.import_file(&format!("transfers --name {index} {options}"), content);
+        assert_eq!(cluster.get_balance("2") - balance, *expected, "{content:?}");
+    }
+}
+
+#[test]
+fn last_line_that_may_be_cut_off_is_refused() {
+    let expected = "it has no line end";
+    check_transfers(
+        &[
+            ("--control-sum 5", "amount,from,to\n5,1,2", expected),
+            ("--control-sum 5", "from,to,amount,unique_reference\n1,2,5,INV-00", expected),
+            ("--control-sum 5", "from,to,amount,reference\n1,2,5,", expected),
+            ("", "from,to,amount,date\n1,2,5,2027-01-3", expected),
+            ("--decimals 2", "from,to,amount\n1,2,123", expected),
+            ("--decimals 2", "from,to,amount\n1,2,1.00\n1,2,12.3", expected),
+            ("--decimals 2", "from;to;amount\n1;2;1.00\n1;2;1,23", expected),
+        ],
+        &[
+            ("--assume-intact", "amount,from,to\n5,1,2", 5),
+            ("", "amount,from,to\n5,1,\"2\"", 5),
+            ("--control-sum 5", "from,to,amount\n1,2,5", 5),
+            ("--decimals 2", "from,to,amount\n1,2,1.00\n1,2,12.30", 1_330),
+            ("", "from,to,amount,date\n1,2,5,2027-01-31", 5),
+            ("", "from,to,amount,memo\n1,2,5,rent", 5),
+        ],
+    );
+}
+
+#[test]
+fn split_amount_and_stray_quotes_are_refused() {
+    check_transfers(
+        &[
+            ("--decimals 2", "from,to,amount,memo\n1,2,1,234.56\n", "1,234.56 may be one amount"),
+            (
+                "--decimals 2",
+                "from,to,amount,memo\n1,2,7,rent\n1,2,12,50\n",
+                "line 3: 12,50 may be",
+            ),
+            ("--decimals 2", "from,to,amount,reference\n1,2,1,234.56\n", "may be one amount"),
+            ("", "from,to,amount,memo\n1,2,1,\"rent\n1,2,2,tax\"\n", "lines that resemble rows"),
+            ("", "name,from,to,amount\n\"Ann,1,2,1\nBob\",1,2,2\n", "lines that resemble rows"),
+        ],
+        &[
+            ("--control-sum 1", "from,to,amount,memo\n1,2,1,234\n", 1),
+            ("", "from,to,amount,invoice\n1,2,1,999\n1,2,2,1000\n", 3),
+            ("", "from,to,amount,code\n1,2,1,234\n", 1),
+            ("", "from,to,amount,address\n1,2,4,\"Ann Lee\n12, Main St, 83701\"\n", 4),
+        ],
+    );
+}
+
+#[test]
+fn amount_with_a_decimal_mark_needs_the_number_of_decimals() {
+    let content = "from,to,amount\n1,2,\"2,500.00\"\n";
+    check_transfers(
+        &[
+            ("", content, "pass --decimals"),
+            ("--control-sum 5.00", "from,to,amount\n1,2,5\n", "pass --decimals"),
+        ],
+        &[
+            ("--decimals 2", content, 250_000),
+            ("--decimals 0", content, 2_500),
+            ("", "from,to,amount\n1,2,\"2,500,000\"\n", 2_500_000),
+        ],
+    );
+}
+
+#[test]
+fn rows_above_the_header_and_a_file_without_rows_are_refused() {
+    check_transfers(
+        &[
+            ("", "1,2,5\nfrom,to,amount\n1,2,7\n", "precedes the header"),
+            ("", "from,to,amount\n", "no row after its header"),
+        ],
+        &[
+            ("", "Payroll,2027,1\nfrom,to,amount\n1,2,7\n", 7),
+            ("--control-sum 0", "from,to,amount\n", 0),
+        ],
+    );
+}
+
+#[test]
+fn unknown_column_that_may_change_a_payment_is_refused() {
+    let expected = "pass --ignore-column";
+    check_transfers(
+        &[
+            ("", "from,to,amount,Currency\n1,2,5,392\n", expected),
+            ("", "from,to,amount,Unit\n1,2,5,JPY\n", expected),
+            ("", "from,to,amount,Type\n1,2,5,Debit\n1,2,5,Credit\n", expected),
+            ("", "from,to,amount,unique_ref\n1,2,5,INV-7\n", expected),
+            ("", "from,to,amount,Payment Status\n1,2,5,cancelled\n", expected),
+            ("", "from,to,amount,amount\n1,2,5,7\n", "two columns for amount"),
+        ],
+        &[
+            ("--ignore-column currency", "from,to,amount,Currency\n1,2,5,EUR\n", 5),
+            ("", "Row,from,to,amount,Payee,Memo\n1,1,2,5,Ann,credit\n2,1,2,5,Bob,rent\n", 10),
+            ("", "Date,Value Date,From,To,Amount\nyesterday,2027-01-11,1,2,5\n", 5),
+        ],
+    );
+}
+
+#[test]
+fn accounts_are_read_from_the_documented_column_of_the_earliest_header() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    let output = cluster
+        .import_file("accounts", "account;address\n1;Salem, OR\n2;Salem, OR\n1001;Dover, ID\n");
+    assert!(output.contains("Imported 3 rows"), "{output}");
+    cluster.expect_import_error("accounts", "account\n47", "it has no line end");
+    cluster.expect_import_error("accounts", "ID,Account Number\n3,1003\n", "--ignore-column");
+    let arguments = "balances --against 1 --name opening";
+    cluster.expect_import_error(arguments, "ID,Account Number,Balance\n2,1001,5\n", "no header");
+    cluster.import_file(arguments, "ID,Account,Balance\n2,1001,5\n");
+    assert_eq!(["2", "1001"].map(|id| cluster.get_balance(id)), [0, 5]);
+}
+
+#[test]
+fn export_of_accounts_keeps_no_marker_and_loses_no_overdraft_limit() {
+    let [source, target] = [(); 2].map(|()| TestCluster::create(1));
+    let _processes = [source.start_replicas(), target.start_replicas()];
+    source.import_file("accounts", "account,flags\n1,\n2,debits_must_not_exceed_credits\n");
+    let (arguments, rows) = ("transfers --name rent", "from,to,amount\n1,2,5\n");
+    source.import_file(arguments, rows);
+    let accounts = source.run_client("export-accounts --csv");
+    assert!(target.import_file("accounts", &accounts).contains("Imported 2 rows"));
+    target.import_file("balances --against 1 --name opening", &accounts);
+    target.import_file(&format!("{arguments} --decimals 2"), rows);
+    assert_eq!(target.get_balance("2"), 505);
+
+    source.run_client("update-account 2 --overdraft-limit 500");
+    let accounts = source.run_client("export-accounts --csv");
+    target.expect_import_error("accounts", &accounts, "invalid overdraft_limit");
+}
+
+#[test]
+fn every_declined_row_is_reported_and_a_closed_pipe_stops_none() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    cluster.import_file("accounts", "account\n1\n2\n");
+    let content =
+        format!("from,to,amount,memo\n{}{}", "1,9,1,\n".repeat(150), "1,2,1,\n".repeat(50_000));
+    let (mut command, _file) = cluster.build_import("transfers --name rent", &content);
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    assert_eq!(command.stdout(Stdio::null()).stderr(writer).status().unwrap().code(), Some(1));
+    assert_eq!(cluster.get_balance("2"), 50_000);
+    cluster.expect_import_error("transfers --name rent", &content, "line 151 failed");
+}
