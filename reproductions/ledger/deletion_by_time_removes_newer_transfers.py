@@ -33,7 +33,7 @@ def main():
 
     bound_ns, failures = (cluster.get_time_ms() - 90 * 86_400_000) * 1_000_000, []
     rows = [json.loads(line) for line in cluster.run_checked("export").splitlines()]
-    assert len(rows) == 4 and all(row["timestamp_ns"] > bound_ns for row in rows), rows
+    assert len(rows) == 4 and all(int(row["timestamp_ns"]) > bound_ns for row in rows), rows
     export = cluster.run_command("export", "--from-time", bound_ns)
     if export.returncode == 0 and len(export.stdout.splitlines()) != 4:
         failures.append(

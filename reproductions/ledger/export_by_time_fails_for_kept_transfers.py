@@ -57,7 +57,7 @@ def main():
     for hour in (1, 2, 3):
         cluster.move_time(hour * 3600)
         rows.append(commit_row())
-    cluster.run_checked("delete-history", "--before-time", rows[0]["timestamp_ns"] + 1)
+    cluster.run_checked("delete-history", "--before-time", int(rows[0]["timestamp_ns"]) + 1)
     check_export(2, rows[2]["timestamp_ns"], rows[2])
     deletion = cluster.run_command("delete-history", "--before-time", rows[2]["timestamp_ns"])
     if (

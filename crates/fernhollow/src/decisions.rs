@@ -32,9 +32,9 @@ impl LostFields {
     }
 }
 
-/// A transfer that the ledger has decided. It serializes as one flat object, with the ids as decimal
-/// strings, the result by name, and null for each lost field. The optional fields and the amounts follow only if
-/// it is not [plain](Self::is_plain).
+/// A transfer that the ledger has decided. It serializes as one flat object, with the result by name, and null for each
+/// lost field. The ids, the timestamp and each amount above [`Self::MAX_NUMERIC_AMOUNT`] are decimal strings. The
+/// optional fields and the amounts follow only if it is not [plain](Self::is_plain).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct ExportedTransfer {
@@ -61,6 +61,9 @@ fn compute_plain_amounts(transfer: &Transfer, result: Option<TransferResult>) ->
 }
 
 impl ExportedTransfer {
+    /// The largest amount that is serialized as a number. A JSON parser with doubles may round a larger one.
+    pub const MAX_NUMERIC_AMOUNT: u64 = (1 << 53) - 1;
+
     /// Creates a transfer without lost fields, which has posted its amount if it succeeded.
     pub fn new(
         op: OpNumber,
@@ -124,14 +127,29 @@ impl Serialize for ExportedTransfer {
             }
         }
 
+        struct Amount(u64);
+
+        impl Serialize for Amount {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                match self.0 {
+                    amount @ ..=ExportedTransfer::MAX_NUMERIC_AMOUNT => {
+                        serializer.serialize_u64(amount)
+                    }
+                    amount => Text(amount).serialize(serializer),
+                }
+            }
+        }
+
         let Self { op, item_index, timestamp_ns, transfer, result, lost_fields, amounts } = self;
         let accounts = (!lost_fields.accounts).then_some(transfer);
         let mut object = serializer
             .serialize_struct("ExportedTransfer", if self.is_plain() { 11 } else { 19 })?;
         object.serialize_field("op", &op.0)?;
         object.serialize_field("item_index", item_index)?;
-        object
-            .serialize_field("timestamp_ns", &(!lost_fields.timestamp).then_some(timestamp_ns))?;
+        object.serialize_field(
+            "timestamp_ns",
+            &(!lost_fields.timestamp).then_some(Text(timestamp_ns)),
+        )?;
         object.serialize_field("id", &Text(transfer.id))?;
         object.serialize_field(
             "debit_account_id",
@@ -141,7 +159,7 @@ impl Serialize for ExportedTransfer {
             "credit_account_id",
             &accounts.map(|transfer| Text(transfer.credit_account_id)),
         )?;
-        object.serialize_field("amount", &transfer.amount)?;
+        object.serialize_field("amount", &Amount(transfer.amount))?;
         object.serialize_field("ledger", &accounts.map(|transfer| transfer.ledger))?;
         object.serialize_field("code", &transfer.code)?;
         object.serialize_field("flags", &accounts.map(|transfer| transfer.flags))?;
@@ -152,9 +170,9 @@ impl Serialize for ExportedTransfer {
             object.serialize_field("user_data", &Text(transfer.user_data))?;
             object.serialize_field("timeout_s", &transfer.timeout_s)?;
             object.serialize_field("value_date", &transfer.value_date)?;
-            object.serialize_field("posted_amount", &amounts.posted)?;
-            object.serialize_field("held_amount", &amounts.held)?;
-            object.serialize_field("released_amount", &amounts.released)?;
+            object.serialize_field("posted_amount", &Amount(amounts.posted))?;
+            object.serialize_field("held_amount", &Amount(amounts.held))?;
+            object.serialize_field("released_amount", &Amount(amounts.released))?;
         }
         object.end()
     }

@@ -231,7 +231,7 @@ async fn export_yields_each_decision_once_across_a_restart_of_the_primary() {
     assert_eq!(actual, expected);
     assert!(export.get_next_op() > second.op);
     let expected_json = serde_json::json!({
-        "op": second.op.0, "item_index": 2, "timestamp_ns": second.time.timestamp_ns,
+        "op": second.op.0, "item_index": 2, "timestamp_ns": second.time.timestamp_ns.to_string(),
         "id": later.id.to_string(), "debit_account_id": "1", "credit_account_id": "2",
         "amount": 20, "ledger": 0, "code": 0, "flags": 0, "result": "ok",
     });

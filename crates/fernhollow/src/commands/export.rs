@@ -141,16 +141,17 @@ fn append_number(line: &mut Vec<u8>, prefix: &str, value: impl itoa::Integer) {
 /// Appends what `serde_json` would, which takes several times as long.
 fn append_line(line: &mut Vec<u8>, exported: &ExportedTransfer) {
     let &ExportedTransfer { op, item_index, timestamp_ns, transfer, lost_fields, .. } = exported;
-    let Some(result) =
-        exported.result.filter(|_| lost_fields == LostFields::default() && exported.is_plain())
-    else {
+    let is_simple = lost_fields == LostFields::default()
+        && exported.is_plain()
+        && transfer.amount <= ExportedTransfer::MAX_NUMERIC_AMOUNT;
+    let Some(result) = exported.result.filter(|_| is_simple) else {
         serde_json::to_writer(&mut *line, exported).expect("a transfer is valid JSON");
         return line.push(b'\n');
     };
     append_number(line, r#"{"op":"#, op.0);
     append_number(line, r#","item_index":"#, item_index);
-    append_number(line, r#","timestamp_ns":"#, timestamp_ns);
-    append_number(line, r#","id":""#, transfer.id);
+    append_number(line, r#","timestamp_ns":""#, timestamp_ns);
+    append_number(line, r#"","id":""#, transfer.id);
     append_number(line, r#"","debit_account_id":""#, transfer.debit_account_id);
     append_number(line, r#"","credit_account_id":""#, transfer.credit_account_id);
     append_number(line, r#"","amount":"#, transfer.amount);
@@ -176,11 +177,13 @@ mod tests {
             fields in any::<[u64; 8]>(),
             optional_fields in prop_oneof![Just([0; 6]), any::<[u64; 6]>()],
             code in 0..40_u8,
+            amount_shift in 0..64,
             (timestamp, accounts) in any::<(bool, bool)>(),
         ) {
             let fields: [u64; 14] = [&fields[..], &optional_fields].concat().try_into().unwrap();
             let (transfer, result) = (zerocopy::transmute!(fields), TransferResult::from_code(code));
             let mut exported = ExportedTransfer::new(OpNumber(op), item_index, timestamp_ns, transfer, result);
+            exported.transfer.amount >>= amount_shift;
             exported.lost_fields = LostFields { timestamp, accounts };
             let mut line = Vec::new();
             append_line(&mut line, &exported);

@@ -141,5 +141,8 @@ fn export_that_follows_from_a_future_time_prints_no_earlier_transfer() {
     });
     child.wait().unwrap();
     let transfer: serde_json::Value = reader.join().unwrap().parse().unwrap();
-    assert!(transfer["timestamp_ns"].as_u64().unwrap() >= start_ns, "{transfer}");
+    assert!(
+        transfer["timestamp_ns"].as_str().unwrap().parse::<u64>().unwrap() >= start_ns,
+        "{transfer}"
+    );
 }

@@ -208,3 +208,23 @@ fn transfer_names_its_result_when_the_output_fails() {
     let mut command = cluster.build_client_command("transfer --from 1 --to 2 --amount 5");
     expect_error(command.stdout(std::fs::File::create("/dev/full").unwrap()), "committed at op");
 }
+
+#[test]
+fn default_export_has_no_number_that_a_double_rounds() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    cluster.create_initial_balance();
+    for options in ["", " --pending"] {
+        cluster.run_client(&format!("transfer --from 1 --to 2 --amount 9007199254740993{options}"));
+    }
+    let export = cluster.run_client("export");
+    let transfers = Vec::from_iter(export.lines().map(|line| line.parse::<Value>().unwrap()));
+    for (transfer, line) in transfers.iter().zip(export.lines()) {
+        let mut numbers = transfer.as_object().unwrap().values().filter_map(Value::as_u64);
+        assert!(numbers.all(|number| number < 1 << 53), "{line}");
+        let lookup = format!("lookup-transfer {}", transfer["id"].as_str().unwrap());
+        assert_eq!(cluster.run_client(&lookup).trim_end(), line);
+    }
+    assert_eq!(transfers[0]["amount"], 100);
+    assert_eq!([&transfers[1]["amount"], &transfers[2]["held_amount"]], ["9007199254740993"; 2]);
+}

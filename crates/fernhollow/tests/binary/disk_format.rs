@@ -115,8 +115,17 @@ pub(crate) fn open_history_fixture(name: &str) -> (TestCluster, Vec<Value>) {
     (cluster, parse_lines(&expected))
 }
 
+/// Converts the timestamp and the amount of an exported transfer to numbers, as earlier releases printed them.
 pub(crate) fn parse_lines(text: &str) -> Vec<Value> {
-    text.lines().map(|line| line.parse().unwrap()).collect()
+    Vec::from_iter(text.lines().map(|line| {
+        let mut value: Value = line.parse().unwrap();
+        for name in ["timestamp_ns", "amount"] {
+            if let Some(text) = value[name].as_str() {
+                value[name] = text.parse::<u64>().unwrap().into();
+            }
+        }
+        value
+    }))
 }
 
 fn remove_lost_fields(transfer: &mut Value) {
