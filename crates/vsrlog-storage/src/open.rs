@@ -118,8 +118,20 @@ impl Storage {
         {
             return Err(StorageError::WrongZone { stored, expected });
         }
+        let stored_name =
+            superblock.as_ref().map(|superblock| superblock.state_machine).unwrap_or_default();
+        let state_machine = options.state_machine.unwrap_or(stored_name);
+        let check_name = || match stored_name.is_empty() || stored_name == state_machine {
+            true => Ok(()),
+            false => Err(StorageError::WrongStateMachine {
+                stored: stored_name,
+                expected: state_machine,
+            }),
+        };
         let (active, supported) = (membership.get_version(), options.max_state_machine_version);
         if active > supported {
+            // No newer binary helps with the version of another state machine.
+            check_name()?;
             return Err(StorageError::StateMachineTooOld(UnsupportedVersion { active, supported }));
         }
         if let Some(stored) = membership.find_rollback_tolerance()
@@ -133,8 +145,6 @@ impl Storage {
         if file_names.iter().any(|name| name == CHUNK_FILE_NAME) {
             disk.sync_all_files().map_err(StorageError::from_io("sync", "the file system"))?;
         }
-        let stored_name =
-            superblock.as_ref().map(|superblock| superblock.state_machine).unwrap_or_default();
         let stored_sync_point = superblock.as_ref().map(|superblock| superblock.sync_point.clone());
         let mut log = recover_log(
             &disk,
@@ -145,12 +155,8 @@ impl Storage {
             options.defers_retained_log,
         )?;
         // A directory without an entry has nothing to protect, and may have been started by mistake.
-        let state_machine = options.state_machine.unwrap_or(stored_name);
-        if !stored_name.is_empty() && stored_name != state_machine && log.sync_point.head.op.0 > 0 {
-            return Err(StorageError::WrongStateMachine {
-                stored: stored_name,
-                expected: state_machine,
-            });
+        if log.sync_point.head.op.0 > 0 {
+            check_name()?;
         }
         log.sync_point.history.trim_committed(log.sync_point.commit, options.max_history_run_count);
         log.sync_point.generation += 1;
