@@ -73,6 +73,21 @@ fn lost_position_fails_and_kept_position_continues_after_several_restores() {
 }
 
 #[test]
+fn read_reports_a_lost_position_although_later_records_are_trimmed() {
+    let original = TestCluster::create(1);
+    let _processes = original.start_replicas();
+    let kept_op = original.append_record("a");
+    let (restored, _processes) =
+        start_restored(&original.create_backup(), &[format!("--to-op={kept_op}")]);
+    restored.append_record("trimmed");
+    restored.run_client(&format!("trim --before-op {}", restored.append_record("b")));
+    for (op, expected) in [(kept_op + 1, "first available op"), (kept_op + 2, "the histories part")]
+    {
+        expect_error(&mut restored.build_client_command(&format!("read {op} --count 1")), expected);
+    }
+}
+
+#[test]
 fn position_of_one_restore_fails_in_another_restore_of_the_same_backup() {
     let mut original = TestCluster::create(1);
     original.trim_log_early();

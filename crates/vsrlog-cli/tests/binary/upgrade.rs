@@ -109,3 +109,39 @@ fn upgrade_without_space_for_the_migration_is_refused_and_changes_nothing() {
     assert!(error.contains("the migration of the records of release 0.1.0 needs"), "{error}");
     assert_eq!(compute_checksums(&directory), checksums);
 }
+
+#[tokio::test]
+async fn last_position_of_a_batch_of_the_first_release_is_exact() {
+    let mut cluster = TestCluster::create(1);
+    let data_directory = cluster.config.replicas[0].data_directory.clone();
+    std::fs::remove_dir_all(&data_directory).unwrap();
+    let mut command = Command::new("tar");
+    command.args(["--extract", "--gzip", "--no-same-owner", "--file", FIXTURE_PATH]);
+    expect_success(command.arg("--directory").arg(cluster.get_directory()).arg("replica-0"));
+    let cluster_id = read_log(&data_directory).unwrap().get_identity().unwrap().cluster;
+    cluster.edit_config(|config| config.cluster_id = cluster_id);
+    let _processes = cluster.start_replicas();
+    let client = vsrlog::Client::connect(&cluster.config).await.unwrap();
+    let client = client.with_timeout(std::time::Duration::from_secs(120));
+    // Each of these asks the log again.
+    let create_log = || vsrlog::LogClient::new(client.clone());
+    let mut records = create_log().read_records(vsrlog::OpNumber(1), usize::MAX).await.unwrap();
+    let last = records.pop().unwrap().position;
+    assert!(last.index > 0);
+
+    assert_eq!(create_log().find_last_position().await.unwrap(), Some(last));
+    let writer = create_log().acquire_writer().await.unwrap();
+    assert_eq!(writer.get_previous_position(), Some(last));
+    writer.release_log().await.unwrap();
+    for index in [0, last.index + 1] {
+        let result =
+            create_log().append_after(Some(vsrlog::Position { index, ..last }), ["stale"]).await;
+        assert!(
+            matches!(result, Err(vsrlog::ClientError::PositionMismatch { last: actual }) if actual == Some(last)),
+            "{result:?}"
+        );
+    }
+    let log = create_log();
+    let (first, second) = (log.append_after(Some(last), ["first"]), log.append("second"));
+    assert!(second.await.unwrap() > first.await.unwrap());
+}

@@ -12,7 +12,7 @@ use std::pin::Pin;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tokio::time::Sleep;
@@ -74,6 +74,8 @@ struct Shared {
 #[derive(Default)]
 struct State {
     open_batch: Option<OpenBatch>,
+    /// A [deferred call](Coalescer::submit_deferred) and the batches after it, which count as in flight.
+    waiting_batches: VecDeque<WaitingBatch>,
     /// The batches that the task has not taken yet.
     sent_batches: VecDeque<SentBatch>,
     in_flight_count: usize,
@@ -109,6 +111,28 @@ impl Drop for OpenBatchGuard {
     fn drop(&mut self) {
         self.0.open_batch_count.fetch_sub(1, Ordering::SeqCst);
         self.0.completion_signal.notify_waiters();
+    }
+}
+
+struct WaitingBatch {
+    request: Pin<Box<dyn Future<Output = Result<Bytes, ClientError>> + Send>>,
+    item_count: usize,
+    start_time: Instant,
+    timeout: Duration,
+    /// The task creates it, because the caller may be outside the runtime.
+    timer: Option<Pin<Box<Sleep>>>,
+    completer: Completer,
+}
+
+impl WaitingBatch {
+    fn get_remaining_time(&self) -> Duration {
+        self.timeout.saturating_sub(self.start_time.elapsed())
+    }
+
+    fn has_timed_out(&mut self, context: &mut Context<'_>) -> bool {
+        let duration = self.get_remaining_time();
+        let timer = self.timer.get_or_insert_with(|| Box::pin(tokio::time::sleep(duration)));
+        timer.as_mut().poll(context).is_ready()
     }
 }
 
@@ -216,6 +240,36 @@ impl Coalescer {
         (shared.send_batch)(&shared.client.with_timeout(self.timeout), request.into())
     }
 
+    /// Submits the result of `request` as a request of its own. Later calls wait for that, except those of
+    /// [`Coalescer::submit_alone`]. `request` must not own this coalescer.
+    pub(crate) fn submit_deferred(
+        &self,
+        request: impl Future<Output = Result<Bytes, ClientError>> + Send + 'static,
+    ) -> CoalescedCall {
+        let shared = &*self.owner.0;
+        let process = shared.get_process().clone();
+        if let Err(error) = process.check_process(Execution::NotExecuted) {
+            return CoalescedCall::from_error(error);
+        }
+        let mut state = lock_mutex(&shared.state);
+        if state.has_task_ended {
+            let execution = Execution::NotExecuted;
+            return CoalescedCall::from_error(CallError::Closed { execution });
+        }
+        shared.send_open_batch(&mut state);
+        let completer = Completer::default();
+        let completion = Arc::clone(&completer.0);
+        let (request, start_time, timeout) = (Box::pin(request), Instant::now(), self.timeout);
+        let batch =
+            WaitingBatch { request, item_count: 0, start_time, timeout, timer: None, completer };
+        state.waiting_batches.push_back(batch);
+        state.in_flight_count += 1;
+        let waker = state.task_waker.take();
+        drop(state);
+        waker.into_iter().for_each(Waker::wake);
+        CoalescedCall { completion, first_index: 0, waker_index: None, process }
+    }
+
     /// Like [`Coalescer::submit`], for items that are the concatenation of `parts`.
     pub fn submit_parts(&self, header: &[u8], item_count: usize, parts: &[&[u8]]) -> CoalescedCall {
         let shared = &*self.owner.0;
@@ -293,9 +347,51 @@ impl Shared {
             }
             None => request.into(),
         };
-        let call = (self.send_batch)(&self.client.with_timeout(timeout), request);
-        state.sent_batches.push_back(SentBatch { call, item_count, completer });
         state.in_flight_count += 1;
+        if state.waiting_batches.is_empty() {
+            let call = (self.send_batch)(&self.client.with_timeout(timeout), request);
+            state.sent_batches.push_back(SentBatch { call, item_count, completer });
+        } else {
+            let (request, start_time) = (Box::pin(std::future::ready(Ok(request))), Instant::now());
+            let batch =
+                WaitingBatch { request, item_count, start_time, timeout, timer: None, completer };
+            state.waiting_batches.push_back(batch);
+        }
+    }
+
+    /// Sends the first waiting batches whose requests are ready, and adds those that have failed to `completers`.
+    fn send_waiting_batches(
+        &self,
+        state: &mut State,
+        context: &mut Context<'_>,
+        completers: &mut Vec<Completer>,
+    ) {
+        for mut batch in std::mem::take(&mut state.waiting_batches) {
+            let result = match state.waiting_batches.is_empty() {
+                true => batch.request.as_mut().poll(context),
+                false => Poll::Pending,
+            };
+            let error = match result {
+                Poll::Ready(Ok(request)) => {
+                    let client = self.client.with_timeout(batch.get_remaining_time());
+                    let (call, WaitingBatch { item_count, completer, .. }) =
+                        ((self.send_batch)(&client, request), batch);
+                    state.sent_batches.push_back(SentBatch { call, item_count, completer });
+                    continue;
+                }
+                Poll::Ready(Err(error)) => error,
+                Poll::Pending if batch.has_timed_out(context) => {
+                    CallError::Timeout { execution: Execution::NotExecuted, last_rejection: None }
+                        .into()
+                }
+                Poll::Pending => {
+                    state.waiting_batches.push_back(batch);
+                    continue;
+                }
+            };
+            let _ = batch.completer.0.result.set(Err(error));
+            completers.push(batch.completer);
+        }
     }
 }
 
@@ -329,6 +425,7 @@ impl Task {
         let mut completers = Vec::new();
         loop {
             let mut state = lock_mutex(&self.shared.state);
+            self.shared.send_waiting_batches(&mut state, context, &mut completers);
             state.in_flight_count -= completers.len();
             let poll_send_timer = |batch: &mut OpenBatch| {
                 let start_timer = || Box::pin(tokio::time::sleep(MAX_OPEN_DURATION));
@@ -338,6 +435,10 @@ impl Task {
                 || state.open_batch.as_mut().is_some_and(poll_send_timer)
             {
                 self.shared.send_open_batch(&mut state);
+            }
+            // The batch that was just closed has no timer yet.
+            if state.waiting_batches.back().is_some_and(|batch| batch.timer.is_none()) {
+                context.waker().wake_by_ref();
             }
             self.batches.append(&mut state.sent_batches);
             state.task_waker = Some(context.waker().clone());

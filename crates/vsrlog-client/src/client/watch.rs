@@ -80,6 +80,8 @@ pub struct Watch {
     prefix: Bytes,
     /// The position after the buffered events.
     fetch_position: Position,
+    /// The first op after the ops that a restore or a formation has skipped, if the watch starts there.
+    gap_end_op: Option<OpNumber>,
     rollback_check: RollbackCheck,
     buffer: VecDeque<Event>,
     poll: Option<LongPoll>,
@@ -96,6 +98,7 @@ impl Client {
             client: self.clone(),
             prefix: Bytes::copy_from_slice(prefix.as_ref()),
             fetch_position: from,
+            gap_end_op: None,
             rollback_check: RollbackCheck::new(from),
             buffer: VecDeque::new(),
             poll: None,
@@ -131,13 +134,21 @@ impl Watch {
         let (check, next_position) = (&mut self.rollback_check, self.fetch_position);
         let from = check.get_request_position(next_position);
         // The replica answers at once, also if the op of `from` does not exist yet.
-        let min_op = if from.index == 0 { from.op - 1 } else { from.op };
+        let follows_op = from.index == 0 && self.gap_end_op != Some(from.op);
+        let min_op = if follows_op { from.op - 1 } else { from.op };
         let poll = (self.poll).get_or_insert_with(|| {
             self.client.start_long_poll(None, min_op, encode_query(from, &self.prefix, false))
         });
         let reply = poll.receive_reply().await;
         let connection_number = poll.get_connection_number();
         self.poll = None;
+        if follows_op
+            && let Err(ClientError::Call(CallError::LostHistory { next_op, .. })) = reply
+            && next_op == from.op
+        {
+            self.gap_end_op = Some(next_op);
+            return Ok(());
+        }
         if reply.is_ok() && !check.accept_reply(next_position, connection_number) {
             return Ok(());
         }

@@ -1,5 +1,6 @@
 //! The client of the plain log.
 
+mod last_index;
 mod offsets;
 mod reads;
 mod writer;
@@ -14,6 +15,7 @@ use vsrlog_core::client::{CallError, Execution, Reply};
 use vsrlog_core::typed::EncodingError;
 use vsrlog_core::types::{ClientRole, OpNumber};
 
+use self::last_index::LastIndex;
 pub use self::offsets::OffsetError;
 pub use self::writer::LogWriter;
 use super::format::{
@@ -47,6 +49,7 @@ const RECORDS: Source = Source {
 pub struct LogClient {
     client: Client,
     coalescer: Coalescer,
+    last_index: LastIndex,
 }
 
 impl LogClient {
@@ -61,7 +64,7 @@ impl LogClient {
         let max_request_bytes = APPEND_HEADER.len() + MAX_APPEND_BYTES;
         let coalescer =
             Coalescer::with_limits(client.clone(), u32::MAX as usize, max_request_bytes, None);
-        Self { coalescer, client }
+        Self { coalescer, client, last_index: LastIndex::default() }
     }
 
     /// Returns the underlying client, which reports status and closes the session.
@@ -72,7 +75,11 @@ impl LogClient {
     /// Returns a clone whose calls fail after `timeout`.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         let coalescer = self.coalescer.with_timeout(timeout);
-        Self { client: self.client.with_timeout(timeout), coalescer }
+        Self {
+            client: self.client.with_timeout(timeout),
+            coalescer,
+            last_index: self.last_index.clone(),
+        }
     }
 
     /// Returns the size limit of a record. A batch has the same limit, less 4 bytes for each record
@@ -104,9 +111,27 @@ impl LogClient {
         expected_last: Option<Position>,
         records: impl IntoIterator<Item: AsRef<[u8]>>,
     ) -> Append {
-        let header = encode_message(&Request::AppendAfter(expected_last), &[]);
-        // Without items, it shares its request with no call that expects the same position.
-        Append::new(self.coalescer.submit(&header, 0, &encode_records(records).0))
+        let (last_index, records) = (self.last_index.clone(), encode_records(records).0);
+        let call = self.submit_with_last_index(records, move || {
+            Request::AppendAfter(last_index.convert_position(expected_last))
+        });
+        Append { last_index: Some(self.last_index.clone()), ..Append::new(call) }
+    }
+
+    /// Submits the result of `create_request` with `payload`, as a request of its own, once `last_index` is loaded.
+    fn submit_with_last_index(
+        &self,
+        payload: Vec<u8>,
+        create_request: impl FnOnce() -> Request + Send + 'static,
+    ) -> CoalescedCall {
+        if self.last_index.is_loaded() {
+            return self.coalescer.submit(&encode_message(&create_request(), &[]), 0, &payload);
+        }
+        let (client, last_index) = (self.client.clone(), self.last_index.clone());
+        self.coalescer.submit_deferred(async move {
+            last_index.load_position(&client).await?;
+            Ok(encode_message(&create_request(), &payload).into())
+        })
     }
 
     /// Waits until the client has room for an append of any size. A producer that does not limit
@@ -185,11 +210,13 @@ pub struct Append {
     call: CoalescedCall,
     /// The flag of the [`LogWriter`] that has started it, which an error sets.
     has_writer_failed: Option<Arc<AtomicBool>>,
+    /// Converts the position in a [`ClientError::PositionMismatch`].
+    last_index: Option<LastIndex>,
 }
 
 impl Append {
     fn new(call: CoalescedCall) -> Self {
-        Self { call, has_writer_failed: None }
+        Self { call, has_writer_failed: None, last_index: None }
     }
 }
 
@@ -197,10 +224,15 @@ impl Future for Append {
     type Output = Result<Position, ClientError>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let result = ready!(Pin::new(&mut self.call).poll(context)).and_then(|reply| {
+        let mut result = ready!(Pin::new(&mut self.call).poll(context)).and_then(|reply| {
             decode_success(&reply.body)?;
             Ok(Position { op: reply.op, index: reply.first_index as u32 })
         });
+        if let (Err(ClientError::PositionMismatch { last }), Some(last_index)) =
+            (&mut result, &self.last_index)
+        {
+            *last = last_index.convert_position(*last);
+        }
         if let (Err(_), Some(has_failed)) = (&result, &self.has_writer_failed) {
             has_failed.store(true, Ordering::Relaxed);
         }

@@ -78,6 +78,8 @@ pub enum Query {
         from: Position,
         max_bytes: usize,
     },
+    /// Like `FindLastPosition`, but gives `None` if the state has the record count of the last op.
+    FindUncountedPosition,
 }
 
 #[derive(Serialize, Deserialize)]

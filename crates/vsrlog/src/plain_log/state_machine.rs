@@ -232,7 +232,7 @@ impl PlainLog {
         Position { op: self.summary.last_op, index: self.last_record_count.unwrap_or(u32::MAX) }
     }
 
-    /// The index is 0 if an earlier format has appended the record.
+    /// The index is 0 if an earlier format has appended the record. The client then converts it.
     fn find_last_position(&self) -> Option<Position> {
         let (op, record_count) = (self.summary.last_op, self.last_record_count.unwrap_or(1));
         (op > OpNumber(0)).then(|| Position { op, index: record_count - 1 })
@@ -489,6 +489,9 @@ impl StateMachine for PlainLog {
             Some((Query::FindLastPosition, [])) => {
                 Response::LastPosition(self.find_last_position())
             }
+            Some((Query::FindUncountedPosition, [])) => Response::LastPosition(
+                self.find_last_position().filter(|_| self.last_record_count.is_none()),
+            ),
             Some((Query::ListOffsets { consumer }, [])) => self.offsets.list_offsets(consumer),
             Some((Query::GetBounds, [])) => {
                 let (first_op, size_bytes) = (trimmed_op + 1, self.get_size_bytes());

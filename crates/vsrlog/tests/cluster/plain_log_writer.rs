@@ -166,3 +166,15 @@ async fn offsets_have_limits_and_survive_a_restart() {
     assert_eq!(log.find_offset(&create_name(1)).await.unwrap(), Some(position.to_next()));
     assert_eq!(log.list_offsets().await.unwrap().len(), 10_000);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn call_after_the_first_conditional_append_has_its_own_timeout() {
+    let (mut cluster, log) = start_log().await;
+    cluster.stop_all_replicas().unwrap();
+    let first = log.with_timeout(Duration::from_secs(600)).append_after(None, ["first"]);
+    let error = log.with_timeout(Duration::from_millis(50)).append("late").await.unwrap_err();
+    assert_eq!(error.get_execution(), vsrlog::Execution::NotExecuted);
+    cluster.start_stopped_replicas().unwrap();
+    first.await.unwrap();
+    assert_eq!(read_bodies(&log).await, ["first"]);
+}

@@ -1,9 +1,10 @@
 //! Linearizable reads of records, which never wait for new ones.
 
+use vsrlog_core::client::CallError;
 use vsrlog_core::types::OpNumber;
 
 use super::{LogClient, convert_failure};
-use crate::client::{ClientError, Position, Record};
+use crate::client::{Client, ClientError, Position, Record};
 use crate::plain_log::format::{LocatedRecord, Query, Response, decode_message, encode_message};
 
 impl LogClient {
@@ -18,34 +19,49 @@ impl LogClient {
         max_count: usize,
     ) -> Result<Vec<Record>, ClientError> {
         let start = from.into().max(OpNumber(1).into());
-        let (mut records, mut next_position) = (Vec::new(), Some(start));
-        while let Some(from) = next_position.filter(|_| records.len() < max_count) {
-            let max_count = u32::try_from(max_count - records.len()).unwrap_or(u32::MAX);
-            let query = encode_message(&Query::Read { from, max_count }, &[]);
-            let reply = self.client.read(query).await?.body;
-            let Some((Response::Records { next_op }, mut payload)) = decode_message(&reply) else {
-                return Err(convert_failure(&reply));
-            };
-            while let Some(record) = LocatedRecord::take_from(&mut payload) {
-                let LocatedRecord { position, timestamp, body } = record;
-                records.push(Record { position, timestamp, body: reply.slice_ref(body) });
-            }
-            next_position = next_op.map(Position::from);
-        }
-        // An op that has a record is of this cluster's history.
-        if records.first().is_none_or(|record| record.position.op != start.op) {
+        let result = read_records(&self.client, start, max_count).await;
+        let may_be_lost = match &result {
+            // An op that has a record is of this cluster's history.
+            Ok(records) => records.first().is_none_or(|record| record.position.op != start.op),
+            Err(error) => matches!(error, ClientError::Call(CallError::Trimmed { .. })),
+        };
+        if may_be_lost {
             self.client.resolve_position(start).await?;
         }
-        Ok(records)
+        result
     }
 
     /// Returns the position of the last record that was appended, even if it is trimmed.
     ///
-    /// If a release before the state format 4 has appended it, the index is 0.
+    /// If it is trimmed, and a release before the state format 4 has appended it, the index may be 0.
     pub async fn find_last_position(&self) -> Result<Option<Position>, ClientError> {
+        self.last_index.load_position(&self.client).await?;
         let reply = self.client.read(encode_message(&Query::FindLastPosition, &[])).await?;
-        decode_last_position(&reply.body)
+        Ok(self.last_index.convert_position(decode_last_position(&reply.body)?))
     }
+}
+
+/// Like [`LogClient::read_records`], but does not check whether `start` is of this cluster's history.
+pub(super) async fn read_records(
+    client: &Client,
+    start: Position,
+    max_count: usize,
+) -> Result<Vec<Record>, ClientError> {
+    let (mut records, mut next_position) = (Vec::new(), Some(start));
+    while let Some(from) = next_position.filter(|_| records.len() < max_count) {
+        let max_count = u32::try_from(max_count - records.len()).unwrap_or(u32::MAX);
+        let query = encode_message(&Query::Read { from, max_count }, &[]);
+        let reply = client.read(query).await?.body;
+        let Some((Response::Records { next_op }, mut payload)) = decode_message(&reply) else {
+            return Err(convert_failure(&reply));
+        };
+        while let Some(record) = LocatedRecord::take_from(&mut payload) {
+            let LocatedRecord { position, timestamp, body } = record;
+            records.push(Record { position, timestamp, body: reply.slice_ref(body) });
+        }
+        next_position = next_op.map(Position::from);
+    }
+    Ok(records)
 }
 
 pub(super) fn decode_last_position(reply: &[u8]) -> Result<Option<Position>, ClientError> {

@@ -41,14 +41,15 @@ impl LogClient {
         &self,
     ) -> impl Future<Output = Result<LogWriter, ClientError>> + Send + use<> {
         let (log, token) = (self.clone(), generate_unique_number().to_le_bytes());
-        let call =
-            self.coalescer.submit(&encode_message(&Request::AcquireWriter(token), &[]), 0, &[]);
+        let call = self.submit_with_last_index(Vec::new(), move || Request::AcquireWriter(token));
         async move {
+            let last = decode_last_position(&call.await?.body)?;
+            let previous_position = log.last_index.convert_position(last);
             Ok(LogWriter(Arc::new(WriterState {
                 log,
                 token,
                 append_header: encode_message(&Request::WriterAppend(token), &[]),
-                previous_position: decode_last_position(&call.await?.body)?,
+                previous_position,
                 batch_count: Mutex::new(0),
                 has_failed: Arc::default(),
             })))
@@ -83,7 +84,7 @@ impl LogWriter {
         let parts = [&batch_count.to_le_bytes()[..], &encode_size(&bytes), &bytes];
         *batch_count += 1;
         let call = log.coalescer.submit_parts(append_header, record_count, &parts);
-        Append { call, has_writer_failed: Some(Arc::clone(has_failed)) }
+        Append { call, has_writer_failed: Some(Arc::clone(has_failed)), last_index: None }
     }
 
     /// Ends this writer after its earlier appends, and lets clients append without a writer again. Earlier writers
