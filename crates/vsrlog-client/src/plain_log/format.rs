@@ -117,6 +117,8 @@ pub enum Response {
         first_index: u32,
         is_truncated: bool,
     },
+    /// Replaces a `Records` that would exceed the size limit. The read continues after its last record.
+    TruncatedRecords,
 }
 
 pub fn encode_message(message: &impl Serialize, payload: &[u8]) -> Vec<u8> {

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use vsrlog_core::checkpoint::{Checkpoint, CheckpointError};
+use vsrlog_core::entry::MAX_PAYLOAD_SIZE;
 use vsrlog_core::history_store::HistoryChunk;
 use vsrlog_core::types::{OpNumber, Timestamp};
 
@@ -103,10 +104,18 @@ impl RecordIndex {
     fn encode_reply(&self, read: RecordRead, mut cursor: Cursor, mut bytes: &[u8]) -> Vec<u8> {
         let next_op = Some(self.end.position.op + 1).filter(|&op| op <= read.last_op);
         let mut reply = encode_message(&Response::Records { next_op }, &[]);
-        std::iter::from_fn(|| cursor.take_record(&mut bytes))
-            .skip_while(|record| record.position < read.from)
-            .take(read.max_count as usize)
-            .for_each(|record| record.append_to(&mut reply));
+        let header_size = reply.len();
+        let records = std::iter::from_fn(|| cursor.take_record(&mut bytes))
+            .skip_while(|record| record.position < read.from);
+        for record in records.take(read.max_count as usize) {
+            let previous_size = reply.len();
+            record.append_to(&mut reply);
+            if reply.len() > MAX_PAYLOAD_SIZE {
+                // Any single record fits after this shorter header.
+                let size = if previous_size > header_size { previous_size } else { reply.len() };
+                return encode_message(&Response::TruncatedRecords, &reply[header_size..size]);
+            }
+        }
         reply
     }
 }

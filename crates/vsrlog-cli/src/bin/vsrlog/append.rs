@@ -75,8 +75,11 @@ fn parse_condition(text: &str) -> Result<Condition, &'static str> {
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let summary = arguments.client.run_with_client(async |client| {
         let log = LogClient::new(client.clone());
-        let writer = if arguments.fence { Some(log.acquire_writer().await?) } else { None };
-        let stop_signal = pin!(watch_stop_signals()?);
+        let mut stop_signal = pin!(watch_stop_signals()?);
+        let writer = match arguments.fence {
+            true => Some(acquire_writer(&log, stop_signal.as_mut()).await?),
+            false => None,
+        };
         let condition = writer.clone().map(Condition::Writer).or(arguments.after.clone());
         let mut appender = Appender::new(log, condition, stop_signal);
         let result = if arguments.records.is_empty() {
@@ -97,6 +100,27 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     // The error is not chained, because a closed pipe would then print nothing.
     writeln!(io::stdout(), "{summary}")
         .map_err(|error| anyhow!("{summary}, but cannot write to standard output: {error}"))
+}
+
+/// If it fails, the log is not fenced by this call, or the error says that it may be.
+async fn acquire_writer(
+    log: &LogClient,
+    stop_signal: impl Future<Output = ()>,
+) -> anyhow::Result<LogWriter> {
+    let mut call = pin!(log.acquire_writer());
+    tokio::select! {
+        result = &mut call => result.map_err(|error| match error.get_execution() {
+            Execution::NotExecuted => anyhow!(error),
+            _ => anyhow!(error).context(NOT_RELEASED),
+        }),
+        () = stop_signal => {
+            let release_log = async { call.await?.release_log().await };
+            match timeout(INTERRUPT_TIMEOUT, release_log).await {
+                Ok(Ok(())) => Err(Interrupted.into()),
+                _ => Err(Interrupted).context(NOT_RELEASED),
+            }
+        }
+    }
 }
 
 struct Appender<'a> {

@@ -52,14 +52,19 @@ pub(super) async fn read_records(
         let max_count = u32::try_from(max_count - records.len()).unwrap_or(u32::MAX);
         let query = encode_message(&Query::Read { from, max_count }, &[]);
         let reply = client.read(query).await?.body;
-        let Some((Response::Records { next_op }, mut payload)) = decode_message(&reply) else {
+        let Some((response @ (Response::Records { .. } | Response::TruncatedRecords), mut payload)) =
+            decode_message(&reply)
+        else {
             return Err(convert_failure(&reply));
         };
         while let Some(record) = LocatedRecord::take_from(&mut payload) {
             let LocatedRecord { position, timestamp, body } = record;
             records.push(Record { position, timestamp, body: reply.slice_ref(body) });
         }
-        next_position = next_op.map(Position::from);
+        next_position = match response {
+            Response::Records { next_op } => next_op.map(Position::from),
+            _ => records.last().map(|record| record.position.to_next()),
+        };
     }
     Ok(records)
 }
