@@ -293,6 +293,7 @@ mod tests {
         let authority = CertificateAuthority::generate().unwrap();
         let owner = Arc::new(LinkOwner {
             uplink: Default::default(),
+            awaits_first_view: Arc::default(),
             cluster_id: 1.into(),
             process: None,
             credentials: authority.issue_credentials(&Identity::Client("test".into())).unwrap(),

@@ -1,7 +1,7 @@
 //! Requests to a replica that has not started yet, on its usual port and with the usual certificates.
 //!
 //! A connection carries one request, after a hello with [`ClusterId::UNASSIGNED`], and one response. A running
-//! replica refuses that hello, and so tells the caller its cluster id.
+//! replica refuses that hello, and so tells the caller its cluster id, and whether that cluster has started.
 
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -43,6 +43,19 @@ pub struct FormationRequest {
     pub body: Vec<u8>,
     /// Takes the response.
     pub response_sender: oneshot::Sender<Vec<u8>>,
+}
+
+/// The result of [`send_formation_request`].
+pub enum FormationResponse {
+    /// The response of a [`FormationListener`].
+    Body(Vec<u8>),
+    /// The replica is running, and has not read the request.
+    Running {
+        /// Its cluster.
+        cluster_id: ClusterId,
+        /// Whether it has seen that cluster start a view. A replica of release 0.2.0 always says so.
+        has_started_view: bool,
+    },
 }
 
 /// The port of a replica that has not started yet.
@@ -130,14 +143,12 @@ async fn serve_request(
 }
 
 /// Sends `body` to `replica`, at the first of `addresses` at which it answers, and returns the response.
-///
-/// If the replica has a cluster id, this fails with [`ConnectionError::WrongCluster`], which contains it.
 pub async fn send_formation_request(
     credentials: &Credentials,
     replica: ReplicaId,
     addresses: &[SocketAddr],
     body: &[u8],
-) -> Result<Vec<u8>, ConnectionError> {
+) -> Result<FormationResponse, ConnectionError> {
     let owner = Arc::new(create_owner(credentials));
     let mut dials: JoinSet<_> =
         addresses.iter().map(|&address| dial_replica(owner.clone(), replica, address)).collect();
@@ -158,10 +169,17 @@ pub async fn send_formation_request(
     };
     let (response, address) =
         (timeout(REQUEST_TIMEOUT, exchange).await, connection.remote_address());
-    response.map_err(|_| ConnectionError::NoResponse(address))?.ok_or_else(|| {
-        (connection.close_reason())
-            .map_or(ConnectionError::Closed, |reason| hello::decode_close(reason, address, &owner))
-    })
+    if let Some(body) = response.map_err(|_| ConnectionError::NoResponse(address))? {
+        return Ok(FormationResponse::Body(body));
+    }
+    let reason = connection.close_reason().ok_or(ConnectionError::Closed)?;
+    let has_started_view = !hello::has_first_view_flag(&reason);
+    match hello::decode_close(reason, address, &owner) {
+        ConnectionError::WrongCluster { actual: cluster_id, .. } => {
+            Ok(FormationResponse::Running { cluster_id, has_started_view })
+        }
+        error => Err(error),
+    }
 }
 
 async fn dial_replica(
@@ -197,6 +215,7 @@ fn create_owner(credentials: &Credentials) -> LinkOwner {
     LinkOwner {
         cluster_id,
         process: None,
+        awaits_first_view: Arc::default(),
         credentials,
         uplink: Default::default(),
         sink: Box::new(|_, _| {}),

@@ -50,7 +50,9 @@ pub use client::{ClientEvent, ClientSocketPool, ClientTransport, ClientTransport
 pub use congestion::CongestionControl;
 pub use connection::MessageBatch;
 pub use error::{ConnectionError, TransportError};
-pub use formation::{FormationEvent, FormationListener, FormationRequest, send_formation_request};
+pub use formation::{
+    FormationEvent, FormationListener, FormationRequest, FormationResponse, send_formation_request,
+};
 pub use mailbox::PendingSends;
 pub use peer_loop::PeerLoop;
 pub use polling::PollingWindow;

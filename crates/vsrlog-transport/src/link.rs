@@ -5,6 +5,7 @@
 
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use vsrlog_core::quorum::MAX_REPLICA_COUNT;
 use vsrlog_core::types::{Checksum, ClientIdentity, ClusterId, Epoch, ReplicaId, StateMachineName};
@@ -87,6 +88,8 @@ pub(crate) struct LinkOwner {
     pub(crate) cluster_id: ClusterId,
     /// Absent for a client.
     pub(crate) process: Option<ReplicaProcess>,
+    /// Whether this is a replica that has not seen its cluster start a view. Only an acceptor reports it.
+    pub(crate) awaits_first_view: Arc<AtomicBool>,
     pub(crate) credentials: Credentials,
     /// Only connections of [`Profile::Replica`](crate::profile::Profile::Replica) use it.
     pub(crate) uplink: Uplink,

@@ -10,6 +10,7 @@
 use std::net::SocketAddr;
 use std::num::NonZero;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Instant;
 
@@ -227,9 +228,17 @@ impl ReplicaTransport {
             removal_epoch: [0; 4],
         };
         let dial_requests = Arc::default();
-        let uplink = Uplink::default();
+        let (uplink, awaits_first_view) = (Uplink::default(), Arc::new(AtomicBool::new(true)));
         let create_owner = |profile| {
-            create_owner(&config, process, profile, &sink, &bulk_mailbox, &dial_requests, &uplink)
+            create_owner(
+                &config,
+                process,
+                profile,
+                &sink,
+                &bulk_mailbox,
+                &dial_requests,
+                (&uplink, &awaits_first_view),
+            )
         };
         let dial_settings = DialSettings {
             local_address: select_dial_address(&config.replica_addresses, config.has_host_names),
@@ -343,6 +352,7 @@ impl ReplicaTransport {
         let mailbox = self.bulk_dialer.mailbox.clone();
         let owner = Arc::new(LinkOwner {
             uplink: Default::default(),
+            awaits_first_view: Arc::default(),
             cluster_id,
             process: process.map(|process| ReplicaProcess { requested_address, ..process }),
             credentials: self.credentials.clone(),
@@ -372,6 +382,7 @@ impl ReplicaTransport {
         let (removal_epoch, mailbox) = (epoch.0.to_le_bytes(), self.bulk_dialer.mailbox.clone());
         let owner = Arc::new(LinkOwner {
             uplink: Default::default(),
+            awaits_first_view: Arc::default(),
             cluster_id,
             process: process.map(|process| ReplicaProcess { removal_epoch, ..process }),
             credentials: self.credentials.clone(),
@@ -481,6 +492,11 @@ impl ReplicaTransport {
     /// Returns the credentials with which it authenticates itself.
     pub fn get_credentials(&self) -> &Credentials {
         &self.credentials
+    }
+
+    /// Makes later [formation requests](crate::send_formation_request) learn that the cluster has started a view.
+    pub fn record_started_view(&self) {
+        self.dial_owners[0].awaits_first_view.store(false, Ordering::Relaxed);
     }
 
     /// Returns the counters of all connections.
@@ -601,7 +617,7 @@ fn create_owner(
     sink: &Sink,
     bulk_mailbox: &Arc<Mailbox>,
     dial_requests: &Arc<Mutex<DialRequests>>,
-    uplink: &Uplink,
+    (uplink, awaits_first_view): (&Uplink, &Arc<AtomicBool>),
 ) -> Arc<LinkOwner> {
     let dial_requests = dial_requests.clone();
     let (sink, bulk_mailbox, own_id) = (sink.clone(), bulk_mailbox.clone(), config.replica_id);
@@ -643,6 +659,7 @@ fn create_owner(
     Arc::new(LinkOwner {
         cluster_id,
         process: Some(process),
+        awaits_first_view: Arc::clone(awaits_first_view),
         credentials,
         uplink: uplink.clone(),
         sink: Box::new(handle_event),

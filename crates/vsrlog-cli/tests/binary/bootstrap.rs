@@ -28,10 +28,33 @@ impl InPlaceCluster {
         let mut cluster = TestCluster::create_with_options(replica_count, &options);
         cluster.trim_log_early();
         assert!(!cluster.config.replicas[0].data_directory.exists());
+        Self::start_with(cluster, |_| {})
+    }
+
+    /// Starts replicas that load `formation_faults.c`, which looks for its files in `directory`.
+    fn start_with_faults(replica_count: usize, directory: &Path) -> Self {
+        let cluster = TestCluster::create_with_options(replica_count, &["--in-place"]);
+        let library_path = directory.join("formation_faults.so");
+        let source_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/binary/formation_faults.c");
+        expect_success(
+            Command::new("cc").args(["-shared", "-fPIC", source_path, "-o"]).arg(&library_path),
+        );
+        Self::start_with(cluster, |command| {
+            command.env("LD_PRELOAD", &library_path).env("FAULT_DIRECTORY", directory);
+        })
+    }
+
+    fn start_with(cluster: TestCluster, edit_command: impl Fn(&mut Command)) -> Self {
         let replica_config_path = cluster.get_directory().join("replicas.toml");
-        cluster.config.save(&replica_config_path).unwrap();
-        let commands = (0..replica_count)
-            .map(|id| build_command_for(&replica_config_path, &format!("start --replica {id}")));
+        let mut config = cluster.config.clone();
+        config.cluster_id = ClusterId::UNASSIGNED;
+        config.save(&replica_config_path).unwrap();
+        let commands = (0..config.replicas.len()).map(|id| {
+            let mut command =
+                build_command_for(&replica_config_path, &format!("start --replica {id}"));
+            edit_command(&mut command);
+            command
+        });
         let processes =
             ReplicaProcesses::start_all(commands.collect(), cluster.get_directory()).unwrap();
         Self { processes, cluster, replica_config_path }
@@ -60,6 +83,13 @@ impl InPlaceCluster {
             assert!(error.contains("the cluster is not formed"), "{error}");
             Some(String::from_utf8(output.stdout).unwrap()).filter(|text| text.contains(expected))
         })
+    }
+
+    fn wait_for_log(&self, replica: usize, expected: &str) {
+        wait_until("the replica has logged the expected text", || {
+            let log = fs::read_to_string(self.processes.get_log_path(replica)).unwrap();
+            log.contains(expected).then_some(())
+        });
     }
 
     fn kill_replica(&self, replica: usize) {
@@ -322,6 +352,71 @@ fn waiting_replica_starts_when_its_volume_appears() {
 
     let path = test.get_data_directory(0);
     fs::rename(path.with_extension("spare"), path).unwrap();
+
+    assert_eq!(test.cluster.run_client("tail"), "a\n");
+}
+
+#[test]
+fn restored_directories_are_deployed_one_after_another() {
+    let original = TestCluster::create(1);
+    let _processes = original.start_replicas();
+    original.append_record("a");
+    let backup = original.get_directory().join("backup");
+    expect_success(&mut original.build_backup_command(0, &backup));
+    let cluster =
+        TestCluster::create_with(3, crate::fixture::create_command().arg("restore").arg(backup));
+    let paths = Vec::from_iter(
+        cluster.config.replicas.iter().map(|replica| replica.data_directory.clone()),
+    );
+    paths.iter().for_each(|path| fs::rename(path, path.with_extension("copy")).unwrap());
+    let test = InPlaceCluster::start_with(cluster, |_| {});
+    (0..3).for_each(|replica| test.wait_for_log(replica, "waits for its peers"));
+    let deploy_directory = |path: &PathBuf| fs::rename(path.with_extension("copy"), path).unwrap();
+
+    paths[..2].iter().for_each(deploy_directory);
+    wait_until("two replicas are running", || {
+        let status = test.cluster.get_status();
+        (0..2).all(|replica| status["replicas"][replica]["status"].is_object()).then_some(())
+    });
+    // The new process gets its first answers from running peers.
+    test.kill_replica(2);
+    fs::write(test.processes.get_log_path(2), "").unwrap();
+    test.processes.start_replica(2).unwrap();
+    test.wait_for_log(2, "waits for its initial data directory");
+    deploy_directory(&paths[2]);
+
+    test.cluster.wait_until_ready(&test.processes, 3);
+    assert_eq!(test.cluster.run_client("tail"), "a\n");
+}
+
+#[test]
+fn failed_commit_stops_the_replica_and_is_finished_at_its_next_start() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut test = InPlaceCluster::start_with_faults(3, directory.path());
+    let fault_path = directory.path().join("rename");
+    fs::write(&fault_path, "").unwrap();
+    assert!(!test.build_bootstrap().output().unwrap().status.success());
+    wait_until("replica 0 has exited", || test.processes.check_for_exit().err());
+    fs::remove_file(fault_path).unwrap();
+    test.kill_replica(0);
+    test.processes.start_replica(0).unwrap();
+
+    test.run_bootstrap(REPEATED_SUMMARY);
+    test.cluster.append_record("a");
+}
+
+#[test]
+fn replica_without_a_configured_id_repeats_a_failed_read_at_its_start() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut test = InPlaceCluster::start_with_faults(1, directory.path());
+    test.run_bootstrap(NEW_SUMMARY);
+    test.cluster.append_record("a");
+    test.kill_replica(0);
+    let fault_path = directory.path().join("pread64");
+    fs::write(&fault_path, "").unwrap();
+    test.processes.start_replica(0).unwrap();
+    test.wait_for_log(0, "retrying");
+    fs::remove_file(fault_path).unwrap();
 
     assert_eq!(test.cluster.run_client("tail"), "a\n");
 }

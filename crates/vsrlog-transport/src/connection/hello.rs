@@ -7,6 +7,7 @@
 
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use quinn_proto::{ConnectionError as QuicError, Dir, Side, StreamId, VarInt};
@@ -23,7 +24,7 @@ pub(crate) const HELLO_SIZE: usize = 20;
 const FIRST_NEGOTIATED_VERSION: u16 = 5;
 
 const CLOSE_NORMAL: u32 = 0;
-/// The reason phrase is the closer's hello.
+/// The reason phrase is the closer's hello, and then [`FIRST_VIEW_FLAG`] if that applies.
 const CLOSE_HELLO_MISMATCH: u32 = 1;
 const CLOSE_ROLE_NOT_PERMITTED: u32 = 2;
 const CLOSE_TOO_MANY_CLIENTS: u32 = 3;
@@ -31,6 +32,8 @@ const CLOSE_SLOW_READER: u32 = 4;
 const CLOSE_DUPLICATE_REPLICA: u32 = 5;
 const CLOSE_NOT_FORMED: u32 = 6;
 const CLOSE_NOT_CONVERTED: u32 = 7;
+/// Says that the closer has not seen its cluster start a view. Release 0.2.0 neither sends nor reads it.
+const FIRST_VIEW_FLAG: u8 = 1;
 
 /// The QUIC error codes that carry a TLS alert.
 const TLS_ALERT_CODES: std::ops::Range<u64> = 0x100..0x200;
@@ -123,7 +126,10 @@ pub(crate) fn encode_close(error: &ConnectionError, owner: &LinkOwner) -> (VarIn
         ConnectionError::WrongCluster { .. }
         | ConnectionError::WrongStateMachine { .. }
         | ConnectionError::UnsupportedVersion(_) => {
-            (CLOSE_HELLO_MISMATCH, encode_hello(owner).into())
+            let mut reason = encode_hello(owner);
+            reason
+                .extend(owner.awaits_first_view.load(Ordering::Relaxed).then_some(FIRST_VIEW_FLAG));
+            (CLOSE_HELLO_MISMATCH, reason.into())
         }
         ConnectionError::RoleNotPermitted => (CLOSE_ROLE_NOT_PERMITTED, Bytes::new()),
         ConnectionError::TooManyClients => (CLOSE_TOO_MANY_CLIENTS, Bytes::new()),
@@ -134,6 +140,12 @@ pub(crate) fn encode_close(error: &ConnectionError, owner: &LinkOwner) -> (VarIn
         _ => (CLOSE_NORMAL, Bytes::new()),
     };
     (code.into(), reason)
+}
+
+/// Returns whether `error`, with which a replica has refused a hello, has [`FIRST_VIEW_FLAG`].
+pub(crate) fn has_first_view_flag(error: &QuicError) -> bool {
+    let QuicError::ApplicationClosed(close) = error else { return false };
+    close.reason.get(HELLO_SIZE + size_of::<ReplicaProcess>()) == Some(&FIRST_VIEW_FLAG)
 }
 
 pub(crate) fn decode_close(

@@ -146,7 +146,8 @@ impl Coordinator<'_> {
         Ok(cluster_id)
     }
 
-    /// A replica that is not prepared ignores the request, and joins by itself as a replacement.
+    /// A replica that is not prepared ignores the request, and joins by itself as a replacement once
+    /// the others have started a view.
     async fn commit_replicas(
         &self,
         states: &States,

@@ -8,12 +8,12 @@ use std::path::Path;
 use std::{fs, io};
 
 use vsrlog_core::types::{ClusterId, ReplicaId, StateMachineName};
-use vsrlog_storage::{DirectoryMetadata, FileDisk, StorageError};
+use vsrlog_storage::{FileDisk, StorageError};
 
 use super::{FormationError, FormationState};
-use crate::Config;
 use crate::backup::write_initial_directory;
 use crate::files::sync_directory;
+use crate::{Config, Replica};
 
 const INCOMPLETE_NAME: &str = "formation-incomplete";
 const PREPARED_NAME: &str = "formation-prepared";
@@ -35,21 +35,19 @@ impl<'a> DataDirectory<'a> {
         ![INCOMPLETE_NAME, PREPARED_NAME, COMMITTED_NAME].into_iter().all(is_absent)
     }
 
-    /// Creates `path` if it is missing, and finishes an interrupted commit.
+    /// Creates `path` if it is missing.
     pub(super) fn open(path: &'a Path) -> Result<Self, FormationError> {
-        run_operation(path, || {
-            let directory = Self { path, _lock: FileDisk::open(path)? };
-            if path.join(COMMITTED_NAME).try_exists()? {
-                directory.move_committed_files()?;
-            }
-            Ok(directory)
-        })
+        run_operation(path, || Ok(Self { path, _lock: FileDisk::open(path)? }))
     }
 
+    /// First finishes an interrupted commit, which a volume that has just been mounted may hold too.
     pub(super) fn read_state(&self) -> Result<FormationState, FormationError> {
         run_operation(self.path, || {
             // A process that was killed may not have synced its last rename.
             sync_directory(self.path)?;
+            if self.path.join(COMMITTED_NAME).try_exists()? {
+                self.move_committed_files()?;
+            }
             if let Some(cluster_id) = read_cluster_id(self.path)? {
                 return Ok(FormationState::Formed(cluster_id));
             }
@@ -133,7 +131,7 @@ fn read_cluster_id(path: &Path) -> Result<Option<ClusterId>, Box<dyn Error>> {
     if !path.try_exists()? {
         return Ok(None);
     }
-    match DirectoryMetadata::read_identity(&FileDisk::open_unlocked(path)?) {
+    match Replica::read_stored_identity(path) {
         Err(StorageError::NotFormatted) => Ok(None),
         identity => {
             let message =

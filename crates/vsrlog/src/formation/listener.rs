@@ -9,7 +9,7 @@ use vsrlog_transport::{
     TransportError,
 };
 
-use super::messages::Caller;
+use super::messages::{Caller, Report, Request};
 use super::{FormationError, FormationState};
 use crate::Config;
 use crate::peer_addresses::PeerAddresses;
@@ -21,12 +21,19 @@ const CLOSE_DELAY: Duration = Duration::from_millis(20);
 
 pub(super) enum Event {
     Request(FormationRequest),
-    /// The result of a query of another replica: its cluster id, if it is reachable and has one.
-    PeerQueried(ReplicaId, Option<ClusterId>),
+    /// The result of a query of another replica: its cluster, if it is reachable and has one.
+    PeerQueried(ReplicaId, Option<PeerCluster>),
     /// A running replica of this cluster has dialed.
     PeerDialed(ClusterId),
     /// Occurs periodically, also without peers.
     Timer,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct PeerCluster {
+    pub(super) id: ClusterId,
+    /// See [`Report::has_started_view`].
+    pub(super) has_started_view: bool,
 }
 
 pub(super) struct Listener {
@@ -126,11 +133,13 @@ async fn query_peer(
 ) -> Option<()> {
     let caller = Caller { config: &config, credentials };
     loop {
-        let cluster_id = match caller.query_state(peer).await {
-            Ok(FormationState::Formed(cluster_id)) => Some(cluster_id),
+        let cluster = match caller.fetch_report(peer, &Request::GetState).await {
+            Ok(Report { state: FormationState::Formed(id), has_started_view }) => {
+                Some(PeerCluster { id, has_started_view })
+            }
             _ => None,
         };
-        send_event(&sender, Event::PeerQueried(peer, cluster_id)).await?;
+        send_event(&sender, Event::PeerQueried(peer, cluster)).await?;
         tokio::time::sleep(PEER_QUERY_INTERVAL).await;
     }
 }

@@ -6,7 +6,7 @@ use std::fmt;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use vsrlog_core::types::{ClusterId, ReplicaId};
-use vsrlog_transport::{ConnectionError, Credentials, FormationRequest, send_formation_request};
+use vsrlog_transport::{Credentials, FormationRequest, FormationResponse, send_formation_request};
 
 use super::FormationError;
 use crate::Config;
@@ -81,6 +81,13 @@ impl fmt::Display for Layout {
 
 pub(super) type StateResults = BTreeMap<ReplicaId, Result<FormationState, FormationError>>;
 
+/// What a replica's answer shows.
+pub(super) struct Report {
+    pub(super) state: FormationState,
+    /// Whether it is running, and has seen its cluster start a view.
+    pub(super) has_started_view: bool,
+}
+
 /// Sends requests to the replicas of `config`.
 pub(super) struct Caller<'a> {
     pub(super) config: &'a Config,
@@ -94,6 +101,14 @@ impl Caller<'_> {
         replica: ReplicaId,
         request: &Request,
     ) -> Result<FormationState, FormationError> {
+        Ok(self.fetch_report(replica, request).await?.state)
+    }
+
+    pub(super) async fn fetch_report(
+        &self,
+        replica: ReplicaId,
+        request: &Request,
+    ) -> Result<Report, FormationError> {
         let to_error = |cause: String| FormationError::Unreachable { replica, cause };
         let name = &self.config.replicas[replica.to_index()].address;
         let addresses: Vec<_> = (tokio::net::lookup_host(name).await)
@@ -101,10 +116,13 @@ impl Caller<'_> {
             .collect();
         let body = postcard::to_stdvec(request).expect("a request has only sized collections");
         match send_formation_request(&self.credentials, replica, &addresses, &body).await {
-            Ok(response) => postcard::from_bytes::<Response>(&response)
+            Ok(FormationResponse::Body(response)) => postcard::from_bytes::<Response>(&response)
                 .map_err(|error| to_error(format!("its response is malformed: {error}")))?
+                .map(|state| Report { state, has_started_view: false })
                 .map_err(|reason| FormationError::Refused { replica, reason }),
-            Err(ConnectionError::WrongCluster { actual, .. }) => Ok(FormationState::Formed(actual)),
+            Ok(FormationResponse::Running { cluster_id, has_started_view }) => {
+                Ok(Report { state: FormationState::Formed(cluster_id), has_started_view })
+            }
             Err(error) => Err(to_error(error.to_string())),
         }
     }

@@ -53,7 +53,7 @@ fn listen_for_peer(
                 send_response(request, &Ok(FormationState::Formed(config.cluster_id)));
                 return Ok(None);
             }
-            Event::PeerQueried(_, cluster_id) => cluster_id,
+            Event::PeerQueried(_, cluster) => cluster.map(|cluster| cluster.id),
             Event::Timer => None,
             Event::PeerDialed(cluster_id) => Some(cluster_id),
         };

@@ -1,11 +1,25 @@
 //! Repeats the opening of a data directory, so that brief read errors need no restart.
 
+use std::path::Path;
 use std::time::Duration;
 
-use vsrlog_storage::StorageError;
+use vsrlog_storage::{DirectoryMetadata, FileDisk, ReplicaIdentity, StorageError};
+
+use super::Replica;
 
 const MAX_ATTEMPT_COUNT: usize = 10;
 pub(super) const READ_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Replica {
+    /// Does [`DirectoryMetadata::read_identity`] for `data_directory`, with the retries of a start.
+    pub(crate) fn read_stored_identity(
+        data_directory: &Path,
+    ) -> Result<Option<ReplicaIdentity>, StorageError> {
+        retry_while_unreadable(READ_RETRY_INTERVAL, || {
+            DirectoryMetadata::read_identity(&FileDisk::open_unlocked(data_directory)?)
+        })
+    }
+}
 
 /// Calls `open` up to `MAX_ATTEMPT_COUNT` times, `interval` apart, while it finds an unreadable block.
 pub(super) fn retry_while_unreadable<T>(

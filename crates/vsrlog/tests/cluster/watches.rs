@@ -135,7 +135,7 @@ async fn watch_of_a_state_machine_without_events_fails() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn watch_resumes_at_the_op_that_lost_history_names() {
     let (mut cluster, client) = start_emitter(1 << 20).await;
-    client.submit_request(&vec!["kept".to_owned()]).await.unwrap();
+    client.submit(&vec!["kept".to_owned()]).await.unwrap();
     cluster.stop_all_replicas().unwrap();
     let paths = [0, 1].map(|id| cluster.get_data_directory(vsrlog::ReplicaId(id)).to_owned());
     let survivors =
@@ -146,7 +146,7 @@ async fn watch_resumes_at_the_op_that_lost_history_names() {
     let (id, emitter) = (vsrlog::ReplicaId(0), Emitter::default());
     let _replica = vsrlog::Replica::start(&config, id, Default::default(), emitter).unwrap();
     let client = TypedClient::<Emitter>::new(crate::positions::connect_client(&config).await);
-    client.submit_request(&vec!["new".to_owned()]).await.unwrap();
+    client.submit(&vec!["new".to_owned()]).await.unwrap();
 
     let error = client.watch_events("", lost_op).next_event().await.unwrap_err();
     let ClientError::Call(CallError::LostHistory { next_op, .. }) = error else {
