@@ -11,10 +11,9 @@ import vsrlog
 
 def append_records(log, bodies):
     middle = len(bodies) // 2
-    return next(
-        log.append_batch(batch)
-        for batch in ([bodies[:middle], bodies[middle:]] if IS_CONTROL else [bodies])
-    )
+    batches = [bodies[:middle], bodies[middle:]] if IS_CONTROL else [bodies]
+    positions = [log.append_batch(batch) for batch in batches]
+    return positions[0]
 
 
 def check_behavior():

@@ -1,6 +1,6 @@
 """`force-new-cluster` and `restore` drop an acknowledged `append_after` whose entry they keep.
 
-Relays delay the packets between three replicas by 15 ms. One client appends an event. Another sees it through a
+Relays delay the packets between three replicas by 50 ms. One client appends an event. Another sees it through a
 subscription at a backup, and appends the next event after it, before the primary knows of the first one's commit. Both
 appends are acknowledged, and all replicas are killed. A cluster is then created from the primary's directory, which has
 both entries. They get new ops, so the second no longer finds the position that it expects.
@@ -23,9 +23,9 @@ from log_cluster import IS_CONTROL, Cluster, SetupError, create_work_directory, 
 import vsrlog
 
 PUBLIC_PORT, LISTEN_PORT = 21440, 21445
-PEER_DELAY_S = 0.015
-MAX_ATTEMPT_COUNT = 15
-RELAY_DURATION_S = 300
+PEER_DELAY_S = 0.05
+MAX_ATTEMPT_COUNT = 60
+RELAY_DURATION_S = 800
 
 
 def is_own_port(port):
@@ -81,6 +81,8 @@ def append_and_crash(cluster, events, attempt):
     primary = cluster.find_primary() or 0
     subscription = consumer.subscribe(events[-1][0], replica=(primary + 1) % 3)
     next(subscription)
+    # Otherwise `append_after` would start with a linearizable read, which waits for the primary's commit.
+    consumer.find_last_position()
 
     first_body, second_body = b"order-%d" % attempt, b"payment-%d" % attempt
     first_call = producer.nonblocking.append(first_body)
