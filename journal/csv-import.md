@@ -71,3 +71,15 @@ One batch is in flight at a time. With four, a refused batch was followed by thr
 
 Requiring `--control-sum`, and naming every unknown column, would have refused nearly every ordinary file. The parser instead refuses the signs of damage and the unknown columns that
 state a currency, a direction, a status or uniqueness. That list cannot be complete, so every other ignored column still gets a note.
+
+### Cost
+
+Each release imported 1 million rows with a date, a text reference and unevenly chosen payees into three replicas of the new release, alternately, on a machine with a load average above 100.
+The payer's balance equalled the sum of the file each time.
+
+| Command | First run | Repetition | Peak memory |
+|---|---|---|---|
+| Release 0.2.0 | 7.8, 5.2 and 7.2 s | 9.9, 5.1 and 6.9 s | 377 MiB |
+| The second design | 5.4, 5.4 and 7.6 s | 5.2, 6.2 and 5.5 s | 345 MiB |
+
+The difference is within the noise. Over a distant link, each batch of 8,000 rows now costs a round trip, which is not measured.

@@ -1,5 +1,6 @@
 //! `fernhollow statement`: the successful transfers of an account, each with the balance after it.
 
+use std::io::{self, Write};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use fernhollow::{ExportedTransfer, MAX_BATCH_SIZE, StatementQuery, StatementRow, Transfer};
@@ -67,13 +68,15 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         if to_time
             .is_some_and(|time_ns| UNIX_EPOCH + Duration::from_nanos(time_ns) > SystemTime::now())
         {
-            eprintln!(
+            let _ = writeln!(
+                io::stderr(),
                 "warning: --to-time is in the future, so later transfers can still fall into this period"
             );
         }
         let mut page = client.get_statement(query, remaining_count.min(MAX_BATCH_SIZE)).await?;
         if from_time.is_none() && page.first_available_op.0 > 1 {
-            eprintln!(
+            let _ = writeln!(
+                io::stderr(),
                 "warning: the statement lacks the ops before op {}, which are deleted or of release 0.1.0",
                 page.first_available_op
             );
