@@ -8,7 +8,8 @@ use vsrlog::backup::{Repository, create_backup, restore_backup};
 use vsrlog::testing::{TEST_TIMEOUT, TestCluster, find_free_address};
 use vsrlog::{
     ApplyContext, ClientError, Config, Connector, Execution, LogClient, PlainLog, Replica,
-    ReplicaError, ReplicaId, ReplicaLocation, StateMachine, TypedClient, TypedStateMachine,
+    ReplicaError, ReplicaId, ReplicaLocation, ReplicaOptions, StateMachine, TypedClient,
+    TypedStateMachine,
 };
 
 use crate::fixture::{
@@ -546,10 +547,9 @@ async fn only_voter_waits_for_a_removed_replica_that_may_have_been_added_again()
     .await;
 }
 
-/// Known bug: nothing tells this start from the first start of a cluster of one replica.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the old directory serves")]
-async fn directory_and_configuration_from_before_the_cluster_grew_start_no_view() {
+/// Returns a stopped cluster that has grown from one voter to three, and whose first replica has its initial
+/// directory and configuration again.
+async fn restore_initial_directory() -> TestCluster<RequestCounter> {
     let mut cluster = TestCluster::create(1, RequestCounter::default).unwrap();
     let (directory, copies) = (cluster.get_data_directory(FIRST).to_owned(), create_directory());
     copy_directory(&directory, &copies.path().join("initial"));
@@ -567,6 +567,10 @@ async fn directory_and_configuration_from_before_the_cluster_grew_start_no_view(
     fs::remove_dir_all(&directory).unwrap();
     copy_directory(&copies.path().join("initial"), &directory);
     *cluster.get_config_mut() = initial_config;
+    cluster
+}
+
+async fn expect_wait_for_peer(cluster: &mut TestCluster<RequestCounter>) {
     cluster.start_replica(FIRST).unwrap();
     wait_until("the replica waits for a peer", || {
         let status = cluster.get_replica(FIRST).get_status();
@@ -574,6 +578,33 @@ async fn directory_and_configuration_from_before_the_cluster_grew_start_no_view(
         status.wait_reason.is_some_and(|reason| reason.to_string().contains("reconnect replica"))
     })
     .await;
+}
+
+/// Known bug: after a reboot, nothing tells this start from the first start of a cluster of one replica.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the old directory serves")]
+async fn directory_and_configuration_from_before_the_cluster_grew_start_no_view() {
+    let mut cluster = restore_initial_directory().await;
+    let runtime_directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    cluster.get_config_mut().storage.runtime_directory = runtime_directory.path().into();
+    expect_wait_for_peer(&mut cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn directory_from_before_the_cluster_grew_waits_on_the_same_machine_until_it_is_trusted() {
+    let mut cluster = restore_initial_directory().await;
+    for _ in 0..2 {
+        expect_wait_for_peer(&mut cluster).await;
+        cluster.stop_replica(FIRST).unwrap();
+    }
+    for trust_disk in [true, false] {
+        let options = ReplicaOptions { trust_disk, ..Default::default() };
+        let replica =
+            Replica::start(cluster.get_config(), FIRST, options, RequestCounter::default())
+                .unwrap();
+        wait_until("the replica serves", || replica.get_status().is_serving).await;
+        replica.shutdown().unwrap();
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

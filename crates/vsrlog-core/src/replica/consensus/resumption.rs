@@ -61,6 +61,9 @@ impl Resumption {
         let evidence = (recorded_evidence.into_iter().chain([shutdown_marker]))
             .find(|evidence| may_be_current && evidence.covers_boot(admitted_boot_id));
         let mut record = RestartRecord::default();
+        if let Some(previous) = restart_record {
+            (record.epoch, record.voters) = (previous.epoch, previous.voters);
+        }
         if let Some(evidence) = evidence {
             record.evidence = evidence;
             record.evidence.add_boot(boot_id, admitted_boot_id);
@@ -124,9 +127,21 @@ impl Resumption {
     }
 
     /// Brings the record up to date, and returns whether it must be saved.
-    fn update_record(&mut self, recovery_state: RecoveryState, log: &Log, boots: &Boots) -> bool {
+    fn update_record(
+        &mut self,
+        recovery_state: RecoveryState,
+        log: &Log,
+        boots: &Boots,
+        voters: ReplicaSet,
+    ) -> bool {
         let (previous, record) = (self.record, &mut self.record);
-        (record.epoch, record.view) = (log.get_synced_epoch(), log.get_synced_view());
+        // A later epoch that the disk has lost stays recorded for the next boot (see `sole_voter`).
+        if record.epoch <= log.get_synced_epoch()
+            || matches!(recovery_state, RecoveryState::Verified | RecoveryState::Trusted)
+        {
+            (record.epoch, record.voters) = (log.get_synced_epoch(), voters);
+        }
+        record.view = log.get_synced_view();
         record.checkpoint_op = log.get_checkpoint().head.op;
         record.admission_ranks = boots.get_synced_records().map(get_admission_rank);
         // An op before the view history precedes `ViewStart`, so its acknowledgement commits nothing.
@@ -276,6 +291,7 @@ impl Replica {
             self.consensus.get_recovery_state(),
             self.consensus.get_log(),
             &self.boots,
+            self.consensus.get_membership().get_voters(),
         ) {
             self.actions.push_front(Action::SaveRestartRecord);
         }

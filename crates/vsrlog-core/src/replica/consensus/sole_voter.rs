@@ -14,6 +14,9 @@
 //! stops. The wait includes the first boot of a directory, which may be a snapshot from before the real first
 //! boot.
 //!
+//! A directory can also be restored while its machine keeps running. The restart record then has the voters of a later
+//! epoch, and the replica waits until it has learned of that epoch.
+//!
 //! One of two voters waits likewise while both are unverified: a later epoch may tolerate the rollback of both disks.
 
 use std::time::Duration;
@@ -51,8 +54,9 @@ impl Replica {
         &self,
     ) -> impl Iterator<Item = ReplicaId> + use<> {
         let SoleVoterCheck { configured_replicas, responders, .. } = self.sole_voter_check;
-        let unchecked =
-            configured_replicas.0 & !responders.0 & !self.consensus.get_membership().get_voters().0;
+        let membership = self.consensus.get_membership();
+        let unchecked = configured_replicas.0 & !responders.0 & !membership.get_voters().0
+            | self.get_restart_record().get_added_voters(membership).0;
         ReplicaSet(if self.may_have_outdated_quorum() { unchecked } else { 0 }).iter()
     }
 

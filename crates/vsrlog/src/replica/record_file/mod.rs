@@ -18,7 +18,8 @@ use std::time::{Duration, Instant};
 use memmap2::MmapMut;
 use rustix::fs::{FallocateFlags, FsWord, Mode, OFlags};
 use vsrlog_core::RestartRecord;
-use vsrlog_core::types::{Checksum, ReplicaId};
+use vsrlog_core::quorum::Membership;
+use vsrlog_core::types::{Checksum, ReplicaId, ReplicaSet};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
 use crate::config::Config;
@@ -54,6 +55,13 @@ struct Content {
     reserved: [u8; 7],
 }
 
+impl Content {
+    fn find_record(&self) -> Option<RestartRecord> {
+        let Slot { checksum, record } = self.slots.get(usize::from(self.slot_index))?;
+        (*checksum == Checksum::compute_salted(self.binding, record.as_bytes())).then_some(*record)
+    }
+}
+
 /// The locked file of one replica and data directory.
 pub(super) struct RecordFile {
     file: File,
@@ -64,7 +72,7 @@ impl RecordFile {
     /// Opens the file of `replica`, whose data directory is locked, or logs why it has none.
     pub(super) fn open_configured(config: &Config, replica: ReplicaId) -> Option<Self> {
         let directory = &config.storage.runtime_directory;
-        let owner = format!("{}-{replica}", config.cluster_id);
+        let owner = format_owner(config, replica);
         let data_directory = &config.replicas[replica.to_index()].data_directory;
         let log_error = |error: &io::Error| {
             tracing::warn!(
@@ -85,8 +93,7 @@ impl RecordFile {
             return Err(io::Error::other("its file system is not tmpfs"));
         }
         remove_obsolete_files(directory)?;
-        let user = rustix::process::geteuid().as_raw();
-        let name = format!("{FILE_NAME_PREFIX}{user}-{owner}-{binding:016x}");
+        let name = format!("{}{binding:016x}", format_name_prefix(owner));
         let file = open_private_file(&directory.join(name), OFlags::CREATE)?;
         wait_for_lock(&file)?;
         // A page that tmpfs could not allocate later would raise SIGBUS.
@@ -113,10 +120,7 @@ impl RecordFile {
 
     /// Returns the last saved record, if it is intact.
     pub(super) fn load_record(&self) -> Option<RestartRecord> {
-        let (content, _) = Content::ref_from_prefix(&self.mapping).ok()?;
-        let Slot { checksum, record } = content.slots.get(usize::from(content.slot_index))?;
-        (*checksum == Checksum::compute_salted(content.binding, record.as_bytes()))
-            .then_some(*record)
+        Content::ref_from_prefix(&self.mapping).ok()?.0.find_record()
     }
 
     pub(super) fn save_record(&mut self, record: &RestartRecord) {
@@ -136,6 +140,42 @@ impl Drop for RecordFile {
         // A child process may share the descriptor, and would keep the lock.
         let _ = self.file.unlock();
     }
+}
+
+fn format_owner(config: &Config, replica: ReplicaId) -> String {
+    format!("{}-{replica}", config.cluster_id)
+}
+
+/// Returns the name of each file of `owner`, without its binding.
+fn format_name_prefix(owner: &str) -> String {
+    format!("{FILE_NAME_PREFIX}{}-{owner}-", rustix::process::geteuid().as_raw())
+}
+
+/// Returns a record of `replica`, on any data directory, with voters that were added after the stored `membership`.
+/// A restored directory has another binding than the one that it replaces.
+///
+/// If the operator `trusts_disk`, such records are removed instead, so that they do not stop the next start either.
+pub(super) fn find_record_with_added_voters(
+    config: &Config,
+    replica: ReplicaId,
+    membership: &Membership,
+    trusts_disk: bool,
+) -> Option<RestartRecord> {
+    let prefix = format_name_prefix(&format_owner(config, replica));
+    let entries = fs::read_dir(&config.storage.runtime_directory).ok()?.flatten();
+    let mut entries =
+        entries.filter(|entry| entry.file_name().as_bytes().starts_with(prefix.as_bytes()));
+    entries.find_map(|entry| {
+        let file = open_private_file(&entry.path(), OFlags::empty()).ok()?;
+        let mut content = Content::new_zeroed();
+        file.read_exact_at(content.as_mut_bytes(), 0).ok()?;
+        let record = content.find_record()?;
+        let has_added_voters = record.get_added_voters(membership) != ReplicaSet::default();
+        if has_added_voters && trusts_disk && file.try_lock().is_ok() {
+            let _ = fs::remove_file(entry.path());
+        }
+        (has_added_voters && !trusts_disk).then_some(record)
+    })
 }
 
 /// Locks `file`, or fails after [`LOCK_TIMEOUT`]. A killed process holds this lock until the kernel has freed
