@@ -1,4 +1,4 @@
-//! Makes the path to a directory durable.
+//! Makes a directory, and the path to it, durable.
 //!
 //! A name is durable only once its parent is synced. A directory that exists may have been created by `mkdir`, or by
 //! a process that was killed before that sync, so its ancestors are synced whoever created them.
@@ -25,11 +25,30 @@ pub fn sync_ancestors(path: &Path) -> io::Result<()> {
         while let Some(metadata) = skip_unsupported(ancestor.metadata(), &ancestor)?
             && visited_ids.insert((metadata.dev(), metadata.ino()))
         {
-            skip_unsupported(File::open(&ancestor).and_then(|file| file.sync_all()), &ancestor)?;
+            sync_path(&ancestor)?;
             ancestor.push("..");
         }
     }
     Ok(())
+}
+
+/// Syncs `directory`, and each regular file and directory below it that this user may read.
+pub(crate) fn sync_tree(directory: &Path) -> io::Result<()> {
+    let entries = skip_unsupported(directory.read_dir(), directory)?;
+    for entry in entries.into_iter().flatten() {
+        let entry = entry?;
+        let file_type = entry.file_type()?;
+        if file_type.is_dir() {
+            sync_tree(&entry.path())?;
+        } else if file_type.is_file() {
+            sync_path(&entry.path())?;
+        }
+    }
+    sync_path(directory)
+}
+
+fn sync_path(path: &Path) -> io::Result<()> {
+    skip_unsupported(File::open(path).and_then(|file| file.sync_all()), path).map(drop)
 }
 
 fn skip_unsupported<T>(result: io::Result<T>, path: &Path) -> io::Result<Option<T>> {

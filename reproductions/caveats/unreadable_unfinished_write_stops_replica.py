@@ -1,0 +1,42 @@
+"""The power fails during an unacknowledged log write of two blocks, which stay unreadable until they are overwritten.
+
+The replica should restart without that write.
+CONTROL=1 leaves random bytes in the blocks instead.
+"""
+
+import contextlib
+import time
+
+from write_fault_cluster import IS_CONTROL, Cluster, ProductFault, run_test, wait_until
+
+import vsrlog
+
+
+def check_restart():
+    cluster = Cluster().create_files(1)
+    cluster.start_with_faulty_disk(0)
+    cluster.wait_until_ready()
+    with vsrlog.LogClient.connect(cluster.config_path, timeout=3) as log:
+        log.append(b"first")
+        time.sleep(1)
+        cluster.arm_fault(0, "garbage" if IS_CONTROL else "all_unreadable", "/wal-", 1)
+        with contextlib.suppress(Exception):
+            log.append(b"unacknowledged")
+    wait_until(lambda: not cluster.is_running(0), 5, "the write did not start")
+    print(cluster.read_event(0))
+    for arguments in [], ["--trust-disk"]:
+        cluster.cut_power()
+        cluster.start_with_faulty_disk(0, *arguments)
+        wait_until(
+            lambda: not cluster.is_running(0) or cluster.get_status().get("is_serving"),
+            40,
+            "no result",
+        )
+        if cluster.is_running(0):
+            return f"the log is {cluster.run_command('tail').stdout.split()}"
+    raise ProductFault(
+        f"each start exits, also with --trust-disk: {cluster.read_log(0).splitlines()[-1]}"
+    )
+
+
+run_test(check_restart, "a replica that serves")
