@@ -40,10 +40,25 @@ After `restore` or `force-new-cluster` no peer has the earlier state, and a stor
 | Consent for every replay | Rejected: a restore with an unchanged binary could not run unattended. |
 | Consent for another executable | Kept. The superblock records the executable's checksum once its replay is accepted, and the catalog keeps it with a range of ops. A mere rebuild needs consent too. |
 | `accepted_replay_op` as that consent | Rejected: it would also turn off the comparison of the replies. |
-| The same consent after every crash | Rejected: it would stop each compatible upgrade after a kill, including the fix for the crash, until an operator edits every configuration. The operator would have no more evidence than the replica. |
+| The same consent after every crash | Rejected at first, and [adopted later](#a-changed-executable-after-a-crash): it would stop each compatible upgrade after a kill, including the fix for the crash, until an operator edits every configuration. The operator would have no more evidence than the replica. |
 
 The replica checks, and not the command, because the generic `vsrlog` restores any state machine. Data of earlier releases gets only a warning,
 because no executable could satisfy the check.
+
+## A changed executable after a crash
+
+The consent above is now [required after a crash](bugs/caveats-3-changed-binary-after-crash.md) too. The difficulty is to refuse no ordinary upgrade.
+The rejected options were examined by reasoning.
+
+| Option | Result |
+|---|---|
+| Refuse at the start, as after a restore | It refuses a rolling upgrade, whose peers can confirm the replay. |
+| Refuse wherever the replay was accepted unconfirmed | It refuses a rolling upgrade whose peers are slow for 400 ms. The replica now waits while any peer has finished its own check. |
+| Refuse whenever requests follow the checkpoint | The last replicas of an orderly shutdown can append requests that they cannot commit. Each replica therefore reports whether its log had any at the boot, and fewer than a replication quorum prove that none was executed. |
+| Record the orderly shutdown in the superblock | Release 0.2.0 has written no such record, and a replica that stopped early knows nothing of later requests. |
+| Let every unchanged replica accept its replay | One that was upgraded first, and then was down, would confirm requests that the old binary executed. More than half of the heard replicas must be unchanged. |
+| Consent only up to the op in the error | Clients' requests commit during a refused start, so each start would name a higher op. The consent covers the whole replay from a checkpoint before that op. |
+| No exception for the ledger | Its upgrade after a crash would need the old release first, although tests replay the logs of every release. |
 
 ## What failed
 

@@ -146,6 +146,9 @@ def check_upgrade_after_kill(release: str, upgrade: Upgrade) -> None:
     # 400 jobs take at least 2 s, in which each replica stores a checksum of its replies.
     wait_until(lambda: upgrade.record_path.read_text().count("\n") > 400, 60, "no load")
     upgrade.cluster.stop_replicas(REPLICAS)
+    # This consent to the other executable leaves the comparison of the replies on.
+    with open(upgrade.cluster.config_path, "a") as config_file:
+        config_file.write("\n[protocol]\naccepted_executable_op = 1000000000\n")
     for replica in REPLICAS:
         upgrade.start_release(replica, release)
     upgrade.check_ready()

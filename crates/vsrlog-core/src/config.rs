@@ -126,8 +126,8 @@ pub struct ProtocolConfig {
     /// have seen the earlier results. Set it to the op in the error of such a replay, and only to accept the new
     /// results (`journal/replay-check.md`).
     pub accepted_replay_op: u64,
-    /// A restored or forced cluster, or a replica that lacks the memory to check its replay, may replay the ops up
-    /// to this one with another executable than the one that executed them.
+    /// A replay that begins before this op may use another executable than the one that executed them, although
+    /// nothing confirms the state: after a crash of all replicas, in a restored or forced cluster, or for lack of memory.
     ///
     /// It is off (0) because changed logic could alter the state unnoticed. Set it to the op in the
     /// error of such a start, if the executable is known to give the same results (`journal/replay-check.md`).
@@ -135,6 +135,9 @@ pub struct ProtocolConfig {
     /// The checksum of the running executable, or zero. A replica sets it together with `checks_replay`.
     #[serde(skip)]
     pub executable_id: u64,
+    /// The result of [`StateMachine::has_verified_logic`](crate::state_machine::StateMachine::has_verified_logic).
+    #[serde(skip)]
+    pub has_verified_logic: bool,
     /// Whether a replay is compared with the earlier results, and checkpoints are also taken at a shutdown and
     /// after a delay. A replica sets it unless its state machine
     /// [has fixed logic](crate::state_machine::StateMachine::has_fixed_logic). See `journal/replay-check.md`.
@@ -183,6 +186,7 @@ impl Default for ProtocolConfig {
             accepted_replay_op: 0,
             accepted_executable_op: 0,
             executable_id: 0,
+            has_verified_logic: false,
             checks_replay: false,
         }
     }

@@ -287,6 +287,19 @@ pub trait StateMachine {
         false
     }
 
+    /// Returns whether tests establish that every release gives the earlier results for the requests in a log, and that
+    /// `restore` rebuilds the whole state.
+    ///
+    /// By default, a changed executable needs the operator's consent for a replay that nothing confirms, and a restored
+    /// replica answers only what a longer-running peer confirms. Returning true turns both off, so a mistake of either
+    /// kind can reach clients (`journal/replay-check.md`).
+    fn has_verified_logic() -> bool
+    where
+        Self: Sized,
+    {
+        false
+    }
+
     /// Returns the last op of the write-ahead log that has data which the last finished or restored checkpoint
     /// lacks, or 0. A replica whose log contains an op up to this one trims nothing, even if its disk fills.
     ///

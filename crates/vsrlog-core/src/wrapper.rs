@@ -53,6 +53,11 @@ pub trait Wrapper {
         false
     }
 
+    /// Implements [`StateMachine::has_verified_logic`]. The default is false, for the same reason.
+    fn has_verified_logic() -> bool {
+        false
+    }
+
     /// Forwards [`StateMachine::get_name`].
     fn get_name() -> &'static str {
         Self::Inner::get_name()
@@ -247,6 +252,10 @@ impl<W: Wrapper> StateMachine for Wrapped<W> {
 
     fn has_fixed_logic() -> bool {
         W::has_fixed_logic()
+    }
+
+    fn has_verified_logic() -> bool {
+        W::has_verified_logic()
     }
 
     fn get_last_required_op(&self) -> OpNumber {

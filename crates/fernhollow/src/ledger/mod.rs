@@ -323,6 +323,11 @@ impl StateMachine for Ledger {
         true
     }
 
+    /// The tests replay the logs of every release, and the simulation compares restored states with running ones.
+    fn has_verified_logic() -> bool {
+        true
+    }
+
     fn check_data(&mut self, data: vsrlog::StoredData<'_>) -> Result<(), CheckpointError> {
         name::check_data(data)
     }

@@ -1,6 +1,7 @@
 //! The plain logs and typed services of earlier releases open whole. A failure means that existing data would no
 //! longer open, or would change its meaning.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -13,6 +14,7 @@ use vsrlog::{
     TypedStateMachine, Wait,
 };
 use vsrlog_harness::launcher::ReplicaProcesses;
+use vsrlog_storage::{DirectoryMetadata, FileDisk};
 
 use crate::fixture::{
     TIMEOUT, TestCluster, compute_checksums, create_command, expect_error, expect_success,
@@ -134,10 +136,22 @@ impl TypedStateMachine for Totals {
     }
 }
 
+/// Returns the clusters of an application's `workload`. Those that were killed and record their executable have the
+/// consent to this one.
+fn extract_service_releases(workload: &str) -> impl Iterator<Item = TestCluster> {
+    let killed_clusters = extract_releases(workload, Layout::Killed).map(|mut cluster| {
+        let disk = FileDisk::open_unlocked(&cluster.config.replicas[0].data_directory).unwrap();
+        if DirectoryMetadata::read_from(Arc::new(disk)).unwrap().executable.id != 0 {
+            cluster.edit_config(accept_executable);
+        }
+        cluster
+    });
+    killed_clusters.chain(extract_releases(workload, Layout::Stopped))
+}
+
 #[test]
 fn typed_service_opens_with_its_checkpoint_and_later_requests() {
-    let layouts = [Layout::Killed, Layout::Stopped].into_iter();
-    for cluster in layouts.flat_map(|layout| extract_releases("totals_service", layout)) {
+    for cluster in extract_service_releases("totals_service") {
         let (config, expected) = (&cluster.config, cluster.read_expected_output("totals.txt"));
         for _ in 0..2 {
             let start_replica =
@@ -174,8 +188,7 @@ fn check_jobs(config: &Config, payloads: &str) {
 
 #[test]
 fn embedded_store_opens_with_its_backup() {
-    let layouts = [Layout::Killed, Layout::Stopped].into_iter();
-    for cluster in layouts.flat_map(|layout| extract_releases("job_queue", layout)) {
+    for cluster in extract_service_releases("job_queue") {
         let repository = Repository::open(cluster.get_directory().join("backup")).unwrap();
         let locations = [ReplicaLocation::new(find_free_address().unwrap(), 0)];
         let directory = cluster.get_directory().join("restored");

@@ -33,6 +33,19 @@ pub enum CheckpointOrigin {
     Captured = 2,
 }
 
+/// Whether a replica's log had requests after its latest checkpoint when its process started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable)]
+#[repr(u8)]
+pub enum BootLog {
+    /// The replay has not shown it yet, or has been checked. Release 0.2.0 reports nothing else.
+    #[default]
+    Unknown = 0,
+    /// It had such a request, or may have lost one.
+    HasRequests = 1,
+    /// The replica has acknowledged no such request before.
+    HasNoRequests = 2,
+}
+
 define_wire_struct! {
     /// The sender's replay, and its answer about the receiver's.
     #[derive(Default)]
@@ -55,7 +68,11 @@ define_wire_struct! {
         has_divergence: bool,
         /// Whether the sender has begun an orderly shutdown.
         is_shutting_down: bool,
+        /// Whether the sender checks a replay that it may not accept without a confirmation or the operator's consent.
+        has_changed_executable: bool,
+        /// What the sender's log held at its boot.
+        boot_log: BootLog,
         /// Zero.
-        reserved: [u8; 4],
+        reserved: [u8; 2],
     }
 }

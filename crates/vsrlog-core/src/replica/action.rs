@@ -78,6 +78,17 @@ pub enum FatalError {
         /// The op of the stored checksum of the replies.
         last_op: OpNumber,
     },
+    /// A changed binary has replayed requests after a crash, and nothing can confirm its state.
+    #[error(
+        "the binary has changed, and no running replica or checkpoint can confirm its replay up to op \
+         {last_op}; the data directory is intact, so start the previous binary, shut the cluster down \
+         in order, and then upgrade. If this binary gives the same results, set \
+         protocol.accepted_executable_op = {last_op}"
+    )]
+    UncheckedReplay {
+        /// The op at which the replay ends.
+        last_op: OpNumber,
+    },
     /// A checkpoint cannot be written or read, and no peer can help.
     #[error("checkpoint failed: {0}")]
     Checkpoint(String),

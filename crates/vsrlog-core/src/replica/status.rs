@@ -228,7 +228,8 @@ pub enum WaitReason {
     Behind { synced_op: OpNumber, applied_op: OpNumber, commit: OpNumber },
     #[error(
         "the replica answers once a checkpoint has shown that its replay of the log gave the state of \
-         its peers"
+         its peers; if the binary has changed and no replica is ready, start every member, or the \
+         previous binary"
     )]
     ReplayCheck,
     #[error("the replica was demoted for being unreachable, and has not been promoted yet")]

@@ -247,6 +247,9 @@ impl Cluster {
             FatalError::Diverged(_) => self.protocol.has_deviated(replica),
             FatalError::ReplayMismatch(_) => self.may_fail_replay(replica),
             FatalError::ReplayExceedsMemory { .. } => self.has_changed_logic(replica),
+            FatalError::UncheckedReplay { .. } => {
+                self.has_changed_logic(replica) || host.executable_id != 1
+            }
             FatalError::Removed { epoch } => {
                 self.coverage.record_mark("host: Removed");
                 !self.protocol.log.epochs.get_membership(epoch).contains(replica)

@@ -2,13 +2,44 @@
 
 use vsrlog_core::storage::{StoredState, WriteOperation};
 use vsrlog_core::types::{OpNumber, ReplicaId};
-use vsrlog_core::{Action, TraceEvent};
+use vsrlog_core::{Action, ProtocolConfig, TraceEvent};
 
 use super::Cluster;
+use super::host::Host;
 use crate::network::Node;
 use crate::state_machine::{ChangedLogic, HashChain};
 
+/// The checksum of every binary with changed logic.
+const CHANGED_EXECUTABLE_ID: u64 = u64::MAX;
+
+impl Host {
+    pub(super) fn configure_executable(
+        &self,
+        config: &mut ProtocolConfig,
+        stored: &StoredState,
+        has_changed_logic: bool,
+    ) {
+        config.executable_id =
+            if has_changed_logic { CHANGED_EXECUTABLE_ID } else { self.executable_id };
+        // An operator who reverts changed logic knows that the original binary gives the right results.
+        let is_reverted =
+            !has_changed_logic && stored.durable_state.executable.id == CHANGED_EXECUTABLE_ID;
+        config.accepted_executable_op =
+            if is_reverted { u64::MAX } else { self.accepted_executable_op };
+    }
+}
+
 impl Cluster {
+    /// Gives the later boots of `replica` the binary `id`, which has the original logic. The first binary has the id 1.
+    pub fn set_executable_id(&mut self, replica: ReplicaId, id: u64) {
+        self.hosts[replica.to_index()].executable_id = id;
+    }
+
+    /// Sets `accepted_executable_op` for the later boots of `replica`.
+    pub fn set_accepted_executable_op(&mut self, replica: ReplicaId, op: OpNumber) {
+        self.hosts[replica.to_index()].accepted_executable_op = op.0;
+    }
+
     /// Gives the next boot of `replica`, and no later one, a binary with `change`.
     ///
     /// If that process accepts its replay without a comparison, which the guarantees allow, it is killed.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use vsrlog_core::entry::EntryKind;
 use vsrlog_core::message::{Payload, RecoveryState};
 use vsrlog_core::operator::OperatorCommand;
-use vsrlog_core::types::ReplicaId;
+use vsrlog_core::types::{OpNumber, ReplicaId};
 use vsrlog_core::{FatalError, TraceEvent, WaitReason};
 use vsrlog_sim::{
     A, B, C, ChangedLogic, ClientId, Cluster, ClusterOptions, HistoryOptions, Nondeterminism, Stage,
@@ -423,4 +423,131 @@ fn checkpoint_follows_the_count_of_ops_once_a_minute() {
         cluster.run_for(duration_s * SECOND);
         assert_eq!(count_checkpoints(&cluster), expected_count);
     }
+}
+
+const UPGRADED_EXECUTABLE_ID: u64 = 2;
+
+fn restart_with_executable(cluster: &mut Cluster, replicas: &[ReplicaId], id: u64) {
+    replicas.iter().for_each(|&replica| cluster.set_executable_id(replica, id));
+    restart_replicas(cluster, replicas, None);
+}
+
+/// Waits until one of `replicas` has refused its replay, and returns the op in its error. None may become ready.
+#[track_caller]
+fn wait_for_unchecked_replay(cluster: &mut Cluster, replicas: &[ReplicaId]) -> OpNumber {
+    let is_any_ready = |cluster: &Cluster| {
+        replicas.iter().any(|&id| cluster.is_running(id) && cluster.get_status(id).is_ready())
+    };
+    assert!(!cluster.run_until(5 * SECOND, is_any_ready), "{cluster}");
+    match replicas.iter().find_map(|&replica| cluster.find_fatal_error(replica)) {
+        Some(&FatalError::UncheckedReplay { last_op }) => last_op,
+        error => panic!("expected UncheckedReplay, got {error:?}: {cluster}"),
+    }
+}
+
+#[test]
+fn changed_executable_is_refused_after_a_crash_until_it_is_reverted_or_accepted() {
+    for (replica_count, is_accepted) in
+        [1, 2, 3, 6].map(|count| [(count, false), (count, true)]).concat()
+    {
+        let (mut cluster, client) = start_with_large_state(replica_count);
+        let replicas: Vec<_> = cluster.iter_replicas().collect();
+        let saved = cluster.get_status(A).checkpoint;
+        restart_with_executable(&mut cluster, &replicas, UPGRADED_EXECUTABLE_ID);
+        wait_for_unchecked_replay(&mut cluster, &replicas);
+        restart_replicas(&mut cluster, &replicas, None);
+        let last_op = wait_for_unchecked_replay(&mut cluster, &replicas);
+        for &replica in &replicas {
+            assert_eq!(
+                cluster.get_disk(replica).scan_log().unwrap().get_stored_state().checkpoint,
+                saved
+            );
+        }
+
+        if is_accepted {
+            replicas
+                .iter()
+                .for_each(|&replica| cluster.set_accepted_executable_op(replica, last_op));
+            restart_replicas(&mut cluster, &replicas, None);
+        } else {
+            restart_with_executable(&mut cluster, &replicas, 1);
+        }
+        assert_all_respond(&mut cluster, client);
+    }
+}
+
+#[test]
+fn changed_executable_is_compared_with_an_unchanged_majority_after_a_crash() {
+    for change in [None, Some(ChangedLogic::State)] {
+        let (mut cluster, client) = start_with_large_state(3);
+        cluster.set_executable_id(C, UPGRADED_EXECUTABLE_ID);
+        restart_replicas(&mut cluster, &[A, B], None);
+        restart_replicas(&mut cluster, &[C], change);
+        match change {
+            None => assert_all_respond(&mut cluster, client),
+            Some(_) => wait_for_mismatch(&mut cluster, C, false),
+        }
+    }
+}
+
+#[test]
+fn replica_that_was_upgraded_first_does_not_accept_the_requests_that_it_missed() {
+    let (mut cluster, client) = start_with_large_state(3);
+    restart_with_executable(&mut cluster, &[C], UPGRADED_EXECUTABLE_ID);
+    assert_all_respond(&mut cluster, client);
+    cluster.kill_replica(C);
+    cluster.commit_request(client);
+
+    restart_with_executable(&mut cluster, &[A, B, C], UPGRADED_EXECUTABLE_ID);
+    wait_for_unchecked_replay(&mut cluster, &[A, B, C]);
+
+    restart_with_executable(&mut cluster, &[A, B], 1);
+    assert_all_respond(&mut cluster, client);
+}
+
+#[test]
+fn rolling_upgrade_needs_no_consent_while_the_witnesses_are_slow() {
+    let (mut cluster, client) = start_with_large_state(3);
+    let lease = Duration::from_millis(cluster.get_options().protocol.checkpoint_lease_ms);
+    for (replica, peers) in [(A, [B, C]), (B, [A, C]), (C, [A, B])] {
+        peers.iter().for_each(|&peer| cluster.stall_stage(peer, Stage::Checkpoint));
+        restart_with_executable(&mut cluster, &[replica], UPGRADED_EXECUTABLE_ID);
+        cluster.run_for(lease + 5 * SECOND);
+        assert_eq!(cluster.get_status(replica).wait_reason, Some(WaitReason::ReplayCheck));
+        peers.iter().for_each(|&peer| cluster.resume_stage(peer, Stage::Checkpoint));
+        assert_all_respond(&mut cluster, client);
+    }
+}
+
+#[test]
+fn upgrade_after_an_orderly_shutdown_under_load_needs_no_consent() {
+    for (replica_count, step) in [(1, 1), (2, 1), (3, 1), (3, 2), (3, 3), (5, 1), (6, 1), (6, 4)] {
+        for is_reversed in [false, true] {
+            let (mut cluster, client) = start_with_large_state(replica_count);
+            let mut replicas: Vec<_> = cluster.iter_replicas().collect();
+            if is_reversed {
+                replicas.reverse();
+            }
+            for group in replicas.chunks(step) {
+                (0..200).for_each(|_| _ = cluster.submit_request(client));
+                shut_down_replicas(&mut cluster, group);
+                // The remaining replicas may append these requests, even if they cannot commit them.
+                (0..5).for_each(|_| _ = cluster.submit_request(client));
+                cluster.run_for(SECOND / 2);
+            }
+
+            restart_with_executable(&mut cluster, &replicas, UPGRADED_EXECUTABLE_ID);
+            assert_all_respond(&mut cluster, client);
+        }
+    }
+}
+
+#[test]
+fn verified_logic_needs_no_consent_after_a_crash() {
+    let mut options = create_options(3);
+    options.protocol.has_verified_logic = true;
+    let (mut cluster, client) = start_with_options(options);
+    restart_with_executable(&mut cluster, &[A, B, C], UPGRADED_EXECUTABLE_ID);
+    assert_all_respond(&mut cluster, client);
+    assert!(cluster.count_event(TraceEvent::AcceptedUncomparedReplay) > 0);
 }

@@ -59,8 +59,11 @@ fn start_expecting_refusal(config: &Config) -> OpNumber {
 async fn assert_consent_is_required(directory: &Path) {
     let load_config = |name| Config::load(directory.join(name)).unwrap();
     assert_eq!(read_total(&load_config("empty"), 7).await, 0);
-    // The recorded executable has finished this replay.
-    assert_eq!(read_total(&load_config("restored"), 0).await, 100);
+    // The recorded executable has finished this replay, so only its later crash needs consent.
+    let mut config = load_config("restored");
+    drop(start_with_fee(&config, 0));
+    config.protocol.accepted_executable_op = u64::MAX;
+    assert_eq!(read_total(&config, 0).await, 100);
     for name in ["forced", "partial"] {
         let mut config = load_config(name);
         let last_op = start_expecting_refusal(&config);

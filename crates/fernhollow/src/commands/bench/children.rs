@@ -73,6 +73,10 @@ impl Wrapper for NextVersion {
         self.0.defer_read(query, checkpoint)
     }
 
+    fn has_verified_logic() -> bool {
+        Ledger::has_verified_logic()
+    }
+
     fn get_version(&self) -> u32 {
         self.0.get_version() + 1
     }

@@ -15,6 +15,7 @@ pub(super) mod memory_limits;
 mod removal_check;
 pub(super) mod replay;
 pub(super) mod replay_check;
+mod replay_consent;
 pub(super) mod required_log;
 pub(super) mod shutdown_checkpoint;
 pub(super) mod state_transfer;

@@ -160,7 +160,7 @@ impl StateManager {
             is_out_of_memory: self.is_apply_out_of_memory(),
             has_executable_changed: context.config.executable_id != self.reply_marks.executable.id,
         };
-        self.replay_check.decide_step(&inputs)
+        self.replay_check.decide_step(context, &inputs)
     }
 
     /// Records the running executable. This follows the check, so that a refused one is never recorded.
@@ -203,12 +203,13 @@ impl StateManager {
     }
 
     pub(super) fn describe_replay(&self, context: &StepContext) -> ReplayReport {
+        let saved_op = context.consensus.get_log().get_checkpoint().head.op;
         ReplayReport {
             uncaptured_op: self.get_reported_uncaptured_op(context),
             compared_op: self.checkpoints.find_uncompared().unwrap_or_default().0.head.op,
             has_divergence: self.determinism.find_divergence().is_some(),
             is_shutting_down: self.shutdown_checkpoint.is_some(),
-            ..self.replay_check.create_report()
+            ..self.replay_check.create_report(self.apply_feed.get_sent_op(), saved_op)
         }
     }
 }

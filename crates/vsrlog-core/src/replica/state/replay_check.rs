@@ -10,7 +10,7 @@
 //!
 //! Bytes from a process that has ended may differ only in their encoding. If the checkpoints of a quorum
 //! cover such a difference, the replica discards its replay and fetches one. Fewer peers may be wrong
-//! themselves, so it then stops.
+//! themselves, so it then stops. Without any evidence, `replay_consent` decides.
 //! `journal/replay-check.md` has the alternatives.
 
 use std::collections::VecDeque;
@@ -22,6 +22,8 @@ use crate::message::{
     CheckpointOrigin, Heartbeat, RecoveryState, ReplayReport, ReplayStage, ReplyMark,
 };
 use crate::replica::action::FatalError;
+use crate::replica::context::StepContext;
+use crate::replica::state::replay_consent::{ReplayConsent, ReplayProgress};
 use crate::storage::{StoredReplyMark, StoredState};
 use crate::types::{Instant, OpNumber};
 
@@ -153,6 +155,7 @@ pub(in crate::replica) struct ReplayCheck {
     required_op: Option<OpNumber>,
     /// The checkpoints that this process has saved or restored, the latest first.
     records: VecDeque<CheckpointRecord>,
+    consent: ReplayConsent,
 }
 
 impl ReplayCheck {
@@ -168,7 +171,12 @@ impl ReplayCheck {
             (true, false) => ReplayStage::CheckingState,
         };
         let expected_mark = is_valid.then_some(ReplyMark { op, checksum });
-        Self { stage, expected_mark, ..Self::default() }
+        Self {
+            stage,
+            expected_mark,
+            consent: ReplayConsent::new(stored, config),
+            ..Self::default()
+        }
     }
 
     pub(in crate::replica) fn is_finished(&self) -> bool {
@@ -192,12 +200,16 @@ impl ReplayCheck {
     }
 
     /// Records that the executor gets the requests at `descending_ops`.
-    pub(super) fn record_requests(&mut self, mut descending_ops: impl Iterator<Item = OpNumber>) {
-        if !self.is_finished()
-            && let Some(op) =
-                descending_ops.find(|&op| self.joined_op.is_none_or(|joined_op| op <= joined_op))
-        {
-            self.last_request_op = op;
+    pub(super) fn record_requests(
+        &mut self,
+        descending_ops: impl Iterator<Item = OpNumber> + Clone,
+    ) {
+        if !self.is_finished() {
+            let joined_op = self.joined_op;
+            let replayed_ops =
+                descending_ops.filter(|&op| joined_op.is_none_or(|joined_op| op <= joined_op));
+            self.last_request_op = replayed_ops.clone().next().unwrap_or(self.last_request_op);
+            self.consent.record_requests(replayed_ops);
         }
     }
 
@@ -236,9 +248,19 @@ impl ReplayCheck {
         is_needed.then_some(self.last_request_op)
     }
 
-    pub(super) fn create_report(&self) -> ReplayReport {
+    fn get_progress(&self, sent_op: OpNumber, saved_op: OpNumber) -> ReplayProgress {
+        let Self { joined_op, last_request_op, .. } = *self;
+        ReplayProgress { joined_op, last_request_op, sent_op, saved_op }
+    }
+
+    pub(super) fn create_report(&self, sent_op: OpNumber, saved_op: OpNumber) -> ReplayReport {
         let joined_op = self.joined_op.unwrap_or_default();
-        ReplayReport { joined_op, stage: self.stage, ..ReplayReport::default() }
+        let mut report = ReplayReport { joined_op, stage: self.stage, ..ReplayReport::default() };
+        if !self.is_finished() {
+            report.has_changed_executable = self.consent.has_changed_executable();
+            report.boot_log = self.consent.describe_boot_log(self.get_progress(sent_op, saved_op));
+        }
+        report
     }
 
     /// Adds to `report` the answer to the last heartbeat of its `receiver`.
@@ -257,7 +279,11 @@ impl ReplayCheck {
         ReplayReport { echo_op, echo_hash: record.hash, echo_origin: record.origin, ..report }
     }
 
-    pub(super) fn decide_step(&mut self, inputs: &ReplayInputs<'_>) -> ReplayDecision {
+    pub(super) fn decide_step(
+        &mut self,
+        context: &StepContext,
+        inputs: &ReplayInputs<'_>,
+    ) -> ReplayDecision {
         assert!(!self.is_finished());
         let mark_op = self.expected_mark.unwrap_or_default().op;
         self.joined_op = self.joined_op.or(inputs.verified_commit.map(|op| op.max(mark_op)));
@@ -275,13 +301,22 @@ impl ReplayCheck {
             _ => ReplayDecision::Wait,
         };
         self.required_op = if let ReplayDecision::Fetch(op) = decision { Some(op) } else { None };
-        decision
+        match decision {
+            ReplayDecision::Save { is_confirmed: false }
+            | ReplayDecision::Finish { is_confirmed: false } => {
+                let progress = self.get_progress(inputs.sent_op, inputs.saved_op);
+                self.consent.authorize_acceptance(decision, progress, context, inputs)
+            }
+            _ => decision,
+        }
     }
 
-    /// Returns whether the sender of `heartbeat` has answered from the replayed state, and can capture it.
+    /// Returns whether the sender of `heartbeat` has answered from the replayed state, and can capture it. For a changed
+    /// executable, it suffices that the sender has accepted its own replay.
     fn is_witness(&self, heartbeat: &Heartbeat) -> bool {
         can_capture_state(heartbeat)
-            && self.joined_op.is_none_or(|op| heartbeat.replay.joined_op < op)
+            && (self.consent.has_changed_executable()
+                || self.joined_op.is_none_or(|op| heartbeat.replay.joined_op < op))
     }
 
     /// Returns whether the cluster runs without a witness. A replica that is cut off cannot know that.
