@@ -32,7 +32,7 @@ def check_balances():
     cluster.print_status()
     balances = [cluster.read_from(replica) for replica in range(3)]
     print("replica 1:", *[line[:300] for line in cluster.read_log(1).splitlines()[-6:]], sep="\n")
-    if set(balances[1:]) - {str(100 * checkpoint_count), None}:
+    if set(balances) - {str(100 * checkpoint_count), None}:
         raise ProductFault(f"the balances are {balances} instead of {100 * checkpoint_count}")
     return f"the balances are {balances}"
 

@@ -325,6 +325,58 @@ fn checkpoint_of_a_minority_does_not_replace_the_replay_of_the_majority() {
     assert_eq!(cluster.count_event(TraceEvent::BeganStateTransfer), 0);
 }
 
+/// Returns a killed cluster in which only C has saved the last two checkpoints.
+fn prepare_minority_checkpoints(nondeterminism: Option<Nondeterminism>) -> (Cluster, ClientId) {
+    let (mut cluster, client) = start_with_options(create_options(3));
+    let command =
+        OperatorCommand::Handover { view: cluster.get_status(A).view, successor: Some(C) };
+    cluster.send_operator_command(client, A, &command);
+    cluster.wait_until(|cluster| cluster.find_primary() == Some(C));
+    cluster.run_for(2 * SECOND);
+    cluster.stall_stage(A, Stage::Checkpoint);
+    cluster.stall_stage(B, Stage::Checkpoint);
+    cluster.set_nondeterminism(C, nondeterminism);
+    for _ in 0..2 {
+        let op = cluster.commit_request(client).op;
+        cluster.wait_until(|cluster| cluster.get_status(C).checkpoint.head.op > op);
+    }
+    cluster.set_nondeterminism(C, None);
+    for replica in [A, B, C] {
+        cluster.kill_replica(replica);
+        cluster.resume_stage(replica, Stage::Checkpoint);
+    }
+    (cluster, client)
+}
+
+#[test]
+fn minority_that_has_forgotten_a_digest_neither_replaces_the_majority_nor_answers() {
+    for delay in [Duration::ZERO, 3 * SECOND] {
+        let (mut cluster, _) = prepare_minority_checkpoints(Some(Nondeterminism::State));
+        let is_minority_ready = |cluster: &Cluster| cluster.get_status(C).is_ready();
+        restart_replicas(&mut cluster, &[A, C], None);
+        assert!(!cluster.run_until(delay, is_minority_ready), "{cluster}");
+        restart_replicas(&mut cluster, &[B], None);
+        assert!(!cluster.run_until(5 * SECOND, is_minority_ready), "{cluster}");
+
+        wait_for_mismatch(&mut cluster, A, false);
+        assert_eq!(cluster.count_event(TraceEvent::BeganStateTransfer), 0);
+    }
+}
+
+#[test]
+fn majority_replays_up_to_the_checkpoint_of_a_correct_minority() {
+    for replicas in [&[A, C][..], &[A, B, C]] {
+        let (mut cluster, client) = prepare_minority_checkpoints(None);
+        restart_replicas(&mut cluster, replicas, None);
+        let are_ready =
+            |cluster: &Cluster| replicas.iter().all(|&id| cluster.get_status(id).is_ready());
+        assert!(cluster.run_until(5 * SECOND, are_ready), "{cluster}");
+        let answer = cluster.commit_request(client);
+        cluster.assert_state(client, answer);
+        assert_eq!(cluster.count_event(TraceEvent::BeganStateTransfer), 0);
+    }
+}
+
 #[test]
 fn orderly_shutdown_under_load_leaves_no_executed_request_to_replay() {
     let orders: [&[&[ReplicaId]]; 4] =

@@ -86,6 +86,19 @@ pub(super) struct ReplayInputs<'a> {
     pub(super) has_executable_changed: bool,
 }
 
+/// Returns whether only a minority has this replica's checkpoint, and its peers have yet to replay up to it.
+fn is_saved_checkpoint_unconfirmed(inputs: &ReplayInputs<'_>) -> bool {
+    let mut heartbeats = inputs.recent_heartbeats.iter();
+    let can_confirm = |heartbeat: &&Heartbeat| {
+        heartbeat.checkpoint.head.op < inputs.saved_op
+            && heartbeat.has_space
+            && !heartbeat.is_disk_stalled
+    };
+    inputs.min_quorum_saved_op < inputs.saved_op
+        && heartbeats.clone().all(|heartbeat| heartbeat.replay.stage != ReplayStage::Finished)
+        && (!inputs.has_quorum || heartbeats.any(can_confirm))
+}
+
 /// What the replica does next.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum ReplayDecision {
@@ -350,6 +363,9 @@ impl ReplayCheck {
 
     fn evaluate_state(&self, inputs: &ReplayInputs<'_>) -> ReplayDecision {
         let Some(joined_op) = self.joined_op else { return ReplayDecision::Wait };
+        if is_saved_checkpoint_unconfirmed(inputs) {
+            return ReplayDecision::Wait;
+        }
         if inputs.sent_op >= joined_op && self.last_request_op <= inputs.saved_op {
             ReplayDecision::Finish { is_confirmed: true }
         } else if self.lacks_evidence(inputs)
@@ -373,8 +389,10 @@ impl ReplayCheck {
         let is_running_elsewhere = heartbeats.iter().any(has_executed);
         if !is_running_elsewhere
             && heartbeats.iter().any(|heartbeat| heartbeat.checkpoint.head.op >= last_op)
+            && inputs.max_quorum_saved_op >= last_op
         {
-            return ReplayDecision::Fetch(last_op);
+            let is_covered = inputs.min_quorum_saved_op >= last_op;
+            return if is_covered { ReplayDecision::Fetch(last_op) } else { ReplayDecision::Wait };
         }
         let delay = inputs.now - self.waiting_since.expect("the comparison has set it");
         let may_hear_more =
@@ -437,9 +455,13 @@ impl ReplayCheck {
         }
         let has_source =
             inputs.recent_heartbeats.iter().any(|heartbeat| heartbeat.checkpoint.head.op >= op);
-        if has_source && (is_different || inputs.is_transferring || !has_timed_out) {
+        let prefers_copy = is_different || !has_timed_out || self.consent.has_changed_executable();
+        if has_source
+            && (inputs.is_transferring || inputs.min_quorum_saved_op >= op && prefers_copy)
+        {
             ReplayDecision::Fetch(op)
-        } else if has_timed_out || !is_different && self.lacks_evidence(inputs) {
+        } else if has_source || has_timed_out || !is_different && self.lacks_evidence(inputs) {
+            // A minority that has forgotten this digest may be wrong, so the replay goes on to its checkpoint.
             self.evaluate_uncompared_checkpoint(inputs)
         } else {
             ReplayDecision::Wait

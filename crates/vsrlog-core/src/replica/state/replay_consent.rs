@@ -53,7 +53,8 @@ impl ReplayConsent {
         Self {
             has_changed_executable: ![0, config.executable_id].contains(&recorded_id)
                 && !config.has_verified_logic,
-            is_accepted: config.accepted_executable_op.max(config.accepted_replay_op) > stored.checkpoint.head.op.0,
+            is_accepted: config.accepted_executable_op.max(config.accepted_replay_op)
+                > stored.checkpoint.head.op.0,
             boot_head_op: if has_lost_data { OpNumber(u64::MAX) } else { stored.head.op },
             last_held_op: OpNumber(0),
         }
