@@ -140,8 +140,8 @@ Testers and a reviewer (models) who did not write these changes judged them, by 
 **`a50320e3` hides no state of the model of real replicas.** `view_unsynced_since` matters only once time passes. `sync_waiters` adds an acknowledgement only for an entry point
 other than the primary, or for a range of at least 32 KiB. The model has none of these, and must stop ignoring the field if it gains one.
 
-The five adapted scripts in `reproductions/protocol` differ from their originals only in formatting. Like its original, `protocol-3` accepts a double payment
-while the correct replica keeps running. `protocol-3c` does not.
+The five adapted scripts in `reproductions/protocol` differ from their originals only in formatting. Like its original, `protocol-3` accepted a double payment
+while the correct replica kept running. It has failed on one since [that was fixed](bugs/caveats-2-restored-replica-pays-twice.md).
 
 ## Changes with admission by credit, and deleted checks
 

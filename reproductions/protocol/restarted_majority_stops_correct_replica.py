@@ -28,6 +28,8 @@ def check_repetition():
         raise ProductFault(
             "the only correct replica stopped, and the others serve the paid ids [42,42]"
         )
+    if "[42,42]" in paid_ids or reply.stdout.strip() == "true":
+        raise ProductFault(f"the repetition returned {reply.text}, and reads give {paid_ids}")
 
 
 run_test(check_repetition)

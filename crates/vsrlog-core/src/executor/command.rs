@@ -41,6 +41,30 @@ pub struct Retry {
     pub number: RequestNumber,
 }
 
+/// The messages of one command that the executor has not sent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WithheldOutput {
+    /// The mark before the command, and that after each entry which it has applied.
+    pub marks: Vec<ReplyMark>,
+    /// The replies and the answers.
+    pub messages: Vec<(ConnectionId, Message)>,
+}
+
+impl WithheldOutput {
+    pub(crate) fn get_last_op(&self) -> OpNumber {
+        self.marks.last().expect("an output has the mark before its command").op
+    }
+
+    pub(crate) fn find_mark(&self, op: OpNumber) -> Option<ReplyMark> {
+        let index = self.marks.binary_search_by_key(&op, |mark| mark.op).ok()?;
+        Some(self.marks[index])
+    }
+
+    pub(crate) fn compute_size(&self) -> usize {
+        self.messages.iter().map(|(_, message)| message.estimate_size()).sum()
+    }
+}
+
 /// An instruction from the replica.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the fields are described with their variants")]
@@ -76,6 +100,8 @@ pub enum ExecutorCommand {
     FinishCheckpoint(Arc<Manifest>),
     /// Replaces the state with a checkpoint, and cancels the blocked commands.
     Restore(CheckpointDescriptor),
+    /// Selects whether messages to clients become [`ExecutorEvent::OutputWithheld`]. Overtakes blocked commands.
+    WithholdOutput(bool),
     /// Retries the blocked command.
     Resume,
     /// Shows that the executor's thread is not stuck. Overtakes blocked commands.
@@ -124,6 +150,8 @@ pub enum ExecutorEvent {
     SessionTickApplied,
     /// A [`ExecutorCommand::RepeatReplies`] of `retry_count` requests has `answered` these.
     RepliesRepeated { retry_count: usize, answered: Vec<Retry> },
+    /// Follows a command that has applied entries or has messages for clients, if those are withheld.
+    OutputWithheld(WithheldOutput),
     /// The answer to [`ExecutorCommand::Probe`].
     ProbeAnswered,
     /// A [`ExecutorCommand::Restore`] arrived. Later events refer to the restored state.

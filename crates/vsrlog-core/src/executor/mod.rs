@@ -20,7 +20,9 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-pub use command::{ExecutorCommand, ExecutorEvent, ExecutorOutput, FailedRead, Retry};
+pub use command::{
+    ExecutorCommand, ExecutorEvent, ExecutorOutput, FailedRead, Retry, WithheldOutput,
+};
 pub use rebase::Rebase;
 
 pub use self::prefetch::DeferredPrefetch;
@@ -93,6 +95,8 @@ pub struct Executor<S> {
     reported_timer: Option<PendingTimer>,
     /// What remains of the last [`ExecutorCommand::RouteReplies`].
     routes: VecDeque<(OpNumber, ClientAddress)>,
+    /// The marks of the running command, while the output is withheld.
+    withheld_marks: Option<Vec<ReplyMark>>,
     prepared: PreparedRequests,
     pending_jobs: Arc<Mutex<PendingJobs>>,
     /// A failed command, and those after it.
@@ -114,6 +118,7 @@ impl<S: StateMachine> Executor<S> {
             request_selector: None,
             reported_timer: None,
             routes: VecDeque::new(),
+            withheld_marks: None,
             prepared: PreparedRequests::default(),
             pending_jobs: Arc::default(),
             blocked_commands: VecDeque::new(),
@@ -143,6 +148,9 @@ impl<S: StateMachine> Executor<S> {
             ExecutorCommand::Probe => {
                 return emit(ExecutorOutput::Event(ExecutorEvent::ProbeAnswered));
             }
+            ExecutorCommand::WithholdOutput(is_withheld) => {
+                return self.withheld_marks = is_withheld.then(Vec::new);
+            }
             ExecutorCommand::Resume => self.blocked_commands.push_front(command),
             ExecutorCommand::Validate { version, timestamp, bodies, prefetched } => {
                 return self.validate_new_requests(&bodies, &prefetched, version, timestamp, emit);
@@ -171,7 +179,7 @@ impl<S: StateMachine> Executor<S> {
             }
         }
         while let Some(command) = self.blocked_commands.pop_front() {
-            if let Err(failure) = self.perform_command(&command, emit) {
+            if let Err(failure) = self.perform_or_withhold(&command, emit) {
                 self.blocked_commands.push_front(command);
                 return emit(ExecutorOutput::Event(match failure {
                     Failure::Checkpoint(error) => ExecutorEvent::Blocked(error),
@@ -196,6 +204,32 @@ impl<S: StateMachine> Executor<S> {
                 _ => {}
             }
         }
+    }
+
+    /// Performs `command`, and passes its messages to the replica if the output is withheld.
+    fn perform_or_withhold(
+        &mut self,
+        command: &ExecutorCommand,
+        emit: &mut impl FnMut(ExecutorOutput),
+    ) -> Result<(), Failure> {
+        let (first_mark, mut messages) = (self.state.get_latest_mark(), Vec::new());
+        let is_withheld = self.withheld_marks.is_some();
+        let result = self.perform_command(command, &mut |output| match output {
+            ExecutorOutput::SendToClient(connection, message) if is_withheld => {
+                messages.push((connection, message))
+            }
+            output => emit(output),
+        });
+        if let Some(marks) = &mut self.withheld_marks
+            && (!marks.is_empty() || !messages.is_empty())
+        {
+            let marks = std::iter::once(first_mark).chain(marks.drain(..)).collect();
+            emit(ExecutorOutput::Event(ExecutorEvent::OutputWithheld(WithheldOutput {
+                marks,
+                messages,
+            })));
+        }
+        result
     }
 
     /// Performs `command`, or as much of it as an earlier attempt has left.
@@ -263,6 +297,7 @@ impl<S: StateMachine> Executor<S> {
             }
             ExecutorCommand::Resume
             | ExecutorCommand::Probe
+            | ExecutorCommand::WithholdOutput(_)
             | ExecutorCommand::Validate { .. }
             | ExecutorCommand::Prefetch(_)
             | ExecutorCommand::ValidateForPrimary { .. } => {}
@@ -380,6 +415,9 @@ impl<S: StateMachine> Executor<S> {
         self.state.applied = header.to_head();
         if header.timestamp.0 / MARK_INTERVAL_NS != parent.timestamp.0 / MARK_INTERVAL_NS {
             self.state.periodic_mark = self.state.get_latest_mark();
+        }
+        if let Some(marks) = &mut self.withheld_marks {
+            marks.push(self.state.get_latest_mark());
         }
         Ok(())
     }

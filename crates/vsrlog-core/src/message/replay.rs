@@ -72,7 +72,9 @@ define_wire_struct! {
         has_changed_executable: bool,
         /// What the sender's log held at its boot.
         boot_log: BootLog,
+        /// Whether the sender's clients wait for the reply checksum of a peer that has run longer.
+        has_withheld_messages: bool,
         /// Zero.
-        reserved: [u8; 2],
+        reserved: [u8; 1],
     }
 }

@@ -603,3 +603,72 @@ fn verified_logic_needs_no_consent_after_a_crash() {
     assert_all_respond(&mut cluster, client);
     assert!(cluster.count_event(TraceEvent::AcceptedUncomparedReplay) > 0);
 }
+
+/// Returns a cluster in which the `restarted` replicas have restored a checkpoint in turn, and later ones have agreed.
+/// The client reaches only A.
+fn start_with_restored_replicas(
+    restarted: &[ReplicaId],
+    has_verified_logic: bool,
+) -> (Cluster, ClientId) {
+    let mut options = create_options(3);
+    options.protocol.has_verified_logic = has_verified_logic;
+    let (mut cluster, client) = start_with_options(options);
+    for &replica in restarted {
+        cluster.run_for(2 * SECOND);
+        restart_replicas(&mut cluster, &[replica], None);
+        assert_all_respond(&mut cluster, client);
+    }
+    cluster.drop_packets(|packet| {
+        [A, B, C].iter().all(|&replica| packet.source != replica) && packet.destination != A
+    });
+    cluster.commit_request(client);
+    cluster.run_for(2 * SECOND);
+    (cluster, client)
+}
+
+#[test]
+fn incompletely_restored_replica_sends_nothing_that_the_longest_running_one_contradicts() {
+    for (restarted, has_verified_logic) in
+        [(&[A][..], false), (&[A, B], false), (&[B, A], false), (&[A], true)]
+    {
+        let (mut cluster, client) = start_with_restored_replicas(restarted, has_verified_logic);
+        let outputs = cluster.drop_packets(|packet| {
+            matches!(packet.message.payload, Payload::Reply(..) | Payload::ReadReply(..))
+        });
+        restarted
+            .iter()
+            .for_each(|&id| cluster.set_nondeterminism(id, Some(Nondeterminism::Restore)));
+        let op = cluster.get_status(A).applied_op;
+        cluster.submit_request(client);
+        cluster.wait_until(|cluster| cluster.get_status(A).applied_op > op);
+        cluster.start_read(client, A);
+        cluster.run_for(2 * SECOND);
+
+        assert_eq!(cluster.list_senders(outputs).contains(&A), has_verified_logic, "{cluster}");
+        assert!(!cluster.is_running(A) || !cluster.get_status(A).is_ready(), "{cluster}");
+    }
+}
+
+#[test]
+fn restored_replica_replies_without_a_tick_and_while_the_longest_running_one_is_slow_or_down() {
+    let (mut cluster, client) = start_with_restored_replicas(&[B, A], false);
+    let tick = Duration::from_millis(cluster.get_options().protocol.heartbeat_interval_ms);
+    let measure_requests = |cluster: &mut Cluster, client| {
+        let start = cluster.get_time();
+        (0..100).for_each(|_| _ = cluster.commit_request(client));
+        (cluster.get_time() - start) / 100
+    };
+    let (mut unchecked_cluster, unchecked_client) = start_with_restored_replicas(&[B, A], true);
+    let unchecked_latency = measure_requests(&mut unchecked_cluster, unchecked_client);
+    let latency = measure_requests(&mut cluster, client);
+    assert!(latency < unchecked_latency + tick / 2, "{latency:?} instead of {unchecked_latency:?}");
+
+    cluster.stall_stage(C, Stage::Apply);
+    cluster.commit_request(client);
+    cluster.resume_stage(C, Stage::Apply);
+    cluster.commit_request(client);
+    cluster.kill_replica(C);
+    let answer = cluster.commit_request(client);
+    let read = cluster.start_read(client, A);
+    assert_eq!(cluster.wait_for_reply(read).state, answer.state);
+}

@@ -142,6 +142,9 @@ impl StateManager {
             ExecutorEvent::CheckpointAdopted { history, chunk_bytes, digest } => {
                 self.handle_checkpoint_adopted(context, history, chunk_bytes, digest)
             }
+            ExecutorEvent::OutputWithheld(output) => {
+                self.output_check.record_output(context.get_now(), output)
+            }
             ExecutorEvent::PendingTimerChanged(timer) => self.apply_feed.pending_timer = timer,
             ExecutorEvent::Blocked(error) => self.handle_executor_blocked(context, actions, error),
             event => unreachable!("no part handles {event:?}"),
@@ -167,6 +170,7 @@ impl StateManager {
         self.has_restored = true;
         self.replay_check.record_restore();
         self.reply_marks.record_restore();
+        self.output_check.record_restore();
         actions.push_back(Action::Execute(ExecutorCommand::Restore(checkpoint)));
     }
 
@@ -184,6 +188,7 @@ impl StateManager {
         {
             self.determinism.record_joined_view(start.view_start_op);
         }
+        self.advance_output_check(&context.to_read_only(), actions);
         let commit = context.consensus.get_commit();
         let commit = self.determinism.find_check_op().map_or(commit, |op| op.min(commit));
         while self.apply_feed.sent_op < commit

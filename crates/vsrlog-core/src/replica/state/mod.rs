@@ -12,6 +12,7 @@ pub(super) mod disk_space;
 pub(super) mod history_copies;
 pub(super) mod history_upkeep;
 pub(super) mod memory_limits;
+mod output_check;
 mod removal_check;
 pub(super) mod replay;
 pub(super) mod replay_check;
@@ -32,6 +33,7 @@ use crate::replica::state::determinism::Determinism;
 use crate::replica::state::disk_space::DiskSpace;
 use crate::replica::state::history_upkeep::HistoryUpkeep;
 use crate::replica::state::memory_limits::MemoryLimits;
+use crate::replica::state::output_check::OutputCheck;
 use crate::replica::state::replay::ReplyMarks;
 use crate::replica::state::replay_check::ReplayCheck;
 use crate::replica::state::required_log::RequiredLog;
@@ -45,6 +47,7 @@ pub(super) struct StateManager {
     checkpoints: Checkpoints,
     replay_check: ReplayCheck,
     reply_marks: ReplyMarks,
+    output_check: OutputCheck,
     state_transfer: StateTransfer,
     required_log: RequiredLog,
     determinism: Determinism,
@@ -70,6 +73,7 @@ impl StateManager {
             checkpoints: Checkpoints::default(),
             replay_check: ReplayCheck::new(stored, &options.config),
             reply_marks: ReplyMarks::new(stored),
+            output_check: OutputCheck::default(),
             state_transfer: StateTransfer::default(),
             required_log: RequiredLog::default(),
             determinism: Determinism::new(options.id, stored),

@@ -208,6 +208,7 @@ impl StateManager {
             uncaptured_op: self.get_reported_uncaptured_op(context),
             compared_op: self.checkpoints.find_uncompared().unwrap_or_default().0.head.op,
             has_divergence: self.determinism.find_divergence().is_some(),
+            has_withheld_messages: self.output_check.has_withheld_messages(),
             is_shutting_down: self.shutdown_checkpoint.is_some(),
             ..self.replay_check.create_report(self.apply_feed.get_sent_op(), saved_op)
         }
