@@ -60,7 +60,7 @@ pub struct CreateArguments {
     /// The rate at which the data directory is read.
     #[arg(long, value_name = "MIB_S", default_value_t = BackupOptions::default().rate_mib_s)]
     rate_mib_s: NonZeroU32,
-    /// Do not ask the cluster what is committed, and copy the replica's whole log.
+    /// Do not ask the cluster what is committed or whether the checkpoint is correct, and copy the replica's whole log.
     #[arg(long)]
     offline: bool,
     /// Also read all backups, replace what is missing or damaged, and fail if damage remains.

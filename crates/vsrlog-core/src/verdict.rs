@@ -74,6 +74,7 @@ pub struct Dispute {
 pub struct VerdictRecord {
     /// The op of the last checkpoint that an operator has kept and from which the state descends, or zero.
     pub kept_op: OpNumber,
+    /// Without a verdict, one more than [`Self::find_confirmed_op`], or zero.
     first_op: OpNumber,
     last_op: OpNumber,
     restored_op: OpNumber,
@@ -122,6 +123,18 @@ impl VerdictRecord {
     /// [`Dispute::restored_op`]. A copied checkpoint has its own op.
     pub(crate) fn get_computed_since_op(&self) -> OpNumber {
         self.restored_op
+    }
+
+    /// Sets the result of [`find_confirmed_op`](Self::find_confirmed_op), unless there is a verdict.
+    pub(crate) fn with_confirmed_op(self, op: Option<OpNumber>) -> Self {
+        let first_op = op.map_or(OpNumber(0), |op| op + 1);
+        if self.kind == Self::NO_VERDICT { Self { first_op, ..self } } else { self }
+    }
+
+    /// Returns the op of the replica's last checkpoint whose digest its peers have confirmed, or zero. Returns `None`
+    /// if there is a verdict, if the state machine has fixed logic, or if a release up to 0.2.0 wrote the record.
+    pub fn find_confirmed_op(&self) -> Option<OpNumber> {
+        self.first_op.0.checked_sub(1).filter(|_| self.kind == Self::NO_VERDICT).map(OpNumber)
     }
 
     /// Decodes the verdict. An unknown kind counts as [`Verdict::Outvoted`].

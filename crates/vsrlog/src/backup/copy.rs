@@ -48,7 +48,7 @@ pub struct BackupOptions {
     /// The rate at which the data directory is read. Default: 128.
     pub rate_mib_s: NonZeroU32,
     /// The `view` and `commit` of any replica's status. The backup then includes that op, and ends at the
-    /// replica's next stored reply checksum, for which it waits. Otherwise it
+    /// replica's next stored reply checksum. It waits for that, and until the replica's peers confirm the checkpoint. Otherwise it
     /// includes the whole log, and a restore gives new ops to the entries not recorded as committed.
     pub commit: Option<(View, OpNumber)>,
     /// Whether to also read the whole repository, and to replace what is missing or damaged. The call
@@ -156,8 +156,8 @@ pub fn create_backup_with_store(
 
 pub(super) struct Source<'a> {
     config: &'a Config,
-    data_directory: &'a Path,
-    options: &'a BackupOptions,
+    pub(super) data_directory: &'a Path,
+    pub(super) options: &'a BackupOptions,
     archive: Option<Arc<SegmentObjects>>,
     /// The chunks of a stopped replica, with those of its embedded store.
     stopped_chunks: Option<&'a Arc<dyn ChunkStore>>,
@@ -240,7 +240,7 @@ impl Source<'_> {
         }))
     }
 
-    fn report_unavailable(&self, reason: impl ToString) -> BackupError {
+    pub(super) fn report_unavailable(&self, reason: impl ToString) -> BackupError {
         let data_directory = self.data_directory.to_owned();
         BackupError::SourceUnavailable { data_directory, reason: reason.to_string() }
     }
@@ -302,6 +302,7 @@ impl Backup<'_> {
     fn run_attempt(&mut self, is_last_attempt: bool) -> Result<(), BackupError> {
         // The log comes last. If it is gone after a long history, the next attempt has little to copy.
         self.copy_missing_segments()?;
+        let kept_op = self.source.read_metadata()?.verdict.kept_op;
         let checkpoint = self.copy_checkpoint(is_last_attempt)?;
         self.repository
             .catalog
@@ -378,6 +379,9 @@ impl Backup<'_> {
                     .collect(),
                 &self.source.options.skipped_ops,
             )?;
+        }
+        if catalog.checkpoints.last() != self.repository.catalog.checkpoints.last() {
+            self.source.wait_for_confirmation(checkpoint.head.op, kept_op)?;
         }
         // The replica may have been outvoted since its checkpoint was copied.
         let executable = self.source.read_metadata()?.executable;

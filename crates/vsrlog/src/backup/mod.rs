@@ -10,6 +10,7 @@
 
 mod catalog;
 mod catalog_copies;
+mod confirmation;
 mod contents;
 mod copy;
 mod earlier_log;
@@ -75,6 +76,12 @@ pub enum BackupError {
     Create(#[from] CreateError),
     #[error("cannot use the data directory {}: {verdict}", data_directory.display())]
     Diverged { data_directory: PathBuf, verdict: Verdict },
+    #[error(
+        "cannot back up {}: too few replicas have confirmed its checkpoint, so its state may have diverged; try again \
+         when its peers are current, or pass --offline to back up this replica's state unconfirmed",
+        data_directory.display()
+    )]
+    UnconfirmedCheckpoint { data_directory: PathBuf },
     #[error("{} holds no backup", .0.display())]
     NoBackup(PathBuf),
     #[error("{} is neither empty nor a backup directory", .0.display())]

@@ -1,8 +1,10 @@
 //! State machines that give different results on different replicas.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tokio::sync::RwLock;
 use vsrlog::backup::{BackupError, BackupOptions, Repository, Survivors, create_backup};
 use vsrlog::status::Divergence;
 use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
@@ -24,6 +26,8 @@ struct HashedCounts {
     /// Appended to the reply to the request "diverge".
     local_value: u8,
     comparison: StateComparison,
+    /// A snapshot waits while a test holds it for writing.
+    snapshot_lock: Arc<RwLock<()>>,
 }
 
 impl StateMachine for HashedCounts {
@@ -44,7 +48,9 @@ impl StateMachine for HashedCounts {
 
     fn capture(&mut self) -> Box<dyn Snapshot> {
         let (counts, comparison) = (Vec::from_iter(self.counts.clone()), self.comparison);
+        let snapshot_lock = Arc::clone(&self.snapshot_lock);
         Box::new(move |writer: &mut CheckpointWriter<'_>| {
+            drop(snapshot_lock.blocking_read());
             writer.set_comparison(comparison);
             writer.write_value(&counts)
         })
@@ -225,6 +231,44 @@ async fn outvoted_directory_neither_starts_nor_enters_a_backup_or_a_new_cluster(
     create_backup(&config, &directories[0], &location, &BackupOptions::default()).unwrap();
     let error = cluster.start_stopped_replicas_with(|_| HashedCounts::default()).unwrap_err();
     assert!(error.to_string().contains("disagrees with a majority"), "{error}");
+}
+
+#[tokio::test]
+async fn backup_waits_until_the_peers_have_compared_its_checkpoint() {
+    for is_diverged in [false, true] {
+        let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
+        let snapshot_lock = Arc::new(RwLock::new(()));
+        let create_machine = |id: ReplicaId| HashedCounts {
+            counts: HashMap::from([(vec![u8::from(is_diverged && id.0 == 0)], 0)]),
+            snapshot_lock: if id.0 == 0 { Arc::default() } else { Arc::clone(&snapshot_lock) },
+            ..Default::default()
+        };
+        cluster.start_stopped_replicas_with(create_machine).unwrap();
+        let operator = cluster.connect_operator().await.unwrap();
+        assert_count(&cluster, &operator, 0).await;
+        let get_status = || cluster.get_replica(ReplicaId(0)).get_status();
+        let previous = get_status().checkpoint;
+        let peer_guard = snapshot_lock.write().await;
+        operator.request_checkpoint().await.unwrap();
+        wait_until("replica 0 has saved a checkpoint", || get_status().checkpoint != previous)
+            .await;
+
+        let mut options = BackupOptions::default();
+        options.commit = Some((get_status().view, get_status().checkpoint.head.op));
+        let (config, location) =
+            (cluster.get_config().clone(), cluster.get_directory().join("backup"));
+        let backup = std::thread::spawn(move || {
+            create_backup(&config, &config.replicas[0].data_directory, location, &options)
+        });
+        // A backup that does not wait ends within this time.
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        drop(peer_guard);
+
+        match backup.join().unwrap() {
+            Err(BackupError::Diverged { .. }) => assert!(is_diverged),
+            result => assert!(result.is_ok() && !is_diverged, "{result:?}"),
+        }
+    }
 }
 
 #[tokio::test]

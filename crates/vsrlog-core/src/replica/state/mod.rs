@@ -76,7 +76,7 @@ impl StateManager {
             output_check: OutputCheck::default(),
             state_transfer: StateTransfer::default(),
             required_log: RequiredLog::default(),
-            determinism: Determinism::new(options.id, stored),
+            determinism: Determinism::new(options.id, stored, !options.config.checks_replay),
             disk_space: DiskSpace::default(),
             memory_limits: MemoryLimits::new(options.memory_estimator),
             history: HistoryUpkeep::default(),

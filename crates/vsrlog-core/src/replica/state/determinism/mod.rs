@@ -59,6 +59,10 @@ pub(in crate::replica) struct Determinism {
     copied_op: OpNumber,
     /// See [`DurableState::shared_op`](crate::storage::DurableState).
     saved_shared_op: OpNumber,
+    /// See [`VerdictRecord::find_confirmed_op`]. Fixed logic cannot diverge, so it saves that write.
+    confirmed_op: Option<OpNumber>,
+    /// The peers that this replica has recently heard.
+    heard: ReplicaSet,
     verdict: Option<Verdict>,
     /// Whether [`Verdict::Outvoted`] applies to the state of this boot, and not only to that of an earlier one.
     must_stop: bool,
@@ -75,7 +79,13 @@ pub(in crate::replica) struct Determinism {
 }
 
 impl Determinism {
-    pub(in crate::replica) fn new(own_id: ReplicaId, stored: &StoredState) -> Self {
+    pub(in crate::replica) fn new(
+        own_id: ReplicaId,
+        stored: &StoredState,
+        has_fixed_logic: bool,
+    ) -> Self {
+        let confirmed_op = stored.durable_state.verdict.find_confirmed_op().unwrap_or_default();
+        let confirmed_op = (!has_fixed_logic).then_some(confirmed_op);
         let (record, shared_op) = (stored.durable_state.verdict, stored.durable_state.shared_op);
         let must_stop = record.find_outvoted_checkpoint(stored.checkpoint.head.op).is_some();
         Self {
@@ -89,8 +99,9 @@ impl Determinism {
             must_stop,
             stop_at: must_stop.then_some(Instant(0)),
             kept_op: record.kept_op,
+            confirmed_op,
             latest_kept_op: record.kept_op,
-            written: (record, shared_op),
+            written: (record.with_confirmed_op(confirmed_op), shared_op),
             ..Self::default()
         }
     }
@@ -142,6 +153,7 @@ impl Determinism {
         self.record_own_manifest(manifest);
         if manifest != self.boot_manifest {
             (self.copied_op, self.computed_since_op) = (op, op);
+            self.confirmed_op = self.confirmed_op.and(Some(OpNumber(0)));
             // The outvoted state of an earlier boot is replaced.
             self.verdict
                 .take_if(|verdict| matches!(verdict, Verdict::Outvoted { .. }) && !self.must_stop);
@@ -219,6 +231,11 @@ impl Determinism {
             .with_computed_since_op(self.computed_since_op)
     }
 
+    /// Returns the record for the superblock, from which a backup learns whether the checkpoint is confirmed.
+    pub(in crate::replica) fn get_stored_record(&self) -> VerdictRecord {
+        self.get_record().with_confirmed_op(self.confirmed_op)
+    }
+
     pub(in crate::replica) fn get_saved_shared_op(&self) -> OpNumber {
         self.saved_shared_op
     }
@@ -229,7 +246,7 @@ impl Determinism {
 
     /// Returns whether the record or the shared op has changed since the last call, and must be saved.
     fn poll_unsaved_change(&mut self) -> bool {
-        let current = (self.get_record(), self.saved_shared_op);
+        let current = (self.get_stored_record(), self.saved_shared_op);
         std::mem::replace(&mut self.written, current) != current
     }
 
@@ -298,8 +315,9 @@ impl Determinism {
         self.find_dispute().map(|dispute| dispute.divergence).into_iter().chain(of_peers)
     }
 
-    /// Forgets the disputes of the peers that are not among `heard`.
+    /// Records the `heard` peers, and forgets the disputes of the others.
     fn expire_peer_disputes(&mut self, heard: ReplicaSet) {
+        self.heard = heard;
         for (id, verdict) in (0..).map(ReplicaId).zip(&mut self.peer_verdicts) {
             verdict
                 .take_if(|verdict| matches!(verdict, Verdict::Disputed(_)) && !heard.contains(id));
@@ -426,6 +444,9 @@ impl Determinism {
             && sources.any(|source| !source.is_checkpoint_captured || source.is_replayed)
         {
             self.uncaptured_op = self.uncaptured_op.max(report_set.op + 1);
+        }
+        if report_set.is_confirmed_by_running(self.heard, membership) {
+            self.confirmed_op = self.confirmed_op.map(|op| op.max(report_set.op));
         }
         if let Some(unanimous_op) = report_set.find_confirmation()
             && !self.is_independent

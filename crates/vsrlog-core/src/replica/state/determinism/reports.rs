@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use crate::checkpoint::ChunkId;
 use crate::quorum::{MAX_REPLICA_COUNT, Membership};
-use crate::types::{OpNumber, ReplicaId};
+use crate::types::{OpNumber, ReplicaId, ReplicaSet};
 
 /// The number of recent ops for which reports are kept.
 pub(super) const MAX_COMPARED_OPS: usize = 64;
@@ -125,6 +125,19 @@ impl<T: Copy + Eq> ReportSet<T> {
 
     pub(super) fn is_majority<'a>(&self, sources: impl Iterator<Item = &'a Source>) -> bool {
         2 * sources.count() > self.member_count
+    }
+
+    /// Returns whether a majority has the own value, or else all `heard` members, provided that they can commit.
+    pub(super) fn is_confirmed_by_running(
+        &self,
+        heard: ReplicaSet,
+        membership: &Membership,
+    ) -> bool {
+        let equal: ReplicaSet = self.iter_equal().map(|source| source.replica).collect();
+        self.is_majority(self.iter_equal())
+            || !self.has_difference()
+                && membership.iter_replicas().all(|id| equal.contains(id) || !heard.contains(id))
+                && membership.compute_weight(equal.iter()) >= membership.get_replication_quorum()
     }
 
     /// Returns whether a state with `value` was computed through every checkpoint after `op`. Otherwise
