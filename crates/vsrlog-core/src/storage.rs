@@ -45,11 +45,16 @@ impl StoredReplyMark {
 pub struct ExecutableRecord {
     /// The checksum of the executable, or zero if none is recorded.
     pub id: u64,
-    /// It has executed the ops after this one. Zero also stands for a replica that started without data.
+    /// It has executed the ops after this one.
     pub start_op: OpNumber,
     /// The last op that a new cluster replays from its predecessor and that only this executable may replay without
     /// the operator's consent. Zero once that replay has finished.
     pub restored_op: OpNumber,
+}
+
+impl ExecutableRecord {
+    /// The id for ops of which no single executable is recorded to have executed all.
+    pub const UNKNOWN_ID: u64 = u64::MAX;
 }
 
 /// The protocol state that is stored outside the log.

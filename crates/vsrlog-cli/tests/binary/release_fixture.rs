@@ -4,7 +4,7 @@
 use std::path::Path;
 use std::process::Command;
 
-use vsrlog::{ArchiveConfig, Config, read_log};
+use vsrlog::{ArchiveConfig, read_log};
 
 use crate::fixture::{TestCluster, create_command, expect_success, wait_until};
 
@@ -53,11 +53,6 @@ fn extract_cluster(path: &Path, replica_count: usize) -> TestCluster {
     cluster
 }
 
-/// Lets this build replay the restored requests that another executable is recorded to have executed.
-pub(crate) fn accept_executable(config: &mut Config) {
-    config.protocol.accepted_executable_op = i64::MAX.cast_unsigned();
-}
-
 impl TestCluster {
     /// Returns the output `name` of the release that wrote this cluster.
     pub(crate) fn read_expected_output(&self, name: &str) -> String {
@@ -68,16 +63,11 @@ impl TestCluster {
     /// that the backup restores after this build has extended it.
     pub(crate) fn check_directories_and_backup(&self, check: impl Fn(&Self)) {
         let backup = self.get_directory().join("backup");
-        let names_executable =
-            std::fs::read(backup.join("catalog")).unwrap().starts_with(b"vsrlog backup 4");
         let check_backup = || {
             expect_success(create_command().args(["backup", "verify"]).arg(&backup));
             let mut command = create_command();
-            let mut restored =
+            let restored =
                 Self::create_with(1, command.args(["restore", "--no-archive"]).arg(&backup));
-            if names_executable {
-                restored.edit_config(accept_executable);
-            }
             let _processes = restored.start_replicas();
             check(&restored);
         };

@@ -21,7 +21,7 @@ use crate::fixture::{
     wait_until,
 };
 use crate::job_queue::{JobQueue, Reply, Request};
-use crate::release_fixture::{EARLY_RELEASE_COUNT, Layout, accept_executable, extract_releases};
+use crate::release_fixture::{EARLY_RELEASE_COUNT, Layout, extract_releases};
 
 fn parse_records(text: &str) -> Vec<Value> {
     text.lines().map(|line| line.parse().unwrap()).collect()
@@ -134,6 +134,11 @@ impl TypedStateMachine for Totals {
     fn answer_query(&self, (): ()) -> String {
         format!("debits={} credits={}", self.debits, self.credits)
     }
+}
+
+/// Lets this build replay the requests that another executable is recorded to have executed.
+fn accept_executable(config: &mut Config) {
+    config.protocol.accepted_executable_op = i64::MAX.cast_unsigned();
 }
 
 /// Returns the clusters of an application's `workload`. Those that were killed and record their executable have the

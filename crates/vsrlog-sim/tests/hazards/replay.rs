@@ -672,3 +672,19 @@ fn restored_replica_replies_without_a_tick_and_while_the_longest_running_one_is_
     let read = cluster.start_read(client, A);
     assert_eq!(cluster.wait_for_reply(read).state, answer.state);
 }
+
+#[test]
+fn executable_is_not_recorded_for_the_ops_of_a_fetched_checkpoint() {
+    let (mut cluster, client) = start_with_options(create_options(3));
+    cluster.run_for(2 * SECOND);
+    let op = cluster.commit_request(client).op;
+    shut_down_replicas(&mut cluster, &[A, B, C]);
+    cluster.erase_disk(C);
+    restart_with_executable(&mut cluster, &[A, B, C], UPGRADED_EXECUTABLE_ID);
+    assert_all_respond(&mut cluster, client);
+    assert_eq!(cluster.get_status(C).transfer_count, 1);
+
+    let record =
+        cluster.get_disk(C).scan_log().unwrap().get_stored_state().durable_state.executable;
+    assert!(record.id == UPGRADED_EXECUTABLE_ID && record.start_op >= op, "{record:?}");
+}

@@ -9,9 +9,6 @@ use vsrlog_core::types::{OpNumber, StateMachineName};
 
 use crate::{PlainLog, StateMachine};
 
-/// The id for ops of which no single executable is recorded to have executed all.
-const UNKNOWN_EXECUTABLE_ID: u64 = u64::MAX;
-
 /// The executable `id` has executed the ops after `start_op` and up to `last_op`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct ExecutedRange {
@@ -28,13 +25,17 @@ impl Executables {
     /// Adds the `record` of a directory whose log ends at `last_op`.
     pub(super) fn add_record(&mut self, record: ExecutableRecord, last_op: OpNumber) {
         let ExecutableRecord { id, start_op, .. } = record;
-        match self.0.last_mut() {
+        // Another executable may have run between two ranges that do not overlap.
+        let overlapping = (self.0.iter_mut()).rfind(|range| {
+            range.id == id && start_op <= range.last_op && range.start_op <= last_op
+        });
+        match overlapping {
             _ if id == 0 => {}
-            Some(last) if last.id == id => {
-                last.start_op = last.start_op.min(start_op);
-                last.last_op = last.last_op.max(last_op);
+            Some(range) => {
+                range.start_op = range.start_op.min(start_op);
+                range.last_op = range.last_op.max(last_op);
             }
-            _ => self.0.push(ExecutedRange { id, start_op, last_op }),
+            None => self.0.push(ExecutedRange { id, start_op, last_op }),
         }
     }
 
@@ -60,8 +61,16 @@ impl Executables {
             );
             return ExecutableRecord::default();
         }
+        let id = self.find_id(checkpoint_op, last_executed_op);
+        if id == ExecutableRecord::UNKNOWN_ID {
+            tracing::warn!(
+                "no single binary is recorded to have executed the requests that the new cluster replays; unless its \
+                 state machine has verified logic, as the ledger does, its replicas will ask for \
+                 protocol.accepted_executable_op"
+            );
+        }
         ExecutableRecord {
-            id: self.find_id(checkpoint_op, last_executed_op),
+            id,
             start_op,
             restored_op: start_op + last_executed_op.count_since(checkpoint_op),
         }
@@ -73,7 +82,7 @@ impl Executables {
         (self.0.iter().rev())
             .filter(|range| range.start_op <= checkpoint_op && last_op <= range.last_op)
             .max_by_key(|range| range.start_op)
-            .map_or(UNKNOWN_EXECUTABLE_ID, |range| range.id)
+            .map_or(ExecutableRecord::UNKNOWN_ID, |range| range.id)
     }
 }
 
@@ -84,21 +93,29 @@ mod tests {
     #[test]
     fn executable_must_have_executed_all_replayed_ops() {
         let mut executables = Executables::default();
-        for (id, start_op, last_op) in
-            [(0, 0, 5), (1, 10, 20), (1, 25, 30), (2, 28, 60), (3, 70, 80), (4, 70, 90)]
-        {
+        for (id, start_op, last_op) in [
+            (0, 0, 5),
+            (1, 10, 20),
+            (1, 20, 30),
+            (2, 28, 60),
+            (3, 70, 80),
+            (4, 70, 90),
+            (4, 95, 99),
+        ] {
             let record =
                 ExecutableRecord { id, start_op: OpNumber(start_op), ..Default::default() };
             executables.add_record(record, OpNumber(last_op));
         }
         for (checkpoint_op, last_op, expected_id) in [
-            (0, 5, UNKNOWN_EXECUTABLE_ID),
+            (0, 5, ExecutableRecord::UNKNOWN_ID),
             (10, 30, 1),
-            (10, 31, UNKNOWN_EXECUTABLE_ID),
+            (10, 31, ExecutableRecord::UNKNOWN_ID),
             (28, 30, 2),
-            (28, 65, UNKNOWN_EXECUTABLE_ID),
+            (28, 65, ExecutableRecord::UNKNOWN_ID),
             (70, 80, 3),
             (70, 81, 4),
+            (90, 93, ExecutableRecord::UNKNOWN_ID),
+            (95, 99, 4),
         ] {
             let id = executables.find_id(OpNumber(checkpoint_op), OpNumber(last_op));
             assert_eq!(id, expected_id, "ops {checkpoint_op} to {last_op}");

@@ -315,9 +315,12 @@ impl Survivors {
 
     /// Returns the directories whose states `keep-state` has not discarded.
     fn iter_kept_directories(&self) -> impl Iterator<Item = &DirectoryMetadata> {
-        let directories = self.readers.iter().map(|reader| &reader.metadata);
-        let kept_op = directories.clone().map(|metadata| metadata.verdict.kept_op).max();
-        directories.filter(move |metadata| Some(metadata.verdict.kept_op) == kept_op)
+        self.iter_kept_readers().map(|reader| &reader.metadata)
+    }
+
+    fn iter_kept_readers(&self) -> impl Iterator<Item = &LogReader> {
+        let kept_op = self.readers.iter().map(|reader| reader.metadata.verdict.kept_op).max();
+        self.readers.iter().filter(move |reader| Some(reader.metadata.verdict.kept_op) == kept_op)
     }
 
     /// Uses the last of `checkpoints` for which `chunks` has the necessary segments.
@@ -338,8 +341,10 @@ impl Survivors {
         let reply_marks =
             Vec::from_iter(self.iter_kept_directories().map(|metadata| metadata.reply_mark));
         let mut executables = Executables::default();
-        for directory in self.iter_kept_directories() {
-            executables.add_record(directory.executable, self.log.head.op);
+        for reader in self.iter_kept_readers() {
+            // Another executable may have run after this replica stopped.
+            let head = reader.entries.get_stored_state().head;
+            executables.add_record(reader.metadata.executable, head.op);
         }
         let retirement = self.create_retirement();
         let mut sources = list_sources(&self.source_directories, &mut self.readers);

@@ -68,6 +68,14 @@ pub enum ReplicaError {
          protocol.accepted_executable_op = {last_op}"
     )]
     OtherExecutable { last_op: OpNumber },
+    /// The same, if no executable is known to have executed all of those ops.
+    #[error(
+        "this new cluster must replay requests up to op {last_op} whose binary is not recorded, because they precede \
+         release 0.2.0, span an upgrade, or lie between a backup and an upgrade. Changed logic could alter their \
+         results without an error; if this binary gives the same results, set \
+         protocol.accepted_executable_op = {last_op}"
+    )]
+    UnrecordedExecutable { last_op: OpNumber },
     /// The application's `method` panicked with `message`, at `op`.
     #[error("{method} panicked at op {op}: {message}")]
     StateMachinePanic { method: &'static str, op: OpNumber, message: String },

@@ -29,6 +29,7 @@ pub(in crate::replica) struct ReplyMarks {
     /// The record in the last write of the superblock.
     pub(in crate::replica) executable: ExecutableRecord,
     has_started_without_data: bool,
+    boot_checkpoint_op: OpNumber,
 }
 
 impl ReplyMarks {
@@ -37,6 +38,7 @@ impl ReplyMarks {
             stored: stored.durable_state.reply_mark,
             executable: stored.durable_state.executable,
             has_started_without_data: stored.head.op == OpNumber(0),
+            boot_checkpoint_op: stored.checkpoint.head.op,
             ..Self::default()
         }
     }
@@ -174,6 +176,10 @@ impl StateManager {
         } else {
             context.consensus.get_log().get_checkpoint().head.op
         };
+        // Another executable may have computed a checkpoint that was fetched.
+        let restored_op = self.determinism.get_origin().restored_op;
+        let is_fetched = restored_op > self.reply_marks.boot_checkpoint_op;
+        let start_op = if is_fetched { start_op.max(restored_op) } else { start_op };
         self.reply_marks.executable = ExecutableRecord { id, start_op, restored_op: OpNumber(0) };
         self.reply_marks.executable != stored
     }
