@@ -42,7 +42,7 @@ struct StoredGap {
     /// gap. Such a gap also applies to the entries that were written before it, because they must replay as they did.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     renumbered_ops: Option<Range<OpNumber>>,
-    /// Whether [`OpGaps::resolve_op_if_enabled`] converts the ops that those entries name. Release 0.2.0 did not set it.
+    /// Whether [`OpGaps::resolve_op_if_enabled`] converts the ops that those entries name. Release 0.2.0 cannot read it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     resolves_all_ops: bool,
 }
@@ -166,7 +166,7 @@ impl OpGaps {
         op
     }
 
-    /// Does the same, unless release 0.2.0 has renumbered the entry at `entry_op`.
+    /// Does the same, if the restore that has renumbered the entry at `entry_op` has enabled it.
     pub(crate) fn resolve_op_if_enabled(&self, op: OpNumber, entry_op: OpNumber) -> OpNumber {
         match self.0.iter().rfind(|gap| gap.next_op <= entry_op) {
             Some(gap) if gap.resolves_all_ops => self.resolve_op(op, entry_op),
@@ -179,8 +179,12 @@ impl OpGaps {
         let gap = self.0.last_mut().expect("add_gap precedes this call");
         let ops = gap.renumbered_ops.as_mut().expect("add_gap sets renumbered_ops");
         ops.end = ops.start + (stored_op.0 + 1).saturating_sub(gap.next_op.0);
-        // Replicas of different releases must write equal checkpoints in a formation, which has no entries.
-        gap.resolves_all_ops = ops.start < ops.end;
+    }
+
+    /// Makes [`Self::resolve_op_if_enabled`] apply to the entries that the last restore has renumbered, if there are any.
+    pub(crate) fn enable_op_resolution(&mut self) {
+        let gap = self.0.last_mut().expect("add_gap precedes this call");
+        gap.resolves_all_ops = gap.renumbered_ops.as_ref().is_some_and(|ops| !ops.is_empty());
     }
 
     /// Ends the history at `stored_op`, and returns by how much all stored ops must be raised.
@@ -272,6 +276,7 @@ mod tests {
 
         let second_next_op = next_op + 2 + gaps.add_gap(next_op + 1, 0);
         gaps.record_carried_op(second_next_op + 1);
+        gaps.enable_op_resolution();
         assert_eq!(gaps.resolve_op(OpNumber(8), next_op + 1), next_op);
         assert_eq!(gaps.resolve_op_if_enabled(OpNumber(8), next_op + 1), OpNumber(8));
         assert_eq!(gaps.resolve_op_if_enabled(next_op + 2, second_next_op + 1), second_next_op);

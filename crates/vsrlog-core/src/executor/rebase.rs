@@ -85,6 +85,12 @@ impl Rebase {
         Some(StoredReplyMark { op: mark.op + self.shift, manifest_hash, ..*mark })
     }
 
+    /// Enables [`ApplyContext::resolve_op_if_enabled`](crate::state_machine::ApplyContext::resolve_op_if_enabled) for the
+    /// converted entries that got new ops. If there are any, release 0.2.0 cannot read the new checkpoint.
+    pub fn enable_op_resolution(&mut self) {
+        self.state.op_gaps.enable_op_resolution();
+    }
+
     /// Renumbers the next `entries` of the log.
     pub fn convert_entries(&mut self, entries: &EntryRange) -> EntryRange {
         // The id of a session is the original op of its registration.
