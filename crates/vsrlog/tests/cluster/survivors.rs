@@ -20,8 +20,7 @@ use vsrlog_core::types::View;
 use vsrlog_storage::{CHUNK_FILE_NAME, FileDisk, LogIterator, Storage};
 
 use crate::fixture::{
-    RequestCounter, create_directory, create_without_idle_checkpoints, get_count,
-    start_without_idle_checkpoints, wait_until,
+    RequestCounter, create_directory, get_count, start_without_idle_checkpoints, wait_until,
 };
 use crate::positions::{
     append_unconfirmed_session, connect_client, create_locations, get_restored_op, list_logged_ops,
@@ -271,7 +270,7 @@ impl StateMachine for LogUser {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn new_cluster_is_refused_if_a_gap_follows_the_required_log_of_a_lagging_replica() {
-    let mut cluster = create_without_idle_checkpoints(3, RequestCounter::default);
+    let mut cluster = TestCluster::create(3, RequestCounter::default).unwrap();
     cluster.get_config_mut().storage.log_retention_mib = 0;
     cluster.start_stopped_replicas().unwrap();
     let client = cluster.connect_client().await.unwrap();
