@@ -59,6 +59,16 @@ fn split_amount_and_stray_quotes_are_refused() {
                 "line 3: 12,50 may be",
             ),
             ("--decimals 2", "from,to,amount,reference\n1,2,1,234.56\n", "may be one amount"),
+            (
+                "--decimals 2",
+                "from,to,amount,invoice\n1,2,5.00,77123\n1,2,1,234.56\n",
+                "line 3: 1,234.56 may be",
+            ),
+            (
+                "--decimals 2",
+                "from,to,amount,reference\n1,2,5,INV-7\n1,2,12,50\n",
+                "line 3: 12,50 may be",
+            ),
             ("", "from,to,amount,memo\n1,2,1,\"rent\n1,2,2,tax\"\n", "lines that resemble rows"),
             ("", "name,from,to,amount\n\"Ann,1,2,1\nBob\",1,2,2\n", "lines that resemble rows"),
         ],
@@ -111,6 +121,11 @@ fn unknown_column_that_may_change_a_payment_is_refused() {
             ("", "from,to,amount,Type\n1,2,5,Debit\n1,2,5,Credit\n", expected),
             ("", "from,to,amount,unique_ref\n1,2,5,INV-7\n", expected),
             ("", "from,to,amount,Payment Status\n1,2,5,cancelled\n", expected),
+            ("", "from,to,amount,PaymentStatus\n1,2,5,7\n", expected),
+            ("", "from,to,amount,State\n1,2,5,approved\n1,2,5,Cancelled\n", expected),
+            ("", "from,to,amount,CreditDebitIndicator\n1,2,5,1\n", expected),
+            ("", "from,to,amount,Valuta\n1,2,5,PHP\n1,2,5,EUR\n", expected),
+            ("", "from,to,amount,Side\n1,2,5,Dr.\n1,2,5,C\n1,2,5,-\n", expected),
             ("", "from,to,amount,amount\n1,2,5,7\n", "two columns for amount"),
         ],
         &[
@@ -132,6 +147,11 @@ fn accounts_are_read_from_the_documented_column_of_the_earliest_header() {
     cluster.expect_import_error("accounts", "ID,Account Number\n3,1003\n", "--ignore-column");
     let arguments = "balances --against 1 --name opening";
     cluster.expect_import_error(arguments, "ID,Account Number,Balance\n2,1001,5\n", "no header");
+    cluster.expect_import_error(
+        arguments,
+        "Account,Opening Balance,Balance\n2,5,3\n",
+        "two columns of amounts",
+    );
     cluster.import_file(arguments, "ID,Account,Balance\n2,1001,5\n");
     assert_eq!(["2", "1001"].map(|id| cluster.get_balance(id)), [0, 5]);
 }

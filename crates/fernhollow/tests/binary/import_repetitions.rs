@@ -324,3 +324,34 @@ fn import_that_release_0_2_0_began_pays_nothing_twice() {
         assert_eq!(["2", "3", "4"].map(|id| cluster.get_balance(id)), [700, 200, 7]);
     }
 }
+
+#[test]
+fn corrected_file_fences_the_equal_row_of_a_running_import_of_release_0_2_0() {
+    let (cluster, _clock, _processes) = start_cluster();
+    let client = cluster.connect_ledger().wait();
+    let transfers = begin_legacy_import(&client, &[(2, 3, 100, 1), (1, 2, 900, 1), (2, 3, 100, 2)]);
+    client.create_transfers(&transfers[..2]).wait().unwrap();
+    cluster.import_file(ARGUMENTS, "from,to,amount\n1,3,100\n1,2,900\n2,3,100\n");
+    client.create_transfers(&transfers[2..]).wait().unwrap();
+    assert_eq!(cluster.get_balance("3"), 200);
+}
+
+#[test]
+fn row_that_release_0_2_0_declined_is_not_taken_for_an_equal_paid_row() {
+    let (cluster, _clock, _processes) = start_cluster();
+    let fund_payer = || cluster.run_client("transfer --from 1 --to 2 --amount 100");
+    let client = cluster.connect_ledger().wait();
+    fund_payer();
+    client
+        .create_transfers(&begin_legacy_import(&client, &[(2, 3, 100, 1), (2, 3, 100, 2)]))
+        .wait()
+        .unwrap();
+    fund_payer();
+    cluster.expect_import_error(
+        ARGUMENTS,
+        "invoice,from,to,amount\nB,2,3,100\n",
+        "either a paid row or",
+    );
+    cluster.import_file(ARGUMENTS, "invoice,from,to,amount\nA,2,3,100\nB,2,3,100\n");
+    assert_eq!(cluster.get_balance("3"), 200);
+}

@@ -8,40 +8,17 @@ use super::report::print_diagnostic;
 /// The names that a column may have. An earlier name takes precedence, and errors use the first one.
 pub(super) type Column = &'static [&'static str];
 
-/// Words in the name of a column that states a currency, a direction or a status.
-const SIGNIFICANT_WORDS: &[&str] = &[
-    "currency",
-    "currencies",
-    "ccy",
-    "cur",
-    "curr",
-    "crncy",
-    "währung",
-    "waehrung",
-    "devise",
-    "moneda",
-    "divisa",
-    "ledger",
-    "direction",
-    "sign",
-    "dr",
-    "dc",
-    "drcr",
-    "crdr",
-    "cdtdbtind",
-    "status",
-];
-/// Parts of the name of a column that asks for uniqueness.
-const SIGNIFICANT_PARTS: &[&str] = &["currency", "uniq", "idempot", "dedup"];
-const SIGNIFICANT_NAMES: &[&str] =
-    &["debit", "credit", "debit_credit", "credit_debit", "d_c", "c_d", "pending", "hold"];
-/// The values of a column that states a currency, a direction or a status under any name.
-const SIGNIFICANT_VALUES: &[&str] = &[
-    "AED", "AUD", "BRL", "CAD", "CHF", "CNY", "CZK", "DKK", "EUR", "GBP", "HKD", "HUF", "IDR",
-    "ILS", "INR", "JPY", "KRW", "KWD", "MXN", "NGN", "NOK", "NZD", "PLN", "RON", "SAR", "SEK",
-    "SGD", "THB", "TRY", "TWD", "USD", "ZAR", "$", "€", "£", "¥", "debit", "credit", "DR", "CR",
-    "DBIT", "CRDT",
-];
+/// Words in the name of a column that states a currency or a direction, separated by spaces like the lists below.
+const SIGNIFICANT_WORDS: &str = "cur curr crncy devise moneda divisa ledger direction sign dr dc";
+/// Parts of such a name without its separators, or of the name of a column with a status or a demand for uniqueness.
+const SIGNIFICANT_PARTS: &str = "currenc ccy währung waehrung debitcredit creditdebit drcr crdr cdtdbt sollhaben status uniq idempot dedup";
+const SIGNIFICANT_NAMES: &str = "debit credit dc cd pending hold";
+/// One of these shows that a column of codes has currencies.
+const CURRENCIES: &str = "AED AUD BRL CAD CHF CNY CZK DKK EUR GBP HKD HUF IDR ILS INR JPY KRW KWD MXN NGN NOK NZD PLN \
+    RON SAR SEK SGD THB TRY TWD USD ZAR $ € £ ¥";
+const DIRECTIONS: &str = "debit credit d c dr cr db dbit crdt soll haben s h +";
+/// One of these makes any column significant.
+const UNPAID_STATUSES: &str = "cancelled canceled declined rejected reversed failed voided";
 const IDENTIFIER_WORDS: &[&str] = &["number", "num", "no", "nr", "code"];
 
 /// The columns of one kind of import.
@@ -57,8 +34,36 @@ pub(super) fn normalize_name(name: &str) -> String {
     name.to_lowercase().replace([' ', '-', '\u{a0}'], "_")
 }
 
-pub(super) fn is_significant_value(text: &str) -> bool {
-    SIGNIFICANT_VALUES.iter().any(|value| value.eq_ignore_ascii_case(text))
+fn is_listed(list: &str, text: &str) -> bool {
+    list.split(' ').any(|item| item.eq_ignore_ascii_case(text))
+}
+
+/// Decides from its values whether an unknown column states a currency, a direction or a status.
+#[derive(Clone, Default)]
+pub(super) struct ValueClassifier {
+    has_currency_or_direction: bool,
+    has_other_text: bool,
+    has_unpaid_status: bool,
+}
+
+impl ValueClassifier {
+    pub(super) fn add_value(&mut self, text: &str) {
+        let text = text.trim_end_matches('.');
+        if text.starts_with(|character: char| character.is_ascii_alphabetic()) {
+            self.has_unpaid_status |= is_listed(UNPAID_STATUSES, text);
+        }
+        if self.has_other_text || ["", "-"].contains(&text) {
+            return;
+        }
+        let is_known = is_listed(CURRENCIES, text) || is_listed(DIRECTIONS, text);
+        let is_code = text.len() == 3 && text.bytes().all(|byte| byte.is_ascii_uppercase());
+        self.has_currency_or_direction |= is_known;
+        self.has_other_text = !is_known && !is_code;
+    }
+
+    pub(super) fn is_significant(&self) -> bool {
+        self.has_unpaid_status || self.has_currency_or_direction && !self.has_other_text
+    }
 }
 
 fn split_words(name: &str) -> impl Iterator<Item = &str> {
@@ -66,9 +71,10 @@ fn split_words(name: &str) -> impl Iterator<Item = &str> {
 }
 
 fn is_significant_name(name: &str) -> bool {
-    split_words(name).any(|word| SIGNIFICANT_WORDS.contains(&word))
-        || SIGNIFICANT_PARTS.iter().any(|part| name.contains(part))
-        || SIGNIFICANT_NAMES.contains(&&*Vec::from_iter(split_words(name)).join("_"))
+    let joined_words = String::from_iter(split_words(name));
+    split_words(name).any(|word| is_listed(SIGNIFICANT_WORDS, word))
+        || SIGNIFICANT_PARTS.split(' ').any(|part| joined_words.contains(part))
+        || is_listed(SIGNIFICANT_NAMES, &joined_words)
 }
 
 fn is_account_number(name: &str) -> bool {
@@ -131,7 +137,7 @@ impl Header {
     }
 
     /// Fails if the name of an unknown column makes the file ambiguous, and notes the other unknown columns.
-    pub(super) fn check_unknown_columns(&self) -> anyhow::Result<()> {
+    pub(super) fn check_unknown_columns(&self, schema: Schema) -> anyhow::Result<()> {
         let is_read = |name: &str| self.indexes.iter().any(|&(_, index)| self.names[index] == name);
         for name in self
             .unknown_indexes
@@ -140,6 +146,10 @@ impl Header {
             .filter(|name| !name.is_empty())
         {
             ensure!(!is_read(name), "it has two columns for {name}");
+            ensure!(
+                schema.amount.is_none_or(|column| !column.contains(&&**name)),
+                "it has two columns of amounts, of which one is {name:?}; pass --ignore-column with the name of the wrong one"
+            );
             if is_significant_name(name) || is_read("id") && is_account_number(name) {
                 bail!(describe_significant_column(name));
             }

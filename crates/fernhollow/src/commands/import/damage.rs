@@ -26,10 +26,11 @@ pub(super) struct DamageDetector<'a> {
     amount_index: Option<usize>,
     /// The decimal mark of the latest amount that had all decimals.
     decimal_mark: Option<u8>,
-    /// The first row whose amount may continue in the next column, which is ignored.
-    split_amount: Option<(u64, String)>,
-    /// Whether that column has a number that cannot continue its amount, and whether it has text.
-    has_other_number: bool,
+    /// The first rows whose amount may continue in the next column: with a whole number, and with a fraction.
+    split_amounts: [Option<(u64, String)>; 2],
+    /// Whether that column has a number of each of those shapes that cannot continue its amount.
+    has_other_number: [bool; 2],
+    /// Whether that column has a value that is no number.
     has_text: bool,
 }
 
@@ -47,8 +48,8 @@ impl<'a> DamageDetector<'a> {
             options,
             amount_index: schema.amount.and_then(|column| header.find_index(column)),
             decimal_mark: None,
-            split_amount: None,
-            has_other_number: false,
+            split_amounts: [None, None],
+            has_other_number: [false; 2],
             has_text: false,
         }
     }
@@ -118,7 +119,8 @@ impl<'a> DamageDetector<'a> {
                 self.describe_override()
             );
         }
-        self.check_split_amount(line, record, text)
+        self.note_split_amount(line, record, text);
+        Ok(())
     }
 
     /// Returns the mark in `amount` that exactly the expected number of decimals follows.
@@ -155,18 +157,9 @@ impl<'a> DamageDetector<'a> {
     }
 
     /// An unquoted `1,234.56` or `12,50` has the right number of fields in a row that omits its last column.
-    fn check_split_amount(
-        &mut self,
-        line: u64,
-        record: &StringRecord,
-        text: &str,
-    ) -> anyhow::Result<()> {
-        let Some(index) = self.amount_index.filter(|_| self.delimiter == b',') else {
-            return Ok(());
-        };
-        let Some(rest) = record.get(index + 1).filter(|rest| !rest.is_empty()) else {
-            return Ok(());
-        };
+    fn note_split_amount(&mut self, line: u64, record: &StringRecord, text: &str) {
+        let Some(index) = self.amount_index.filter(|_| self.delimiter == b',') else { return };
+        let Some(rest) = record.get(index + 1).filter(|rest| !rest.is_empty()) else { return };
         let digits = record[index].trim_start_matches(['-', '+']);
         let (group, fraction) = rest.split_once('.').unwrap_or((rest, "0"));
         let is_number = is_digits(group.trim_start_matches('-')) && is_digits(fraction);
@@ -175,21 +168,12 @@ impl<'a> DamageDetector<'a> {
             && (digits.len() <= 3 && group.len() == 3 || rest.len() <= self.options.decimals)
             && text.contains(&format!("{digits},{rest}"));
         self.has_text |= !is_number;
-        self.has_other_number |= is_number && !may_continue;
-        if may_continue && self.split_amount.is_none() {
-            let amount = format!("{},{rest}", &record[index]);
-            match self.header.find_column_name(index + 1) {
-                None => self.split_amount = Some((line, amount)),
-                Some(_) if rest.contains('.') => bail!(self.describe_split_amount(&amount)),
-                // A whole number is an ordinary value of each column that is read.
-                Some(_) => {}
-            }
+        let shape = usize::from(rest.contains('.'));
+        self.has_other_number[shape] |= is_number && !may_continue;
+        if may_continue {
+            self.split_amounts[shape]
+                .get_or_insert_with(|| (line, format!("{},{rest}", &record[index])));
         }
-        Ok(())
-    }
-
-    fn describe_split_amount(&self, amount: &str) -> String {
-        format!("{amount} may be one amount; quote it, or, {}", self.describe_override())
     }
 
     /// Checks what depends on all `row_count` rows.
@@ -199,12 +183,21 @@ impl<'a> DamageDetector<'a> {
             "it has no row after its header; {}",
             self.describe_override()
         );
-        let is_column_of_numbers = self.has_other_number && !self.has_text;
-        match &self.split_amount {
-            Some((line, amount)) if !is_column_of_numbers => {
-                bail!("line {line}: {}", self.describe_split_amount(amount))
+        // A whole number is an ordinary value of each column that is read.
+        let is_read = self
+            .amount_index
+            .is_some_and(|index| self.header.find_column_name(index + 1).is_some());
+        let has_numbers = [self.has_other_number[0] || is_read, self.has_other_number[1]];
+        for (split_amount, has_numbers) in self.split_amounts.iter().zip(has_numbers) {
+            if let Some((line, amount)) =
+                split_amount.as_ref().filter(|_| self.has_text || !has_numbers)
+            {
+                bail!(
+                    "line {line}: {amount} may be one amount; quote it, or, {}",
+                    self.describe_override()
+                );
             }
-            _ => Ok(()),
         }
+        Ok(())
     }
 }

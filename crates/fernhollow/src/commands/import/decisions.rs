@@ -115,6 +115,8 @@ async fn read_legacy_history(
     };
     let last_op = OpNumber(client.get_summary().await?.time.write_op);
     let indexes_by_key: HashMap<_, _> = file.list_legacy_keys().into_iter().zip(0..).collect();
+    // The position of each key's latest decision, which replaces a decline of that key in an earlier attempt.
+    let mut positions_by_key = HashMap::<u128, usize>::default();
     loop {
         let transfers = match export.next_batch_until(last_op).await {
             Ok(Some(transfers)) => transfers,
@@ -132,16 +134,52 @@ async fn read_legacy_history(
                 continue;
             };
             let row_hash = compute_row_hash(transfer);
-            if let Some(ordinal) =
-                attempts.iter().find_map(|attempt| attempt.find_ordinal(transfer.id, row_hash))
+            let ordinal =
+                attempts.iter().find_map(|attempt| attempt.find_ordinal(transfer.id, row_hash));
+            let Some(ordinal) = ordinal.filter(|_| !is_tombstone(&transfer)) else { continue };
+            let key = row_hash.wrapping_add(ordinal.into());
+            history.add_decision(
+                *indexes_by_key.get(&key).unwrap_or(&file.rows.len()),
+                transfer,
+                result,
+            );
+            let position = *positions_by_key.entry(key).or_insert(history.decisions.len() - 1);
+            if position + 1 < history.decisions.len()
+                && history.decisions[position].result != TransferResult::Ok
             {
-                let index = indexes_by_key.get(&row_hash.wrapping_add(ordinal.into()));
-                history.add_decision(*index.unwrap_or(&file.rows.len()), transfer, result);
+                history.decisions.swap_remove(position);
             }
         }
     }
     history.decisions.sort_by_key(|decision| decision.index);
     Ok(history)
+}
+
+/// Returns the keys of release 0.2.0 that an earlier version of `file` may have had beside those of `file`. Correcting a
+/// declined row removes the last ordinal of its equal rows.
+pub(super) fn list_removed_legacy_keys(
+    file: &ImportFile,
+    histories: &[AttemptHistory],
+) -> Vec<u128> {
+    let decisions = histories
+        .iter()
+        .filter(|history| history.file.is_none())
+        .flat_map(|history| &history.decisions);
+    let declined_hashes = Vec::from_iter(
+        decisions
+            .filter(|decision| decision.result != TransferResult::Ok)
+            .map(|decision| decision.row_hash),
+    );
+    let mut last_keys = HashMap::from_iter(declined_hashes.iter().map(|&hash| (hash, hash)));
+    let mut take_next_key = |hash: u128| {
+        let key = last_keys.get_mut(&hash)?;
+        *key = key.wrapping_add(1);
+        Some(*key)
+    };
+    for row in &file.rows {
+        take_next_key(row.item.id);
+    }
+    declined_hashes.into_iter().filter_map(take_next_key).collect()
 }
 
 /// Returns the state of each opening balance of `file`. Its account identifies it, so other rows do not matter.

@@ -134,7 +134,7 @@ fn check_removed_rows(
     histories: &[AttemptHistory],
     states: &[RowState],
 ) -> Result<(), ChangedFile> {
-    let Some(AttemptHistory { file: Some(previous), decisions, .. }) = histories.last() else {
+    let Some(AttemptHistory { file: previous, decisions, .. }) = histories.last() else {
         return Ok(());
     };
     let iter_rows = |state| {
@@ -152,16 +152,18 @@ fn check_removed_rows(
     for row in iter_rows(RowState::Unpaid) {
         removed_counts.entry(row.item.id).and_modify(|count| *count = count.saturating_sub(1));
     }
-    let previous_count = previous.row_count as usize;
+    // Release 0.2.0 recorded nothing of its file but the decisions.
+    let previous_count = previous.map_or(decisions.len(), |previous| previous.row_count as usize);
     let duplicate_count: usize =
         histories.iter().map(|history| history.duplicate_references.len()).sum();
     let unpaid_count =
         previous_count.saturating_sub(iter_rows(RowState::Paid).count() + duplicate_count);
     let may_be_remainder = file.rows.len() <= unpaid_count;
     let has_unsent_rows = unpaid_count > declines.count();
-    let has_other_ignored_cells =
+    let has_other_ignored_cells = previous.is_some_and(|previous| {
         compute_ignored_checksum(&file.rows[..previous_count.min(file.rows.len())])
-            != previous.ignored_checksum;
+            != previous.ignored_checksum
+    });
     let ambiguous_row = iter_rows(RowState::Paid).find(|row| {
         let equals_removed_row = removed_counts.get(&row.item.id).is_some_and(|&count| count > 0);
         equals_removed_row && has_other_ignored_cells

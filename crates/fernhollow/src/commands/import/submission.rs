@@ -14,7 +14,9 @@ use vsrlog::Execution;
 
 use super::attempts::{Attempt, ImportKind, Markers};
 use super::batches::{compute_batch_size, create_progress_bar, look_up_items};
-use super::decisions::{build_tombstone, read_balance_states, read_histories};
+use super::decisions::{
+    build_tombstone, list_removed_legacy_keys, read_balance_states, read_histories,
+};
 use super::file::ImportFile;
 use super::matching::{RowState, match_rows};
 use super::report::Report;
@@ -59,14 +61,15 @@ pub(super) async fn import_accounts(
     Ok(())
 }
 
-/// Returns the state of each row of `file` after `attempts`.
+/// Returns the state of each row of `file` after `attempts`, and the result of [`list_removed_legacy_keys`].
 async fn read_states(
     client: &LedgerClient,
     attempts: &[Attempt],
     file: &ImportFile,
-) -> anyhow::Result<Vec<RowState>> {
+) -> anyhow::Result<(Vec<RowState>, Vec<u128>)> {
     if file.summary.kind == ImportKind::Transfers {
-        return Ok(match_rows(file, &read_histories(client, attempts, file).await?)?);
+        let histories = read_histories(client, attempts, file).await?;
+        return Ok((match_rows(file, &histories)?, list_removed_legacy_keys(file, &histories)));
     }
     let mut states = read_balance_states(client, attempts, file).await?;
     // An opening balance of zero needs no transfer, but fails if a transfer would.
@@ -86,7 +89,7 @@ async fn read_states(
         },
     )
     .await?;
-    Ok(states)
+    Ok((states, Vec::new()))
 }
 
 fn list_pending_indexes(file: &ImportFile, states: &[RowState]) -> Vec<usize> {
@@ -109,12 +112,16 @@ async fn submit_tombstones(
     attempt: &Attempt,
     file: &ImportFile,
     states: &[RowState],
+    removed_legacy_keys: &[u128],
 ) -> anyhow::Result<()> {
     let unpaid_indexes = (0..states.len()).filter(|&index| states[index] != RowState::Paid);
     let keys: Vec<_> = match attempt.file {
         None => {
             let keys = file.list_legacy_keys();
-            unpaid_indexes.map(|index| keys[index]).collect()
+            unpaid_indexes
+                .map(|index| keys[index])
+                .chain(removed_legacy_keys.iter().copied())
+                .collect()
         }
         Some(other)
             if other.kind == ImportKind::Transfers && other.rows_hash != file.summary.rows_hash =>
@@ -141,7 +148,7 @@ async fn take_over_import(
     let (client, kind) = (markers.client, file.summary.kind);
     // These states are not final. They keep a refused or finished file from fencing an import that is running.
     let (attempts, mut number) = markers.list_attempts(kind).await?;
-    let states = read_states(client, &attempts, file).await?;
+    let (states, removed_legacy_keys) = read_states(client, &attempts, file).await?;
     if list_pending_indexes(file, &states).is_empty() {
         return Ok((states, None));
     }
@@ -155,9 +162,9 @@ async fn take_over_import(
     ensure!(next_number == number + 1, SUPERSEDED_MESSAGE);
     attempts.pop();
     for attempt in attempts.iter().filter(|attempt| attempt.guard.is_none()) {
-        submit_tombstones(client, attempt, file, &states).await?;
+        submit_tombstones(client, attempt, file, &states, &removed_legacy_keys).await?;
     }
-    Ok((read_states(client, &attempts, file).await?, Some((attempt, number))))
+    Ok((read_states(client, &attempts, file).await?.0, Some((attempt, number))))
 }
 
 /// Submits the rows of `file` at `indexes` as one batch of `attempt`. Returns false if its ids are outside the id window.

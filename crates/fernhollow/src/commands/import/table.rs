@@ -8,7 +8,7 @@ use csv::{ReaderBuilder, StringRecord, Trim};
 use twox_hash::XxHash3_128;
 
 use super::columns::{
-    Column, Header, Schema, describe_significant_column, is_significant_value, normalize_name,
+    Column, Header, Schema, ValueClassifier, describe_significant_column, normalize_name,
 };
 use super::damage::{DamageDetector, DamageOptions};
 
@@ -173,9 +173,9 @@ pub(super) fn read_rows<T>(
         |line: u64| format!("nothing was imported: line {line} of {}", path.display());
     let mut detector = DamageDetector::new(&header, schema, delimiter, damage_options);
     let mut shape = RowShape::new(&header, schema, delimiter);
-    // The unknown columns in which all values so far are significant, each with whether it has a value.
-    let mut unknown_columns =
-        Vec::from_iter(header.unknown_indexes.iter().map(|&index| (index, false)));
+    let mut unknown_columns = Vec::from_iter(
+        header.unknown_indexes.iter().map(|&index| (index, ValueClassifier::default())),
+    );
     let ignored_indexes = Vec::from_iter(
         (0..header.names.len()).filter(|&index| header.find_column_name(index).is_none()),
     );
@@ -199,7 +199,7 @@ pub(super) fn read_rows<T>(
             );
             if record_index == title_count {
                 shape.header_field_count = record.len();
-                return header.check_unknown_columns();
+                return header.check_unknown_columns(schema);
             }
             if record.iter().all(str::is_empty) {
                 return Ok(());
@@ -210,11 +210,9 @@ pub(super) fn read_rows<T>(
                 "it has a quote that is not closed"
             );
             detector.check_row(line, &record, record_text)?;
-            unknown_columns.retain_mut(|(index, has_value)| {
-                let value = record.get(*index).unwrap_or("");
-                *has_value |= !value.is_empty();
-                value.is_empty() || is_significant_value(value)
-            });
+            for (index, classifier) in &mut unknown_columns {
+                classifier.add_value(record.get(*index).unwrap_or(""));
+            }
             let ignored_cells = ignored_indexes
                 .iter()
                 .filter_map(|&index| record.get(index))
@@ -229,7 +227,7 @@ pub(super) fn read_rows<T>(
         read_record().with_context(|| describe_line(line))?;
     }
     ensure!(!ends_inside_quotes, "{} has a quote that is not closed", describe_line(line));
-    let result = match unknown_columns.iter().find(|(_, has_value)| *has_value) {
+    let result = match unknown_columns.iter().find(|(_, classifier)| classifier.is_significant()) {
         Some(&(index, _)) => Err(anyhow!(describe_significant_column(&header.names[index]))),
         None => detector.check_file(rows.len()),
     };
