@@ -5,9 +5,11 @@
 - **Cause:** A timestamp counted as continuous if the primary's process had run for that long, whether or not it could commit. Running time, and with it every timer and age, therefore included the outage.
 - **Fix:** `replica/time/service_time.rs` measures the time in which the primary could commit, and a larger advance needs a `TimeStep` entry. An outage is 1 s
   without a commit, while the primary lacks a quorum or has an uncommitted entry, so it covers hung disks and one-way partitions. No entry kind or rule of `apply` changes.
-- **Test:** `time_without_a_quorum_does_not_count_toward_a_timer`, `one_way_partitions_do_not_count_toward_a_timer`, `time_with_hung_disks_does_not_count_toward_a_timer` and
+- **Test:** `time_without_a_quorum_does_not_count_toward_a_timer`, `one_way_partition_adds_no_running_time`, `time_with_hung_disks_does_not_count_toward_a_timer` and
   `entries_that_are_appended_during_an_outage_add_no_running_time` in the simulator's hazards, and the reproduction `holds-1`.
 - **Cost:** Up to two entries a second during an outage with requests, whose timestamps are then up to 500 ms old. An outage counts toward ages only after the grace period, as a restart does.
+
+`one_way_partition_adds_no_running_time` also passes without the fix. The other three fail without it.
 
 ## Options that were rejected
 

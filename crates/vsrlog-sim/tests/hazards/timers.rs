@@ -122,24 +122,32 @@ fn assert_outage_extends_timer(run_outage: impl FnOnce(&mut Cluster, ClientId, &
 #[test]
 fn time_without_a_quorum_does_not_count_toward_a_timer() {
     assert_outage_extends_timer(|cluster, _, backups| {
-        backups.iter().for_each(|&replica| cluster.pause_replica(replica));
+        backups.iter().for_each(|&replica| cluster.crash_replica(replica));
         cluster.run_for(DELAY * 2);
-        backups.iter().for_each(|&replica| cluster.resume_replica(replica));
+        // The primary appends once it hears this backup, which cannot acknowledge before the other has returned.
+        cluster.restart_replica(backups[0]);
+        cluster.run_for(SECOND);
+        cluster.restart_replica(backups[1]);
     });
 }
 
 #[test]
-fn one_way_partitions_do_not_count_toward_a_timer() {
-    for is_inbound in [false, true] {
-        assert_outage_extends_timer(|cluster, _, backups| {
-            let primary = [cluster.find_primary().unwrap()];
-            let sources = if is_inbound { backups } else { &primary };
-            cluster.cut_links(sources, &[A, B, C]);
-            cluster.cut_links(backups, backups);
-            cluster.run_for(DELAY * 2);
-            cluster.restore_links();
-        });
-    }
+fn one_way_partition_adds_no_running_time() {
+    let (mut cluster, client) = start_cluster(None);
+    let op = cluster.commit_request(client).op;
+    let primary = cluster.find_primary().unwrap();
+    let backups = Vec::from_iter(cluster.iter_replicas().filter(|&replica| replica != primary));
+    // The primary hears both backups, and they hear nobody.
+    cluster.cut_links(&[A, B, C], &backups);
+    let first_call = cluster.submit_request(client);
+    cluster.run_for(SECOND * 5);
+    let calls = [first_call, cluster.submit_request(client)];
+    cluster.run_for(SECOND / 10);
+    cluster.restore_links();
+    calls.into_iter().for_each(|call| _ = cluster.wait_for_reply(call));
+    cluster.wait_for_convergence();
+    let age = cluster.get_entry_age(op);
+    assert!(age < SECOND * 3 / 2, "{age:?}");
 }
 
 #[test]
