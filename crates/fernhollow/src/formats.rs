@@ -12,5 +12,5 @@ pub(crate) const FIFTH_FORMAT: u32 = 5;
 /// From this format on, the index has wide hashes for the ids of crowded milliseconds.
 pub(crate) const SIXTH_FORMAT: u32 = 6;
 
-/// The [version](vsrlog::ApplyContext::version) from which a batch of transfers can have a guard.
+/// The [version](vsrlog::ApplyContext::version) from which a batch of transfers and a change of the limits can have a guard.
 pub(crate) const SECOND_VERSION: u32 = 2;

@@ -68,7 +68,7 @@ define_codes! {
         LimitOutOfRange = 12, "limit_out_of_range",
             "reference_age_s is zero, or max_reference_count exceeds 2147483648";
         GuardFailed = 13, "guard_failed",
-            "the account required_id of the guard does not exist, or the account forbidden_id exists";
+            "the account required_id of the guard does not exist, the account forbidden_id exists, or the limits are not the expected ones";
     }
 }
 

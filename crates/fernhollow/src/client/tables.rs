@@ -46,4 +46,16 @@ impl LedgerClient {
             (self.clone(), encode_request(Operation::SetTableLimits, &[limits]));
         start_call(async move { client.submit_edit(request).await })
     }
+
+    /// Like [`LedgerClient::set_table_limits`], but the ledger refuses it with [`Refusal::GuardFailed`](crate::Refusal::GuardFailed)
+    /// unless its limits are `expected`. It needs version 2 of the ledger.
+    pub fn replace_table_limits(
+        &self,
+        expected: TableLimits,
+        limits: TableLimits,
+    ) -> impl Future<Output = Result<(), LedgerError>> + Send + use<> {
+        let (client, request) =
+            (self.clone(), encode_request(Operation::ReplaceTableLimits, &[[expected, limits]]));
+        start_call(async move { client.submit_edit(request).await })
+    }
 }

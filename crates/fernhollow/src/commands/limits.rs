@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use fernhollow::{LedgerClient, TableLimits, TableUsage};
-use vsrlog_cli::ClientArguments;
+use fernhollow::wire::ReplyError;
+use fernhollow::{LedgerClient, LedgerError, Refusal, TableLimits, TableUsage};
+use vsrlog_cli::{ClientArguments, convert_later_error};
 
 use super::output::{Cell, FormatArguments};
 use super::{parse_seconds, run_with_ledger};
@@ -25,6 +26,24 @@ pub(crate) struct Arguments {
     client: ClientArguments,
 }
 
+/// Applies `change_limits` to the current limits, so that it undoes no concurrent change of another limit.
+async fn update_limits(
+    client: &LedgerClient,
+    change_limits: impl Fn(TableLimits) -> TableLimits,
+) -> Result<(), LedgerError> {
+    loop {
+        let current = client.get_table_usage().await?.limits;
+        match client.replace_table_limits(current, change_limits(current)).await {
+            Err(LedgerError::Reply(ReplyError::Refused(Refusal::GuardFailed))) => {}
+            // Version 2 of the ledger is not active yet.
+            Err(LedgerError::Reply(ReplyError::Refused(Refusal::UnsupportedOperation))) => {
+                return client.set_table_limits(change_limits(current)).await;
+            }
+            result => return result,
+        }
+    }
+}
+
 pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { max_holds, max_references, reference_age, format, client } = arguments;
     let usage = if (max_holds, max_references, reference_age) == (None, None, None) {
@@ -32,14 +51,18 @@ pub(crate) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     } else {
         client.run_with_operator(async |client| {
             let client = LedgerClient::new(client.clone());
-            let current = client.get_table_usage().await?.limits;
-            let limits = TableLimits {
+            update_limits(&client, |current| TableLimits {
                 max_hold_count: max_holds.unwrap_or(current.max_hold_count),
                 max_reference_count: max_references.unwrap_or(current.max_reference_count),
                 reference_age_s: reference_age.map_or(current.reference_age_s, u64::from),
-            };
-            client.set_table_limits(limits).await?;
-            Ok(client.get_table_usage().await?)
+            })
+            .await?;
+            client.get_table_usage().await.map_err(|error| match error {
+                LedgerError::Client(error) => {
+                    convert_later_error(error, "the limits are changed, but cannot be read")
+                }
+                error => error.into(),
+            })
         })?
     };
     let TableUsage { hold_count, expired_hold_count, reference_count, limits, .. } = usage;

@@ -381,6 +381,12 @@ impl StateMachine for Ledger {
             }
             Write::History(edit) => self.check_edit(context, edit),
             Write::SetTableLimits(limits) => check_table_limits(context, limits),
+            Write::ReplaceTableLimits([expected, limits]) => check_table_limits(context, limits)
+                .and(
+                    (*expected == self.tables.get_limits())
+                        .then_some(())
+                        .ok_or(Refusal::GuardFailed),
+                ),
             Write::StoreIndexEntries(item) => self.store_index_part(context, item),
             _ => Ok(()),
         };
@@ -400,7 +406,7 @@ impl StateMachine for Ledger {
             }
             Write::History(write) => self.edit_history(context, write),
             Write::UpdateAccounts(updates) => self.update_accounts(updates),
-            Write::SetTableLimits(limits) => {
+            Write::SetTableLimits(limits) | Write::ReplaceTableLimits([_, limits]) => {
                 self.tables.limits = Some(*limits);
                 self.tables.expire_references(context, 0);
                 begin_reply::<u8>(self.get_time(), 0)

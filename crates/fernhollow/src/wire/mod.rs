@@ -105,6 +105,8 @@ pub enum Operation {
     StoreIndexEntries = 30,
     /// A write whose item is a [`TransferGuard`], followed by a whole [`Operation::CreateTransfers`] request.
     CreateGuardedTransfers = 31,
+    /// A write whose item is the expected current [`TableLimits`], followed by the new ones.
+    ReplaceTableLimits = 32,
 }
 
 define_records! {
@@ -233,6 +235,8 @@ pub enum Write<'a> {
     UpdateAccounts(&'a [Unalign<AccountUpdate>]),
     /// Replaces the limits of holds and references.
     SetTableLimits(TableLimits),
+    /// Replaces them with the second limits if they equal the first.
+    ReplaceTableLimits([TableLimits; 2]),
     /// Extends the account index by an encoded [`IndexPart`](old_index::IndexPart), which only `apply` decodes.
     StoreIndexEntries(&'a [u8]),
 }
@@ -269,6 +273,11 @@ impl<'a> Write<'a> {
             decode_batch(&header, items).map(Self::UpdateAccounts)
         } else if is_current && header.operation == Operation::SetTableLimits as u8 {
             decode_single_item(&header, items).map(Self::SetTableLimits)
+        } else if is_current
+            && version >= SECOND_VERSION
+            && header.operation == Operation::ReplaceTableLimits as u8
+        {
+            decode_single_item(&header, items).map(Self::ReplaceTableLimits)
         } else if is_current && header.operation == Operation::StoreIndexEntries as u8 {
             (header.item_count == 1)
                 .then_some(Self::StoreIndexEntries(items))

@@ -91,6 +91,31 @@ fn reference_is_paid_once_and_limits_refuse_new_ones() {
 }
 
 #[test]
+fn concurrent_changes_of_different_limits_all_take_effect() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    wait_until("version 2 is active", || {
+        (!cluster.run_client("status").contains("1 is active")).then_some(())
+    });
+    for value in 1..=30 {
+        std::thread::scope(|scope| {
+            for option in [
+                format!("--max-holds {value}"),
+                format!("--max-references {value}"),
+                format!("--reference-age {value}s"),
+            ] {
+                let cluster = &cluster;
+                scope.spawn(move || cluster.run_client(&format!("limits {option}")));
+            }
+        });
+        let usage: Value = cluster.run_client("limits --json").parse().unwrap();
+        for column in ["max_holds", "max_references", "reference_age_s"] {
+            assert_eq!(usage[column], value.to_string(), "{usage}");
+        }
+    }
+}
+
+#[test]
 fn account_is_frozen_swept_and_closed() {
     let cluster = TestCluster::create(1);
     let _processes = cluster.start_replicas();
