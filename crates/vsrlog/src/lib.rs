@@ -25,6 +25,7 @@ mod create;
 pub mod formation;
 mod log_reader;
 mod objects;
+mod permissions;
 #[expect(hidden_glob_reexports, reason = "the client's module is internal")]
 mod plain_log;
 mod replica;

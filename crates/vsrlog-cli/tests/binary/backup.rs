@@ -1,6 +1,7 @@
 //! `backup`, `restore` and `force-new-cluster`.
 
 use std::fs::{self, File};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -63,6 +64,23 @@ fn backup_of_an_idle_cluster_has_the_last_record_and_restores_any_op() {
     expect_error(command.arg(&directory), "--offline");
     expect_success(cluster.build_backup_command(0, &directory).arg("--offline"));
     assert!(Repository::open(&directory).unwrap().list_ranges()[0].head.op.0 >= ops[2]);
+}
+
+#[test]
+fn other_users_cannot_read_a_backup_in_an_existing_directory() {
+    let cluster = TestCluster::create(1);
+    let _processes = cluster.start_replicas();
+    let directory = cluster.get_directory().join("backup");
+    fs::create_dir(&directory).unwrap();
+    for _ in 0..2 {
+        cluster.append_record("secret");
+        expect_success(&mut cluster.build_backup_command(0, &directory));
+        for path in ["chunks", "history"].map(|name| directory.join(name)) {
+            assert_eq!(path.metadata().unwrap().permissions().mode() & 0o007, 0, "{path:?}");
+            // This is the mode that release 0.2.0 has left.
+            fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
+        }
+    }
 }
 
 #[test]

@@ -15,7 +15,7 @@ use super::sources::create_reader;
 use crate::objects::{ObjectError, ObjectStorage, SegmentObjects};
 
 pub(super) const CHUNK_PREFIX: &str = "chunks";
-const HISTORY_PREFIX: &str = "history";
+pub(super) const HISTORY_PREFIX: &str = "history";
 
 /// Keeps a backup from using a name that a prune has deleted, because that deletion may take effect at
 /// any later time. Each prune starts a generation, and deletes only objects of earlier ones. Segments

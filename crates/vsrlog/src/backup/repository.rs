@@ -16,7 +16,7 @@ use vsrlog_core::types::{ClusterId, OpNumber, StateMachineName};
 
 use super::catalog::{Catalog, ClusterMetadata, LogRange, RestoreRange};
 use super::catalog_copies::{CATALOG_NAMES, CatalogCopies};
-use super::contents::{CHUNK_PREFIX, ChunkGenerations, Contents};
+use super::contents::{CHUNK_PREFIX, ChunkGenerations, Contents, HISTORY_PREFIX};
 use super::required_log::RequiredOpReader;
 use super::sources::open_checkpoint;
 use super::{BackupError, check_cluster};
@@ -194,6 +194,8 @@ impl Repository {
         }
         // This also fails the condition of each catalog write that an earlier writer has yet to make.
         repository.save_catalog()?;
+        storage.create_private_prefix(CHUNK_PREFIX)?;
+        storage.create_private_prefix(HISTORY_PREFIX)?;
         storage.write_object(CONFIG_FILE_NAME, metadata.config.into())?;
         storage.write_object(STATE_MACHINE_OBJECT_NAME, metadata.state_machine.into())?;
         if needs_marker || has_name(UPDATE_MARKER_NAME) {

@@ -7,6 +7,7 @@
 mod cloud;
 mod conditional;
 mod lock;
+mod private_prefix;
 mod redaction;
 mod root_identity;
 mod segments;

@@ -5,7 +5,7 @@
 //! deletes, whatever the length of the history.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use vsrlog_core::checkpoint::block::{BLOCK_SIZE, decode_block};
@@ -23,11 +23,17 @@ const MARKER_NAME: &str = "marker";
 pub(crate) struct SegmentObjects {
     pub(crate) storage: Arc<ObjectStorage>,
     prefix: String,
+    /// It is set once this process has restricted the directory `prefix`, which release 0.2.0 left open to all users.
+    is_restricted: OnceLock<()>,
 }
 
 impl SegmentObjects {
     pub(crate) fn new(storage: &Arc<ObjectStorage>, prefix: impl ToString) -> Self {
-        Self { storage: Arc::clone(storage), prefix: prefix.to_string() }
+        Self {
+            storage: Arc::clone(storage),
+            prefix: prefix.to_string(),
+            is_restricted: OnceLock::new(),
+        }
     }
 
     /// Returns the archive of the cluster `config`, without accessing it. Its prefix is the cluster's id,
@@ -68,7 +74,8 @@ impl SegmentObjects {
 
     pub(crate) fn write_marker(&self) -> Result<(), ObjectError> {
         self.storage.sync_root_ancestors()?;
-        self.storage.write_object(&self.get_marker_name(), Bytes::new())
+        self.storage.write_object(&self.get_marker_name(), Bytes::new())?;
+        self.storage.restrict_prefix(&self.prefix)
     }
 
     pub(crate) fn get_marker_name(&self) -> String {
@@ -170,7 +177,12 @@ impl Archive for SegmentObjects {
     }
 
     fn check_marker(&self) -> Result<(), ArchiveError> {
-        Ok(self.require_marker()?)
+        self.require_marker()?;
+        if self.is_restricted.get().is_none() {
+            self.storage.restrict_prefix(&self.prefix)?;
+            self.is_restricted.get_or_init(|| ());
+        }
+        Ok(())
     }
 
     fn create_marker(&self) -> Result<(), ArchiveError> {

@@ -10,6 +10,21 @@ fn open_directory(path: impl Into<PathBuf>) -> ObjectStorage {
 }
 
 #[test]
+fn other_users_cannot_enter_a_new_or_existing_archive() {
+    use std::os::unix::fs::PermissionsExt;
+    let directory = tempfile::tempdir().unwrap();
+    let open_archive =
+        || SegmentObjects::new(&Arc::new(open_directory(directory.path())), "cluster");
+    let path = directory.path().join("cluster");
+    let read_mode = || path.metadata().unwrap().permissions().mode() & 0o7777;
+    open_archive().write_marker().unwrap();
+    assert_eq!(read_mode() & 0o007, 0);
+    std::fs::set_permissions(&path, std::fs::Permissions::from_mode(0o1775)).unwrap();
+    open_archive().check_marker().unwrap();
+    assert_eq!(read_mode(), 0o1770);
+}
+
+#[test]
 fn objects_are_written_read_listed_and_deleted() {
     let directory = tempfile::tempdir().unwrap();
     let storage = open_directory(directory.path().join("a b%20#1/../c?"));

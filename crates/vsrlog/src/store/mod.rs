@@ -7,9 +7,8 @@ mod page_socket;
 mod redb_store;
 mod spill_file;
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
@@ -25,6 +24,7 @@ pub(crate) use self::page_socket::PageClient;
 use self::page_socket::PageServer;
 #[cfg(feature = "redb")]
 pub use self::redb_store::RedbStore;
+use crate::permissions::{GROUP_MODE, OTHER_USERS_MODE, restrict_directory};
 
 const DIRECTORY_NAME: &str = "store";
 
@@ -40,7 +40,7 @@ pub(crate) fn add_embedded_store(
         let open_directory = || {
             fs::create_dir_all(&directory)?;
             // The store chooses the modes of its files, and release 0.2.0 left the directory open to all users.
-            fs::set_permissions(&directory, Permissions::from_mode(0o700))?;
+            restrict_directory(&directory, GROUP_MODE | OTHER_USERS_MODE)?;
             let store = open_store(&directory)?;
             directory.ancestors().take(2).try_for_each(|path| File::open(path)?.sync_all())?;
             match PageServer::start_thread(&directory, sources.clone()) {
