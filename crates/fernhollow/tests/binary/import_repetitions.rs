@@ -355,3 +355,23 @@ fn row_that_release_0_2_0_declined_is_not_taken_for_an_equal_paid_row() {
     cluster.import_file(ARGUMENTS, "invoice,from,to,amount\nA,2,3,100\nB,2,3,100\n");
     assert_eq!(cluster.get_balance("3"), 200);
 }
+
+#[test]
+fn attempt_without_a_guard_that_is_ahead_of_log_time_blocks_only_if_it_has_begun() {
+    for (sent_count, is_blocked) in [(1, true), (0, false)] {
+        let (cluster, clock, _processes) = start_cluster();
+        let client = cluster.connect_ledger().wait();
+        let transfers = begin_legacy_import(&client, &[(1, 3, 100, 1), (1, 3, 100, 2)]);
+        if sent_count > 0 {
+            client.create_transfers(&transfers[..sent_count]).wait().unwrap();
+        }
+        cluster.move_time(&clock, -1_800);
+        let content = "from,to,amount\n1,3,100\n1,3,100\n";
+        if is_blocked {
+            cluster.expect_import_error(ARGUMENTS, content, "ahead of log time");
+            cluster.move_time(&clock, 0);
+        }
+        cluster.import_file(ARGUMENTS, content);
+        assert_eq!(cluster.get_balance("3"), 200);
+    }
+}

@@ -139,6 +139,10 @@ impl Markers<'_> {
         Ok((attempts, number))
     }
 
+    pub(super) async fn is_latest_attempt(self, number: u64) -> anyhow::Result<bool> {
+        Ok(self.find_marker(self.compute_id(number + 1)).await?.is_none())
+    }
+
     async fn supports_guards(self) -> anyhow::Result<bool> {
         // No account has the id 0, so the ledger always refuses this batch.
         let probe =
@@ -180,7 +184,7 @@ impl Markers<'_> {
         }
         let guard = self.build_guard(number, time_ms);
         // An attempt that begins after this read finds the details.
-        let is_latest = self.find_marker(guard.forbidden_id).await?.is_none();
+        let is_latest = self.is_latest_attempt(number).await?;
         let guard = has_guard.then_some(guard);
         Ok(is_latest.then_some(Attempt { marker_id: marker.id, time_ms, file: Some(file), guard }))
     }

@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use fernhollow::wire::ReplyError;
 use fernhollow::{
     Account, AccountResult, BatchReply, LedgerClient, LedgerError, Refusal, Transfer,
-    TransferResult, WriteBatch,
+    TransferResult, TransferState, WriteBatch,
 };
 use vsrlog::Execution;
 
@@ -133,11 +133,40 @@ async fn submit_tombstones(
     for keys in keys.rchunks(compute_batch_size(client)) {
         let tombstones =
             Vec::from_iter(keys.iter().map(|&key| build_tombstone(attempt.compose_id(key))));
-        if is_outside_window(&client.create_transfers(&tombstones).await?.results) {
+        let reply = client.create_transfers(&tombstones).await?;
+        if is_outside_window(&reply.results) {
+            ensure!(
+                attempt.time_ms <= reply.time.window_end_ms
+                    || !may_be_running(client, attempt, file).await?,
+                "an unfinished import with this --name has ids of Unix time {} ms, which is ahead of log time, so it cannot be stopped yet; \
+                 repeat the command once that time has come",
+                attempt.time_ms
+            );
             break;
         }
     }
     Ok(())
+}
+
+/// An attempt of release 0.2.0 has the time of its client's clock, and ends at its first batch if that is ahead of log time.
+async fn may_be_running(
+    client: &LedgerClient,
+    attempt: &Attempt,
+    file: &ImportFile,
+) -> anyhow::Result<bool> {
+    if attempt.file.is_some() {
+        return Ok(true);
+    }
+    let mut has_decided_id = false;
+    look_up_items(
+        client,
+        file.list_legacy_keys().into_iter(),
+        |key| attempt.compose_id(key),
+        |ids| client.lookup_transfers(ids),
+        |_, state| has_decided_id |= state != TransferState::NotFound,
+    )
+    .await?;
+    Ok(has_decided_id)
 }
 
 /// Returns the final states of the rows and, if any is pending, a new attempt with its number.
@@ -225,6 +254,11 @@ pub(super) async fn import_transfers(
     let Some((mut attempt, mut number)) = attempt else { return Ok(()) };
     let progress = create_progress_bar(indexes.len());
     for batch in indexes.chunks(compute_batch_size(markers.client)) {
+        // Tombstones cannot fence an attempt while its ids are outside the window.
+        ensure!(
+            attempt.guard.is_some() || markers.is_latest_attempt(number).await?,
+            SUPERSEDED_MESSAGE
+        );
         if !submit_rows(markers.client, &attempt, file, batch, report).await? {
             // This process knows all results of its attempt, so the next one needs no lookups.
             number += 1;
