@@ -34,6 +34,7 @@ fn last_line_that_may_be_cut_off_is_refused() {
             ("--control-sum 5", "from,to,amount,reference\n1,2,5,", expected),
             ("", "from,to,amount,date\n1,2,5,2027-01-3", expected),
             ("--decimals 2", "from,to,amount\n1,2,123", expected),
+            ("--decimals 3 --decimal-mark ,", "from;to;amount\n1;2;1.000\n1;2;7.000", expected),
             ("--decimals 2", "from,to,amount\n1,2,1.00\n1,2,12.3", expected),
             ("--decimals 2", "from;to;amount\n1;2;1.00\n1;2;1,23", expected),
         ],
@@ -70,6 +71,7 @@ fn split_amount_and_stray_quotes_are_refused() {
                 "line 3: 12,50 may be",
             ),
             ("", "from,to,amount,memo\n1,2,1,\"rent\n1,2,2,tax\"\n", "lines that resemble rows"),
+            ("", "from,to,amount,\"memo\n1,2,1,tax\"\n1,2,2,\n", "lines that resemble rows"),
             ("", "name,from,to,amount\n\"Ann,1,2,1\nBob\",1,2,2\n", "lines that resemble rows"),
         ],
         &[
@@ -151,6 +153,11 @@ fn accounts_are_read_from_the_documented_column_of_the_earliest_header() {
         arguments,
         "Account,Opening Balance,Balance\n2,5,3\n",
         "two columns of amounts",
+    );
+    cluster.expect_import_error(
+        &format!("{arguments} --control-sum 0"),
+        "account,balance\n",
+        "no row after",
     );
     cluster.import_file(arguments, "ID,Account,Balance\n2,1001,5\n");
     assert_eq!(["2", "1001"].map(|id| cluster.get_balance(id)), [0, 5]);

@@ -135,11 +135,21 @@ fn unpaid_row_is_not_taken_for_an_equal_paid_row() {
     fund_payer();
     cluster.expect_import_error(ARGUMENTS, &content, "line 3 failed");
     fund_payer();
-    for rows in ["7002,2,3,100\n", "7002,2,3,100\n7003,1,4,1\n7004,1,4,1\n"] {
+    for rows in
+        ["7003,2,3,100\n7002,2,3,100\n", "7002,2,3,100\n", "7002,2,3,100\n7003,1,4,1\n7004,1,4,1\n"]
+    {
         cluster.expect_import_error(ARGUMENTS, &format!("{header}{rows}"), "either a paid row or");
     }
-    cluster.import_file(ARGUMENTS, format!("{header}7001,2,3,100\n7002,2,3,100\n"));
+    cluster.import_file(ARGUMENTS, format!("{header}7001,2,3,100\n7002,2,3,100\n7003,1,4,1\n"));
     assert_eq!(cluster.get_balance("3"), 200);
+
+    let arguments = "transfers --name typo";
+    cluster.expect_import_error(
+        arguments,
+        &format!("{header}1,1,4,5\n2,1,44,5\n"),
+        "line 3 failed",
+    );
+    cluster.expect_import_error(arguments, &format!("{header}2,1,4,5\n"), "either a paid row or");
 }
 
 #[test]
@@ -374,4 +384,22 @@ fn attempt_without_a_guard_that_is_ahead_of_log_time_blocks_only_if_it_has_begun
         cluster.import_file(ARGUMENTS, content);
         assert_eq!(cluster.get_balance("3"), 200);
     }
+}
+
+#[test]
+fn each_concurrent_import_begins_one_attempt() {
+    const PROCESS_COUNT: usize = 16;
+    let (cluster, _clock, _processes) = start_cluster();
+    let (mut command, _file) = cluster.build_import(ARGUMENTS, "from,to,amount\n1,3,100\n");
+    let children = [(); PROCESS_COUNT]
+        .map(|()| command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    let success_count = children
+        .map(|mut child| child.wait().unwrap().success())
+        .into_iter()
+        .filter(|&is_success| is_success)
+        .count();
+    assert!(success_count > 0);
+    assert_eq!(cluster.get_balance("3"), 100);
+    let marker_count = cluster.run_client("export-accounts --csv").matches(",4294967295,").count();
+    assert!(marker_count <= 3 * PROCESS_COUNT, "{marker_count} markers");
 }

@@ -24,6 +24,8 @@ use super::values::compute_hash;
 
 /// The ledger of the marker accounts.
 pub(super) const MARKER_LEDGER: u32 = u32::MAX;
+pub(super) const SUPERSEDED_MESSAGE: &str =
+    "a later import with this --name has taken over, or a restore has discarded this one";
 /// The version and the variant of a UUIDv7, and the other bits below its time.
 const ID_MARK: u128 = 0x7000_8000_0000_0000_0000;
 const ID_HASH_MASK: u128 = 0x0fff_3fff_ffff_ffff_ffff;
@@ -157,7 +159,7 @@ impl Markers<'_> {
     }
 
     /// Begins attempt `number`, and thereby fences the previous one. Returns `None` if another process has begun that
-    /// attempt or the next.
+    /// attempt, and fails if one has begun the next.
     pub(super) async fn begin_attempt(
         self,
         number: u64,
@@ -184,8 +186,8 @@ impl Markers<'_> {
         }
         let guard = self.build_guard(number, time_ms);
         // An attempt that begins after this read finds the details.
-        let is_latest = self.is_latest_attempt(number).await?;
+        ensure!(self.is_latest_attempt(number).await?, SUPERSEDED_MESSAGE);
         let guard = has_guard.then_some(guard);
-        Ok(is_latest.then_some(Attempt { marker_id: marker.id, time_ms, file: Some(file), guard }))
+        Ok(Some(Attempt { marker_id: marker.id, time_ms, file: Some(file), guard }))
     }
 }

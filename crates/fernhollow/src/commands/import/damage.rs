@@ -16,6 +16,7 @@ pub(super) struct DamageOptions {
     pub(super) assumes_intact: bool,
     pub(super) has_control_sum: bool,
     pub(super) decimals: usize,
+    pub(super) decimal_mark: Option<char>,
 }
 
 pub(super) struct DamageDetector<'a> {
@@ -104,22 +105,33 @@ impl<'a> DamageDetector<'a> {
         if self.is_sum_trusted() {
             return Ok(());
         }
-        let text = text.trim_end();
-        if text.contains(['\r', '\n']) {
-            let lines = text
-                .split(['\r', '\n'])
-                .map(|line| Vec::from_iter(line.split(char::from(self.delimiter))));
-            let min_field_count = self.header.names.len().min(2);
-            ensure!(
-                lines
-                    .filter(|fields| fields.len() >= min_field_count && self.resembles_row(fields))
-                    .count()
-                    < 2,
-                "a quoted field contains lines that resemble rows; remove the stray quotes, or, {}",
-                self.describe_override()
-            );
-        }
+        self.check_quoted_lines(text, 1)?;
         self.note_split_amount(line, record, text);
+        Ok(())
+    }
+
+    /// Fails if the source `text` of one record has several lines, of which more than `max_row_count` resemble rows.
+    pub(super) fn check_quoted_lines(
+        &self,
+        text: &str,
+        max_row_count: usize,
+    ) -> anyhow::Result<()> {
+        let text = text.trim_end();
+        if self.is_sum_trusted() || !text.contains(['\r', '\n']) {
+            return Ok(());
+        }
+        let lines = text
+            .split(['\r', '\n'])
+            .map(|line| Vec::from_iter(line.split(char::from(self.delimiter))));
+        let min_field_count = self.header.names.len().min(2);
+        ensure!(
+            lines
+                .filter(|fields| fields.len() >= min_field_count && self.resembles_row(fields))
+                .count()
+                <= max_row_count,
+            "a quoted field contains lines that resemble rows; remove the stray quotes, or, {}",
+            self.describe_override()
+        );
         Ok(())
     }
 
@@ -128,6 +140,9 @@ impl<'a> DamageDetector<'a> {
         let (whole, fraction) = amount.rsplit_once(['.', ','])?;
         (is_digits(fraction) && fraction.len() == self.options.decimals)
             .then(|| amount.as_bytes()[whole.len()])
+            .filter(|&mark| {
+                self.options.decimal_mark.is_none_or(|expected| expected == char::from(mark))
+            })
     }
 
     fn check_unterminated_row(&self, record: &StringRecord, text: &str) -> anyhow::Result<()> {
@@ -178,10 +193,12 @@ impl<'a> DamageDetector<'a> {
 
     /// Checks what depends on all `row_count` rows.
     pub(super) fn check_file(&self, row_count: usize) -> anyhow::Result<()> {
+        // Balances, unlike transfers, can add up to zero.
+        let is_sum_conclusive =
+            self.options.has_control_sum && self.header.find_index(&["amount"]).is_some();
         ensure!(
-            row_count > 0 || self.is_sum_trusted(),
-            "it has no row after its header; {}",
-            self.describe_override()
+            row_count > 0 || self.options.assumes_intact || is_sum_conclusive,
+            "it has no row after its header; if the file is intact, pass --assume-intact"
         );
         // A whole number is an ordinary value of each column that is read.
         let is_read = self

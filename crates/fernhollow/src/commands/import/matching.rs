@@ -164,10 +164,14 @@ fn check_removed_rows(
         compute_ignored_checksum(&file.rows[..previous_count.min(file.rows.len())])
             != previous.ignored_checksum
     });
+    // A correction can also have made an unpaid row equal to a paid one.
+    let may_hide_row = has_unsent_rows
+        || has_other_ignored_cells
+        || previous.is_some() && iter_rows(RowState::Unpaid).next().is_none();
     let ambiguous_row = iter_rows(RowState::Paid).find(|row| {
         let equals_removed_row = removed_counts.get(&row.item.id).is_some_and(|&count| count > 0);
         equals_removed_row && has_other_ignored_cells
-            || (equals_removed_row || has_unsent_rows) && may_be_remainder
+            || (equals_removed_row || may_hide_row) && may_be_remainder
     });
     ambiguous_row.map_or(Ok(()), |row| Err(ChangedFile::AmbiguousRow { line: row.line }))
 }

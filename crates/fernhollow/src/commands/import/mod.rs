@@ -148,6 +148,7 @@ impl TransferArguments {
             assumes_intact: self.file.assume_intact,
             has_control_sum: self.control_sum.is_some(),
             decimals: self.notation.decimals.unwrap_or(0).into(),
+            decimal_mark: self.notation.decimal_mark,
         };
         read_rows(&self.file.file, schema, &self.file.ignore_column, options, convert_row)
     }

@@ -12,7 +12,7 @@ use fernhollow::{
 };
 use vsrlog::Execution;
 
-use super::attempts::{Attempt, ImportKind, Markers};
+use super::attempts::{Attempt, ImportKind, Markers, SUPERSEDED_MESSAGE};
 use super::batches::{compute_batch_size, create_progress_bar, look_up_items};
 use super::decisions::{
     build_tombstone, list_removed_legacy_keys, read_balance_states, read_histories,
@@ -21,9 +21,6 @@ use super::file::ImportFile;
 use super::matching::{RowState, match_rows};
 use super::report::Report;
 use super::table::ParsedRow;
-
-const SUPERSEDED_MESSAGE: &str =
-    "a later import with this --name has taken over, or a restore has discarded this one";
 
 /// Awaits `call`, and leaves its `row_count` rows unknown in `report` unless it has a reply or had no effect.
 async fn await_batch<R>(

@@ -199,6 +199,7 @@ pub(super) fn read_rows<T>(
             );
             if record_index == title_count {
                 shape.header_field_count = record.len();
+                detector.check_quoted_lines(record_text, 0)?;
                 return header.check_unknown_columns(schema);
             }
             if record.iter().all(str::is_empty) {

@@ -22,7 +22,7 @@ pub(super) struct Notation {
     pub(super) decimals: Option<u8>,
     /// The decimal mark, if an amount such as 1,234 leaves it open.
     #[arg(long, value_name = "MARK", value_parser = parse_mark)]
-    decimal_mark: Option<char>,
+    pub(super) decimal_mark: Option<char>,
     /// The order of a date such as 01/02/2027.
     #[arg(long, value_name = "ORDER")]
     date_order: Option<DateOrder>,
