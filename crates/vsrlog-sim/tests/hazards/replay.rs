@@ -688,3 +688,40 @@ fn executable_is_not_recorded_for_the_ops_of_a_fetched_checkpoint() {
         cluster.get_disk(C).scan_log().unwrap().get_stored_state().durable_state.executable;
     assert!(record.id == UPGRADED_EXECUTABLE_ID && record.start_op >= op, "{record:?}");
 }
+
+#[test]
+fn unchanged_majority_of_a_view_does_not_accept_the_requests_that_it_missed() {
+    let (mut cluster, client) = start_with_large_state(5);
+    let replicas: Vec<_> = cluster.iter_replicas().collect();
+    for replica in [B, C] {
+        restart_with_executable(&mut cluster, &[replica], UPGRADED_EXECUTABLE_ID);
+        assert_all_respond(&mut cluster, client);
+    }
+    [B, C].into_iter().for_each(|replica| cluster.kill_replica(replica));
+    cluster.commit_request(client);
+    replicas[3..].iter().for_each(|&replica| cluster.kill_replica(replica));
+
+    restart_with_executable(&mut cluster, &[A, B, C], UPGRADED_EXECUTABLE_ID);
+    assert!(
+        !cluster.run_until(5 * SECOND, |cluster| cluster.get_status(B).is_ready()),
+        "{cluster}"
+    );
+}
+
+#[test]
+fn bare_majority_with_a_lagging_replica_answers_after_an_orderly_upgrade() {
+    let (mut cluster, client) = start_with_options(create_options(3));
+    shut_down_replicas(&mut cluster, &[B]);
+    for _ in 0..3 {
+        cluster.commit_request(client);
+        cluster.run_for(2 * SECOND);
+    }
+    shut_down_replicas(&mut cluster, &[A, C]);
+    cluster.run_for(SECOND);
+
+    restart_with_executable(&mut cluster, &[A, B], UPGRADED_EXECUTABLE_ID);
+    assert!(
+        cluster.run_until(15 * SECOND, |cluster| cluster.get_status(A).is_ready()),
+        "{cluster}"
+    );
+}

@@ -29,6 +29,8 @@ use crate::types::{Instant, OpNumber};
 
 /// The number of its latest checkpoints about which a process answers its peers.
 const MAX_RECORDED_CHECKPOINTS: usize = 4096;
+/// How long a replica in a view waits for a confirmation of its checkpoint that only an absent member may give.
+const ABSENT_MEMBER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A replay of the log has given other results than the earlier execution.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -158,6 +160,7 @@ pub(in crate::replica) struct ReplayCheck {
     expected_mark: Option<ReplyMark>,
     /// Later ops are new requests, whose results `determinism` compares.
     joined_op: Option<OpNumber>,
+    joined_at: Option<Instant>,
     /// The last replayed request since the last restore.
     last_request_op: OpNumber,
     /// The last time at which a witness was heard, or its silence proved nothing.
@@ -300,6 +303,7 @@ impl ReplayCheck {
         assert!(!self.is_finished());
         let mark_op = self.expected_mark.unwrap_or_default().op;
         self.joined_op = self.joined_op.or(inputs.verified_commit.map(|op| op.max(mark_op)));
+        self.joined_at = self.joined_at.or(self.joined_op.and(Some(inputs.now)));
         let has_witness =
             inputs.recent_heartbeats.iter().any(|heartbeat| self.is_witness(heartbeat));
         if has_witness || self.witness_heard_at.is_some() && !inputs.has_quorum {
@@ -363,7 +367,10 @@ impl ReplayCheck {
 
     fn evaluate_state(&self, inputs: &ReplayInputs<'_>) -> ReplayDecision {
         let Some(joined_op) = self.joined_op else { return ReplayDecision::Wait };
-        if is_saved_checkpoint_unconfirmed(inputs) {
+        // A lagging peer with another encoding or executable can neither confirm the checkpoint nor fetch it.
+        let has_timed_out = inputs.max_quorum_saved_op >= inputs.saved_op
+            && self.joined_at.is_some_and(|time| inputs.now - time >= ABSENT_MEMBER_TIMEOUT);
+        if is_saved_checkpoint_unconfirmed(inputs) && !has_timed_out {
             return ReplayDecision::Wait;
         }
         if inputs.sent_op >= joined_op && self.last_request_op <= inputs.saved_op {

@@ -6,8 +6,8 @@
 //! An orderly shutdown can leave requests after its checkpoint, but only in too few logs to have been committed. They
 //! have no earlier results. The replicas recognize them by reporting what their logs held at the boot.
 //!
-//! A replica's record does not show which executable ran while that replica was down. So an unchanged one decides
-//! only if more than half of the replicas that it has heard are unchanged.
+//! A replica's record does not show which executable ran while that replica was down. So beside a changed voter,
+//! an unchanged one decides only if more than half of all voters are unchanged.
 
 use crate::config::ProtocolConfig;
 use crate::message::{BootLog, Heartbeat, ReplayStage};
@@ -89,11 +89,7 @@ impl ReplayConsent {
         context: &StepContext,
         inputs: &ReplayInputs<'_>,
     ) -> ReplayDecision {
-        let changed_count = usize::from(self.has_changed_executable)
-            + (inputs.last_heartbeats.iter())
-                .filter(|heartbeat| heartbeat.replay.has_changed_executable)
-                .count();
-        let has_unchanged_majority = 2 * changed_count <= inputs.last_heartbeats.len();
+        let has_unchanged_majority = self.has_unchanged_majority(context);
         let mut finished_peers = (inputs.recent_heartbeats.iter())
             .filter(|heartbeat| heartbeat.replay.stage == ReplayStage::Finished);
         let is_trusted = !self.has_changed_executable
@@ -131,6 +127,20 @@ impl ReplayConsent {
             }
             _ => ReplayDecision::Wait,
         }
+    }
+
+    /// Returns whether no voter is known to have a changed executable, or most voters are known to have none.
+    fn has_unchanged_majority(&self, context: &StepContext) -> bool {
+        let membership = context.consensus.get_membership();
+        let count_voters = |is_changed: bool| {
+            let peers = (context.peers.iter_last_heartbeats())
+                .map(|(id, heartbeat)| (id, heartbeat.replay.has_changed_executable));
+            let replicas = peers.chain([(context.id, self.has_changed_executable)]);
+            membership
+                .count_voters(replicas.filter(|&(_, flag)| flag == is_changed).map(|(id, _)| id))
+        };
+        count_voters(true) == 0
+            || 2 * count_voters(false) > membership.count_voters(membership.iter_replicas())
     }
 
     /// Returns whether the logs of a replication quorum satisfy `predicate`. A report counts only if it concerns the
