@@ -33,7 +33,8 @@ pub(crate) fn extract_releases(
     };
     let name = format!("{workload}-{suffix}.tar.xz");
     let paths = RELEASES.map(|release| Path::new(FIXTURE_DIRECTORY).join(release).join(&name));
-    let first_index = paths.iter().position(|path| path.exists()).expect("a release has it");
+    let first_index =
+        if ["fenced_log", "job_queue", "payments"].contains(&workload) { 2 } else { 0 };
     paths.into_iter().skip(first_index).map(move |path| extract_cluster(&path, replica_count))
 }
 
