@@ -163,3 +163,18 @@ A reviewer (a model) who wrote none of these changes judged them. "Reverted" and
 
 The reviewer also adapted two reproductions, which have no independent check. `deploy-3` now runs `deploy/vsrlog@.service`, and fails with the binary of `da86d9a9` and a start limit.
 `storage-11` now tolerates a repair that begins while it still deletes the directories, and fails with the binary of `a31b98e`.
+
+## Changes after release 0.2.0
+
+Independent testers (models) judged these checks weaker than before, by reading.
+
+| Check | What it no longer covers |
+|---|---|
+| `stored_value_with_a_nan_is_compared_by_its_serialization` (`309b4e2b`) | Two values with a NaN had to be restored to equal bytes, as a state and as a reply. Such a state is now refused by design, but the test does not assert that, and an answer must only decode. |
+| `nan_is_storable_beside_the_iterator_*`, now `answer_may_have_a_nan_*` (`309b4e2b`) | It guarded a correct state against stopping the replicas, which now happens (break-restore-3). Its checks of the answer are as strict. |
+| `opening_takes_as_many_disk_calls_*` (`e490c7e1`) | It failed if an ordinary start called `sync_all_files`. `MemoryDisk` now counts that as one call, so it passes despite break-storage-4. |
+| `extract_releases` | It skipped a missing fixture of the oldest releases silently. `5ec66869` requires them again. |
+
+The test of an adopted deletion checks only the summary. It would pass if `history_upkeep.rs` and `disk_space.rs` used `deleted_end` again.
+
+The script of `break-import-6` now repeats the import a third time, because the fix refuses the second run. The tester who wrote it made that change, and it still fails without the fix.
