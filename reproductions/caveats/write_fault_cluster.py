@@ -7,7 +7,7 @@ import subprocess
 import fixture
 from fixture import IS_CONTROL, ProductFault, SetupError, join_path, run_test, wait_until  # noqa: F401
 
-MODES = {"garbage": 1, "unreadable": 2, "drop": 3, "all_unreadable": 4}
+MODES = {"garbage": 1, "unreadable": 2, "drop": 3, "all_unreadable": 4, "first_sector": 5}
 
 
 class Cluster(fixture.Cluster):

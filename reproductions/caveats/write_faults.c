@@ -4,7 +4,8 @@
  * GARBAGE     each sector is old, new or random, and the process is killed.
  * UNREADABLE  the same without random sectors, and some blocks of the write fail with EIO until they are overwritten.
  * DROP        the write stores nothing. The process is killed before log write number `later_count` after it.
- * ALL_UNREADABLE  the write stores nothing, and all its blocks fail with EIO until they are overwritten. */
+ * ALL_UNREADABLE  the write stores nothing, and all its blocks fail with EIO until they are overwritten.
+ * FIRST_SECTOR  counts only writes at offset 0. The first sector is random if `seed` is 1, and otherwise old. */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -17,7 +18,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-enum { GARBAGE = 1, UNREADABLE, DROP, ALL_UNREADABLE, MAX_BLOCK_COUNT = 8 };
+enum { GARBAGE = 1, UNREADABLE, DROP, ALL_UNREADABLE, FIRST_SECTOR, MAX_BLOCK_COUNT = 8 };
 struct State { long mode, countdown, later_count, seed; char pattern[64], event[256]; long inode, blocks[MAX_BLOCK_COUNT]; };
 static struct State *state;
 static volatile int has_dropped;
@@ -49,13 +50,19 @@ ssize_t pwrite64(int descriptor, const void *buffer, size_t size, off64_t offset
     snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
     if (readlink(link, path, sizeof path - 1) < 0) path[0] = 0;
     if (has_dropped && strstr(path, "/wal-") && state->later_count-- <= 0) usleep(100000), kill(getpid(), SIGKILL);
-    if (state->countdown <= 0 || !strstr(path, state->pattern) || __sync_sub_and_fetch(&state->countdown, 1)) {
+    if (state->countdown <= 0 || (state->mode == FIRST_SECTOR && offset) || !strstr(path, state->pattern) || __sync_sub_and_fetch(&state->countdown, 1)) {
         visit_unreadable(descriptor, offset, size, 1);
         return syscall(SYS_pwrite64, descriptor, buffer, size, offset);
     }
     unsigned seed = state->seed;
     int length = snprintf(state->event, 200, "%s block %ld count %ld", strrchr(path, '/'), offset / 4096, size / 4096);
     if (state->mode == DROP) return has_dropped = 1, size;
+    if (state->mode == FIRST_SECTOR) {
+        char sector[512];
+        for (int index = 0; index < 512; index++) sector[index] = rand_r(&seed);
+        if (state->seed == 1) syscall(SYS_pwrite64, descriptor, sector, 512, 0);
+        kill(getpid(), SIGKILL);
+    }
     char *content = aligned_alloc(4096, size);
     int reader = open(path, O_RDONLY);
     memset(content, 0, size), syscall(SYS_pread64, reader, content, size, offset);

@@ -1,0 +1,1 @@
+../backup/s3_server.py
