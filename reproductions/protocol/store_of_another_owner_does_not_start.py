@@ -2,6 +2,7 @@
 `runAsUser`. It must start. Needs root and store_wrapper.rs. CONTROL=1 gives the files to the replica's user.
 """
 
+import os
 import shutil
 import signal
 import subprocess

@@ -1,0 +1,8 @@
+# break-import-10: a corrected row is reported as imported earlier
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** A second file omitted a paid row, and had a corrected row that equalled it. That row stayed unpaid with the exit code 0 if release
+  0.2.0 had begun the name, if the file also gained a row, or if it had no ignored column and a second corrected row.
+- **Cause:** The check of break-import-7 in `import/matching.rs` does not cover these files. The last one cannot be told from a valid edit.
+- **Fix:** None yet.
+- **Test:** The reproduction `break-import-10`, `files/corrected_remainder_is_still_reported_as_imported.py`.
