@@ -717,9 +717,18 @@ fn is_storable<T: Value + Clone + Send + 'static>(value: T) -> bool {
 
 #[test]
 fn stored_value_with_a_nan_is_compared_by_its_serialization() {
-    assert!(transfer_answer((f64::NAN, SortedQueue(create_entries("ab")))).is_some());
+    #[track_caller]
+    fn assert_is_only_an_answer<T: Value + Clone + Send + 'static>(value: T) {
+        let answer = transfer_answer(value.clone()).unwrap();
+        assert_eq!(
+            encode_value(&answer, Vec::new()).unwrap(),
+            encode_value(&value, Vec::new()).unwrap()
+        );
+        assert!(write_checkpoint(&value, CURRENT_FORMAT).is_err());
+    }
+    assert_is_only_an_answer((f64::NAN, SortedQueue(create_entries("ab"))));
     let order = Order { hops: f32::NAN, labels: create_entries::<BTreeMap<_, _>>("ab") };
-    assert!(transfer_answer(order).is_some());
+    assert_is_only_an_answer(order);
     assert!(!is_storable((f64::NAN, SortedQueue(create_entries("ba")))));
     assert!(!is_storable((f64::NAN, Either::<u32, u64>::Second(1))));
     let result = write_checkpoint(&(f64::NAN, SortedQueue(create_entries("ba"))), CURRENT_FORMAT);
@@ -827,6 +836,7 @@ fn answer_may_have_a_nan_beside_the_iterator_of_a_map_with_a_fixed_hasher() {
         let (_, restored) = transfer_answer((f64::NAN, pairs.clone())).unwrap();
         assert_eq!(restored, pairs);
         assert!(restored.0.keys().ne(pairs.0.keys()));
+        assert!(write_checkpoint(&(f64::NAN, pairs.clone()), CURRENT_FORMAT).is_err());
 
         assert!(transfer_answer((f64::NAN, pairs, SortedQueue(create_entries("ba")))).is_none());
     }
