@@ -72,6 +72,8 @@ def run_scenario(directory):
         path.chmod(0o755)
     archive = directory / "archive"
     archive.mkdir()
+    os.chown(archive, -1, FIRST_USER_ID)
+    archive.chmod(0o2770)
     cluster = Cluster(directory / "cluster", "vsrlog", 7400)
     cluster.create_files(3, SETTINGS, "--archive", archive, "--local-budget-mib", 16)
     for replica_id in range(3):

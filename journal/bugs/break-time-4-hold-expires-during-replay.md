@@ -1,0 +1,9 @@
+# break-time-4: a hold expires during the replay after a restart
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** All replicas of a ledger with 3.6 million accounts crashed and restarted. A hold of 3 s, which was 0.2 s old at the crash, had expired
+  before the first request was admitted.
+- **Cause:** `ViewStart` commits before the replay, and no request is admitted until the sessions are loaded. As in break-time-1, `track_outage` sees
+  no stall.
+- **Fix:** None yet.
+- **Test:** The reproduction `break-time-4`, `holds/hold_expires_during_replay.py`.

@@ -1,0 +1,50 @@
+"""Concurrent `limits` commands still undo each other while one member is absent, because version 2 of the ledger is then inactive.
+
+CONTROL=1 starts all three replicas.
+"""
+
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from holds_support import IS_CONTROL, STORAGE_SETTINGS, Cluster, report_failure, run_reproduction
+
+
+def main():
+    cluster = Cluster(7400, STORAGE_SETTINGS)
+    cluster.start_replicas() if IS_CONTROL else start_upgraded_majority(cluster)
+    time.sleep(3)
+    for value in range(1, 61):
+        options = [
+            ("--max-holds", value),
+            ("--max-references", value),
+            ("--reference-age", f"{value}s"),
+        ]
+        with ThreadPoolExecutor(3) as pool:
+            list(pool.map(lambda option: cluster.run_checked("limits", *option), options))
+        usage = json.loads(cluster.run_checked("limits", "--json"))
+        if any(
+            usage[name] != str(value) for name in ("max_holds", "max_references", "reference_age_s")
+        ):
+            report_failure(
+                f"three commands set a limit to {value} each and exited with 0, but the limits are {usage}"
+            )
+    return "all changes took effect"
+
+
+def start_upgraded_majority(cluster):
+    """Runs release 0.2.0, and then upgrades two replicas while the third is down."""
+    import os
+
+    binary, cluster.binary = (
+        cluster.binary,
+        os.path.join(os.environ["RELEASES_DIR"], "e037aad9", "fernhollow"),
+    )
+    cluster.start_replicas()
+    cluster.kill_replicas()
+    cluster.binary = binary
+    for replica in (0, 1):
+        cluster.start_replica(replica)
+
+
+run_reproduction(main)

@@ -1,0 +1,102 @@
+"""A hold expires while the cluster refuses every write because its disks are full.
+
+A file of another program fills each data disk for longer than the hold's timeout. CONTROL=1 kills the replicas for that time instead.
+"""
+
+import contextlib
+import os
+import shutil
+import time
+
+from holds_support import (
+    IS_CONTROL,
+    STORAGE_SETTINGS,
+    Cluster,
+    connect_client,
+    report_failure,
+    report_setup_error,
+    run_reproduction,
+)
+
+TIMEOUT_S, OUTAGE_S = 24, 26
+FREE_BYTES = 2 << 20
+
+
+def main():
+    import vsrlog
+    from vsrlog.ledger import (
+        PENDING,
+        POST_PENDING,
+        WHOLE_AMOUNT,
+        Account,
+        Transfer,
+        TransferResult,
+        generate_transfer_id,
+    )
+
+    cluster = Cluster(7400, STORAGE_SETTINGS)
+    cluster.mount_data_directories(250)
+    cluster.start_replicas()
+    client = connect_client(cluster)
+    client.create_accounts([Account(account_id, 1) for account_id in (1, 2, 3, 4)])
+    hold = Transfer(generate_transfer_id(), 1, 2, 50, 1, flags=PENDING, timeout_s=TIMEOUT_S)
+    start_time = time.monotonic()
+    assert not client.create_transfers([hold]).failures
+    post = Transfer(
+        generate_transfer_id(), 0, 0, WHOLE_AMOUNT, 0, flags=POST_PENDING, pending_id=hold.id
+    )
+    errors = set()
+    if IS_CONTROL:
+        cluster.kill_replicas()
+        time.sleep(OUTAGE_S)
+        outage_s = OUTAGE_S
+        cluster.start_replicas()
+    else:
+        for path in cluster.mount_points:
+            with (
+                open(f"{path}/other-program", "wb", buffering=0) as file,
+                contextlib.suppress(OSError),
+            ):
+                while shutil.disk_usage(path).free > FREE_BYTES:
+                    file.write(bytes(1 << 20))
+        while True:
+            try:
+                client.with_timeout(1).create_transfers(
+                    [Transfer(generate_transfer_id(), 3, 4, 1, 1) for _ in range(8000)]
+                )
+            except vsrlog.Error as error:
+                if "full" in str(error):
+                    break
+            if time.monotonic() - start_time > TIMEOUT_S / 2:
+                report_setup_error("the cluster still accepts writes")
+        outage_start = time.monotonic()
+        while time.monotonic() < outage_start + OUTAGE_S:
+            try:
+                client.with_timeout(1).create_transfers([post])
+                report_setup_error("a post committed on full disks")
+            except vsrlog.Error as error:
+                errors.add(str(error)[:80])
+                time.sleep(0.2)
+        outage_s = time.monotonic() - outage_start
+        view = cluster.get_metric(0, "vsrlog_view")
+        print(errors)
+        for path in cluster.mount_points:
+            os.remove(f"{path}/other-program")
+    for _ in range(200):
+        try:
+            result = client.create_transfers([post]).results[0]
+            break
+        except vsrlog.Error:
+            time.sleep(0.05)
+    service_s = time.monotonic() - start_time - outage_s
+    if not IS_CONTROL and view != cluster.get_metric(0, "vsrlog_view"):
+        report_setup_error("a view change has ended the outage")
+    if service_s > TIMEOUT_S - 4:
+        report_setup_error(f"the service time was {service_s:.1f} s")
+    message = f"expected that a hold with timeout_s={TIMEOUT_S} can be posted after at most {service_s:.1f} s of service and {outage_s:.0f} s without any write; the post got {result.name}"
+    if result != TransferResult.OK:
+        report_failure(message)
+    return message
+
+
+run_reproduction(main)
