@@ -170,10 +170,15 @@ Independent testers (models) judged these checks weaker than before, by reading.
 
 | Check | What it no longer covers |
 |---|---|
-| `stored_value_with_a_nan_is_compared_by_its_serialization` (`309b4e2b`) | Two values with a NaN had to be restored to equal bytes, as a state and as a reply. Such a state is now refused by design, but the test does not assert that, and an answer must only decode. |
+| `stored_value_with_a_nan_is_compared_by_its_serialization` (`309b4e2b`) | Two values with a NaN had to be restored to equal bytes, as a state and as a reply. Such a state is now refused by design. The test did not assert that, and an answer only had to decode. `579deb3e` restores both checks. |
 | `nan_is_storable_beside_the_iterator_*`, now `answer_may_have_a_nan_*` (`309b4e2b`) | It guarded a correct state against stopping the replicas, which now happens (break-restore-3). Its checks of the answer are as strict. |
 | `opening_takes_as_many_disk_calls_*` (`e490c7e1`) | It failed if an ordinary start called `sync_all_files`. `MemoryDisk` now counts that as one call, so it passes despite break-storage-4. |
 | `extract_releases` | It skipped a missing fixture of the oldest releases silently. `5ec66869` requires them again. |
+| The simulator's consent to a replay (`11b094e2`) | A revert after an accepted change has unlimited consent, and `UncheckedReplay` is tolerated on any host with another executable id. No random seed exercises these refusals and waits. |
+| `clients-3` (`aadbff65`) | Any exit of a replica during `submit` or `read` now passes, whatever its reason. `default=0` lets an old checkpoint count as new if one `status` reaches no replica. |
+| `datapath-1` (`e273f2c3`) | The required run has 100 Mbit/s instead of 3. Only `datapath-1b` runs at 3 Mbit/s, and it may fail, so no required script needs fetches to shrink. |
+| `clients-20`, `deploy-6` and `scale-3` (`9257ce73`) | They failed under load and became `manual`, so CI omits them. No run on an idle machine shows that load was the cause. |
+| `break-restore-2` | It passes without testing `490e88b7`, because the new binary now runs the restored ledger. A tester's variant that starts release 0.2.0 first passed 6 of 6 runs. |
 
 The test of an adopted deletion checks only the summary. It would pass if `history_upkeep.rs` and `disk_space.rs` used `deleted_end` again.
 
