@@ -378,7 +378,7 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | break-restore-5 | hang | `store_of_another_owner_does_not_start` | [Fixed](bugs/store-5-store-is-world-readable.md) |
 | break-restore-6 | loss | `forced_cluster_omits_recomputable_segment` | [Open](bugs/break-restore-6-forced-cluster-omits-recomputable-segment.md) |
 | break-restore-7 | loss | `ledger_removes_chunk_of_wrapper` | [Open](bugs/break-restore-7-ledger-removes-chunk-of-wrapper.md) |
-| break-restore-8 | wrong | `nan_loses_end_of_range` | Open |
+| break-restore-8 | wrong | `nan_loses_end_of_range` | [Open](bugs/break-restore-8-nan-hides-omitted-flag.md) |
 | break-storage-4 | other | `start_waits_for_other_programs` | [Open](bugs/break-storage-4-start-waits-for-other-programs.md) |
 | break-storage-5 | loss | `unfinished_header_write_destroys_store` | [Open](bugs/break-storage-5-torn-header-destroys-store.md) |
 | break-time-1 | wrong | `hold_expires_while_disks_are_full` | [Open](bugs/break-time-1-hold-expires-while-disks-are-full.md) |
