@@ -1,0 +1,7 @@
+# break-time-6: `--max-age` stops on a quiet log whose clocks step
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** The clocks stepped forward by 35 ms between appends. With `--max-age 5s`, all 13 records of 36 s remained. Release 0.2.0 keeps two.
+- **Cause:** `append.rs` puts a `TimeMark` before a step only if a timer is due. Otherwise the whole idle time counts as the jump.
+- **Fix:** None yet. The tester's suggestion: Append the mark whenever `mark_time` is set.
+- **Test:** The reproduction `break-time-6`, `holds/max_age_stops_with_small_clock_steps.py`.
