@@ -57,6 +57,7 @@ The rejected options were examined by reasoning.
 | Refuse whenever requests follow the checkpoint | The last replicas of an orderly shutdown can append requests that they cannot commit. Each replica therefore reports whether its log had any at the boot, and fewer than a replication quorum prove that none was executed. |
 | Record the orderly shutdown in the superblock | Release 0.2.0 has written no such record, and a replica that stopped early knows nothing of later requests. |
 | Let every unchanged replica accept its replay | One that was upgraded first, and then was down, would confirm requests that the old binary executed. Beside a changed voter, more than half of all voters must be unchanged. Counting only the heard replicas let two of five decide, and let one standby block a sole voter. |
+| Let an unchanged voter accept the requests that its own log held at the boot | It would start a cluster with one unchanged, one changed and one absent voter. But if the absent one is changed too, the logic of the one upgraded replica replaces what the other two confirmed. The running two cannot distinguish these cases. |
 | Consent only up to the op in the error | Clients' requests commit during a refused start, so each start would name a higher op. The consent covers the whole replay from a checkpoint before that op. |
 | No exception for the ledger | Its upgrade after a crash would need the old release first, although tests replay the logs of every release. |
 

@@ -74,7 +74,7 @@ define_wire_struct! {
         boot_log: BootLog,
         /// Whether the sender's clients wait for the reply checksum of a peer that has run longer.
         has_withheld_messages: bool,
-        /// Zero.
-        reserved: [u8; 1],
+        /// Whether the sender checks a replay on a directory that records no executable, such as a replaced disk.
+        has_unknown_executable: bool,
     }
 }

@@ -725,3 +725,125 @@ fn bare_majority_with_a_lagging_replica_answers_after_an_orderly_upgrade() {
         "{cluster}"
     );
 }
+
+#[test]
+fn bare_majority_answers_after_an_orderly_upgrade_under_load() {
+    for replica_count in [3, 5] {
+        for (step, is_reversed) in [(1, false), (1, true), (2, true), (3, false)] {
+            let (mut cluster, client) = start_with_large_state(replica_count);
+            let mut running: Vec<_> = cluster.iter_replicas().collect();
+            let absent = running.split_off(running.len() / 2 + 1);
+            shut_down_replicas(&mut cluster, &absent);
+            cluster.commit_request(client);
+            if is_reversed {
+                running.reverse();
+            }
+            for group in running.chunks(step) {
+                (0..200).for_each(|_| _ = cluster.submit_request(client));
+                shut_down_replicas(&mut cluster, group);
+                (0..5).for_each(|_| _ = cluster.submit_request(client));
+                cluster.run_for(SECOND / 2);
+            }
+
+            restart_with_executable(&mut cluster, &running, UPGRADED_EXECUTABLE_ID);
+            let are_ready = |cluster: &Cluster| {
+                running
+                    .iter()
+                    .all(|&id| cluster.is_running(id) && cluster.get_status(id).is_ready())
+            };
+            assert!(cluster.run_until(15 * SECOND, are_ready), "{running:?}, {step}: {cluster}");
+            let answer = cluster.commit_request(client);
+            cluster.assert_state(client, answer);
+        }
+    }
+}
+
+/// B may have the previous executable too, so that A's results may be those of a minority.
+#[test]
+fn unchanged_minority_does_not_accept_the_requests_that_its_log_held() {
+    let (mut cluster, client) = start_with_large_state(3);
+    restart_with_executable(&mut cluster, &[A], UPGRADED_EXECUTABLE_ID);
+    assert_all_respond(&mut cluster, client);
+    cluster.commit_request(client);
+    cluster.run_for(SECOND / 10);
+    cluster.kill_replica(B);
+
+    restart_with_executable(&mut cluster, &[A, C], UPGRADED_EXECUTABLE_ID);
+    wait_for_unchecked_replay(&mut cluster, &[A, C]);
+
+    restart_with_executable(&mut cluster, &[C], 1);
+    let answer = cluster.commit_request(client);
+    cluster.assert_state(client, answer);
+}
+
+#[test]
+fn checkpoint_is_confirmed_without_slow_standbys_unless_they_are_a_majority() {
+    for (voter_count, standby_count, is_expected) in [(1, 1, true), (3, 3, true), (1, 2, false)] {
+        let (mut cluster, client) = start_with_options(create_options(voter_count + standby_count));
+        let replicas: Vec<_> = cluster.iter_replicas().collect();
+        let (voters, standbys) = replicas.split_at(voter_count.into());
+        for count in (voters.len()..replicas.len()).rev() {
+            cluster.commit_membership(&replicas[..count], &replicas[count..]);
+        }
+        cluster.run_for(2 * SECOND);
+        standbys.iter().for_each(|&id| cluster.stall_stage(id, Stage::Checkpoint));
+        let op = cluster.commit_request(client).op;
+        cluster.wait_until(|cluster| cluster.get_status(A).checkpoint.head.op > op);
+
+        let is_confirmed = |cluster: &Cluster| {
+            let record =
+                cluster.get_disk(A).scan_log().unwrap().get_stored_state().durable_state.verdict;
+            record.find_confirmed_op() > Some(op)
+        };
+        cluster.run_for(3 * SECOND);
+        assert_eq!(is_confirmed(&cluster), is_expected, "{cluster}");
+        standbys.iter().for_each(|&id| cluster.resume_stage(id, Stage::Checkpoint));
+        cluster.run_for(3 * SECOND);
+        assert!(is_confirmed(&cluster), "{cluster}");
+    }
+}
+
+#[test]
+fn replaced_disk_does_not_count_as_an_unchanged_executable() {
+    let (mut cluster, client) = start_with_large_state(3);
+    restart_with_executable(&mut cluster, &[C], UPGRADED_EXECUTABLE_ID);
+    assert_all_respond(&mut cluster, client);
+    cluster.kill_replica(C);
+    cluster.commit_request(client);
+    [A, B].into_iter().for_each(|replica| cluster.kill_replica(replica));
+    cluster.erase_disk(B);
+
+    restart_with_executable(&mut cluster, &[A, B, C], UPGRADED_EXECUTABLE_ID);
+    wait_for_unchecked_replay(&mut cluster, &[A, B, C]);
+
+    restart_with_executable(&mut cluster, &[A, B], 1);
+    assert_all_respond(&mut cluster, client);
+}
+
+#[test]
+fn lagging_replica_of_a_bare_majority_becomes_ready_after_an_orderly_upgrade() {
+    let (mut cluster, client) = start_with_options(create_options(5));
+    shut_down_replicas(&mut cluster, &[B]);
+    for _ in 0..3 {
+        cluster.commit_request(client);
+        cluster.run_for(2 * SECOND);
+    }
+    let running: Vec<_> = cluster.iter_replicas().filter(|&replica| replica != B).collect();
+    shut_down_replicas(&mut cluster, &running);
+    cluster.run_for(SECOND);
+
+    restart_with_executable(&mut cluster, &[A, B, C], UPGRADED_EXECUTABLE_ID);
+    let are_ready =
+        |cluster: &Cluster| [A, B, C].iter().all(|&id| cluster.get_status(id).is_ready());
+    assert!(cluster.run_until(15 * SECOND, are_ready), "{cluster}");
+    let answer = cluster.commit_request(client);
+    cluster.assert_state(client, answer);
+}
+
+#[test]
+fn wrong_minority_does_not_answer_after_a_timeout_without_an_upgrade() {
+    let (mut cluster, _) = prepare_minority_checkpoints(Some(Nondeterminism::State));
+    restart_replicas(&mut cluster, &[A, C], None);
+    let is_minority_ready = |cluster: &Cluster| cluster.get_status(C).is_ready();
+    assert!(!cluster.run_until(30 * SECOND, is_minority_ready), "{cluster}");
+}

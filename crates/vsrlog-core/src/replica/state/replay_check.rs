@@ -29,7 +29,7 @@ use crate::types::{Instant, OpNumber};
 
 /// The number of its latest checkpoints about which a process answers its peers.
 const MAX_RECORDED_CHECKPOINTS: usize = 4096;
-/// How long a replica in a view waits for a confirmation of its checkpoint that only an absent member may give.
+/// How long a replica waits after an upgrade for a confirmation of its checkpoint that only an absent member may give.
 const ABSENT_MEMBER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A replay of the log has given other results than the earlier execution.
@@ -99,6 +99,17 @@ fn is_saved_checkpoint_unconfirmed(inputs: &ReplayInputs<'_>) -> bool {
     inputs.min_quorum_saved_op < inputs.saved_op
         && heartbeats.clone().all(|heartbeat| heartbeat.replay.stage != ReplayStage::Finished)
         && (!inputs.has_quorum || heartbeats.any(can_confirm))
+}
+
+/// Returns whether more than half of the running replicas answer clients and have a checkpoint at `op` or later, and
+/// only absent members can complete a quorum of such checkpoints.
+fn is_covered_by_serving_majority(op: OpNumber, inputs: &ReplayInputs<'_>) -> bool {
+    let sources = inputs.recent_heartbeats.iter().filter(|heartbeat| {
+        heartbeat.replay.stage == ReplayStage::Finished && heartbeat.checkpoint.head.op >= op
+    });
+    inputs.min_quorum_saved_op < op
+        && inputs.max_quorum_saved_op >= op
+        && 2 * sources.count() > inputs.recent_heartbeats.len() + 1
 }
 
 /// What the replica does next.
@@ -273,7 +284,8 @@ impl ReplayCheck {
         let joined_op = self.joined_op.unwrap_or_default();
         let mut report = ReplayReport { joined_op, stage: self.stage, ..ReplayReport::default() };
         if !self.is_finished() {
-            report.has_changed_executable = self.consent.has_changed_executable();
+            report.has_changed_executable = self.consent.is_consent_missing();
+            report.has_unknown_executable = self.consent.has_unknown_executable();
             report.boot_log = self.consent.describe_boot_log(self.get_progress(sent_op, saved_op));
         }
         report
@@ -368,7 +380,13 @@ impl ReplayCheck {
     fn evaluate_state(&self, inputs: &ReplayInputs<'_>) -> ReplayDecision {
         let Some(joined_op) = self.joined_op else { return ReplayDecision::Wait };
         // A lagging peer with another encoding or executable can neither confirm the checkpoint nor fetch it.
-        let has_timed_out = inputs.max_quorum_saved_op >= inputs.saved_op
+        // Without an upgrade it can compare, so a missing confirmation may mean that this state is wrong.
+        let is_upgrade = inputs.has_executable_changed
+            || inputs.recent_heartbeats.iter().any(|heartbeat| {
+                heartbeat.replay.has_changed_executable || heartbeat.replay.has_unknown_executable
+            });
+        let has_timed_out = is_upgrade
+            && inputs.max_quorum_saved_op >= inputs.saved_op
             && self.joined_at.is_some_and(|time| inputs.now - time >= ABSENT_MEMBER_TIMEOUT);
         if is_saved_checkpoint_unconfirmed(inputs) && !has_timed_out {
             return ReplayDecision::Wait;
@@ -455,6 +473,13 @@ impl ReplayCheck {
             return ReplayDecision::Stop(
                 ReplayMismatch { first_op, last_op, has_other_replies: false }.into(),
             );
+        }
+        // Without consent, a changed executable can save no checkpoint on its way to that of its peers.
+        if self.consent.has_changed_executable()
+            && !do_peers_differ
+            && is_covered_by_serving_majority(op, inputs)
+        {
+            return ReplayDecision::Fetch(op);
         }
         // The silent peers may have stopped for this very difference. A full log still starts a transfer.
         if is_different && inputs.min_quorum_saved_op < op {

@@ -7,7 +7,8 @@
 //! have no earlier results. The replicas recognize them by reporting what their logs held at the boot.
 //!
 //! A replica's record does not show which executable ran while that replica was down. So beside a changed voter,
-//! an unchanged one decides only if more than half of all voters are unchanged.
+//! an unchanged one decides only if more than half of all voters are unchanged. A directory without a record, such as
+//! a replaced disk, counts as neither.
 
 use crate::config::ProtocolConfig;
 use crate::message::{BootLog, Heartbeat, ReplayStage};
@@ -21,6 +22,8 @@ use crate::types::OpNumber;
 pub(super) struct ReplayConsent {
     /// Whether the directory records another executable, whose results this one is not known to keep.
     has_changed_executable: bool,
+    /// Whether the directory records no executable.
+    has_unknown_executable: bool,
     /// Whether the operator has accepted an op after the stored checkpoint. That includes the later ones, because
     /// requests commit even during a start that is refused.
     is_accepted: bool,
@@ -53,6 +56,7 @@ impl ReplayConsent {
         Self {
             has_changed_executable: ![0, config.executable_id].contains(&recorded_id)
                 && !config.has_verified_logic,
+            has_unknown_executable: recorded_id == 0,
             is_accepted: config.accepted_executable_op.max(config.accepted_replay_op)
                 > stored.checkpoint.head.op.0,
             boot_head_op: if has_lost_data { OpNumber(u64::MAX) } else { stored.head.op },
@@ -62,6 +66,16 @@ impl ReplayConsent {
 
     pub(super) fn has_changed_executable(&self) -> bool {
         self.has_changed_executable
+    }
+
+    /// Returns whether the executable has changed without the operator's consent. With it, the peers count this
+    /// replica as unchanged, because it may need their checkpoints to finish its own check.
+    pub(super) fn is_consent_missing(&self) -> bool {
+        self.has_changed_executable && !self.is_accepted
+    }
+
+    pub(super) fn has_unknown_executable(&self) -> bool {
+        self.has_unknown_executable
     }
 
     /// Records that the executor gets the requests at `descending_ops`.
@@ -134,8 +148,10 @@ impl ReplayConsent {
         let membership = context.consensus.get_membership();
         let count_voters = |is_changed: bool| {
             let peers = (context.peers.iter_last_heartbeats())
+                .filter(|(_, heartbeat)| !heartbeat.replay.has_unknown_executable)
                 .map(|(id, heartbeat)| (id, heartbeat.replay.has_changed_executable));
-            let replicas = peers.chain([(context.id, self.has_changed_executable)]);
+            let own = (context.id, self.has_changed_executable);
+            let replicas = peers.chain((!self.has_unknown_executable).then_some(own));
             membership
                 .count_voters(replicas.filter(|&(_, flag)| flag == is_changed).map(|(id, _)| id))
         };

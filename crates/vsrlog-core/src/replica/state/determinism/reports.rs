@@ -127,16 +127,21 @@ impl<T: Copy + Eq> ReportSet<T> {
         2 * sources.count() > self.member_count
     }
 
-    /// Returns whether a majority has the own value, or else all `heard` members, provided that they can commit.
+    /// Returns whether a majority has the own value, or else all `heard` voters, provided that they can commit and
+    /// that the `heard` standbys that have yet to report are too few to outvote them.
     pub(super) fn is_confirmed_by_running(
         &self,
         heard: ReplicaSet,
         membership: &Membership,
     ) -> bool {
         let equal: ReplicaSet = self.iter_equal().map(|source| source.replica).collect();
+        let pending: ReplicaSet = (membership.iter_replicas())
+            .filter(|&id| heard.contains(id) && !equal.contains(id))
+            .collect();
         self.is_majority(self.iter_equal())
             || !self.has_difference()
-                && membership.iter_replicas().all(|id| equal.contains(id) || !heard.contains(id))
+                && membership.count_voters(pending.iter()) == 0
+                && 2 * pending.count_replicas() <= self.member_count
                 && membership.compute_weight(equal.iter()) >= membership.get_replication_quorum()
     }
 
