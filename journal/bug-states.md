@@ -363,16 +363,16 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | break-import-12 | wrong | `file_cut_after_quote_passes_control_sum` | [Open](bugs/break-import-12-file-cut-after-quote.md) |
 | break-late-1 | other | `conditional_append_defeats_backpressure` | [Open](bugs/break-late-1-conditional-append-defeats-backpressure.md) |
 | break-late-2 | hang | `started_directories_are_displaced` | [Open](bugs/break-late-2-started-directories-are-displaced.md) |
-| break-replay-1 | hang | `new_field_with_lagging_replica_hangs` | Fixed |
-| break-replay-2 | hang | `upgrade_with_lagging_replica_hangs` | Fixed |
-| break-replay-3 | other | `backup_fails_beside_slow_standby` | Open |
+| break-replay-1 | hang | `new_field_with_lagging_replica_hangs` | [Fixed](bugs/break-replay-1-2-8-lagging-replica-blocks-upgrade.md) |
+| break-replay-2 | hang | `upgrade_with_lagging_replica_hangs` | [Fixed](bugs/break-replay-1-2-8-lagging-replica-blocks-upgrade.md) |
+| break-replay-3 | other | `backup_fails_beside_slow_standby` | [Open](bugs/break-replay-3-backup-waits-for-standby.md) |
 | break-replay-4 | hang | `unchanged_voter_waits_after_crash` | [Open](bugs/break-replay-4-unchanged-voter-waits-after-crash.md) |
-| break-replay-5 | loss | `returning_zone_rewrites_state` | Fixed |
-| break-replay-6 | loss | `upgraded_standbys_rewrite_state` | Fixed |
-| break-replay-7 | loss | `replaced_disk_rewrites_state` | Open |
-| break-replay-8 | hang | `lagging_replica_never_becomes_ready` | Open |
+| break-replay-5 | loss | `returning_zone_rewrites_state` | [Fixed](bugs/break-replay-5-6-7-unchanged-minority-accepts-replay.md) |
+| break-replay-6 | loss | `upgraded_standbys_rewrite_state` | [Fixed](bugs/break-replay-5-6-7-unchanged-minority-accepts-replay.md) |
+| break-replay-7 | loss | `replaced_disk_rewrites_state` | [Fixed](bugs/break-replay-5-6-7-unchanged-minority-accepts-replay.md) |
+| break-replay-8 | hang | `lagging_replica_never_becomes_ready` | [Fixed](bugs/break-replay-1-2-8-lagging-replica-blocks-upgrade.md) |
 | break-replay-9 | other | `slow_shutdown_checkpoint_blocks_upgrade` | [Open](bugs/break-replay-9-slow-shutdown-checkpoint.md) |
-| break-replay-10 | wrong | `wrong_minority_answers_after_timeout` | Open |
+| break-replay-10 | wrong | `wrong_minority_answers_after_timeout` | [Fixed](bugs/break-replay-10-wrong-minority-answers-after-timeout.md) |
 | break-restore-1 | loss | `nan_in_table_value_loses_data` | [Open](bugs/break-restore-1-nan-in-table-value.md) |
 | break-restore-2 | hang | `restored_ledger_starts_with_no_binary` | [Fixed](bugs/writer-1-restore-drops-conditional-append.md) |
 | break-restore-3 | hang | `nan_stops_correct_service` | [Open](bugs/break-restore-3-nan-stops-correct-service.md) |
