@@ -114,7 +114,25 @@ impl Drop for OpenBatchGuard {
     }
 }
 
+/// Counts a waiting batch in its driver, which has no capacity meanwhile.
+struct WaitingBatchGuard(Arc<Driver>);
+
+impl WaitingBatchGuard {
+    fn new(driver: &Arc<Driver>) -> Self {
+        driver.waiting_batch_count.fetch_add(1, Ordering::SeqCst);
+        Self(Arc::clone(driver))
+    }
+}
+
+impl Drop for WaitingBatchGuard {
+    fn drop(&mut self) {
+        self.0.waiting_batch_count.fetch_sub(1, Ordering::SeqCst);
+        self.0.completion_signal.notify_waiters();
+    }
+}
+
 struct WaitingBatch {
+    _guard: WaitingBatchGuard,
     request: Pin<Box<dyn Future<Output = Result<Bytes, ClientError>> + Send>>,
     item_count: usize,
     start_time: Instant,
@@ -260,8 +278,15 @@ impl Coalescer {
         let completer = Completer::default();
         let completion = Arc::clone(&completer.0);
         let (request, start_time, timeout) = (Box::pin(request), Instant::now(), self.timeout);
-        let batch =
-            WaitingBatch { request, item_count: 0, start_time, timeout, timer: None, completer };
+        let batch = WaitingBatch {
+            _guard: WaitingBatchGuard::new(&shared.client.owner.driver),
+            request,
+            item_count: 0,
+            start_time,
+            timeout,
+            timer: None,
+            completer,
+        };
         state.waiting_batches.push_back(batch);
         state.in_flight_count += 1;
         let waker = state.task_waker.take();
@@ -353,8 +378,15 @@ impl Shared {
             state.sent_batches.push_back(SentBatch { call, item_count, completer });
         } else {
             let (request, start_time) = (Box::pin(std::future::ready(Ok(request))), Instant::now());
-            let batch =
-                WaitingBatch { request, item_count, start_time, timeout, timer: None, completer };
+            let batch = WaitingBatch {
+                _guard: WaitingBatchGuard::new(&self.client.owner.driver),
+                request,
+                item_count,
+                start_time,
+                timeout,
+                timer: None,
+                completer,
+            };
             state.waiting_batches.push_back(batch);
         }
     }

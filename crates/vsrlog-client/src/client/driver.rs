@@ -107,6 +107,8 @@ pub(super) struct Driver {
     max_pending_bytes: usize,
     /// The batches that coalescers have accepted calls into, and have not submitted yet.
     pub(super) open_batch_count: AtomicUsize,
+    /// The batches that coalescers hold behind a deferred call. `max_pending_bytes` does not count them.
+    pub(super) waiting_batch_count: AtomicUsize,
     pub(super) enqueue_lock: tokio::sync::Mutex<()>,
 }
 
@@ -157,6 +159,7 @@ impl Driver {
             completion_signal: Notify::new(),
             max_pending_bytes: options.limits.max_pending_bytes,
             open_batch_count: AtomicUsize::new(0),
+            waiting_batch_count: AtomicUsize::new(0),
             enqueue_lock: tokio::sync::Mutex::new(()),
         });
         let _guard = runtime.handle.enter();
@@ -233,7 +236,9 @@ impl Driver {
         let must_wait_for_batch = size + HEADER_SIZE > self.max_pending_bytes
             && self.open_batch_count.load(Ordering::SeqCst) > 0;
         self.process.is_inherited()
-            || !must_wait_for_batch && self.lock_state().core.has_capacity(size)
+            || !must_wait_for_batch
+                && self.waiting_batch_count.load(Ordering::SeqCst) == 0
+                && self.lock_state().core.has_capacity(size)
     }
 
     pub(super) fn find_max_request_bytes(&self) -> Option<usize> {

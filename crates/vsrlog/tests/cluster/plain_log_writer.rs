@@ -36,6 +36,17 @@ async fn writer_fences_earlier_ones_across_a_restart() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn client_has_no_capacity_while_its_first_conditional_append_waits_for_a_read() {
+    let (mut cluster, log) = start_log().await;
+    cluster.stop_all_replicas().unwrap();
+    let append = log.append_after(None, ["first"]);
+    assert!(futures_util::FutureExt::now_or_never(log.wait_for_capacity()).is_none());
+    cluster.start_stopped_replicas().unwrap();
+    log.wait_for_capacity().await;
+    append.await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn writer_stops_at_a_failure_that_nobody_awaits() {
     let (_cluster, log) = start_log().await;
     let writer = log.acquire_writer().await.unwrap();
