@@ -132,6 +132,19 @@ fn time_without_a_quorum_does_not_count_toward_a_timer() {
 }
 
 #[test]
+fn replay_after_a_restart_of_all_replicas_does_not_count_toward_a_timer() {
+    assert_outage_extends_timer(|cluster, _, _| {
+        cluster.iter_replicas().for_each(|replica| cluster.crash_replica(replica));
+        for replica in cluster.iter_replicas() {
+            cluster.restart_replica(replica);
+            cluster.stall_stage(replica, Stage::Apply);
+        }
+        cluster.run_for(DELAY * 2);
+        cluster.iter_replicas().for_each(|replica| cluster.resume_stage(replica, Stage::Apply));
+    });
+}
+
+#[test]
 fn one_way_partition_adds_no_running_time() {
     let (mut cluster, client) = start_cluster(None);
     let op = cluster.commit_request(client).op;
@@ -199,6 +212,19 @@ fn small_steps_of_wall_clocks_do_not_fire_a_timer_early() {
         set_offsets(&mut cluster, second_offset_ms);
         assert_firing_time(&mut cluster, started_at, SECOND * 3 / 2);
     }
+}
+
+#[test]
+fn idle_time_before_a_small_clock_step_counts_toward_ages() {
+    let (mut cluster, client) = start_cluster(None);
+    let op = cluster.commit_request(client).op;
+    cluster.run_for(SECOND * 3);
+    cluster.iter_replicas().for_each(|replica| cluster.set_wall_clock_offset(replica, 100));
+    cluster.run_for(SECOND / 10);
+    cluster.commit_request(client);
+    cluster.wait_for_convergence();
+    let age = cluster.get_entry_age(op);
+    assert!(age >= SECOND * 3, "{age:?}");
 }
 
 #[test]

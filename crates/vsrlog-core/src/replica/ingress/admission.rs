@@ -149,6 +149,11 @@ pub(in crate::replica) fn compute_last_allowed_op(
 }
 
 impl Admission {
+    /// Returns whether it admits nothing yet, because the executor is still applying the log before the view.
+    pub(in crate::replica) fn is_loading_sessions(&self) -> bool {
+        self.sessions.is_none()
+    }
+
     /// With the sessions loaded, the executor has reported every `Reconfigure` entry of the log.
     pub(in crate::replica) fn can_reconfigure(&self) -> bool {
         self.sessions.is_some() && !self.is_reconfiguring
@@ -467,7 +472,7 @@ impl Admission {
         }
     }
 
-    /// Returns the due `TimeMark` entry, so that it gets `op` and precedes a `TimeStep` entry. The pipeline must be empty,
+    /// Returns a `TimeMark` entry, which gets `op` and precedes a `TimeStep` entry. The pipeline must be empty,
     /// because the limits of `round` are not set yet.
     pub(in crate::replica) fn poll_time_mark(
         &mut self,
@@ -478,8 +483,10 @@ impl Admission {
     ) -> Option<EntryContent> {
         let has_capacity = op == state.get_apply_feed().get_processed_op(context) + 1
             && state.can_admit_entry(context, &self.checkpoint_schedule);
-        let entry = round.due_timer_entry.take_if(|_| has_capacity)?;
-        let content = self.timer_schedule.create_entry(entry, op, context.get_now());
+        let content = match has_capacity.then(|| round.due_timer_entry.take())? {
+            Some(entry) => self.timer_schedule.create_entry(entry, op, context.get_now()),
+            None => EntryContent::new(EntryKind::TimeMark, Body::new(Vec::new())),
+        };
         Some(self.finish_entry(state, content, op))
     }
 

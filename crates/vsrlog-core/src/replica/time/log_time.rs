@@ -114,7 +114,7 @@ pub(in crate::replica) enum NextTimestamp {
     /// Only a `TimeStep` or `ViewStart` entry may introduce it.
     Step {
         time: Timestamp,
-        /// A continuous timestamp for a `TimeMark` entry before the step, with which timers keep the service time.
+        /// A continuous timestamp for a `TimeMark` entry before the step, with which timers and ages keep the service time.
         mark_time: Option<Timestamp>,
     },
 }
@@ -262,6 +262,12 @@ impl LogTime {
             None
         } else if !context.has_clock_quorum() {
             Some(StallCause::NoQuorum)
+        } else if context
+            .consensus
+            .find_primary()
+            .is_some_and(|primary| primary.admission.is_loading_sessions())
+        {
+            Some(StallCause::Replay)
         } else {
             (context.consensus.get_head().op > commit).then_some(StallCause::UncommittedEntry)
         };

@@ -22,6 +22,8 @@ pub(super) struct MonotonicSample {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum StallCause {
     NoQuorum,
+    /// It admits no request before it has applied the log, as after a restart.
+    Replay,
     UncommittedEntry,
 }
 
@@ -55,7 +57,8 @@ impl ServiceTime {
             self.stall = None;
         }
         if let Some(cause) = cause {
-            let outage_start = if cause == StallCause::NoQuorum { now } else { now + MIN_OUTAGE };
+            let outage_start =
+                if cause == StallCause::UncommittedEntry { now + MIN_OUTAGE } else { now };
             let stall = self.stall.get_or_insert(Stall { commit, started_at: now, outage_start });
             stall.outage_start = stall.outage_start.min(outage_start);
         }
