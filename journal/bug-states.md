@@ -361,7 +361,7 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | break-import-10 | wrong | `corrected_remainder_is_still_reported_as_imported` | [Open](bugs/break-import-10-corrected-remainder-still-unpaid.md) |
 | break-import-11 | hang | `finished_import_blocks_correction_after_reset` | [Open](bugs/break-import-11-finished-import-blocks-correction.md) |
 | break-import-12 | wrong | `file_cut_after_quote_passes_control_sum` | [Open](bugs/break-import-12-file-cut-after-quote.md) |
-| break-late-1 | other | `conditional_append_defeats_backpressure` | [Open](bugs/break-late-1-conditional-append-defeats-backpressure.md) |
+| break-late-1 | other | `conditional_append_defeats_backpressure` | [Fixed](bugs/break-late-1-conditional-append-defeats-backpressure.md) |
 | break-late-2 | hang | `started_directories_are_displaced` | [Open](bugs/break-late-2-started-directories-are-displaced.md) |
 | break-replay-1 | hang | `new_field_with_lagging_replica_hangs` | [Fixed](bugs/break-replay-1-2-8-lagging-replica-blocks-upgrade.md) |
 | break-replay-2 | hang | `upgrade_with_lagging_replica_hangs` | [Fixed](bugs/break-replay-1-2-8-lagging-replica-blocks-upgrade.md) |
@@ -386,9 +386,9 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | break-time-1 | wrong | `hold_expires_while_disks_are_full` | [Open](bugs/break-time-1-hold-expires-while-disks-are-full.md) |
 | break-time-2 | wrong | `future_time_is_final_after_reset` | [Open](bugs/break-time-2-future-time-is-final-after-reset.md) |
 | break-time-3 | hang | `period_close_needs_primary` | [Open](bugs/break-time-3-period-close-needs-primary.md) |
-| break-time-4 | wrong | `hold_expires_during_replay` | [Open](bugs/break-time-4-hold-expires-during-replay.md) |
+| break-time-4 | wrong | `hold_expires_during_replay` | [Fixed](bugs/break-time-4-hold-expires-during-replay.md) |
 | break-time-5 | wrong | `concurrent_limits_before_version_2` | [Open](bugs/break-time-5-concurrent-limits-before-version-2.md) |
-| break-time-6 | other | `max_age_stops_with_small_clock_steps` | [Open](bugs/break-time-6-max-age-stops-with-clock-steps.md) |
+| break-time-6 | other | `max_age_stops_with_small_clock_steps` | [Fixed](bugs/break-time-6-max-age-stops-with-clock-steps.md) |
 | break-time-7 | security | `restore_leaves_archive_readable` | [Open](bugs/break-time-7-restore-leaves-archive-readable.md) |
 | caveats-1 | wrong | `backup_revives_outvoted_state` | [Fixed](bugs/caveats-1-backup-revives-outvoted-state.md) |
 | caveats-2 | wrong | `repeated_payment_is_acknowledged_twice` | [Fixed](bugs/caveats-2-restored-replica-pays-twice.md) |

@@ -5,5 +5,5 @@
   before the first request was admitted.
 - **Cause:** `ViewStart` commits before the replay, and no request is admitted until the sessions are loaded. As in break-time-1, `track_outage` sees
   no stall.
-- **Fix:** None yet.
-- **Test:** The reproduction `break-time-4`, `holds/hold_expires_during_replay.py`.
+- **Fix:** A primary that has not loaded its sessions is stalled, and that time is omitted whole. The same rule for full disks would freeze the timestamps that a deletion by time needs, so break-time-1 stays open.
+- **Test:** `replay_after_a_restart_of_all_replicas_does_not_count_toward_a_timer`, and the reproduction `break-time-4`, `holds/hold_expires_during_replay.py`.
