@@ -349,6 +349,10 @@ Independent testers (models) reproduced these on real processes. Each open one h
 | bindings-6 | other | `connect_ignores_deadline_during_name_lookup` | Open |
 | bindings-7 | other | `java_nested_waits_exhaust_threads` | Open |
 | bindings-8 | other | `cancelled_connect_panics` | Open |
+| break-final-1 | loss | `restart_forgets_changed_voter` | [Open](bugs/break-final-1-restart-forgets-changed-voter.md) |
+| break-final-2 | hang | `consent_hides_upgrade` | [Open](bugs/break-final-2-consent-hides-upgrade.md) |
+| break-final-3 | wrong | `hold_expires_during_replay_check` | [Open](bugs/break-final-3-hold-expires-during-replay-check.md) |
+| break-final-4 | hang | `compatible_build_hangs_beside_replaced_disk` | [Open](bugs/break-final-4-compatible-build-hangs-beside-replaced-disk.md) |
 | break-import-1 | wrong | `correction_races_with_old_import` | [Partly fixed](bugs/break-import-1-correction-races-with-old-import.md) |
 | break-import-2 | wrong | `significant_columns_are_still_ignored` | [Fixed](bugs/break-import-2-significant-columns.md) |
 | break-import-3 | wrong | `split_amount_is_still_paid` | [Partly fixed](bugs/break-import-3-split-amounts.md) |
