@@ -105,7 +105,8 @@ async fn archived_ops_are_deleted_while_the_archive_is_down() {
         let history = &cluster.get_status()["replicas"][0]["status"]["history"];
         let resident_bytes =
             history["local_bytes"].as_u64()? + history["missing_bytes"].as_u64()?;
-        (resident_bytes < history["total_bytes"].as_u64()?).then_some(())
+        // The first eviction need not be that of `ops[2]`, and the status reports one before its file is deleted.
+        (resident_bytes < history["total_bytes"].as_u64()? / 2).then_some(())
     });
     // A restart empties the caches.
     drop(processes);

@@ -48,7 +48,7 @@ fn thread_count_changes_no_checkpoint() {
     assert_eq!(list_roots(0), list_roots(4));
 }
 
-/// While it is set, scans are slow. The first scan on a helper thread clears it.
+/// While it is set, writes and scans are slow. The first scan on a helper thread clears it.
 static IS_AWAITING_HELPER: AtomicBool = AtomicBool::new(false);
 
 struct SlowStore<S>(S);
@@ -62,6 +62,10 @@ impl KeyValueStore for SlowStore<RedbStore> {
         &self,
         changes: &mut dyn Iterator<Item = (&[u8], Option<&[u8]>)>,
     ) -> io::Result<()> {
+        // Helpers start only if the monitor has sampled the stall twice before the hashing, which follows this write.
+        if IS_AWAITING_HELPER.load(Ordering::Relaxed) {
+            thread::sleep(Duration::from_secs(2));
+        }
         self.0.write_batch(changes)
     }
 }
