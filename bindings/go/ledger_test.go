@@ -52,6 +52,8 @@ func TestTransfersExecuteOnceAndInOrderAcrossFailover(t *testing.T) {
 		})
 	}
 	assertEqual(t, unwrapResult(ledger.CreateTransfers(ctx, submitted[:1])).Results[0].Result, TransferResultExists)
+	lastWrite := unwrapResult(calls[batchCount-1].Wait(ctx))
+	assertEqual(t, unwrapResult(ledger.GetSummary(ctx)).TimestampNs >= lastWrite.TimestampNs, true)
 	state := unwrapResult(ledger.LookupAccounts(ctx, []Uint128{bank})).Results[0]
 	assertEqual(t, state.Balance().Int64(), -3*batchCount*batchSize)
 }

@@ -2,7 +2,9 @@ package vsrlog
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"sync/atomic"
 )
 
 // Record is a committed record of a plain log.
@@ -115,29 +117,41 @@ func (log *LogClient) DeleteOffset(ctx context.Context, consumer string) error {
 }
 
 // LogWriter is the only client that may append to a log. The log holds a prefix of its appends, so a success confirms
-// all earlier ones. After one has failed in the cluster, new ones fail with [ErrorKindWriterStopped].
+// all earlier ones. After one has failed, or the context of Append has ended, new ones fail with [ErrorKindWriterStopped].
 type LogWriter struct {
 	// The position of the last record before this writer, or the zero position. A recovery replays up to there.
 	PreviousPosition Position
 
 	session *session
 	args    arguments
+	// Whether the context of an Append has ended, which the native writer does not see.
+	isCancelled atomic.Bool
 }
 
 // AcquireWriter returns the log's only writer. From then on, every other append fails with [ErrorKindFenced].
 func (log *LogClient) AcquireWriter(ctx context.Context) (*LogWriter, error) {
 	return runCall(ctx, log.session, operationAcquireWriter, arguments{}, nil, func(header *completion, _ []byte) *LogWriter {
-		return &LogWriter{header.Position, log.session, arguments{Handle: header.CallID}}
+		return &LogWriter{PreviousPosition: header.Position, session: log.session, args: arguments{Handle: header.CallID}}
 	})
 }
 
 // Append is like [LogClient.Append]. It starts even if ctx has ended, so that no later append follows a gap.
 func (writer *LogWriter) Append(ctx context.Context, records ...[]byte) (Position, error) {
-	return writer.StartAppend(records...).Wait(ctx)
+	position, err := writer.StartAppend(records...).Wait(ctx)
+	if errors.Is(err, ErrorKindCancelled) {
+		writer.isCancelled.Store(true)
+	}
+	return position, err
 }
 
 // StartAppend is like [LogClient.StartAppend].
 func (writer *LogWriter) StartAppend(records ...[]byte) *Call[Position] {
+	if writer.isCancelled.Load() {
+		call := &Call[Position]{done: make(chan struct{})}
+		call.err = newRefusal(ErrorKindWriterStopped, "the context of an earlier append of this writer has ended, so acquire a new one")
+		close(call.done)
+		return call
+	}
 	return startCall(writer.session, operationAppend, writer.args, encodeRecords(records), decodePosition)
 }
 

@@ -52,6 +52,21 @@ func TestWritersAndConditionalAppends(t *testing.T) {
 	assertRefusal(t, getError(log.SubscribeAfter(position, 1).NextBatch(ctx)), ErrorKindRolledBack)
 }
 
+func TestEndedContextStopsWriter(t *testing.T) {
+	log := connectLog(t, options)
+	writer := unwrapResult(log.AcquireWriter(ctx))
+	cancelled, cancel := context.WithCancel(ctx)
+	cancel()
+	// An append succeeds if its reply arrives before its wait begins.
+	var err error
+	for err == nil {
+		_, err = writer.Append(cancelled, nil)
+	}
+	assertEqual(t, errors.Is(err, context.Canceled), true)
+	assertRefusal(t, getError(writer.Append(ctx, nil)), ErrorKindWriterStopped)
+	assertEqual(t, writer.ReleaseLog(ctx), nil)
+}
+
 func TestOffsetsAndTrim(t *testing.T) {
 	log := connectLog(t, options)
 	first, second := unwrapResult(log.Append(ctx, nil)), unwrapResult(log.Append(ctx, nil))

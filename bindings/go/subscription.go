@@ -2,6 +2,7 @@ package vsrlog
 
 import (
 	"context"
+	"errors"
 	"iter"
 )
 
@@ -56,6 +57,16 @@ func (subscription *Subscription[T]) Close() error {
 }
 
 func (subscription *Subscription[T]) fillBuffer(ctx context.Context) error {
+	// A timeout that no read was waiting for may be from an outage that is over.
+	if fetch := subscription.fetch; fetch != nil {
+		select {
+		case <-fetch.done:
+			if errors.Is(fetch.err, ErrorKindTimeout) {
+				subscription.fetch = nil
+			}
+		default:
+		}
+	}
 	for ctx.Err() == nil {
 		if len(subscription.buffer) > 0 {
 			return nil

@@ -69,6 +69,13 @@ impl LogWriter {
         Ok(start_append(py, &records, |records| writer.append_batch(records)))
     }
 
+    /// In a forked child it does nothing.
+    fn record_failure(&self) {
+        if let Ok(writer) = self.0.get_value() {
+            writer.record_failure();
+        }
+    }
+
     fn release_log(&self) -> PyResult<Operation> {
         Ok(Operation::new(self.0.get_value()?.release_log(), |(), py| py.None()))
     }

@@ -85,20 +85,36 @@ pub(crate) fn get_trial_balance(
 }
 
 #[pyclass(frozen, module = "vsrlog._native")]
-pub(crate) struct AccountExport(ProcessLocal<Arc<Mutex<fernhollow::AccountExport>>>);
+pub(crate) struct AccountExport(ProcessLocal<Arc<Mutex<AccountBatches>>>);
+
+struct AccountBatches {
+    export: fernhollow::AccountExport,
+    /// The index and the accounts of the last batch, which an exception may have kept from the caller.
+    last_batch: Option<(u64, Option<Arc<Vec<fernhollow::AccountState>>>)>,
+}
 
 #[pymethods]
 impl AccountExport {
     #[new]
     fn new(session: &Session, op: u64, replica: Option<u8>) -> PyResult<Self> {
         let export = get_reader(session, replica)?.export_accounts(OpNumber(op));
-        Ok(Self(ProcessLocal::new(Arc::new(export.into()))))
+        Ok(Self(ProcessLocal::new(Arc::new(AccountBatches { export, last_batch: None }.into()))))
     }
 
-    /// Its result is the bytes of the next accounts, or `None` after the last one.
-    fn fetch_batch(&self) -> PyResult<Operation> {
-        let export = Arc::clone(self.0.get_value()?);
-        Ok(Operation::new(async move { export.lock().await.next_batch().await }, |states, py| {
+    /// Its result is the bytes of the accounts, or `None` after the last one. `batch_index` is that of the
+    /// previous call, or the next.
+    fn fetch_batch(&self, batch_index: u64) -> PyResult<Operation> {
+        let batches = Arc::clone(self.0.get_value()?);
+        let future = async move {
+            let AccountBatches { export, last_batch } = &mut *batches.lock().await;
+            let states = match last_batch.take() {
+                Some((index, states)) if index == batch_index => states,
+                _ => export.next_batch().await?.map(Arc::new),
+            };
+            *last_batch = Some((batch_index, states.clone()));
+            Ok::<_, fernhollow::LedgerError>(states)
+        };
+        Ok(Operation::new(future, |states, py| {
             states.map(|states| PyBytes::new(py, states.as_bytes()).unbind())
         }))
     }

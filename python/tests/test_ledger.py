@@ -12,6 +12,7 @@ from vsrlog import Client, Execution, InvalidRequestError, NotPermittedError, Tr
 from vsrlog.ledger import (
     ACCOUNT_DTYPE,
     ACCOUNT_STATE_DTYPE,
+    FULL_TRANSFER_DTYPE,
     ID_DTYPE,
     LINKED,
     MAX_BATCH_SIZE,
@@ -206,6 +207,25 @@ def test_strided_unaligned_and_plain_buffers_work(ledger):
     for batch in [create_array(20)[::2], unaligned, *plain]:
         assert not ledger.create_transfers(batch).failures
     assert get_balance(ledger) == 18
+
+
+def test_plain_bytes_that_fit_both_layouts_need_a_layout(ledger):
+    full = np.zeros(4, FULL_TRANSFER_DTYPE)
+    for name, _ in TRANSFER_DTYPE:
+        full[name] = create_array(4)[name]
+    full["value_date"] = 20270109
+    for transfers, layout in [(full, FULL_TRANSFER_DTYPE), (create_array(7), TRANSFER_DTYPE)]:
+        buffer = bytearray(transfers.tobytes())
+        for function in (assign_transfer_ids, ledger.create_transfers):
+            with pytest.raises(ValueError, match="448 plain bytes"):
+                function(buffer)
+        assign_transfer_ids(buffer, layout=layout)
+        reply = ledger.create_transfers(buffer, layout=layout)
+        assert len(reply.results) == len(transfers) and not reply.failures
+    assert next(ledger.export_transfers(1)).transfer.value_date == 20270109
+    with pytest.raises(TypeError, match="112 bytes per item"):
+        ledger.create_transfers(full, layout=TRANSFER_DTYPE)
+    assert get_balance(ledger) == 11
 
 
 def test_buffer_can_be_reused_before_the_reply(ledger):

@@ -1,11 +1,13 @@
 """Statements, the export of accounts and the trial balance."""
 
 import asyncio
+import contextlib
 
 import numpy as np
 import pytest
+from clusters import wait_until
 
-from vsrlog import InvalidRequestError, TrimmedError
+from vsrlog import CallTimeoutError, InvalidRequestError, TrimmedError
 from vsrlog.ledger import (
     ACCOUNT_DTYPE,
     ACCOUNT_STATE_DTYPE,
@@ -99,3 +101,26 @@ def test_accounts_and_trial_balance_are_exact_at_a_past_op(ledger):
         return sum([len(batch.results) async for batch in ledger.nonblocking.export_accounts(op)])
 
     assert asyncio.run(count_accounts()) == len(states)
+
+
+def test_export_of_accounts_continues_after_an_error_and_a_cancellation(ledger, ledger_cluster):
+    op = ledger.get_summary().op
+    blocking_export = ledger.with_timeout(0.2).export_accounts(op)
+    async_export = ledger.nonblocking.export_accounts(op)
+    ledger_cluster.pause_replicas()
+    with pytest.raises(CallTimeoutError):
+        next(blocking_export)
+    with pytest.raises(TimeoutError):
+        asyncio.run(asyncio.wait_for(anext(async_export), 0.05))
+    ledger_cluster.resume_replicas()
+
+    def read_first_batch():
+        with contextlib.suppress(CallTimeoutError):
+            return next(blocking_export)
+
+    async def list_batches():
+        return [batch async for batch in async_export]
+
+    batches = [wait_until("the export continues", read_first_batch), *asyncio.run(list_batches())]
+    assert [len(batch.results) for batch in batches] == [2, 2]
+    assert list(blocking_export) == []

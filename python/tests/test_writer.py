@@ -1,5 +1,7 @@
 """Writers, conditional appends, bounded reads and offsets."""
 
+import asyncio
+
 import pytest
 
 from vsrlog import FencedError, InvalidRequestError, PositionMismatchError, WriterStoppedError
@@ -27,6 +29,30 @@ def test_writer_fences_others_and_stops_at_its_first_failure(log):
     second.release_log()
     log.append(b"c")
     assert read_bodies(log) == [b"a", b"b", b"c"]
+
+
+def test_writer_stops_at_an_exception_of_its_caller(log, log_cluster):
+    async def cancel_append(writer, delay):
+        task = asyncio.create_task(writer.nonblocking.append(b"cancelled"))
+        if delay:
+            await asyncio.sleep(delay)
+        task.cancel()
+        with pytest.raises(asyncio.CancelledError):
+            await task
+
+    for delay in (None, 0, 0.01):
+        writer = log.acquire_writer()
+        writer.nonblocking.append(b"not awaited").close()
+        writer.append(b"awaited")
+        log_cluster.pause_replicas()
+        if delay is None:
+            with pytest.raises(TypeError):
+                writer.append("text")
+        else:
+            asyncio.run(cancel_append(writer, delay))
+        log_cluster.resume_replicas()
+        with pytest.raises(WriterStoppedError):
+            writer.append(b"after a hole")
 
 
 def test_append_after_requires_the_last_position(log):

@@ -164,3 +164,10 @@ class Call(Coroutine[Any, Any, T]):
         if self._error is not None:
             raise self._error
         return self._result
+
+
+class Fetch(Call[T]):
+    """The call that reads the next batch of an iterator."""
+
+    def __del__(self) -> None:
+        """An abandoned fetch has no effect, so it needs no warning."""

@@ -13,7 +13,7 @@ from collections.abc import Callable
 from typing import Any, Generic, NamedTuple, Self, TypeVar
 
 from . import _native
-from .call import Call
+from .call import Call, Fetch
 
 
 class Position(NamedTuple):
@@ -47,11 +47,6 @@ class Record(NamedTuple):
 
 # The first two fields of an item are its position.
 T = TypeVar("T", bound=tuple[Any, ...])
-
-
-class _Fetch(Call[None]):
-    def __del__(self) -> None:
-        """An abandoned fetch has no effect, so it needs no warning."""
 
 
 class AsyncSubscription(Generic[T]):
@@ -106,7 +101,7 @@ class AsyncSubscription(Generic[T]):
             else:
                 self._source = self._subscribe(*self._position)
         self._is_fetch_incomplete = True
-        return _Fetch(self._source.fetch_batch(), self._store_rows, self._owner)
+        return Fetch(self._source.fetch_batch(), self._store_rows, self._owner)
 
     def _store_rows(self, rows: list[Any]) -> None:
         self._buffer = deque(map(self._convert_row, rows))

@@ -1,6 +1,7 @@
 """The exclusive writer of a plain log."""
 
 from collections.abc import Iterable
+from typing import Any
 
 from . import _native
 from .buffers import Buffer, copy_bytes
@@ -9,8 +10,30 @@ from .session import return_none
 from .subscription import Position, convert_optional_position
 
 
+class _Append(Call[Position]):
+    """Stops its writer if its waiter gets an exception. `close` alone abandons only the result."""
+
+    __slots__ = ("_writer",)
+
+    def __init__(self, writer: _native.LogWriter, records: list[bytes], owner: object) -> None:
+        self._writer = writer
+        super().__init__(writer.append_records(records), Position._make, owner)
+
+    def throw(self, error: Any, value: Any = None, traceback: Any = None, /) -> Any:
+        self._writer.record_failure()
+        return super().throw(error, value, traceback)
+
+    def _record_error(self, error: BaseException) -> None:
+        if not isinstance(error, GeneratorExit):
+            self._writer.record_failure()
+        super()._record_error(error)
+
+
 class AsyncLogWriter:
-    """The only client that may append. The log holds a prefix of its appends, without a hole."""
+    """The only client that may append. The log holds a prefix of its appends, without a hole.
+
+    After an append has raised any exception or was cancelled, new ones raise `WriterStoppedError`.
+    """
 
     def __init__(self, writer: _native.LogWriter, owner: object) -> None:
         self._writer = writer
@@ -26,8 +49,11 @@ class AsyncLogWriter:
 
     def append_batch(self, records: Iterable[Buffer]) -> Call[Position]:
         """Append all of `records` or none, and return the position of the first."""
-        operation = self._writer.append_records(list(map(copy_bytes, records)))
-        return Call(operation, Position._make, self._owner)
+        try:
+            return _Append(self._writer, list(map(copy_bytes, records)), self._owner)
+        except BaseException:
+            self._writer.record_failure()
+            raise
 
     def release_log(self) -> Call[None]:
         """End this writer, and let clients append without a writer again."""

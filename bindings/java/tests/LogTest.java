@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import vsrlog.*;
 
 final class LogTest {
@@ -22,6 +24,8 @@ final class LogTest {
             testOffsetsAndTrim(log);
             testInterruptLosesNoRecord(log);
             testCallbacksMayWaitForCalls(log);
+            testCallbacksMayWaitUnderALock(log);
+            testWriterStopsAtAFailureInJava(log);
         }
         testCloseEndsIncompleteCalls();
     }
@@ -107,6 +111,41 @@ final class LogTest {
             calls.add(log.append(EMPTY).thenApply(first -> first.compareTo(log.append(EMPTY).join())));
         }
         calls.forEach(call -> assertEqual(call.join(), -1));
+    }
+
+    private static void testCallbacksMayWaitUnderALock(LogClient log) {
+        Object lock = new Object();
+        // The library sees the first wait, and neither of the others.
+        List<Supplier<Position>> waits = List.of(
+                () -> log.append(EMPTY).thenApply(position -> position).join(),
+                () -> CompletableFuture.completedFuture(EMPTY).thenCompose(log::append).join(),
+                () -> log.waitForCapacity().thenCompose(unit -> log.append(EMPTY)).join());
+        for (Supplier<Position> wait : waits) {
+            List<CompletableFuture<Integer>> calls = new ArrayList<>();
+            for (int index = 0; index < 200; index++) {
+                // The odd callbacks belong to calls that a callback has started.
+                var call = index % 2 == 0 ? log.append(EMPTY) : log.append(EMPTY).thenCompose(first -> log.append(EMPTY));
+                calls.add(call.thenApply(first -> {
+                    synchronized (lock) {
+                        return first.compareTo(wait.get());
+                    }
+                }));
+            }
+            CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)).orTimeout(2, TimeUnit.MINUTES).join();
+            calls.forEach(call -> assertEqual(call.join(), -1));
+        }
+    }
+
+    private static void testWriterStopsAtAFailureInJava(LogClient log) {
+        LogWriter first = log.acquireWriter().join();
+        assertThrows(NullPointerException.class, () -> first.append(null));
+        assertRefusal(ErrorKind.WRITER_STOPPED, () -> first.append(EMPTY).join());
+        LogWriter second = log.acquireWriter().join();
+        while (!second.append(EMPTY).cancel(false)) {
+            // The reply has arrived before the cancellation.
+        }
+        assertRefusal(ErrorKind.WRITER_STOPPED, () -> second.append(EMPTY).join());
+        second.releaseLog().join();
     }
 
     private static void testCloseEndsIncompleteCalls() throws Exception {

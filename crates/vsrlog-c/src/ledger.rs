@@ -123,7 +123,10 @@ pub(crate) fn lookup_references(session: &Arc<Session>, request: Request<'_>) ->
 
 pub(crate) fn get_summary(session: &Arc<Session>, _: Request<'_>) -> CallResult {
     Ok(convert_call(session.ledger.get_summary(), |reply| {
-        Output::from_items(&[reply.summary]).with_position(log::Position::from_op(reply.op))
+        let mut output =
+            Output::from_items(&[reply.summary]).with_position(log::Position::from_op(reply.op));
+        output.header.timestamp_ns = reply.time.timestamp_ns;
+        output
     }))
 }
 

@@ -46,10 +46,13 @@ fn convert_unit((): ()) -> Output {
 }
 
 pub(crate) fn append_records(session: &Arc<Session>, request: Request<'_>) -> CallResult {
-    let records = split_records(request.items)?;
+    let records = split_records(request.items);
     let call = match request.arguments.handle {
-        0 => session.log.append_batch(records),
-        handle => session.get_writer(handle)?.append_batch(records),
+        0 => session.log.append_batch(records?),
+        handle => {
+            let writer = session.get_writer(handle)?;
+            writer.append_batch(records.inspect_err(|_| writer.record_failure())?)
+        }
     };
     Ok(convert_call(call, Output::from_position))
 }

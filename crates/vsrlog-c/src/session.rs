@@ -134,7 +134,7 @@ fn connect_session(session: SharedSession, request: Request<'_>) -> Result<Pendi
         let is_operator = settings.flags & ConnectSettings::OPERATOR != 0;
         Connector::new(&if is_operator { config.to_operator_config() } else { config }, options)
     };
-    let call = async { tokio::task::block_in_place(create_connector)?.connect().await };
+    let call = async { Connector::create_off_thread(create_connector).await?.connect().await };
     Ok(convert_call(call, move |client| {
         let (log, ledger) = (LogClient::new(client.clone()), LedgerClient::new(client));
         let result = session.set(Arc::new(Session { log, ledger, handles: Mutex::default() }));

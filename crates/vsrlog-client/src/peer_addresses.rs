@@ -98,6 +98,10 @@ pub struct PeerAddresses {
     peers: BTreeMap<ReplicaId, Peer>,
 }
 
+fn resolve_replica_name(name: &str) -> Result<Vec<SocketAddr>, ConfigError> {
+    resolve_addresses("address", name)
+}
+
 impl PeerAddresses {
     /// Resolves the configured addresses, which may block on DNS. Fails only if none resolves: the
     /// name of a dead machine may not exist. Slow lookups continue in the background, except that of `own_id`.
@@ -105,12 +109,21 @@ impl PeerAddresses {
         config: &Config,
         own_id: Option<ReplicaId>,
     ) -> Result<Self, ConfigError> {
-        Self::resolve_concurrently(config, own_id, |name| resolve_addresses("address", name))
+        Self::resolve_concurrently(config, own_id, Duration::MAX, resolve_replica_name)
+    }
+
+    /// Like [`Self::resolve_configured`] for a client, but also fails if no name resolves within `timeout`.
+    pub(crate) fn resolve_with_timeout(
+        config: &Config,
+        timeout: Duration,
+    ) -> Result<Self, ConfigError> {
+        Self::resolve_concurrently(config, None, timeout, resolve_replica_name)
     }
 
     fn resolve_concurrently(
         config: &Config,
         own_id: Option<ReplicaId>,
+        timeout: Duration,
         resolve_name: fn(&str) -> Result<Vec<SocketAddr>, ConfigError>,
     ) -> Result<Self, ConfigError> {
         let names = config.iter_replicas().map(|(id, replica)| (id, replica.address.clone()));
@@ -130,7 +143,7 @@ impl PeerAddresses {
             }
         }
         drop(sender);
-        let (mut deadline, mut last_error) = (None::<Instant>, None);
+        let (mut deadline, mut last_error) = (Instant::now().checked_add(timeout), None);
         while let Some((id, result)) = match deadline {
             Some(time) => results.recv_timeout(time.saturating_duration_since(Instant::now())).ok(),
             None => results.recv().ok(),
@@ -138,11 +151,21 @@ impl PeerAddresses {
             match result {
                 Ok(addresses) => {
                     peers.entry(id).and_modify(|peer| peer.addresses = addresses);
-                    deadline.get_or_insert_with(|| Instant::now() + START_TIMEOUT);
+                    let start_deadline = Instant::now() + START_TIMEOUT;
+                    deadline =
+                        Some(deadline.map_or(start_deadline, |time| time.min(start_deadline)));
                 }
                 Err(error) => last_error = Some(error),
             }
         }
+        let last_error = last_error.or_else(|| {
+            let message = format!("the name server has not answered within {timeout:?}");
+            Some(ConfigError::UnresolvedAddress {
+                key: "address".to_owned(),
+                address: configured_names.values().next()?.clone(),
+                cause: Arc::new(io::Error::new(io::ErrorKind::TimedOut, message)),
+            })
+        });
         match last_error.filter(|_| peers.values().all(|peer| peer.addresses.is_empty())) {
             Some(error) => Err(error),
             None => Ok(Self { configured_names, resolver, peers }),
@@ -274,9 +297,24 @@ mod tests {
             Ok(ips[..ip_count].iter().map(|&ip| (ip, 1).into()).collect())
         };
         let config = create_config(&["slow:1", "wildcard:1", "valid:1"]);
-        let peers = PeerAddresses::resolve_concurrently(&config, None, resolve_name).unwrap();
+        let peers = PeerAddresses::resolve_concurrently(&config, None, Duration::MAX, resolve_name)
+            .unwrap();
         assert_eq!(peers.list_addresses(), [None, None, "127.0.0.1:1".parse().ok()]);
         assert!(peers.iter_addresses().map(|(_, addresses)| addresses.len()).eq([0, 0, 2]));
+    }
+
+    #[test]
+    fn silent_name_server_fails_at_the_timeout() {
+        let resolve_name = |_: &str| {
+            std::thread::sleep(vsrlog::testing::TEST_TIMEOUT);
+            Ok(vec![([127, 0, 0, 1], 1).into()])
+        };
+        let (config, timeout) = (create_config(&["slow:1"]), Duration::from_millis(1));
+        let result = PeerAddresses::resolve_concurrently(&config, None, timeout, resolve_name);
+        let Err(ConfigError::UnresolvedAddress { cause, .. }) = result else {
+            panic!("the lookup has not failed");
+        };
+        assert_eq!(cause.kind(), io::ErrorKind::TimedOut);
     }
 
     /// A name without a port fails without a query.

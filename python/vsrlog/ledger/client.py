@@ -1,6 +1,6 @@
 """The clients of the ledger. A batch has 1 to `MAX_BATCH_SIZE` items, as objects or in a buffer."""
 
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Iterable, Iterator
 from functools import partial
 
 from .. import _native
@@ -8,10 +8,12 @@ from ..buffers import Buffer
 from ..call import Call
 from ..session import AsyncSession, Session, make_blocking
 from ..subscription import AsyncSubscription, Position, Subscription
+from .account_export import AccountExport, AsyncAccountExport
 from .layouts import (
     ACCOUNT_DTYPE,
     FULL_TRANSFER_DTYPE,
     ID_DTYPE,
+    Layout,
     copy_batch,
     select_transfer_layout,
 )
@@ -35,7 +37,6 @@ from .records import (
 from .replies import (
     BatchReply,
     WriteReply,
-    convert_account_batch,
     convert_exported_transfer,
     convert_statement_page,
     convert_table_usage,
@@ -63,14 +64,15 @@ class AsyncLedgerClient(AsyncSession):
         return self._create_call(operation, partial(WriteReply, decode_account_results))
 
     def create_transfers(
-        self, transfers: Iterable[Transfer] | Buffer
+        self, transfers: Iterable[Transfer] | Buffer, *, layout: Layout | None = None
     ) -> Call[WriteReply[TransferResult]]:
         """Execute transfers, one after another.
 
-        A buffer has the layout `TRANSFER_DTYPE`, or is an array of `FULL_TRANSFER_DTYPE`.
+        A buffer has the layout `TRANSFER_DTYPE` or `FULL_TRANSFER_DTYPE`. For plain bytes, pass
+        that as `layout`.
         After any error it is safe to submit the same transfers again, with the same ids.
         """
-        layout = select_transfer_layout(transfers)
+        layout = select_transfer_layout(transfers, layout)
         batch, is_full = copy_batch(transfers, layout), layout is FULL_TRANSFER_DTYPE
         operation = _native.create_transfers(self._session, batch, is_full)
         return self._create_call(operation, convert_transfer_reply)
@@ -160,19 +162,11 @@ class AsyncLedgerClient(AsyncSession):
             _native.get_trial_balance(self._session, op, replica), convert_trial_balance
         )
 
-    async def export_accounts(
+    def export_accounts(
         self, op: int, *, replica: int | None = None
     ) -> AsyncIterator[BatchReply[AccountState]]:
         """Yield all accounts with their totals exactly after `op`, thousands at a time."""
-        fetch_batch = self._begin_account_export(op, replica)
-        while batch := await fetch_batch():
-            yield batch
-
-    def _begin_account_export(
-        self, op: int, replica: int | None
-    ) -> Callable[[], Call[BatchReply[AccountState] | None]]:
-        export = _native.AccountExport(self._session, op, replica)
-        return lambda: self._create_call(export.fetch_batch(), partial(convert_account_batch, op))
+        return AsyncAccountExport(self._session, op, replica, self._owner)
 
     def export_transfers(
         self, start: int | Position, *, replica: int | None = None, allow_incomplete: bool = False
@@ -236,9 +230,7 @@ class LedgerClient(Session[AsyncLedgerClient]):
         self, op: int, *, replica: int | None = None
     ) -> Iterator[BatchReply[AccountState]]:
         """Yield all accounts with their totals exactly after `op`, thousands at a time."""
-        fetch_batch = self.nonblocking._begin_account_export(op, replica)
-        while batch := fetch_batch().wait():
-            yield batch
+        return AccountExport(self.nonblocking._session, op, replica, self.nonblocking._owner)
 
     def export_transfers(
         self, start: int | Position, *, replica: int | None = None, allow_incomplete: bool = False

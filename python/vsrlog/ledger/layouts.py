@@ -90,17 +90,34 @@ def copy_batch(batch: Iterable[Any] | Buffer, layout: Layout) -> bytes | list[An
     return view.tobytes()
 
 
-def select_transfer_layout(batch: Iterable[Any] | Buffer) -> Layout:
-    """Return `FULL_TRANSFER_DTYPE` for an array of that type, and otherwise `TRANSFER_DTYPE`."""
-    is_full = getattr(batch, "itemsize", None) == _FULL_TRANSFER_SIZE
-    return FULL_TRANSFER_DTYPE if is_full else TRANSFER_DTYPE
+def select_transfer_layout(batch: Iterable[Any] | Buffer, layout: Layout | None) -> Layout:
+    """Return `layout`, or else the layout of `batch`. Refuse plain bytes that fit both layouts."""
+    if layout is not None:
+        for known_layout in (TRANSFER_DTYPE, FULL_TRANSFER_DTYPE):
+            if layout == known_layout:
+                return known_layout
+        raise ValueError(f"layout is {layout!r}, expected TRANSFER_DTYPE or FULL_TRANSFER_DTYPE")
+    try:
+        view = get_view(batch)
+    except TypeError:
+        return TRANSFER_DTYPE
+    if view.itemsize == 1 and view.nbytes and view.nbytes % _FULL_TRANSFER_SIZE == 0:
+        raise ValueError(
+            f"the buffer has {view.nbytes} plain bytes, which can be transfers with optional "
+            "fields; pass layout=TRANSFER_DTYPE or layout=FULL_TRANSFER_DTYPE"
+        )
+    return FULL_TRANSFER_DTYPE if view.itemsize == _FULL_TRANSFER_SIZE else TRANSFER_DTYPE
 
 
-def assign_transfer_ids(transfers: Buffer) -> None:
-    """Write a new id into each transfer of a writable, contiguous buffer."""
+def assign_transfer_ids(transfers: Buffer, *, layout: Layout | None = None) -> None:
+    """Write a new id into each transfer of a writable, contiguous buffer.
+
+    For plain bytes, pass `TRANSFER_DTYPE` or `FULL_TRANSFER_DTYPE` as `layout`.
+    """
     view = get_view(transfers)
-    _check_layout(view, select_transfer_layout(view))
-    size = max(view.itemsize, _PLAIN_TRANSFER_SIZE)
+    layout = select_transfer_layout(view, layout)
+    _check_layout(view, layout)
+    size = _FULL_TRANSFER_SIZE if layout is FULL_TRANSFER_DTYPE else _PLAIN_TRANSFER_SIZE
     if view.nbytes % size:
         raise ValueError(f"the buffer has {view.nbytes} bytes, expected a multiple of {size}")
     if view.nbytes:

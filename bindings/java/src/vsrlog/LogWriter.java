@@ -1,16 +1,20 @@
 package vsrlog;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * The only client that may append to a log. The log holds a prefix of its appends, so a success confirms all earlier
- * ones. After a future has failed, new ones fail with {@link ErrorKind#WRITER_STOPPED}.
+ * ones. After an append has thrown, or its future has failed or was cancelled, new ones fail with
+ * {@link ErrorKind#WRITER_STOPPED}.
  */
 public final class LogWriter implements AutoCloseable {
     private final Session session;
     private final Arguments arguments;
     private final Position previousPosition;
+    /** The native writer does not see the failures that originate in Java. */
+    private volatile boolean hasFailed;
 
     LogWriter(Session session, long handle, Position previousPosition) {
         this.session = session;
@@ -25,12 +29,22 @@ public final class LogWriter implements AutoCloseable {
 
     /** Like {@link LogClient#append}. */
     public CompletableFuture<Position> append(byte[] record) {
-        return appendBatch(List.of(record));
+        return appendBatch(Collections.singletonList(record));
     }
 
     /** Like {@link LogClient#appendBatch}. */
     public CompletableFuture<Position> appendBatch(List<byte[]> records) {
-        return session.startCall(Operation.APPEND, Codec.encodeRecords(arguments, records), Codec::decodePosition);
+        if (hasFailed) {
+            return CompletableFuture.failedFuture(VsrlogException.createRefusal(
+                    ErrorKind.WRITER_STOPPED, "an earlier append of this writer has failed, so acquire a new one"));
+        }
+        try {
+            PendingCall<Position> call = new PendingCall<>(Codec::decodePosition, () -> hasFailed = true);
+            return session.startCall(Operation.APPEND, Codec.encodeRecords(arguments, records), call);
+        } catch (RuntimeException | Error error) {
+            hasFailed = true;
+            throw error;
+        }
     }
 
     /** Ends this writer after its earlier appends, and lets clients append without a writer again. */

@@ -1,46 +1,21 @@
 package vsrlog;
 
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
 
 /** Owns a native client, and completes the futures of its calls. */
 final class Session {
-    /** Runs the callers' callbacks. It adds a thread while one waits for another future, so that cannot deadlock. */
-    private static final Executor CALLBACK_POOL = new ForkJoinPool(
-            Runtime.getRuntime().availableProcessors(), ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
-
     private final Map<Long, PendingCall<?>> pendingCalls = new ConcurrentHashMap<>();
     private final AtomicLong lastCallId = new AtomicLong();
     /** Its write lock is held while {@code client} is destroyed and set to 0. */
     private final StampedLock clientLock = new StampedLock();
     private long client = NativeLibrary.createClient();
-
-    private record PendingCall<T>(CompletableFuture<T> future, Codec.Decoder<T> decoder) {
-        void completeFuture(byte[] bytes) {
-            try {
-                ByteBuffer buffer = Codec.wrapBytes(bytes);
-                Completion header = Completion.readFrom(buffer, 0);
-                buffer.position(Completion.BYTES);
-                if (header.errorKind() == ErrorKind.NONE) {
-                    future.complete(decoder.decodeResult(header, buffer));
-                } else {
-                    String message = StandardCharsets.UTF_8.decode(buffer).toString();
-                    future.completeExceptionally(new VsrlogException(header, message));
-                }
-            } catch (RuntimeException | OutOfMemoryError error) {
-                future.completeExceptionally(error);
-            }
-        }
-    }
 
     private Session() {
         if (client == 0) {
@@ -67,7 +42,11 @@ final class Session {
     }
 
     <T> CompletableFuture<T> startCall(Operation operation, ByteBuffer request, Codec.Decoder<T> decoder) {
-        return startCall(lastCallId.incrementAndGet(), operation, request, decoder);
+        return startCall(operation, request, new PendingCall<>(decoder, PendingCall.IGNORE_FAILURE));
+    }
+
+    <T> CompletableFuture<T> startCall(Operation operation, ByteBuffer request, PendingCall<T> call) {
+        return startCall(lastCallId.incrementAndGet(), operation, request, call);
     }
 
     <T> CompletableFuture<T> startCall(Operation operation, Arguments arguments, Codec.Decoder<T> decoder) {
@@ -77,7 +56,8 @@ final class Session {
     /** Starts an operation whose handle is usable at once, and returns that handle. */
     long openHandle(Operation operation, Arguments arguments) {
         long callId = lastCallId.incrementAndGet();
-        startCall(callId, operation, Codec.allocateRequest(arguments, 0), Codec::decodeNothing);
+        PendingCall<Void> call = new PendingCall<>(Codec::decodeNothing, PendingCall.IGNORE_FAILURE);
+        startCall(callId, operation, Codec.allocateRequest(arguments, 0), call);
         return callId;
     }
 
@@ -97,10 +77,9 @@ final class Session {
         }
     }
 
-    private <T> CompletableFuture<T> startCall(
-            long callId, Operation operation, ByteBuffer request, Codec.Decoder<T> decoder) {
-        CompletableFuture<T> future = new CompletableFuture<>();
-        pendingCalls.put(callId, new PendingCall<>(future, decoder));
+    private <T> CompletableFuture<T> startCall(long callId, Operation operation, ByteBuffer request, PendingCall<T> call) {
+        CompletableFuture<T> future = call.getFuture();
+        pendingCalls.put(callId, call);
         boolean hasStarted = false;
         long stamp = clientLock.readLock();
         try {
@@ -117,19 +96,29 @@ final class Session {
 
     private void dispatchCompletions() {
         for (long completion; (completion = NativeLibrary.waitForCompletion(client)) != 0; ) {
-            PendingCall<?> call = pendingCalls.remove(NativeLibrary.getCallId(completion));
-            try {
-                byte[] bytes = NativeLibrary.copyCompletion(completion);
-                CALLBACK_POOL.execute(() -> call.completeFuture(bytes));
-            } catch (OutOfMemoryError error) {
-                CALLBACK_POOL.execute(() -> call.future().completeExceptionally(error));
-            } finally {
-                NativeLibrary.freeCompletion(completion);
+            while (!forwardCompletion(completion)) {
+                CallbackPool.delayRetry();
             }
+            NativeLibrary.freeCompletion(completion);
         }
         long stamp = clientLock.writeLock();
         NativeLibrary.destroyClient(client);
         client = 0;
         clientLock.unlockWrite(stamp);
+    }
+
+    /** Returns false if the heap is full. It can then be repeated. */
+    private boolean forwardCompletion(long completion) {
+        try {
+            Long callId = NativeLibrary.getCallId(completion);
+            PendingCall<?> call = pendingCalls.get(callId);
+            if (call != null) {
+                call.receiveCompletion(completion);
+                pendingCalls.remove(callId);
+            }
+            return true;
+        } catch (OutOfMemoryError error) {
+            return false;
+        }
     }
 }

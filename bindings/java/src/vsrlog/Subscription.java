@@ -33,7 +33,7 @@ public final class Subscription<T> implements AutoCloseable {
 
     /** Like {@link #nextBatch()}, but returns an empty list after {@code timeout}. */
     public List<T> nextBatch(Duration timeout) throws InterruptedException {
-        if (fetch == null) {
+        if (fetch == null || hasTimedOut(fetch)) {
             fetch = session.startCall(Operation.FETCH_BATCH, Arguments.builder().handle(handle).build(), decoder);
         }
         try {
@@ -49,6 +49,12 @@ public final class Subscription<T> implements AutoCloseable {
             }
             throw VsrlogException.unwrapCause(error);
         }
+    }
+
+    /** A timeout that no read was waiting for may be from an outage that is over. */
+    private static boolean hasTimedOut(CompletableFuture<?> fetch) {
+        return fetch.isCompletedExceptionally() && fetch.handle((batch, error) -> error instanceof VsrlogException cause && cause.getKind() == ErrorKind.TIMEOUT)
+                .getNow(false);
     }
 
     /** Frees the subscription, and fails a read that is waiting. */

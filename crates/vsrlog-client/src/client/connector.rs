@@ -83,14 +83,15 @@ pub struct Connector {
 }
 
 impl Connector {
-    /// Reads the client certificate and resolves the replicas' addresses. It may block on both.
+    /// Reads the client certificate and resolves the replicas' addresses. It may block on both, and
+    /// fails if no address resolves within [`ClientOptions::connect_timeout`].
     pub fn new(config: &Config, options: ClientOptions) -> Result<Self, ClientError> {
         config.check_cluster_id()?;
         let membership = SharedMembership(Arc::new(Mutex::new(config.to_membership()?)));
         let Config { authority_certificate, client_certificate, client_key, .. } = config;
         let credentials = Credentials::load(authority_certificate, client_certificate, client_key)
             .map_err(|error| ClientError::Certificate(Arc::new(error)))?;
-        let peers = PeerAddresses::resolve_configured(config, None)?;
+        let peers = PeerAddresses::resolve_with_timeout(config, options.connect_timeout)?;
         let addresses = peers.list_addresses();
         let mut transport_config =
             ClientTransportConfig::new(config.cluster_id, addresses, credentials);
@@ -107,6 +108,18 @@ impl Connector {
             own_runtime: Arc::default(),
             process: OwnerProcess::default(),
             options,
+        })
+    }
+
+    /// Runs `create_connector` on a blocking thread of the current tokio runtime.
+    #[doc(hidden)]
+    pub async fn create_off_thread(
+        create_connector: impl FnOnce() -> Result<Self, ClientError> + Send + 'static,
+    ) -> Result<Self, ClientError> {
+        let result = tokio::task::spawn_blocking(create_connector).await;
+        result.unwrap_or_else(|error| match error.try_into_panic() {
+            Ok(panic) => std::panic::resume_unwind(panic),
+            Err(_) => Err(crate::CallError::Closed { execution: Execution::NotExecuted }.into()),
         })
     }
 

@@ -88,12 +88,8 @@ impl Client {
             return Connector::new(config, Default::default())?.connect().await;
         }
         let config = config.clone();
-        let task = tokio::task::spawn_blocking(move || Connector::new(&config, Default::default()));
-        match task.await.map_err(|error| error.try_into_panic()) {
-            Ok(connector) => connector?.connect().await,
-            Err(Ok(panic)) => std::panic::resume_unwind(panic),
-            Err(Err(_)) => Err(CallError::Closed { execution: Execution::NotExecuted }.into()),
-        }
+        let create_connector = move || Connector::new(&config, Default::default());
+        Connector::create_off_thread(create_connector).await?.connect().await
     }
 
     /// Returns the time after which a call fails.

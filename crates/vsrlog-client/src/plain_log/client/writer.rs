@@ -87,6 +87,12 @@ impl LogWriter {
         Append { call, has_writer_failed: Some(Arc::clone(has_failed)), last_index: None }
     }
 
+    /// Stops this writer after an append has failed in a binding, before it started or while it was awaited.
+    #[doc(hidden)]
+    pub fn record_failure(&self) {
+        self.0.has_failed.store(true, Ordering::Relaxed);
+    }
+
     /// Ends this writer after its earlier appends, and lets clients append without a writer again. Earlier writers
     /// stay fenced. It has no effect if another writer has acquired the log. Dropping a writer does not release the log.
     pub fn release_log(&self) -> impl Future<Output = Result<(), ClientError>> + Send + use<> {
