@@ -12,4 +12,4 @@
 
 **Cost.** `--force` waits one timeout for silent replicas. A certificate that was issued for a future member is renewed in a rotation only if it is named.
 
-**Not covered.** `--force` without a serving cluster has only the file. A `member add` before any rotation, at the address of an entry without `is_removed`, keeps that entry's key.
+**Not covered.** `--force` without a serving cluster has only the file. [J17](J17-renewed-key-of-removed-replica.md) has the rest.

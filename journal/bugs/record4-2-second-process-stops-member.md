@@ -3,5 +3,6 @@
 - **Found by:** an independent tester (a model).
 - **Symptom:** an id was reused, and its former process started while the new member restarted. The member exited as a duplicate. No data was lost.
 - **Cause:** of two processes with one id, the transport keeps the one that is connected, without regard to the member's address.
-- **Fix:** none was attempted. Behind a NAT or a proxy, the address of a connection does not identify the member.
+- **Fix:** the members now [refuse a removed replica's key](L6-removed-key-keeps-authority.md), which ends the case that was found. A second process with the member's own key still
+  stops it, and that is what the reproduction starts. Behind a NAT or a proxy, the address of a connection does not identify the member.
 - **Test:** `reproductions/run.py record4-2` is expected to fail.

@@ -267,6 +267,7 @@ impl ClientTransport {
         let owner = Arc::new(LinkOwner {
             uplink: Default::default(),
             awaits_first_view: Arc::default(),
+            replica_keys: Arc::default(),
             cluster_id,
             process: None,
             credentials,

@@ -294,6 +294,7 @@ mod tests {
         let owner = Arc::new(LinkOwner {
             uplink: Default::default(),
             awaits_first_view: Arc::default(),
+            replica_keys: Arc::default(),
             cluster_id: 1.into(),
             process: None,
             credentials: authority.issue_credentials(&Identity::Client("test".into())).unwrap(),

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 
 use vsrlog_core::message::PROTOCOL_VERSIONS;
-use vsrlog_core::types::{ClusterId, ReplicaId, StateMachineName};
+use vsrlog_core::types::{ClusterId, Epoch, ReplicaId, StateMachineName};
 
 use crate::certificates::Identity;
 
@@ -56,6 +56,15 @@ pub enum ConnectionError {
     WrongStateMachine { expected: StateMachineName, actual: StateMachineName },
     #[error("another process runs as the same replica")]
     DuplicateReplica,
+    #[error("the peer has the key of a replica that was removed by epoch {epoch}")]
+    PeerKeyRevoked { epoch: Epoch },
+    #[error("the local key is that of a replica that was removed by epoch {epoch}")]
+    OwnKeyRevoked { epoch: Epoch },
+    #[error(
+        "replica {0} was removed, and its key is unknown; if its id was reused, this replica needs \
+         the current configuration file or a connection to another member"
+    )]
+    RemovedPeer(ReplicaId),
     #[error("the peer has protocol version {0}, expected {lowest} to {highest}", lowest = PROTOCOL_VERSIONS.start(), highest = PROTOCOL_VERSIONS.end())]
     UnsupportedVersion(u16),
     #[error("the role of the certificate does not permit this connection")]
@@ -85,6 +94,7 @@ impl ConnectionError {
                 | Self::UntrustedPeer(_)
                 | Self::WrongCluster { .. }
                 | Self::WrongReplica { .. }
+                | Self::PeerKeyRevoked { .. }
                 | Self::Protocol(_)
         )
     }
@@ -104,6 +114,9 @@ impl ConnectionError {
                 | Self::WrongReplica { .. }
                 | Self::WrongStateMachine { .. }
                 | Self::DuplicateReplica
+                | Self::PeerKeyRevoked { .. }
+                | Self::OwnKeyRevoked { .. }
+                | Self::RemovedPeer(_)
                 | Self::UnsupportedVersion(_)
                 | Self::RoleNotPermitted
         )

@@ -216,6 +216,7 @@ fn create_owner(credentials: &Credentials) -> LinkOwner {
         cluster_id,
         process: None,
         awaits_first_view: Arc::default(),
+        replica_keys: Arc::default(),
         credentials,
         uplink: Default::default(),
         sink: Box::new(|_, _| {}),

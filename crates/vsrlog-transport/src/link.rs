@@ -15,6 +15,7 @@ use crate::certificates::{Credentials, Identity};
 use crate::congestion::Uplink;
 use crate::connection::MessageBatch;
 use crate::error::{ConnectionError, TransportError};
+use crate::revocation::ReplicaKeys;
 
 /// Identifies a link within its driver.
 pub(crate) type LinkId = u64;
@@ -91,6 +92,8 @@ pub(crate) struct LinkOwner {
     /// Whether this is a replica that has not seen its cluster start a view. Only an acceptor reports it.
     pub(crate) awaits_first_view: Arc<AtomicBool>,
     pub(crate) credentials: Credentials,
+    /// Empty for a client.
+    pub(crate) replica_keys: Arc<ReplicaKeys>,
     /// Only connections of [`Profile::Replica`](crate::profile::Profile::Replica) use it.
     pub(crate) uplink: Uplink,
     /// Called on the driver's thread.

@@ -36,6 +36,7 @@ use crate::mailbox::{Command, Mailbox, PendingSends};
 use crate::peer_loop::{PeerInbox, PeerLoop};
 use crate::polling::PollingWindow;
 use crate::profile::{NetworkOptions, Profile};
+use crate::revocation::ReplicaKeys;
 use crate::routing::{BULK_ROUTE, RoutingTable};
 use crate::socket::{PacketSocket, select_dial_address};
 use crate::statistics::{Counters, TransportStatistics};
@@ -63,6 +64,8 @@ pub struct ReplicaTransportConfig {
     pub has_host_names: bool,
     /// The credentials of `replica_id`.
     pub credentials: Credentials,
+    /// Decides which replicas are refused as removed. The default is empty.
+    pub replica_keys: Arc<ReplicaKeys>,
     /// The number of threads for clients, 1 to 16. The default is 2 from 8 cores on, and 1 below. More
     /// threads have smaller batches, which cost more per request (`journal/event-loop.md`).
     pub client_thread_count: u8,
@@ -93,6 +96,7 @@ impl ReplicaTransportConfig {
             replica_addresses: replica_addresses.into_iter().map(Into::into).collect(),
             has_host_names: false,
             credentials,
+            replica_keys: Arc::default(),
             client_thread_count: (core_count / 4).clamp(1, 2) as u8,
             sender_thread_count: core_count.saturating_sub(2).min(5) as u8,
             max_clients_per_thread: 16_384,
@@ -138,6 +142,8 @@ pub enum ReplicaEvent {
     ReplicaRefused(SocketAddr, ConnectionError),
     /// An authenticated replica has shown that this epoch has no member with the local replica's id.
     RemovalNotification(Epoch),
+    /// An authenticated replica has refused the local key, because its owner is no member of this epoch.
+    KeyRevoked(Epoch),
     /// A client or an operator connected. This precedes its messages.
     ClientConnected(ClientAddress, Identity),
     /// The connection ended. This follows its messages.
@@ -349,17 +355,21 @@ impl ReplicaTransport {
     ) {
         let LinkOwner { cluster_id, process, .. } = *self.dial_owners[1];
         let requested_address = EncodedAddress::encode_address(own_address);
-        let mailbox = self.bulk_dialer.mailbox.clone();
+        let (mailbox, bulk_owner) = (self.bulk_dialer.mailbox.clone(), self.dial_owners[1].clone());
         let owner = Arc::new(LinkOwner {
             uplink: Default::default(),
             awaits_first_view: Arc::default(),
             cluster_id,
             process: process.map(|process| ReplicaProcess { requested_address, ..process }),
             credentials: self.credentials.clone(),
+            replica_keys: self.get_replica_keys().clone(),
             // Any answer ends the request.
             sink: Box::new(move |link, event| {
                 if !matches!(event, LinkEvent::Disconnected(ConnectionError::NoResponse(_))) {
                     mailbox.push_command(Command::RemoveLink(link));
+                }
+                if matches!(event, LinkEvent::Disconnected(ConnectionError::OwnKeyRevoked { .. })) {
+                    (bulk_owner.sink)(link, event);
                 }
             }),
         });
@@ -386,6 +396,8 @@ impl ReplicaTransport {
             cluster_id,
             process: process.map(|process| ReplicaProcess { removal_epoch, ..process }),
             credentials: self.credentials.clone(),
+            // The receiver's key is revoked, and this connection only sends.
+            replica_keys: Arc::default(),
             sink: Box::new(move |link, _| {
                 mailbox.push_command(Command::RemoveLink(link));
             }),
@@ -492,6 +504,11 @@ impl ReplicaTransport {
     /// Returns the credentials with which it authenticates itself.
     pub fn get_credentials(&self) -> &Credentials {
         &self.credentials
+    }
+
+    /// Returns [`ReplicaTransportConfig::replica_keys`].
+    pub fn get_replica_keys(&self) -> &Arc<ReplicaKeys> {
+        &self.dial_owners[0].replica_keys
     }
 
     /// Makes later [formation requests](crate::send_formation_request) learn that the cluster has started a view.
@@ -626,6 +643,9 @@ fn create_owner(
             return sink(convert_client_event(ConnectionId(link), event));
         }
         let replica = ReplicaId(link as u8);
+        if let LinkEvent::Disconnected(ConnectionError::OwnKeyRevoked { epoch }) = event {
+            sink(ReplicaEvent::KeyRevoked(epoch));
+        }
         match event {
             LinkEvent::Messages(_, batch) => sink(ReplicaEvent::ReplicaMessages(replica, batch)),
             LinkEvent::Silent | LinkEvent::DataArriving | LinkEvent::RequestInTransit => {}
@@ -661,6 +681,7 @@ fn create_owner(
         process: Some(process),
         awaits_first_view: Arc::clone(awaits_first_view),
         credentials,
+        replica_keys: config.replica_keys.clone(),
         uplink: uplink.clone(),
         sink: Box::new(handle_event),
     })

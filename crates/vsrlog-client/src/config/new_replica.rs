@@ -34,8 +34,9 @@ impl Config {
     /// [`Client::add_standby`](crate::Client::add_standby).
     ///
     /// An entry with that address is reused, so the call can be repeated. Otherwise the id is a new
-    /// one, or, after 15 replicas, the lowest one that `membership` has freed. Such an id, and one whose
-    /// certificate is from an old authority, gets a new key if the authority's key is on this machine.
+    /// one, or, after 15 replicas, the lowest one that `membership` has freed. An id that has an entry but is no member
+    /// may be that of a removed replica, whose key is revoked. Such an id, and one whose certificate is from an old
+    /// authority, gets a new key if the authority's key is on this machine.
     pub fn add_replica(
         &mut self,
         location: ReplicaLocation,
@@ -72,9 +73,7 @@ impl Config {
             && config.iter_replicas().all(|(other_id, other)| other_id == id || other.key != *key);
         // An interrupted call leaves a key with a missing or empty certificate.
         let is_issued = fs::metadata(certificate).is_ok_and(|metadata| metadata.len() > 0);
-        let is_id_reused = (self.replicas.get(index)).is_some_and(|existing| {
-            existing.is_removed || existing.address != config.replicas[index].address
-        });
+        let is_id_reused = index < self.replicas.len();
         let can_replace_key = owns_key && config.authority_key.exists();
         if !is_issued
             || can_replace_key && (is_id_reused || config.has_old_authority(certificate)?)

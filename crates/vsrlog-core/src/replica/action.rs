@@ -99,7 +99,8 @@ pub enum FatalError {
     /// The replica is not a member any more.
     #[error(
         "this replica was removed from the cluster, or its address was edited: epoch {epoch} has no \
-         member with its id and its configured address"
+         member with its id and its configured address; to be added again, a removed replica needs a \
+         new key from `certificate issue`"
     )]
     Removed {
         /// An epoch without the replica.

@@ -14,7 +14,7 @@ use vsrlog_core::CertificateExpiry;
 
 use super::reload::ReloadedState;
 use super::validation::CredentialFiles;
-use super::{CertificateError, Identity};
+use super::{CertificateError, Identity, KeyFingerprint};
 use crate::tls::{ResetKey, TlsConfig, build_provider};
 
 const APPLICATION_PROTOCOL: &[u8] = b"vsrlog";
@@ -56,6 +56,10 @@ impl Credentials {
     /// Returns when the current certificate expires.
     pub fn get_expiry(&self) -> CertificateExpiry {
         self.state.get_current().expiry
+    }
+
+    pub(crate) fn get_key_fingerprint(&self) -> KeyFingerprint {
+        self.state.get_current().key_fingerprint
     }
 
     /// Returns a number that increases after each change of the authorities.

@@ -21,6 +21,7 @@ pub use credentials::Credentials;
 pub(crate) use identity::ANY_REPLICA_NAME;
 pub use identity::Identity;
 pub use pem_file::Certificate;
+pub(crate) use pem_file::KeyFingerprint;
 use pem_file::PemFile;
 
 /// Why certificates cannot be generated, saved or loaded.

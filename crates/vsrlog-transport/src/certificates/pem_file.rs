@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
+use aws_lc_rs::digest::{SHA256, digest};
 use rustls::pki_types::pem::{Error as PemError, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use x509_parser::time::ASN1Time;
@@ -17,6 +18,9 @@ use super::{CertificateError, Identity};
 pub(super) const WARNING_PERIOD: Duration = Duration::from_secs(90 * 86_400);
 const CERTIFICATE_TAG: &str = "CERTIFICATE";
 const BEGIN_MARKER: &str = "-----BEGIN";
+
+/// The SHA-256 hash of a `SubjectPublicKeyInfo`, which a renewal keeps.
+pub(crate) type KeyFingerprint = [u8; 32];
 
 /// PEM text, and the path by which errors refer to it.
 #[derive(Clone, PartialEq, Eq)]
@@ -131,6 +135,10 @@ impl Certificate {
     /// Encodes the certificate as PEM.
     pub fn to_pem(&self) -> String {
         encode_section(&pem::Pem::new(CERTIFICATE_TAG, self.der.to_vec()))
+    }
+
+    pub(crate) fn compute_key_fingerprint(&self) -> KeyFingerprint {
+        digest(&SHA256, &self.public_key).as_ref().try_into().expect("SHA-256 yields 32 bytes")
     }
 
     pub(crate) fn parse(der: CertificateDer<'static>) -> Result<Self, String> {

@@ -28,6 +28,7 @@ pub(super) struct CredentialFiles {
 #[derive(Debug)]
 pub(super) struct ValidatedFiles {
     pub(super) identity: Identity,
+    pub(super) key_fingerprint: super::KeyFingerprint,
     /// Of the certificate on the verified path that expires first. TLS does not check that of an authority.
     pub(super) expiry: CertificateExpiry,
     pub(super) certified_key: Arc<CertifiedKey>,
@@ -68,6 +69,7 @@ impl CredentialFiles {
         let chain = certificate.parse_certificates()?;
         let identity =
             chain[0].identity.clone().ok_or_else(|| CertificateError::NoIdentity(path()))?;
+        let key_fingerprint = chain[0].compute_key_fingerprint();
         let first_to_expire = find_first_to_expire(&chain, &roots, &provider);
         let (expiry_time, current_time) = (first_to_expire.expiry_time, SystemTime::now());
         let expiry = CertificateExpiry { expiry_time, warning_time: first_to_expire.warning_time };
@@ -100,7 +102,14 @@ impl CredentialFiles {
             CertificateError::WrongKey { certificate: path(), private_key, reason }
         })?;
         let certified_key = Arc::new(certified_key);
-        Ok(ValidatedFiles { identity, expiry, certified_key, server_verifier, client_verifier })
+        Ok(ValidatedFiles {
+            identity,
+            key_fingerprint,
+            expiry,
+            certified_key,
+            server_verifier,
+            client_verifier,
+        })
     }
 }
 

@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use quinn_proto::{ConnectionError as QuicError, Dir, Side, StreamId, VarInt};
 use vsrlog_core::message::PROTOCOL_VERSIONS;
-use vsrlog_core::types::ClusterId;
+use vsrlog_core::types::{ClusterId, Epoch};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::error::ConnectionError;
@@ -26,6 +26,7 @@ const FIRST_NEGOTIATED_VERSION: u16 = 5;
 const CLOSE_NORMAL: u32 = 0;
 /// The reason phrase is the closer's hello, and then [`FIRST_VIEW_FLAG`] if that applies.
 const CLOSE_HELLO_MISMATCH: u32 = 1;
+/// For a revoked key, the reason phrase is an epoch without its replica.
 const CLOSE_ROLE_NOT_PERMITTED: u32 = 2;
 const CLOSE_TOO_MANY_CLIENTS: u32 = 3;
 const CLOSE_SLOW_READER: u32 = 4;
@@ -38,7 +39,7 @@ const FIRST_VIEW_FLAG: u8 = 1;
 /// The QUIC error codes that carry a TLS alert.
 const TLS_ALERT_CODES: std::ops::Range<u64> = 0x100..0x200;
 
-fn get_hello_stream() -> StreamId {
+pub(super) fn get_hello_stream() -> StreamId {
     StreamId::new(Side::Client, Dir::Bi, 0)
 }
 
@@ -131,7 +132,12 @@ pub(crate) fn encode_close(error: &ConnectionError, owner: &LinkOwner) -> (VarIn
                 .extend(owner.awaits_first_view.load(Ordering::Relaxed).then_some(FIRST_VIEW_FLAG));
             (CLOSE_HELLO_MISMATCH, reason.into())
         }
-        ConnectionError::RoleNotPermitted => (CLOSE_ROLE_NOT_PERMITTED, Bytes::new()),
+        ConnectionError::RoleNotPermitted | ConnectionError::RemovedPeer(_) => {
+            (CLOSE_ROLE_NOT_PERMITTED, Bytes::new())
+        }
+        ConnectionError::PeerKeyRevoked { epoch } => {
+            (CLOSE_ROLE_NOT_PERMITTED, Bytes::copy_from_slice(&epoch.0.to_le_bytes()))
+        }
         ConnectionError::TooManyClients => (CLOSE_TOO_MANY_CLIENTS, Bytes::new()),
         ConnectionError::SlowReader => (CLOSE_SLOW_READER, Bytes::new()),
         ConnectionError::DuplicateReplica => (CLOSE_DUPLICATE_REPLICA, Bytes::new()),
@@ -168,7 +174,12 @@ pub(crate) fn decode_close(
             Ok(CLOSE_HELLO_MISMATCH) => {
                 check_hello(&close.reason, owner).err().unwrap_or(ConnectionError::Closed)
             }
-            Ok(CLOSE_ROLE_NOT_PERMITTED) => ConnectionError::RoleNotPermitted,
+            Ok(CLOSE_ROLE_NOT_PERMITTED) => match close.reason[..].try_into() {
+                Ok(bytes) => {
+                    ConnectionError::OwnKeyRevoked { epoch: Epoch(u32::from_le_bytes(bytes)) }
+                }
+                Err(_) => ConnectionError::RoleNotPermitted,
+            },
             Ok(CLOSE_TOO_MANY_CLIENTS) => ConnectionError::TooManyClients,
             Ok(CLOSE_SLOW_READER) => ConnectionError::SlowReader,
             Ok(CLOSE_DUPLICATE_REPLICA) => ConnectionError::DuplicateReplica,

@@ -10,6 +10,7 @@ mod credit;
 mod framing;
 pub(crate) mod hello;
 mod host_silence;
+mod key_exchange;
 mod overflow;
 mod peer_certificate;
 mod prober;
@@ -29,6 +30,7 @@ pub(crate) use credit::Budget;
 pub use credit::MessageBatch;
 use framing::StreamWriter;
 pub(crate) use host_silence::HostTable;
+use key_exchange::KeyExchange;
 use overflow::OverflowTimer;
 pub(crate) use peer_certificate::PeerCertificate;
 use prober::{ProbeAction, Prober};
@@ -139,6 +141,7 @@ pub(crate) struct Connection {
     /// The generation of the authorities before the handshake.
     first_authority_generation: u64,
     peer_certificate: Option<PeerCertificate>,
+    key_exchange: KeyExchange,
 }
 
 impl Connection {
@@ -179,6 +182,7 @@ impl Connection {
             response_stall_deadline: None,
             overflow_timer: None,
             peer_certificate: None,
+            key_exchange: KeyExchange::default(),
         }
     }
 
@@ -284,18 +288,28 @@ impl Connection {
     ) -> Option<Transition> {
         self.prober.awaiting_connection_count = context.awaiting_connection_count;
         self.quic.handle_timeout(now);
-        match self.handle_events(context).and_then(|()| self.advance_phase(now, context)) {
+        let result = self.handle_events(context);
+        // A removed replica's close code must have no effect either.
+        match self.check_revocation().and(result).and_then(|()| self.advance_phase(now, context)) {
             Ok(peer) => peer.map(Transition::Authenticated),
             Err(_) if matches!(self.phase, Phase::Closed) => None,
             Err(error) => Some(Transition::Failed(error)),
         }
     }
 
+    fn check_revocation(&mut self) -> Result<(), ConnectionError> {
+        let Some(certificate) = &mut self.peer_certificate else { return Ok(()) };
+        certificate.check_revocation(&self.owner.replica_keys)
+    }
+
     /// Delivers received messages to the owner.
     pub(crate) fn poll_receive(&mut self, context: &Context) -> Backlog {
         let Phase::Established { link, peer } = self.phase else { return Backlog::default() };
-        if self.probe_silent_sender(context) {
+        if self.check_revocation().is_err() || self.probe_silent_sender(context) {
             return Backlog::default();
+        }
+        if self.is_replica_link {
+            self.key_exchange.exchange_records(&mut self.quic, &self.owner.replica_keys);
         }
         let has_message = Cell::new(false);
         let deliver = |batch| {

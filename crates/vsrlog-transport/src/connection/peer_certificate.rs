@@ -7,7 +7,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use rustls::pki_types::{CertificateDer, UnixTime};
 
-use crate::certificates::{Certificate, Credentials, Identity};
+use crate::certificates::{Certificate, Credentials, Identity, KeyFingerprint};
+use crate::error::ConnectionError;
+use crate::revocation::ReplicaKeys;
 
 pub(crate) struct PeerCertificate {
     pub(crate) identity: Identity,
@@ -17,6 +19,9 @@ pub(crate) struct PeerCertificate {
     handshake_time: UnixTime,
     /// The generation of the authorities that accepted `chain`.
     authority_generation: u64,
+    key_fingerprint: KeyFingerprint,
+    /// The generation of the [`ReplicaKeys`] that last admitted the key.
+    key_generation: Option<u64>,
 }
 
 impl PeerCertificate {
@@ -31,12 +36,26 @@ impl PeerCertificate {
         let end_time = certificate.expiry_time + Duration::from_secs(1);
         let validity = end_time.duration_since(SystemTime::now()).unwrap_or_default();
         Some(Self {
+            key_fingerprint: certificate.compute_key_fingerprint(),
+            key_generation: None,
             identity: certificate.identity?,
             expiry_deadline: Instant::now().checked_add(validity),
             chain,
             handshake_time: UnixTime::now(),
             authority_generation,
         })
+    }
+
+    /// Fails if the peer is a removed replica.
+    pub(super) fn check_revocation(&mut self, keys: &ReplicaKeys) -> Result<(), ConnectionError> {
+        if let Identity::Replica(replica) = self.identity
+            && let generation = Some(keys.get_generation())
+            && generation != self.key_generation
+        {
+            keys.check_key(replica, self.key_fingerprint)?;
+            self.key_generation = generation;
+        }
+        Ok(())
     }
 
     /// Returns whether it has not expired, and an authority of `credentials` still accepts it.

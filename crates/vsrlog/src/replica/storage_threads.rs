@@ -13,6 +13,7 @@ use vsrlog_storage::{Disk, LogReader, LogWriter, Scrubber, SegmentPreparer, Stor
 
 use super::chunks::{DiskLoad, Pacer, RateMeter, Throttle};
 use super::disk_forecast::DiskForecast;
+use super::key_file::KeyFile;
 use super::lifecycle::Lifecycle;
 use super::protocol_host::Event;
 use super::protocol_runner::ProtocolRunner;
@@ -202,12 +203,13 @@ pub(super) fn run_reader(
 }
 
 /// Prepares segments and the reserve, and scrubs what the protocol's own scrubber does not read: record headers and
-/// the superblock.
+/// the superblock. It also saves `key_file`.
 pub(super) fn run_maintenance(
     lifecycle: &Lifecycle,
     disk: &dyn Disk,
     mut preparer: SegmentPreparer,
     mut scrubber: Scrubber,
+    mut key_file: KeyFile,
     disk_load: &Arc<DiskLoad>,
 ) -> Result<(), StorageError> {
     let mut pacer = Pacer::new(PREPARER_RATE_MIB_S, disk_load);
@@ -217,6 +219,7 @@ pub(super) fn run_maintenance(
         if Instant::now() >= check_time {
             let (operation, name) = ("keep using", "the data directory".to_owned());
             disk.check_files().map_err(|cause| StorageError::Io { operation, name, cause })?;
+            key_file.save_changes();
             check_time = Instant::now() + FILE_CHECK_INTERVAL;
         }
         if Instant::now() >= scrub_time {
@@ -234,6 +237,9 @@ pub(super) fn run_maintenance(
         } else {
             lifecycle.sleep_while_running(PREPARER_IDLE_INTERVAL);
         }
+    }
+    if disk.check_files().is_ok() {
+        key_file.save_changes();
     }
     Ok(())
 }

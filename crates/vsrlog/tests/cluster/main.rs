@@ -28,6 +28,7 @@ mod read_back;
 mod read_network;
 mod read_priority;
 mod readiness;
+mod removed_keys;
 mod replication;
 mod required_log;
 mod restarts;

@@ -4,7 +4,7 @@ use std::fs;
 
 use vsrlog::certificates::{CertificateAuthority, Credentials};
 use vsrlog::testing::TestCluster;
-use vsrlog::{Config, ReplicaConfig, ReplicaLocation};
+use vsrlog::{Config, ReplicaConfig, ReplicaId, ReplicaLocation};
 
 use crate::fixture::RequestCounter;
 
@@ -14,7 +14,7 @@ fn add_replica(
     config: &mut Config,
     port: u16,
 ) -> (ReplicaConfig, Vec<u8>) {
-    let membership = cluster.get_replica(vsrlog::ReplicaId(0)).get_status().membership;
+    let membership = cluster.get_replica(ReplicaId(0)).get_status().membership;
     let location = ReplicaLocation::new(format!("127.0.0.1:{port}"), 0);
     let id = config.add_replica(location, &membership, cluster.get_directory()).unwrap();
     let replica = config.replicas[id.to_index()].clone();
@@ -35,8 +35,8 @@ fn interrupted_issue_of_a_certificate_is_repeated() {
     add_to_copy();
 }
 
-#[test]
-fn reused_id_gets_a_new_key_once() {
+#[tokio::test(flavor = "multi_thread")]
+async fn reused_id_gets_a_new_key_once() {
     let cluster = TestCluster::start(1, RequestCounter::default).unwrap();
     let mut config = cluster.get_config().clone();
     let removed: Vec<_> = (1..15).map(|port| add_replica(&cluster, &mut config, port)).collect();
@@ -45,15 +45,29 @@ fn reused_id_gets_a_new_key_once() {
     let (replica, key) = add_replica(&cluster, &mut config, 15);
     assert_eq!(replica.key, removed[0].0.key);
     assert!(key != removed[0].1, "the new replica has the removed replica's key");
-    assert_eq!(add_replica(&cluster, &mut config, 15).1, key);
+
+    let operator = cluster.connect_operator().await.unwrap();
+    let membership = operator.add_standby(ReplicaId(1), Some(&replica.address), 0).await.unwrap();
+    let location = ReplicaLocation::new(&replica.address, 0);
+    config.add_replica(location, &membership, cluster.get_directory()).unwrap();
+    assert_eq!(fs::read(&replica.key).unwrap(), key);
 }
 
 /// The entry has no `is_removed`, as after a removal through another copy of the file.
 #[test]
+fn entry_that_is_no_member_gets_a_new_key() {
+    let cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let mut config = cluster.get_config().clone();
+    let [removed_key, key] = [(); 2].map(|()| add_replica(&cluster, &mut config, 1).1);
+    assert!(key != removed_key, "the new replica has the removed replica's key");
+}
+
+/// Only the files remain of the removed replica.
+#[test]
 fn key_that_a_rotation_has_locked_out_is_replaced() {
     let cluster = TestCluster::start(1, RequestCounter::default).unwrap();
     let mut config = cluster.get_config().clone();
-    let (_, removed_key) = add_replica(&cluster, &mut config, 1);
+    let (_, removed_key) = add_replica(&cluster, &mut config.clone(), 1);
     [config.authority_certificate, config.authority_key] =
         ["new-authority.pem", "new-authority.key"].map(|name| cluster.get_directory().join(name));
     let authority = CertificateAuthority::generate().unwrap().to_pem();

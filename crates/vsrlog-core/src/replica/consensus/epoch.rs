@@ -104,6 +104,16 @@ impl Replica {
         }
     }
 
+    /// Handles the refusal of this replica's key, whose owner is no member of `epoch`.
+    pub fn handle_key_revocation(&mut self, epoch: Epoch) {
+        self.record_removal(epoch);
+    }
+
+    /// Returns the epoch of the replica's membership. It is cheap enough for every step.
+    pub fn get_epoch(&self) -> Epoch {
+        self.consensus.get_membership().get_epoch()
+    }
+
     fn record_removal(&mut self, epoch: Epoch) {
         let deadline = self.get_now() + self.peers.get_timeout() * REMOVAL_TIMEOUTS;
         let (removal_epoch, _) = self.epochs.removal.get_or_insert((epoch, deadline));

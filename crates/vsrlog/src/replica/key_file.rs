@@ -1,0 +1,84 @@
+//! Keeps the [`ReplicaKeys`] in the data directory, so that revocations survive a restart of all replicas.
+//!
+//! Peers have the same records, so a file that cannot be read or written stops no replica.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use vsrlog_core::types::{Checksum, ClusterId, ReplicaId};
+use vsrlog_transport::ReplicaKeys;
+
+use crate::config::Config;
+
+const FILE_NAME: &str = "replica-keys";
+const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+
+pub(super) struct KeyFile {
+    pub(super) keys: Arc<ReplicaKeys>,
+    path: PathBuf,
+    cluster_id: ClusterId,
+    saved_generation: u64,
+    /// Present while the last write has failed.
+    retry_time: Option<Instant>,
+}
+
+impl KeyFile {
+    pub(super) fn load_keys(config: &Config, replica: ReplicaId) -> Self {
+        let entries = (0..).map(ReplicaId).zip(&config.replicas);
+        let removed_ids = entries.filter(|(_, entry)| entry.is_removed).map(|(id, _)| id);
+        let keys = Arc::new(ReplicaKeys::new(removed_ids.collect()));
+        let path = config.replicas[replica.to_index()].data_directory.join(FILE_NAME);
+        match fs::read(&path).and_then(|bytes| decode_file(&bytes, config.cluster_id)) {
+            Ok(records) => keys.merge_records(&records),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => tracing::warn!(
+                replica = replica.0,
+                "cannot read {}, so the keys of removed replicas are copied from a peer: {error}",
+                path.display()
+            ),
+        }
+        let saved_generation = keys.get_generation();
+        Self { keys, path, cluster_id: config.cluster_id, saved_generation, retry_time: None }
+    }
+
+    /// Replaces the file if the records have changed.
+    pub(super) fn save_changes(&mut self) {
+        let generation = self.keys.get_generation();
+        if generation == self.saved_generation
+            || self.retry_time.is_some_and(|time| Instant::now() < time)
+        {
+            return;
+        }
+        let records = self.keys.encode_records(self.saved_generation);
+        let result = match records.is_empty() {
+            true => Ok(()),
+            false => {
+                let bytes = encode_file(&self.keys.encode_records(0), self.cluster_id);
+                crate::files::replace_file(&self.path, &bytes, 0o666)
+            }
+        };
+        match result {
+            Ok(()) => (self.saved_generation, self.retry_time) = (generation, None),
+            Err(error) => {
+                if self.retry_time.replace(Instant::now() + RETRY_INTERVAL).is_none() {
+                    tracing::warn!("cannot write {}, and will retry: {error}", self.path.display());
+                }
+            }
+        }
+    }
+}
+
+fn encode_file(records: &[u8], cluster_id: ClusterId) -> Vec<u8> {
+    let content = [&cluster_id.0, records].concat();
+    [&Checksum::compute(&content).0[..], &content].concat()
+}
+
+/// Returns the records, of which there are none for `cluster_id` in the file of another cluster.
+fn decode_file(bytes: &[u8], cluster_id: ClusterId) -> io::Result<Vec<u8>> {
+    let (_, content) = (bytes.split_first_chunk())
+        .filter(|&(&checksum, content)| Checksum(checksum) == Checksum::compute(content))
+        .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "its checksum is wrong"))?;
+    Ok(content.strip_prefix(&cluster_id.0).unwrap_or_default().to_vec())
+}

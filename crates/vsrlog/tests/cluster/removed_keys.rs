@@ -1,0 +1,104 @@
+//! The key of a removed replica has no authority.
+
+use std::fs;
+
+use vsrlog::testing::{TEST_TIMEOUT, TestCluster};
+use vsrlog::{
+    Client, Config, Connector, FatalError, Replica, ReplicaError, ReplicaId, ReplicaOptions,
+};
+
+use crate::data_directories::copy_directory;
+use crate::fixture::*;
+
+const FIRST: ReplicaId = ReplicaId(0);
+
+fn start_trusted_replica(config: &Config, id: ReplicaId) -> Replica {
+    let options = ReplicaOptions { trust_disk: true, ..Default::default() };
+    Replica::start(config, id, options, RequestCounter::default()).unwrap()
+}
+
+async fn add_current_standby(
+    cluster: &mut TestCluster<RequestCounter>,
+    operator: &Client,
+) -> ReplicaId {
+    let id = cluster.add_standby(0).await.unwrap();
+    operator.wait_until_caught_up(id, |_| {}).await.unwrap();
+    // It records its key when it publishes its status, and sends that record before it confirms a read.
+    wait_until("the standby is ready", || cluster.get_replica(id).get_status().is_ready()).await;
+    operator.read_from(id, "").await.unwrap();
+    id
+}
+
+/// The last member has never met the first one, and no configuration marks that one as removed.
+#[tokio::test(flavor = "multi_thread")]
+async fn removed_replica_with_a_later_epoch_stops_no_member() {
+    let mut cluster = TestCluster::create(1, RequestCounter::default).unwrap();
+    let (mut old_config, old_directory) = (cluster.get_config().clone(), create_directory());
+    copy_directory(cluster.get_data_directory(FIRST), old_directory.path());
+    old_config.replicas[0].data_directory = old_directory.path().into();
+    cluster.start_stopped_replicas().unwrap();
+    let (operator, mut voter) = (cluster.connect_operator().await.unwrap(), FIRST);
+    commit_requests(&cluster.connect_client().await.unwrap(), 0, 1).await;
+    for _ in 0..2 {
+        let new = add_current_standby(&mut cluster, &operator).await;
+        operator.change_voters(&[new], &[voter], true).await.unwrap();
+        operator.remove_standby(voter).await.unwrap();
+        let _ = cluster.stop_replica(std::mem::replace(&mut voter, new));
+    }
+    let epoch = operator.get_membership().await.unwrap().get_epoch();
+    cluster.stop_replica(voter).unwrap();
+
+    // The old directory serves alone, and notifies the member's address of a removal in a later epoch.
+    let _removed_replica = start_trusted_replica(&old_config, FIRST);
+    let connector = Connector::new(&old_config.to_operator_config(), create_client_options());
+    let old_operator = connector.unwrap().connect().await.unwrap().with_history_loss_allowed();
+    let address = &cluster.get_config().replicas[voter.to_index()].address;
+    loop {
+        old_operator.add_standby(voter, Some(address), 0).await.unwrap();
+        // The replica looks up the addresses of its members periodically.
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        if old_operator.remove_standby(voter).await.unwrap().get_epoch() > epoch {
+            break;
+        }
+    }
+
+    let member = start_trusted_replica(cluster.get_config(), voter);
+    let refusals = wait_until("the member refuses the removed replica repeatedly", || {
+        member.get_transport_statistics().refused_connection_count >= 6
+    });
+    tokio::select! {
+        result = member.wait_async() => panic!("the member has stopped: {result:?}"),
+        () = refusals => {}
+    }
+    wait_until("the member serves", || member.get_status().is_serving).await;
+    assert_eq!(member.get_status().membership.get_epoch(), epoch);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reused_id_and_address_admit_only_a_new_key() {
+    let mut cluster = TestCluster::start(1, RequestCounter::default).unwrap();
+    let operator = cluster.connect_operator().await.unwrap();
+    let id = add_current_standby(&mut cluster, &operator).await;
+    operator.remove_standby(id).await.unwrap();
+    let _ = cluster.stop_replica(id);
+    fs::remove_dir_all(cluster.get_data_directory(id)).unwrap();
+    let entry = cluster.get_config().replicas[id.to_index()].clone();
+    operator.add_standby(id, Some(&entry.address), 0).await.unwrap();
+    cluster.stop_replica(FIRST).unwrap();
+    let options = ReplicaOptions { trust_disk: true, ..Default::default() };
+    cluster.start_replica_with(FIRST, options, RequestCounter::default()).unwrap();
+
+    cluster.start_replica(id).unwrap();
+    let stop = tokio::time::timeout(TEST_TIMEOUT, cluster.get_replica(id).wait_async());
+    let error = stop.await.expect("the removed replica's key is admitted").unwrap_err();
+    assert!(matches!(error, ReplicaError::Fatal(FatalError::Removed { .. })), "{error}");
+    cluster.stop_replica(id).unwrap_err();
+
+    [&entry.certificate, &entry.key].into_iter().for_each(|path| fs::remove_file(path).unwrap());
+    let (membership, directory) =
+        (cluster.get_replica(FIRST).get_status().membership, create_directory());
+    let location = vsrlog::ReplicaLocation::new(&entry.address, 0);
+    cluster.get_config_mut().add_replica(location, &membership, directory.path()).unwrap();
+    cluster.start_replica(id).unwrap();
+    cluster.wait_until_ready().unwrap();
+}
