@@ -541,3 +541,32 @@ fn chunk_with_an_invalid_format_is_a_fatal_error() {
         assert!(matches!(result, Err(CheckpointError::Fatal(_))), "key {key:#x}: {result:?}");
     }
 }
+
+#[test]
+fn chunk_of_a_wrapper_is_kept_or_fails_its_checkpoint() {
+    let offsets = [0, 1 << 92, 1 << 109, 1 << 122, 1 << 123, (1 << 124) - 1];
+    for key in (0..16).flat_map(|kind| offsets.map(|offset| kind << 124 | offset)) {
+        let mut ledger = TestLedger::new();
+        let mut writer = CheckpointWriter::new(&ledger.checkpoint);
+        writer.set_format(ledger.format);
+        ledger.ledger.capture().write_to(&mut writer).unwrap();
+        writer.write_chunk(key, b"setting").unwrap();
+        ledger.checkpoint = match writer.finish_checkpoint() {
+            Ok((checkpoint, _)) => checkpoint,
+            Err(error) => {
+                assert!(error.to_string().contains(&format!("{key:#x}")), "{error}");
+                assert!(key >= 1 << 124 && key != u128::MAX, "key {key:#x} is refused");
+                continue;
+            }
+        };
+        ledger.ledger.finish_checkpoint();
+        for _ in 0..3 {
+            ledger.restore_checkpoint();
+            ledger.now_ms += 2 * DAY_MS;
+            let transfer = build_transfer(ledger.now_ms, 0);
+            assert_eq!(ledger.create_transfer(transfer), TransferResult::Ok);
+            ledger.take_checkpoint();
+            assert_eq!(ledger.checkpoint.read_chunk(key), Ok("setting".into()), "key {key:#x}");
+        }
+    }
+}

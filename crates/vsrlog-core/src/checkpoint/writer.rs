@@ -135,8 +135,9 @@ impl<'a> CheckpointWriter<'a> {
         self.manifest.entries.remove(&(Section::Chunks, key));
     }
 
-    /// Lets only `write_chunks` change the chunks under `key_ranges`. Any other change there fails the checkpoint.
-    pub(crate) fn write_reserved_chunks(
+    /// Lets only `write_chunks` change the chunks under `key_ranges`. Any other change there fails the checkpoint, so a
+    /// [wrapper](crate::wrapper::Wrapper) cannot store a chunk that this state machine would later misread or remove.
+    pub fn write_reserved_chunks(
         &mut self,
         key_ranges: &[RangeInclusive<u128>],
         write_chunks: impl FnOnce(&mut Self) -> Result<(), CheckpointError>,

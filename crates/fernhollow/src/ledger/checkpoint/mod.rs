@@ -14,6 +14,7 @@ mod runs;
 mod total_chunks;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use serde::{Deserialize, Serialize};
@@ -27,11 +28,13 @@ pub(super) use self::total_chunks::{
     GROUP_ACCOUNTS, TotalWriter, decode_run, encode_run, iter_block_starts,
 };
 use super::account_fields::FieldTable;
+use super::accounts::MAX_ACCOUNT_COUNT;
 use super::first_format::{self, FirstFormatIds};
 use super::history::{ClosedIds, FutureRecords, IdWindow, RecordRange, Span, list_period_spans};
 use super::id_filter::{FilterBuilder, IdFilter, find_late_start_ms};
 use super::journal::{
-    HistoryEdits, IndexChanges, JournalChanges, JournalState, SampleLog, WriteTimes, write_copy,
+    HistoryEdits, IndexChanges, JournalChanges, JournalState, SampleLog, WriteTimes,
+    get_open_run_keys, write_copy,
 };
 use super::tables::{TableHeader, TableSnapshot, Tables};
 use super::user_data::UserDataTable;
@@ -104,6 +107,34 @@ struct LedgerSnapshot {
 
 impl Snapshot for LedgerSnapshot {
     fn write_to(&mut self, writer: &mut CheckpointWriter<'_>) -> Result<(), CheckpointError> {
+        let has_first_format =
+            writer.get_format() == FIRST_FORMAT || self.previous_journal.has_first_format_ids();
+        writer.write_reserved_chunks(&list_reserved_keys(has_first_format), |writer| {
+            self.write_state(writer)
+        })
+    }
+}
+
+/// Returns the keys of all ordinary chunks that a ledger of any size reads or writes.
+fn list_reserved_keys(has_first_format: bool) -> Vec<RangeInclusive<u128>> {
+    let last_group = MAX_ACCOUNT_COUNT as usize / GROUP_ACCOUNTS - 1;
+    let get_keys_through =
+        |kind: ChunkKind, last: Group| kind.compose_key(0)..=*last.get_keys_from(0).end();
+    let mut keys = vec![
+        get_keys_through(ChunkKind::Fields, TableGroup::Statuses.get_group(last_group)),
+        get_keys_through(ChunkKind::Totals, Group::new(ChunkKind::Totals, last_group as u64)),
+        ChunkKind::OpenIndex.get_keys(),
+        ChunkKind::WideOpenIndex.get_keys(),
+        get_open_run_keys(last_group),
+    ];
+    if has_first_format {
+        keys.push(ChunkKind::FirstDenseIds.compose_key(0)..=*ChunkKind::Imports.get_keys().end());
+    }
+    keys
+}
+
+impl LedgerSnapshot {
+    fn write_state(&mut self, writer: &mut CheckpointWriter<'_>) -> Result<(), CheckpointError> {
         let window = self.window.lock().map_err(CheckpointError::from_cause)?.clone();
         self.fields.write_chunks(writer, self.previous.account_count)?;
         self.user_data.write_chunks(writer, self.previous.account_count)?;
@@ -128,9 +159,7 @@ impl Snapshot for LedgerSnapshot {
         let _ = self.written_journal.set((Arc::new(journal), Arc::new(filter)));
         Ok(())
     }
-}
 
-impl LedgerSnapshot {
     fn write_totals(
         &self,
         writer: &mut CheckpointWriter<'_>,

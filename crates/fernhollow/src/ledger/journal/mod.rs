@@ -30,7 +30,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use vsrlog::{CheckpointError, CheckpointWriter};
 
-pub(super) use self::account_index::{AccountScan, IndexCache, IndexChanges};
+pub(super) use self::account_index::{AccountScan, IndexCache, IndexChanges, get_open_run_keys};
 pub(super) use self::balances::TransferAdder;
 pub(super) use self::chunk_cache::ChunkCache;
 use self::deletion_results::SampledOps;
@@ -144,6 +144,10 @@ impl JournalState {
     /// Returns the last op whose transfers are not in the journal because release 0.1.0 stored them.
     pub(super) fn get_first_format_last_op(&self) -> u64 {
         self.first_format.map_or(0, |ids| ids.last_op)
+    }
+
+    pub(super) fn has_first_format_ids(&self) -> bool {
+        self.first_format.is_some()
     }
 
     /// Returns the last op that an import needs from the log, or 0. It is `u64::MAX` while the log may still have

@@ -87,6 +87,8 @@ pub(super) struct RunKeys {
 
 const OP_SHIFT: u32 = 50;
 const MAX_OP: u64 = (1 << 60) - 1;
+/// No run has 2^24 - 256 chunks. The higher suffixes leave `u128::MAX` and the keys near it to wrappers.
+const MAX_SUFFIX: u64 = (1 << OP_SHIFT) - (1 << 16) - 1;
 
 impl RunKeys {
     pub(super) fn compose_key(self, op: u64, suffix: u64) -> u128 {
@@ -97,8 +99,14 @@ impl RunKeys {
 
     /// Returns the keys of the runs whose op is in `ops`.
     pub(super) fn get_keys(self, ops: RangeInclusive<u64>) -> RangeInclusive<u128> {
-        self.compose_key(*ops.start(), 0)..=self.compose_key(*ops.end(), (1 << OP_SHIFT) - 1)
+        self.compose_key(*ops.start(), 0)..=self.compose_key(*ops.end(), MAX_SUFFIX)
     }
+}
+
+/// Returns the keys of the open runs of all groups through `last_group`.
+pub(in crate::ledger) fn get_open_run_keys(last_group: usize) -> RangeInclusive<u128> {
+    let [first, last] = [0, last_group].map(|group| RunKeys { group, is_open: true });
+    first.compose_key(0, 0)..=last.compose_key(MAX_OP, MAX_SUFFIX)
 }
 
 /// Turns `suffix`, which is that of the first chunk of a run, into that of the chunk at `index`.

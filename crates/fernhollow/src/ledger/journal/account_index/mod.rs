@@ -12,5 +12,6 @@ mod writer;
 
 pub(in crate::ledger) use self::backfill::{BackfillProgress, UnsavedPart};
 pub(in crate::ledger) use self::cache::IndexCache;
+pub(in crate::ledger) use self::chunks::get_open_run_keys;
 pub(in crate::ledger) use self::reader::AccountScan;
 pub(in crate::ledger) use self::writer::IndexChanges;
