@@ -65,3 +65,19 @@ field is lost, but it can prove that none is.
 | **Field sizes from the serializer, and struct sizes from the decoder** | Chosen. A field on the serializer's own stack is a computed value, and is refused too. |
 
 The state with the fixed hasher above has a custom `Serialize`, so it needs `total_cmp` again. Its iterator is still recognized in replies.
+
+## Padding
+
+A tester (a model) then showed that the refusal [stops a correct cluster](bugs/break-restore-3-nan-stops-correct-state.md). Compare `{ mean: f64, count: u32 }` with the
+same struct and a `#[serde(skip)] cents: u32`. Both have the same size, alignment, niches and field offsets, and make the same calls of a `Serializer` and a `Deserializer`.
+With a NaN, both are unequal to everything. Safe code with the bounds of a state can observe nothing else, so it accepts both or refuses both. Only the last option was built.
+
+| Option | Result |
+|---|---|
+| Refuse only a struct that is larger than its serialized fields and their padding | It stops few correct programs, and silently loses the `cents`. |
+| Replace the NaNs before the comparison | That is possible only in a decoding, which has lost the field already. The original is behind shared references. |
+| Copy the unserialized bytes of the original into such a decoding, and compare it with another one | It is exact for a struct. It needs `unsafe` code whose soundness depends on the application's `Serialize`. |
+| Require `Debug`, and compare its output | It shows skipped fields and variants. Every state and table without it stops compiling, also those without a float. |
+| Refuse at the start every type that could hold an unverifiable NaN | Nothing stops later, but nearly every program with a float is refused, and `serde` hides the types below `tag`, `untagged` and `flatten`. |
+| Keep serving, and save no checkpoint while the NaN is present | A NaN that stays fills the log. It does not help a table, which loses the field at the write. |
+| **Keep the refusal for every stored value, and also check a restored state** | Chosen. Nothing is lost, and an upgrade fails at its first replica. A new NaN can still stop a correct cluster. |

@@ -13,7 +13,9 @@ def check_totals():
     for case, request in {"skip": {"AddSkippedCents": 500}, "untagged": {"AddDollars": 5}}.items():
         cluster = Cluster(case, "float_services", SERVICE="stored_wallet").create_files(3)
         cluster.start_replicas(range(3)).wait_until_ready()
-        cluster.run_command("submit", json.dumps({"SetRatings": [4] if IS_CONTROL else []}))
+        ratings = json.dumps({"SetRatings": [4] if IS_CONTROL else []})
+        if cluster.run_command("submit", ratings, check=IS_CONTROL).returncode:
+            assert any("total_cmp" in cluster.read_log(replica) for replica in range(3))
         is_confirmed = (
             cluster.run_command("submit", json.dumps(request), check=False).returncode == 0
         )

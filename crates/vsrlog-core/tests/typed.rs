@@ -3,7 +3,10 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::hash::{BuildHasherDefault, DefaultHasher};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr, SocketAddrV6};
+use std::num::{NonZeroU8, Wrapping};
 use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -792,6 +795,13 @@ fn state_with_a_nan_is_refused_if_it_may_have_data_that_is_not_serialized() {
     assert_all_refused(Variant::Tuple(1, 500));
     assert_all_refused(Rounded(150));
     assert_all_refused(Computed(150));
+
+    let mut exhausted_range = 1..=1_u64;
+    exhausted_range.next();
+    assert_all_refused(exhausted_range);
+    let address = SocketAddrV6::new(Ipv6Addr::LOCALHOST, 1, 7, 0);
+    assert_all_refused(address);
+    assert_all_refused(SocketAddr::V6(address));
 }
 
 #[test]
@@ -809,6 +819,27 @@ fn state_with_a_nan_is_stored_if_all_of_it_is_serialized() {
     assert!(is_storable(BTreeMap::from([(1_u8, vec![f32::NAN])])));
     assert!(is_storable(statistics));
     assert!(is_storable(Terms { limit: BTreeMap::from([(1_u8, vec![Some(pair), None])]) }));
+    assert!(is_storable((f64::NAN, Duration::MAX, UNIX_EPOCH, 0..1, IpAddr::from([1; 4]))));
+    assert!(is_storable((
+        f64::NAN,
+        NonZeroU8::MAX,
+        Wrapping(1),
+        Cow::from("a"),
+        HashSet::from([1])
+    )));
+}
+
+#[test]
+fn restore_refuses_a_state_that_the_next_checkpoint_would_refuse() {
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
+    struct Padded(f64, u32);
+    // Release 0.2.0 wrote these bytes for a `Padded`.
+    let checkpoint = write_checkpoint(&(f64::NAN, 1_u32), CURRENT_FORMAT).unwrap();
+    let error = Register(Padded(0.0, 0)).restore(&checkpoint).unwrap_err();
+    assert!(error.to_string().contains("total_cmp"), "{error}");
+    Register((0.0, 0_u32)).restore(&checkpoint).unwrap();
+    let checkpoint = write_checkpoint(&(1.0, 1_u32), CURRENT_FORMAT).unwrap();
+    Register(Padded(0.0, 0)).restore(&checkpoint).unwrap();
 }
 
 #[test]

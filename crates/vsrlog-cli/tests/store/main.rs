@@ -10,6 +10,7 @@ mod job_queue;
 mod map;
 mod power_loss;
 mod spill;
+mod values;
 mod wrapper;
 
 use std::time::Duration;

@@ -17,7 +17,7 @@ use super::writer::CheckpointWriter;
 use crate::executor::read_checkpoint_format;
 use crate::format::{FIRST_FORMAT, SECOND_FORMAT, SIXTH_FORMAT};
 use crate::value::{
-    SetEncoding, ValueError, compute_typed_state_digest, decode_postcard,
+    SetEncoding, ValueError, check_verifiable, compute_typed_state_digest, decode_postcard,
     decode_second_format_state, decode_state, encode_value, encode_with_sets, remove_order_tag,
     verify_comparable_state, verify_state,
 };
@@ -58,6 +58,8 @@ impl CheckpointWriter<'_> {
         value: &T,
         set_encoding: SetEncoding,
     ) -> Result<(), CheckpointError> {
+        check_verifiable(value)
+            .map_err(|error| create_type_error::<T>("cannot be saved", error))?;
         self.write_verified(Section::Value, value, set_encoding, verify_comparable_state)
     }
 
@@ -108,13 +110,16 @@ fn encode_verified<T: Serialize + DeserializeOwned>(
     let bytes = encode_with_sets(value, Vec::new(), set_encoding).map_err(|error| {
         CheckpointError::Fatal(format!("cannot serialize {type_name} for a checkpoint: {error}"))
     })?;
-    let bytes = verifier(value, bytes).map_err(|error| {
-        CheckpointError::Fatal(format!(
-            "{type_name} cannot deserialize what it serializes: {error}; no checkpoint was saved and \
-             the log is complete, so correct the type and start again"
-        ))
-    })?;
+    let bytes = verifier(value, bytes)
+        .map_err(|error| create_type_error::<T>("cannot deserialize what it serializes", error))?;
     Ok(if format > SECOND_FORMAT { bytes } else { remove_order_tag(bytes) })
+}
+
+fn create_type_error<T>(problem: &str, cause: ValueError) -> CheckpointError {
+    CheckpointError::Fatal(format!(
+        "{} {problem}: {cause}; no checkpoint was saved and the log is complete, so correct the type and start again",
+        type_name::<T>()
+    ))
 }
 
 impl Checkpoint {

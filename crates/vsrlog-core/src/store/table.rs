@@ -11,10 +11,13 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{Key, Transaction};
-use crate::value::{SetEncoding, decode_value, encode_message, encode_with_sets};
+use crate::value::{SetEncoding, check_verifiable, decode_value, encode_message, encode_with_sets};
 
 /// The ids from this one on are those of the library.
 pub(super) const FIRST_LIBRARY_ID: u8 = 250;
+/// The limits of [`Table::check_stored_types`]. A whole table can take hours to read.
+const MAX_CHECKED_ENTRY_COUNT: usize = 1024;
+const MAX_CHECKED_BYTES: usize = 1 << 20;
 
 /// An ordered map in the store. Declare it as a constant.
 ///
@@ -42,11 +45,36 @@ impl<K: Key, V: PartialEq + Serialize + DeserializeOwned> Table<K, V> {
         value.map(|bytes| self.decode_value(&bytes)).transpose()
     }
 
-    /// Adds or replaces the value of `key`. Fails if its encoding does not decode to an equal value.
+    /// Adds or replaces the value of `key`. Fails if its encoding does not decode to an equal value, or if `K` and `V`
+    /// cannot represent the first entries of the table.
+    ///
+    /// Compare floats with `total_cmp`: a value with a NaN is refused unless its layout proves that all of it is serialized.
     pub fn set_value(&self, transaction: &mut Transaction, key: &K, value: &V) -> io::Result<()> {
-        let value = encode_message(value, Vec::new())
+        if !transaction.checked_table_ids.contains(&self.id) {
+            self.check_stored_types(transaction)?;
+            transaction.checked_table_ids.insert(self.id);
+        }
+        let value = check_verifiable(value)
+            .and_then(|()| encode_message(value, Vec::new()))
             .map_err(|error| self.create_error::<V>("encode", error))?;
         transaction.set_value(self.encode_key(key).into(), value);
+        Ok(())
+    }
+
+    /// Decodes the first entries. A build with an incompatible type must stop before it writes, because no binary could
+    /// read a table with the entries of both builds.
+    fn check_stored_types(&self, transaction: &Transaction) -> io::Result<()> {
+        let entries = transaction.iter_entries(vec![self.id].into(), vec![self.id + 1].into());
+        let mut checked_bytes = 0;
+        for entry in entries.take(MAX_CHECKED_ENTRY_COUNT) {
+            let (key, value) = entry?;
+            self.decode_key(&key)?;
+            self.decode_value(&value)?;
+            checked_bytes += key.len() + value.len();
+            if checked_bytes >= MAX_CHECKED_BYTES {
+                break;
+            }
+        }
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 //! The current state: that of the last checkpoint under two layers of changes.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -25,14 +26,25 @@ pub struct Transaction {
     changes: Changes,
     /// A cache of ranges that have no entry.
     empty_ranges: RefCell<RangeSet<Bytes>>,
+    /// The tables whose stored entries have been decoded since the restore, before the first write.
+    pub(super) checked_table_ids: BTreeSet<u8>,
     pub(super) event_cache: EventCache,
     pub(super) spill_policy: SpillPolicy,
 }
 
 impl Transaction {
     pub(super) fn new(version: Arc<Version>, spill_policy: SpillPolicy) -> Self {
-        let (captured_changes, changes, empty_ranges, event_cache) = Default::default();
-        Self { version, captured_changes, changes, empty_ranges, event_cache, spill_policy }
+        let (captured_changes, changes, empty_ranges, checked_table_ids, event_cache) =
+            Default::default();
+        Self {
+            version,
+            captured_changes,
+            changes,
+            empty_ranges,
+            checked_table_ids,
+            event_cache,
+            spill_policy,
+        }
     }
 
     /// Returns the size of the changes since the last capture.

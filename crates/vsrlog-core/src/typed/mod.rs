@@ -18,9 +18,9 @@ use crate::events::Events;
 use crate::state_machine::{ApplyContext, RequestValidator, StateMachine};
 use crate::timer::Deadline;
 use crate::value::{
-    INEQUALITY_REMEDIES, compute_message_digest, decode_reply, decode_second_format,
-    decode_untrusted, decode_value, encode_comparable_message, encode_message,
-    encode_second_format_reply,
+    INEQUALITY_REMEDIES, check_verifiable, compute_message_digest, decode_reply,
+    decode_second_format, decode_untrusted, decode_value, encode_comparable_message,
+    encode_message, encode_second_format_reply,
 };
 
 /// Tells an input from one of release 0.1.0, which ends with a checksum.
@@ -363,7 +363,14 @@ impl<S: TypedStateMachine> StateMachine for S {
             true => checkpoint.read_unchanged_value()?,
             false => checkpoint.read_value()?,
         };
-        Ok(())
+        // Release 0.2.0 saved such a state. Every replica would stop at the same later checkpoint, whereas this error
+        // ends a rolling upgrade at its first replica.
+        check_verifiable(self).map_err(|error| {
+            CheckpointError::Fatal(format!(
+                "this binary could not save the restored {}: {error}; the previous binary can run again",
+                type_name::<S>()
+            ))
+        })
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A value with a NaN equals no value, so `PartialEq` cannot show that its decoding has lost something. Equal
 //! serializations are enough only if the value has nothing else, such as a skipped field or the variant of an
-//! `untagged` enum. That holds for the standard types, for a newtype variant, and for a struct whose serialized fields
+//! `untagged` enum. That holds for most standard types, for a newtype variant, and for a struct whose serialized fields
 //! fill its size. Padding cannot be told from a small skipped field. `journal/values-with-a-nan.md` has the alternatives.
 
 use std::any::type_name;
@@ -20,6 +20,16 @@ type Result<T = ()> = std::result::Result<T, ValueError>;
 
 /// Types that serialize their only parameter instead of themselves.
 const POINTER_PREFIXES: [&str; 3] = ["alloc::boxed::Box<", "alloc::sync::Arc<", "alloc::rc::Rc<"];
+
+/// The standard types whose `Serialize` has all that their `PartialEq` compares, and their hashers and allocator.
+/// `RangeInclusive` omits whether it is exhausted, and a socket address omits the flow label of IPv6.
+#[rustfmt::skip]
+const COMPLETE_TYPE_NAMES: &[Name] = &[
+    "Arc", "BTreeMap", "BTreeSet", "Bound", "Box", "BuildHasherDefault", "CString", "Cell", "Cow", "DefaultHasher",
+    "Duration", "Global", "HashMap", "HashSet", "IpAddr", "Ipv4Addr", "Ipv6Addr", "LinkedList", "NonZero", "Option",
+    "OsString", "Path", "PathBuf", "PhantomData", "RandomState", "Range", "RangeFrom", "RangeTo", "Rc", "RefCell",
+    "Result", "Reverse", "Saturating", "SocketAddrV4", "String", "SystemTime", "Vec", "VecDeque", "Wrapping",
+];
 
 /// Fails if `value`, whose encoding is `bytes`, may have data that its `Serialize` omits.
 #[inline(never)]
@@ -40,7 +50,7 @@ impl Scope {
     #[inline(never)]
     fn check_value<T: Serialize + ?Sized>(&self, value: &T) -> Result {
         let name = strip_pointers(type_name::<T>());
-        if size_of_val(value) == 0 || iter_paths(name).all(is_standard_path) {
+        if size_of_val(value) == 0 || iter_paths(name).all(is_complete_path) {
             return Ok(());
         }
         value.serialize(Checker { scope: self, name, field_bytes: 0 })
@@ -65,11 +75,13 @@ fn iter_paths(name: Name) -> impl Iterator<Item = Name> {
     name.split(['<', '>', '(', ')', '[', ']', ',', ';', ' ', '&'])
 }
 
-fn is_standard_path(path: Name) -> bool {
-    path.split_once("::").is_none_or(|(root, _)| matches!(root, "core" | "alloc" | "std"))
+fn is_complete_path(path: Name) -> bool {
+    path.split_once("::").is_none_or(|(root, _)| {
+        matches!(root, "core" | "alloc" | "std") && COMPLETE_TYPE_NAMES.contains(&strip_path(path))
+    })
 }
 
-/// Serializes one value of the type `name`, which is or contains a type of the application.
+/// Serializes one value of the type `name`, which is or contains a type outside [`COMPLETE_TYPE_NAMES`].
 struct Checker<'a> {
     scope: &'a Scope,
     name: Name,
@@ -93,7 +105,7 @@ impl Checker<'_> {
 
     fn accept_collection<I>(self) -> Result<Self> {
         let is_own_call = strip_pointers(type_name::<I>()) == self.name
-            && iter_paths(self.name).next().is_some_and(is_standard_path);
+            && iter_paths(self.name).next().is_some_and(is_complete_path);
         self.accept_if(is_own_call)
     }
 

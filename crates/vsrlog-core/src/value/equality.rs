@@ -11,7 +11,7 @@ use super::decoder::{Decoder, DecodingTrace};
 use super::order::OrderCheck;
 use super::{
     Limits, SetEncoding, ValueError, check_round_trip, compare_fingerprints, decode_losslessly,
-    encode_with_sets, tag,
+    encode_value, encode_with_sets, tag,
 };
 
 /// Part of a reply, which replicas compare, so it must not change within a format.
@@ -54,20 +54,28 @@ pub(crate) fn encode_comparable_message<T: Serialize + DeserializeOwned + Partia
     encode_message(value, Vec::new())
 }
 
-/// Returns bytes from which an equal state is restored. `bytes` are the encoding of `state`.
+/// Returns bytes from which an equal state is restored. `bytes` are the encoding of `state`, which has passed
+/// [`check_verifiable`].
 pub(crate) fn verify_comparable_state<T: Serialize + DeserializeOwned + PartialEq>(
     state: &T,
     bytes: Vec<u8>,
 ) -> Result<Vec<u8>, ValueError> {
-    if T::ne(state, state) {
-        check_coverage(state, &bytes).map_err(|cause| {
-            ValueError::new(format_args!(
-                "the value does not equal itself, as with a NaN, so its decoding cannot be verified, and \
-                 {cause}; store `None` instead of a NaN, or implement `PartialEq` with `total_cmp`"
-            ))
-        })?;
-    }
     verify_encoding(state, bytes, Limits::NONE)
+}
+
+/// Fails if the decoding of `value` could lose data that no comparison would reveal. Every stored value must pass.
+pub(crate) fn check_verifiable<T: Serialize + DeserializeOwned + PartialEq>(
+    value: &T,
+) -> Result<(), ValueError> {
+    if T::eq(value, value) {
+        return Ok(());
+    }
+    check_coverage(value, &encode_value(value, Vec::new())?).map_err(|cause| {
+        ValueError::new(format_args!(
+            "the value does not equal itself, as with a NaN, so its decoding cannot be verified, and \
+             {cause}; store `None` instead of a NaN, or implement `PartialEq` with `total_cmp`"
+        ))
+    })
 }
 
 /// Returns `bytes`, after [`tag::UNORDERED`] if a receiver would otherwise refuse the order of an equal value.

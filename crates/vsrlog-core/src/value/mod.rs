@@ -37,7 +37,8 @@ pub(crate) use self::digest::compute_digest;
 use self::document::Document;
 use self::encoder::Encoder;
 pub(crate) use self::equality::{
-    INEQUALITY_REMEDIES, encode_comparable_message, encode_message, verify_comparable_state,
+    INEQUALITY_REMEDIES, check_verifiable, encode_comparable_message, encode_message,
+    verify_comparable_state,
 };
 use self::fingerprint::compute_fingerprint;
 pub(crate) use self::list_order::compute_typed_state_digest;
