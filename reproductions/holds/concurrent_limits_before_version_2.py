@@ -1,6 +1,6 @@
-"""Concurrent `limits` commands still undo each other while one member is absent, because version 2 of the ledger is then inactive.
+"""Concurrent `limits` commands must not undo each other while one member is absent, and version 2 of the ledger is therefore inactive.
 
-CONTROL=1 starts all three replicas.
+A command that is refused for that reason must change nothing. CONTROL=1 starts all three replicas.
 """
 
 import json
@@ -20,14 +20,24 @@ def main():
             ("--max-references", value),
             ("--reference-age", f"{value}s"),
         ]
+        previous_usage = json.loads(cluster.run_checked("limits", "--json"))
         with ThreadPoolExecutor(3) as pool:
-            list(pool.map(lambda option: cluster.run_checked("limits", *option), options))
+            results = list(pool.map(lambda option: cluster.run_command("limits", *option), options))
         usage = json.loads(cluster.run_checked("limits", "--json"))
+        if not IS_CONTROL and all(
+            result.returncode and "is not active" in result.stderr for result in results
+        ):
+            if usage != previous_usage:
+                report_failure(f"three commands were refused, but the limits are {usage}")
+            cluster.run_checked("limits", *(word for option in options for word in option))
+            if json.loads(cluster.run_checked("limits", "--json"))["max_holds"] != str(value):
+                report_failure("a command with all three limits had no effect")
+            return "each command was refused, and one with all three limits took effect"
         if any(
             usage[name] != str(value) for name in ("max_holds", "max_references", "reference_age_s")
         ):
             report_failure(
-                f"three commands set a limit to {value} each and exited with 0, but the limits are {usage}"
+                f"three commands set a limit to {value} each and exited with {[result.returncode for result in results]}, but the limits are {usage}"
             )
     return "all changes took effect"
 

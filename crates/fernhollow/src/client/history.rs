@@ -23,7 +23,9 @@ pub(super) struct TimeBound {
     pub(super) op: u64,
     /// The ledger's time at the search.
     pub(super) time: LedgerTime,
-    /// Whether the log has reached that time, so that no later transfer can be earlier.
+    /// The last op that was applied before the search.
+    read_op: OpNumber,
+    /// Whether the search proves that the log has reached that time, so that no later transfer can be earlier.
     pub(super) is_final: bool,
 }
 
@@ -277,7 +279,11 @@ impl LedgerClient {
         }
         let max_delay =
             if timestamp_ns <= read_local_time_ns() { MAX_CLOCK_LEAD } else { Duration::ZERO };
-        if !self.client.confirm_time_passed(Timestamp(timestamp_ns), max_delay).await? {
+        if !self
+            .client
+            .confirm_time_passed(Timestamp(timestamp_ns), bound.read_op, max_delay)
+            .await?
+        {
             let max_timestamp_ns = bound.time.timestamp_ns.saturating_add(1);
             return Err(LedgerError::FutureTime { timestamp_ns, max_timestamp_ns });
         }
@@ -298,8 +304,10 @@ impl LedgerClient {
         };
         match items[0] {
             [op, 0] => {
-                let is_final = op <= time.write_op || timestamp_ns <= time.timestamp_ns;
-                Ok(TimeBound { op, time, is_final })
+                // An entry after the latest write can be a reset of log time, which the ledger learns only at its next write.
+                let is_final = reply.op.0 == time.write_op
+                    && (op <= time.write_op || timestamp_ns <= time.timestamp_ns);
+                Ok(TimeBound { op, time, read_op: reply.op, is_final })
             }
             [first_op, _] => Err(LedgerError::FirstFormatHistory { first_op: OpNumber(first_op) }),
         }

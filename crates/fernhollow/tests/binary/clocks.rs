@@ -95,6 +95,23 @@ fn time_that_has_passed_only_on_the_callers_clock_is_refused() {
 }
 
 #[test]
+fn time_after_a_reset_is_in_the_future_although_the_latest_write_is_later() {
+    let (cluster, clock) = (TestCluster::create(1), OffsetClock::create());
+    let _processes = clock.start_replicas(&cluster, 1);
+    cluster.create_initial_balance();
+    clock.set_offset(2 * YEAR_S);
+    for arguments in ["reset-time", "transfer --from 1 --to 2 --amount 1"] {
+        expect_success(&mut clock.attach_to(cluster.build_client_command(arguments)));
+    }
+    clock.set_offset(0);
+    cluster.run_client("reset-time");
+
+    let time = format!("{}000000000", UNIX_EPOCH.elapsed().unwrap().as_secs() + YEAR_S as u64);
+    let mut command = cluster.build_client_command(&format!("trial-balance --at-time {time}"));
+    expect_error(&mut command, "in the future");
+}
+
+#[test]
 fn reader_gets_the_totals_of_a_time_after_the_last_entry_of_an_idle_ledger() {
     let cluster = TestCluster::create(3);
     let _processes = cluster.start_replicas();

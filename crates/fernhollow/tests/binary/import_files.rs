@@ -32,6 +32,9 @@ fn last_line_that_may_be_cut_off_is_refused() {
             ("--control-sum 5", "amount,from,to\n5,1,2", expected),
             ("--control-sum 5", "from,to,amount,unique_reference\n1,2,5,INV-00", expected),
             ("--control-sum 5", "from,to,amount,reference\n1,2,5,", expected),
+            ("--control-sum 5", "from,to,amount,unique_reference\n1,2,5,=\"", expected),
+            ("--control-sum 5", "from,to,amount,unique_reference\n1,2,5,\"=\"", expected),
+            ("--control-sum 5", "from,to,amount,unique_reference\n1,2,5,\"=\"\"012\"", expected),
             ("", "from,to,amount,date\n1,2,5,2027-01-3", expected),
             ("--decimals 2", "from,to,amount\n1,2,123", expected),
             ("--decimals 3 --decimal-mark ,", "from;to;amount\n1;2;1.000\n1;2;7.000", expected),
@@ -41,6 +44,8 @@ fn last_line_that_may_be_cut_off_is_refused() {
         &[
             ("--assume-intact", "amount,from,to\n5,1,2", 5),
             ("", "amount,from,to\n5,1,\"2\"", 5),
+            ("", "from,to,amount,unique_reference\n1,2,5,=\"012\"", 5),
+            ("", "from,to,amount,unique_reference\n1,2,5,\"=\"\"013\"\"\"", 5),
             ("--control-sum 5", "from,to,amount\n1,2,5", 5),
             ("--decimals 2", "from,to,amount\n1,2,1.00\n1,2,12.30", 1_330),
             ("", "from,to,amount,date\n1,2,5,2027-01-31", 5),

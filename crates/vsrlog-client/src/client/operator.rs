@@ -195,7 +195,7 @@ impl Client {
 
     /// Returns the status of a replica that is serving the last epoch that this client knows. The cluster
     /// may have left that view and epoch.
-    async fn find_serving_status(&self) -> Result<ReplicaStatus, ClientError> {
+    pub(super) async fn find_serving_status(&self) -> Result<ReplicaStatus, ClientError> {
         let is_current = |status: &ReplicaStatus| {
             status.membership.get_epoch() >= self.owner.driver.get_membership().get_epoch()
                 && is_serving(status)

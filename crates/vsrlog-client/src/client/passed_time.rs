@@ -5,28 +5,36 @@
 use std::time::{Duration, Instant};
 
 use vsrlog_core::operator::{OperatorCommand, OperatorError};
-use vsrlog_core::types::Timestamp;
+use vsrlog_core::types::{OpNumber, Timestamp};
 
 use super::membership::RETRY_INTERVAL;
 use super::{Client, ClientError};
 
 impl Client {
-    /// Returns whether an entry with `timestamp` or a later one has committed. If so, a linearizable read sees every op
-    /// with an earlier timestamp that will ever commit, unless an operator resets log time.
+    /// Returns whether an entry with `timestamp` or a later one has committed at `min_op` or later. If so, a linearizable read
+    /// sees every op with an earlier timestamp that will ever commit, unless an operator resets log time after `min_op`.
+    /// Pass the op of a linearizable read.
     ///
     /// An idle primary appends such an entry, also for a reader's certificate. The call returns `false` unless log time
     /// reaches `timestamp` within `max_delay`.
     pub async fn confirm_time_passed(
         &self,
         timestamp: Timestamp,
+        min_op: OpNumber,
         max_delay: Duration,
     ) -> Result<bool, ClientError> {
         let (start_time, mut awaited_entry) = (Instant::now(), None);
         loop {
-            let status = self.find_current_status().await?;
-            let (primary, view, elapsed_time) = (status.id, status.view, start_time.elapsed());
+            // Any replica can show such an entry. Only the current primary can show that there is none.
+            let mut status = self.find_serving_status().await?;
+            if status.commit >= min_op && status.head.timestamp < timestamp {
+                status = self.find_current_status().await?;
+            }
+            let (primary, view, elapsed_time) = (status.primary, status.view, start_time.elapsed());
             awaited_entry.take_if(|(entry_view, _)| *entry_view != view);
-            if status.head.timestamp >= timestamp {
+            if status.commit < min_op || status.head.view != view {
+                // The replica lags, or its last entry may not be in the log of this view.
+            } else if status.head.timestamp >= timestamp {
                 if status.commit >= awaited_entry.get_or_insert((view, status.head.op)).1 {
                     return Ok(true);
                 }

@@ -159,8 +159,12 @@ impl<'a> DamageDetector<'a> {
             "value_date" => record[index].len() >= FULL_DATE_LENGTH,
             _ => self.options.has_control_sum && Some(index) == self.amount_index,
         };
+        // A cut within `="0123"`, or between the doubled quotes of a quoted field, leaves a final quote too.
+        let is_closed = text.ends_with('"')
+            && record[index].matches('"').count().is_multiple_of(2)
+            && record[index].trim() != "=";
         ensure!(
-            is_complete || self.options.assumes_intact || text.ends_with('"'),
+            is_complete || self.options.assumes_intact || is_closed,
             "it has no line end, so the file may be cut off within its {name}; {}",
             match Some(index) == self.amount_index {
                 true =>
